@@ -1,0 +1,125 @@
+// Package config defines the configuration files of the three kinds of node, and loads them.
+package config
+
+import (
+	"net/netip"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Process holds the settings that every kind of node has.
+type Process struct {
+	// Listen is the node's endpoint. Peers must be configured with the same address and port.
+	Listen fabric.Endpoint `yaml:"listen"`
+	// Admin is the path of the admin API's Unix socket.
+	Admin string `yaml:"admin,omitempty"`
+	// BFDInterval is the transmit interval of BFD. Three missed packets are a failure.
+	BFDInterval time.Duration `yaml:"bfd_interval,omitempty"`
+	// Lab is set only in nodes that a lab starts. It enables the fault hooks and the history.
+	Lab *Lab `yaml:"lab,omitempty"`
+}
+
+// Lab connects a node to the lab that started it.
+type Lab struct {
+	// Directory is the lab's run directory.
+	Directory string `yaml:"directory"`
+	// Name is the node's name in the lab, such as switch-17.
+	Name string `yaml:"name"`
+}
+
+// Router holds the identity of a BGP speaker.
+type Router struct {
+	RouterID fabric.RouterID `yaml:"router_id"`
+	ASN      uint32          `yaml:"asn"`
+	Site     fabric.SiteID   `yaml:"site"`
+}
+
+// Peer names another switch or reflector.
+type Peer struct {
+	RouterID fabric.RouterID `yaml:"router_id"`
+	Address  fabric.Endpoint `yaml:"address"`
+}
+
+// Reflector configures a route reflector.
+type Reflector struct {
+	Process `yaml:",inline"`
+	Router  `yaml:",inline"`
+	DataDir string `yaml:"data_dir"`
+	// Mesh lists every other reflector of the fabric.
+	Mesh []Peer `yaml:"mesh,omitempty"`
+	// Switches lists the switches that may connect.
+	Switches []Client `yaml:"switches,omitempty"`
+	// Allow admits any BGP speaker whose source address is in one of these prefixes.
+	Allow []netip.Prefix `yaml:"allow,omitempty"`
+	// TombstoneRetention is the minimum time for which a withdrawal is remembered.
+	TombstoneRetention time.Duration `yaml:"tombstone_retention,omitempty"`
+}
+
+// Client is a switch as its reflector knows it.
+type Client struct {
+	Peer `yaml:",inline"`
+	// Racks lists the only racks for which the switch may advertise.
+	Racks []fabric.RackID `yaml:"racks"`
+}
+
+// Import selects the tenant segments that a switch holds.
+type Import string
+
+// The import policies.
+const (
+	ImportLocal Import = "local"
+	ImportAll   Import = "all"
+)
+
+// Switch configures an edge switch.
+type Switch struct {
+	Process `yaml:",inline"`
+	Router  `yaml:",inline"`
+	// Reflectors is in order of preference: the switch's own site first, then one of another site.
+	Reflectors []Peer `yaml:"reflectors"`
+	Links      []Link `yaml:"links"`
+	Import     Import `yaml:"import,omitempty"`
+	// AddressTimeout is how long a VM may leave probes unanswered before its address is withdrawn.
+	AddressTimeout time.Duration `yaml:"address_timeout,omitempty"`
+	// SegmentHoldDown is how long a tenant segment stays imported after its last local address.
+	SegmentHoldDown time.Duration `yaml:"segment_hold_down,omitempty"`
+}
+
+// Link is a switch's end of the cable to one rack.
+type Link struct {
+	Rack fabric.RackID `yaml:"rack"`
+	// Address is the endpoint of the process that hosts the rack.
+	Address fabric.Endpoint `yaml:"address"`
+}
+
+// RackHost configures a process that hosts racks.
+type RackHost struct {
+	Process `yaml:",inline"`
+	Racks   []Rack `yaml:"racks"`
+}
+
+// Rack is one Ethernet segment.
+type Rack struct {
+	ID fabric.RackID `yaml:"id"`
+	// Switches holds the far end of each link of the LAG.
+	Switches []Peer `yaml:"switches"`
+	VMs      []VM   `yaml:"vms,omitempty"`
+}
+
+// VM is a virtual machine that a rack hosts from the start.
+type VM struct {
+	VNI fabric.VNI  `yaml:"vni"`
+	MAC fabric.MAC  `yaml:"mac"`
+	IP  fabric.IPv4 `yaml:"ip"`
+	// IsManaged selects announcement with a sequence number instead of RARP and gratuitous ARP.
+	IsManaged bool `yaml:"managed,omitempty"`
+}
+
+// The values of omitted settings.
+const (
+	DefaultBFDInterval        = 50 * time.Millisecond
+	DefaultAddressTimeout     = 300 * time.Second
+	DefaultSegmentHoldDown    = 30 * time.Second
+	DefaultTombstoneRetention = 10 * time.Minute
+)

@@ -1,0 +1,103 @@
+package fabric
+
+import "cmp"
+
+// Sequence orders the versions of a record. It is a hybrid logical clock on the scale of Timestamp.
+type Sequence uint64
+
+// MaxSequence leaves room to raise any accepted sequence number without overflow.
+const MaxSequence Sequence = 1<<63 - 1
+
+// MaxMobility is the value at which Address.Mobility saturates.
+const MaxMobility = 1<<22 - 1
+
+// Key identifies an address. One MAC in two tenant segments is two addresses.
+type Key struct {
+	VNI VNI `json:"vni"`
+	MAC MAC `json:"mac"`
+}
+
+// Compare orders keys by VNI, then MAC.
+func (key Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(key.VNI, other.VNI), cmp.Compare(key.MAC, other.MAC))
+}
+
+// Address is the versioned record of where a VM is (EVPN route type 2).
+type Address struct {
+	Key
+	Sequence Sequence `json:"sequence"`
+	Rack     RackID   `json:"rack"`
+	// IP is zero if unknown, and in a tombstone.
+	IP IPv4 `json:"ip"`
+	// Mobility is the MAC Mobility sequence number that standard speakers see (RFC 7432 section 15).
+	Mobility uint32 `json:"mobility"`
+	// WithdrawnAt is zero for a live record. In a tombstone it is the fabric time of the withdrawal
+	// in seconds, which decides only when the tombstone is collected.
+	WithdrawnAt uint32 `json:"withdrawn_at,omitempty"`
+}
+
+// IsWithdrawn reports whether address is a tombstone.
+func (address *Address) IsWithdrawn() bool { return address.WithdrawnAt != 0 }
+
+// Location returns the rack that traffic is forwarded to, or NoRack for a tombstone.
+func (address *Address) Location() RackID {
+	if address.IsWithdrawn() {
+		return NoRack
+	}
+	return address.Rack
+}
+
+// Supersedes reports whether address replaces other, a record with the same key. The order is
+// (sequence, withdrawn, rack, IP, mobility), so merging is commutative, associative and idempotent.
+// A withdrawal keeps the sequence number of the location that it withdraws.
+func (address *Address) Supersedes(other *Address) bool {
+	switch {
+	case address.Sequence != other.Sequence:
+		return address.Sequence > other.Sequence
+	case address.IsWithdrawn() != other.IsWithdrawn():
+		return address.IsWithdrawn()
+	case address.Rack != other.Rack:
+		return address.Rack > other.Rack
+	case address.IP != other.IP:
+		return address.IP > other.IP
+	}
+	return address.Mobility > other.Mobility
+}
+
+// LinkState is the state of an attachment.
+type LinkState uint8
+
+const (
+	// LinkDown carries no traffic.
+	LinkDown LinkState = iota
+	// LinkStandby works, but is used only when its rack has no attachment that is up.
+	LinkStandby
+	// LinkUp carries traffic and takes part in the election.
+	LinkUp
+)
+
+func (state LinkState) String() string { return [...]string{"down", "standby", "up"}[state] }
+
+// MarshalText implements encoding.TextMarshaler.
+func (state LinkState) MarshalText() ([]byte, error) { return []byte(state.String()), nil }
+
+// Attachment is the versioned record of one link (EVPN route types 1 per-ES and 4).
+// Only Switch writes it.
+type Attachment struct {
+	Rack     RackID
+	Switch   RouterID
+	Sequence Sequence
+	// Endpoint is where Switch receives tunnel packets.
+	Endpoint Endpoint
+	State    LinkState
+}
+
+// Supersedes reports whether attachment replaces other, a record of the same link.
+func (attachment *Attachment) Supersedes(other *Attachment) bool {
+	return cmp.Or(
+		cmp.Compare(attachment.Sequence, other.Sequence),
+		cmp.Compare(other.State, attachment.State),
+		cmp.Compare(attachment.Endpoint.IP, other.Endpoint.IP),
+		cmp.Compare(attachment.Endpoint.Port, other.Endpoint.Port),
+	) > 0
+}

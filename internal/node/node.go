@@ -1,0 +1,113 @@
+// Package node defines the boundary between a protocol state machine and whatever drives it: the
+// operating system in a daemon, or the simulator. A state machine performs no I/O, reads no clock,
+// starts no goroutine and never depends on map iteration order, so equal inputs give equal outputs.
+package node
+
+import (
+	"log/slog"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Channel selects which of a peer's two UDP sockets receives a datagram.
+type Channel uint8
+
+const (
+	// DataChannel is Endpoint.Port. An arrival wakes the receiver.
+	DataChannel Channel = iota
+	// LivenessChannel is Endpoint.Port+1. An arrival wakes nobody: the driver reads the socket
+	// before it calls Advance at or after the deadline, and at most a few milliseconds before any
+	// other call of Advance.
+	LivenessChannel
+)
+
+// ConnectionID identifies a stream connection. It is never zero and never reused.
+type ConnectionID uint64
+
+// Machine is a node's protocol logic. The driver never calls it concurrently, nor from inside a
+// Network method. Byte slices are valid only during the call, and the machine may modify them.
+// The now of an input is read after that input arrived, and never decreases.
+type Machine interface {
+	// HandleDatagram receives one UDP payload. from is the sender's data socket.
+	HandleDatagram(now fabric.Instant, channel Channel, from fabric.Endpoint, payload []byte)
+	// HandleConnect reports that a Dial succeeded, or that the listener accepted a connection.
+	HandleConnect(now fabric.Instant, connection ConnectionID, remote fabric.Endpoint)
+	// HandleStream receives the next bytes of a connection, split at arbitrary offsets.
+	HandleStream(now fabric.Instant, connection ConnectionID, data []byte)
+	// HandleDisconnect reports a failed Dial or a connection that the peer or the network closed.
+	// Nothing is reported for a connection after Network.Close.
+	HandleDisconnect(now fabric.Instant, connection ConnectionID)
+	// Advance runs timers and flushes output, and returns its next deadline. The driver calls it
+	// at start, after every batch of inputs, at the deadline, and after a backlog that was not zero
+	// has drained. A deadline at or before now means that work remains: the driver polls for input
+	// without blocking and calls Advance again.
+	Advance(now fabric.Instant) fabric.Instant
+}
+
+// Network carries a Machine's output. No method blocks. Output leaves at the latest when the
+// following Advance returns.
+type Network interface {
+	// Send copies payload into one datagram, always sent from the local data socket.
+	Send(channel Channel, to fabric.Endpoint, payload []byte)
+	// Dial starts a TCP connection. It has no timeout: the machine calls Close to give up.
+	Dial(to fabric.Endpoint) ConnectionID
+	// SetPeer names the process behind an accepted connection, whose source port is ephemeral.
+	// The machine calls it before its first Write, so that emulated delay and faults apply.
+	SetPeer(connection ConnectionID, peer fabric.Endpoint)
+	// Write queues a copy of data. The machine bounds the queue with GetBacklog.
+	Write(connection ConnectionID, data []byte)
+	// WriteShared queues data without copying it. The machine never modifies data again, and may
+	// pass it to many connections. The driver may write it from other threads.
+	WriteShared(connection ConnectionID, data []byte)
+	// GetBacklog returns the number of queued bytes that the transport has not taken yet.
+	GetBacklog(connection ConnectionID) int
+	// Close makes one attempt to write queued bytes, then closes the connection or aborts the Dial.
+	Close(connection ConnectionID)
+}
+
+// Environment is what a driver gives a Machine at construction.
+type Environment struct {
+	Network Network
+	// Observer is never nil. Outside a lab it is NopObserver.
+	Observer Observer
+	Logger   *slog.Logger
+	// Now and WallClock are simultaneous readings of the two clocks. The wall clock is read only
+	// here: it seeds fabric time when no peer has one.
+	Now       fabric.Instant
+	WallClock fabric.Timestamp
+	// Seed makes nonces and timer phases differ between nodes and between restarts.
+	Seed uint64
+}
+
+// StoreMetadata is the part of a reflector's durable state that is not an address.
+type StoreMetadata struct {
+	// SavedAt is the fabric time of the commit.
+	SavedAt fabric.Timestamp
+	// Retention holds the tombstone collection state.
+	Retention Retention
+}
+
+// Retention tells whether a table may hold an address whose tombstone another node has collected.
+type Retention struct {
+	// VerifiedAt is the last time at which the table was known to hold every tombstone.
+	VerifiedAt fabric.Timestamp
+	// Horizon is the time before which tombstones have been collected.
+	Horizon fabric.Timestamp
+}
+
+// StoreBatch is one atomic commit. No key is in both Addresses and Deleted.
+type StoreBatch struct {
+	// Clear deletes every stored address before the rest of the batch applies.
+	Clear     bool
+	Addresses []fabric.Address
+	Deleted   []fabric.Key
+	Metadata  StoreMetadata
+}
+
+// Store is a reflector's disk.
+type Store interface {
+	// Commit starts to write batch and returns at once. After the fsync, or a failure, the driver
+	// calls the reflector's HandleCommit and then Advance. At most one commit is in progress, and
+	// the reflector does not modify batch meanwhile. After a failure it commits the batch again.
+	Commit(batch *StoreBatch)
+}

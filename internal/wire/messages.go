@@ -1,0 +1,177 @@
+// Package wire encodes the messages that two nodes exchange after both announced the fabric
+// capability. Addresses, attachments and subscriptions are BGP UPDATEs with standard EVPN or RT
+// constraint NLRI and one attribute that is parallel to the NLRI. The others use the FABRIC
+// message type.
+package wire
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// Version is the protocol version in the fabric capability.
+const Version = 1
+
+// Role is the kind of node that sent a capability.
+type Role uint8
+
+// The roles.
+const (
+	RoleSwitch Role = iota + 1
+	RoleReflector
+)
+
+// Capability is the value of the fabric capability in OPEN.
+type Capability struct {
+	Version  uint8
+	Role     Role
+	Site     fabric.SiteID
+	Endpoint fabric.Endpoint
+}
+
+// Message is a pointer to one of the message types of this file.
+type Message interface{ isMessage() }
+
+// Addresses carries type 2 routes of any tenant segments, tombstones included.
+// A long list is encoded as several UPDATEs.
+type Addresses struct {
+	// IsBulk marks copies of table contents, as opposed to changes.
+	IsBulk  bool
+	Records []fabric.Address
+}
+
+// Attachments carries each record as a type 1 per-ES route and a type 4 route.
+// A long list is encoded as several UPDATEs.
+type Attachments struct{ Records []fabric.Attachment }
+
+// Subscription is one RT constraint route with the digests of the subscriber's copy.
+type Subscription struct {
+	VNI fabric.VNI
+	// Digests has one entry per bucket: none for an empty copy, else a power of two up to
+	// MaxDigestCount.
+	Digests []uint64
+}
+
+// MaxDigestCount keeps a Subscription within one extended message.
+const MaxDigestCount = 4096
+
+// Subscribe asks for the buckets that differ and for all later changes.
+// A long list is encoded as several UPDATEs.
+type Subscribe struct{ Subscriptions []Subscription }
+
+// SubscribeAll is the default RT constraint route. It subscribes, with an empty copy, to every
+// tenant segment that no Subscribe has listed since the last SyncComplete.
+type SubscribeAll struct{}
+
+// Unsubscribe withdraws RT constraint routes. A long list is encoded as several UPDATEs.
+type Unsubscribe struct{ VNIs []fabric.VNI }
+
+// Hello is a switch's first message.
+type Hello struct {
+	Racks []fabric.RackID
+	// Horizon is the latest collection horizon that the switch has heard of.
+	Horizon fabric.Timestamp
+}
+
+// Status is a reflector's first message, sent again whenever a field changes.
+type Status struct {
+	IsServing bool
+	// Component is the lowest router ID, and ComponentSize the number, of the reflectors that the
+	// sender exchanges changes with, directly or through others.
+	Component     fabric.RouterID
+	ComponentSize uint16
+	Retention     node.Retention
+}
+
+// FeedMode tells a reflector to send changes at once, or in infrequent batches.
+type FeedMode struct{ IsActive bool }
+
+// RackSegments lists the tenant segments in which a switch's racks have live addresses.
+// A long list is encoded as several messages, of which only the last has IsFinal set.
+type RackSegments struct {
+	VNIs    []fabric.VNI
+	IsFinal bool
+}
+
+// SegmentsComplete answers subscriptions, after their differing buckets.
+// A long list is encoded as several messages.
+type SegmentsComplete struct{ VNIs []fabric.VNI }
+
+// Query asks for the current records of Keys, ahead of any bulk transfer.
+// A long list is encoded as several messages.
+type Query struct{ Keys []fabric.Key }
+
+// Replay asks for the recent changes that the peer applied at or after Since.
+type Replay struct{ Since fabric.Timestamp }
+
+// SignalKind is the meaning of a Signal.
+type SignalKind uint8
+
+const (
+	// ReplayComplete follows the records of a Replay.
+	ReplayComplete SignalKind = iota + 1
+	// SyncComplete follows the answers to SubscribeAll.
+	SyncComplete
+	// UploadComplete follows a switch's copy of its own racks' addresses.
+	UploadComplete
+	// Ready tells a reflector that the switch's attachment records are current.
+	Ready
+	// ResyncRequired tells the peer that changes for it were discarded.
+	ResyncRequired
+	signalKindLimit
+)
+
+// Signal is a message without parameters.
+type Signal struct{ Kind SignalKind }
+
+// Barrier asks for a BarrierAck once every change sent before it is durable.
+type Barrier struct{ ID uint64 }
+
+// BarrierAck answers the Barrier with this ID.
+type BarrierAck struct{ ID uint64 }
+
+// ClockRequest asks for the peer's fabric time.
+type ClockRequest struct{ SentAt fabric.Instant }
+
+// ClockReply answers a ClockRequest.
+type ClockReply struct {
+	// SentAt is copied from the request.
+	SentAt fabric.Instant
+	Time   fabric.Timestamp
+	// IsEstablished is false while the sender has only its own wall clock.
+	IsEstablished bool
+}
+
+// Adjacency is a reflector's link-state record, flooded through the mesh.
+type Adjacency struct {
+	Reflector  fabric.RouterID
+	Sequence   fabric.Sequence
+	VerifiedAt fabric.Timestamp
+	// Reflectors and Switches are the peers that it hears, in ascending order.
+	Reflectors []fabric.RouterID
+	Switches   []fabric.RouterID
+}
+
+// Reachability changes the set of switches that some reflector of the sender's component hears.
+// The set is empty at the start of a BGP session. A long list is encoded as several messages.
+type Reachability struct{ Added, Removed []fabric.RouterID }
+
+func (*Addresses) isMessage()        {}
+func (*Attachments) isMessage()      {}
+func (*Subscribe) isMessage()        {}
+func (*SubscribeAll) isMessage()     {}
+func (*Unsubscribe) isMessage()      {}
+func (*Hello) isMessage()            {}
+func (*Status) isMessage()           {}
+func (*FeedMode) isMessage()         {}
+func (*RackSegments) isMessage()     {}
+func (*SegmentsComplete) isMessage() {}
+func (*Query) isMessage()            {}
+func (*Replay) isMessage()           {}
+func (*Signal) isMessage()           {}
+func (*Barrier) isMessage()          {}
+func (*BarrierAck) isMessage()       {}
+func (*ClockRequest) isMessage()     {}
+func (*ClockReply) isMessage()       {}
+func (*Adjacency) isMessage()        {}
+func (*Reachability) isMessage()     {}
