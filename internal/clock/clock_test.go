@@ -1,0 +1,65 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	start    = fabric.Instant(time.Hour)
+	trueTime = fabric.Timestamp(1_800_000_000 * time.Second)
+)
+
+// addSamples adds 20 exchanges with a peer whose clock reads trueTime at start, and calls apply after each.
+func addSamples(estimate *Estimate, from fabric.Instant, outbound, inbound time.Duration, apply func(*Estimate)) {
+	for index := range 20 {
+		sentAt := from.Add(time.Duration(index) * steadyInterval)
+		answeredAt := sentAt.Add(outbound)
+		estimate.Add(Sample{SentAt: sentAt, ReceivedAt: answeredAt.Add(inbound), PeerTime: trueTime.Add(answeredAt.Sub(start))})
+		apply(estimate)
+	}
+}
+
+func TestAlign(t *testing.T) {
+	for name, test := range map[string]struct {
+		skew          time.Duration
+		isEstablished bool
+		expectedError time.Duration
+	}{
+		"behind":               {skew: -time.Hour},
+		"behind within a trip": {skew: -5 * time.Millisecond, isEstablished: true},
+		"starting and ahead":   {skew: time.Hour},
+		"established ahead":    {skew: time.Hour, isEstablished: true, expectedError: time.Hour},
+	} {
+		local := New(start, trueTime.Add(test.skew))
+		local.isEstablished = test.isEstablished
+		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, local.Align)
+		if actual := time.Duration(local.Read(start) - trueTime); actual != test.expectedError {
+			t.Errorf("%s: error = %v, expected %v", name, actual, test.expectedError)
+		}
+	}
+}
+
+func TestAlignIgnoresPathThatBecameAsymmetric(t *testing.T) {
+	local, estimate := New(start, trueTime), &Estimate{}
+	addSamples(estimate, start, time.Millisecond, time.Millisecond, local.Align)
+	for minute := range 5 {
+		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, local.Align)
+	}
+	if actual := local.Read(start); actual != trueTime {
+		t.Fatalf("clock moved by %v", time.Duration(actual-trueTime))
+	}
+}
+
+func TestReadLatestBracketsTrueTimeOnAsymmetricPath(t *testing.T) {
+	for _, delays := range [][2]time.Duration{{80 * time.Millisecond, 0}, {0, 80 * time.Millisecond}} {
+		local := New(start, 0)
+		addSamples(&Estimate{}, start, delays[0], delays[1], local.Follow)
+		latest, passedAt := local.ReadLatest(start)
+		if latest < trueTime.Add(-tolerance) || latest > trueTime.Add(passedAt.Sub(start)+tolerance) {
+			t.Errorf("delays %v: latest is %v after true time, with a wait of %v", delays, time.Duration(latest-trueTime), passedAt.Sub(start))
+		}
+	}
+}

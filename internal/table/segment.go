@@ -1,0 +1,244 @@
+// Package table stores the address records of one tenant segment, for switches and reflectors.
+//
+// Records are sorted by a hash of the MAC and split into buckets by the top bits of that hash.
+// Each bucket has a digest, so two copies find their differences without sending equal buckets.
+// Growth copies one bucket at a time, which keeps memory within about 10% of 24 bytes a record.
+package table
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	maxMeanBucketSize = 96
+	// A copy that arrives in hash order fills one bucket at a time, so a full bucket also splits the
+	// directory. maxEagerBits bounds the memory that colliding MACs can force that way.
+	maxBucketSize = 160
+	maxEagerBits  = 12
+)
+
+type bucket struct {
+	entries []entry
+	// digest is the sum of the entries' digests.
+	digest uint64
+}
+
+// Segment holds the live records and tombstones of one tenant segment. Create it with NewSegment.
+type Segment struct {
+	buckets        []bucket
+	vni            fabric.VNI
+	bits           uint8
+	count          int32
+	tombstoneCount int32
+}
+
+// NewSegment returns an empty table.
+func NewSegment(vni fabric.VNI) Segment { return Segment{vni: vni, buckets: make([]bucket, 1)} }
+
+// VNI returns the tenant segment's identifier.
+func (s *Segment) VNI() fabric.VNI { return s.vni }
+
+// CountLive returns the number of records that are not tombstones.
+func (s *Segment) CountLive() int { return int(s.count - s.tombstoneCount) }
+
+// CountTombstones returns the number of withdrawn records.
+func (s *Segment) CountTombstones() int { return int(s.tombstoneCount) }
+
+// IsEmpty reports whether there is neither a live record nor a tombstone.
+func (s *Segment) IsEmpty() bool { return s.count == 0 }
+
+func (s *Segment) getBucketIndex(hash uint64) int { return int(hash >> (hashBits - s.bits)) }
+
+// search returns the bucket of hash and the index of the first entry that is not below it.
+func (s *Segment) search(hash uint64) (b *bucket, index int, isFound bool) {
+	b = &s.buckets[s.getBucketIndex(hash)]
+	entries := b.entries
+	if len(entries) == 0 || entries[len(entries)-1].getHash() < hash {
+		return b, len(entries), false
+	}
+	// Hashes are uniform, so interpolation lands within a few entries.
+	fraction := hash << s.bits & hashMask >> 24
+	index = int(fraction * uint64(len(entries)) >> 24)
+	for entries[index].getHash() < hash {
+		index++
+	}
+	for index > 0 && entries[index-1].getHash() >= hash {
+		index--
+	}
+	return b, index, entries[index].getHash() == hash
+}
+
+// Get returns the record of mac, which may be a tombstone.
+func (s *Segment) Get(mac fabric.MAC) (address fabric.Address, isFound bool) {
+	b, index, isFound := s.search(hashMAC(mac))
+	if isFound {
+		b.entries[index].unpack(s.vni, &address)
+	}
+	return address, isFound
+}
+
+// Merge stores address if it supersedes the current record, and returns the previous location.
+// The record's mark is kept.
+func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isApplied bool) {
+	hash := hashMAC(address.MAC)
+	packed := packEntry(hash, address)
+	b, index, isFound := s.search(hash)
+	if !isFound {
+		s.insert(b, index, packed)
+		return fabric.NoRack, true
+	}
+	current := &b.entries[index]
+	var existing fabric.Address
+	current.unpack(s.vni, &existing)
+	if !address.Supersedes(&existing) {
+		return existing.Location(), false
+	}
+	s.account(b, current, -1)
+	packed.location |= current.location & markFlag
+	*current = packed
+	s.account(b, current, 1)
+	return existing.Location(), true
+}
+
+// account adds (sign 1) or subtracts (sign -1) an entry's share of the digest and the counts.
+func (s *Segment) account(b *bucket, e *entry, sign int32) {
+	b.digest += uint64(int64(sign)) * e.computeDigest()
+	s.count += sign
+	if e.isWithdrawn() {
+		s.tombstoneCount += sign
+	}
+}
+
+func (s *Segment) insert(b *bucket, index int, packed entry) {
+	size := len(b.entries)
+	if size == cap(b.entries) {
+		b.entries = copyEntries(b.entries, size+max(2, size/8))
+	}
+	b.entries = b.entries[:size+1]
+	if index < size {
+		copy(b.entries[index+1:], b.entries[index:])
+	}
+	b.entries[index] = packed
+	s.account(b, &packed, 1)
+	if int(s.count) > maxMeanBucketSize<<s.bits || size >= maxBucketSize && s.bits < maxEagerBits {
+		s.split()
+	}
+}
+
+// copyEntries rounds capacity up to the allocator's size class, which append would double.
+func copyEntries(entries []entry, capacity int) []entry {
+	return append(slices.Grow([]entry(nil), capacity), entries...)
+}
+
+func (s *Segment) split() {
+	previous := s.buckets
+	s.bits++
+	s.buckets = make([]bucket, 1<<s.bits)
+	for index, b := range previous {
+		boundary, lowDigest := 0, uint64(0)
+		for ; boundary < len(b.entries) && s.getBucketIndex(b.entries[boundary].getHash()) == 2*index; boundary++ {
+			lowDigest += b.entries[boundary].computeDigest()
+		}
+		low, high := b.entries[:boundary], b.entries[boundary:]
+		s.buckets[2*index] = bucket{copyEntries(low, len(low)), lowDigest}
+		s.buckets[2*index+1] = bucket{copyEntries(high, len(high)), b.digest - lowDigest}
+	}
+}
+
+// Reserve sizes the empty buckets that the leading records of this tenant segment will fill, and
+// returns how many records that is. It saves the reallocations of a copy that arrives in hash order.
+func (s *Segment) Reserve(records []fabric.Address) (count int) {
+	for count < len(records) && records[count].VNI == s.vni {
+		index := s.getBucketIndex(hashMAC(records[count].MAC))
+		end := count + 1
+		for end < len(records) && records[end].VNI == s.vni && s.getBucketIndex(hashMAC(records[end].MAC)) == index {
+			end++
+		}
+		if b := &s.buckets[index]; len(b.entries) == 0 {
+			if end-count > maxMeanBucketSize && s.bits < maxEagerBits {
+				s.split()
+				continue
+			}
+			b.entries = copyEntries(nil, end-count)
+		}
+		count = end
+	}
+	return count
+}
+
+// SetMark sets or clears the one bit that the owner of the table keeps per record, and returns its
+// previous value. It does nothing for an unknown mac.
+func (s *Segment) SetMark(mac fabric.MAC, isMarked bool) (wasMarked bool) {
+	b, index, isFound := s.search(hashMAC(mac))
+	if !isFound {
+		return false
+	}
+	location := &b.entries[index].location
+	wasMarked = *location&markFlag != 0
+	if *location &^= markFlag; isMarked {
+		*location |= markFlag
+	}
+	return wasMarked
+}
+
+// MarkAll sets the mark of every record.
+func (s *Segment) MarkAll() {
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			b.entries[index].location |= markFlag
+		}
+	}
+}
+
+// DeleteFunc removes each record for which shouldDelete returns true.
+func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked bool) bool) {
+	var address fabric.Address
+	for index := range s.buckets {
+		b := &s.buckets[index]
+		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool {
+			e.unpack(s.vni, &address)
+			if !shouldDelete(&address, e.location&markFlag != 0) {
+				return false
+			}
+			s.account(b, &e, -1)
+			return true
+		})
+	}
+}
+
+// VisitLive calls visit for each live record, in hash order.
+func (s *Segment) VisitLive(visit func(mac fabric.MAC, rack fabric.RackID)) {
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			if e := &b.entries[index]; !e.isWithdrawn() {
+				visit(e.getMAC(), e.getLocation())
+			}
+		}
+	}
+}
+
+// AppendAtRacks appends the records, tombstones included, whose rack is in racks.
+func (s *Segment) AppendAtRacks(records []fabric.Address, racks *RackSet) []fabric.Address {
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			if e := &b.entries[index]; racks.Contains(fabric.RackID(e.location & rackMask)) {
+				records = append(records, fabric.Address{})
+				e.unpack(s.vni, &records[len(records)-1])
+			}
+		}
+	}
+	return records
+}
+
+// VisitBindings calls visit for each live record that has an IP.
+func (s *Segment) VisitBindings(visit func(mac fabric.MAC, ip fabric.IPv4)) {
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			if e := &b.entries[index]; !e.isWithdrawn() && e.value != 0 {
+				visit(e.getMAC(), fabric.IPv4(e.value))
+			}
+		}
+	}
+}
