@@ -1,0 +1,80 @@
+package config
+
+import (
+	"cmp"
+	"path/filepath"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// DefaultListen is the endpoint of a node whose configuration omits listen.
+var DefaultListen = fabric.Endpoint{IP: 127<<24 | 1, Port: 1790}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (policy *Import) UnmarshalText(text []byte) (err error) {
+	*policy, err = ParseEnum(string(text), ImportLocal, ImportAll)
+	return err
+}
+
+// ApplyDefaults fills in the omitted settings.
+func (process *Process) ApplyDefaults() {
+	process.Listen = cmp.Or(process.Listen, DefaultListen)
+	process.BFDInterval = cmp.Or(process.BFDInterval, DefaultBFDInterval)
+}
+
+// ApplyDefaults fills in the omitted settings.
+func (reflector *Reflector) ApplyDefaults() {
+	reflector.Process.ApplyDefaults()
+	reflector.TombstoneRetention = cmp.Or(reflector.TombstoneRetention, DefaultTombstoneRetention)
+}
+
+// ApplyDefaults fills in the omitted settings.
+func (edge *Switch) ApplyDefaults() {
+	edge.Process.ApplyDefaults()
+	edge.Import = cmp.Or(edge.Import, ImportLocal)
+	edge.AddressTimeout = cmp.Or(edge.AddressTimeout, DefaultAddressTimeout)
+	edge.SegmentHoldDown = cmp.Or(edge.SegmentHoldDown, DefaultSegmentHoldDown)
+}
+
+// LoadReflector reads and validates a reflector's configuration file.
+func LoadReflector(path string) (Reflector, error) {
+	var reflector Reflector
+	err := loadFile(path, &reflector, &reflector.Admin, &reflector.DataDir)
+	return reflector, err
+}
+
+// LoadSwitch reads and validates a switch's configuration file.
+func LoadSwitch(path string) (Switch, error) {
+	var edge Switch
+	err := loadFile(path, &edge, &edge.Admin)
+	return edge, err
+}
+
+// LoadRackHost reads and validates the configuration file of a process that hosts racks.
+func LoadRackHost(path string) (RackHost, error) {
+	var host RackHost
+	err := loadFile(path, &host, &host.Admin)
+	return host, err
+}
+
+type nodeConfig interface {
+	ApplyDefaults()
+	Validate(newError ErrorFunc) error
+}
+
+// loadFile resolves each of pathFields against the directory of path, so that a reflector finds
+// its store whatever its working directory is.
+func loadFile(path string, target nodeConfig, pathFields ...*string) error {
+	// Defaults apply first, so that an explicit zero is rejected instead of replaced.
+	target.ApplyDefaults()
+	document, err := DecodeFile(path, target)
+	if err != nil {
+		return err
+	}
+	for _, field := range pathFields {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	return target.Validate(document.Errorf)
+}
