@@ -1,0 +1,75 @@
+// Package admin is a node's admin API: JSON over HTTP on a Unix socket, with a typed client.
+// Every operation is a POST whose body is its request.
+package admin
+
+import (
+	"encoding/json"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Role is the kind of a node.
+type Role string
+
+// The kinds of node.
+const (
+	RoleReflector Role = "reflector"
+	RoleSwitch    Role = "switch"
+	RoleRack      Role = "rack"
+)
+
+// Status is the state of one process.
+type Status struct {
+	Role Role `json:"role"`
+	// Name is the node's name in a lab, and otherwise its router ID or endpoint.
+	Name           string  `json:"name"`
+	PID            int     `json:"pid"`
+	UptimeSeconds  float64 `json:"uptime_s"`
+	GoroutineCount int     `json:"goroutines"`
+	// IsServing is true for a reflector that has caught up, a switch with a synchronized reflector,
+	// and a rack process whose racks each have a link that is up.
+	IsServing bool `json:"serving"`
+	// IsSettled also requires that every session and link is up, and that nothing is pending.
+	IsSettled bool `json:"settled"`
+	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
+	AddressCount int `json:"addresses"`
+	// Detail is the status of the role's state machine, with its counters.
+	Detail json.RawMessage `json:"detail"`
+}
+
+// Empty is the request or response of an operation that has none.
+type Empty struct{}
+
+// DrainRequest starts or ends planned maintenance of a switch.
+type DrainRequest struct {
+	IsDrained bool `json:"drained"`
+}
+
+// LoadRequest starts the lab's load.
+type LoadRequest struct {
+	// At is the instant that the plan's times count from. It may be in the future.
+	At fabric.Instant `json:"at"`
+}
+
+// SnapshotRequest copies a running reflector's store.
+type SnapshotRequest struct {
+	// Directory must not exist. It becomes a valid data_dir.
+	Directory string `json:"directory"`
+}
+
+// Operation is the URL path of a call, with the types of its request and response.
+type Operation[Request, Response any] string
+
+// The operations of every deployment.
+const (
+	GetStatus Operation[Empty, Status]       = "/v1/status"
+	SetDrain  Operation[DrainRequest, Empty] = "/v1/drain"
+)
+
+// The operations that exist only in nodes that a lab started.
+const (
+	WriteCheckpoint Operation[Empty, Empty]           = "/v1/lab/checkpoint"
+	StartAnnouncing Operation[Empty, Empty]           = "/v1/lab/start-announcing"
+	StartLoad       Operation[LoadRequest, Empty]     = "/v1/lab/start-load"
+	SnapshotStore   Operation[SnapshotRequest, Empty] = "/v1/lab/snapshot"
+)

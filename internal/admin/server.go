@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"time"
+)
+
+const (
+	maxRequestSize = 64 << 10
+	readTimeout    = time.Minute
+)
+
+// Server serves the operations that were registered with Handle. It runs no timer while idle.
+type Server struct {
+	mux        *http.ServeMux
+	http       http.Server
+	socketPath string
+	logger     *slog.Logger
+	stopped    chan struct{}
+}
+
+// NewServer returns a server with no operations.
+func NewServer(logger *slog.Logger) *Server {
+	mux := http.NewServeMux()
+	return &Server{mux: mux, logger: logger, http: http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: readTimeout,
+		IdleTimeout:       readTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}}
+}
+
+// Handle registers handler for operation. Handlers run concurrently.
+func (operation Operation[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
+	server.mux.HandleFunc("POST "+string(operation), func(writer http.ResponseWriter, httpRequest *http.Request) {
+		var request Request
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxRequestSize))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(&request)
+		if _, isEmpty := any(request).(Empty); err != nil && (!isEmpty || !errors.Is(err, io.EOF)) {
+			http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		response, err := handler(httpRequest.Context(), request)
+		if err != nil {
+			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		if err := json.NewEncoder(writer).Encode(response); err != nil {
+			server.logger.Debug("admin response not sent", "operation", operation, "error", err)
+		}
+	})
+}
+
+// EnableProfiling serves the runtime's profiles under /debug/pprof/.
+func (server *Server) EnableProfiling() {
+	server.mux.HandleFunc("/debug/pprof/", pprof.Index)
+	server.mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	server.mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+}
+
+// Start creates a socket with mode 0600 at socketPath and serves it until Close.
+func (server *Server) Start(socketPath string) error {
+	listener, err := listenSocket(socketPath)
+	if err != nil {
+		return fmt.Errorf("create admin socket %s: %w", socketPath, err)
+	}
+	server.socketPath, server.stopped = socketPath, make(chan struct{})
+	go func() {
+		defer close(server.stopped)
+		if err := server.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			server.logger.Error("admin API stopped", "error", err)
+		}
+	}()
+	return nil
+}
+
+// Close removes the socket of a started server and aborts the requests in progress.
+func (server *Server) Close() error {
+	err := errors.Join(os.Remove(server.socketPath), server.http.Close())
+	<-server.stopped
+	return err
+}
