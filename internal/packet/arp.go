@@ -1,0 +1,120 @@
+package packet
+
+import (
+	"encoding/binary"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// ARPOperation is the opcode of an ARP (RFC 826) or RARP (RFC 903) packet.
+type ARPOperation uint16
+
+// The opcodes in use.
+const (
+	ARPRequest  ARPOperation = 1
+	ARPReply    ARPOperation = 2
+	RARPRequest ARPOperation = 3
+)
+
+const (
+	// arpFormat is hardware type Ethernet, protocol IPv4 and their address lengths, 6 bytes in all.
+	arpFormat    = "\x00\x01\x08\x00\x06\x04"
+	arpSize      = 28
+	minFrameSize = 60
+)
+
+// ARP is an ARP or RARP packet for IPv4 over Ethernet.
+type ARP struct {
+	Operation ARPOperation
+	SenderMAC fabric.MAC
+	TargetMAC fabric.MAC
+	SenderIP  fabric.IPv4
+	TargetIP  fabric.IPv4
+}
+
+// IsGratuitous reports whether arp only announces its sender: a gratuitous ARP, or QEMU's RARP.
+func (arp *ARP) IsGratuitous() bool {
+	return arp.Operation == RARPRequest || arp.SenderIP != 0 && arp.SenderIP == arp.TargetIP
+}
+
+// DecodeARP parses an ARP or RARP frame.
+func DecodeARP(frame []byte) (arp ARP, isARP bool) {
+	if len(frame) < EthernetHeaderSize+arpSize {
+		return ARP{}, false
+	}
+	body, etherType := frame[EthernetHeaderSize:], GetEtherType(frame)
+	if etherType != EtherTypeARP && etherType != EtherTypeRARP || string(body[:len(arpFormat)]) != arpFormat {
+		return ARP{}, false
+	}
+	return ARP{
+		Operation: ARPOperation(binary.BigEndian.Uint16(body[6:])),
+		SenderMAC: fabric.DecodeMAC(body[8:]),
+		SenderIP:  fabric.IPv4(binary.BigEndian.Uint32(body[14:])),
+		TargetMAC: fabric.DecodeMAC(body[18:]),
+		TargetIP:  fabric.IPv4(binary.BigEndian.Uint32(body[24:])),
+	}, true
+}
+
+// appendARP appends a frame from arp.SenderMAC, padded to the Ethernet minimum.
+func appendARP(buffer []byte, destination fabric.MAC, etherType EtherType, arp ARP) []byte {
+	buffer = append(appendEthernetHeader(buffer, destination, arp.SenderMAC, etherType), arpFormat...)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(arp.Operation))
+	buffer = appendUint32(arp.SenderMAC.AppendTo(buffer), arp.SenderIP)
+	buffer = appendUint32(arp.TargetMAC.AppendTo(buffer), arp.TargetIP)
+	var padding [minFrameSize - EthernetHeaderSize - arpSize]byte
+	return append(buffer, padding[:]...)
+}
+
+// AppendARPRequest appends a broadcast request for the owner of targetIP.
+func AppendARPRequest(buffer []byte, sender fabric.MAC, senderIP, targetIP fabric.IPv4) []byte {
+	return appendARP(buffer, fabric.BroadcastMAC, EtherTypeARP,
+		ARP{Operation: ARPRequest, SenderMAC: sender, SenderIP: senderIP, TargetIP: targetIP})
+}
+
+// AppendARPReply appends the frame with which owner, the holder of request.TargetIP, answers request.
+func AppendARPReply(buffer []byte, request *ARP, owner fabric.MAC) []byte {
+	return appendARP(buffer, request.SenderMAC, EtherTypeARP, ARP{
+		Operation: ARPReply,
+		SenderMAC: owner, SenderIP: request.TargetIP,
+		TargetMAC: request.SenderMAC, TargetIP: request.SenderIP,
+	})
+}
+
+// AppendGratuitousARP appends the request for its own address with which a host announces itself.
+func AppendGratuitousARP(buffer []byte, mac fabric.MAC, ip fabric.IPv4) []byte {
+	return AppendARPRequest(buffer, mac, ip, ip)
+}
+
+// AppendRARP appends the frame that QEMU sends after a live migration. It carries no IP address.
+func AppendRARP(buffer []byte, mac fabric.MAC) []byte {
+	return appendARP(buffer, fabric.BroadcastMAC, EtherTypeRARP, ARP{Operation: RARPRequest, SenderMAC: mac, TargetMAC: mac})
+}
+
+const (
+	// probeMACPrefix is the first octet of a probe's source: unicast and locally administered.
+	// No VM may use a MAC address that starts with it.
+	probeMACPrefix = 0xbe
+	// MaxProbeNonce is the largest value of Probe.Nonce.
+	MaxProbeNonce = 1<<24 - 1
+)
+
+// Probe identifies one liveness probe of a VM. It is encoded in the probe's source MAC address,
+// which a stock host returns as the destination of its reply.
+type Probe struct {
+	// Tag identifies the probing switch among the switches of the rack.
+	Tag uint16
+	// Nonce is truncated to MaxProbeNonce.
+	Nonce uint32
+}
+
+// DecodeProbeMAC decodes the source of a probe or the destination of its reply.
+func DecodeProbeMAC(mac fabric.MAC) (probe Probe, isProbe bool) {
+	return Probe{Tag: uint16(mac >> 24), Nonce: uint32(mac) & MaxProbeNonce}, mac>>40 == probeMACPrefix
+}
+
+// AppendProbe appends a unicast ARP request to the VM at target. Its sender IP is zero (RFC 5227),
+// so it changes no ARP cache. An unmanaged VM answers only if targetIP is its address.
+func AppendProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabric.IPv4) []byte {
+	source := probeMACPrefix<<40 | fabric.MAC(probe.Tag)<<24 | fabric.MAC(probe.Nonce&MaxProbeNonce)
+	return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: source, TargetIP: targetIP})
+}

@@ -1,0 +1,106 @@
+package packet
+
+import (
+	"encoding/binary"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// An entry starts with flags(1) VNI(3) MAC(6) sequence(8). An announcement continues with IP(4),
+// a verdict with the winning sequence(8).
+const (
+	entryPrefixSize  = 18
+	announcementSize = entryPrefixSize + 4
+	verdictSize      = entryPrefixSize + 8
+
+	// entryFlag is Announcement.IsDeleted or Verdict.IsAccepted.
+	entryFlag = 0x01
+)
+
+const (
+	// MaxAnnouncements is the number of announcements that fit MaxDatagramSize.
+	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize) / announcementSize
+	// MaxVerdicts is the number of verdicts that fit MaxDatagramSize.
+	MaxVerdicts = (MaxDatagramSize - linkHeaderSize) / verdictSize
+)
+
+// Announcement is a rack's statement that it hosts a managed VM, or has deleted it.
+type Announcement struct {
+	fabric.Key
+	Sequence  fabric.Sequence
+	IP        fabric.IPv4
+	IsDeleted bool
+}
+
+// Verdict is a switch's answer to an announcement.
+type Verdict struct {
+	fabric.Key
+	// Sequence is the sequence number that was announced.
+	Sequence fabric.Sequence
+	// WinningSequence is the sequence number of the record that the fabric holds.
+	WinningSequence fabric.Sequence
+	IsAccepted      bool
+}
+
+func appendEntryPrefix(buffer []byte, key fabric.Key, sequence fabric.Sequence, isFlagSet bool) []byte {
+	buffer = appendUint32(buffer, uint32(selectFlag(isFlagSet, entryFlag))<<24|uint32(key.VNI&fabric.MaxVNI))
+	return binary.BigEndian.AppendUint64(key.MAC.AppendTo(buffer), uint64(sequence))
+}
+
+func decodeEntryPrefix(entry []byte) (key fabric.Key, sequence fabric.Sequence, isFlagSet bool) {
+	key = fabric.Key{VNI: fabric.VNI(binary.BigEndian.Uint32(entry)) & fabric.MaxVNI, MAC: fabric.DecodeMAC(entry[4:])}
+	return key, fabric.Sequence(binary.BigEndian.Uint64(entry[10:])), entry[0]&entryFlag != 0
+}
+
+// IsValidKey reports whether key can be a VM's address: a valid VNI and a unicast MAC that is
+// neither zero nor reserved for probes.
+func IsValidKey(key fabric.Key) bool {
+	_, isProbe := DecodeProbeMAC(key.MAC)
+	return key.VNI != 0 && key.VNI <= fabric.MaxVNI &&
+		key.MAC != 0 && key.MAC <= fabric.BroadcastMAC && !key.MAC.IsMulticast() && !isProbe
+}
+
+func appendAnnouncements(buffer []byte, announcements []Announcement) []byte {
+	for _, entry := range announcements {
+		buffer = appendUint32(appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsDeleted), entry.IP)
+	}
+	return buffer
+}
+
+func decodeAnnouncements(body []byte, packet *Packet) error {
+	if len(body)%announcementSize != 0 || len(body) > MaxAnnouncements*announcementSize {
+		return ErrLength
+	}
+	for ; len(body) > 0; body = body[announcementSize:] {
+		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:]))}
+		entry.Key, entry.Sequence, entry.IsDeleted = decodeEntryPrefix(body)
+		if !IsValidKey(entry.Key) || entry.Sequence > fabric.MaxSequence {
+			return ErrValue
+		}
+		packet.Announcements = append(packet.Announcements, entry)
+	}
+	return nil
+}
+
+func appendVerdicts(buffer []byte, verdicts []Verdict) []byte {
+	for _, entry := range verdicts {
+		buffer = appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsAccepted)
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.WinningSequence))
+	}
+	return buffer
+}
+
+func decodeVerdicts(body []byte, packet *Packet) error {
+	if len(body)%verdictSize != 0 || len(body) > MaxVerdicts*verdictSize {
+		return ErrLength
+	}
+	for ; len(body) > 0; body = body[verdictSize:] {
+		entry := Verdict{WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:]))}
+		entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body)
+		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence {
+			return ErrValue
+		}
+		packet.Verdicts = append(packet.Verdicts, entry)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package packet
+
+import (
+	"encoding/binary"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// EtherType identifies the payload of an Ethernet frame.
+type EtherType uint16
+
+// The EtherTypes that the fabric interprets.
+const (
+	EtherTypeIPv4 EtherType = 0x0800
+	EtherTypeARP  EtherType = 0x0806
+	EtherTypeRARP EtherType = 0x8035
+)
+
+const (
+	// EthernetHeaderSize is the size of an untagged Ethernet header.
+	EthernetHeaderSize = 14
+	// UDPPayloadOffset is where AppendUDP puts the payload in its frame.
+	UDPPayloadOffset = EthernetHeaderSize + ipv4HeaderSize + udpHeaderSize
+
+	ipv4HeaderSize = 20
+	udpHeaderSize  = 8
+	protocolUDP    = 17
+)
+
+// GetDestination returns the destination of a frame that has at least EthernetHeaderSize bytes.
+func GetDestination(frame []byte) fabric.MAC { return fabric.DecodeMAC(frame) }
+
+// GetSource returns the source of a frame that has at least EthernetHeaderSize bytes.
+func GetSource(frame []byte) fabric.MAC { return fabric.DecodeMAC(frame[6:]) }
+
+// GetEtherType returns the EtherType of a frame that has at least EthernetHeaderSize bytes.
+func GetEtherType(frame []byte) EtherType { return EtherType(binary.BigEndian.Uint16(frame[12:])) }
+
+// GetSourceIP returns the source of an IPv4 packet or the sender of an ARP packet, and zero for any
+// other frame.
+func GetSourceIP(frame []byte) fabric.IPv4 {
+	if header := getIPv4Packet(frame); header != nil {
+		return fabric.IPv4(binary.BigEndian.Uint32(header[12:]))
+	}
+	if arp, isARP := DecodeARP(frame); isARP && GetEtherType(frame) == EtherTypeARP {
+		return arp.SenderIP
+	}
+	return 0
+}
+
+// getIPv4Packet returns the payload of frame if it starts with an IPv4 header, or nil.
+func getIPv4Packet(frame []byte) []byte {
+	if len(frame) < EthernetHeaderSize+ipv4HeaderSize || GetEtherType(frame) != EtherTypeIPv4 || frame[EthernetHeaderSize]>>4 != 4 {
+		return nil
+	}
+	return frame[EthernetHeaderSize:]
+}
+
+// HashFlow returns a hash of the MAC addresses of frame and, for UDP, of its IP addresses and ports.
+// The frame has at least EthernetHeaderSize bytes.
+func HashFlow(frame []byte) uint64 {
+	hash := Mix(Mix(uint64(GetDestination(frame))) ^ uint64(GetSource(frame)))
+	if udp, isUDP := DecodeUDP(frame); isUDP {
+		hash = Mix(hash ^ uint64(udp.SourceIP)<<32 ^ uint64(udp.DestinationIP))
+		hash = Mix(hash ^ uint64(udp.SourcePort)<<16 ^ uint64(udp.DestinationPort))
+	}
+	return hash
+}
+
+// Mix is the SplitMix64 finalizer: a bijection in which each input bit affects every output bit.
+func Mix(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
+
+func appendEthernetHeader(buffer []byte, destination, source fabric.MAC, etherType EtherType) []byte {
+	return binary.BigEndian.AppendUint16(source.AppendTo(destination.AppendTo(buffer)), uint16(etherType))
+}
+
+// UDP is a UDP datagram in IPv4 in Ethernet.
+type UDP struct {
+	DestinationMAC  fabric.MAC
+	SourceMAC       fabric.MAC
+	SourceIP        fabric.IPv4
+	DestinationIP   fabric.IPv4
+	SourcePort      uint16
+	DestinationPort uint16
+	Payload         []byte
+}
+
+// AppendUDP appends the frame of udp to buffer. The UDP checksum is zero, which means none, so the
+// payload may be modified in transit.
+func AppendUDP(buffer []byte, udp *UDP) []byte {
+	const versionAndLength, dontFragment, timeToLive = 0x45, 0x40, 64
+	buffer = appendEthernetHeader(buffer, udp.DestinationMAC, udp.SourceMAC, EtherTypeIPv4)
+	start, udpLength := len(buffer), udpHeaderSize+len(udp.Payload)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, versionAndLength, 0), uint16(ipv4HeaderSize+udpLength))
+	buffer = append(buffer, 0, 0, dontFragment, 0, timeToLive, protocolUDP, 0, 0)
+	buffer = appendUint32(appendUint32(buffer, udp.SourceIP), udp.DestinationIP)
+	binary.BigEndian.PutUint16(buffer[start+10:], computeChecksum(buffer[start:]))
+	buffer = appendUint32(buffer, uint32(udp.SourcePort)<<16|uint32(udp.DestinationPort))
+	return append(appendUint32(buffer, uint32(udpLength)<<16), udp.Payload...)
+}
+
+// computeChecksum returns the Internet checksum (RFC 1071) of an IPv4 header.
+func computeChecksum(header []byte) uint16 {
+	sum := uint32(0)
+	for ; len(header) >= 2; header = header[2:] {
+		sum += uint32(binary.BigEndian.Uint16(header))
+	}
+	sum = sum>>16 + sum&0xffff
+	return ^uint16(sum>>16 + sum)
+}
+
+// DecodeUDP parses a frame that holds a whole UDP datagram. The payload aliases frame. It verifies
+// no checksum.
+func DecodeUDP(frame []byte) (udp UDP, isUDP bool) {
+	const fragmentMask = 0x3fff
+	ip := getIPv4Packet(frame)
+	if ip == nil || ip[9] != protocolUDP || binary.BigEndian.Uint16(ip[6:])&fragmentMask != 0 {
+		return UDP{}, false
+	}
+	headerSize := 4 * int(ip[0]&0x0f)
+	if headerSize < ipv4HeaderSize || len(ip) < headerSize+udpHeaderSize {
+		return UDP{}, false
+	}
+	datagram := ip[headerSize:]
+	length := int(binary.BigEndian.Uint16(datagram[4:]))
+	if length < udpHeaderSize || length > len(datagram) {
+		return UDP{}, false
+	}
+	return UDP{
+		DestinationMAC:  GetDestination(frame),
+		SourceMAC:       GetSource(frame),
+		SourceIP:        fabric.IPv4(binary.BigEndian.Uint32(ip[12:])),
+		DestinationIP:   fabric.IPv4(binary.BigEndian.Uint32(ip[16:])),
+		SourcePort:      binary.BigEndian.Uint16(datagram),
+		DestinationPort: binary.BigEndian.Uint16(datagram[2:]),
+		Payload:         datagram[udpHeaderSize:length],
+	}, true
+}

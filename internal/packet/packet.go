@@ -1,0 +1,309 @@
+// Package packet encodes and decodes the datagrams of the data channel, and the Ethernet frames
+// inside them. Nothing allocates once the caller's buffers have grown.
+//
+// Every datagram is Geneve (RFC 8926) with exactly one option, of an experimental class. The
+// option's type is the Kind with the critical bit set. Its data starts with a format version (1
+// byte), flags (1) and two reserved bytes, and continues by kind:
+//
+//	kind            option fields (bytes)                                          payload
+//	LinkFrame       rack(4)                                                        frame
+//	Unicast         ingress(4) source rack(4) sender(4) token(8) rack(4) seq(8)    frame
+//	Broadcast       ingress(4) source rack(4) sender(4) token(8) racks(4 each)     frame
+//	EchoRequest     sender(4) token(8)                                             none
+//	EchoReply       sender(4) token(8)                                             none
+//	ProbeRelay      sender(4) rack(4)                                              frame
+//	Announcements   rack(4)                                                        entries
+//	Verdicts        rack(4)                                                        entries
+//
+// Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
+package packet
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Kind is the type of a datagram.
+type Kind uint8
+
+const (
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, Frame.
+	KindLinkFrame Kind = iota + 1
+	// KindUnicast is a tunnelled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
+	// IsRedirected, Sender, EchoToken, Frame.
+	KindUnicast
+	// KindBroadcast is a tunnelled frame for the racks that it names: VNI, Ingress, SourceRack,
+	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
+	KindBroadcast
+	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken.
+	KindEchoRequest
+	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
+	KindEchoReply
+	// KindProbeRelay passes a probe reply to the sibling switch that probed: Sender, Rack, VNI, Frame.
+	KindProbeRelay
+	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Announcements.
+	KindAnnouncements
+	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
+	KindVerdicts
+)
+
+const (
+	// MaxDatagramSize is the largest UDP payload that an IPv4 MTU of 1500 carries unfragmented.
+	MaxDatagramSize = 1472
+	// MaxBroadcastRacks bounds Packet.Racks.
+	MaxBroadcastRacks = 8
+	// MaxHeaderSize is the size of the largest encapsulation.
+	MaxHeaderSize = broadcastHeaderSize + 4*MaxBroadcastRacks
+	// MaxFrameSize is the largest Ethernet frame that fits MaxDatagramSize in every encapsulation.
+	// Decode accepts longer frames, so that the receiver can count them separately.
+	MaxFrameSize = MaxDatagramSize - MaxHeaderSize
+)
+
+const (
+	formatVersion = 1
+	optionClass   = 0xff45
+
+	geneveControl  = 0x80
+	geneveCritical = 0x40
+	optionCritical = 0x80
+
+	protocolEthernet = 0x6558
+	protocolControl  = 0x88b5
+
+	flagManaged    = 0x01
+	flagRedirected = 0x02
+	flagForced     = 0x04
+
+	geneveHeaderSize = 8
+	// prefixSize covers the Geneve header, the option header, the format version and the flags.
+	prefixSize          = geneveHeaderSize + 4 + 4
+	linkHeaderSize      = prefixSize + 4
+	broadcastHeaderSize = prefixSize + 20
+)
+
+// headerSizes is the header size of each kind. KindBroadcast adds 4 bytes for each rack.
+var headerSizes = [...]int{
+	KindLinkFrame:     linkHeaderSize,
+	KindUnicast:       prefixSize + 32,
+	KindBroadcast:     broadcastHeaderSize,
+	KindEchoRequest:   prefixSize + 12,
+	KindEchoReply:     prefixSize + 12,
+	KindProbeRelay:    prefixSize + 8,
+	KindAnnouncements: linkHeaderSize,
+	KindVerdicts:      linkHeaderSize,
+}
+
+// HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
+func (kind Kind) HasFrame() bool { return kind <= KindBroadcast || kind == KindProbeRelay }
+
+// The errors of Decode.
+var (
+	ErrLength  = errors.New("packet: a length does not match the datagram or its kind")
+	ErrHeader  = errors.New("packet: expected a Geneve version 0 header with one option of class 0xff45")
+	ErrVersion = errors.New("packet: format version is not 1")
+	ErrKind    = errors.New("packet: unknown option type")
+	ErrValue   = errors.New("packet: a VNI, rack ID, MAC address or sequence number is out of range")
+)
+
+// Packet is one datagram. Each Kind lists the fields that it uses. Append ignores the other fields
+// and Decode zeroes them, keeping the capacity of the slices.
+type Packet struct {
+	Kind Kind
+	// IsManaged marks a frame that a managed VM sent. A switch never numbers such a VM.
+	IsManaged bool
+	// IsRedirected marks a packet that must not be tunnelled again.
+	IsRedirected bool
+	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
+	IsForced bool
+	VNI      fabric.VNI
+	// Rack is the rack of the link, or the destination of KindUnicast.
+	Rack       fabric.RackID
+	SourceRack fabric.RackID
+	// Ingress is the switch that received the frame from SourceRack.
+	Ingress fabric.RouterID
+	// Sender is the switch that sent this datagram.
+	Sender fabric.RouterID
+	// Sequence is the version of the destination's address record at the switch that chose Rack.
+	Sequence fabric.Sequence
+	// EchoToken in a tunnelled frame asks for a KindEchoReply to Sender, unless it is zero.
+	EchoToken uint64
+	// Frame aliases the payload given to Decode, and has at least EthernetHeaderSize bytes.
+	Frame []byte
+	// Racks holds 1 to MaxBroadcastRacks destinations.
+	Racks []fabric.RackID
+	// Announcements holds at most MaxAnnouncements entries.
+	Announcements []Announcement
+	// Verdicts holds at most MaxVerdicts entries.
+	Verdicts []Verdict
+}
+
+// Append appends the datagram of packet to buffer. To re-encapsulate a frame, Decode it, change
+// Kind and the fields of that kind, and Append it to a reused buffer.
+func Append(buffer []byte, packet *Packet) []byte {
+	buffer = appendPrefix(buffer, packet)
+	switch packet.Kind {
+	case KindLinkFrame:
+		buffer = appendUint32(buffer, packet.Rack)
+	case KindUnicast:
+		buffer = appendUint32(appendTunnelFields(buffer, packet), packet.Rack)
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.Sequence))
+	case KindBroadcast:
+		buffer = appendTunnelFields(buffer, packet)
+		for _, rack := range packet.Racks {
+			buffer = appendUint32(buffer, rack)
+		}
+	case KindProbeRelay:
+		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
+	case KindEchoRequest, KindEchoReply:
+		return appendEchoFields(buffer, packet)
+	case KindAnnouncements:
+		return appendAnnouncements(appendUint32(buffer, packet.Rack), packet.Announcements)
+	case KindVerdicts:
+		return appendVerdicts(appendUint32(buffer, packet.Rack), packet.Verdicts)
+	}
+	return append(buffer, packet.Frame...)
+}
+
+func appendPrefix(buffer []byte, packet *Packet) []byte {
+	headerSize := headerSizes[packet.Kind]
+	if packet.Kind == KindBroadcast {
+		headerSize += 4 * len(packet.Racks)
+	}
+	optionWords := uint64(headerSize-geneveHeaderSize) / 4
+	geneve := optionWords<<56 | (geneveControl|geneveCritical)<<48 | protocolControl<<32
+	if packet.Kind.HasFrame() {
+		geneve = optionWords<<56 | geneveCritical<<48 | protocolEthernet<<32 | uint64(packet.VNI&fabric.MaxVNI)<<8
+	}
+	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRedirected, flagRedirected) |
+		selectFlag(packet.IsForced, flagForced)
+	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
+		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
+}
+
+// getFlagMask returns the flags that kind defines.
+func getFlagMask(kind Kind) byte {
+	return [len(headerSizes)]byte{
+		KindLinkFrame: flagManaged, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+	}[kind]
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func appendUint32[T ~uint32](buffer []byte, value T) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(value))
+}
+
+func appendTunnelFields(buffer []byte, packet *Packet) []byte {
+	return appendEchoFields(appendUint32(appendUint32(buffer, packet.Ingress), packet.SourceRack), packet)
+}
+
+func appendEchoFields(buffer []byte, packet *Packet) []byte {
+	return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Sender), packet.EchoToken)
+}
+
+// Decode parses payload into packet. After an error the contents of packet are unspecified.
+// Every VNI, rack ID and sequence number of an accepted packet is in its valid range.
+func Decode(payload []byte, packet *Packet) error {
+	headerSize, err := decodePrefix(payload, packet)
+	if err != nil {
+		return err
+	}
+	fields, body := payload[prefixSize:headerSize], payload[headerSize:]
+	if packet.Kind.HasFrame() {
+		packet.VNI, packet.Frame = fabric.VNI(binary.BigEndian.Uint32(payload[4:])>>8), body
+		if len(body) < EthernetHeaderSize {
+			return ErrLength
+		}
+		if packet.VNI == 0 {
+			return ErrValue
+		}
+	}
+	isValid := true
+	switch packet.Kind {
+	case KindLinkFrame:
+		isValid = decodeRack(fields, &packet.Rack)
+	case KindUnicast:
+		packet.Sequence = fabric.Sequence(binary.BigEndian.Uint64(fields[24:]))
+		isValid = decodeTunnelFields(fields, packet) && decodeRack(fields[20:], &packet.Rack) &&
+			packet.Sequence <= fabric.MaxSequence
+	case KindBroadcast:
+		isValid = decodeTunnelFields(fields, packet)
+		for racks := fields[20:]; isValid && len(racks) > 0; racks = racks[4:] {
+			packet.Racks = append(packet.Racks, fabric.NoRack)
+			isValid = decodeRack(racks, &packet.Racks[len(packet.Racks)-1])
+		}
+	case KindProbeRelay:
+		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
+		isValid = decodeRack(fields[4:], &packet.Rack)
+	case KindEchoRequest, KindEchoReply:
+		decodeEchoFields(fields, packet)
+	case KindAnnouncements:
+		isValid, err = decodeRack(fields, &packet.Rack), decodeAnnouncements(body, packet)
+	case KindVerdicts:
+		isValid, err = decodeRack(fields, &packet.Rack), decodeVerdicts(body, packet)
+	}
+	if !isValid {
+		return ErrValue
+	}
+	return err
+}
+
+// decodePrefix resets packet, sets its kind and flags, and returns the size of the whole header.
+func decodePrefix(payload []byte, packet *Packet) (int, error) {
+	if len(payload) < prefixSize {
+		return 0, ErrLength
+	}
+	optionWords := payload[0]
+	if optionWords>>6 != 0 || binary.BigEndian.Uint16(payload[8:]) != optionClass || payload[11]&0x1f != optionWords-1 {
+		return 0, ErrHeader
+	}
+	if payload[12] != formatVersion {
+		return 0, ErrVersion
+	}
+	kind := Kind(payload[10] ^ optionCritical)
+	if kind < KindLinkFrame || kind > KindVerdicts {
+		return 0, ErrKind
+	}
+	if kind.HasFrame() != (binary.BigEndian.Uint16(payload[2:]) == protocolEthernet) {
+		return 0, ErrHeader
+	}
+	headerSize := geneveHeaderSize + 4*int(optionWords)
+	isSizeValid := headerSize == headerSizes[kind]
+	if kind == KindBroadcast {
+		isSizeValid = headerSize > broadcastHeaderSize && headerSize <= MaxHeaderSize
+	}
+	if !isSizeValid || headerSize > len(payload) {
+		return 0, ErrLength
+	}
+	flags := payload[13] & getFlagMask(kind)
+	packet.Kind = kind
+	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
+	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
+	packet.Sequence, packet.EchoToken, packet.Frame = 0, 0, nil
+	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
+	return headerSize, nil
+}
+
+func decodeRack(field []byte, rack *fabric.RackID) (isValid bool) {
+	*rack = fabric.RackID(binary.BigEndian.Uint32(field))
+	return *rack != fabric.NoRack && *rack <= fabric.MaxRackID
+}
+
+func decodeTunnelFields(fields []byte, packet *Packet) (isValid bool) {
+	packet.Ingress = fabric.RouterID(binary.BigEndian.Uint32(fields))
+	decodeEchoFields(fields[8:], packet)
+	return decodeRack(fields[4:], &packet.SourceRack)
+}
+
+func decodeEchoFields(fields []byte, packet *Packet) {
+	packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
+	packet.EchoToken = binary.BigEndian.Uint64(fields[4:])
+}
