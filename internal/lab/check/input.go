@@ -1,0 +1,66 @@
+// Package check decides whether a recorded run kept the promises. It works from the lab's ground
+// truth and the history logs, and shares no protocol logic with the nodes. docs/checker.md lists
+// its rules.
+package check
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+)
+
+// Input is one recorded run.
+type Input struct {
+	Truth *Truth
+	Run   *history.Run
+	// Logs holds every incarnation of every process, in any order.
+	Logs []history.Log
+}
+
+// Truth is the fabric as the lab built it, and where its VMs really were.
+type Truth struct {
+	Switches   []Node
+	Reflectors []Node
+	Racks      []Rack
+	// VMs has one entry per address, including those that are created during the load.
+	VMs []VM
+	// Events is in order of time.
+	Events         []Event
+	IsImportAll    bool
+	AddressTimeout time.Duration
+	SiteRTT        time.Duration
+}
+
+// Node is a switch or a reflector.
+type Node struct {
+	ID   fabric.RouterID
+	Name string
+	Site fabric.SiteID
+	// Reflectors lists the configured sessions of a switch. Reflectors form a full mesh.
+	Reflectors []fabric.RouterID
+}
+
+// Rack is one Ethernet segment.
+type Rack struct {
+	ID       fabric.RackID
+	Switches []fabric.RouterID
+}
+
+// VM is one address.
+type VM struct {
+	Key fabric.Key
+	// Rack is the location before the load, or fabric.NoRack for a VM that an Event creates.
+	Rack      fabric.RackID
+	IsManaged bool
+}
+
+// Event is the move, creation or deletion of a VM.
+type Event struct {
+	// At is the scheduled time, counted from Run.LoadStart.
+	At time.Duration
+	// VM is an index into Truth.VMs.
+	VM int
+	// Rack is the new location, or fabric.NoRack for a deletion.
+	Rack fabric.RackID
+}

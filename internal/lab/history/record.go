@@ -1,0 +1,133 @@
+// Package history records what the processes of a lab did, for the checker. Each process
+// incarnation writes one binary log, and the lab adds one Run.
+package history
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// A log is a header followed by little-endian records of one or two 16-byte slots:
+//
+//	slot 0: kind (8 bits) | flag (8) | MAC (48)   VNI or node (32) | rack (32)
+//	slot 1: packet ID or checksum (64)            node (32) | count or source rack (32)
+//
+// The kind byte is stored last and is never zero, so a killed writer leaves only complete records,
+// followed by zeros. A time record applies to the records after it.
+const (
+	formatMagic   = "EVPNHIST"
+	formatVersion = 1
+	headerSize    = 32
+	slotSize      = 16
+	maxRecordSize = 2 * slotSize
+)
+
+// Role is the kind of process that wrote a log.
+type Role uint8
+
+// The roles.
+const (
+	RoleSwitch Role = iota + 1
+	RoleReflector
+	RoleRack
+)
+
+// Header identifies the writer of a log.
+type Header struct {
+	Role Role
+	// Node is the router ID of a switch or reflector. For a rack process it is any number that no
+	// other rack process uses.
+	Node fabric.RouterID
+	// Incarnation is the number of earlier processes of the same node.
+	Incarnation uint32
+	StartedAt   fabric.Instant
+}
+
+// Kind is the type of a record. Each comment lists the fields of Record that the kind sets.
+type Kind uint8
+
+// Kinds of one slot.
+const (
+	kindTime Kind = iota + 1
+	kindPadding
+	kindClose
+	kindOverflow
+	// KindAddress sets Key and Rack.
+	KindAddress
+	// KindSegment sets Key.VNI, and Flag to a node.SegmentState.
+	KindSegment
+	// KindConfirmation sets Key and Rack.
+	KindConfirmation
+	// KindAdvertisement sets Key, Rack, and Flag to 1 for a withdrawal.
+	KindAdvertisement
+	// KindAcknowledgement sets Key and Rack.
+	KindAcknowledgement
+	// KindServing sets Flag to 1 if the node is serving.
+	KindServing
+	// KindNextHop sets Rack, Node, and Flag to 1 if the attachment is used.
+	KindNextHop
+	// KindDetection sets Rack, Node, and Flag to a node.DetectionKind.
+	KindDetection
+
+	// The remaining kinds have two slots.
+
+	// KindSegmentDigest sets Key.VNI, Digest, and Flag to a node.SegmentState.
+	KindSegmentDigest
+	// KindCheckpoint follows the KindSegmentDigest records of a checkpoint. Digest covers next hops.
+	KindCheckpoint
+	// KindUnicast sets Rack, Node (the next hop), and for a test packet Packet and Key.
+	KindUnicast
+	// KindDrop sets Packet, Key, SourceRack, and Flag to a node.DropReason.
+	KindDrop
+	// KindLoop sets Packet, Key and SourceRack.
+	KindLoop
+	// KindSent sets Packet, Key, Rack, Node (the link's switch, or 0) and Flag (FlagProbe).
+	KindSent
+	// KindReceived sets Packet, Key (with the VNI on the link), Rack, Node (the link's switch),
+	// SourceRack and Flag (FlagProbe, FlagDelivered).
+	KindReceived
+	kindCount
+)
+
+// Bits of Record.Flag in KindSent and KindReceived.
+const (
+	FlagProbe uint8 = 1 << iota
+	FlagDelivered
+)
+
+// Record is one decoded record. In the record of a packet, Key is the destination.
+type Record struct {
+	Time       fabric.Instant
+	Key        fabric.Key
+	Rack       fabric.RackID
+	SourceRack fabric.RackID
+	Node       fabric.RouterID
+	Packet     PacketID
+	Digest     Digest
+	Kind       Kind
+	Flag       uint8
+}
+
+// Digest summarizes a set of (value, rack) pairs independently of their order.
+type Digest struct {
+	Count    uint32
+	Checksum uint64
+}
+
+// Add inserts a pair. value is a MAC, or the router ID of a next hop.
+func (digest *Digest) Add(value uint64, rack fabric.RackID) {
+	digest.Count++
+	digest.Checksum += hashPair(value, rack)
+}
+
+// Remove is the inverse of Add.
+func (digest *Digest) Remove(value uint64, rack fabric.RackID) {
+	digest.Count--
+	digest.Checksum -= hashPair(value, rack)
+}
+
+// hashPair is not linear, so that two addresses with exchanged racks change the sum.
+func hashPair(value uint64, rack fabric.RackID) uint64 {
+	hash := (value + uint64(rack)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	hash = (hash ^ hash>>32) * 0x94d049bb133111eb
+	return hash ^ hash>>29
+}

@@ -1,0 +1,183 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const logExtension = ".history"
+
+// Recorder writes the log of one process incarnation. It is not safe for concurrent use.
+type Recorder struct {
+	writer
+	header Header
+	// isLoggingTable is false during a node's first startup, when the reference fabric loads 1.08
+	// billion entries. The first checkpoint stands for them.
+	isLoggingTable bool
+}
+
+var _ node.Observer = (*Recorder)(nil)
+
+// CreateRecorder creates directory/name.N.history, where N is the first unused incarnation.
+func CreateRecorder(directory, name string, role Role, id fabric.RouterID, now fabric.Instant) (*Recorder, error) {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return nil, fmt.Errorf("create history directory: %w", err)
+	}
+	for incarnation := uint32(0); ; incarnation++ {
+		path := filepath.Join(directory, fmt.Sprintf("%s.%d%s", name, incarnation, logExtension))
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+		if errors.Is(err, fs.ErrExist) {
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("create history log: %w", err)
+		}
+		window, err := mapWindow(file, 0)
+		if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		return newRecorder(writer{file: file, window: window}, Header{role, id, incarnation, now}), nil
+	}
+}
+
+// NewMemoryRecorder returns a Recorder whose log stays in memory, for GetLog.
+func NewMemoryRecorder(header Header) *Recorder {
+	return newRecorder(writer{window: make([]byte, initialMemorySize)}, header)
+}
+
+func newRecorder(output writer, header Header) *Recorder {
+	recorder := &Recorder{writer: output, header: header, isLoggingTable: header.Incarnation > 0}
+	recorder.writeHeader(header)
+	return recorder
+}
+
+// GetLog returns the log of a Recorder from NewMemoryRecorder. It is valid until the next record.
+func (r *Recorder) GetLog() Log {
+	name := fmt.Sprintf("%v.%d", r.header.Node, r.header.Incarnation)
+	return Log{Header: r.header, Name: name, records: r.window[headerSize:]}
+}
+
+// Close ends the log and returns the errors of all writes. A log is also complete without Close.
+func (r *Recorder) Close() error { return r.close() }
+
+// Checkpoint records a digest of each tenant segment and of the next hops, scanned from table, and
+// turns on the logging of table changes.
+func (r *Recorder) Checkpoint(now fabric.Instant, table node.TableReader) {
+	r.isLoggingTable = true
+	var digest Digest
+	addAddress := func(mac fabric.MAC, rack fabric.RackID) { digest.Add(uint64(mac), rack) }
+	table.VisitSegments(func(vni fabric.VNI, state node.SegmentState) {
+		digest = Digest{}
+		table.VisitAddresses(vni, addAddress)
+		r.writeLong(&Record{Time: now, Kind: KindSegmentDigest, Flag: uint8(state), Key: fabric.Key{VNI: vni}, Digest: digest})
+	})
+	digest = Digest{}
+	table.VisitNextHops(func(rack fabric.RackID, nextHop fabric.RouterID) { digest.Add(uint64(nextHop), rack) })
+	r.writeLong(&Record{Time: now, Kind: KindCheckpoint, Digest: digest})
+}
+
+func (r *Recorder) writeTableRecord(now fabric.Instant, kind Kind, flag uint8, key fabric.Key, rack fabric.RackID) {
+	if r.isLoggingTable {
+		r.writeShort(now, kind, flag, key.MAC, uint32(key.VNI), rack)
+	}
+}
+
+// ObserveAddress implements node.Observer.
+func (r *Recorder) ObserveAddress(now fabric.Instant, key fabric.Key, rack fabric.RackID) {
+	r.writeTableRecord(now, KindAddress, 0, key, rack)
+}
+
+// ObserveSegment implements node.Observer.
+func (r *Recorder) ObserveSegment(now fabric.Instant, vni fabric.VNI, state node.SegmentState) {
+	r.writeTableRecord(now, KindSegment, uint8(state), fabric.Key{VNI: vni}, fabric.NoRack)
+}
+
+// ObserveConfirmation implements node.Observer.
+func (r *Recorder) ObserveConfirmation(now fabric.Instant, key fabric.Key, rack fabric.RackID) {
+	r.writeTableRecord(now, KindConfirmation, 0, key, rack)
+}
+
+// ObserveAdvertisement implements node.Observer.
+func (r *Recorder) ObserveAdvertisement(now fabric.Instant, key fabric.Key, rack fabric.RackID, isWithdrawal bool) {
+	r.writeTableRecord(now, KindAdvertisement, encodeBool(isWithdrawal), key, rack)
+}
+
+// ObserveAcknowledgement implements node.Observer.
+func (r *Recorder) ObserveAcknowledgement(now fabric.Instant, key fabric.Key, rack fabric.RackID) {
+	r.writeTableRecord(now, KindAcknowledgement, 0, key, rack)
+}
+
+// ObserveNextHop implements node.Observer.
+func (r *Recorder) ObserveNextHop(now fabric.Instant, rack fabric.RackID, nextHop fabric.RouterID, isUsed bool) {
+	if r.isLoggingTable {
+		r.writeShort(now, KindNextHop, encodeBool(isUsed), 0, uint32(nextHop), rack)
+	}
+}
+
+// ObserveServing implements node.Observer.
+func (r *Recorder) ObserveServing(now fabric.Instant, isServing bool) {
+	r.writeShort(now, KindServing, encodeBool(isServing), 0, 0, fabric.NoRack)
+}
+
+// ObserveDetection implements node.Observer.
+func (r *Recorder) ObserveDetection(now fabric.Instant, detection node.Detection) {
+	r.writeShort(now, KindDetection, uint8(detection.Kind), 0, uint32(detection.Peer), detection.Rack)
+}
+
+// ObserveFrame implements node.Observer. It adds this switch to the path of a test packet.
+func (r *Recorder) ObserveFrame(now fabric.Instant, frame []byte) {
+	if payload := findPayload(frame); payload != nil && !appendHop(payload, r.header.Node) {
+		record, _ := newPacketRecord(now, KindLoop, frame)
+		r.writeLong(&record)
+	}
+}
+
+// ObserveUnicast implements node.Observer.
+func (r *Recorder) ObserveUnicast(now fabric.Instant, frame []byte, rack fabric.RackID, nextHop fabric.RouterID) {
+	if record, _ := newPacketRecord(now, KindUnicast, frame); r.isLoggingTable {
+		record.Rack, record.Node = rack, nextHop
+		r.writeLong(&record)
+	}
+}
+
+// ObserveDrop implements node.Observer.
+func (r *Recorder) ObserveDrop(now fabric.Instant, frame []byte, reason node.DropReason) {
+	if record, isTestPacket := newPacketRecord(now, KindDrop, frame); isTestPacket {
+		record.Flag = uint8(reason)
+		r.writeLong(&record)
+	}
+}
+
+// ObserveSent records that a rack sent frame on its link to linkSwitch, which is 0 if the rack had
+// no usable link. Frames other than test packets are ignored.
+func (r *Recorder) ObserveSent(now fabric.Instant, frame []byte, linkSwitch fabric.RouterID) {
+	if record, isTestPacket := newPacketRecord(now, KindSent, frame); isTestPacket {
+		record.Rack, record.Node = record.SourceRack, linkSwitch
+		r.writeLong(&record)
+	}
+}
+
+// ObserveReceived records, before any filtering, that frame arrived at rack on its link to
+// linkSwitch, tagged with vni. isDelivered tells whether a VM of vni on the rack accepts the frame.
+// Frames other than test packets are ignored.
+func (r *Recorder) ObserveReceived(now fabric.Instant, frame []byte, rack fabric.RackID, linkSwitch fabric.RouterID, vni fabric.VNI, isDelivered bool) {
+	if record, isTestPacket := newPacketRecord(now, KindReceived, frame); isTestPacket {
+		record.Rack, record.Node, record.Key.VNI = rack, linkSwitch, vni
+		record.Flag |= FlagDelivered * encodeBool(isDelivered)
+		r.writeLong(&record)
+	}
+}
+
+func newPacketRecord(now fabric.Instant, kind Kind, frame []byte) (Record, bool) {
+	packet, isTestPacket := ParsePacket(frame)
+	return Record{
+		Time: now, Kind: kind, Flag: FlagProbe * encodeBool(packet.IsProbe), Packet: packet.ID,
+		Key: fabric.Key{VNI: packet.VNI, MAC: packet.Destination}, SourceRack: packet.SourceRack,
+	}, isTestPacket
+}

@@ -1,0 +1,149 @@
+// Package report defines the result of a lab run, as JSON and as a readable verdict.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+
+	"bilvane.example/evpn/internal/lab/history"
+)
+
+// Report is the result of checking one run. docs/lab.md describes its keys.
+type Report struct {
+	Processes        history.ProcessCounts `json:"processes"`
+	Addresses        int                   `json:"addresses"`
+	StartupSeconds   float64               `json:"startup_s"`
+	Move             Distribution          `json:"move_ms"`
+	MoveDuringResync Distribution          `json:"move_during_resync_ms"`
+	MoveWithJoin     Distribution          `json:"move_with_join_ms"`
+	Withdrawal       Distribution          `json:"withdrawal_ms"`
+	Outage           Distribution          `json:"outage_ms"`
+	BroadcastGap     Distribution          `json:"broadcast_gap_ms"`
+	Resync           Distribution          `json:"resync_s"`
+	Faults           []Fault               `json:"faults"`
+	Exempted         map[string]int        `json:"exempted"`
+	Packets          Packets               `json:"packets"`
+	SwitchRSS        Distribution          `json:"switch_rss_mb"`
+	ReflectorRSS     Distribution          `json:"reflector_rss_mb"`
+	CPUCores         float64               `json:"cpu_cores"`
+	FalseDetections  int                   `json:"false_detections"`
+	Violations       map[Violation]int     `json:"violations"`
+
+	// Examples holds the earliest few instances of each violation and of FalseDetection.
+	Examples map[Violation][]Example `json:"examples"`
+	// Slowest holds the worst few samples of a distribution, by its key.
+	Slowest   map[string][]Example     `json:"slowest"`
+	Resources []history.ResourceSample `json:"resources,omitempty"`
+}
+
+// Violation is the name of a violation counter.
+type Violation string
+
+// The violation counters.
+const (
+	Loops                  Violation = "loops"
+	Duplicates             Violation = "duplicates"
+	Echoes                 Violation = "echoes"
+	LateBroadcasts         Violation = "late_broadcasts"
+	LateWithdrawals        Violation = "late_withdrawals"
+	LateFailovers          Violation = "late_failovers"
+	LateMoves              Violation = "late_moves"
+	StaleOverrides         Violation = "stale_overrides"
+	LostAddresses          Violation = "lost_addresses"
+	IsolatedAdvertisements Violation = "isolated_advertisements"
+	IsolatedDrops          Violation = "isolated_drops"
+	TenantLeaks            Violation = "tenant_leaks"
+	FinalMismatches        Violation = "final_mismatches"
+)
+
+// FalseDetection is a key of Report.Examples only. It breaks no promise.
+const FalseDetection Violation = "false_detections"
+
+// Example describes one violation or sample.
+type Example struct {
+	// Seconds counts from the start of the load.
+	Seconds  float64  `json:"time_s"`
+	Summary  string   `json:"summary"`
+	Timeline []string `json:"timeline,omitempty"`
+}
+
+// Fault is one injected fault and its own figures. A figure is nil if the fault has no sample of it.
+type Fault struct {
+	Action  string   `json:"action"`
+	Targets []string `json:"targets"`
+	// Seconds and UndoneSeconds count from the start of the load.
+	Seconds       float64  `json:"time_s"`
+	UndoneSeconds *float64 `json:"undone_s,omitempty"`
+	Detection     *float64 `json:"detection_ms,omitempty"`
+	Withdrawal    *float64 `json:"withdrawal_ms,omitempty"`
+	Outage        *float64 `json:"outage_ms,omitempty"`
+	BroadcastGap  *float64 `json:"broadcast_gap_ms,omitempty"`
+	Resync        *float64 `json:"resync_s,omitempty"`
+}
+
+// Packets counts test packets. A broadcast is expected and delivered once per rack.
+type Packets struct {
+	UnicastSent        int `json:"unicast_sent"`
+	UnicastDelivered   int `json:"unicast_delivered"`
+	BroadcastSent      int `json:"broadcast_sent"`
+	BroadcastExpected  int `json:"broadcast_expected"`
+	BroadcastDelivered int `json:"broadcast_delivered"`
+}
+
+// Distribution summarizes samples by nearest rank.
+type Distribution struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// NewDistribution summarizes samples, to three decimal places.
+func NewDistribution(samples []float64) Distribution {
+	if len(samples) == 0 {
+		return Distribution{}
+	}
+	sorted := slices.Sorted(slices.Values(samples))
+	getPercentile := func(percent int) float64 {
+		return math.Round(sorted[(len(sorted)*percent+99)/100-1]*1000) / 1000
+	}
+	return Distribution{Count: len(sorted), P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+}
+
+// New returns a Report in which every violation counter is present and zero.
+func New() *Report {
+	report := &Report{
+		Faults: []Fault{}, Exempted: map[string]int{}, Violations: map[Violation]int{},
+		Examples: map[Violation][]Example{}, Slowest: map[string][]Example{},
+	}
+	for _, promise := range promises {
+		for _, violation := range promise.violations {
+			report.Violations[violation] = 0
+		}
+	}
+	return report
+}
+
+// CountViolations returns the sum of all violation counters.
+func (report *Report) CountViolations() int {
+	total := 0
+	for _, count := range report.Violations {
+		total += count
+	}
+	return total
+}
+
+// WriteFile saves report as JSON.
+func (report *Report) WriteFile(path string) error {
+	data, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode report: %w", err)
+	}
+	if err := os.WriteFile(path, append(data, '\n'), 0o644); err != nil {
+		return fmt.Errorf("write report: %w", err)
+	}
+	return nil
+}

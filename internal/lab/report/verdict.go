@@ -1,0 +1,93 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// printedExampleCount limits the examples per counter in the verdict. The JSON has more.
+const printedExampleCount = 3
+
+var promises = []struct {
+	title      string
+	violations []Violation
+}{
+	{"1. No loop, no duplicate", []Violation{Loops, Duplicates, Echoes, LateBroadcasts}},
+	{"2. Failover in 500 ms", []Violation{LateWithdrawals, LateFailovers}},
+	{"3. Moves in 1 s, in order", []Violation{LateMoves, StaleOverrides}},
+	{"4. Durability", []Violation{LostAddresses}},
+	{"5. Isolation", []Violation{IsolatedAdvertisements, IsolatedDrops}},
+	{"Tenant isolation", []Violation{TenantLeaks}},
+	{"Convergence", []Violation{FinalMismatches}},
+}
+
+// FormatVerdict returns examples of each violation, the figures, and one line per promise.
+func (report *Report) FormatVerdict() string {
+	lines := append(report.formatExamples(), report.formatFigures()...)
+	lines = append(lines, "")
+	for _, promise := range promises {
+		verdict := "kept"
+		var counters []string
+		for _, violation := range promise.violations {
+			counters = append(counters, fmt.Sprintf("%s %d", violation, report.Violations[violation]))
+			if report.Violations[violation] > 0 {
+				verdict = "VIOLATED"
+			}
+		}
+		lines = append(lines, fmt.Sprintf("%-26s %-9s %s", promise.title, verdict, strings.Join(counters, ", ")))
+	}
+	conclusion := "PASS: every promise was kept."
+	if count := report.CountViolations(); count > 0 {
+		conclusion = fmt.Sprintf("FAIL: violation count is %d.", count)
+	}
+	return strings.Join(append(lines, "", conclusion, ""), "\n")
+}
+
+func (report *Report) formatExamples() (lines []string) {
+	for _, promise := range promises {
+		for _, violation := range promise.violations {
+			examples := report.Examples[violation]
+			for _, example := range examples[:min(len(examples), printedExampleCount)] {
+				lines = append(lines, fmt.Sprintf("%s at %.4f s: %s", violation, example.Seconds, example.Summary))
+				for _, entry := range example.Timeline {
+					lines = append(lines, "    "+entry)
+				}
+				lines = append(lines, "")
+			}
+		}
+	}
+	return lines
+}
+
+func (report *Report) formatFigures() []string {
+	processes, packets := report.Processes, report.Packets
+	lines := []string{
+		fmt.Sprintf("%d switches, %d reflectors, %d rack processes, %d addresses; startup %.1f s; %d faults",
+			processes.Switch, processes.Reflector, processes.Rack, report.Addresses, report.StartupSeconds, len(report.Faults)),
+		"",
+		fmt.Sprintf("%-22s %8s %9s %9s %9s", "", "count", "p50", "p99", "max"),
+	}
+	for _, row := range []struct {
+		key string
+		Distribution
+	}{
+		{"move_ms", report.Move}, {"move_during_resync_ms", report.MoveDuringResync},
+		{"move_with_join_ms", report.MoveWithJoin}, {"withdrawal_ms", report.Withdrawal},
+		{"outage_ms", report.Outage}, {"broadcast_gap_ms", report.BroadcastGap}, {"resync_s", report.Resync},
+		{"switch_rss_mb", report.SwitchRSS}, {"reflector_rss_mb", report.ReflectorRSS},
+	} {
+		if row.Count > 0 {
+			lines = append(lines, fmt.Sprintf("%-22s %8d %9.2f %9.2f %9.2f", row.key, row.Count, row.P50, row.P99, row.Max))
+		}
+	}
+	lines = append(lines, "",
+		fmt.Sprintf("unicast delivered %d of %d; broadcast copies delivered %d of %d",
+			packets.UnicastDelivered, packets.UnicastSent, packets.BroadcastDelivered, packets.BroadcastExpected),
+		fmt.Sprintf("false detections %d; CPU %.1f cores", report.FalseDetections, report.CPUCores))
+	for _, reason := range slices.Sorted(maps.Keys(report.Exempted)) {
+		lines = append(lines, fmt.Sprintf("exempted: %s %d", reason, report.Exempted[reason]))
+	}
+	return lines
+}
