@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	// attachmentRoutesLength covers a type 1 route and a type 4 route with an IPv4 originator.
+	attachmentRoutesLength = 27 + 25
+	// A parallel entry is sequence(8) endpoint(6) state(1).
+	attachmentEntryLength = 15
+	maxAttachmentCount    = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
+)
+
+func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment) []byte {
+	for records := range slices.Chunk(all, maxAttachmentCount) {
+		start := len(buffer)
+		buffer = bgp.BeginReach(buffer, bgp.FamilyEVPN, encoder.nextHop[:])
+		for _, record := range records {
+			buffer = appendAttachmentRoutes(buffer, record.Rack, record.Switch)
+		}
+		buffer = beginParallel(buffer, start, encoder.routeAttributes, kindAttachments, len(records)*attachmentEntryLength)
+		for _, record := range records {
+			buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.Sequence))
+			buffer = append(appendEndpoint(buffer, record.Endpoint), byte(record.State))
+		}
+		bgp.EndUpdate(buffer[start:])
+	}
+	return buffer
+}
+
+func appendAttachmentRoutes(buffer []byte, rack fabric.RackID, switchID fabric.RouterID) []byte {
+	route := bgp.Route{Type: bgp.RouteAutoDiscovery, RD: bgp.NewIPv4RD(uint32(switchID), 0), ESI: rack.ESI(), Tag: bgp.MaxEthernetTag}
+	buffer = route.AppendTo(buffer)
+	route.Type, route.IP = bgp.RouteEthernetSegment, fabric.IPv4(switchID).Addr()
+	return route.AppendTo(buffer)
+}
+
+func (decoder *Decoder) decodeAttachments(nlri, entries []byte) (Message, error) {
+	count := len(entries) / attachmentEntryLength
+	if len(entries)%attachmentEntryLength != 0 || len(nlri) != count*attachmentRoutesLength {
+		return nil, classifyRouteError(nlri, "attachment routes do not match their parallel attribute")
+	}
+	records := slices.Grow(decoder.attachments.Records[:0], count)[:count]
+	decoder.attachments.Records = records
+	var expected [attachmentRoutesLength]byte
+	for index := range records {
+		routes, entry := nlri[index*attachmentRoutesLength:][:attachmentRoutesLength], entries[index*attachmentEntryLength:]
+		record := fabric.Attachment{
+			Rack:     fabric.ESI(routes[10:]).RackID(),
+			Switch:   fabric.RouterID(binary.BigEndian.Uint32(routes[attachmentRoutesLength-4:])),
+			Sequence: fabric.Sequence(binary.BigEndian.Uint64(entry)),
+			Endpoint: decodeEndpoint(entry[8:]),
+			State:    fabric.LinkState(entry[14]),
+		}
+		if !bytes.Equal(routes, appendAttachmentRoutes(expected[:0], record.Rack, record.Switch)) {
+			return nil, classifyRouteError(nlri, "attachment is not a type 1 per-ES route and a type 4 route of one link")
+		}
+		if !isValidRack(record.Rack) || record.Switch == 0 || record.Sequence > fabric.MaxSequence || record.State > fabric.LinkUp {
+			return nil, newSkipError("attachment has rack %d, switch %s, sequence %d and state %d",
+				record.Rack, record.Switch, record.Sequence, uint8(record.State))
+		}
+		records[index] = record
+	}
+	return &decoder.attachments, nil
+}

@@ -1,0 +1,294 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// subtype is the first byte of a FABRIC message. Fields follow in the order of the message's
+// struct, and a list has a 2-byte count.
+type subtype uint8
+
+const (
+	subtypeHello subtype = iota + 1
+	subtypeStatus
+	subtypeFeedMode
+	subtypeRackSegments
+	subtypeSegmentsComplete
+	subtypeQuery
+	subtypeReplay
+	subtypeSignal
+	subtypeBarrier
+	subtypeBarrierAck
+	subtypeClockRequest
+	subtypeClockReply
+	subtypeAdjacency
+	subtypeReachability
+)
+
+// MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
+// never split, so a node must not have more racks or peers: the excess is not sent.
+const MaxListLength = maxPayloadLength / 4
+
+const keyLength = 9
+
+// writer appends FABRIC messages to a buffer.
+type writer struct {
+	buffer []byte
+	start  int
+}
+
+func (output writer) begin(kind subtype) writer {
+	return writer{buffer: append(bgp.BeginMessage(output.buffer, TypeFabric), byte(kind)), start: len(output.buffer)}
+}
+
+func (output writer) end() writer {
+	bgp.EndMessage(output.buffer[output.start:])
+	return output
+}
+
+func (output writer) putInteger(value uint64, size int) writer {
+	var octets [8]byte
+	binary.BigEndian.PutUint64(octets[:], value)
+	output.buffer = append(output.buffer, octets[8-size:]...)
+	return output
+}
+
+func (output writer) putBool(value bool) writer {
+	if value {
+		return output.putInteger(1, 1)
+	}
+	return output.putInteger(0, 1)
+}
+
+// putList writes at most limit elements, and returns the others.
+func putList[ID ~uint32](output writer, list []ID, limit int) (writer, []ID) {
+	count := min(len(list), limit)
+	output = output.putInteger(uint64(count), 2)
+	for _, id := range list[:count] {
+		output.buffer = binary.BigEndian.AppendUint32(output.buffer, uint32(id))
+	}
+	return output, list[count:]
+}
+
+func appendControl(buffer []byte, message Message) []byte {
+	output := writer{buffer: buffer}
+	switch message := message.(type) {
+	case *Hello:
+		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
+		output = output.putInteger(uint64(message.Horizon), 8)
+	case *Status:
+		output = output.begin(subtypeStatus).putBool(message.IsServing).
+			putInteger(uint64(message.Component), 4).putInteger(uint64(message.ComponentSize), 2).
+			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
+	case *FeedMode:
+		output = output.begin(subtypeFeedMode).putBool(message.IsActive)
+	case *Replay:
+		output = output.begin(subtypeReplay).putInteger(uint64(message.Since), 8)
+	case *Signal:
+		output = output.begin(subtypeSignal).putInteger(uint64(message.Kind), 1)
+	case *Barrier:
+		output = output.begin(subtypeBarrier).putInteger(message.ID, 8)
+	case *BarrierAck:
+		output = output.begin(subtypeBarrierAck).putInteger(message.ID, 8)
+	case *ClockRequest:
+		output = output.begin(subtypeClockRequest).putInteger(uint64(message.SentAt), 8)
+	case *ClockReply:
+		output = output.begin(subtypeClockReply).putInteger(uint64(message.SentAt), 8).
+			putInteger(uint64(message.Time), 8).putBool(message.IsEstablished)
+	case *Adjacency:
+		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).
+			putInteger(uint64(message.Sequence), 8).putInteger(uint64(message.VerifiedAt), 8)
+		output, _ = putList(output, message.Reflectors, MaxListLength)
+		output, _ = putList(output, message.Switches, max(0, MaxListLength-len(message.Reflectors)))
+	default:
+		return appendSplitControl(output, message).buffer
+	}
+	return output.end().buffer
+}
+
+// appendSplitControl encodes the messages whose lists may span several BGP messages.
+func appendSplitControl(output writer, message Message) writer {
+	switch message := message.(type) {
+	case *RackSegments:
+		for vnis, isFirst := message.VNIs, true; isFirst || len(vnis) > 0; isFirst = false {
+			output, vnis = putList(output.begin(subtypeRackSegments), vnis, MaxListLength)
+			output = output.putBool(message.IsFinal && len(vnis) == 0).end()
+		}
+	case *SegmentsComplete:
+		for vnis, isFirst := message.VNIs, true; isFirst || len(vnis) > 0; isFirst = false {
+			output, vnis = putList(output.begin(subtypeSegmentsComplete), vnis, MaxListLength)
+			output = output.end()
+		}
+	case *Query:
+		for keys, isFirst := message.Keys, true; isFirst || len(keys) > 0; isFirst = false {
+			count := min(len(keys), maxPayloadLength/keyLength)
+			output = output.begin(subtypeQuery).putInteger(uint64(count), 2)
+			for _, key := range keys[:count] {
+				output = output.putInteger(uint64(key.VNI), 3).putInteger(uint64(key.MAC), 6)
+			}
+			output, keys = output.end(), keys[count:]
+		}
+	case *Reachability:
+		for rest, isFirst := *message, true; isFirst || len(rest.Added)+len(rest.Removed) > 0; isFirst = false {
+			output, rest.Added = putList(output.begin(subtypeReachability), rest.Added, MaxListLength/2)
+			output, rest.Removed = putList(output, rest.Removed, MaxListLength/2)
+			output = output.end()
+		}
+	default:
+		panic("wire: a Message type has no encoding")
+	}
+	return output
+}
+
+// reader consumes a FABRIC message. After the first failure, its results are meaningless.
+type reader struct {
+	data      []byte
+	isInvalid bool
+}
+
+func (input *reader) require(condition bool) { input.isInvalid = input.isInvalid || !condition }
+
+func (input *reader) readInteger(size int) (value uint64) {
+	if input.require(len(input.data) >= size); input.isInvalid {
+		return 0
+	}
+	for _, octet := range input.data[:size] {
+		value = value<<8 | uint64(octet)
+	}
+	input.data = input.data[size:]
+	return value
+}
+
+func (input *reader) readBool() bool {
+	value := input.readInteger(1)
+	input.require(value <= 1)
+	return value == 1
+}
+
+func (input *reader) readTimestamp() fabric.Timestamp { return fabric.Timestamp(input.readInteger(8)) }
+
+func readList[ID ~uint32](input *reader, storage []ID, isValid func(ID) bool) []ID {
+	list := storage[:0]
+	for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
+		id := ID(input.readInteger(4))
+		input.require(isValid(id))
+		list = append(list, id)
+	}
+	return list
+}
+
+func isValidRouterID(id fabric.RouterID) bool { return id != 0 }
+
+// controlStorage holds the last decoded message of each type.
+type controlStorage struct {
+	hello            Hello
+	status           Status
+	feedMode         FeedMode
+	rackSegments     RackSegments
+	segmentsComplete SegmentsComplete
+	query            Query
+	replay           Replay
+	signal           Signal
+	barrier          Barrier
+	barrierAck       BarrierAck
+	clockRequest     ClockRequest
+	clockReply       ClockReply
+	adjacency        Adjacency
+	reachability     Reachability
+}
+
+func (storage *controlStorage) decode(body []byte) (Message, error) {
+	input := reader{data: body}
+	kind := subtype(input.readInteger(1))
+	message := storage.readFixed(&input, kind)
+	if message == nil {
+		message = storage.readLists(&input, kind)
+	}
+	if message == nil && !input.isInvalid {
+		return nil, nil
+	}
+	if input.isInvalid || len(input.data) > 0 {
+		return nil, &SkipError{Reason: fmt.Sprintf("FABRIC message of sub-type %d and length %d has an invalid field", kind, len(body))}
+	}
+	return message, nil
+}
+
+// readFixed returns nil unless kind is a message without a list.
+func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
+	switch kind {
+	case subtypeStatus:
+		status := &storage.status
+		status.IsServing = input.readBool()
+		status.Component, status.ComponentSize = fabric.RouterID(input.readInteger(4)), uint16(input.readInteger(2))
+		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
+		return status
+	case subtypeFeedMode:
+		storage.feedMode.IsActive = input.readBool()
+		return &storage.feedMode
+	case subtypeReplay:
+		storage.replay.Since = input.readTimestamp()
+		return &storage.replay
+	case subtypeSignal:
+		storage.signal.Kind = SignalKind(input.readInteger(1))
+		input.require(storage.signal.Kind != 0 && storage.signal.Kind < signalKindLimit)
+		return &storage.signal
+	case subtypeBarrier:
+		storage.barrier.ID = input.readInteger(8)
+		return &storage.barrier
+	case subtypeBarrierAck:
+		storage.barrierAck.ID = input.readInteger(8)
+		return &storage.barrierAck
+	case subtypeClockRequest:
+		storage.clockRequest.SentAt = fabric.Instant(input.readInteger(8))
+		return &storage.clockRequest
+	case subtypeClockReply:
+		reply := &storage.clockReply
+		reply.SentAt, reply.Time, reply.IsEstablished = fabric.Instant(input.readInteger(8)), input.readTimestamp(), input.readBool()
+		return reply
+	}
+	return nil
+}
+
+// readLists returns nil unless kind is a message with a list.
+func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
+	switch kind {
+	case subtypeHello:
+		hello := &storage.hello
+		hello.Racks, hello.Horizon = readList(input, hello.Racks, isValidRack), input.readTimestamp()
+		return hello
+	case subtypeRackSegments:
+		segments := &storage.rackSegments
+		segments.VNIs, segments.IsFinal = readList(input, segments.VNIs, isValidVNI), input.readBool()
+		return segments
+	case subtypeSegmentsComplete:
+		storage.segmentsComplete.VNIs = readList(input, storage.segmentsComplete.VNIs, isValidVNI)
+		return &storage.segmentsComplete
+	case subtypeQuery:
+		storage.query.Keys = storage.query.Keys[:0]
+		for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
+			key := fabric.Key{VNI: fabric.VNI(input.readInteger(3)), MAC: fabric.MAC(input.readInteger(6))}
+			input.require(isValidVNI(key.VNI) && !key.MAC.IsMulticast())
+			storage.query.Keys = append(storage.query.Keys, key)
+		}
+		return &storage.query
+	case subtypeAdjacency:
+		adjacency := &storage.adjacency
+		adjacency.Reflector, adjacency.Sequence = fabric.RouterID(input.readInteger(4)), fabric.Sequence(input.readInteger(8))
+		adjacency.VerifiedAt = input.readTimestamp()
+		adjacency.Reflectors = readList(input, adjacency.Reflectors, isValidRouterID)
+		adjacency.Switches = readList(input, adjacency.Switches, isValidRouterID)
+		input.require(isValidRouterID(adjacency.Reflector) && adjacency.Sequence <= fabric.MaxSequence &&
+			slices.IsSorted(adjacency.Reflectors) && slices.IsSorted(adjacency.Switches))
+		return adjacency
+	case subtypeReachability:
+		storage.reachability.Added = readList(input, storage.reachability.Added, isValidRouterID)
+		storage.reachability.Removed = readList(input, storage.reachability.Removed, isValidRouterID)
+		return &storage.reachability
+	}
+	return nil
+}
