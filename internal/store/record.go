@@ -1,0 +1,73 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// The first byte of a key selects its kind. All integers are big-endian.
+const (
+	// addressPrefix: VNI (4), MAC (6) -> sequence (8), rack (4), IP (4), mobility (4), withdrawn at (4).
+	addressPrefix = 'a'
+	// metadataPrefix: commit number (8) -> saved at (8), verified at (8), horizon (8).
+	// Commit n deletes the key of commit n-1, so a store that lost commits from the middle of its
+	// history, such as one of two write-ahead logs, has more than one.
+	metadataPrefix = 'm'
+	// originPrefix is the whole key of an empty value that only commit 1 writes. It exposes the
+	// loss of commits from the start of the history.
+	originPrefix = 'o'
+
+	addressKeySize    = 11
+	addressValueSize  = 24
+	metadataKeySize   = 9
+	metadataValueSize = 24
+)
+
+func appendAddressKey(data []byte, key fabric.Key) []byte {
+	return key.MAC.AppendTo(binary.BigEndian.AppendUint32(append(data, addressPrefix), uint32(key.VNI)))
+}
+
+func appendAddressValue(data []byte, address *fabric.Address) []byte {
+	data = binary.BigEndian.AppendUint64(data, uint64(address.Sequence))
+	data = binary.BigEndian.AppendUint32(data, uint32(address.Rack))
+	data = binary.BigEndian.AppendUint32(data, uint32(address.IP))
+	data = binary.BigEndian.AppendUint32(data, address.Mobility)
+	return binary.BigEndian.AppendUint32(data, address.WithdrawnAt)
+}
+
+func decodeAddress(key, value []byte) (fabric.Address, error) {
+	if len(key) != addressKeySize || len(value) != addressValueSize {
+		return fabric.Address{}, fmt.Errorf("invalid address record: key %x, value %x", key, value)
+	}
+	return fabric.Address{
+		Key:         fabric.Key{VNI: fabric.VNI(binary.BigEndian.Uint32(key[1:])), MAC: fabric.DecodeMAC(key[5:])},
+		Sequence:    fabric.Sequence(binary.BigEndian.Uint64(value)),
+		Rack:        fabric.RackID(binary.BigEndian.Uint32(value[8:])),
+		IP:          fabric.IPv4(binary.BigEndian.Uint32(value[12:])),
+		Mobility:    binary.BigEndian.Uint32(value[16:]),
+		WithdrawnAt: binary.BigEndian.Uint32(value[20:]),
+	}, nil
+}
+
+func encodeMetadataKey(commitNumber uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{metadataPrefix}, commitNumber)
+}
+
+func encodeMetadataValue(metadata node.StoreMetadata) []byte {
+	data := binary.BigEndian.AppendUint64(nil, uint64(metadata.SavedAt))
+	data = binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.VerifiedAt))
+	return binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.Horizon))
+}
+
+func decodeMetadata(key, value []byte) (commitNumber uint64, metadata node.StoreMetadata, err error) {
+	if len(key) != metadataKeySize || len(value) != metadataValueSize {
+		return 0, metadata, fmt.Errorf("invalid metadata record: key %x, value %x", key, value)
+	}
+	metadata.SavedAt = fabric.Timestamp(binary.BigEndian.Uint64(value))
+	metadata.Retention.VerifiedAt = fabric.Timestamp(binary.BigEndian.Uint64(value[8:]))
+	metadata.Retention.Horizon = fabric.Timestamp(binary.BigEndian.Uint64(value[16:]))
+	return binary.BigEndian.Uint64(key[1:]), metadata, nil
+}
