@@ -1,0 +1,185 @@
+package rack
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// Bulk announcing runs in steps. Its budgets are in units of one batched announcement on one link.
+const (
+	bulkStepInterval = 5 * time.Millisecond
+	datagramCost     = 8
+	hostStepBudget   = 500 * datagramCost
+	// rackStepBudget keeps one step's burst well inside the socket buffer of a single switch.
+	rackStepBudget = 64 * datagramCost
+)
+
+const (
+	firstRetryDelay = 100 * time.Millisecond
+	maxRetryDelay   = time.Second
+	// lastRetryRound is the first round whose delay is maxRetryDelay.
+	lastRetryRound = 4
+	// firstBulkRetryRound starts the backoff of bulk announcements at 400 ms. Their verdicts queue
+	// behind many others, and earlier retries would only lengthen that queue.
+	firstBulkRetryRound = 2
+)
+
+// roundDelays separates QEMU's announcement rounds, which are at 0, 50, 200, 450 and 800 ms.
+var roundDelays = [...]time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 350 * time.Millisecond}
+
+// HoldAnnouncements stops racks from announcing their VMs when they get a link, until AnnounceAll.
+// It does not affect AddVM or DeleteVM.
+func (host *Host) HoldAnnouncements() { host.isHeld = true }
+
+// AnnounceAll ends a hold, and announces every VM again as on boot. A rack without a link does so
+// when it gets one.
+func (host *Host) AnnounceAll(now fabric.Instant) {
+	host.isHeld = false
+	for index := range host.racks {
+		host.racks[index].restartAnnouncements(now)
+	}
+}
+
+// restartAnnouncements starts the announcement of every VM from its first round.
+func (rack *rack) restartAnnouncements(now fabric.Instant) {
+	rack.bulk = make(timerQueue, 0, len(rack.vms.entries))
+	for index := range rack.vms.entries {
+		switch entry := &rack.vms.entries[index]; {
+		case entry.state == slotFree:
+		case entry.isPending && entry.isUrgent:
+			rack.startTimer(now, slot(index), true)
+		default:
+			// The latest arrivals are due first: only they can have moved here during an outage.
+			entry.isMigration = false
+			rack.startTimer(now-fabric.Instant(entry.arrivalOrder), slot(index), false)
+		}
+	}
+}
+
+// startTimer replaces the timer of a VM by one for its first round.
+func (rack *rack) startTimer(at fabric.Instant, index slot, isUrgent bool) {
+	entry := &rack.vms.entries[index]
+	rack.vms.setPending(entry, true)
+	entry.round, entry.isUrgent = 0, isUrgent
+	if entry.isManaged && !isUrgent {
+		entry.round = firstBulkRetryRound
+	}
+	rack.scheduleRound(at, index)
+}
+
+func (rack *rack) scheduleRound(at fabric.Instant, index slot) {
+	entry := &rack.vms.entries[index]
+	next := timer{at: at, slot: index, generation: entry.generation}
+	switch {
+	case entry.isUrgent:
+		rack.urgent.push(next)
+	case rack.bestState != fabric.LinkDown:
+		rack.bulk.push(next)
+	}
+}
+
+func (host *Host) runUrgentTimers(now fabric.Instant, rack *rack) {
+	for rack.urgent.getDeadline() <= now {
+		host.runTimer(now, rack, rack.urgent.pop())
+	}
+}
+
+// runBulkStep serves the racks in rotation until the step's budget is spent.
+func (host *Host) runBulkStep(now fabric.Instant) {
+	if now < host.nextBulkStepAt {
+		return
+	}
+	hostCost := 0
+	for visitCount := 0; visitCount < len(host.racks) && hostCost < hostStepBudget; visitCount++ {
+		rack := &host.racks[host.nextBulkRack]
+		host.nextBulkRack = (host.nextBulkRack + 1) % len(host.racks)
+		rackCost := 0
+		for rackCost < rackStepBudget && rack.bulk.getDeadline() <= now {
+			rackCost += host.runTimer(now, rack, rack.bulk.pop())
+		}
+		hostCost += rackCost
+	}
+	if hostCost > 0 {
+		host.nextBulkStepAt = now.Add(bulkStepInterval)
+	}
+}
+
+// runTimer sends one round of a VM's announcement, schedules the next, and returns its cost.
+func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
+	entry := &rack.vms.entries[due.slot]
+	if entry.generation != due.generation {
+		return 1
+	}
+	if entry.isManaged {
+		for index := range rack.links {
+			if link := &rack.links[index]; link.session.IsUp() {
+				host.queueAnnouncement(rack, link, entry)
+			}
+		}
+		rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), due.slot)
+		entry.round = min(entry.round+1, lastRetryRound)
+		return len(rack.links)
+	}
+	host.sendUnmanagedRound(rack, entry)
+	if int(entry.round) < len(roundDelays) {
+		rack.scheduleRound(now.Add(roundDelays[entry.round]), due.slot)
+		entry.round++
+	} else {
+		rack.vms.setPending(entry, false)
+	}
+	return datagramCost
+}
+
+// sendUnmanagedRound sends the hypervisor's RARP after a migration, and the guest's gratuitous ARP.
+// The guest of a migrated VM misses the first round, and one without an IP address has only RARP.
+func (host *Host) sendUnmanagedRound(rack *rack, entry *vm) {
+	if entry.isMigration || entry.ip == 0 {
+		host.frame = packet.AppendRARP(host.frame[:0], entry.key.MAC)
+		host.sendFrame(rack, entry, host.frame)
+	}
+	if entry.ip != 0 && (!entry.isMigration || entry.round > 0) {
+		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, entry.ip)
+		host.sendFrame(rack, entry, host.frame)
+	}
+}
+
+func (host *Host) queueAnnouncement(rack *rack, link *link, entry *vm) {
+	link.batch = append(link.batch, packet.Announcement{
+		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted,
+	})
+	if len(link.batch) == packet.MaxAnnouncements {
+		host.flushAnnouncements(rack, link)
+	}
+}
+
+func (host *Host) flushAnnouncements(rack *rack, link *link) {
+	if len(link.batch) > 0 && link.hasCarrier {
+		host.counters.AnnouncementsSent += uint64(len(link.batch))
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindAnnouncements, Rack: rack.id, Announcements: link.batch})
+	}
+	link.batch = link.batch[:0]
+}
+
+func (host *Host) handleVerdict(now fabric.Instant, rack *rack, verdict packet.Verdict) {
+	index, isFound := rack.vms.byKey[verdict.Key]
+	if !isFound || !rack.vms.entries[index].isManaged {
+		return
+	}
+	switch entry := &rack.vms.entries[index]; {
+	case entry.state == vmDeleted:
+		if verdict.Sequence == entry.sequence {
+			rack.vms.release(index)
+		}
+	case verdict.IsAccepted:
+		if verdict.Sequence == entry.sequence {
+			rack.vms.setPending(entry, false)
+		}
+	case verdict.WinningSequence >= entry.sequence && verdict.WinningSequence < fabric.MaxSequence:
+		// A lower winning number is a late rejection of a number that the VM has already raised.
+		host.counters.Rejections++
+		entry.sequence = verdict.WinningSequence + 1
+		rack.startTimer(now, index, true)
+	}
+}

@@ -1,0 +1,111 @@
+package rack
+
+import (
+	"errors"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The errors of SendFrame, besides ErrUnknownRack and ErrUnknownVM.
+var (
+	ErrFrameSize = errors.New("the frame is shorter than an Ethernet header or longer than packet.MaxFrameSize")
+	ErrNoLink    = errors.New("every link of the rack is down")
+)
+
+// Delivery is one frame that a switch sent into a rack.
+type Delivery struct {
+	Rack   fabric.RackID
+	Switch fabric.RouterID
+	VNI    fabric.VNI
+	// Frame is valid only during the call of the receiver.
+	Frame []byte
+	// IsTaken reports whether the rack hosts the destination or, for a group address, any VM of VNI.
+	IsTaken bool
+}
+
+// SetReceiver sets the function that sees every frame delivered into a rack, duplicates and frames
+// for absent VMs included. It may call SendFrame.
+func (host *Host) SetReceiver(receive func(now fabric.Instant, delivery Delivery)) {
+	host.receive = receive
+}
+
+// HasVM reports whether rack id is in this process and hosts the VM with key.
+func (host *Host) HasVM(id fabric.RackID, key fabric.Key) bool {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return false
+	}
+	_, entry := rack.vms.findHosted(key)
+	return entry != nil
+}
+
+// SendFrame sends frame from the VM that its source address names, on the link that the LAG hashes
+// it to, and returns that link's switch. It does no switching between the VMs of one rack: the
+// caller checks HasVM for a destination that may be local.
+func (host *Host) SendFrame(id fabric.RackID, vni fabric.VNI, frame []byte) (fabric.RouterID, error) {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return 0, ErrUnknownRack
+	}
+	if len(frame) < packet.EthernetHeaderSize || len(frame) > packet.MaxFrameSize {
+		return 0, ErrFrameSize
+	}
+	_, source := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})
+	if source == nil {
+		return 0, ErrUnknownVM
+	}
+	if link := host.sendFrame(rack, source, frame); link != nil {
+		return link.peer.RouterID, nil
+	}
+	return 0, ErrNoLink
+}
+
+// sendFrame returns the link that it used, or nil if it dropped frame.
+func (host *Host) sendFrame(rack *rack, source *vm, frame []byte) *link {
+	link := rack.selectLink(frame)
+	if link == nil {
+		host.counters.NoLink++
+		return nil
+	}
+	host.counters.FramesSent++
+	host.sendPacket(link, &packet.Packet{
+		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, Frame: frame,
+	})
+	return link
+}
+
+func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, vni fabric.VNI, frame []byte) {
+	host.counters.FramesReceived++
+	destination := packet.GetDestination(frame)
+	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
+	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
+	if request, isARP := packet.DecodeARP(frame); isTaken && isARP && request.Operation == packet.ARPRequest && !request.IsGratuitous() {
+		if target == nil {
+			if index, isFound := rack.vms.byIP[ipKey{vni, request.TargetIP}]; isFound {
+				target = &rack.vms.entries[index]
+			}
+		}
+		if target != nil {
+			host.answerARP(rack, link, target, &request)
+		}
+	}
+	host.receive(now, Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame, IsTaken: isTaken})
+}
+
+// answerARP answers a request that reached target over ingress.
+func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *packet.ARP) {
+	_, isProbe := packet.DecodeProbeMAC(request.SenderMAC)
+	switch {
+	case isProbe && target.isManaged:
+		host.queueAnnouncement(rack, ingress, target)
+	case request.TargetIP == target.ip:
+		host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
+		host.sendFrame(rack, target, host.frame)
+	default:
+		return
+	}
+	if isProbe {
+		host.counters.ProbesAnswered++
+	}
+}

@@ -1,0 +1,136 @@
+// Package rack stands in for the servers of many racks. Each rack is a link aggregation group
+// (LAG) and a set of VMs that announce themselves and answer ARP. A rack removes no duplicate,
+// repairs nothing, and tells a switch nothing about its other links.
+package rack
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// Host is the node.Machine of a process that hosts racks. After any method that changes its state,
+// the caller runs Advance, which sends the resulting announcements.
+type Host struct {
+	environment node.Environment
+	bfdInterval time.Duration
+	stall       bfd.StallDetector
+	racks       []rack
+	racksByID   map[fabric.RackID]*rack
+	receive     func(now fabric.Instant, delivery Delivery)
+	counters    Counters
+
+	isHeld bool
+	// nextBulkStepAt and nextBulkRack are when, and at which index of racks, bulk announcing continues.
+	nextBulkStepAt fabric.Instant
+	nextBulkRack   int
+
+	// These buffers are reused by every packet.
+	input           packet.Packet
+	frame, datagram []byte
+}
+
+// rack is the state of one Ethernet segment.
+type rack struct {
+	id    fabric.RackID
+	links []link
+	// bestState is the highest state of any link. Only links in that state carry frames.
+	bestState fabric.LinkState
+	vms       vmTable
+	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
+	// that restartAnnouncements started. Only bulk is paced.
+	urgent, bulk timerQueue
+}
+
+var _ node.Machine = (*Host)(nil)
+
+// New returns a host for a validated configuration. Its VMs are announced when their rack gets its
+// first link, unless HoldAnnouncements is called first.
+func New(settings config.RackHost, environment node.Environment) *Host {
+	host := &Host{
+		environment: environment,
+		bfdInterval: settings.BFDInterval,
+		racks:       make([]rack, len(settings.Racks)),
+		racksByID:   make(map[fabric.RackID]*rack, len(settings.Racks)),
+		receive:     func(fabric.Instant, Delivery) {},
+	}
+	for index, rackSettings := range settings.Racks {
+		rack := &host.racks[index]
+		rack.id, rack.vms = rackSettings.ID, newVMTable(len(rackSettings.VMs))
+		host.racksByID[rack.id] = rack
+		for linkIndex, peer := range rackSettings.Switches {
+			session := bfd.NewSession(bfd.MakeRackDiscriminator(rack.id, linkIndex), settings.BFDInterval)
+			rack.links = append(rack.links, link{peer: peer, session: session, hasCarrier: true})
+		}
+		for _, settings := range rackSettings.VMs {
+			if _, err := host.insertVM(environment.Now, rack, settings, 0); err != nil {
+				environment.Logger.Error("ignoring a configured VM", "error", err)
+			}
+		}
+	}
+	return host
+}
+
+// HandleDatagram implements node.Machine.
+func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
+	if channel == node.LivenessChannel {
+		host.handleBFD(now, from, payload)
+		return
+	}
+	input := &host.input
+	if err := packet.Decode(payload, input); err != nil || input.Kind != packet.KindLinkFrame && input.Kind != packet.KindVerdicts {
+		host.counters.Malformed++
+		return
+	}
+	rack, link := host.findIngressLink(input.Rack, from)
+	if link == nil {
+		return
+	}
+	if input.Kind == packet.KindLinkFrame {
+		host.handleFrame(now, rack, link, input.VNI, input.Frame)
+		return
+	}
+	for _, verdict := range input.Verdicts {
+		host.handleVerdict(now, rack, verdict)
+	}
+}
+
+// HandleConnect implements node.Machine. A rack has no streams, so it closes the connection.
+func (host *Host) HandleConnect(_ fabric.Instant, connection node.ConnectionID, _ fabric.Endpoint) {
+	host.environment.Network.Close(connection)
+}
+
+// HandleStream implements node.Machine.
+func (host *Host) HandleStream(fabric.Instant, node.ConnectionID, []byte) {}
+
+// HandleDisconnect implements node.Machine.
+func (host *Host) HandleDisconnect(fabric.Instant, node.ConnectionID) {}
+
+// Advance implements node.Machine.
+func (host *Host) Advance(now fabric.Instant) fabric.Instant {
+	extension := host.stall.GetExtension(now, host.bfdInterval)
+	deadline := fabric.Never
+	for index := range host.racks {
+		rack := &host.racks[index]
+		deadline = min(deadline, host.advanceLinks(now, rack, extension))
+		host.runUrgentTimers(now, rack)
+	}
+	host.runBulkStep(now)
+	for index := range host.racks {
+		rack := &host.racks[index]
+		for linkIndex := range rack.links {
+			host.flushAnnouncements(rack, &rack.links[linkIndex])
+		}
+		deadline = min(deadline, rack.urgent.getDeadline(), max(rack.bulk.getDeadline(), host.nextBulkStepAt))
+	}
+	return host.stall.RecordDeadline(now, deadline)
+}
+
+func (host *Host) sendPacket(link *link, output *packet.Packet) {
+	host.datagram = packet.Append(host.datagram[:0], output)
+	host.environment.Network.Send(node.DataChannel, link.peer.Address, host.datagram)
+}

@@ -1,0 +1,92 @@
+package rack
+
+import (
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Counters counts events since the host started.
+type Counters struct {
+	FramesSent        uint64 `json:"frames_sent"`
+	FramesReceived    uint64 `json:"frames_received"`
+	AnnouncementsSent uint64 `json:"announcements_sent"`
+	// Rejections counts the verdicts that made a managed VM raise its sequence number.
+	Rejections     uint64 `json:"rejections"`
+	ProbesAnswered uint64 `json:"probes_answered"`
+	LinkFailures   uint64 `json:"link_failures"`
+	// Malformed, UnknownSource and NoCarrier count dropped input, and NoLink dropped output.
+	Malformed     uint64 `json:"dropped_malformed"`
+	UnknownSource uint64 `json:"dropped_unknown_source"`
+	NoCarrier     uint64 `json:"dropped_no_carrier"`
+	NoLink        uint64 `json:"dropped_no_link"`
+}
+
+// Status summarizes a host.
+type Status struct {
+	// IsServing means that each rack has a link that is up or standby.
+	IsServing bool `json:"is_serving"`
+	// IsSettled means that every link is up and that nothing is pending.
+	IsSettled bool `json:"is_settled"`
+	// IsHeld means that HoldAnnouncements is in effect.
+	IsHeld           bool `json:"is_held"`
+	RackCount        int  `json:"rack_count"`
+	LinkCount        int  `json:"link_count"`
+	UpLinkCount      int  `json:"up_link_count"`
+	StandbyLinkCount int  `json:"standby_link_count"`
+	VMCount          int  `json:"vm_count"`
+	// UnacceptedCount is the number of managed VMs and deletions that await a verdict.
+	UnacceptedCount int `json:"unaccepted_count"`
+	// PendingCount is UnacceptedCount plus the number of unmanaged VMs that have rounds left.
+	PendingCount int      `json:"pending_count"`
+	Counters     Counters `json:"counters"`
+}
+
+// GetStatus returns the state of the host as of the last input or Advance.
+func (host *Host) GetStatus(fabric.Instant) Status {
+	status := Status{IsServing: true, IsHeld: host.isHeld, RackCount: len(host.racks), Counters: host.counters}
+	for index := range host.racks {
+		rack := &host.racks[index]
+		status.IsServing = status.IsServing && rack.bestState != fabric.LinkDown
+		status.LinkCount += len(rack.links)
+		status.VMCount += rack.vms.hostedCount
+		status.UnacceptedCount += rack.vms.unacceptedCount
+		status.PendingCount += rack.vms.pendingCount
+		for linkIndex := range rack.links {
+			switch rack.links[linkIndex].getState() {
+			case fabric.LinkUp:
+				status.UpLinkCount++
+			case fabric.LinkStandby:
+				status.StandbyLinkCount++
+			case fabric.LinkDown:
+			}
+		}
+	}
+	status.IsSettled = status.UpLinkCount == status.LinkCount && status.PendingCount == 0
+	return status
+}
+
+// LinkStatus describes one link as its rack sees it.
+type LinkStatus struct {
+	Rack       fabric.RackID    `json:"rack"`
+	Switch     fabric.RouterID  `json:"switch"`
+	State      fabric.LinkState `json:"state"`
+	HasCarrier bool             `json:"has_carrier"`
+	// RemoteBFDState is bfd.AdminDown while the switch keeps the link out of use.
+	RemoteBFDState bfd.State `json:"remote_bfd_state"`
+}
+
+// GetLinks returns every link, in the order of the configuration.
+func (host *Host) GetLinks() []LinkStatus {
+	var links []LinkStatus
+	for index := range host.racks {
+		rack := &host.racks[index]
+		for linkIndex := range rack.links {
+			link := &rack.links[linkIndex]
+			links = append(links, LinkStatus{
+				Rack: rack.id, Switch: link.peer.RouterID, State: link.getState(),
+				HasCarrier: link.hasCarrier, RemoteBFDState: link.session.GetRemoteState(),
+			})
+		}
+	}
+	return links
+}

@@ -1,0 +1,131 @@
+package rack
+
+import (
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// link is one member of a rack's LAG.
+type link struct {
+	peer       config.Peer
+	session    bfd.Session
+	hasCarrier bool
+	// batch holds fewer than packet.MaxAnnouncements entries, which the next Advance sends.
+	batch []packet.Announcement
+}
+
+func (link *link) getState() fabric.LinkState {
+	switch {
+	case !link.session.IsUp():
+		return fabric.LinkDown
+	case link.session.GetRemoteDiagnostic() == bfd.ConcatenatedPathDown:
+		return fabric.LinkStandby
+	}
+	return fabric.LinkUp
+}
+
+// selectLink returns the link of frame's flow, or nil if all are down. It uses rendezvous hashing,
+// so the loss of a link moves only that link's flows.
+func (rack *rack) selectLink(frame []byte) *link {
+	if rack.bestState == fabric.LinkDown {
+		return nil
+	}
+	var selected *link
+	flow, highestWeight := packet.HashFlow(frame), uint64(0)
+	for index := range rack.links {
+		link := &rack.links[index]
+		if weight := packet.Mix(flow ^ uint64(link.peer.RouterID)); link.getState() == rack.bestState && weight >= highestWeight {
+			selected, highestWeight = link, weight
+		}
+	}
+	return selected
+}
+
+// findIngressLink returns the link on which a datagram arrived. If there is none, or it has no
+// carrier, it counts the drop and returns nil.
+func (host *Host) findIngressLink(id fabric.RackID, from fabric.Endpoint) (*rack, *link) {
+	if rack := host.racksByID[id]; rack != nil {
+		for index := range rack.links {
+			switch link := &rack.links[index]; {
+			case link.peer.Address != from:
+			case link.hasCarrier:
+				return rack, link
+			default:
+				host.counters.NoCarrier++
+				return nil, nil
+			}
+		}
+	}
+	host.counters.UnknownSource++
+	return nil, nil
+}
+
+// SetCarrier reports the carrier of the link from rack id to switchID. It ignores a link that this
+// host does not have.
+func (host *Host) SetCarrier(now fabric.Instant, id fabric.RackID, switchID fabric.RouterID, isUp bool) {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return
+	}
+	for index := range rack.links {
+		if link := &rack.links[index]; link.peer.RouterID == switchID {
+			if link.hasCarrier = isUp; !isUp {
+				host.applyTransition(now, rack, link, link.session.Reset())
+			}
+		}
+	}
+}
+
+func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, payload []byte) {
+	var control bfd.Packet
+	if err := bfd.Decode(payload, &control); err != nil {
+		host.counters.Malformed++
+		return
+	}
+	if rack, link := host.findIngressLink(control.MyDiscriminator.GetRack(), from); link != nil {
+		host.applyTransition(now, rack, link, link.session.Receive(now, &control))
+	}
+}
+
+// advanceLinks runs the BFD sessions of rack, and returns their deadline.
+func (host *Host) advanceLinks(now fabric.Instant, rack *rack, extension fabric.Instant) fabric.Instant {
+	deadline := fabric.Never
+	for index := range rack.links {
+		link := &rack.links[index]
+		link.session.Extend(extension)
+		if transition := link.session.Expire(now); transition != bfd.Unchanged {
+			host.applyTransition(now, rack, link, transition)
+		}
+		if link.session.ShouldSend(now) {
+			if host.datagram = link.session.AppendPacket(now, host.datagram[:0]); link.hasCarrier {
+				host.environment.Network.Send(node.LivenessChannel, link.peer.Address, host.datagram)
+			}
+		}
+		deadline = min(deadline, link.session.GetDeadline())
+	}
+	return deadline
+}
+
+// applyTransition updates rack after an input to the BFD session of changed.
+func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link, transition bfd.Transition) {
+	if transition == bfd.Failed {
+		host.counters.LinkFailures++
+		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})
+		host.environment.Logger.Info("link failed", "rack", rack.id, "switch", changed.peer.RouterID, "has_carrier", changed.hasCarrier)
+	}
+	previous := rack.bestState
+	rack.bestState = fabric.LinkDown
+	for index := range rack.links {
+		rack.bestState = max(rack.bestState, rack.links[index].getState())
+	}
+	switch {
+	case rack.bestState == fabric.LinkDown:
+		// The first link to return restarts every bulk timer.
+		rack.bulk = nil
+	case rack.bestState > previous && !host.isHeld:
+		rack.restartAnnouncements(now)
+	}
+}

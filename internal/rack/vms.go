@@ -1,0 +1,241 @@
+package rack
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The errors of the methods that name a rack or a VM.
+var (
+	ErrUnknownRack = errors.New("the rack is not in this process")
+	ErrUnknownVM   = errors.New("the rack does not host the VM")
+	ErrDuplicateVM = errors.New("the rack already hosts the VM")
+	ErrInvalidVM   = errors.New("expected a VNI from 1 to 16777215, a unicast MAC address outside be:00:00:00:00:00/8 and a sequence number below 2^63")
+)
+
+// slot is an index into vmTable.entries.
+type slot uint32
+
+type vmState uint8
+
+const (
+	slotFree vmState = iota
+	vmHosted
+	// vmDeleted is a managed VM whose deletion has no verdict yet.
+	vmDeleted
+)
+
+type vm struct {
+	key      fabric.Key
+	sequence fabric.Sequence
+	ip       fabric.IPv4
+	// generation rises whenever the slot's timer is cancelled, and survives reuse of the slot.
+	generation uint32
+	// arrivalOrder is zero for a configured VM, and higher for each later arrival in the rack.
+	arrivalOrder uint32
+	state        vmState
+	// round counts the announcements sent since the timer started.
+	round       uint8
+	isManaged   bool
+	isMigration bool
+	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM has rounds left.
+	isPending bool
+	// isUrgent tells which queue holds the timer of a pending VM.
+	isUrgent bool
+}
+
+type ipKey struct {
+	vni fabric.VNI
+	ip  fabric.IPv4
+}
+
+// vmTable holds the VMs of one rack. It contains no pointer per VM, so it costs the garbage
+// collector nothing.
+type vmTable struct {
+	entries   []vm
+	freeSlots []slot
+	// byKey includes deleted VMs. byIP and segmentSizes cover only hosted VMs.
+	byKey        map[fabric.Key]slot
+	byIP         map[ipKey]slot
+	segmentSizes map[fabric.VNI]int32
+
+	arrivalCount                               uint32
+	hostedCount, pendingCount, unacceptedCount int
+}
+
+func newVMTable(capacity int) vmTable {
+	return vmTable{
+		entries:      make([]vm, 0, capacity),
+		byKey:        make(map[fabric.Key]slot, capacity),
+		byIP:         make(map[ipKey]slot, capacity),
+		segmentSizes: make(map[fabric.VNI]int32),
+	}
+}
+
+// findHosted returns the hosted VM with key, or nil. The pointer is valid until the next insert.
+func (table *vmTable) findHosted(key fabric.Key) (slot, *vm) {
+	if index, isFound := table.byKey[key]; isFound && table.entries[index].state == vmHosted {
+		return index, &table.entries[index]
+	}
+	return 0, nil
+}
+
+func (table *vmTable) insert(entry vm) slot {
+	index := slot(len(table.entries))
+	if last := len(table.freeSlots) - 1; last >= 0 {
+		index, table.freeSlots = table.freeSlots[last], table.freeSlots[:last]
+		entry.generation = table.entries[index].generation
+		table.entries[index] = entry
+	} else {
+		table.entries = append(table.entries, entry)
+	}
+	table.byKey[entry.key] = index
+	table.byIP[ipKey{entry.key.VNI, entry.ip}] = index
+	table.segmentSizes[entry.key.VNI]++
+	table.hostedCount++
+	return index
+}
+
+// markDeleted stops hosting the VM at index, and keeps its slot.
+func (table *vmTable) markDeleted(index slot) {
+	entry := &table.entries[index]
+	entry.state = vmDeleted
+	if address := (ipKey{entry.key.VNI, entry.ip}); table.byIP[address] == index {
+		delete(table.byIP, address)
+	}
+	if table.segmentSizes[entry.key.VNI]--; table.segmentSizes[entry.key.VNI] == 0 {
+		delete(table.segmentSizes, entry.key.VNI)
+	}
+	table.hostedCount--
+}
+
+// release frees the slot of a VM that is marked deleted.
+func (table *vmTable) release(index slot) {
+	entry := &table.entries[index]
+	table.setPending(entry, false)
+	entry.state = slotFree
+	delete(table.byKey, entry.key)
+	table.freeSlots = append(table.freeSlots, index)
+}
+
+// setPending cancels the timer of entry, and sets whether it has more to announce.
+func (table *vmTable) setPending(entry *vm, isPending bool) {
+	entry.generation++
+	if entry.isPending == isPending {
+		return
+	}
+	change := -1
+	if entry.isPending = isPending; isPending {
+		change = 1
+	}
+	table.pendingCount += change
+	if entry.isManaged {
+		table.unacceptedCount += change
+	}
+}
+
+// Arrival describes a VM that starts to run in a rack.
+type Arrival struct {
+	config.VM
+	// IsMigration distinguishes a live migration from a boot.
+	IsMigration bool
+	// Sequence is the number of a managed VM. It must exceed that of the VM's previous location.
+	// Zero takes the wall clock.
+	Sequence fabric.Sequence
+}
+
+// AddVM starts to host a VM in rack id and announces it. It cancels an unanswered deletion of the
+// same address in that rack.
+func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) error {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return fmt.Errorf("rack %d: %w", id, ErrUnknownRack)
+	}
+	index, err := host.insertVM(now, rack, arrival.VM, arrival.Sequence)
+	if err != nil {
+		return err
+	}
+	rack.vms.arrivalCount++
+	entry := &rack.vms.entries[index]
+	entry.arrivalOrder, entry.isMigration = rack.vms.arrivalCount, arrival.IsMigration
+	rack.startTimer(now, index, true)
+	return nil
+}
+
+func (host *Host) insertVM(now fabric.Instant, rack *rack, settings config.VM, sequence fabric.Sequence) (slot, error) {
+	key := fabric.Key{VNI: settings.VNI, MAC: settings.MAC}
+	if !packet.IsValidKey(key) || sequence > fabric.MaxSequence {
+		return 0, wrapVMError(rack.id, key, ErrInvalidVM)
+	}
+	if sequence == 0 {
+		sequence = fabric.Sequence(max(host.environment.WallClock.Add(now.Sub(host.environment.Now)), 1))
+	}
+	if index, isFound := rack.vms.byKey[key]; isFound {
+		previous := &rack.vms.entries[index]
+		if previous.state == vmHosted {
+			return 0, wrapVMError(rack.id, key, ErrDuplicateVM)
+		}
+		sequence = max(sequence, incrementSequence(previous.sequence))
+		rack.vms.release(index)
+	}
+	return rack.vms.insert(vm{key: key, ip: settings.IP, sequence: sequence, state: vmHosted, isManaged: settings.IsManaged}), nil
+}
+
+// RemoveVM ends the hosting of a VM that migrates away, and returns its last sequence number.
+// The rack sends nothing more about it.
+func (host *Host) RemoveVM(id fabric.RackID, key fabric.Key) (fabric.Sequence, error) {
+	rack, index, err := host.stopVM(id, key)
+	if err != nil {
+		return 0, err
+	}
+	rack.vms.release(index)
+	return rack.vms.entries[index].sequence, nil
+}
+
+// DeleteVM destroys a VM. The deletion of a managed VM is announced until a switch answers it.
+// An unmanaged VM just stops answering.
+func (host *Host) DeleteVM(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+	rack, index, err := host.stopVM(id, key)
+	if err != nil {
+		return err
+	}
+	if entry := &rack.vms.entries[index]; entry.isManaged {
+		// With the same number, a late verdict on the live VM would pass for one on its deletion.
+		entry.sequence = incrementSequence(entry.sequence)
+		rack.startTimer(now, index, true)
+	} else {
+		rack.vms.release(index)
+	}
+	return nil
+}
+
+// stopVM marks a hosted VM deleted, and discards its unsent announcements.
+func (host *Host) stopVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return nil, 0, wrapVMError(id, key, ErrUnknownRack)
+	}
+	index, entry := rack.vms.findHosted(key)
+	if entry == nil {
+		return nil, 0, wrapVMError(id, key, ErrUnknownVM)
+	}
+	rack.vms.markDeleted(index)
+	for linkIndex := range rack.links {
+		link := &rack.links[linkIndex]
+		link.batch = slices.DeleteFunc(link.batch, func(unsent packet.Announcement) bool { return unsent.Key == key })
+	}
+	return rack, index, nil
+}
+
+func incrementSequence(sequence fabric.Sequence) fabric.Sequence {
+	return min(sequence+1, fabric.MaxSequence)
+}
+
+func wrapVMError(id fabric.RackID, key fabric.Key, err error) error {
+	return fmt.Errorf("VM %s of VNI %d in rack %d: %w", key.MAC, key.VNI, id, err)
+}
