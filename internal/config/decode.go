@@ -97,6 +97,12 @@ func Decode(file string, data []byte, target any) (*Document, error) {
 
 func describeSyntaxError(file string, err error) error {
 	message := strings.TrimPrefix(err.Error(), "yaml: ")
+	switch {
+	case strings.HasSuffix(message, "cannot start any token"):
+		message += " (look for a tab in the indentation, or a leading ` or @)"
+	case strings.HasSuffix(message, "mapping values are not allowed in this context"):
+		message += " (check the indentation, and that an ASCII space follows each colon here and in the previous line)"
+	}
 	var line int
 	if _, scanErr := fmt.Sscanf(message, "line %d:", &line); scanErr != nil {
 		return fmt.Errorf("%s: invalid YAML: %s", file, message)

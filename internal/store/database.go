@@ -40,7 +40,8 @@ func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
 
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
 
-// newPebbleOptions tunes Pebble for a store that is read once, by one scan.
+// newPebbleOptions tunes Pebble for a store that is read once, by one scan: it needs no cache, and
+// L0 may be deep enough for a full resync to cause no compaction.
 func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebble.Options {
 	pebbleOptions := &pebble.Options{
 		FS:       disk,
@@ -50,8 +51,8 @@ func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebbl
 		FormatMajorVersion:    pebble.FormatWALSyncChunks,
 		CacheSize:             1 << 20,
 		MemTableSize:          options.memTableSize,
-		L0CompactionThreshold: 12,
-		L0StopWritesThreshold: 48,
+		L0CompactionThreshold: 32,
+		L0StopWritesThreshold: 64,
 		DisableTableStats:     true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: disk.recordError,

@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func newTestServer() *Server {
+	server := NewServer(slog.New(slog.DiscardHandler))
+	GetStatus.Handle(server, func(context.Context, Empty) (Status, error) { return Status{Name: "switch-7"}, nil })
+	SetDrain.Handle(server, func(_ context.Context, request DrainRequest) (Empty, error) {
+		if request.IsDrained {
+			return Empty{}, errors.New("drain refused")
+		}
+		return Empty{}, nil
+	})
+	return server
+}
+
+func startTestServer(t *testing.T, path string) *Client {
+	t.Helper()
+	server := newTestServer()
+	if err := server.Start(path); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		err := server.Close()
+		if _, statErr := os.Lstat(path); err != nil || statErr == nil {
+			t.Errorf("Close returned %v, and Lstat of the socket %v", err, statErr)
+		}
+	})
+	return NewClient(path)
+}
+
+func TestSocketIsPrivateAtAnyPathLength(t *testing.T) {
+	for _, directory := range []string{"a", strings.Repeat("a", 200)} {
+		path := filepath.Join(t.TempDir(), directory, "node.sock")
+		if status, err := startTestServer(t, path).GetStatus(t.Context()); err != nil || status.Name != "switch-7" {
+			t.Errorf("GetStatus = %+v, %v", status, err)
+		}
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("Stat = %v, %v; expected mode 0600", info, err)
+		}
+	}
+}
+
+func TestClientReportsErrors(t *testing.T) {
+	client := startTestServer(t, filepath.Join(t.TempDir(), "node.sock"))
+	if err := client.SetDrained(t.Context(), false); err != nil {
+		t.Errorf("SetDrained(false) = %v", err)
+	}
+	if err := client.SetDrained(t.Context(), true); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
+		t.Errorf("SetDrained(true) = %v, expected the handler's error", err)
+	}
+	if err := client.StartLoad(t.Context(), 1); !errors.Is(err, ErrUnsupported) {
+		t.Errorf("StartLoad = %v, expected ErrUnsupported", err)
+	}
+	for _, body := range []any{"text", map[string]bool{"drain": true}, strings.Repeat("a", 2*maxRequestSize)} {
+		if err := client.post(t.Context(), string(SetDrain), body, new(Empty)); err == nil {
+			t.Errorf("request body %.20v was accepted", body)
+		}
+	}
+}
+
+func TestStartReplacesOnlyStaleSocket(t *testing.T) {
+	path, filePath := filepath.Join(t.TempDir(), "node.sock"), filepath.Join(t.TempDir(), "file")
+	stale, err := withShortPath(path, func(shortPath string) (*net.UnixListener, error) {
+		return net.ListenUnix("unix", &net.UnixAddr{Name: shortPath})
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stale.SetUnlinkOnClose(false)
+	if err := errors.Join(stale.Close(), os.WriteFile(filePath, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	client := startTestServer(t, path)
+	for occupiedPath, expected := range map[string]string{path: "another process", filePath: "not a socket"} {
+		if err := newTestServer().Start(occupiedPath); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Start(%s) = %v, expected %q", occupiedPath, err, expected)
+		}
+	}
+	if _, err := client.GetStatus(t.Context()); err != nil {
+		t.Errorf("the first server lost its socket: %v", err)
+	}
+}
