@@ -1,7 +1,10 @@
 package plan
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -31,5 +34,63 @@ func Build(layout *topology.Topology) *Plan {
 	source := layout.Scenario
 	plan := &Plan{Topology: layout, LoadEnd: source.Load.Duration}
 	plan.traffic.sources = newZipfSampler(newRandom(source, trafficStream), len(layout.VMs), trafficZipf)
+	resolver := NewResolver(layout, newRandom(source, faultStream))
+	plan.addFaults(resolver)
+	plan.addSteps()
+	prober := newProber(plan, resolver)
+	prober.addFaultFlows()
+	changed := plan.addEvents(resolver, prober.pinned)
+	prober.addFinalFlows(changed)
 	return plan
+}
+
+func (plan *Plan) addFaults(resolver *Resolver) {
+	type repetition struct {
+		start time.Duration
+		index int
+	}
+	sources := plan.Topology.Scenario.Faults
+	var repetitions []repetition
+	for index, source := range sources {
+		for count := range max(1, source.Repeat) {
+			start := source.At + time.Duration(count)*source.Every
+			if start >= plan.LoadEnd {
+				plan.SkippedFaults = append(plan.SkippedFaults, fmt.Sprintf("%s at %v and later: the load has ended", source.Action, start))
+				break
+			}
+			repetitions = append(repetitions, repetition{start, index})
+		}
+	}
+	slices.SortStableFunc(repetitions, func(a, b repetition) int { return cmp.Compare(a.start, b.start) })
+	var active []Fault
+	for _, next := range repetitions {
+		active = slices.DeleteFunc(active, func(fault Fault) bool { return fault.End <= next.start })
+		fault, isResolved := resolver.ResolveFault(sources[next.index], active)
+		if !isResolved {
+			plan.SkippedFaults = append(plan.SkippedFaults, fmt.Sprintf("%s at %v: its target is already killed or matches nothing", fault.Action, next.start))
+			continue
+		}
+		fault.ID, fault.Start, fault.End = len(plan.Faults), next.start, next.start+fault.For
+		if fault.For == 0 {
+			fault.End = plan.LoadEnd
+		}
+		plan.Faults, active = append(plan.Faults, fault), append(active, fault)
+	}
+}
+
+func (plan *Plan) addSteps() {
+	plan.SettledAt = plan.LoadEnd + settleTime
+	// Every undo precedes every injection before the stable sort, and so at equal times after it.
+	for index := range plan.Faults {
+		fault := &plan.Faults[index]
+		plan.Steps = append(plan.Steps, Step{At: fault.End, Fault: index, IsUndo: true})
+		plan.SettledAt = max(plan.SettledAt, fault.End+settleTime)
+		if fault.Action == scenario.ActionKill {
+			plan.SettledAt = max(plan.SettledAt, fault.End+restartSettleTime)
+		}
+	}
+	for index := range plan.Faults {
+		plan.Steps = append(plan.Steps, Step{At: plan.Faults[index].Start, Fault: index})
+	}
+	slices.SortStableFunc(plan.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 }
