@@ -4,8 +4,11 @@ package admin
 
 import (
 	"encoding/json"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/lab/workload"
 )
 
 // Role is the kind of a node.
@@ -49,6 +52,21 @@ type DrainRequest struct {
 type LoadRequest struct {
 	// At is the instant that the plan's times count from. It may be in the future.
 	At fabric.Instant `json:"at"`
+	// WallClock is the wall-clock time of At. It must be equal for every rack process.
+	WallClock fabric.Timestamp `json:"wall_clock"`
+}
+
+// Placement is a VM and a rack.
+type Placement struct {
+	VM   topology.VMID `json:"vm"`
+	Rack fabric.RackID `json:"rack"`
+}
+
+// PingRequest sends one echo request between two VMs.
+type PingRequest struct {
+	Source      topology.VMID `json:"source"`
+	Destination topology.VMID `json:"destination"`
+	Timeout     time.Duration `json:"timeout_ns"`
 }
 
 // SnapshotRequest copies a running reflector's store.
@@ -68,8 +86,11 @@ const (
 
 // The operations that exist only in nodes that a lab started.
 const (
-	WriteCheckpoint Operation[Empty, Empty]           = "/v1/lab/checkpoint"
-	StartAnnouncing Operation[Empty, Empty]           = "/v1/lab/start-announcing"
-	StartLoad       Operation[LoadRequest, Empty]     = "/v1/lab/start-load"
-	SnapshotStore   Operation[SnapshotRequest, Empty] = "/v1/lab/snapshot"
+	WriteCheckpoint Operation[Empty, Empty]                     = "/v1/lab/checkpoint"
+	StartAnnouncing Operation[Empty, Empty]                     = "/v1/lab/start-announcing"
+	StartLoad       Operation[LoadRequest, Empty]               = "/v1/lab/start-load"
+	SnapshotStore   Operation[SnapshotRequest, Empty]           = "/v1/lab/snapshot"
+	LocateVM        Operation[topology.VMID, fabric.RackID]     = "/v1/lab/locate"
+	MoveVM          Operation[Placement, Empty]                 = "/v1/lab/move"
+	Ping            Operation[PingRequest, workload.PingResult] = "/v1/lab/ping"
 )

@@ -11,8 +11,11 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/lab/workload"
 )
 
 // ErrUnsupported means that the node's role lacks the operation, or that it exists only in a lab.
@@ -58,9 +61,33 @@ func (client *Client) StartAnnouncing(ctx context.Context) error {
 }
 
 // StartLoad makes a lab's rack process run the plan, with its times counted from at.
-func (client *Client) StartLoad(ctx context.Context, at fabric.Instant) error {
-	_, err := StartLoad.call(ctx, client, LoadRequest{At: at})
+// Every rack process must get the same wallClock, the wall-clock time of at.
+func (client *Client) StartLoad(ctx context.Context, at fabric.Instant, wallClock fabric.Timestamp) error {
+	_, err := StartLoad.call(ctx, client, LoadRequest{At: at, WallClock: wallClock})
 	return err
+}
+
+// LocateVM returns the rack of a lab's rack process that hosts vm, or fabric.NoRack.
+func (client *Client) LocateVM(ctx context.Context, vm topology.VMID) (fabric.RackID, error) {
+	return LocateVM.call(ctx, client, vm)
+}
+
+// MoveVM makes a lab's rack process do its part of a migration. Call it on the process that hosts
+// vm, and then on the one that hosts destination.
+func (client *Client) MoveVM(ctx context.Context, vm topology.VMID, destination fabric.RackID) error {
+	_, err := MoveVM.call(ctx, client, Placement{VM: vm, Rack: destination})
+	return err
+}
+
+// Ping makes the rack process that hosts source send one echo request, and waits up to timeout for
+// the reply. A timeout is not an error: IsAnswered is then false.
+func (client *Client) Ping(ctx context.Context, source, destination topology.VMID, timeout time.Duration) (workload.PingResult, error) {
+	return Ping.call(ctx, client, PingRequest{Source: source, Destination: destination, Timeout: timeout})
+}
+
+// GetCPUProfile profiles a lab node for duration, in whole seconds, and returns the pprof file.
+func (client *Client) GetCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
+	return client.post(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(duration/time.Second, 1)), Empty{})
 }
 
 // SnapshotStore makes a lab's reflector copy its store to directory, which must not exist.
@@ -71,38 +98,42 @@ func (client *Client) SnapshotStore(ctx context.Context, directory string) error
 
 func (operation Operation[Request, Response]) call(ctx context.Context, client *Client, request Request) (Response, error) {
 	var response Response
-	if err := client.post(ctx, string(operation), request, &response); err != nil {
-		return response, fmt.Errorf("admin socket %s: %s: %w", client.socketPath, operation, err)
+	body, err := client.post(ctx, string(operation), request)
+	if err == nil {
+		err = json.Unmarshal(body, &response)
 	}
-	return response, nil
+	return response, err
 }
 
-func (client *Client) post(ctx context.Context, path string, request, response any) error {
-	body, err := json.Marshal(request)
-	if err != nil {
-		return err
+// post returns the body of a successful response.
+func (client *Client) post(ctx context.Context, path string, request any) (body []byte, err error) {
+	defer func() {
+		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
+			err = urlError.Err
+		}
+		if err != nil {
+			err = fmt.Errorf("admin socket %s: %s: %w", client.socketPath, path, err)
+		}
+	}()
+	if body, err = json.Marshal(request); err != nil {
+		return nil, err
 	}
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	httpResponse, err := client.http.Do(httpRequest)
+	response, err := client.http.Do(httpRequest)
 	if err != nil {
-		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
-			return urlError.Err
-		}
-		return err
+		return nil, err
 	}
-	defer httpResponse.Body.Close()
-	switch httpResponse.StatusCode {
-	case http.StatusOK:
-		return json.NewDecoder(httpResponse.Body).Decode(response)
-	case http.StatusNotFound:
-		return ErrUnsupported
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	switch {
+	case err != nil || response.StatusCode == http.StatusOK:
+		return body, err
+	case response.StatusCode == http.StatusNotFound:
+		return nil, ErrUnsupported
+	default:
+		return nil, errors.New(strings.TrimSpace(string(body)))
 	}
-	message, err := io.ReadAll(io.LimitReader(httpResponse.Body, maxRequestSize))
-	if err != nil {
-		return err
-	}
-	return errors.New(strings.TrimSpace(string(message)))
 }

@@ -67,7 +67,7 @@ func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebbl
 // openDatabase opens the database at path, verifies all of it, and passes each address to visit.
 // After an error the visited addresses must be discarded.
 func openDatabase(path string, options Options, isReadOnly bool, visit func(fabric.Address)) (*database, error) {
-	opened := &database{disk: newFailStopFS(options.FS)}
+	opened := &database{disk: newFailStopFS(options)}
 	err := func() (err error) {
 		// Pebble panics on some inconsistencies between its files.
 		defer func() {

@@ -15,13 +15,14 @@ import (
 // must close the database once hasFailed is closed.
 type failStopFS struct {
 	vfs.FS
-	hasFailed chan struct{}
-	failOnce  sync.Once
-	err       error
+	beforeSync func() error
+	hasFailed  chan struct{}
+	failOnce   sync.Once
+	err        error
 }
 
-func newFailStopFS(inner vfs.FS) *failStopFS {
-	return &failStopFS{FS: inner, hasFailed: make(chan struct{})}
+func newFailStopFS(options Options) *failStopFS {
+	return &failStopFS{FS: options.FS, beforeSync: options.BeforeSync, hasFailed: make(chan struct{})}
 }
 
 func (disk *failStopFS) recordError(err error) {
@@ -48,6 +49,13 @@ func (disk *failStopFS) runWrite(write func() error) error {
 		}
 	}
 	return nil
+}
+
+func (disk *failStopFS) runSync(syncFile func() error) error {
+	if disk.beforeSync != nil {
+		_ = disk.runWrite(disk.beforeSync)
+	}
+	return disk.runWrite(syncFile)
 }
 
 func (disk *failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
@@ -119,9 +127,9 @@ func (file *failStopFile) WriteAt(data []byte, offset int64) (int, error) {
 	})
 }
 
-func (file *failStopFile) Sync() error { return file.disk.runWrite(file.File.Sync) }
+func (file *failStopFile) Sync() error { return file.disk.runSync(file.File.Sync) }
 
-func (file *failStopFile) SyncData() error { return file.disk.runWrite(file.File.SyncData) }
+func (file *failStopFile) SyncData() error { return file.disk.runSync(file.File.SyncData) }
 
 func (file *failStopFile) SyncTo(length int64) (bool, error) {
 	isFullSync := false

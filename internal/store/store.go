@@ -45,6 +45,8 @@ type Options struct {
 	// OnCommit receives the result of each Commit, on the store's goroutine.
 	OnCommit func(error)
 	Logger   *slog.Logger
+	// BeforeSync, if set, runs before each fsync, on any goroutine. A lab uses it to delay or fail it.
+	BeforeSync func() error
 	// FS defaults to the operating system's.
 	FS           vfs.FS
 	memTableSize uint64
