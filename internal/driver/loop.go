@@ -1,0 +1,188 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// The input of one iteration is bounded, so that no socket starves the timers. epoll rotates its
+// level-triggered descriptors, so none starves another.
+const (
+	maxEventsPerPoll = 64
+	// maxDataBatches bounds the data socket to 256 datagrams per iteration.
+	maxDataBatches = 256 / receiveBatchSize
+	// maxLivenessBatches exceeds what the socket buffer can hold. It only bounds a flood.
+	maxLivenessBatches = 32768 / receiveBatchSize
+)
+
+const (
+	// maxLivenessAge is the longest interval from the last read of the liveness socket to Advance.
+	maxLivenessAge = 2 * time.Millisecond
+	// maxLivenessRereads bounds the reads that are repeated because the process was descheduled.
+	maxLivenessRereads = 3
+	// maxPollAge is the age at which a poll is repeated before a deadline's Advance.
+	maxPollAge = 20 * time.Millisecond
+	// yieldInterval is the longest time for which a busy loop keeps other goroutines from running.
+	yieldInterval = 10 * time.Millisecond
+)
+
+type loopState struct {
+	events [maxEventsPerPoll]unix.EpollEvent
+	// deadline is the last result of Advance, and armedDeadline is the setting of the timerfd.
+	deadline, armedDeadline fabric.Instant
+	livenessReadAt          fabric.Instant
+	// hasPendingWork forbids parking. The network poller is edge-triggered, so it never reports
+	// input that an iteration left in a socket.
+	hasPendingWork bool
+}
+
+// Run drives machine until ctx is cancelled or Release is called, then closes the sockets and
+// returns nil. It may be called once.
+func (driver *Driver) Run(ctx context.Context, machine node.Machine) error {
+	if err := driver.markRunning(); err != nil {
+		return err
+	}
+	defer driver.shutDown()
+	defer context.AfterFunc(ctx, driver.Release)()
+	poller, err := driver.pollFile.SyscallConn()
+	if err != nil {
+		return fmt.Errorf("access epoll instance: %w", err)
+	}
+	driver.machine = machine
+	driver.advanceMachine(Now())
+	var loopErr error
+	// The whole loop is one Read: returning false parks until the epoll instance is readable, and
+	// a notification that arrives during an iteration is kept.
+	err = poller.Read(func(uintptr) bool {
+		loopErr = driver.runUntilIdle()
+		return loopErr != nil || driver.isStopRequested.Load()
+	})
+	if err != nil {
+		return fmt.Errorf("wait for epoll instance: %w", err)
+	}
+	return loopErr
+}
+
+func (driver *Driver) runUntilIdle() error {
+	loop := &driver.loop
+	driver.counters.wakeUps.Add(1)
+	now := Now()
+	for yieldedAt := now; !driver.isStopRequested.Load(); {
+		if err := driver.runIteration(now); err != nil {
+			return err
+		}
+		if now = Now(); !loop.hasPendingWork && loop.deadline > now {
+			return driver.armTimer()
+		}
+		if now.Sub(yieldedAt) > yieldInterval {
+			yieldProcessor()
+			now = Now()
+			yieldedAt = now
+		}
+	}
+	return nil
+}
+
+// yieldProcessor lets other goroutines run. A sleeping monitor thread neither preempts the loop nor
+// polls the network for them, and only a system call made through the scheduler wakes it.
+func yieldProcessor() {
+	_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+	runtime.Gosched()
+}
+
+func (driver *Driver) runIteration(startedAt fabric.Instant) error {
+	driver.loop.hasPendingWork = false
+	if err := driver.pollInput(); err != nil {
+		return err
+	}
+	now := driver.drainLiveness()
+	if now >= driver.loop.deadline && now.Sub(startedAt) > maxPollAge {
+		// The process may have been paused since the poll. It reads before it declares a peer dead.
+		if err := driver.pollInput(); err != nil {
+			return err
+		}
+		now = driver.drainLiveness()
+	}
+	driver.advanceMachine(now)
+	if driver.streams.hasDrainedBacklog {
+		// Usually the flush took everything, and the machine has nothing to add: no poll is needed.
+		driver.advanceMachine(driver.drainLiveness())
+	}
+	if driver.streams.hasUnfinishedWork() {
+		driver.loop.hasPendingWork = true
+	}
+	return nil
+}
+
+func (driver *Driver) advanceMachine(now fabric.Instant) {
+	driver.streams.hasDrainedBacklog = false
+	driver.loop.deadline = driver.machine.Advance(now)
+	driver.flushDatagrams()
+	driver.flushStreams()
+}
+
+func (driver *Driver) pollInput() error {
+	eventCount, errno := pollEvents(driver.pollFD, driver.loop.events[:])
+	if errno != 0 {
+		return fmt.Errorf("epoll_pwait: %w", errno)
+	}
+	if eventCount == maxEventsPerPoll {
+		driver.loop.hasPendingWork = true
+	}
+	for index := range eventCount {
+		event := &driver.loop.events[index]
+		switch token := getToken(event); token {
+		case timerToken:
+		case wakeToken:
+			driver.collectWrites()
+			driver.runTasks()
+		case dataToken:
+			if !driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches) {
+				driver.loop.hasPendingWork = true
+			}
+		case listenerToken:
+			driver.acceptConnections()
+		default:
+			driver.handleStreamEvent(node.ConnectionID(token), event.Events)
+		}
+	}
+	driver.reportFailures()
+	return nil
+}
+
+// drainLiveness reads the liveness socket if node.LivenessChannel requires it, and returns the
+// time for Advance.
+func (driver *Driver) drainLiveness() fabric.Instant {
+	loop := &driver.loop
+	now := Now()
+	isDue := now >= loop.deadline
+	for range maxLivenessRereads {
+		if !isDue && now.Sub(loop.livenessReadAt) <= maxLivenessAge {
+			break
+		}
+		isDue = false
+		loop.livenessReadAt = now
+		driver.receiveDatagrams(driver.livenessFD, node.LivenessChannel, maxLivenessBatches)
+		now = Now()
+	}
+	return now
+}
+
+func (driver *Driver) armTimer() error {
+	loop := &driver.loop
+	if loop.deadline == loop.armedDeadline {
+		return nil
+	}
+	loop.armedDeadline = loop.deadline
+	if errno := setTimer(driver.timerFD, loop.deadline); errno != 0 {
+		return fmt.Errorf("timerfd_settime to %d: %w", loop.deadline, errno)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package driver
+
+import (
+	"fmt"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// datagramBufferSize is a limit, not an allocation. The kernel caps it at net.core.rmem_max.
+	datagramBufferSize = 4 << 20
+	// An urgent message waits behind at most the sender's unsent bytes and the receiver's buffer,
+	// which the kernel doubles. The buffer also caps a connection at about 400 KB per round trip.
+	maxUnsentBytes      = 64 << 10
+	streamReceiveBuffer = 192 << 10
+)
+
+type socketOption struct{ level, name, value int }
+
+var datagramOptions = []socketOption{
+	{unix.SOL_SOCKET, unix.SO_RCVBUF, datagramBufferSize},
+	{unix.SOL_SOCKET, unix.SO_SNDBUF, datagramBufferSize},
+}
+
+// streamOptions are inherited by accepted connections. A dialed socket needs SO_REUSEADDR too, or
+// its TIME_WAIT state would keep a listener from binding that port.
+var streamOptions = []socketOption{
+	{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1},
+	{unix.SOL_SOCKET, unix.SO_RCVBUF, streamReceiveBuffer},
+	{unix.IPPROTO_TCP, unix.TCP_NODELAY, 1},
+	{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes},
+	{unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1},
+}
+
+func getChannelEndpoint(endpoint fabric.Endpoint, channel node.Channel) fabric.Endpoint {
+	if channel == node.LivenessChannel {
+		endpoint.Port++
+	}
+	return endpoint
+}
+
+func convertEndpoint(endpoint fabric.Endpoint) *unix.SockaddrInet4 {
+	return &unix.SockaddrInet4{Addr: endpoint.IP.Addr().As4(), Port: int(endpoint.Port)}
+}
+
+func makeEndpoint(address [4]byte, port uint16) fabric.Endpoint {
+	return fabric.Endpoint{IP: fabric.ConvertAddr(netip.AddrFrom4(address)), Port: port}
+}
+
+func openBoundSocket(socketType int, options []socketOption, local fabric.Endpoint) (int, error) {
+	socket, err := unix.Socket(unix.AF_INET, socketType|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return noDescriptor, fmt.Errorf("create socket: %w", err)
+	}
+	for _, option := range options {
+		if err := unix.SetsockoptInt(socket, option.level, option.name, option.value); err != nil {
+			closeDescriptor(socket)
+			return noDescriptor, fmt.Errorf("set socket option %d of level %d: %w", option.name, option.level, err)
+		}
+	}
+	if err := unix.Bind(socket, convertEndpoint(local)); err != nil {
+		closeDescriptor(socket)
+		return noDescriptor, err
+	}
+	return socket, nil
+}
+
+func openDatagramSocket(local fabric.Endpoint) (int, error) {
+	socket, err := openBoundSocket(unix.SOCK_DGRAM, datagramOptions, local)
+	if err != nil {
+		return noDescriptor, fmt.Errorf("bind UDP %s: %w", local, err)
+	}
+	return socket, nil
+}
+
+func openListener(local fabric.Endpoint) (int, error) {
+	socket, err := openBoundSocket(unix.SOCK_STREAM, streamOptions, local)
+	if err != nil {
+		return noDescriptor, fmt.Errorf("bind TCP %s: %w", local, err)
+	}
+	if err := unix.Listen(socket, unix.SOMAXCONN); err != nil {
+		closeDescriptor(socket)
+		return noDescriptor, fmt.Errorf("listen on TCP %s: %w", local, err)
+	}
+	return socket, nil
+}
