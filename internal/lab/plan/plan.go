@@ -101,6 +101,9 @@ type Flow struct {
 	Start, End, Interval time.Duration
 }
 
+// DestinationPort is the UDP destination port of every Packet (discard, RFC 863).
+const DestinationPort = 9
+
 // Packet is one packet that a VM sends.
 type Packet struct {
 	At   time.Duration

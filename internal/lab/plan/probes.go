@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/packet"
 )
 
 const (
@@ -26,8 +27,6 @@ const (
 
 	// The unicast flows of all overlapping faults share a budget of one flow per switchesPerFlow.
 	minFlowBudget, maxFlowBudget, switchesPerFlow = 12, 48, 8
-	// flowsPerLink is the number of flows per direction and link of a probed rack.
-	flowsPerLink = 2
 	// broadcastCopyBudget bounds the racks that the broadcast flows of one fault reach together,
 	// except that its first flow is always sent.
 	broadcastCopyBudget = 16
@@ -185,19 +184,21 @@ func (probes *prober) addWindowFlows(current window, active []Fault, flowCount i
 }
 
 // addUnicastFlows adds at most maxPairs flows into link's rack and as many out of it, alternately
-// with another site and with its own. It returns the number of flows.
+// with another site and with its own. The first two pairs use link, and one more uses each other link
+// of the rack. It returns the number of flows.
 func (probes *prober) addUnicastFlows(template Flow, link topology.Link, maxPairs int, isUsable func(topology.VMID) bool) int {
 	rack := probes.plan.Topology.GetRack(link.Rack)
 	flowCount := 0
-	for index := range min(maxPairs, flowsPerLink*len(rack.Switches)) {
+	for index := range min(maxPairs, len(rack.Switches)+1) {
 		inside, outside, isFound := probes.findPair(link, isUsable, func(_ topology.VM, other *topology.Rack) bool {
 			return (other.Site == rack.Site) == (index%2 == 1)
 		})
 		if !isFound {
 			break
 		}
-		probes.addFlow(template, outside, inside)
-		probes.addFlow(template, inside, outside)
+		position := (slices.Index(rack.Switches, link.Switch) + max(0, index-1)) % len(rack.Switches)
+		probes.steerFlow(probes.addFlow(template, outside, inside), rack, position)
+		probes.steerFlow(probes.addFlow(template, inside, outside), rack, position)
 		flowCount += 2
 	}
 	return flowCount
@@ -246,7 +247,7 @@ func (probes *prober) findPair(link topology.Link, isUsable func(topology.VMID) 
 }
 
 // addFlow completes flow and pins its VMs.
-func (probes *prober) addFlow(flow Flow, source, destination topology.VMID) {
+func (probes *prober) addFlow(flow Flow, source, destination topology.VMID) *Flow {
 	vms := probes.plan.Topology.VMs
 	flow.ID = FlowID(len(probes.plan.Flows) + 1)
 	flow.VNI, flow.Source, flow.Destination = vms[source].VNI, source, destination
@@ -254,6 +255,27 @@ func (probes *prober) addFlow(flow Flow, source, destination topology.VMID) {
 	flow.SourcePort = firstSourcePort + uint16(probes.random.IntN(firstSourcePort))
 	probes.pinned[source], probes.pinned[destination] = true, true
 	probes.plan.Flows = append(probes.plan.Flows, flow)
+	return &probes.plan.Flows[flow.ID-1]
+}
+
+// steerFlow changes the source port of flow until it hashes to the link of rack at position, by the
+// rendezvous hashing with which a rack picks a link and a switch picks an attachment.
+func (probes *prober) steerFlow(flow *Flow, rack *topology.Rack, position int) {
+	nodes := probes.plan.Topology.Nodes
+	udp := packet.UDP{
+		SourceMAC: flow.Source.MAC(), SourceIP: flow.Source.IP(),
+		DestinationMAC: flow.Destination.MAC(), DestinationIP: flow.Destination.IP(), DestinationPort: DestinationPort,
+	}
+	for frame := []byte(nil); ; flow.SourcePort = (flow.SourcePort + 1) | firstSourcePort {
+		udp.SourcePort = flow.SourcePort
+		frame = packet.AppendUDP(frame[:0], &udp)
+		hash := packet.HashFlow(frame)
+		if slices.MaxFunc(rack.Switches, func(a, b topology.NodeID) int {
+			return cmp.Compare(packet.Mix(hash^uint64(nodes[a].RouterID)), packet.Mix(hash^uint64(nodes[b].RouterID)))
+		}) == rack.Switches[position] {
+			return
+		}
+	}
 }
 
 // addFinalFlows broadcasts into a sample of the racks once the fabric has settled, between VMs

@@ -54,6 +54,15 @@ func Parse(file string, data []byte) (*Scenario, error) {
 // Marshal returns a file from which Parse recovers scenario.
 func (scenario *Scenario) Marshal() ([]byte, error) { return yaml.Marshal(scenario) }
 
+// WriteFile saves scenario at path.
+func (scenario *Scenario) WriteFile(path string) error {
+	data, err := scenario.Marshal()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}
+
 // ApplyDefaults fills in the zero fields of a scenario that was built in code.
 func (scenario *Scenario) ApplyDefaults() { scenario.applyDefaults(hasNoKey) }
 

@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
@@ -134,4 +135,29 @@ func (topology *Topology) FindName(name string) NodeID {
 		}
 	}
 	return NoNode
+}
+
+// CountAddresses returns, by NodeID, the number of addresses that each node holds before the load.
+func (topology *Topology) CountAddresses() []int {
+	counts := make([]int, len(topology.Nodes))
+	lastVNI := make([]fabric.VNI, len(topology.Nodes))
+	for _, vm := range topology.VMs {
+		rack := topology.GetRack(vm.Rack)
+		counts[rack.Host]++
+		// VMs are grouped by tenant segment, so lastVNI counts each segment once per switch.
+		for _, id := range rack.Switches {
+			if lastVNI[id] != vm.VNI {
+				lastVNI[id] = vm.VNI
+				counts[id] += topology.GetSegment(vm.VNI).VMCount
+			}
+		}
+	}
+	holdsAll := topology.Reflectors
+	if topology.Scenario.Topology.Import == config.ImportAll {
+		holdsAll = topology.Nodes[:len(topology.Reflectors)+len(topology.Switches)]
+	}
+	for index := range holdsAll {
+		counts[index] = len(topology.VMs)
+	}
+	return counts
 }

@@ -1,0 +1,65 @@
+package plan
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+// NewDirectory describes layout to the nodes' fault hooks.
+func NewDirectory(layout *topology.Topology) *conditions.Directory {
+	nodes := make([]conditions.Node, len(layout.Nodes))
+	for index, node := range layout.Nodes {
+		nodes[index] = conditions.Node{Endpoint: node.Endpoint, Role: conditions.Role(node.Role), Site: node.Site, RouterID: node.RouterID}
+		if node.Role == scenario.RoleRack {
+			nodes[index].Racks = node.Racks
+		}
+	}
+	return conditions.NewDirectory(nodes, layout.Scenario.Topology.SiteRTT)
+}
+
+// ConvertToCondition returns fault as the nodes' fault hooks apply it. It reports false for kill
+// and pause, which are signals, and for evacuate, which is in Plan.Events.
+func (fault *Fault) ConvertToCondition(layout *topology.Topology) (conditions.Fault, bool) {
+	if fault.Action == scenario.ActionKill || fault.Action == scenario.ActionPause || fault.Action == scenario.ActionEvacuate {
+		return conditions.Fault{}, false
+	}
+	condition := conditions.Fault{
+		Kind: conditions.Kind(fault.Action), Nodes: listRouterIDs(layout, fault.Nodes), From: listRouterIDs(layout, fault.FromNodes),
+		Direction: conditions.Direction(fault.Direction), Plane: conditions.Plane(fault.Plane), IsOneWay: fault.IsOneWay,
+		Impairment: conditions.Impairment{Delay: fault.Delay, Jitter: fault.Jitter, Loss: fault.Loss, Reorder: fault.Reorder},
+		Offset:     fault.Offset,
+	}
+	if len(fault.Racks) > 0 && (fault.Action == scenario.ActionImpair || fault.Action == scenario.ActionClockSkew) {
+		condition.Racks = fault.Racks
+		return condition, true
+	}
+	for _, link := range fault.Links {
+		condition.Links = append(condition.Links, conditions.Link{Rack: link.Rack, Switch: layout.Nodes[link.Switch].RouterID})
+	}
+	return condition, true
+}
+
+// ConvertToRecord returns fault as the checker reads it, without the instants.
+func (fault *Fault) ConvertToRecord(layout *topology.Topology) history.Fault {
+	record := history.Fault{
+		Action: string(fault.Action), Nodes: listRouterIDs(layout, fault.Nodes), Racks: fault.Racks,
+		From: listRouterIDs(layout, fault.FromNodes), Plane: string(fault.Plane), IsOneWay: fault.IsOneWay,
+		Direction: string(fault.Direction), Disk: string(fault.Disk),
+		Delay: fault.Delay, Jitter: fault.Jitter, Loss: fault.Loss, Reorder: fault.Reorder,
+	}
+	for _, link := range fault.Links {
+		record.Links = append(record.Links, history.Link{Rack: link.Rack, Switch: layout.Nodes[link.Switch].RouterID})
+	}
+	return record
+}
+
+func listRouterIDs(layout *topology.Topology, nodes []topology.NodeID) []fabric.RouterID {
+	var routerIDs []fabric.RouterID
+	for _, id := range nodes {
+		routerIDs = append(routerIDs, layout.Nodes[id].RouterID)
+	}
+	return routerIDs
+}
