@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
@@ -35,7 +36,8 @@ type Status struct {
 	// IsSettled also requires that every session and link is up, and that nothing is pending.
 	IsSettled bool `json:"settled"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
-	AddressCount int `json:"addresses"`
+	AddressCount int             `json:"addresses"`
+	Sockets      driver.Counters `json:"sockets"`
 	// Detail is the status of the role's state machine, with its counters.
 	Detail json.RawMessage `json:"detail"`
 }
