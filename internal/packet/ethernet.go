@@ -19,8 +19,6 @@ const (
 const (
 	// EthernetHeaderSize is the size of an untagged Ethernet header.
 	EthernetHeaderSize = 14
-	// UDPPayloadOffset is where AppendUDP puts the payload in its frame.
-	UDPPayloadOffset = EthernetHeaderSize + ipv4HeaderSize + udpHeaderSize
 
 	ipv4HeaderSize = 20
 	udpHeaderSize  = 8

@@ -31,10 +31,10 @@ type Kind uint8
 const (
 	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, Frame.
 	KindLinkFrame Kind = iota + 1
-	// KindUnicast is a tunnelled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
+	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, Frame.
 	KindUnicast
-	// KindBroadcast is a tunnelled frame for the racks that it names: VNI, Ingress, SourceRack,
+	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
 	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
 	KindBroadcast
 	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken.
@@ -113,7 +113,7 @@ type Packet struct {
 	Kind Kind
 	// IsManaged marks a frame that a managed VM sent. A switch never numbers such a VM.
 	IsManaged bool
-	// IsRedirected marks a packet that must not be tunnelled again.
+	// IsRedirected marks a packet that must not be tunneled again.
 	IsRedirected bool
 	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
 	IsForced bool
@@ -127,7 +127,7 @@ type Packet struct {
 	Sender fabric.RouterID
 	// Sequence is the version of the destination's address record at the switch that chose Rack.
 	Sequence fabric.Sequence
-	// EchoToken in a tunnelled frame asks for a KindEchoReply to Sender, unless it is zero.
+	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
 	// Frame aliases the payload given to Decode, and has at least EthernetHeaderSize bytes.
 	Frame []byte

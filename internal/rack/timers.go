@@ -2,7 +2,7 @@ package rack
 
 import "bilvane.example/evpn/internal/fabric"
 
-// timer schedules a VM's next announcement. It is cancelled if the VM's generation has changed.
+// timer schedules a VM's next announcement. It is canceled if the VM's generation has changed.
 type timer struct {
 	at         fabric.Instant
 	slot       slot
@@ -10,7 +10,7 @@ type timer struct {
 }
 
 // timerQueue is a binary min-heap by timer.at. It holds one timer for each pending VM, and
-// cancelled timers until they are due. container/heap would allocate for every push and pop.
+// canceled timers until they are due. container/heap would allocate for every push and pop.
 type timerQueue []timer
 
 func (queue timerQueue) getDeadline() fabric.Instant {

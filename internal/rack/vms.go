@@ -34,7 +34,7 @@ type vm struct {
 	key      fabric.Key
 	sequence fabric.Sequence
 	ip       fabric.IPv4
-	// generation rises whenever the slot's timer is cancelled, and survives reuse of the slot.
+	// generation rises whenever the slot's timer is canceled, and survives reuse of the slot.
 	generation uint32
 	// arrivalOrder is zero for a configured VM, and higher for each later arrival in the rack.
 	arrivalOrder uint32

@@ -1,0 +1,159 @@
+package packet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+var (
+	sampleKey   = fabric.Key{VNI: fabric.MaxVNI, MAC: 0x02_00_00_00_00_07}
+	sampleFrame = AppendRARP(nil, sampleKey.MAC)
+)
+
+// makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full.
+func makeSamples() []Packet {
+	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true}
+	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, IsAccepted: true}
+	return []Packet{
+		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, Frame: sampleFrame},
+		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, Sequence: 5, IsRedirected: true, Sender: 6, EchoToken: 7, Frame: sampleFrame},
+		{
+			Kind: KindBroadcast, VNI: fabric.MaxVNI, Ingress: 2, SourceRack: 3, Racks: []fabric.RackID{4, 5, 6, 7, 8, 9, 10, fabric.MaxRackID},
+			IsRedirected: true, IsForced: true, Sender: 11, EchoToken: 1 << 63, Frame: sampleFrame,
+		},
+		{Kind: KindEchoRequest, Sender: 1, EchoToken: 2},
+		{Kind: KindEchoReply, Sender: 3, EchoToken: 4},
+		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Frame: sampleFrame},
+		{Kind: KindAnnouncements, Rack: 1, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
+		{Kind: KindVerdicts, Rack: 1, Verdicts: slices.Repeat([]Verdict{verdict}, MaxVerdicts)},
+	}
+}
+
+// formatPacket does not distinguish a nil slice from an empty one.
+func formatPacket(packet *Packet) string { return fmt.Sprintf("%+v", *packet) }
+
+func TestRoundTripIntoReusedPacket(t *testing.T) {
+	var actual Packet
+	for _, expected := range slices.Repeat(makeSamples(), 2) {
+		payload := Append(nil, &expected)
+		if err := Decode(payload, &actual); err != nil || formatPacket(&actual) != formatPacket(&expected) {
+			t.Errorf("got %+v, %v; expected %+v", actual, err, expected)
+		}
+		if len(payload) > MaxDatagramSize {
+			t.Errorf("kind %d: %d bytes exceed %d", expected.Kind, len(payload), MaxDatagramSize)
+		}
+		if count := testing.AllocsPerRun(10, func() { _ = Decode(Append(payload[:0], &expected), &actual) }); count != 0 {
+			t.Errorf("kind %d: %v allocations, expected 0", expected.Kind, count)
+		}
+	}
+}
+
+func TestLargestFrameFitsEveryEncapsulation(t *testing.T) {
+	for _, sample := range makeSamples() {
+		sample.Frame = make([]byte, MaxFrameSize)
+		if size := len(Append(nil, &sample)); size > MaxDatagramSize {
+			t.Errorf("kind %d: %d bytes exceed %d", sample.Kind, size, MaxDatagramSize)
+		}
+	}
+}
+
+func TestGopacketDecodesEveryKindAsGeneve(t *testing.T) {
+	for _, sample := range makeSamples() {
+		var geneve layers.Geneve
+		if err := geneve.DecodeFromBytes(Append(nil, &sample), gopacket.NilDecodeFeedback); err != nil || len(geneve.Options) != 1 {
+			t.Fatalf("kind %d: error %v, %d options", sample.Kind, err, len(geneve.Options))
+		}
+		option := geneve.Options[0]
+		if geneve.Version != 0 || geneve.VNI != uint32(sample.VNI) || geneve.OAMPacket == sample.Kind.HasFrame() || !geneve.CriticalOption ||
+			option.Class < 0xff00 || option.Type != 0x80|uint8(sample.Kind) || option.Data[0] != formatVersion {
+			t.Errorf("kind %d: gopacket decoded %+v with option %+v", sample.Kind, geneve, option)
+		}
+		if sample.Kind.HasFrame() && (geneve.Protocol != layers.EthernetTypeTransparentEthernetBridging || !bytes.Equal(geneve.Payload, sample.Frame)) {
+			t.Errorf("kind %d: protocol %v, payload %x; expected the frame", sample.Kind, geneve.Protocol, geneve.Payload)
+		}
+	}
+}
+
+func TestDecodeRejectsInvalidFields(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind     Kind
+		offset   int
+		bytes    []byte
+		expected error
+	}{
+		"Geneve version":       {KindLinkFrame, 0, []byte{0x43}, ErrHeader},
+		"protocol":             {KindLinkFrame, 2, []byte{0x08, 0}, ErrHeader},
+		"zero VNI":             {KindLinkFrame, 4, []byte{0, 0, 0}, ErrValue},
+		"option class":         {KindLinkFrame, 8, []byte{1}, ErrHeader},
+		"option type":          {KindLinkFrame, 10, []byte{0x89}, ErrKind},
+		"size of another kind": {KindLinkFrame, 10, []byte{0x82}, ErrLength},
+		"option length":        {KindLinkFrame, 11, []byte{9}, ErrHeader},
+		"format version":       {KindLinkFrame, 12, []byte{2}, ErrVersion},
+		"zero rack":            {KindLinkFrame, 19, []byte{0}, ErrValue},
+		"rack above 24 bits":   {KindBroadcast, 40, []byte{1}, ErrValue},
+		"unicast sequence":     {KindUnicast, 40, []byte{0x80}, ErrValue},
+		"multicast MAC":        {KindAnnouncements, 24, []byte{1}, ErrValue},
+		"probe MAC":            {KindAnnouncements, 24, []byte{probeMACPrefix}, ErrValue},
+		"announced sequence":   {KindAnnouncements, 30, []byte{0x80}, ErrValue},
+		"winning sequence":     {KindVerdicts, 38, []byte{0x80}, ErrValue},
+	} {
+		payload := Append(nil, &makeSamples()[test.kind-1])
+		copy(payload[test.offset:], test.bytes)
+		if err := Decode(payload, &Packet{}); !errors.Is(err, test.expected) {
+			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
+		}
+	}
+}
+
+func TestDecodeRejectsTruncation(t *testing.T) {
+	for _, sample := range makeSamples() {
+		payload := Append(nil, &sample)
+		minimum := headerSizes[sample.Kind] + 4*len(sample.Racks) + min(len(sample.Frame), EthernetHeaderSize)
+		for size := range minimum {
+			if err := Decode(payload[:size], &Packet{}); !errors.Is(err, ErrLength) {
+				t.Errorf("kind %d with %d bytes: got %v, expected %v", sample.Kind, size, err, ErrLength)
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, sample := range makeSamples() {
+		f.Add(Append(nil, &sample))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var first, second Packet
+		if Decode(payload, &first) != nil {
+			return
+		}
+		if err := Decode(Append(nil, &first), &second); err != nil || formatPacket(&first) != formatPacket(&second) {
+			t.Fatalf("round trip of %+v gave %+v, %v", first, second, err)
+		}
+	})
+}
+
+// BenchmarkReencapsulate measures a switch's codec work for one frame from a link into a tunnel.
+func BenchmarkReencapsulate(b *testing.B) {
+	for _, size := range []int{minFrameSize, MaxFrameSize} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			payload := Append(nil, &Packet{Kind: KindLinkFrame, Rack: 1, VNI: 2, Frame: make([]byte, size)})
+			var packet Packet
+			var buffer []byte
+			for b.Loop() {
+				if err := Decode(payload, &packet); err != nil {
+					b.Fatal(err)
+				}
+				packet.Kind, packet.SourceRack, packet.Rack = KindUnicast, packet.Rack, 3
+				buffer = Append(buffer[:0], &packet)
+			}
+		})
+	}
+}

@@ -1,0 +1,273 @@
+package rack
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
+)
+
+// expectOutputs runs for duration and compares the output with expected. A frame is its time and
+// type, and an announcement its time and sequence number. It compares announcements on the first
+// link only, and requires as many on every other.
+func (f *fixture) expectOutputs(duration time.Duration, expected ...string) {
+	f.t.Helper()
+	var actual []string
+	start, counts := f.Now, make(map[*racktest.Link]int)
+	f.RunFor(duration)
+	for _, output := range f.TakeOutputs() {
+		if arp, isARP := packet.DecodeARP(output.Frame); isARP {
+			actual = append(actual, fmt.Sprint(output.At.Sub(start), [...]string{1: " GARP", 2: " reply", 3: " RARP"}[arp.Operation]))
+		}
+		for _, entry := range output.Announcements {
+			if counts[output.Link]++; output.Link == f.Links[0] {
+				actual = append(actual, fmt.Sprintf("%v #%d%s", output.At.Sub(start), entry.Sequence, map[bool]string{true: " deleted"}[entry.IsDeleted]))
+			}
+		}
+	}
+	if !slices.Equal(actual, expected) || counts[f.Links[1]] != counts[f.Links[0]] || counts[f.Links[2]] != counts[f.Links[0]] {
+		f.t.Fatalf("got %q with counts %v, expected %q on each link", actual, counts, expected)
+	}
+}
+
+func (f *fixture) deliverVerdict(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) {
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{
+		{Key: getKey(vm), Sequence: announced, WinningSequence: winning, IsAccepted: isAccepted},
+	}})
+}
+
+func (f *fixture) expectPendingCount(expected int) {
+	f.t.Helper()
+	if actual := f.getStatus().PendingCount; actual != expected {
+		f.t.Fatalf("%d VMs are pending, expected %d", actual, expected)
+	}
+}
+
+func newManagedFixture(t *testing.T) (*fixture, config.VM) {
+	f, vm := newFixture(t, nil), makeVM(1, true)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsMigration: true, Sequence: 10}))
+	return f, vm
+}
+
+func TestManagedVMRetriesUntilItsSequenceIsAccepted(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.deliverVerdict(vm, 9, 9, true)
+	f.expectOutputs(4*time.Second, "0s #10", "100ms #10", "300ms #10", "700ms #10", "1.5s #10", "2.5s #10", "3.5s #10")
+	f.expectPendingCount(1)
+	f.deliverVerdict(vm, 10, 10, true)
+	f.expectOutputs(4 * time.Second)
+	f.expectPendingCount(0)
+}
+
+func TestRejectionRaisesTheSequenceOnce(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverVerdict(vm, 10, 20, false)
+	f.expectOutputs(0, "0s #21")
+	f.deliverVerdict(vm, 10, 20, false)
+	f.expectOutputs(0)
+	f.deliverVerdict(vm, 21, 21, false)
+	f.expectOutputs(0, "0s #22")
+	if sequence, err := f.host.RemoveVM(testRack, getKey(vm)); sequence != 22 || err != nil {
+		t.Errorf("RemoveVM returned %d, %v; expected 22", sequence, err)
+	}
+}
+
+func TestDepartedVMSendsNothing(t *testing.T) {
+	for _, isManaged := range []bool{true, false} {
+		f, vm := newFixture(t, nil), makeVM(1, isManaged)
+		probe := packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10}))
+		if isManaged {
+			f.deliverFrame(0, testVNI, probe)
+		}
+		_, err := f.host.RemoveVM(testRack, getKey(vm))
+		f.requireNoError(err)
+		f.deliverFrame(0, testVNI, probe)
+		f.deliverVerdict(vm, 10, 20, false)
+		f.expectOutputs(2 * time.Second)
+		f.expectPendingCount(0)
+	}
+}
+
+func TestDeletionEndsOnlyWithItsOwnVerdict(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.expectOutputs(0, "0s #10")
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.deliverVerdict(vm, 10, 10, true)
+	f.expectOutputs(100*time.Millisecond, "0s #11 deleted", "100ms #11 deleted")
+	f.deliverVerdict(vm, 11, 50, false)
+	f.expectOutputs(2 * time.Second)
+	f.expectPendingCount(0)
+}
+
+func TestCreationCancelsAPendingDeletion(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.RunFor(time.Second)
+	f.TakeOutputs()
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
+	sequence := racktest.WallClock.Add(time.Second)
+	f.expectOutputs(100*time.Millisecond, fmt.Sprintf("0s #%d", sequence), fmt.Sprintf("100ms #%d", sequence))
+	f.expectPendingCount(1)
+}
+
+func TestUnmanagedVMAnnouncesLikeQEMU(t *testing.T) {
+	f := newFixture(t, nil)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(1, false), IsMigration: true}))
+	f.expectOutputs(2*time.Second, "0s RARP", "50ms RARP", "50ms GARP", "200ms RARP", "200ms GARP", "450ms RARP", "450ms GARP", "800ms RARP", "800ms GARP")
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(2, false)}))
+	f.expectOutputs(2*time.Second, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP")
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(makeVM(2, false))))
+	f.expectOutputs(2 * time.Second)
+	f.expectPendingCount(0)
+}
+
+func TestProbeAnswers(t *testing.T) {
+	managed, unmanaged := makeVM(1, true), makeVM(2, false)
+	f := newFixture(t, []config.VM{managed, unmanaged})
+	f.deliverFrame(2, testVNI, packet.AppendProbe(nil, packet.Probe{}, managed.MAC, 0))
+	f.deliverFrame(2, testVNI, packet.AppendProbe(nil, packet.Probe{}, unmanaged.MAC, managed.IP))
+	f.RunFor(0)
+	if outputs := f.TakeOutputs(); len(outputs) != 1 || outputs[0].Link != f.Links[2] || outputs[0].Announcements[0].Key != getKey(managed) {
+		t.Fatalf("got %+v, expected only the managed VM's announcement on link 2", outputs)
+	}
+	links := make(map[*racktest.Link]bool)
+	for nonce := range uint32(100) {
+		f.deliverFrame(2, testVNI, packet.AppendProbe(nil, packet.Probe{Nonce: nonce}, unmanaged.MAC, unmanaged.IP))
+		reply := f.TakeOutputs()[0]
+		if probe, _ := packet.DecodeProbeMAC(packet.GetDestination(reply.Frame)); probe.Nonce != nonce || reply.IsManaged {
+			t.Fatalf("reply %+v, expected nonce %d from an unmanaged VM", reply, nonce)
+		}
+		links[reply.Link] = true
+	}
+	if len(links) != linkCount {
+		t.Errorf("replies used %d links, expected %d", len(links), linkCount)
+	}
+}
+
+func TestBroadcastARPIsAnsweredOnlyInItsTenantSegment(t *testing.T) {
+	local, remote := makeVM(1, true), makeVM(2, true)
+	f := newFixture(t, []config.VM{local})
+	request := packet.AppendARPRequest(nil, remote.MAC, remote.IP, local.IP)
+	f.deliverFrame(0, testVNI+1, request)
+	f.deliverFrame(0, testVNI, packet.AppendGratuitousARP(nil, remote.MAC, local.IP))
+	f.expectOutputs(0)
+	f.deliverFrame(0, testVNI, request)
+	f.expectOutputs(0, "0s reply")
+}
+
+func TestRackAnnouncesOnItsFirstLinkAndFirstActiveLink(t *testing.T) {
+	rounds := []string{"0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP"}
+	f := newFixture(t, []config.VM{makeVM(1, false)})
+	f.expectOutputs(time.Second)
+	f.host.AnnounceAll(f.Now)
+	f.expectOutputs(time.Second, rounds...)
+	for _, link := range f.Links {
+		link.Session.SetAdminDown(true)
+	}
+	f.expectOutputs(time.Second)
+	f.Links[0].Session.SetDiagnostic(bfd.ConcatenatedPathDown)
+	for index, expected := range [][]string{rounds, rounds, nil} {
+		f.Links[index].Session.SetAdminDown(false)
+		f.expectOutputs(time.Second, expected...)
+	}
+}
+
+func makeRacks(rackCount, vmsPerRack int) [][]config.VM {
+	racks := make([][]config.VM, rackCount)
+	for index := range rackCount * vmsPerRack {
+		racks[index/vmsPerRack] = append(racks[index/vmsPerRack], makeVM(index+1, index%2 == 0))
+	}
+	return racks
+}
+
+func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
+	const rackCount, vmsPerRack = 20, 1000
+	f := newFixture(t, makeRacks(rackCount, vmsPerRack)...)
+	f.host.AnnounceAll(f.Now)
+	announced := make(map[fabric.MAC]bool)
+	for step := range 100 {
+		migrated := makeVM(1<<20+step, false)
+		f.RunFor(time.Millisecond)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: migrated, IsMigration: true}))
+		migratedAt := f.Now
+		f.RunFor(bulkStepInterval - time.Millisecond)
+		counts, isMigrationSent := make(map[fabric.Instant]map[fabric.RackID]int), false
+		for _, output := range f.TakeOutputs() {
+			for _, entry := range output.Announcements {
+				announced[entry.MAC] = true
+			}
+			if output.Kind == packet.KindLinkFrame && packet.GetSource(output.Frame) >= makeVM(1<<20, false).MAC {
+				isMigrationSent = isMigrationSent || packet.GetSource(output.Frame) == migrated.MAC && output.At == migratedAt
+				continue
+			} else if output.Kind == packet.KindLinkFrame {
+				announced[packet.GetSource(output.Frame)] = true
+			}
+			if counts[output.At] == nil {
+				counts[output.At] = make(map[fabric.RackID]int)
+			}
+			counts[output.At][output.Rack]++
+			if counts[output.At][fabric.NoRack]++; counts[output.At][fabric.NoRack] > 600 || counts[output.At][output.Rack] > 70 {
+				t.Fatalf("step %d: datagrams by rack, with the total at 0: %v", step, counts[output.At])
+			}
+		}
+		if !isMigrationSent {
+			t.Fatalf("step %d: the migration was not announced at once", step)
+		}
+	}
+	if len(announced) != rackCount*vmsPerRack {
+		t.Errorf("%d VMs were announced, expected %d", len(announced), rackCount*vmsPerRack)
+	}
+}
+
+func TestArrivalDuringAnOutageIsAnnouncedFirst(t *testing.T) {
+	f, arrived := newFixture(t, makeRacks(1, 5000)...), makeVM(1<<20, false)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: arrived, IsMigration: true}))
+	f.RunFor(time.Second)
+	f.TakeOutputs()
+	f.host.AnnounceAll(f.Now)
+	f.RunFor(0)
+	if first := f.TakeOutputs()[0]; first.Kind != packet.KindLinkFrame || packet.GetSource(first.Frame) != arrived.MAC {
+		t.Errorf("first output %+v, expected a frame from %v", first, arrived.MAC)
+	}
+}
+
+func TestTimerQueuePopsInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var queue timerQueue
+		instants := rapid.SliceOf(rapid.Int64Range(1, 50)).Draw(t, "instants")
+		for _, at := range instants {
+			queue.push(timer{at: fabric.Instant(at)})
+		}
+		for _, expected := range slices.Sorted(slices.Values(instants)) {
+			if actual := queue.pop().at; actual != fabric.Instant(expected) {
+				t.Fatalf("popped %d, expected %d", actual, expected)
+			}
+		}
+	})
+}
+
+// BenchmarkIdleAdvance measures the cost of each wake-up of a reference rack process.
+func BenchmarkIdleAdvance(b *testing.B) {
+	f := newFixture(b, makeRacks(125, 600)...)
+	for b.Loop() {
+		f.host.Advance(f.Now)
+	}
+}
+
+// BenchmarkAnnounceAll measures the longest single call of a reference rack process.
+func BenchmarkAnnounceAll(b *testing.B) {
+	f := newFixture(b, makeRacks(125, 600)...)
+	for b.Loop() {
+		f.host.AnnounceAll(f.Now)
+	}
+}
