@@ -43,7 +43,7 @@ type loopState struct {
 	hasPendingWork bool
 }
 
-// Run drives machine until ctx is cancelled or Release is called, then closes the sockets and
+// Run drives machine until ctx is canceled or Release is called, then closes the sockets and
 // returns nil. It may be called once.
 func (driver *Driver) Run(ctx context.Context, machine node.Machine) error {
 	if err := driver.markRunning(); err != nil {

@@ -54,6 +54,9 @@ func (driver *Driver) setBlocked(stream *connection, isBlocked bool) {
 	events := uint32(readEvents)
 	if isBlocked {
 		events |= unix.EPOLLOUT
+		// If the socket is already writable again and still on epoll's ready list from the last
+		// poll, the modification notifies nobody. Only another poll finds it.
+		driver.loop.hasPendingWork = true
 	}
 	if driver.controlPoller(unix.EPOLL_CTL_MOD, stream.socket, events, uint64(stream.id)) != nil {
 		driver.failConnection(stream)
