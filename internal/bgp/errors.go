@@ -53,7 +53,7 @@ func (code ErrorCode) String() string {
 }
 
 // Notification is a NOTIFICATION message, and the type of every error that resets a session.
-type Notification struct {
+type Notification struct { //nolint:errname // It is named after the BGP message.
 	Code ErrorCode
 	Data []byte
 	// Reason is for logs. It is sent only as a shutdown communication (RFC 9003).

@@ -1,5 +1,5 @@
 // Package session is the BGP state machine for one established TCP connection. It performs no I/O
-// of its own and reads no clock. Dialling, retries and BFD belong to the caller.
+// of its own and reads no clock. Dialing, retries and BFD belong to the caller.
 package session
 
 import (

@@ -1,0 +1,156 @@
+package rib
+
+import (
+	"errors"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// maxChangeBurst is the number of a source's changes per Advance that precede bulk.
+	maxChangeBurst = 256
+	maxMemberships = 1 << 18
+)
+
+// HandleMessage applies the body of an UPDATE or ROUTE-REFRESH. After an error, which is a
+// *bgp.Notification, the caller closes the session and calls RemovePeer.
+func (rib *RIB) HandleMessage(now fabric.Instant, connection node.ConnectionID, messageType bgp.MessageType, body []byte) error {
+	from := rib.connections[connection]
+	if from == nil {
+		return nil
+	}
+	rib.now = now
+	if messageType == bgp.TypeUpdate {
+		return rib.applyUpdate(from.source, body)
+	}
+	refresh, err := bgp.ParseRouteRefresh(body)
+	switch {
+	case err != nil:
+		return err
+	case refresh == bgp.RouteRefresh{Family: bgp.FamilyEVPN}:
+		from.needsScan, from.needsFullScan = true, true
+	case refresh == bgp.RouteRefresh{Family: bgp.FamilyConstraint} && from.memberships != nil &&
+		rib.network.GetBacklog(connection) < segmentWindow:
+		rib.sendDefaultMembership(from)
+	}
+	return nil
+}
+
+// ApplyLocalUpdate advertises and withdraws the reflector's own routes, given as the body of an
+// EVPN UPDATE. They take part in route selection and get no ORIGINATOR_ID or CLUSTER_LIST.
+func (rib *RIB) ApplyLocalUpdate(now fabric.Instant, body []byte) error {
+	rib.now = now
+	return rib.applyUpdate(rib.sources[localSource], body)
+}
+
+func (rib *RIB) applyUpdate(from *source, body []byte) error {
+	update, isUsable := &rib.update, true
+	if err := update.Parse(body); err != nil {
+		if _, isWithdrawn := errors.AsType[bgp.WithdrawError](err); !isWithdrawn {
+			return err
+		}
+		rib.counters.MalformedUpdates++
+		isUsable = false
+	} else if update.IsEndOfRIB() {
+		rib.handleEndOfRIB(from, update.UnreachFamily)
+		return nil
+	}
+	rib.counters.Updates++
+	if self := uint32(rib.config.RouterID); update.OriginatorID == self || bgp.ContainsUint32(update.ClusterList, self) {
+		rib.counters.LoopedUpdates++
+		isUsable = false
+	}
+	if err := rib.applyNLRI(from, update.UnreachFamily, update.Unreach, false); err != nil {
+		return err
+	}
+	return rib.applyNLRI(from, update.ReachFamily, update.Reach, isUsable)
+}
+
+func (rib *RIB) handleEndOfRIB(from *source, family bgp.Family) {
+	switch {
+	case from.peer == nil:
+	case family == bgp.FamilyEVPN:
+		from.peer.hasReceivedEnd = true
+		rib.deleteStalePaths(from)
+	case family == bgp.FamilyConstraint:
+		from.peer.startAt = 0
+	}
+}
+
+func (rib *RIB) applyNLRI(from *source, family bgp.Family, data []byte, isAdvertised bool) error {
+	switch {
+	case len(data) == 0:
+	case family == bgp.FamilyEVPN:
+		return rib.applyRoutes(from, data, isAdvertised)
+	case family == bgp.FamilyConstraint && from.peer != nil && from.peer.memberships != nil:
+		return from.peer.applyMemberships(data, isAdvertised)
+	default:
+		rib.counters.SkippedRoutes++
+	}
+	return nil
+}
+
+func (rib *RIB) applyRoutes(from *source, data []byte, isAdvertised bool) error {
+	var attributes attributesID
+	if isAdvertised {
+		attributes = rib.addAttributes(from, &rib.update)
+		defer rib.releaseAttributes(attributes)
+	}
+	for len(data) > 0 {
+		nlri, rest, err := bgp.SplitNLRI(data)
+		if err != nil {
+			return err
+		}
+		switch data = rest; {
+		case !nlri.IsKnown():
+			rib.counters.SkippedRoutes++
+		case !isAdvertised:
+			rib.withdrawRoute(from, nlri)
+		case rib.update.CheckRoute(nlri) != nil:
+			rib.counters.MalformedRoutes++
+			rib.withdrawRoute(from, nlri)
+		default:
+			rib.advertiseRoute(from, nlri, attributes)
+		}
+	}
+	if from.currentPathCount > rib.config.MaxPathsPerPeer {
+		return bgp.NewNotification(bgp.CeaseMaxPrefixes, "peer has %d paths, the limit is %d", from.currentPathCount, rib.config.MaxPathsPerPeer)
+	}
+	return nil
+}
+
+// classifyChange treats a peer's initial table, and the excess of a burst, as bulk.
+func (rib *RIB) classifyChange(from *source, isNewRoute bool) class {
+	if isNewRoute && from.peer != nil && !from.peer.hasReceivedEnd {
+		return classBulk
+	}
+	if from.changeRound != rib.round {
+		from.changeRound, from.changeCount = rib.round, 0
+	}
+	if from.changeCount++; from.changeCount > maxChangeBurst {
+		return classBulk
+	}
+	return classChange
+}
+
+func (from *peer) applyMemberships(data []byte, isAdvertised bool) error {
+	for len(data) > 0 {
+		constraint, rest, err := bgp.SplitConstraint(data)
+		if err != nil {
+			return err
+		}
+		previousCount := len(from.memberships)
+		if data = rest; isAdvertised {
+			from.memberships[constraint] = struct{}{}
+		} else {
+			delete(from.memberships, constraint)
+		}
+		from.needsScan = from.needsScan || len(from.memberships) != previousCount
+	}
+	if len(from.memberships) > maxMemberships {
+		return bgp.NewNotification(bgp.CeaseMaxPrefixes, "peer has %d RT constraint routes, the limit is %d", len(from.memberships), maxMemberships)
+	}
+	return nil
+}
