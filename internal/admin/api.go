@@ -42,6 +42,9 @@ type Status struct {
 	Detail json.RawMessage `json:"detail"`
 }
 
+// Rows is a list of JSON objects, whose fields depend on the role of the node.
+type Rows []json.RawMessage
+
 // Empty is the request or response of an operation that has none.
 type Empty struct{}
 
@@ -82,8 +85,11 @@ type Operation[Request, Response any] string
 
 // The operations of every deployment.
 const (
-	GetStatus Operation[Empty, Status]       = "/v1/status"
-	SetDrain  Operation[DrainRequest, Empty] = "/v1/drain"
+	GetStatus           Operation[Empty, Status]       = "/v1/status"
+	SetDrain            Operation[DrainRequest, Empty] = "/v1/drain"
+	GetPeers            Operation[Empty, Rows]         = "/v1/peers"
+	GetEthernetSegments Operation[Empty, Rows]         = "/v1/ethernet-segments"
+	GetAddress          Operation[fabric.Key, Rows]    = "/v1/address"
 )
 
 // The operations that exist only in nodes that a lab started.

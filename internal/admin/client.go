@@ -41,6 +41,21 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	return GetStatus.call(ctx, client, Empty{})
 }
 
+// GetPeers returns the BGP sessions of a switch or reflector, or the links of a rack process.
+func (client *Client) GetPeers(ctx context.Context) (Rows, error) {
+	return GetPeers.call(ctx, client, Empty{})
+}
+
+// GetEthernetSegments returns the Ethernet segments that a switch or reflector knows.
+func (client *Client) GetEthernetSegments(ctx context.Context) (Rows, error) {
+	return GetEthernetSegments.call(ctx, client, Empty{})
+}
+
+// GetAddress returns the record of key in a switch or reflector, or no row if it has none.
+func (client *Client) GetAddress(ctx context.Context, key fabric.Key) (Rows, error) {
+	return GetAddress.call(ctx, client, key)
+}
+
 // SetDrained starts or ends planned maintenance of a switch.
 func (client *Client) SetDrained(ctx context.Context, isDrained bool) error {
 	_, err := SetDrain.call(ctx, client, DrainRequest{IsDrained: isDrained})

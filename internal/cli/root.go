@@ -75,5 +75,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
+	root.AddCommand(newLabCommand())
+	root.AddCommand(newShowCommand())
 	return root
 }
