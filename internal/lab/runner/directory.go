@@ -31,6 +31,8 @@ const (
 // ErrNotRunning means that no lab was started, or that its supervisor has ended.
 var ErrNotRunning = errors.New("no lab is running; start one with 'evpn lab up'")
 
+var errAlreadyRunning = errors.New("a lab is already running; stop it with 'evpn lab down', or set " + CurrentLabVariable + " to another path")
+
 // manifest is what, besides the scenario, determines a run directory's topology.
 type manifest struct {
 	BasePort uint16 `json:"base_port"`

@@ -51,6 +51,20 @@ func Parse(file string, data []byte) (*Scenario, error) {
 	return scenario, nil
 }
 
+// ParseFault decodes and validates one entry of a fault list, for the fabric of scenario.
+func (scenario *Scenario) ParseFault(file string, data []byte) (Fault, error) {
+	var fault Fault
+	document, err := config.Decode(file, data, &fault)
+	if err != nil {
+		return fault, err
+	}
+	fault.applyDefaults()
+	unlimited := &Scenario{Topology: scenario.Topology, Load: Load{Duration: maxDuration}}
+	check := validator{scenario: unlimited, newError: document.Errorf, hasKey: document.HasKey}
+	check.checkFault("", &fault)
+	return fault, check.err
+}
+
 // Marshal returns a file from which Parse recovers scenario.
 func (scenario *Scenario) Marshal() ([]byte, error) { return yaml.Marshal(scenario) }
 

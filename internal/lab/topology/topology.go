@@ -3,6 +3,9 @@
 package topology
 
 import (
+	"fmt"
+	"strconv"
+
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -84,6 +87,21 @@ func (id VMID) IP() fabric.IPv4 { return firstIP + fabric.IPv4(id) }
 
 // FindVM is the inverse of VMID.MAC. The caller checks the result against its number of VMs.
 func FindVM(mac fabric.MAC) (VMID, bool) { return VMID(mac - firstMAC), mac-firstMAC < 1<<32 }
+
+// ParseVM accepts a VM's number, MAC address or IPv4 address.
+func (topology *Topology) ParseVM(text string) (VMID, error) {
+	number, err := strconv.ParseUint(text, 10, 32)
+	if mac, macErr := fabric.ParseMAC(text); macErr == nil && mac >= firstMAC {
+		number, err = uint64(mac-firstMAC), nil
+	}
+	if ip, ipErr := fabric.ParseIPv4(text); ipErr == nil {
+		number, err = uint64(ip-firstIP), nil
+	}
+	if last := VMID(len(topology.VMs) - 1); err != nil || number > uint64(last) {
+		return 0, fmt.Errorf("no VM %q: expected 0 to %d, %v to %v, or %v to %v", text, last, firstIP, last.IP(), firstMAC, last.MAC())
+	}
+	return VMID(number), nil
+}
 
 // Topology is a fabric. It is immutable after Build.
 type Topology struct {

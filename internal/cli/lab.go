@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/scenario"
+)
+
+func newLabCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lab",
+		Short: "Run a whole fabric on this machine, inject faults and check the promises",
+		Example: `  evpn lab run                        # the built-in scenario, with a verdict per promise
+  evpn lab run scenarios/bilvane.yaml --report report.json
+  evpn lab up && evpn lab ping 0 && evpn lab down`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newLabRunCommand(), newLabCheckCommand(), newLabUpCommand(), newLabSuperviseCommand(),
+		newLabDownCommand(), newLabFaultCommand(), newLabMoveCommand(), newLabPingCommand())
+	return command
+}
+
+// loadScenario returns the scenario at the first of arguments, or the built-in one.
+func loadScenario(arguments []string) (*scenario.Scenario, error) {
+	if len(arguments) == 0 {
+		return scenario.NewBuiltIn(), nil
+	}
+	return scenario.LoadFile(arguments[0])
+}
+
+// labRunFlags holds the flags of the commands that run a scenario.
+type labRunFlags struct {
+	reportPath string
+	options    runner.Options
+}
+
+func (flags *labRunFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&flags.reportPath, "report", "", "write the JSON report to `FILE`")
+	command.Flags().StringVar(&flags.options.HistoryDirectory, "history", "", "save the history and the nodes' logs in `DIR`, for 'evpn lab check'")
+	command.Flags().StringVar(&flags.options.ProfileDirectory, "profile", "", "write CPU profiles of a few nodes during the load to `DIR`")
+	command.Flags().BoolVar(&flags.options.KeepDirectories, "keep", false, "keep the run directory and the reflectors' stores")
+}
+
+func (flags *labRunFlags) runScenario(command *cobra.Command, source *scenario.Scenario) error {
+	if err := checkWritable(flags.reportPath); err != nil {
+		return fmt.Errorf("--report: %w", err)
+	}
+	flags.options.Progress = command.ErrOrStderr()
+	result, err := runner.Run(command.Context(), source, flags.options)
+	if err != nil {
+		return err
+	}
+	return printVerdict(command, result, flags.reportPath)
+}
+
+// checkWritable fails before a long run instead of after it. It leaves path as it is.
+func checkWritable(path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err == nil {
+		return errors.Join(file.Close(), os.Remove(path))
+	}
+	if errors.Is(err, os.ErrExist) {
+		if file, err = os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			return file.Close()
+		}
+	}
+	return err
+}
+
+func printVerdict(command *cobra.Command, result *report.Report, reportPath string) error {
+	fmt.Fprint(command.OutOrStdout(), "\n", result.FormatVerdict())
+	if reportPath != "" {
+		if err := result.WriteFile(reportPath); err != nil {
+			return err
+		}
+	}
+	if result.CountViolations() > 0 {
+		return &exitError{code: exitFailure}
+	}
+	return nil
+}
+
+func newLabRunCommand() *cobra.Command {
+	var flags labRunFlags
+	command := &cobra.Command{
+		Use:   "run [SCENARIO]",
+		Short: "Start a fabric, run its load and faults, check every promise, and stop",
+		Long: `Start a fabric, run its load and faults, check every promise, and stop.
+Without SCENARIO a small built-in one runs.
+
+The exit code is 0 if every promise was kept, 1 after a violation, and 2 if the run failed.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := loadScenario(arguments)
+			if err != nil {
+				return err
+			}
+			return flags.runScenario(command, source)
+		},
+	}
+	flags.register(command)
+	return command
+}
+
+func newLabCheckCommand() *cobra.Command {
+	var reportPath string
+	command := &cobra.Command{
+		Use:   "check DIR",
+		Short: "Check a history that 'evpn lab run --history DIR' recorded",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			result, err := runner.CheckHistory(arguments[0])
+			if err != nil {
+				return err
+			}
+			return printVerdict(command, result, reportPath)
+		},
+	}
+	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
+	return command
+}
+
+func newLabUpCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "up [SCENARIO]",
+		Short: "Start a fabric without load or faults, and return once it has converged",
+		Long: `Start a fabric without load or faults, and return once it has converged.
+Without SCENARIO a small built-in one starts. It runs until 'evpn lab down'.
+
+To run several labs, give each its own path in the environment variable ` + runner.CurrentLabVariable + `.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			source, err := loadScenario(arguments)
+			if err != nil {
+				return err
+			}
+			if err := runner.StartSupervisor(command.Context(), source, []string{"lab", "supervise"}, command.ErrOrStderr()); err != nil {
+				return err
+			}
+			directory, err := runner.OpenCurrent()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), `The lab is up. Its configurations, logs and admin sockets are in %s. Try:
+  evpn show status
+  evpn lab ping 0
+  evpn lab fault link_down --rack 0 --df --for 5s
+  evpn lab down
+`, directory.Path)
+			return nil
+		},
+	}
+}
+
+func newLabSuperviseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "supervise",
+		Short:  "The process that 'evpn lab up' leaves running",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runner.SuperviseDetached(command.Context(), command.InOrStdin(), runner.Options{})
+		},
+	}
+}
+
+func newLabDownCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "down",
+		Short: "Stop every process of the running lab",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, err := runner.OpenCurrent()
+			if errors.Is(err, runner.ErrNotRunning) {
+				fmt.Fprintln(command.OutOrStdout(), "No lab is running.")
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			if err := directory.Stop(command.Context()); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), "The lab is down.")
+			return nil
+		},
+	}
+}

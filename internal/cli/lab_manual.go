@@ -1,0 +1,232 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/scenario"
+)
+
+// labAction runs a command on the running lab, and returns its result as a value and as text.
+type labAction func(command *cobra.Command, lab *runner.Directory, arguments []string) (result any, text string, err error)
+
+// withLabAction completes command with action and the flag --json. An error that comes with a
+// result is returned after the result is printed.
+func withLabAction(command *cobra.Command, action labAction) *cobra.Command {
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		lab, err := runner.OpenCurrent()
+		if err != nil {
+			return err
+		}
+		result, text, err := action(command, lab, arguments)
+		switch {
+		case result == nil:
+		case *isJSON:
+			return errors.Join(json.NewEncoder(command.OutOrStdout()).Encode(result), err)
+		default:
+			fmt.Fprintln(command.OutOrStdout(), text)
+		}
+		return err
+	}
+	return command
+}
+
+// faultFlag is a flag of 'evpn lab fault'. The scenario parser checks its value, under key.
+type faultFlag struct{ key, usage string }
+
+func (flag faultFlag) getName() string {
+	return strings.ReplaceAll(flag.key[strings.LastIndex(flag.key, ".")+1:], "_", "-")
+}
+
+var faultFlags = []faultFlag{
+	{"target.role", "`ROLE` of the target: switch, reflector, rack, link or any (the default depends on ACTION)"},
+	{"target.site", "only targets in site `N`"},
+	{"target.rack", "only targets of rack `N`"},
+	{"target.index", "only the targets with these `INDEXES`, such as 3 or 0,2"},
+	{"target.df", "only the designated forwarder of the rack's largest tenant segment, or its link"},
+	{"target.count", "draw `N` of the matches instead of taking all"},
+	{"for", "undo the fault after `DURATION`"},
+	{"direction", "link_blackhole: `DIRECTION` is both, to_rack or to_switch"},
+	{"disk", "kill: `STATE` is keep, old, empty or corrupt"},
+	{"from", "partition: the other side as a `TARGET`, such as 'role: reflector, site: 1'"},
+	{"plane", "partition: `PLANE` is all, control or data"},
+	{"one_way", "partition: lose only what the target sends"},
+	{"delay", "impair, slow_disk: added `DURATION`"},
+	{"jitter", "impair: random extra delay of up to `DURATION`"},
+	{"loss", "impair: `SHARE` of packets lost, 0 to 1"},
+	{"reorder", "impair: `SHARE` of packets reordered, 0 to 1"},
+	{"offset", "clock_skew: `DURATION`, which may be negative"},
+	{"moves_per_second", "evacuate: `RATE` (default: all at once)"},
+}
+
+// parseFaultFlags translates the command line to an entry of a scenario's fault list.
+func parseFaultFlags(command *cobra.Command, source *scenario.Scenario, action string) (scenario.Fault, error) {
+	entries, targetEntries := []string{"action: " + strconv.Quote(action)}, []string(nil)
+	for _, flag := range faultFlags {
+		given := command.Flags().Lookup(flag.getName())
+		if !given.Changed {
+			continue
+		}
+		value := strconv.Quote(given.Value.String())
+		switch bare := strings.Trim(given.Value.String(), "[]{} "); flag.key {
+		case "target.index":
+			value = "[" + bare + "]"
+		case "from":
+			value = "{" + bare + "}"
+		}
+		if key, isTargetKey := strings.CutPrefix(flag.key, "target."); isTargetKey {
+			targetEntries = append(targetEntries, key+": "+value)
+		} else {
+			entries = append(entries, key+": "+value)
+		}
+	}
+	if len(targetEntries) == 0 {
+		return scenario.Fault{}, errors.New("no target: expected at least one of --role, --site, --rack, --index, --df and --count")
+	}
+	entries = append(entries, "target: {"+strings.Join(targetEntries, ", ")+"}")
+	fault, err := source.ParseFault("command line", []byte(strings.Join(entries, "\n")))
+	if invalid, isKeyError := errors.AsType[*config.Error](err); isKeyError && invalid.Path != "" {
+		err = fmt.Errorf("%s: %w", strings.TrimPrefix(invalid.Path, "target."), invalid.Err)
+	}
+	return fault, err
+}
+
+func describeFaults(verb string, faults []runner.ActiveFault, err error) (any, string, error) {
+	if err != nil {
+		return nil, "", err
+	}
+	if len(faults) == 0 {
+		return []runner.ActiveFault{}, "No fault is active.", nil
+	}
+	var lines []string
+	for _, fault := range faults {
+		lines = append(lines, fmt.Sprintf("fault %d %s: %s", fault.ID, verb, fault.Description))
+	}
+	return faults, strings.Join(lines, "\n"), nil
+}
+
+func newLabFaultCommand() *cobra.Command {
+	command := withLabAction(&cobra.Command{
+		Use:   "fault ACTION",
+		Short: "Inject a fault into the running lab",
+		Long: `Inject a fault into the running lab. The flags are the keys of a scenario's fault.
+
+ACTION is link_down, link_blackhole, kill, pause, partition, impair, clock_skew, drain, evacuate,
+slow_disk or full_disk.`,
+		Example: `  evpn lab fault link_down --rack 0 --df --for 5s
+  evpn lab fault kill --role reflector --index 1 --disk empty
+  evpn lab fault partition --site 0 --plane control
+  evpn lab fault undo`,
+		Args: cobra.ExactArgs(1),
+	}, func(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+		fault, err := parseFaultFlags(command, lab.Topology.Scenario, arguments[0])
+		if err != nil {
+			return nil, "", err
+		}
+		faults, err := lab.InjectFault(command.Context(), fault)
+		return describeFaults("injected", faults, err)
+	})
+	for _, flag := range faultFlags {
+		if name := flag.getName(); name == "df" || name == "one-way" {
+			command.Flags().Bool(name, false, flag.usage)
+		} else {
+			command.Flags().String(name, "", flag.usage)
+		}
+	}
+	command.AddCommand(
+		withLabAction(&cobra.Command{Use: "list", Short: "List the active faults", Args: cobra.NoArgs}, listLabFaults),
+		withLabAction(&cobra.Command{Use: "undo [ID]", Short: "Undo one fault, or all of them", Args: cobra.MaximumNArgs(1)}, undoLabFaults),
+	)
+	return command
+}
+
+func listLabFaults(command *cobra.Command, lab *runner.Directory, _ []string) (any, string, error) {
+	faults, err := lab.ListFaults(command.Context())
+	return describeFaults("active", faults, err)
+}
+
+func undoLabFaults(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+	id := runner.AllFaults
+	if len(arguments) > 0 {
+		var err error
+		if id, err = strconv.Atoi(arguments[0]); err != nil || id <= 0 {
+			return nil, "", fmt.Errorf("invalid fault ID %q: expected a number from 'evpn lab fault list'", arguments[0])
+		}
+	}
+	faults, err := lab.UndoFaults(command.Context(), id)
+	return describeFaults("undone", faults, err)
+}
+
+func newLabMoveCommand() *cobra.Command {
+	return withLabAction(&cobra.Command{
+		Use:     "move VM RACK",
+		Short:   "Migrate a VM of the running lab",
+		Long:    "Migrate a VM of the running lab. VM is a number, a MAC address or an IPv4 address. VMs and racks count from 0.",
+		Example: "  evpn lab move 0 3\n  evpn lab move 10.0.0.1 5",
+		Args:    cobra.ExactArgs(2),
+	}, func(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+		vm, err := lab.Topology.ParseVM(arguments[0])
+		if err != nil {
+			return nil, "", err
+		}
+		rack, err := strconv.Atoi(strings.TrimPrefix(arguments[1], "rack-"))
+		if err != nil {
+			return nil, "", fmt.Errorf("invalid rack %q: expected 0 to %d", arguments[1], len(lab.Topology.Racks)-1)
+		}
+		move, err := lab.MoveVM(command.Context(), vm, rack)
+		if err != nil {
+			return nil, "", err
+		}
+		return move, fmt.Sprintf("VM %d (%v, VNI %d) moved from rack-%d to rack-%d", vm, vm.MAC(), lab.Topology.VMs[vm].VNI, move.From, move.To), nil
+	})
+}
+
+func newLabPingCommand() *cobra.Command {
+	var ping runner.PingRequest
+	command := withLabAction(&cobra.Command{
+		Use:   "ping SOURCE [DESTINATION]",
+		Short: "Send an echo request between two VMs of the running lab, and show its path",
+		Long: `Send an echo request between two VMs of the running lab, and show its path.
+A VM is a number from 0, a MAC address or an IPv4 address. DESTINATION defaults to a VM of the same
+tenant segment in another rack. The exit code is 1 if no reply arrives.`,
+		Example: "  evpn lab ping 0\n  evpn lab ping 10.0.0.1 10.0.0.7",
+		Args:    cobra.RangeArgs(1, 2),
+	}, func(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+		if ping.Timeout <= 0 || ping.Timeout > time.Minute {
+			return nil, "", fmt.Errorf("--timeout: %v is out of range: expected a positive duration of at most 1m", ping.Timeout)
+		}
+		var err error
+		if ping.Source, err = lab.Topology.ParseVM(arguments[0]); err != nil {
+			return nil, "", err
+		}
+		if len(arguments) > 1 {
+			destination, err := lab.Topology.ParseVM(arguments[1])
+			if err != nil {
+				return nil, "", err
+			}
+			ping.Destination = &destination
+		}
+		result, err := lab.PingVM(command.Context(), ping)
+		if err != nil {
+			return nil, "", err
+		}
+		vms := lab.Topology.VMs
+		text := fmt.Sprintf("VM %d (VNI %d, rack-%d) -> VM %d (VNI %d, rack-%d): ", result.Source, vms[result.Source].VNI, result.SourceRack,
+			result.Destination, vms[result.Destination].VNI, result.DestinationRack)
+		if !result.IsAnswered {
+			return result, text + fmt.Sprintf("no reply within %v", ping.Timeout), &exitError{code: exitFailure}
+		}
+		return result, text + fmt.Sprintf("reply in %.2f ms, out through %v, back through %v", result.RoundTripMillis, result.Path, result.ReturnPath), nil
+	})
+	command.Flags().DurationVar(&ping.Timeout, "timeout", time.Second, "how long to wait for the reply")
+	return command
+}

@@ -1,0 +1,268 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/sync/errgroup"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+const logTailLineCount = 40
+
+// Options controls a lab.
+type Options struct {
+	// Progress receives one line per step.
+	Progress io.Writer
+	// KeepDirectories leaves the run directory and the reflectors' stores in place.
+	KeepDirectories bool
+	// HistoryDirectory, if set, receives what CheckHistory needs, and the nodes' logs.
+	HistoryDirectory string
+	// ProfileDirectory, if set, receives CPU profiles of a few nodes during the load.
+	ProfileDirectory string
+}
+
+// lab owns the processes, ports and directories of one fabric.
+type lab struct {
+	*Directory
+	options   Options
+	createdAt time.Time
+	// fail cancels the context of everything that runs in the lab.
+	fail      context.CancelCauseFunc
+	launcher  *launcher
+	publisher *conditions.Publisher
+	// storePath is on a real disk, so that fsync has its real cost.
+	storePath string
+	members   []member
+	// diskWork tracks the goroutines that prepare the disks of killed nodes.
+	diskWork sync.WaitGroup
+	// stopNodes is idempotent.
+	stopNodes func()
+	// cleanups run in reverse order.
+	cleanups      []func() error
+	progressMutex sync.Mutex
+}
+
+// member is the lab's state of one node.
+type member struct {
+	client *admin.Client
+	// current is the most recent process, or nil before the first start.
+	current atomic.Pointer[process]
+	// addressCount is the size of the node's table before the load.
+	addressCount int
+	// Only the goroutine that injects faults uses the remaining fields.
+	pauseCount int
+	// diskReady yields the result of preparing the disk of a killed node. It is nil for a live one.
+	diskReady chan error
+}
+
+// newLab prepares the fabric of source without starting it. The context that it returns is
+// cancelled when a node exits by itself. The caller calls close.
+func newLab(ctx context.Context, source *scenario.Scenario, options Options) (*lab, context.Context, error) {
+	instance := &lab{Directory: &Directory{}, options: options, createdAt: time.Now()}
+	ctx, instance.fail = context.WithCancelCause(ctx)
+	if err := instance.prepare(source); err != nil {
+		return nil, nil, errors.Join(err, instance.close())
+	}
+	return instance, ctx, nil
+}
+
+func (instance *lab) prepare(source *scenario.Scenario) error {
+	// The first check needs no topology, whose construction is slow at absurd sizes.
+	available := measureCapacity()
+	if err := checkCapacity(estimateDemand(source, 0), available); err != nil {
+		return err
+	}
+	nodeCount := topology.CountNodes(&source.Topology)
+	ports, err := reservePorts(nodeCount * topology.PortsPerNode)
+	if err != nil {
+		return err
+	}
+	instance.cleanups = append(instance.cleanups, func() error { ports.release(); return nil })
+	instance.Topology = topology.Build(source, ports.base)
+	addressCounts, switchAddresses := instance.Topology.CountAddresses(), 0
+	for index := range instance.Topology.Switches {
+		switchAddresses += addressCounts[instance.Topology.Switches[index].ID]
+	}
+	if err := checkCapacity(estimateDemand(source, switchAddresses), available); err != nil {
+		return err
+	}
+	if instance.Path, err = instance.createDirectory(selectRunParent(nodeCount), "run directory"); err != nil {
+		return err
+	}
+	if instance.storePath, err = instance.createDirectory(os.TempDir(), "reflector stores"); err != nil {
+		return err
+	}
+	if err := errors.Join(instance.writeDescription(), os.Mkdir(instance.getHistoryPath(), 0o700)); err != nil {
+		return err
+	}
+	if instance.publisher, err = conditions.CreatePublisher(instance.Path, plan.NewDirectory(instance.Topology)); err != nil {
+		return err
+	}
+	instance.launcher = newLauncher()
+	instance.stopNodes = sync.OnceFunc(func() {
+		instance.launcher.close()
+		instance.diskWork.Wait()
+	})
+	instance.cleanups = append(instance.cleanups, instance.publisher.Close, func() error { instance.stopNodes(); return nil })
+	instance.members = make([]member, nodeCount)
+	for index := range instance.members {
+		id := topology.NodeID(index)
+		instance.members[id].client, instance.members[id].addressCount = instance.NewClient(id), addressCounts[id]
+		if err := instance.writeConfig(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (instance *lab) createDirectory(parent, purpose string) (string, error) {
+	directory, err := createTemporaryDirectory(parent, instance.options.KeepDirectories)
+	if err != nil {
+		return "", fmt.Errorf("create %s: %w", purpose, err)
+	}
+	instance.cleanups = append(instance.cleanups, directory.release)
+	if directory.isKept {
+		instance.printProgress("%s: %s", purpose, directory.path)
+	}
+	return directory.path, nil
+}
+
+// close stops every node and releases everything that the lab holds.
+func (instance *lab) close() error {
+	instance.fail(context.Canceled)
+	var err error
+	for index := len(instance.cleanups) - 1; index >= 0; index-- {
+		err = errors.Join(err, instance.cleanups[index]())
+	}
+	return err
+}
+
+func (instance *lab) printProgress(format string, arguments ...any) {
+	instance.progressMutex.Lock()
+	defer instance.progressMutex.Unlock()
+	fmt.Fprintf(instance.options.Progress, "[%6.1fs] %s\n", time.Since(instance.createdAt).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (instance *lab) getDataPath(id topology.NodeID) string {
+	return filepath.Join(instance.storePath, instance.Topology.Nodes[id].Name)
+}
+
+func (instance *lab) writeConfig(id topology.NodeID) error {
+	layout := instance.Topology
+	var settings any
+	var process *config.Process
+	switch layout.Nodes[id].Role {
+	case scenario.RoleReflector:
+		reflector := layout.BuildReflectorConfig(id)
+		reflector.DataDir = instance.getDataPath(id)
+		settings, process = &reflector, &reflector.Process
+	case scenario.RoleSwitch:
+		edge := layout.BuildSwitchConfig(id)
+		settings, process = &edge, &edge.Process
+	default:
+		host := layout.BuildRackHostConfig(id)
+		settings, process = &host, &host.Process
+	}
+	process.Admin = instance.GetSocketPath(id)
+	process.Lab = &config.Lab{Directory: instance.Path, Name: layout.Nodes[id].Name}
+	data, err := yaml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(instance.getNodePath(id, ".yaml"), data, 0o600)
+}
+
+func (instance *lab) startNode(id topology.NodeID) error {
+	node, logPath := &instance.Topology.Nodes[id], instance.getNodePath(id, ".log")
+	arguments := []string{os.Args[0], string(node.Role), "--config", instance.getNodePath(id, ".yaml")}
+	child, err := instance.launcher.start(arguments, logPath, func(child *process) {
+		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))
+	})
+	if err == nil {
+		instance.members[id].current.Store(child)
+	}
+	return err
+}
+
+// explainFailure replaces err by the reason for which ctx was cancelled, if it was. A call to a node
+// that has just crashed fails before the node is reaped, so explainFailure waits briefly for that.
+func explainFailure(ctx context.Context, err error) error {
+	const reapTimeout = 200 * time.Millisecond
+	if err == nil {
+		return nil
+	}
+	if cause := sleep(ctx, reapTimeout); cause != nil {
+		return cause
+	}
+	return err
+}
+
+// readLogTail returns the last lines of a log, or the start of its crash report if it has one.
+func readLogTail(path string) string {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(data)), "\n")
+	first := max(0, len(lines)-logTailLineCount)
+	for index, line := range lines[:first] {
+		if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.HasPrefix(line, "WARNING: DATA RACE") {
+			first = index
+			break
+		}
+	}
+	return "  " + strings.Join(lines[first:min(len(lines), first+logTailLineCount)], "\n  ")
+}
+
+// forEachNode calls visit for each of nodes, at most limit at a time, and returns the first error.
+func (instance *lab) forEachNode(ctx context.Context, nodes []topology.NodeID, limit int, visit func(context.Context, topology.NodeID) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, id := range nodes {
+		group.Go(func() error {
+			if err := context.Cause(groupContext); err != nil {
+				return err
+			}
+			if err := visit(groupContext, id); err != nil {
+				return fmt.Errorf("%s: %w", instance.Topology.Nodes[id].Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func listIDs(groups ...[]topology.Node) []topology.NodeID {
+	var ids []topology.NodeID
+	for _, nodes := range groups {
+		for index := range nodes {
+			ids = append(ids, nodes[index].ID)
+		}
+	}
+	return ids
+}
+
+// sleep returns the cause of ctx if it is cancelled before duration has passed.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return context.Cause(ctx)
+}

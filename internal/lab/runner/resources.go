@@ -1,0 +1,177 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+const (
+	// The sampling interval grows with the load's duration and with the number of processes.
+	minSampleInterval, sampleIntervalPerNode, maxSampleCount = time.Second, 3 * time.Millisecond, 360
+	// goroutineSampleSize is the number of nodes of each role whose goroutines are counted. An admin
+	// call to every node would disturb the measurement.
+	goroutineSampleSize    = 4
+	goroutineSampleTimeout = 100 * time.Millisecond
+	// clockTick is USER_HZ, which is 100 on every Linux architecture that Go supports.
+	clockTick = 10 * time.Millisecond
+)
+
+// usage is what /proc reports about one process.
+type usage struct {
+	cpuTime     time.Duration
+	threadCount int
+	rssMiB      float64
+}
+
+// readUsage returns only the CPU time of a child that has exited.
+func readUsage(child *process) (usage, bool) {
+	if child.hasExited() {
+		return usage{cpuTime: child.cpuTime}, true
+	}
+	// The field numbers are those of proc_pid_stat(5). The name, field 2, may contain spaces.
+	const firstField, userTime, systemTime, threadCount, rssPages = 3, 14, 15, 20, 24
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", child.pid))
+	fields := bytes.Fields(data[bytes.LastIndexByte(data, ')')+1:])
+	if err != nil || len(fields) <= rssPages-firstField {
+		return usage{}, false
+	}
+	getField := func(number int) int {
+		value, _ := strconv.Atoi(string(fields[number-firstField]))
+		return value
+	}
+	return usage{
+		cpuTime:     time.Duration(getField(userTime)+getField(systemTime)) * clockTick,
+		threadCount: getField(threadCount),
+		rssMiB:      float64(getField(rssPages)*os.Getpagesize()) / mebibyte,
+	}, true
+}
+
+// sampler measures the nodes' resource use during the load.
+type sampler struct {
+	lab *lab
+	// cpuTimes holds the last reading of each process, so that a restart does not reset the total.
+	cpuTimes     map[*process]time.Duration
+	totalCPUTime time.Duration
+	peakRSS      []float64
+	// goroutineCounts holds the last answer of each sampled node.
+	goroutineCounts map[topology.NodeID]int
+}
+
+func newSampler(instance *lab) *sampler {
+	return &sampler{
+		lab: instance, cpuTimes: map[*process]time.Duration{},
+		peakRSS: make([]float64, len(instance.members)), goroutineCounts: map[topology.NodeID]int{},
+	}
+}
+
+// sampleLoad fills in run's CPUCores and Resources from its LoadStart to its LoadEnd.
+func (meter *sampler) sampleLoad(ctx context.Context, run *history.Run) error {
+	interval := max(minSampleInterval, time.Duration(len(meter.peakRSS))*sampleIntervalPerNode, run.LoadEnd.Sub(run.LoadStart)/maxSampleCount)
+	if err := sleepUntil(ctx, run.LoadStart); err != nil {
+		return err
+	}
+	firstAt := driver.Now()
+	meter.readProcesses()
+	firstCPUTime := meter.totalCPUTime
+	for previousAt := firstAt; previousAt < run.LoadEnd; {
+		due := previousAt.Add(interval)
+		if run.LoadEnd.Sub(due) < interval/2 {
+			due = run.LoadEnd
+		}
+		if err := sleepUntil(ctx, due); err != nil {
+			return err
+		}
+		now, previousCPUTime := driver.Now(), meter.totalCPUTime
+		sample := meter.readProcesses()
+		sample.Seconds = roundFigure(now.Sub(run.LoadStart).Seconds())
+		sample.CPUCores = roundFigure(float64(meter.totalCPUTime-previousCPUTime) / float64(now.Sub(previousAt)))
+		sample.Goroutines, sample.StoreSize = meter.estimateGoroutines(ctx), meter.measureStores()
+		run.Resources = append(run.Resources, sample)
+		run.CPUCores = roundFigure(float64(meter.totalCPUTime-firstCPUTime) / float64(now.Sub(firstAt)))
+		previousAt = now
+	}
+	return nil
+}
+
+func roundFigure(value float64) float64 { return math.Round(value*100) / 100 }
+
+func sleepUntil(ctx context.Context, deadline fabric.Instant) error {
+	return sleep(ctx, deadline.Sub(driver.Now()))
+}
+
+func (meter *sampler) readProcesses() history.ResourceSample {
+	var sample history.ResourceSample
+	for id := range meter.lab.members {
+		child := meter.lab.members[id].current.Load()
+		current, isRead := readUsage(child)
+		if !isRead {
+			continue
+		}
+		meter.totalCPUTime += current.cpuTime - meter.cpuTimes[child]
+		meter.cpuTimes[child] = current.cpuTime
+		meter.peakRSS[id] = max(meter.peakRSS[id], current.rssMiB)
+		sample.Threads += current.threadCount
+		if role := meter.lab.Topology.Nodes[id].Role; role == scenario.RoleSwitch {
+			sample.SwitchRSS += current.rssMiB
+		} else if role == scenario.RoleReflector {
+			sample.ReflectorRSS += current.rssMiB
+		}
+	}
+	sample.SwitchRSS, sample.ReflectorRSS = roundFigure(sample.SwitchRSS), roundFigure(sample.ReflectorRSS)
+	return sample
+}
+
+// estimateGoroutines scales the count of a few nodes of each role to all of them.
+func (meter *sampler) estimateGoroutines(ctx context.Context) int {
+	layout, total := meter.lab.Topology, 0
+	for _, nodes := range [][]topology.Node{layout.Reflectors, layout.Switches, layout.RackHosts} {
+		sampled, sum := listIDs(nodes[:min(len(nodes), goroutineSampleSize)]), 0
+		for _, id := range sampled {
+			callContext, cancel := context.WithTimeout(ctx, goroutineSampleTimeout)
+			if status, err := meter.lab.members[id].client.GetStatus(callContext); err == nil {
+				meter.goroutineCounts[id] = status.GoroutineCount
+			}
+			cancel()
+			sum += meter.goroutineCounts[id]
+		}
+		total += sum * len(nodes) / len(sampled)
+	}
+	return total
+}
+
+// measureStores returns the size of all reflectors' stores in MiB, without those that it cannot read.
+func (meter *sampler) measureStores() float64 {
+	var total int64
+	for _, id := range listIDs(meter.lab.Topology.Reflectors) {
+		_ = visitFiles(meter.lab.getDataPath(id), func(_ string, size int64) error {
+			total += size
+			return nil
+		})
+	}
+	return roundFigure(float64(total) / mebibyte)
+}
+
+// recordPeakRSS combines the samples with the high-water mark of each node's current process.
+func (meter *sampler) recordPeakRSS(run *history.Run) {
+	for id := range meter.peakRSS {
+		path := fmt.Sprintf("/proc/%d/status", meter.lab.members[id].current.Load().pid)
+		if kibibytes := readNumber(path, "VmHWM:"); !math.IsInf(kibibytes, 1) {
+			meter.peakRSS[id] = max(meter.peakRSS[id], kibibytes/1024)
+		}
+	}
+	reflectorCount := len(meter.lab.Topology.Reflectors)
+	run.ReflectorRSS = slices.Clone(meter.peakRSS[:reflectorCount])
+	run.SwitchRSS = slices.Clone(meter.peakRSS[reflectorCount:][:len(meter.lab.Topology.Switches)])
+}

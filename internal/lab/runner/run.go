@@ -1,0 +1,170 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+const (
+	// loadLead is the time in which every rack process learns when the load starts.
+	loadLead       = 500 * time.Millisecond
+	maxProfileTime = 30 * time.Second
+)
+
+// Run starts the fabric of source, runs its load and faults, stops it and checks its history.
+// It returns an error only if the run could not be completed.
+func Run(ctx context.Context, source *scenario.Scenario, options Options) (result *report.Report, err error) {
+	for _, path := range []string{options.HistoryDirectory, options.ProfileDirectory} {
+		if path != "" {
+			if err := os.MkdirAll(path, 0o750); err != nil {
+				return nil, err
+			}
+		}
+	}
+	instance, ctx, err := newLab(ctx, source, options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, instance.close()) }()
+	schedule := plan.Build(instance.Topology)
+	for _, description := range schedule.SkippedFaults {
+		instance.printProgress("skipping %s", description)
+	}
+	run, err := instance.executePlan(ctx, schedule)
+	err = explainFailure(ctx, err)
+	instance.stopNodes()
+	if err == nil {
+		err = errors.Join(context.Cause(ctx), history.WriteRun(instance.getHistoryPath(), run))
+	}
+	if options.HistoryDirectory != "" {
+		err = errors.Join(err, instance.exportHistory(options.HistoryDirectory))
+	}
+	if err != nil {
+		return nil, err
+	}
+	instance.printProgress("stopped; checking the history")
+	return checkHistory(instance.getHistoryPath(), schedule)
+}
+
+func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan) (*history.Run, error) {
+	layout := instance.Topology
+	run := &history.Run{
+		StartedAt: driver.Now(),
+		Processes: history.ProcessCounts{Switch: len(layout.Switches), Reflector: len(layout.Reflectors), Rack: len(layout.RackHosts)},
+	}
+	if err := instance.converge(ctx); err != nil {
+		return nil, err
+	}
+	run.ConvergedAt = driver.Now()
+	routers := listIDs(layout.Reflectors, layout.Switches)
+	if err := instance.snapshotStores(ctx, listOldDisks(schedule)); err != nil {
+		return nil, err
+	}
+	if err := instance.callNodes(ctx, routers, (*admin.Client).WriteCheckpoint); err != nil {
+		return nil, err
+	}
+
+	run.LoadStart = driver.Now().Add(loadLead)
+	run.LoadEnd, run.SettledAt = run.LoadStart.Add(schedule.LoadEnd), run.LoadStart.Add(schedule.SettledAt)
+	wallClock := fabric.Timestamp(time.Now().Add(run.LoadStart.Sub(driver.Now())).UnixNano())
+	err := instance.callNodes(ctx, listIDs(layout.RackHosts), func(client *admin.Client, ctx context.Context) error {
+		return client.StartLoad(ctx, run.LoadStart, wallClock)
+	})
+	if err != nil {
+		return nil, err
+	}
+	instance.printProgress("load: %v, %d VM events, %d faults, %d probe flows", schedule.LoadEnd, len(schedule.Events), len(schedule.Faults), len(schedule.Flows))
+	meter := newSampler(instance)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return instance.executeFaults(groupContext, schedule, run) })
+	group.Go(func() error {
+		if err := meter.sampleLoad(groupContext, run); err != nil {
+			return err
+		}
+		instance.printProgress("load ended; the final checkpoint is in %.0f s", (schedule.End - schedule.LoadEnd).Seconds())
+		return sleepUntil(groupContext, run.LoadStart.Add(schedule.End))
+	})
+	if instance.options.ProfileDirectory != "" {
+		for _, id := range listProfiledNodes(layout) {
+			group.Go(func() error { return instance.writeProfile(groupContext, id, run) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	meter.recordPeakRSS(run)
+	return run, instance.callNodes(ctx, routers, (*admin.Client).WriteCheckpoint)
+}
+
+// listOldDisks returns the reflectors that restart with disk: old.
+func listOldDisks(schedule *plan.Plan) []topology.NodeID {
+	return slices.DeleteFunc(listIDs(schedule.Topology.Reflectors), func(id topology.NodeID) bool {
+		return !slices.ContainsFunc(schedule.Faults, func(fault plan.Fault) bool {
+			return fault.Disk == scenario.DiskOld && slices.Contains(fault.Nodes, id)
+		})
+	})
+}
+
+// executeFaults runs the steps of schedule and records their actual instants in run.Faults.
+func (instance *lab) executeFaults(ctx context.Context, schedule *plan.Plan, run *history.Run) error {
+	injections := make([]*injection, len(schedule.Faults))
+	for _, step := range schedule.Steps {
+		err := sleepUntil(ctx, run.LoadStart.Add(step.At))
+		switch {
+		case err != nil:
+		case step.IsUndo:
+			err = instance.undoFault(ctx, injections[step.Fault])
+		default:
+			injections[step.Fault], err = instance.injectFault(&schedule.Faults[step.Fault])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, applied := range injections {
+		run.Faults = append(run.Faults, applied.record)
+	}
+	return nil
+}
+
+// listProfiledNodes returns the last node of each role, which scenarios rarely fault, and a switch
+// of rack 0, which is large if any rack is.
+func listProfiledNodes(layout *topology.Topology) []topology.NodeID {
+	nodes := []topology.NodeID{layout.Racks[0].Switches[0]}
+	for _, group := range [][]topology.Node{layout.Reflectors, layout.Switches, layout.RackHosts} {
+		nodes = append(nodes, group[len(group)-1].ID)
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
+// writeProfile only reports a profile that the node does not return, because a fault may kill it.
+func (instance *lab) writeProfile(ctx context.Context, id topology.NodeID, run *history.Run) error {
+	if err := sleepUntil(ctx, run.LoadStart); err != nil {
+		return err
+	}
+	name := instance.Topology.Nodes[id].Name
+	ctx, cancel := context.WithTimeout(ctx, run.SettledAt.Sub(run.LoadStart))
+	defer cancel()
+	profile, err := instance.members[id].client.GetCPUProfile(ctx, min(run.LoadEnd.Sub(run.LoadStart), maxProfileTime))
+	if err != nil {
+		instance.printProgress("no CPU profile of %s: %v", name, err)
+		return nil
+	}
+	return os.WriteFile(filepath.Join(instance.options.ProfileDirectory, name+".pprof"), profile, 0o644)
+}

@@ -1,0 +1,139 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+const (
+	statusTimeout = 2 * time.Second
+	// callTimeout bounds an admin call that does real work, such as a checkpoint.
+	callTimeout = 2 * time.Minute
+	// stallTimeout fails a startup stage in which no node has made progress for that long.
+	stallTimeout     = time.Minute
+	progressInterval = 5 * time.Second
+	// The pause between two polls grows with the number of nodes, so polling costs a fixed share of CPU.
+	minPollInterval, pollIntervalPerNode = 20 * time.Millisecond, 300 * time.Microsecond
+	// reannounceDelay is how long incomplete reflector tables must be constant before racks announce again.
+	reannounceDelay = 3 * time.Second
+)
+
+// getCallLimit returns the number of parallel admin calls, which leaves most cores to the nodes.
+func getCallLimit() int { return max(1, runtime.NumCPU()/4) }
+
+// stage is one condition that startup waits for.
+type stage struct {
+	description string
+	nodes       []topology.NodeID
+	isReady     func(topology.NodeID, *admin.Status) bool
+	// retry, if set, is called after each reannounceDelay without progress.
+	retry func(context.Context) error
+}
+
+// converge starts every node and returns once each holds its complete table.
+func (instance *lab) converge(ctx context.Context) error {
+	layout := instance.Topology
+	reflectors, switches, hosts := listIDs(layout.Reflectors), listIDs(layout.Switches), listIDs(layout.RackHosts)
+	instance.printProgress("starting %d reflectors, %d switches and %d rack processes (%d racks, %d VMs)",
+		len(reflectors), len(switches), len(hosts), len(layout.Racks), len(layout.VMs))
+	for _, nodes := range [][]topology.NodeID{reflectors, switches, hosts} {
+		err := instance.forEachNode(ctx, nodes, forkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
+		if err == nil {
+			err = instance.waitForStage(ctx, stage{description: "nodes answer", nodes: nodes, isReady: func(topology.NodeID, *admin.Status) bool { return true }})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	isSettled := func(_ topology.NodeID, status *admin.Status) bool { return status.IsSettled }
+	if err := instance.waitForStage(ctx, stage{description: "nodes have their sessions and links up", nodes: listIDs(layout.Nodes), isReady: isSettled}); err != nil {
+		return err
+	}
+	announce := func(ctx context.Context) error {
+		instance.printProgress("announcing %d VMs", len(layout.VMs))
+		return instance.callNodes(ctx, hosts, (*admin.Client).StartAnnouncing)
+	}
+	if err := announce(ctx); err != nil {
+		return err
+	}
+	isComplete := func(id topology.NodeID, status *admin.Status) bool {
+		return status.IsSettled && status.AddressCount == instance.members[id].addressCount
+	}
+	for _, next := range []stage{
+		{description: "rack processes have announced their VMs", nodes: hosts, isReady: isSettled},
+		{description: "reflectors hold every address", nodes: reflectors, isReady: isComplete, retry: announce},
+		{description: "nodes are settled", nodes: slices.Concat(switches, hosts), isReady: isComplete},
+	} {
+		if err := instance.waitForStage(ctx, next); err != nil {
+			return err
+		}
+	}
+	instance.printProgress("converged")
+	return nil
+}
+
+// waitForStage polls each node of current until it has been ready once.
+func (instance *lab) waitForStage(ctx context.Context, current stage) error {
+	pending := slices.Clone(current.nodes)
+	statuses, failures := make([]admin.Status, len(instance.members)), make([]error, len(instance.members))
+	progressAt, retriedAt, printedAt := time.Now(), time.Now(), time.Now()
+	for lastMissingCount := -1; ; {
+		err := instance.forEachNode(ctx, pending, getCallLimit(), func(ctx context.Context, id topology.NodeID) error {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
+			statuses[id], failures[id] = instance.members[id].client.GetStatus(ctx)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		pending = slices.DeleteFunc(pending, func(id topology.NodeID) bool { return failures[id] == nil && current.isReady(id, &statuses[id]) })
+		if len(pending) == 0 {
+			return nil
+		}
+		missingCount := len(pending)
+		for _, id := range pending {
+			missingCount += instance.members[id].addressCount - statuses[id].AddressCount
+		}
+		if missingCount != lastMissingCount {
+			lastMissingCount, progressAt, retriedAt = missingCount, time.Now(), time.Now()
+		}
+		first := pending[0]
+		summary := fmt.Sprintf("%d of %d %s; %s has %d of %d addresses", len(current.nodes)-len(pending), len(current.nodes), current.description,
+			instance.Topology.Nodes[first].Name, statuses[first].AddressCount, instance.members[first].addressCount)
+		switch {
+		case time.Since(progressAt) > stallTimeout:
+			detail := string(statuses[first].Detail)
+			if failures[first] != nil {
+				detail = failures[first].Error()
+			}
+			return fmt.Errorf("startup made no progress for %v: %s. Its status: %s\nIts log:\n%s", stallTimeout, summary, detail, readLogTail(instance.getNodePath(first, ".log")))
+		case current.retry != nil && statuses[first].AddressCount < instance.members[first].addressCount && time.Since(retriedAt) > reannounceDelay:
+			if err := current.retry(ctx); err != nil {
+				return err
+			}
+			retriedAt = time.Now()
+		case time.Since(printedAt) > progressInterval:
+			instance.printProgress("%s", summary)
+			printedAt = time.Now()
+		}
+		if err := sleep(ctx, minPollInterval+time.Duration(len(pending))*pollIntervalPerNode); err != nil {
+			return err
+		}
+	}
+}
+
+// callNodes makes the same admin call to each of nodes.
+func (instance *lab) callNodes(ctx context.Context, nodes []topology.NodeID, call func(*admin.Client, context.Context) error) error {
+	return instance.forEachNode(ctx, nodes, getCallLimit(), func(ctx context.Context, id topology.NodeID) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return call(instance.members[id].client, ctx)
+	})
+}
