@@ -42,6 +42,9 @@ func ParseLog(name string, data []byte) (Log, error) {
 	return Log{Header: header, Name: name, records: data[headerSize:]}, nil
 }
 
+// GetSize returns the size of the log in bytes, including unused space.
+func (log *Log) GetSize() int { return headerSize + len(log.records) }
+
 // Visit calls visit for each record in order, reusing one Record. It returns an error if the log
 // is corrupt or truncated, or if its writer ran out of space.
 func (log *Log) Visit(visit func(record *Record)) error {
@@ -74,7 +77,7 @@ func (log *Log) Visit(visit func(record *Record)) error {
 		}
 		data = data[size:]
 	}
-	return fmt.Errorf("history log %s is truncated after %d bytes", log.Name, headerSize+len(log.records))
+	return fmt.Errorf("history log %s is truncated after %d bytes", log.Name, log.GetSize())
 }
 
 func decodeRemainder(record *Record, data []byte) {
@@ -100,7 +103,7 @@ func (log *Log) verifyTail(tail []byte) error {
 }
 
 func (log *Log) newCorruptionError(remainder []byte) error {
-	return fmt.Errorf("history log %s is corrupt at offset %d", log.Name, headerSize+len(log.records)-len(remainder))
+	return fmt.Errorf("history log %s is corrupt at offset %d", log.Name, log.GetSize()-len(remainder))
 }
 
 // Directory holds read-only mappings of the logs of one run.

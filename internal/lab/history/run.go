@@ -22,7 +22,7 @@ type Run struct {
 	LoadStart   fabric.Instant `json:"load_start"`
 	LoadEnd     fabric.Instant `json:"load_end"`
 	// SettledAt is 5 s after the load has ended and the last fault was undone. The final
-	// checkpoints follow it. Broadcasts sent in the second before it, or later, verify the election.
+	// checkpoints follow it. Broadcasts sent from then on verify the election.
 	SettledAt fabric.Instant `json:"settled_at"`
 	Processes ProcessCounts  `json:"processes"`
 	// Faults has one entry per injection, so a repeated fault has several and a skipped one none.

@@ -1,0 +1,184 @@
+package check
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// knowledge is what a router has held for an address so far.
+type knowledge struct {
+	// stay is the earliest stay that explains the sequence of held locations.
+	stay int
+	// stayIncarnation is the incarnation that raised stay.
+	stayIncarnation int32
+}
+
+// checkEntries finds the stale overrides and losses of one address.
+func (c *routerCheck) checkEntries() {
+	var known knowledge
+	for index := 1; index < len(c.entries); index++ {
+		current, previous := c.entries[index], c.entries[index-1]
+		switch {
+		case current.rack != fabric.NoRack:
+			if current.rack != previous.rack {
+				c.checkOrder(current, &known)
+			}
+		case current.cause == causeComplete:
+			c.checkAbsence(current.start, known)
+		case previous.rack == fabric.NoRack:
+		case current.cause == causeChange:
+			c.checkRemoval(current.start, &known)
+		case !c.router.hasRack(previous.rack):
+		case current.cause == causeLeave:
+			if c.vm.getRackAt(current.start) == previous.rack && c.isDurable(current.start, known.stay) {
+				c.addViolation(report.LostAddresses, c.newAddressFinding(current.start), "left the tenant segment while its rack %d hosts the VM", previous.rack)
+			}
+		default:
+			c.checkReimport(current.start, previous.rack, known)
+		}
+	}
+}
+
+// checkOrder matches a new location to the earliest stay that keeps the held locations a
+// subsequence of the true ones.
+func (c *routerCheck) checkOrder(current entry, known *knowledge) {
+	match := c.vm.findNextStay(known.stay, current.rack, current.start)
+	if match > known.stay {
+		known.stay, known.stayIncarnation = match, current.period.incarnation
+	}
+	if match >= 0 || c.router.isReflector {
+		return
+	}
+	older := known.stay - 1
+	for older >= 0 && c.vm.stays[older].rack != current.rack {
+		older--
+	}
+	location := c.newAddressFinding(current.start)
+	switch {
+	case older < 0:
+		c.addViolation(report.StaleOverrides, location, "points to rack %d, where the VM has not been", current.rack)
+	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.stays[known.stay].start.Sub(c.vm.stays[older].start) < unmanagedOrderWindow:
+		c.exempted[exemptUnmanagedOrder]++
+	case current.period.incarnation > known.stayIncarnation && !c.canLearnStay(known.stay, current.start):
+		c.exempted[exemptRestartedSwitch]++
+	case c.vm.stays[known.stay].rack == fabric.NoRack:
+		c.addViolation(report.StaleOverrides, location, "points to rack %d again after the VM's deletion", current.rack)
+	default:
+		c.addViolation(report.StaleOverrides, location, "points to rack %d after the newer rack %d", current.rack, c.vm.stays[known.stay].rack)
+	}
+}
+
+// canLearnStay reports whether a reachable router held the given stay or a later one at at.
+func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
+	return c.hasReachableCopy(at, first, func(held fabric.RackID, source *router) bool {
+		// Only a reflector's lack of an address means deletion: a switch may not import it.
+		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0
+	})
+}
+
+// hasReachableCopy reports whether isCopy holds for what a reachable reflector, or a switch of the
+// rack of the given stay, had in its table just before at.
+func (c *routerCheck) hasReachableCopy(at fabric.Instant, stay int, isCopy func(held fabric.RackID, source *router) bool) bool {
+	state := c.recovery.getNetwork(at)
+	isSource := func(source *router) bool {
+		return source != c.router && state.areJoined(c.router, source) &&
+			isCopy(c.getHeldRack(source, c.vmIndex, at.Add(-c.truth.SiteRTT)), source)
+	}
+	return slices.ContainsFunc(c.reflectors, isSource) ||
+		slices.ContainsFunc(c.racks[c.vm.stays[stay].rack].links, func(l *link) bool { return isSource(l.owner) })
+}
+
+func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
+	if span, isIsolated := c.router.findIsolation(at); isIsolated && at >= span.start.Add(detectionAllowance) {
+		c.addViolation(report.IsolatedDrops, c.newAddressFinding(at), "expired the address while cut off from all reflectors")
+		return
+	}
+	if c.isDurable(at, known.stay) {
+		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "removed the address")
+	}
+	// After a timeout, a location from before the deletion may still be news to this router.
+	deletion := c.vm.findNextStay(known.stay+1, fabric.NoRack, at)
+	if deletion == known.stay+1 || deletion > 0 && !c.mayHaveTimedOut(at, known.stay) {
+		known.stay, known.stayIncarnation = deletion, c.entries[findEntry(c.entries, at-1)].getIncarnation()
+	}
+}
+
+func (e entry) getIncarnation() int32 {
+	if e.period == nil {
+		return 0
+	}
+	return e.period.incarnation
+}
+
+// checkAbsence handles an address that is missing from a table that has just become complete.
+func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge) {
+	switch {
+	case !c.isDurable(at, known.stay):
+	case c.hasReachableCopy(at, known.stay, func(held fabric.RackID, _ *router) bool { return held != fabric.NoRack }):
+		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete")
+	default:
+		c.exempted[exemptNoCopy]++
+	}
+}
+
+// checkReimport verifies that a switch killed at killedAt imports the tenant segment of a VM in its
+// own rack again when it next serves.
+func (c *routerCheck) checkReimport(killedAt fabric.Instant, own fabric.RackID, known knowledge) {
+	for _, process := range c.router.incarnations {
+		if at := process.getServingStart(); process.start >= killedAt && at < c.table.end {
+			if c.entries[findEntry(c.entries, at)].period == nil && c.vm.findStay(at) == known.stay && c.vm.getRackAt(at) == own {
+				c.checkAbsence(at, known)
+			}
+			return
+		}
+	}
+}
+
+// isDurable reports whether a router that knew the given stay must still have the address at at.
+func (c *routerCheck) isDurable(at fabric.Instant, known int) bool {
+	if c.vm.findNextStay(known, fabric.NoRack, at) >= 0 || c.mayHaveTimedOut(at, known) {
+		return false
+	}
+	for index := c.vm.findStay(at); index >= 0 && c.vm.stays[index].rack != fabric.NoRack; index-- {
+		if c.vm.stays[index].acknowledgedAt <= at {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveTimedOut reports whether, by at, the VM has been away from the rack of the known stay, or
+// that rack unattached, for the address timeout.
+func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
+	id, silentSince := c.vm.stays[known].rack, fabric.Never
+	if c.truth.AddressTimeout > at.Sub(c.run.LoadStart) {
+		return false
+	}
+	var silences []interval
+	for index := known; index < len(c.vm.stays) && c.vm.stays[index].start <= at; index++ {
+		if current := c.vm.stays[index]; current.rack != id {
+			silentSince = min(silentSince, current.start)
+			silences = append(silences, interval{silentSince, c.vm.getStayEnd(index)})
+		} else {
+			silentSince = fabric.Never
+		}
+	}
+	for _, span := range c.racks[id].getDetachments() {
+		// A VM that leaves an unattached rack, or returns to one, stays silent there.
+		for _, silence := range silences {
+			if silence.start <= span.end && span.start <= silence.end {
+				span = interval{min(span.start, silence.start), max(span.end, silence.end)}
+			}
+		}
+		silences = append(silences, span)
+	}
+	return slices.ContainsFunc(silences, func(span interval) bool {
+		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
+		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
+			c.move.findFirst(interval{addSaturating(span.end, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
+			}) == fabric.Never
+	})
+}

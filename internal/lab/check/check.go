@@ -1,0 +1,179 @@
+package check
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// The limits of the promises.
+const (
+	failoverDeadline     = 500 * time.Millisecond
+	moveDeadline         = time.Second
+	broadcastDeadline    = moveDeadline
+	restartDeadline      = 10 * time.Second
+	unmanagedOrderWindow = 2 * time.Millisecond
+	// detectionAllowance is how long a node may take to notice a silent failure.
+	detectionAllowance = 500 * time.Millisecond
+)
+
+// bytesPerWorker keeps a small history on the calling goroutine.
+const bytesPerWorker = 8 << 20
+
+// checker holds what is read-only while workers run.
+type checker struct {
+	*model
+	timelines
+	run                      *history.Run
+	faults                   []*fault
+	failures                 []*failure
+	processes, rackProcesses []*incarnation
+	packets                  []packet
+	unicastFlows             []*flow
+	// end is the time of the last final checkpoint.
+	end     fabric.Instant
+	workers []*worker
+}
+
+// worker is the state of one goroutine.
+type worker struct {
+	*checker
+	*findings
+	// arrivals is a buffer for checkGaps.
+	arrivals []fabric.Instant
+}
+
+// Check returns the report of one run, or an error if its history is incomplete or inconsistent.
+func Check(input *Input) (*report.Report, error) {
+	c, err := newChecker(input)
+	if err != nil {
+		return nil, err
+	}
+	output, results := report.New(), c.workers[0].findings
+	if err := c.scanLogs(); err != nil {
+		return nil, err
+	}
+	if err := c.indexPackets(&results.packetCounts); err != nil {
+		return nil, err
+	}
+	c.matchDetections(results)
+	c.buildTimelines(results)
+
+	failures := make([]error, len(c.rackProcesses))
+	c.runParallel(len(c.rackProcesses), func(w *worker, index int) { failures[index] = w.collectReceipts(c.rackProcesses[index]) })
+	if err := errors.Join(failures...); err != nil {
+		return nil, err
+	}
+	c.runParallel(len(c.racks), func(w *worker, index int) { w.checkRack(fabric.RackID(index)) })
+	c.runParallel(len(c.unicastFlows), func(w *worker, index int) { w.checkUnicastFlow(c.unicastFlows[index]) })
+	c.runParallel(len(c.routers), func(w *worker, index int) { w.checkRouter(c.routers[index]) })
+	for _, w := range c.workers[1:] {
+		results.merge(w.findings)
+	}
+
+	c.reportRun(output)
+	c.reportMoves(results, output)
+	c.reportFailures(results, output)
+	c.reportGaps(results, output)
+	c.reportFindings(results, output)
+	return output, nil
+}
+
+func newChecker(input *Input) (*checker, error) {
+	c := &checker{model: newModel(input.Truth, input.Run.LoadStart), run: input.Run}
+	for index := range input.Run.Faults {
+		resolved, err := c.resolveFault(index, &input.Run.Faults[index])
+		if err != nil {
+			return nil, err
+		}
+		c.faults = append(c.faults, resolved)
+	}
+	c.listFailures()
+	for _, current := range c.routers {
+		current.getTable = sync.OnceValue(func() *table { return c.parseTable(current) })
+	}
+	size := 0
+	for index := range input.Logs {
+		size += input.Logs[index].GetSize()
+	}
+	for range min(runtime.GOMAXPROCS(0), 1+size/bytesPerWorker) {
+		c.workers = append(c.workers, &worker{checker: c, findings: c.newFindings()})
+	}
+	return c, c.assignLogs(input.Logs)
+}
+
+// runParallel calls process for each index below count.
+func (c *checker) runParallel(count int, process func(w *worker, index int)) {
+	var next atomic.Int64
+	runWorker := func(w *worker) {
+		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
+			process(w, index)
+		}
+	}
+	var group sync.WaitGroup
+	for _, w := range c.workers[1:] {
+		group.Go(func() { runWorker(w) })
+	}
+	runWorker(c.workers[0])
+	group.Wait()
+}
+
+// reportRun fills in the lab's own measurements, the faults and the restart times.
+func (c *checker) reportRun(output *report.Report) {
+	output.Processes, output.CPUCores, output.Resources = c.run.Processes, c.run.CPUCores, c.run.Resources
+	output.StartupSeconds = convertToMilliseconds(c.run.ConvergedAt.Sub(c.run.StartedAt)) / 1000
+	output.SwitchRSS, output.ReflectorRSS = report.NewDistribution(c.run.SwitchRSS), report.NewDistribution(c.run.ReflectorRSS)
+	var resyncs []float64
+	for _, current := range c.faults {
+		entry := report.Fault{Action: current.Action, Targets: c.formatTargets(current), Seconds: c.convertToSeconds(current.StartedAt)}
+		if current.UndoneAt != 0 {
+			raiseFigure(&entry.UndoneSeconds, c.convertToSeconds(current.UndoneAt))
+		}
+		for _, target := range current.routers {
+			for _, process := range target.incarnations[1:] {
+				if current.Action != history.ActionKill || process.start != current.UndoneAt {
+					continue
+				}
+				if servingAt := process.getServingStart(); servingAt == fabric.Never {
+					c.workers[0].exempted[exemptResyncUnfinished]++
+				} else {
+					resyncs = append(resyncs, servingAt.Sub(process.start).Seconds())
+					raiseFigure(&entry.Resync, servingAt.Sub(process.start).Seconds())
+				}
+			}
+		}
+		output.Faults = append(output.Faults, entry)
+	}
+	output.Resync = report.NewDistribution(resyncs)
+}
+
+func (c *checker) reportFindings(results *findings, output *report.Report) {
+	output.Exempted, output.Packets = results.exempted, results.packetCounts
+	if len(results.addressCounts) > 0 {
+		output.Addresses = slices.Min(results.addressCounts)
+	}
+	for violation, count := range results.counts {
+		if violation == report.FalseDetection {
+			output.FalseDetections = count
+		} else {
+			output.Violations[violation] = count
+		}
+		output.Examples[violation] = c.buildExamples(results.examples[violation])
+	}
+	for key, samples := range results.slowest {
+		output.Slowest[key] = c.buildExamples(samples)
+	}
+}
+
+func (c *checker) buildExamples(subjects []finding) []report.Example {
+	examples := make([]report.Example, len(subjects))
+	c.runParallel(len(subjects), func(_ *worker, index int) { examples[index] = c.buildExample(subjects[index]) })
+	return examples
+}

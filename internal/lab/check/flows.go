@@ -1,0 +1,200 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// flow is a probe flow. Its interval runs from its first packet to its last.
+type flow struct {
+	interval
+	first                 *packet
+	firstIndex, lastIndex int32
+}
+
+// path is the pair of racks between which packets should pass.
+type path struct {
+	source, destination fabric.RackID
+	// arrivedAt is when the receiver came to destination.
+	arrivedAt fabric.Instant
+	// Before initialUntil, every switch has known the receiver's location since before the load.
+	initialUntil fabric.Instant
+}
+
+// gap is the longest interval without a delivery that is attributed to one fault.
+type gap struct {
+	interval
+	flow        *flow
+	destination fabric.RackID
+}
+
+func (g gap) getDuration() time.Duration { return g.end.Sub(g.start) }
+
+func (g *gap) merge(other gap) {
+	if other.flow != nil && (g.flow == nil || other.getDuration() > g.getDuration() || other.getDuration() == g.getDuration() && other.start < g.start) {
+		*g = other
+	}
+}
+
+func newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
+	return path{sent.source, destination, host.start, host.initialUntil}
+}
+
+// hasSurvivingPath reports whether working links and a working tunnel join the two racks at at,
+// and the source's switches can know that.
+func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Instant) bool {
+	index := networks.findIndex(at)
+	state, ingresses := networks[index], c.racks[route.source].links
+	isInitial := at < route.initialUntil
+	if !isInitial && at < route.arrivedAt.Add(moveDeadline) {
+		return false
+	}
+	return slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
+		isConnected := false
+		for _, ingress := range ingresses {
+			// The rack may choose any working link, and promise 5 outranks failover.
+			if state.isLinkWorking(ingress, flagUnsynchronized) && !state.areJoined(ingress.owner, egress.owner) &&
+				(!isInitial || !isLastKnownPath(networks[:index+1], ingress.owner, egress)) {
+				return false
+			}
+			isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && state.canExchange(ingress.owner, egress.owner)
+		}
+		return isConnected && state.isLinkWorking(egress, flagCatchingUp)
+	})
+}
+
+// isLastKnownPath reports whether egress has worked, and ingress has kept its table, since the two
+// were last joined by reflectors.
+func isLastKnownPath(past timeline, ingress *router, egress *link) bool {
+	for _, state := range slices.Backward(past) {
+		if !state.isLinkWorking(egress, flagUnsynchronized) || state.hasFlags(ingress, flagUnsynchronized) {
+			return false
+		}
+		if state.areJoined(ingress, egress.owner) {
+			break
+		}
+	}
+	return true
+}
+
+// gapRule holds what differs between unicast and broadcast flows.
+type gapRule struct {
+	violation report.Violation
+	deadline  time.Duration
+	networks  timeline
+	exemption string
+	// longest is indexed by fault.
+	longest []gap
+}
+
+func (w *worker) checkUnicastFlow(probes *flow) {
+	index, isKnown := w.vmsByKey[probes.first.destination]
+	if !isKnown {
+		return
+	}
+	vm := &w.vms[index]
+	rule := gapRule{report.LateFailovers, failoverDeadline, w.failover, exemptUnicastGap, w.unicastGaps}
+	for position, current := range vm.stays {
+		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
+		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source {
+			w.checkGaps(probes, span, path{probes.first.source, current.rack, current.start, vm.getStayEnd(0)}, rule)
+		}
+	}
+}
+
+func (w *worker) checkBroadcastFlow(probes *flow, destination fabric.RackID, host *hosting) {
+	span := interval{max(probes.start, host.start), min(probes.end, host.end)}
+	if span.start < span.end && destination != probes.first.source {
+		rule := gapRule{report.LateBroadcasts, broadcastDeadline, w.move, exemptBroadcastGap, w.broadcastGaps}
+		w.checkGaps(probes, span, newBroadcastPath(probes.first, destination, host), rule)
+	}
+}
+
+// checkGaps examines the intervals of span between the deliveries of a flow to one rack.
+func (w *worker) checkGaps(probes *flow, span interval, route path, rule gapRule) {
+	arrivals := w.arrivals[:0]
+	for _, current := range w.racks[route.destination].findReceipts(probes.firstIndex, probes.lastIndex) {
+		if span.contains(current.at) && (current.isDelivered || probes.first.isBroadcast()) {
+			arrivals = append(arrivals, current.at)
+		}
+	}
+	w.arrivals = append(arrivals, span.end)
+	slices.Sort(w.arrivals)
+	faults := slices.DeleteFunc(slices.Concat(w.racks[route.source].faults, w.racks[route.destination].faults), func(f *fault) bool {
+		return !f.getGapWindow().overlaps(span)
+	})
+	start := span.start
+	for index, end := range w.arrivals {
+		current := gap{interval{start, end}, probes, route.destination}
+		start = end
+		isLate := current.getDuration() > rule.deadline && w.checkLongGap(current, route, rule)
+		// The wait for the first delivery includes the transit time, so it is a gap only after a loss.
+		if index == 0 && !isLate && len(w.racks[route.destination].findReceipts(probes.firstIndex, probes.firstIndex)) > 0 {
+			continue
+		}
+		for _, f := range faults {
+			longest := &rule.longest[f.index]
+			if current.getDuration() >= longest.getDuration() && f.getGapWindow().overlaps(current.interval) && (isLate || w.hasPathThroughout(route, current.interval)) {
+				longest.merge(current)
+			}
+		}
+	}
+}
+
+// getGapWindow includes the return of the attachments, which can also interrupt traffic.
+func (f *fault) getGapWindow() interval {
+	if f.Action == history.ActionKill {
+		return f.possible.extend(restartDeadline)
+	}
+	return f.possible.extend(moveDeadline)
+}
+
+func (span interval) overlaps(other interval) bool {
+	return span.start < other.end && other.start < span.end
+}
+
+// hasPathThroughout reports whether a gap is a sample: some path worked at every instant of it, and
+// had not only just returned.
+func (c *checker) hasPathThroughout(route path, span interval) bool {
+	return c.hasSurvivingPath(c.failover, route, span.start) && c.current.findFirst(span, func(_ *network, at fabric.Instant) bool {
+		return !c.hasSurvivingPath(c.current, route, at)
+	}) == fabric.Never
+}
+
+// checkLongGap reports whether a gap above the deadline is a violation.
+func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
+	start := current.start
+	if start >= route.initialUntil {
+		start = max(start, route.arrivedAt.Add(moveDeadline))
+	}
+	at := rule.networks.findFirst(interval{start.Add(rule.deadline), current.end}, func(_ *network, at fabric.Instant) bool {
+		return w.hasSurvivingPath(rule.networks, route, at)
+	})
+	if at == fabric.Never {
+		w.exempted[rule.exemption]++
+		return false
+	}
+	w.addViolation(rule.violation, w.newGapFinding(current, at), "%s, although a path works", w.formatGap(current))
+	return true
+}
+
+func (c *checker) reportGaps(results *findings, output *report.Report) {
+	var outages, broadcastGaps []float64
+	for index := range c.faults {
+		if longest := results.unicastGaps[index]; longest.flow != nil {
+			outages = append(outages, convertToMilliseconds(longest.getDuration()))
+			raiseFigure(&output.Faults[index].Outage, convertToMilliseconds(longest.getDuration()))
+			results.addSlowSample("outage_ms", longest.getDuration(), c.newGapFinding(longest, longest.end), "fault %d: %s", index, c.formatGap(longest))
+		}
+		if longest := results.broadcastGaps[index]; longest.flow != nil {
+			broadcastGaps = append(broadcastGaps, convertToMilliseconds(longest.getDuration()))
+			raiseFigure(&output.Faults[index].BroadcastGap, convertToMilliseconds(longest.getDuration()))
+			results.addSlowSample("broadcast_gap_ms", longest.getDuration(), c.newGapFinding(longest, longest.end), "fault %d: %s", index, c.formatGap(longest))
+		}
+	}
+	output.Outage, output.BroadcastGap = report.NewDistribution(outages), report.NewDistribution(broadcastGaps)
+}

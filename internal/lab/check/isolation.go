@@ -1,0 +1,154 @@
+package check
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/node"
+)
+
+type route struct {
+	key  fabric.Key
+	rack fabric.RackID
+}
+
+// findDetectableIsolation is findIsolation, for isolations long enough for a switch to notice.
+func (r *router) findDetectableIsolation(at fabric.Instant) (interval, bool) {
+	span, isIsolated := r.findIsolation(at)
+	return span, isIsolated && span.end.Sub(span.start) >= detectionAllowance
+}
+
+func (c *routerCheck) checkIsolatedAdvertisements() {
+	if len(c.router.isolations) == 0 {
+		return
+	}
+	for _, process := range c.router.incarnations {
+		confirmedAt := map[route]fabric.Instant{}
+		for index := range process.routes {
+			record := &process.routes[index]
+			id := route{record.Key, record.Rack}
+			vmIndex, isKnown := c.vmsByKey[record.Key]
+			if record.Kind == history.KindConfirmation {
+				confirmedAt[id] = record.Time
+			} else if record.Kind == history.KindAdvertisement && isKnown {
+				c.vmIndex, c.vm = vmIndex, &c.vms[vmIndex]
+				c.checkAdvertisement(record, confirmedAt[id])
+				delete(confirmedAt, id)
+				if _, isIsolated := c.router.findDetectableIsolation(record.Time); isIsolated {
+					confirmedAt[id] = record.Time
+				}
+			}
+		}
+	}
+}
+
+// checkAdvertisement handles a route that was last confirmed, or originated while cut off, at confirmedAt.
+func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fabric.Instant) {
+	if span, isIsolated := c.router.findDetectableIsolation(record.Time); isIsolated {
+		if at := c.findAppearance(record, span); at != fabric.Never {
+			c.addViolation(report.IsolatedAdvertisements, c.newAddressFinding(at),
+				"originated a route to rack %d at %s s while cut off, and it reached a reflector", record.Rack, c.formatTime(record.Time))
+		}
+		return
+	}
+	span, wasIsolated := c.router.findDetectableIsolation(confirmedAt)
+	if wasIsolated && c.current.getNetwork(record.Time).hasSession(c.router) && record.Time >= span.end {
+		c.addViolation(report.IsolatedAdvertisements, c.newAddressFinding(record.Time),
+			"advertised rack %d after reconnection, with no confirmation since %s s, when it was cut off", record.Rack, c.formatTime(confirmedAt))
+	}
+}
+
+// findAppearance returns when the route that the switch originated during isolation first reached
+// a reflector, or Never. A route that a connected switch also advertised does not count.
+func (c *routerCheck) findAppearance(record *history.Record, isolation interval) fabric.Instant {
+	location, at := record.Rack, fabric.Never
+	if record.Flag != 0 {
+		location = fabric.NoRack
+	}
+	for _, reflector := range c.reflectors {
+		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
+		first := findEntry(entries, record.Time)
+		for _, current := range entries[first:] {
+			if current.period != nil && current.rack == location && current.start >= current.period.completeAt {
+				at = min(at, current.start)
+				break
+			}
+		}
+	}
+	if at <= record.Time || at == fabric.Never || c.hasConnectedAdvertisement(record, at) {
+		return fabric.Never
+	}
+	// Before it can detect the isolation, a switch's message may still pass a one-way partition, or
+	// wait in the socket of a paused reflector.
+	isBuffered := slices.ContainsFunc(c.faults, func(f *fault) bool {
+		return f.Action == history.ActionPause && f.possible.contains(record.Time) &&
+			slices.ContainsFunc(c.router.reflectors, func(r *router) bool { return f.isTarget[r.index] })
+	})
+	if record.Time < isolation.start.Add(detectionAllowance) && (at < isolation.end || isBuffered) {
+		c.exempted[exemptIsolationUndetected]++
+		return fabric.Never
+	}
+	return at
+}
+
+// hasConnectedAdvertisement reports whether a switch that was not cut off advertised the same route
+// as record by until, during the same stay of the VM or later.
+func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fabric.Instant) bool {
+	index := c.vm.findStay(record.Time)
+	for index > 0 && c.vm.stays[index].rack != record.Rack {
+		index--
+	}
+	if int(record.Rack) >= len(c.racks) {
+		return false
+	}
+	for _, l := range c.racks[record.Rack].links {
+		for _, process := range l.owner.incarnations {
+			for _, other := range process.routes {
+				if other.Kind != history.KindAdvertisement || other.Key != record.Key || other.Rack != record.Rack || other.Flag != record.Flag {
+					continue
+				}
+				if _, isIsolated := l.owner.findDetectableIsolation(other.Time); !isIsolated && c.vm.stays[index].start <= other.Time && other.Time <= until {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (c *routerCheck) checkIsolatedLeave(s *segment, period *importPeriod) {
+	span, isIsolated := c.router.findIsolation(period.end)
+	if isIsolated && period.isLeft && period.start < period.end && period.end >= span.start.Add(detectionAllowance) {
+		c.addViolation(report.IsolatedDrops, c.newFinding(period.end), "left tenant segment %d while cut off from all reflectors", s.vni)
+	}
+}
+
+// checkIsolatedDrop handles a packet that the switch dropped while it was cut off.
+func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
+	index, isKnown := c.vmsByKey[record.Key]
+	sent := c.findPacket(record.Packet)
+	if !isKnown || sent < 0 {
+		return
+	}
+	c.vmIndex, c.vm = index, &c.vms[index]
+	c.entries = c.table.appendEntries(c.entries[:0], index, c.vm)
+	held, reason := c.entries[findEntry(c.entries, record.Time)].rack, node.DropReason(min(record.Flag, uint8(node.DropReasonCount-1)))
+	if held == fabric.NoRack || held != c.vm.getRackAt(record.Time) || held == record.SourceRack {
+		return
+	}
+	isolation, _ := c.router.findIsolation(record.Time)
+	state, ingress := c.failover.getNetwork(record.Time), c.packets[sent].ingress
+	for _, l := range c.racks[held].links {
+		// Promise 1 outranks: a packet is redirected at most once, and never back to its ingress.
+		isLoopFree := l.owner == c.router || reason != node.DropAlreadyRedirected && l.owner.ID != ingress
+		if isLoopFree && c.table.isNextHopUsed(l, isolation.start) && state.isLinkWorking(l, flagCatchingUp) && state.canExchange(c.router, l.owner) {
+			location := c.newAddressFinding(record.Time)
+			location.links = c.racks[held].links
+			c.addViolation(report.IsolatedDrops, location, "dropped %s (%v) while cut off, although %s works",
+				formatPacket(record.Packet, record.Key, record.SourceRack), reason, formatLink(l))
+			return
+		}
+	}
+}

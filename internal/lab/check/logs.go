@@ -1,0 +1,151 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+)
+
+// incarnation is one process, with what the first pass over its log found.
+type incarnation struct {
+	// interval runs from the restart to the kill.
+	interval
+	log *history.Log
+	// servingStarts lists each time at which the node began to serve.
+	servingStarts []fabric.Instant
+	// checkpointCount includes the initial and the final checkpoint.
+	checkpointCount                 int
+	firstCheckpoint, lastCheckpoint fabric.Instant
+	lastRecordAt                    fabric.Instant
+	detections                      []history.Record
+	// routes holds the confirmations, advertisements and acknowledgements.
+	routes []history.Record
+	sent   []packet
+}
+
+func (process *incarnation) getServingStart() fabric.Instant {
+	if len(process.servingStarts) == 0 {
+		return fabric.Never
+	}
+	return process.servingStarts[0]
+}
+
+// assignLogs verifies that no log is missing, and orders each router's incarnations.
+func (c *checker) assignLogs(logs []history.Log) error {
+	for index := range logs {
+		log := &logs[index]
+		process := &incarnation{interval: interval{log.StartedAt, fabric.Never}, log: log}
+		c.processes = append(c.processes, process)
+		owner := c.routersByID[log.Node]
+		switch {
+		case log.Role == history.RoleRack:
+			c.rackProcesses = append(c.rackProcesses, process)
+		case owner == nil || owner.isReflector != (log.Role == history.RoleReflector):
+			return fmt.Errorf("history log %s belongs to unknown node %v", log.Name, log.Node)
+		default:
+			owner.incarnations = append(owner.incarnations, process)
+		}
+	}
+	if len(c.rackProcesses) != c.run.Processes.Rack {
+		return fmt.Errorf("history has %d rack process logs, expected %d", len(c.rackProcesses), c.run.Processes.Rack)
+	}
+	for _, current := range c.routers {
+		slices.SortFunc(current.incarnations, func(a, b *incarnation) int { return cmp.Compare(a.log.Incarnation, b.log.Incarnation) })
+		for index := range max(1, len(current.incarnations)) {
+			if index == len(current.incarnations) || int(current.incarnations[index].log.Incarnation) != index {
+				return fmt.Errorf("history log of %s, incarnation %d, is missing", current.Name, index)
+			}
+		}
+	}
+	return nil
+}
+
+// scanLogs is the first pass. It validates every log and collects all but table changes and receipts.
+func (c *checker) scanLogs() error {
+	failures := make([]error, len(c.processes))
+	c.runParallel(len(c.processes), func(_ *worker, index int) { failures[index] = c.processes[index].scanLog() })
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	c.end = c.run.SettledAt
+	for _, current := range c.routers {
+		if first := current.incarnations[0]; first.checkpointCount == 0 || first.firstCheckpoint > c.run.LoadStart {
+			return fmt.Errorf("history log %s has no checkpoint before the load", first.log.Name)
+		}
+		if err := c.matchKills(current); err != nil {
+			return err
+		}
+		for _, process := range current.incarnations {
+			c.end = max(c.end, process.lastCheckpoint)
+			c.applyAcknowledgements(process)
+		}
+	}
+	return nil
+}
+
+func (process *incarnation) scanLog() error {
+	isServing := false
+	return process.log.Visit(func(record *history.Record) {
+		process.lastRecordAt = record.Time
+		switch record.Kind {
+		case history.KindServing:
+			if record.Flag != 0 && !isServing {
+				process.servingStarts = append(process.servingStarts, record.Time)
+			}
+			isServing = record.Flag != 0
+		case history.KindCheckpoint:
+			process.checkpointCount++
+			process.firstCheckpoint, process.lastCheckpoint = cmp.Or(process.firstCheckpoint, record.Time), record.Time
+		case history.KindDetection:
+			process.detections = append(process.detections, *record)
+		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
+			process.routes = append(process.routes, *record)
+		case history.KindSent:
+			process.sent = append(process.sent, newPacket(record))
+		}
+	})
+}
+
+// matchKills bounds each incarnation of r by the kill faults.
+func (c *checker) matchKills(r *router) error {
+	for index, process := range r.incarnations {
+		restartedAt := fabric.Instant(0)
+		for _, current := range c.faults {
+			if current.Action != history.ActionKill || !current.isTarget[r.index] {
+				continue
+			}
+			if current.certain.end <= process.log.StartedAt {
+				restartedAt = max(restartedAt, current.certain.end)
+			} else {
+				process.end = min(process.end, max(current.StartedAt, process.lastRecordAt))
+			}
+		}
+		if index > 0 && restartedAt < r.incarnations[index-1].end {
+			return fmt.Errorf("history log %s: %s restarted without a kill fault", process.log.Name, r.Name)
+		}
+		process.start = restartedAt
+	}
+	return nil
+}
+
+// applyAcknowledgements attributes each acknowledgement to the VM's latest stay in that rack.
+func (c *checker) applyAcknowledgements(process *incarnation) {
+	for _, record := range process.routes {
+		if record.Kind != history.KindAcknowledgement || record.Rack == fabric.NoRack {
+			continue
+		}
+		if index, isKnown := c.vmsByKey[record.Key]; isKnown {
+			vm := &c.vms[index]
+			for position := vm.findStay(record.Time); position > 0; position-- {
+				if current := &vm.stays[position]; current.rack == record.Rack {
+					current.acknowledgedAt = min(current.acknowledgedAt, record.Time)
+					break
+				}
+			}
+		}
+	}
+}

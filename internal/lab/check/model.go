@@ -1,0 +1,259 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+)
+
+// model is Truth, indexed, with times converted to instants.
+type model struct {
+	truth *Truth
+	// routers holds the reflectors, then the switches.
+	routers, reflectors, switches []*router
+	routersByID                   map[fabric.RouterID]*router
+	// racks is indexed by rack ID. An unused ID has no links.
+	racks         []rack
+	links         []*link
+	segments      []*segment
+	segmentsByVNI map[fabric.VNI]*segment
+	vms           []vm
+	vmsByKey      map[fabric.Key]int32
+	// allNextHops is the digest of every attachment.
+	allNextHops history.Digest
+}
+
+// router is a switch or a reflector.
+type router struct {
+	Node
+	index       int
+	isReflector bool
+	// reflectors lists a switch's configured sessions. For a reflector it is the reflector itself.
+	reflectors []*router
+	links      []*link
+
+	incarnations []*incarnation
+	// isolations lists the intervals in which a running switch was certainly cut off.
+	isolations []interval
+	// getTable parses the table history once. Most routers never need to keep theirs.
+	getTable func() *table
+}
+
+type link struct {
+	index    int
+	rack     fabric.RackID
+	owner    *router
+	failures []*failure
+}
+
+type rack struct {
+	links    []*link
+	hostings []hosting
+	// faults lists the link and switch faults that affect an attachment of the rack.
+	faults   []*fault
+	receipts []receipt
+	// getDetachments returns the intervals in which the rack had no working attachment.
+	getDetachments func() []interval
+	receiptMutex   sync.Mutex
+}
+
+// hosting is an interval in which a rack hosts at least one VM of a tenant segment.
+type hosting struct {
+	interval
+	segment *segment
+	// initialUntil is when the last VM that the rack had before the load leaves, or 0.
+	initialUntil fabric.Instant
+}
+
+type segment struct {
+	index int
+	vni   fabric.VNI
+	// vms and mobileVMs, which have events, are in ascending order.
+	vms, mobileVMs []int32
+	events         []int
+	initialDigest  history.Digest
+	// broadcasts holds packet indexes in order of time.
+	broadcasts     []int32
+	broadcastFlows []*flow
+}
+
+type vm struct {
+	segment *segment
+	// stays lists the true locations in order. The first starts at 0.
+	stays []stay
+}
+
+// stay is one true location of a VM. Its rack is NoRack while the VM does not exist.
+type stay struct {
+	start fabric.Instant
+	// acknowledgedAt is the first acknowledgement by a reflector, or Never.
+	acknowledgedAt fabric.Instant
+	rack           fabric.RackID
+	// event is an index into Truth.Events. It is unused in the first stay.
+	event int32
+	// isJoin tells whether the rack lacked the tenant segment.
+	isJoin bool
+}
+
+// interval includes start and excludes end.
+type interval struct{ start, end fabric.Instant }
+
+func (span interval) contains(at fabric.Instant) bool { return span.start <= at && at < span.end }
+
+func newModel(truth *Truth, loadStart fabric.Instant) *model {
+	m := &model{truth: truth, routersByID: map[fabric.RouterID]*router{}, segmentsByVNI: map[fabric.VNI]*segment{}}
+	m.indexTopology()
+	m.indexVMs(loadStart)
+	scratch := make([]rackOccupancy, len(m.racks))
+	for _, segment := range m.segments {
+		m.indexHostings(segment, loadStart, scratch)
+	}
+	return m
+}
+
+func (m *model) indexTopology() {
+	for index, source := range slices.Concat(m.truth.Reflectors, m.truth.Switches) {
+		current := &router{Node: source, index: index, isReflector: index < len(m.truth.Reflectors)}
+		if current.isReflector {
+			current.reflectors = []*router{current}
+		}
+		for _, id := range source.Reflectors {
+			current.reflectors = append(current.reflectors, m.routersByID[id])
+		}
+		m.routers = append(m.routers, current)
+		m.routersByID[source.ID] = current
+	}
+	m.reflectors, m.switches = m.routers[:len(m.truth.Reflectors)], m.routers[len(m.truth.Reflectors):]
+	lastID := fabric.NoRack
+	for _, source := range m.truth.Racks {
+		lastID = max(lastID, source.ID)
+	}
+	m.racks = make([]rack, lastID+1)
+	for _, source := range m.truth.Racks {
+		for _, id := range source.Switches {
+			current := &link{index: len(m.links), rack: source.ID, owner: m.routersByID[id]}
+			m.links = append(m.links, current)
+			m.racks[source.ID].links = append(m.racks[source.ID].links, current)
+			current.owner.links = append(current.owner.links, current)
+			m.allNextHops.Add(uint64(id), source.ID)
+		}
+	}
+}
+
+func (m *model) indexVMs(loadStart fabric.Instant) {
+	m.vms, m.vmsByKey = make([]vm, len(m.truth.VMs)), make(map[fabric.Key]int32, len(m.truth.VMs))
+	initialStays := make([]stay, len(m.truth.VMs))
+	for index, source := range m.truth.VMs {
+		current := m.segmentsByVNI[source.Key.VNI]
+		if current == nil {
+			current = &segment{index: len(m.segments), vni: source.Key.VNI}
+			m.segments = append(m.segments, current)
+			m.segmentsByVNI[current.vni] = current
+		}
+		current.vms = append(current.vms, int32(index))
+		if source.Rack != fabric.NoRack {
+			current.initialDigest.Add(uint64(source.Key.MAC), source.Rack)
+		}
+		initialStays[index].rack = source.Rack
+		m.vms[index] = vm{segment: current, stays: initialStays[index : index+1 : index+1]}
+		m.vmsByKey[source.Key] = int32(index)
+	}
+	for index, event := range m.truth.Events {
+		current := &m.vms[event.VM]
+		if len(current.stays) == 1 {
+			current.segment.mobileVMs = append(current.segment.mobileVMs, int32(event.VM))
+		}
+		current.segment.events = append(current.segment.events, index)
+		current.stays = append(current.stays, stay{
+			start: loadStart.Add(event.At), acknowledgedAt: fabric.Never, rack: event.Rack, event: int32(index),
+		})
+	}
+	for _, current := range m.segments {
+		slices.Sort(current.mobileVMs)
+	}
+}
+
+// rackOccupancy is the number of one tenant segment's VMs in a rack.
+type rackOccupancy struct {
+	segment *segment
+	count   int
+}
+
+func (m *model) indexHostings(current *segment, loadStart fabric.Instant, occupancy []rackOccupancy) {
+	addVM := func(id fabric.RackID, at fabric.Instant) *hosting {
+		target := &m.racks[id]
+		if occupancy[id].segment != current || occupancy[id].count == 0 {
+			occupancy[id] = rackOccupancy{segment: current}
+			target.hostings = append(target.hostings, hosting{interval: interval{at, fabric.Never}, segment: current})
+		}
+		occupancy[id].count++
+		return &target.hostings[len(target.hostings)-1]
+	}
+	for _, index := range current.vms {
+		if vm := &m.vms[index]; vm.stays[0].rack != fabric.NoRack {
+			entry := addVM(vm.stays[0].rack, 0)
+			entry.initialUntil = max(entry.initialUntil, vm.getStayEnd(0))
+		}
+	}
+	for _, index := range current.events {
+		vm, position := m.findEventStay(index)
+		at, from, to := loadStart.Add(m.truth.Events[index].At), vm.stays[position-1].rack, &vm.stays[position]
+		if to.rack != fabric.NoRack {
+			addVM(to.rack, at)
+			to.isJoin = occupancy[to.rack].count == 1
+		}
+		if occupancy[from].count--; from != fabric.NoRack && occupancy[from].count == 0 {
+			hostings := m.racks[from].hostings
+			hostings[len(hostings)-1].end = at
+		}
+	}
+}
+
+// findEventStay returns the VM of an event, and the index of the stay that the event starts.
+func (m *model) findEventStay(event int) (*vm, int) {
+	vm := &m.vms[m.truth.Events[event].VM]
+	return vm, 1 + sort.Search(len(vm.stays)-1, func(index int) bool { return int(vm.stays[index+1].event) >= event })
+}
+
+// findLink returns nil if there is no such attachment.
+func (m *model) findLink(id fabric.RackID, switchID fabric.RouterID) *link {
+	if int(id) < len(m.racks) {
+		for _, candidate := range m.racks[id].links {
+			if candidate.owner.ID == switchID {
+				return candidate
+			}
+		}
+	}
+	return nil
+}
+
+func (r *router) hasRack(id fabric.RackID) bool {
+	return slices.ContainsFunc(r.links, func(candidate *link) bool { return candidate.rack == id })
+}
+
+// findStay returns the index of the stay that contains at.
+func (v *vm) findStay(at fabric.Instant) int {
+	return sort.Search(len(v.stays)-1, func(index int) bool { return v.stays[index+1].start > at })
+}
+
+func (v *vm) getRackAt(at fabric.Instant) fabric.RackID { return v.stays[v.findStay(at)].rack }
+
+func (v *vm) getStayEnd(index int) fabric.Instant {
+	if index+1 == len(v.stays) {
+		return fabric.Never
+	}
+	return v.stays[index+1].start
+}
+
+// findNextStay returns the first index from first on of a stay in id that starts by at, or -1.
+func (v *vm) findNextStay(first int, id fabric.RackID, at fabric.Instant) int {
+	for index := first; index < len(v.stays) && v.stays[index].start <= at; index++ {
+		if v.stays[index].rack == id {
+			return index
+		}
+	}
+	return -1
+}

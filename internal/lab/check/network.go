@@ -1,0 +1,239 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+)
+
+const (
+	// maxHopDelay is the injected one-way delay of one hop that is still well inside the deadlines.
+	maxHopDelay = failoverDeadline / 4
+	// maxHopLoss is the share of loss above which retransmissions alone can exceed a deadline.
+	maxHopLoss = 0.05
+)
+
+// condition is one cause of degradation: a fault, or else a phase of a router's restart.
+type condition struct {
+	interval
+	fault  *fault
+	router *router
+	phase  routerFlags
+}
+
+type routerFlags uint8
+
+const (
+	// flagStopped means killed or paused.
+	flagStopped routerFlags = 1 << iota
+	// flagUnsynchronized means restarted, and not past the startup sync.
+	flagUnsynchronized
+	// flagCatchingUp means restarted, and not yet required to serve others.
+	flagCatchingUp
+)
+
+type impairment struct {
+	delay time.Duration
+	loss  float64
+}
+
+func (total *impairment) add(source *fault) {
+	total.delay += source.Delay + source.Jitter
+	total.loss += source.Loss
+}
+
+type routerState struct {
+	impairment
+	// sessions has bit i set if the session to router.reflectors[i] works.
+	sessions uint64
+	// component numbers the connected components of the reflector mesh from 1.
+	component int32
+	flags     routerFlags
+}
+
+// network is what works during one interval, given the injected faults alone.
+type network struct {
+	interval
+	siteDelay time.Duration
+	routers   []routerState
+	// links holds each link's impairment, and is nil if there is none. A dead link has loss 1.
+	links      []impairment
+	partitions []*fault
+}
+
+// timeline is a sequence of networks that covers all time.
+type timeline []*network
+
+func (m *model) buildTimeline(conditions []condition) timeline {
+	boundaries := []fabric.Instant{0, fabric.Never}
+	for _, current := range conditions {
+		boundaries = append(boundaries, current.start, current.end)
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	result := make(timeline, len(boundaries)-1)
+	for index := range result {
+		state := &network{
+			interval:  interval{boundaries[index], boundaries[index+1]},
+			siteDelay: m.truth.SiteRTT / 2, routers: make([]routerState, len(m.routers)),
+		}
+		for _, current := range conditions {
+			if current.contains(state.start) {
+				state.applyCondition(current, len(m.links))
+			}
+		}
+		state.connectRouters(m)
+		result[index] = state
+	}
+	return result
+}
+
+func (n *network) applyCondition(current condition, linkCount int) {
+	source := current.fault
+	if source == nil {
+		n.routers[current.router.index].flags |= current.phase
+		return
+	}
+	if source.Action == history.ActionPartition {
+		n.partitions = append(n.partitions, source)
+		return
+	}
+	for _, target := range source.routers {
+		if source.stopsRouters() {
+			n.routers[target.index].flags |= flagStopped
+		} else if source.Action == history.ActionImpair {
+			n.routers[target.index].add(source)
+		}
+	}
+	if n.links == nil && len(source.links) > 0 {
+		n.links = make([]impairment, linkCount)
+	}
+	for _, target := range source.links {
+		if source.stopsLinks() {
+			n.links[target.index].loss = 1
+		} else if source.Action == history.ActionImpair {
+			n.links[target.index].add(source)
+		}
+	}
+}
+
+func (n *network) connectRouters(m *model) {
+	var pending []*router
+	for _, root := range m.reflectors {
+		if state := &n.routers[root.index]; state.flags == 0 && state.component == 0 {
+			state.component, pending = int32(root.index+1), append(pending, root)
+		}
+		for len(pending) > 0 {
+			current := pending[len(pending)-1]
+			pending = pending[:len(pending)-1]
+			for _, peer := range m.reflectors {
+				if state := &n.routers[peer.index]; state.flags == 0 && state.component == 0 && n.canExchange(current, peer) {
+					state.component, pending = int32(root.index+1), append(pending, peer)
+				}
+			}
+		}
+	}
+	for _, current := range m.routers {
+		for position, reflector := range current.reflectors {
+			if n.routers[reflector.index].component != 0 && n.canExchange(current, reflector) {
+				n.routers[current.index].sessions |= 1 << position
+			}
+		}
+	}
+}
+
+// canExchange reports whether a and b run, and packets pass directly between them both ways.
+func (n *network) canExchange(a, b *router) bool {
+	first, second := &n.routers[a.index], &n.routers[b.index]
+	if (first.flags|second.flags)&flagStopped != 0 {
+		return false
+	}
+	if a == b {
+		return true
+	}
+	delay := max(first.delay, second.delay)
+	if a.Site != b.Site {
+		delay += n.siteDelay
+	}
+	if delay > maxHopDelay || max(first.loss, second.loss) > maxHopLoss {
+		return false
+	}
+	return !slices.ContainsFunc(n.partitions, func(partition *fault) bool { return partition.separates(a, b) })
+}
+
+func (n *network) hasFlags(r *router, flags routerFlags) bool {
+	return n.routers[r.index].flags&flags != 0
+}
+
+func (n *network) hasSession(r *router) bool { return n.routers[r.index].sessions != 0 }
+
+// areJoined reports whether a chain of live reflectors joins a and b.
+func (n *network) areJoined(a, b *router) bool {
+	for first, near := range a.reflectors {
+		for second, far := range b.reflectors {
+			if n.routers[a.index].sessions>>first&(n.routers[b.index].sessions>>second)&1 != 0 &&
+				n.routers[near.index].component == n.routers[far.index].component {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isLinkWorking reports whether l carries frames both ways, and its switch has none of excluded.
+func (n *network) isLinkWorking(l *link, excluded routerFlags) bool {
+	total := n.routers[l.owner.index].impairment
+	if n.links != nil {
+		total.delay += n.links[l.index].delay
+		total.loss += n.links[l.index].loss
+	}
+	return !n.hasFlags(l.owner, flagStopped|excluded) && total.delay <= maxHopDelay && total.loss <= maxHopLoss
+}
+
+// isReachable reports whether target is reachable from an event in the rack origin.
+func (n *network) isReachable(target *router, origin *rack) bool {
+	return !n.hasFlags(target, flagUnsynchronized) && slices.ContainsFunc(origin.links, func(l *link) bool {
+		return n.isLinkWorking(l, flagCatchingUp) && n.areJoined(l.owner, target)
+	})
+}
+
+func (t timeline) findIndex(at fabric.Instant) int {
+	return sort.Search(len(t)-1, func(index int) bool { return t[index].end > at })
+}
+
+func (t timeline) getNetwork(at fabric.Instant) *network { return t[t.findIndex(at)] }
+
+// findFirst returns the first instant of span at which predicate holds, testing the start of span
+// and each change of the network. It returns Never if there is none.
+func (t timeline) findFirst(span interval, predicate func(state *network, at fabric.Instant) bool) fabric.Instant {
+	if span.start >= span.end {
+		return fabric.Never
+	}
+	for _, state := range t[t.findIndex(span.start):] {
+		at := max(state.start, span.start)
+		if at >= span.end {
+			break
+		}
+		if predicate(state, at) {
+			return at
+		}
+	}
+	return fabric.Never
+}
+
+// listIntervals returns the maximal intervals in which predicate holds.
+func (t timeline) listIntervals(predicate func(state *network) bool) (intervals []interval) {
+	for _, state := range t {
+		switch last := len(intervals) - 1; {
+		case !predicate(state):
+		case last >= 0 && intervals[last].end == state.start:
+			intervals[last].end = state.end
+		default:
+			intervals = append(intervals, state.interval)
+		}
+	}
+	return intervals
+}

@@ -1,0 +1,231 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// flightAllowance is how long a packet may be in flight, apart from the delay between sites.
+const flightAllowance = 200 * time.Millisecond
+
+// packet is a test packet as its rack sent it.
+type packet struct {
+	id          history.PacketID
+	sentAt      fabric.Instant
+	destination fabric.Key
+	source      fabric.RackID
+	ingress     fabric.RouterID
+	isProbe     bool
+}
+
+// receipt is the arrival of a packet at a rack.
+type receipt struct {
+	at     fabric.Instant
+	packet int32
+	// link is an index into rack.links, or -1 for a packet that never left its rack.
+	link        int8
+	isDelivered bool
+}
+
+func newPacket(record *history.Record) packet {
+	return packet{record.Packet, record.Time, record.Key, record.Rack, record.Node, record.Flag&history.FlagProbe != 0}
+}
+
+func (p *packet) isBroadcast() bool { return p.destination.MAC.IsMulticast() }
+
+func (p *packet) format() string { return formatPacket(p.id, p.destination, p.source) }
+
+func comparePacketIDs(a, b history.PacketID) int {
+	return cmp.Compare(uint64(a.Flow)<<32|uint64(a.Index), uint64(b.Flow)<<32|uint64(b.Index))
+}
+
+// indexPackets orders the sent packets by ID, so that each flow is contiguous.
+func (c *checker) indexPackets(output *report.Packets) error {
+	for _, process := range c.rackProcesses {
+		c.packets, process.sent = append(c.packets, process.sent...), nil
+	}
+	slices.SortFunc(c.packets, func(a, b packet) int { return comparePacketIDs(a.id, b.id) })
+	var current *flow
+	for index := range c.packets {
+		sent := &c.packets[index]
+		segment := c.segmentsByVNI[sent.destination.VNI]
+		if segment == nil || int(sent.source) >= len(c.racks) || index > 0 && c.packets[index-1].id == sent.id {
+			return fmt.Errorf("history has %s twice, or with an unknown tenant segment or rack", sent.format())
+		}
+		if sent.isBroadcast() {
+			output.BroadcastSent++
+			segment.broadcasts = append(segment.broadcasts, int32(index))
+		} else {
+			output.UnicastSent++
+		}
+		if !sent.isProbe {
+			continue
+		}
+		if current == nil || current.first.id.Flow != sent.id.Flow {
+			current = &flow{first: sent, firstIndex: int32(index), interval: interval{start: sent.sentAt}}
+			if sent.isBroadcast() {
+				segment.broadcastFlows = append(segment.broadcastFlows, current)
+			} else {
+				c.unicastFlows = append(c.unicastFlows, current)
+			}
+		}
+		current.lastIndex, current.end = int32(index), sent.sentAt
+	}
+	for _, segment := range c.segments {
+		slices.SortStableFunc(segment.broadcasts, func(a, b int32) int { return cmp.Compare(c.packets[a].sentAt, c.packets[b].sentAt) })
+	}
+	return nil
+}
+
+// findPacket returns an index into packets, or -1.
+func (c *checker) findPacket(id history.PacketID) int32 {
+	index := sort.Search(len(c.packets), func(index int) bool { return comparePacketIDs(c.packets[index].id, id) >= 0 })
+	if index == len(c.packets) || c.packets[index].id != id {
+		return -1
+	}
+	return int32(index)
+}
+
+// collectReceipts files a rack process's receipts by rack, and finds echoes and tenant leaks.
+func (w *worker) collectReceipts(process *incarnation) (err error) {
+	_ = process.log.Visit(func(record *history.Record) { // scanLogs has validated the log.
+		if record.Kind != history.KindReceived {
+			return
+		}
+		index := w.findPacket(record.Packet)
+		if index < 0 || int(record.Rack) >= len(w.racks) {
+			if record.Time <= w.end && err == nil {
+				err = fmt.Errorf("history log %s: rack %d received %s, which no log shows as sent",
+					process.log.Name, record.Rack, formatPacket(record.Packet, record.Key, record.SourceRack))
+			}
+			return
+		}
+		sent, target := &w.packets[index], &w.racks[record.Rack]
+		isDelivered, location := record.Flag&history.FlagDelivered != 0, finding{at: record.Time, vm: noVM, links: target.links}
+		if record.Rack == sent.source && record.Node != 0 {
+			w.addViolation(report.Echoes, location, "%s delivered %s into the rack that sent it", w.formatRouter(record.Node), sent.format())
+		}
+		if isDelivered && record.Key.VNI != sent.destination.VNI {
+			w.addViolation(report.TenantLeaks, location, "%s delivered %s to a VM of tenant segment %d in rack %d",
+				w.formatRouter(record.Node), sent.format(), record.Key.VNI, record.Rack)
+			isDelivered = false
+		}
+		position := slices.IndexFunc(target.links, func(l *link) bool { return l.owner.ID == record.Node })
+		target.receiptMutex.Lock()
+		target.receipts = append(target.receipts, receipt{record.Time, index, int8(position), isDelivered})
+		target.receiptMutex.Unlock()
+	})
+	return err
+}
+
+// findReceipts returns the rack's receipts of the packets first to last.
+func (r *rack) findReceipts(first, last int32) []receipt {
+	receipts := r.receipts[sort.Search(len(r.receipts), func(index int) bool { return r.receipts[index].packet >= first }):]
+	return receipts[:sort.Search(len(receipts), func(index int) bool { return receipts[index].packet > last })]
+}
+
+func (r *rack) formatReceiptLink(arrival receipt) string {
+	if arrival.link < 0 {
+		return "no link"
+	}
+	return r.links[arrival.link].owner.Name
+}
+
+// checkRack finds a rack's duplicates and missing broadcasts.
+func (w *worker) checkRack(id fabric.RackID) {
+	target := &w.racks[id]
+	slices.SortFunc(target.receipts, func(a, b receipt) int { return cmp.Or(cmp.Compare(a.packet, b.packet), cmp.Compare(a.at, b.at)) })
+	var broadcastArrivals []fabric.Instant
+	for index, current := range target.receipts {
+		sent := &w.packets[current.packet]
+		switch {
+		case index > 0 && target.receipts[index-1].packet == current.packet:
+			first := target.receipts[index-1]
+			w.addViolation(report.Duplicates, finding{at: current.at, vm: noVM, links: target.links}, "rack %d received %s from %s, and %v later from %s",
+				id, sent.format(), target.formatReceiptLink(first), current.at.Sub(first.at), target.formatReceiptLink(current))
+		case sent.isBroadcast():
+			broadcastArrivals = append(broadcastArrivals, current.at)
+		case current.isDelivered:
+			w.packetCounts.UnicastDelivered++
+		}
+	}
+	var losses []*packet
+	for index := range target.hostings {
+		current := &target.hostings[index]
+		losses = w.checkBroadcasts(id, current, losses)
+		for _, probes := range current.segment.broadcastFlows {
+			w.checkBroadcastFlow(probes, id, current)
+		}
+	}
+	w.checkBroadcastLosses(id, losses, broadcastArrivals)
+}
+
+// checkBroadcasts counts the broadcasts that a rack should get during host, and verifies the
+// designated forwarder of the final ones. It appends to losses each lost background broadcast that
+// neither a missing path nor a re-election explains.
+func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []*packet) []*packet {
+	target, broadcasts, isMismatched := &w.racks[id], host.segment.broadcasts, false
+	flightTime := flightAllowance + w.truth.SiteRTT
+	for _, index := range broadcasts[sort.Search(len(broadcasts), func(index int) bool { return w.packets[broadcasts[index]].sentAt >= host.start }):] {
+		sent := &w.packets[index]
+		if sent.sentAt >= host.end {
+			break
+		}
+		if sent.source == id {
+			continue
+		}
+		receipts := target.findReceipts(index, index)
+		w.packetCounts.BroadcastExpected++
+		w.packetCounts.BroadcastDelivered += min(1, len(receipts))
+		arrivalLimit := sent.sentAt.Add(flightTime)
+		switch {
+		case sent.sentAt >= w.run.SettledAt:
+			isMismatched = isMismatched || (len(receipts) > 0 || arrivalLimit < w.end) && !w.verifyForwarder(target, sent, receipts)
+		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
+			state := w.current.getNetwork(arrivalLimit)
+			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, newBroadcastPath(sent, id, host), sent.sentAt) {
+				losses = append(losses, sent)
+			}
+		}
+	}
+	return losses
+}
+
+func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt) bool {
+	expected, actual := electForwarder(target.links, sent.destination.VNI), "no switch"
+	if len(receipts) > 0 {
+		actual = target.formatReceiptLink(receipts[0])
+	}
+	if actual != expected.owner.Name {
+		w.addViolation(report.FinalMismatches, finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
+			expected.rack, sent.format(), actual, expected.owner.Name)
+	}
+	return actual == expected.owner.Name
+}
+
+// checkBroadcastLosses reports each interval between a rack's broadcast arrivals that contains
+// losses more than broadcastDeadline apart.
+func (w *worker) checkBroadcastLosses(id fabric.RackID, losses []*packet, arrivals []fabric.Instant) {
+	if len(losses) < 2 {
+		return
+	}
+	slices.SortStableFunc(losses, func(a, b *packet) int { return cmp.Compare(a.sentAt, b.sentAt) })
+	slices.Sort(arrivals)
+	firstLostAt, previousArrivalCount := fabric.Never, -1
+	for _, lost := range losses {
+		if arrivalCount, _ := slices.BinarySearch(arrivals, lost.sentAt); arrivalCount != previousArrivalCount {
+			firstLostAt, previousArrivalCount = lost.sentAt, arrivalCount
+		} else if lost.sentAt.Sub(firstLostAt) > broadcastDeadline {
+			w.addViolation(report.LateBroadcasts, finding{at: lost.sentAt, vm: noVM, links: w.racks[id].links},
+				"rack %d received no broadcast from %s s up to and including %s", id, w.formatTime(firstLostAt), lost.format())
+			firstLostAt = fabric.Never
+		}
+	}
+}

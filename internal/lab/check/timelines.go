@@ -1,0 +1,114 @@
+package check
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// timelines holds views of the same faults. Prolonging every fault by a deadline gives the network
+// that has worked without interruption for that long, which restarts the deadline when a path returns.
+type timelines struct {
+	// current is what works at an instant.
+	current timeline
+	// failover and move are what has worked for failoverDeadline and moveDeadline.
+	failover, move timeline
+	// recovery is what a restarting router can reach: move, but with restarts taking no time.
+	recovery timeline
+}
+
+func (c *checker) buildTimelines(results *findings) {
+	var faults, recovery, certain []condition
+	for _, current := range c.faults {
+		if !current.affectsForwarding() || current.Action == history.ActionDrain {
+			continue
+		}
+		entry := condition{interval: current.possible, fault: current}
+		faults = append(faults, entry)
+		if current.Action != history.ActionImpair {
+			certain = append(certain, condition{interval: current.certain, fault: current})
+		}
+		if current.Action != history.ActionKill {
+			entry.interval = entry.extend(moveDeadline)
+		}
+		recovery = append(recovery, entry)
+	}
+	c.recovery = c.buildTimeline(recovery)
+	// A switch's time to catch up runs only while it has a reflector that must serve it.
+	faults = append(faults, c.listRestartConditions(c.reflectors, faults, results)...)
+	faults = append(faults, c.listRestartConditions(c.switches, faults, results)...)
+	c.current = c.buildTimeline(faults)
+	c.failover = c.buildTimeline(extendConditions(faults, failoverDeadline))
+	c.move = c.buildTimeline(extendConditions(faults, moveDeadline))
+
+	certainTimeline := c.buildTimeline(certain)
+	for _, current := range c.switches {
+		current.isolations = certainTimeline.listIntervals(func(state *network) bool {
+			return !state.hasFlags(current, flagStopped) && !state.hasSession(current)
+		})
+	}
+	for index := range c.racks {
+		links := c.racks[index].links
+		c.racks[index].getDetachments = sync.OnceValue(func() []interval {
+			return c.failover.listIntervals(func(state *network) bool {
+				return !slices.ContainsFunc(links, func(l *link) bool { return state.isLinkWorking(l, flagUnsynchronized) })
+			})
+		})
+	}
+}
+
+func extendConditions(conditions []condition, duration time.Duration) []condition {
+	extended := slices.Clone(conditions)
+	for index := range extended {
+		extended[index].interval = extended[index].extend(duration)
+	}
+	return extended
+}
+
+// listRestartConditions returns the phases of each restart of routers, and reports each switch that
+// was not synchronized after restartDeadline with a reflector.
+func (c *checker) listRestartConditions(routers []*router, faults []condition, results *findings) (conditions []condition) {
+	getTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(faults) })
+	for _, current := range routers {
+		for _, process := range current.incarnations[1:] {
+			servingAt, deadline := process.getServingStart(), process.start.Add(restartDeadline)
+			if servingAt > deadline {
+				deadline = findRestartDeadline(getTimeline(), current, process.start)
+			}
+			if !current.isReflector && deadline < min(servingAt, process.end, c.end) {
+				results.addViolation(report.LateMoves, finding{at: deadline, router: current, vm: noVM},
+					"had no table %v after its restart", deadline.Sub(process.start))
+			}
+			synchronizedAt := min(servingAt, deadline, process.end)
+			caughtUpAt := min(max(synchronizedAt, process.start.Add(restartDeadline)), process.end)
+			conditions = append(conditions,
+				condition{interval: interval{process.start, synchronizedAt}, router: current, phase: flagUnsynchronized},
+				condition{interval: interval{process.start, caughtUpAt}, router: current, phase: flagCatchingUp})
+		}
+	}
+	return conditions
+}
+
+// findRestartDeadline returns when r has had a session for restartDeadline, counting from start.
+func findRestartDeadline(networks timeline, r *router, start fabric.Instant) fabric.Instant {
+	for _, span := range networks.listIntervals(func(state *network) bool { return state.hasSession(r) }) {
+		if deadline := max(span.start, start).Add(restartDeadline); deadline < span.end {
+			return deadline
+		}
+	}
+	return fabric.Never
+}
+
+// findIsolation returns the interval that contains at, in which r was cut off from all reflectors.
+func (r *router) findIsolation(at fabric.Instant) (interval, bool) {
+	for _, span := range r.isolations {
+		if span.contains(at) {
+			return span, true
+		}
+	}
+	return interval{}, false
+}

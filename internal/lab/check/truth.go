@@ -1,0 +1,43 @@
+package check
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+// NewTruth returns the ground truth of a run that followed schedule.
+func NewTruth(schedule *plan.Plan) *Truth {
+	layout := schedule.Topology
+	getRouterIDs := func(nodes []topology.NodeID) []fabric.RouterID {
+		ids := make([]fabric.RouterID, len(nodes))
+		for index, id := range nodes {
+			ids[index] = layout.Nodes[id].RouterID
+		}
+		return ids
+	}
+	convertNodes := func(nodes []topology.Node) (converted []Node) {
+		for _, source := range nodes {
+			converted = append(converted, Node{source.RouterID, source.Name, source.Site, getRouterIDs(source.Reflectors)})
+		}
+		return converted
+	}
+	settings := &layout.Scenario.Topology
+	truth := &Truth{
+		Switches: convertNodes(layout.Switches), Reflectors: convertNodes(layout.Reflectors),
+		VMs: make([]VM, schedule.CountVMs()), Events: make([]Event, len(schedule.Events)),
+		IsImportAll: settings.Import == "all", AddressTimeout: settings.AddressTimeout, SiteRTT: settings.SiteRTT,
+	}
+	for _, rack := range layout.Racks {
+		truth.Racks = append(truth.Racks, Rack{rack.ID, getRouterIDs(rack.Switches)})
+	}
+	for index := range truth.VMs {
+		id := topology.VMID(index)
+		vm := schedule.GetVM(id)
+		truth.VMs[index] = VM{schedule.GetKey(id), vm.Rack, vm.IsManaged}
+	}
+	for index, event := range schedule.Events {
+		truth.Events[index] = Event{event.At, int(event.VM), event.To}
+	}
+	return truth
+}

@@ -1,0 +1,243 @@
+package history
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+var (
+	testKey    = fabric.Key{VNI: fabric.MaxVNI, MAC: 0xfe_dc_ba_98_76_54}
+	testPacket = Packet{ID: PacketID{1 << 31, 9}, IsProbe: true, SourceRack: 4, VNI: testKey.VNI, Destination: testKey.MAC}
+)
+
+// fakeTable has one tenant segment of size addresses, and one next hop.
+type fakeTable struct{ size int }
+
+func (fakeTable) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
+	visit(5, node.SegmentComplete)
+}
+func (fakeTable) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) { visit(2, 3) }
+func (table fakeTable) VisitAddresses(_ fabric.VNI, visit func(fabric.MAC, fabric.RackID)) {
+	for index := range table.size {
+		visit(fabric.MAC(index), 1)
+	}
+}
+
+// writeEveryKind returns the records that it expects the log to have gained.
+func writeEveryKind(r *Recorder, now fabric.Instant) []Record {
+	var addresses, nextHops Digest
+	addresses.Add(0, 1)
+	nextHops.Add(3, 2)
+	frame := testPacket.AppendPayload([]byte("header"))
+	r.Checkpoint(now, fakeTable{1})
+	r.ObserveAddress(now, testKey, 2)
+	r.ObserveSegment(now, 6, node.SegmentJoining)
+	r.ObserveConfirmation(now, testKey, 2)
+	r.ObserveAdvertisement(now, testKey, 2, true)
+	r.ObserveAcknowledgement(now, testKey, 2)
+	r.ObserveServing(now, true)
+	r.ObserveNextHop(now, 2, 3, true)
+	r.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: 3, Rack: 2})
+	r.ObserveUnicast(now, frame, 2, 3)
+	r.ObserveDrop(now, frame, node.DropNoNextHop)
+	r.ObserveFrame(now, frame)
+	r.ObserveFrame(now, frame)
+	r.ObserveSent(now, frame, 3)
+	r.ObserveReceived(now, frame, 2, 3, 6, true)
+	expected := []Record{
+		{Kind: KindSegmentDigest, Key: fabric.Key{VNI: 5}, Flag: uint8(node.SegmentComplete), Digest: addresses},
+		{Kind: KindCheckpoint, Digest: nextHops},
+		{Kind: KindAddress, Key: testKey, Rack: 2},
+		{Kind: KindSegment, Key: fabric.Key{VNI: 6}, Flag: uint8(node.SegmentJoining)},
+		{Kind: KindConfirmation, Key: testKey, Rack: 2},
+		{Kind: KindAdvertisement, Key: testKey, Rack: 2, Flag: 1},
+		{Kind: KindAcknowledgement, Key: testKey, Rack: 2},
+		{Kind: KindServing, Flag: 1},
+		{Kind: KindNextHop, Rack: 2, Node: 3, Flag: 1},
+		{Kind: KindDetection, Rack: 2, Node: 3, Flag: uint8(node.LinkFailure)},
+		{Kind: KindUnicast, Key: testKey, Rack: 2, Node: 3, Flag: FlagProbe},
+		{Kind: KindDrop, Key: testKey, Flag: uint8(node.DropNoNextHop)},
+		{Kind: KindLoop, Key: testKey, Flag: FlagProbe},
+		{Kind: KindSent, Key: testKey, Rack: 4, Node: 3, Flag: FlagProbe},
+		{Kind: KindReceived, Key: fabric.Key{VNI: 6, MAC: testKey.MAC}, Rack: 2, Node: 3, Flag: FlagProbe | FlagDelivered},
+	}
+	for index := range expected {
+		if expected[index].Time = now; expected[index].Kind >= KindUnicast {
+			expected[index].Packet, expected[index].SourceRack = testPacket.ID, testPacket.SourceRack
+		}
+	}
+	return expected
+}
+
+func readRecords(log Log) (records []Record, err error) {
+	err = log.Visit(func(record *Record) { records = append(records, *record) })
+	return records, err
+}
+
+func createRecorder(t testing.TB, directory string) *Recorder {
+	t.Helper()
+	recorder, err := CreateRecorder(directory, "switch-1", RoleSwitch, 77, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := recorder.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return recorder
+}
+
+func TestRecordsSurviveWithAndWithoutClose(t *testing.T) {
+	path := t.TempDir()
+	abandoned, closed := createRecorder(t, path), createRecorder(t, path)
+	inMemory := NewMemoryRecorder(Header{Role: RoleSwitch, Node: 77, Incarnation: 2, StartedAt: 1})
+	var expected []Record
+	for now := fabric.Instant(1); now < 2000; now++ { // Several windows.
+		writeEveryKind(abandoned, now)
+		writeEveryKind(closed, now)
+		expected = append(expected, writeEveryKind(inMemory, now)...)
+	}
+	if err := closed.Close(); err != nil {
+		t.Fatal(err)
+	}
+	closed.ObserveServing(2000, false)
+	directory, err := OpenDirectory(path)
+	if err != nil || len(directory.Logs) != 2 {
+		t.Fatalf("OpenDirectory returned %v, %v: expected 2 logs", directory, err)
+	}
+	for index, log := range append(directory.Logs, inMemory.GetLog()) {
+		records, err := readRecords(log)
+		if err != nil || log.Header != (Header{RoleSwitch, 77, uint32(index), 1}) || !slices.Equal(records, expected) {
+			t.Errorf("log %s: header %+v, %d records, error %v: expected the %d written", log.Name, log.Header, len(records), err, len(expected))
+		}
+	}
+	if err := directory.Close(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOnlyFirstStartupIsNotLogged(t *testing.T) {
+	for incarnation := range uint32(2) {
+		recorder := NewMemoryRecorder(Header{Role: RoleSwitch, Incarnation: incarnation})
+		recorder.ObserveAddress(1, testKey, 2)
+		if records, err := readRecords(recorder.GetLog()); err != nil || len(records) != int(incarnation) {
+			t.Errorf("incarnation %d logged %v, error %v", incarnation, records, err)
+		}
+	}
+}
+
+func encodeClosedLog(t testing.TB) []byte {
+	t.Helper()
+	directory := t.TempDir()
+	recorder := createRecorder(t, directory)
+	writeEveryKind(recorder, 5)
+	if err := recorder.Close(); err != nil {
+		t.Fatal(err)
+	}
+	data, err := os.ReadFile(filepath.Join(directory, "switch-1.0.history"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func parseRecords(data []byte) ([]Record, error) {
+	log, err := ParseLog("test", data)
+	if err != nil {
+		return nil, err
+	}
+	return readRecords(log)
+}
+
+func TestTruncationAndZeroedSlotAreErrors(t *testing.T) {
+	data := encodeClosedLog(t)
+	for size := range len(data) {
+		if _, err := parseRecords(data[:size]); err == nil {
+			t.Fatalf("log truncated to %d of %d bytes has no error", size, len(data))
+		}
+	}
+	clear(data[headerSize : headerSize+slotSize])
+	if _, err := parseRecords(data); err == nil || !strings.Contains(err.Error(), "corrupt at offset 32") {
+		t.Errorf("error is %v, expected corruption at offset 32", err)
+	}
+}
+
+func TestWriteFailureMarksLogIncomplete(t *testing.T) {
+	directory := t.TempDir()
+	recorder, err := CreateRecorder(directory, "switch-1", RoleSwitch, 77, 1)
+	if err != nil || recorder.file.Close() != nil {
+		t.Fatalf("CreateRecorder or Close failed: %v", err)
+	}
+	for range windowSize / slotSize {
+		recorder.ObserveServing(1, true)
+	}
+	if recorder.Close() == nil {
+		t.Error("Close returned nil after a failed write")
+	}
+	data, err := os.ReadFile(filepath.Join(directory, "switch-1.0.history"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := parseRecords(data); err == nil || !strings.Contains(err.Error(), "incomplete") {
+		t.Errorf("error is %v, expected an incomplete log", err)
+	}
+}
+
+func TestRunRoundTrip(t *testing.T) {
+	directory := t.TempDir()
+	expected := &Run{LoadStart: 1 << 60, Faults: []Fault{{Action: ActionLinkDown, Links: []Link{{2, 3}}, StartedAt: 4}}}
+	if err := WriteRun(directory, expected); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := ReadRun(directory); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("ReadRun returned %+v, %v, expected %+v", actual, err, expected)
+	}
+}
+
+func FuzzLog(f *testing.F) {
+	f.Add(encodeClosedLog(f))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, _ := parseRecords(data)
+		for index, record := range records {
+			if record.Kind < KindAddress || record.Kind >= kindCount || index > 0 && record.Time < records[index-1].Time {
+				t.Fatalf("record %d has an invalid kind or an earlier time than its predecessor: %+v", index, record)
+			}
+		}
+	})
+}
+
+func FuzzPacket(f *testing.F) {
+	f.Add(testPacket.AppendPayload(nil))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		frame = slices.Clone(frame)
+		expected, isTestPacket := ParsePacket(frame)
+		NewMemoryRecorder(Header{Node: 77}).ObserveFrame(1, frame)
+		actual, _ := ParsePacket(frame)
+		if path := ParsePath(frame); actual != expected || isTestPacket && len(path) < maxPathLength && !slices.Contains(path, 77) {
+			t.Fatalf("ObserveFrame changed %+v to %+v, with path %v", expected, actual, path)
+		}
+	})
+}
+
+func BenchmarkObserveAddress(b *testing.B) {
+	recorder := createRecorder(b, b.TempDir())
+	recorder.Checkpoint(1, fakeTable{})
+	for b.Loop() {
+		recorder.ObserveAddress(1, testKey, 2)
+	}
+}
+
+func BenchmarkCheckpointOfReferenceTable(b *testing.B) {
+	recorder := createRecorder(b, b.TempDir())
+	for b.Loop() {
+		recorder.Checkpoint(1, fakeTable{1_800_000})
+	}
+}
