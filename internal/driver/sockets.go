@@ -62,6 +62,11 @@ func openBoundSocket(socketType int, options []socketOption, local fabric.Endpoi
 			return noDescriptor, fmt.Errorf("set socket option %d of level %d: %w", option.name, option.level, err)
 		}
 	}
+	if socketType == unix.SOCK_STREAM {
+		// The receive buffer already caps the window, and the pacing of BBR, a common default, costs
+		// CPU time (journal/stream-output.md). If the kernel refuses, its default works too.
+		_ = unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 	if err := unix.Bind(socket, convertEndpoint(local)); err != nil {
 		closeDescriptor(socket)
 		return noDescriptor, err
