@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/internal/lab/chaos"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/runner"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -22,7 +25,7 @@ func newLabCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newLabRunCommand(), newLabCheckCommand(), newLabUpCommand(), newLabSuperviseCommand(),
+	command.AddCommand(newLabRunCommand(), newLabChaosCommand(), newLabCheckCommand(), newLabUpCommand(), newLabSuperviseCommand(),
 		newLabDownCommand(), newLabFaultCommand(), newLabMoveCommand(), newLabPingCommand())
 	return command
 }
@@ -109,6 +112,39 @@ The exit code is 0 if every promise was kept, 1 after a violation, and 2 if the 
 		},
 	}
 	flags.register(command)
+	return command
+}
+
+func newLabChaosCommand() *cobra.Command {
+	var flags labRunFlags
+	var seed uint64
+	var size chaos.Size
+	var scenarioPath string
+	command := &cobra.Command{
+		Use:   "chaos --seed N",
+		Short: "Run a random scenario of overlapping faults",
+		Long: `Draw a fabric, a load and overlapping faults from a seed, save them as a scenario, and run it
+as 'evpn lab run' does. Equal flags give equal scenarios.`,
+		Example: "  evpn lab chaos --seed 7 --switches 48 --duration 1m",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			source, err := chaos.Draw(seed, size)
+			if err != nil {
+				return err
+			}
+			path := cmp.Or(scenarioPath, fmt.Sprintf("chaos-%d.yaml", seed))
+			if err := source.WriteFile(path); err != nil {
+				return fmt.Errorf("--save: %w", err)
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Saved the scenario. To repeat it: evpn lab run %s\n", path)
+			return flags.runScenario(command, source)
+		},
+	}
+	flags.register(command)
+	command.Flags().Uint64Var(&seed, "seed", 1, "draw the scenario from seed `N`")
+	command.Flags().IntVar(&size.Switches, "switches", 16, "number of switches; the other sizes follow from it")
+	command.Flags().DurationVar(&size.Duration, "duration", 30*time.Second, "duration of the load")
+	command.Flags().StringVar(&scenarioPath, "save", "", "write the scenario to `FILE` (default chaos-N.yaml)")
 	return command
 }
 

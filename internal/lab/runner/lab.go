@@ -72,7 +72,7 @@ type member struct {
 }
 
 // newLab prepares the fabric of source without starting it. The context that it returns is
-// cancelled when a node exits by itself. The caller calls close.
+// canceled when a node exits by itself. The caller calls close.
 func newLab(ctx context.Context, source *scenario.Scenario, options Options) (*lab, context.Context, error) {
 	instance := &lab{Directory: &Directory{}, options: options, createdAt: time.Now()}
 	ctx, instance.fail = context.WithCancelCause(ctx)
@@ -200,7 +200,7 @@ func (instance *lab) startNode(id topology.NodeID) error {
 	return err
 }
 
-// explainFailure replaces err by the reason for which ctx was cancelled, if it was. A call to a node
+// explainFailure replaces err by the reason for which ctx was canceled, if it was. A call to a node
 // that has just crashed fails before the node is reaped, so explainFailure waits briefly for that.
 func explainFailure(ctx context.Context, err error) error {
 	const reapTimeout = 200 * time.Millisecond
@@ -258,7 +258,7 @@ func listIDs(groups ...[]topology.Node) []topology.NodeID {
 	return ids
 }
 
-// sleep returns the cause of ctx if it is cancelled before duration has passed.
+// sleep returns the cause of ctx if it is canceled before duration has passed.
 func sleep(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():

@@ -40,7 +40,7 @@ type response struct {
 }
 
 // supervise starts the fabric of source without its load and faults, calls onReady once it has
-// converged, and serves the manual commands until ctx is cancelled, Stop is called or a node exits.
+// converged, and serves the manual commands until ctx is canceled, Stop is called or a node exits.
 func supervise(ctx context.Context, source *scenario.Scenario, options Options, onReady func()) (err error) {
 	linkPath, err := getCurrentLinkPath()
 	if err != nil {

@@ -64,7 +64,7 @@ func (check *validator) require(isValid bool, path, format string, arguments ...
 }
 
 func requireRange[Value cmp.Ordered](check *validator, path string, value, minimum, maximum Value) {
-	if !(value >= minimum && value <= maximum) {
+	if cmp.Less(value, minimum) || value > maximum {
 		check.require(false, path, "%v is out of range: expected %v to %v", value, minimum, maximum)
 	}
 }

@@ -11,10 +11,11 @@ import (
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
+// DefaultBasePort suits a topology whose endpoints are never bound.
+const DefaultBasePort uint16 = 10000
+
 const (
-	// DefaultBasePort suits a topology whose endpoints are never bound.
-	DefaultBasePort uint16 = 10000
-	racksPerHost           = 125
+	racksPerHost = 125
 	// Each part has its own random stream, so the links do not depend on the number of VMs.
 	linkStream, placementStream = 1, 2
 )
