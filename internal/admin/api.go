@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
+	"bilvane.example/evpn/internal/node"
 )
 
 // Role is the kind of a node.
@@ -42,8 +43,14 @@ type Status struct {
 	Detail json.RawMessage `json:"detail"`
 }
 
-// Rows is a list of JSON objects, whose fields depend on the role of the node.
-type Rows []json.RawMessage
+// Link is a link as its rack sees it.
+type Link struct {
+	Rack           fabric.RackID   `json:"rack"`
+	Switch         fabric.RouterID `json:"switch"`
+	State          string          `json:"state"`
+	HasCarrier     bool            `json:"carrier"`
+	RemoteBFDState string          `json:"remote_bfd"`
+}
 
 // Empty is the request or response of an operation that has none.
 type Empty struct{}
@@ -85,11 +92,12 @@ type Operation[Request, Response any] string
 
 // The operations of every deployment.
 const (
-	GetStatus           Operation[Empty, Status]       = "/v1/status"
-	SetDrain            Operation[DrainRequest, Empty] = "/v1/drain"
-	GetPeers            Operation[Empty, Rows]         = "/v1/peers"
-	GetEthernetSegments Operation[Empty, Rows]         = "/v1/ethernet-segments"
-	GetAddress          Operation[fabric.Key, Rows]    = "/v1/address"
+	GetStatus           Operation[Empty, Status]                     = "/v1/status"
+	SetDrain            Operation[DrainRequest, Empty]               = "/v1/drain"
+	GetPeers            Operation[Empty, []node.PeerInfo]            = "/v1/peers"
+	GetEthernetSegments Operation[Empty, []node.EthernetSegmentInfo] = "/v1/ethernet-segments"
+	GetAddress          Operation[fabric.Key, *node.AddressInfo]     = "/v1/address"
+	GetLinks            Operation[Empty, []Link]                     = "/v1/links"
 )
 
 // The operations that exist only in nodes that a lab started.

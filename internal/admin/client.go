@@ -16,6 +16,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
+	"bilvane.example/evpn/internal/node"
 )
 
 // ErrUnsupported means that the node's role lacks the operation, or that it exists only in a lab.
@@ -41,19 +42,24 @@ func (client *Client) GetStatus(ctx context.Context) (Status, error) {
 	return GetStatus.call(ctx, client, Empty{})
 }
 
-// GetPeers returns the BGP sessions of a switch or reflector, or the links of a rack process.
-func (client *Client) GetPeers(ctx context.Context) (Rows, error) {
+// GetPeers returns the BGP sessions of a switch or reflector.
+func (client *Client) GetPeers(ctx context.Context) ([]node.PeerInfo, error) {
 	return GetPeers.call(ctx, client, Empty{})
 }
 
 // GetEthernetSegments returns the Ethernet segments that a switch or reflector knows.
-func (client *Client) GetEthernetSegments(ctx context.Context) (Rows, error) {
+func (client *Client) GetEthernetSegments(ctx context.Context) ([]node.EthernetSegmentInfo, error) {
 	return GetEthernetSegments.call(ctx, client, Empty{})
 }
 
-// GetAddress returns the record of key in a switch or reflector, or no row if it has none.
-func (client *Client) GetAddress(ctx context.Context, key fabric.Key) (Rows, error) {
+// GetAddress returns the record of key in a switch or reflector, or nil if it has none.
+func (client *Client) GetAddress(ctx context.Context, key fabric.Key) (*node.AddressInfo, error) {
 	return GetAddress.call(ctx, client, key)
+}
+
+// GetLinks returns the links of a rack process.
+func (client *Client) GetLinks(ctx context.Context) ([]Link, error) {
+	return GetLinks.call(ctx, client, Empty{})
 }
 
 // SetDrained starts or ends planned maintenance of a switch.

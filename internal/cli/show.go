@@ -2,12 +2,9 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +13,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/node"
 )
 
 func newShowCommand() *cobra.Command {
@@ -41,7 +39,10 @@ nothing matched; 2 if no node answered or the command line is invalid.`,
 	flags.DurationVar(&options.timeout, "timeout", 3*time.Second, "how long to wait for each node")
 	flags.BoolVar(&options.isJSON, "json", false, "print a JSON list with one {node, result or error} per node")
 	command.MarkFlagsMutuallyExclusive("admin", "node")
-	command.AddCommand(newShowStatusCommand(options), newShowPeersCommand(options), newShowSegmentsCommand(options), newShowMACCommand(options))
+	command.AddCommand(
+		newShowStatusCommand(options), newShowPeersCommand(options), newShowLinksCommand(options),
+		newShowSegmentsCommand(options), newShowMACCommand(options),
+	)
 	return command
 }
 
@@ -66,34 +67,6 @@ func newShowStatusCommand(options *queryOptions) *cobra.Command {
 	}
 }
 
-func writeStatusDetail(output io.Writer, status admin.Status) error {
-	object, err := json.Marshal(status)
-	if err != nil {
-		return err
-	}
-	fields, err := flattenObject(object)
-	if err != nil {
-		return err
-	}
-	return writeFields(output, fields)
-}
-
-func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status]) error {
-	var rows [][]field
-	for _, answer := range answers {
-		status := answer.Result
-		rows = append(rows, []field{
-			{"node", answer.Node},
-			{"serving", strconv.FormatBool(status.IsServing)},
-			{"settled", strconv.FormatBool(status.IsSettled)},
-			{"addresses", strconv.Itoa(status.AddressCount)},
-			{"uptime", (time.Duration(status.UptimeSeconds) * time.Second).String()},
-			{"pid", strconv.Itoa(status.PID)},
-		})
-	}
-	return writeTable(output, rows)
-}
-
 func requireServing(answers []nodeAnswer[admin.Status]) error {
 	var names []string
 	for _, answer := range answers {
@@ -110,15 +83,31 @@ func requireServing(answers []nodeAnswer[admin.Status]) error {
 func newShowPeersCommand(options *queryOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:     "peers",
-		Short:   "Show BGP sessions, or the links of a rack process",
-		Example: "  evpn show peers\n  evpn show peers --node rackhost-0",
+		Short:   "Show BGP sessions",
+		Example: "  evpn show peers\n  evpn show peers --node reflector-0",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			targets, _, err := options.selectTargets(scenario.RoleReflector, scenario.RoleSwitch)
 			if err != nil {
 				return err
 			}
-			return showRows(command, options, targets, (*admin.Client).GetPeers, errors.New("no peers"))
+			return showRows(command, options, targets, (*admin.Client).GetPeers, formatPeer, errors.New("no peers"))
+		},
+	}
+}
+
+func newShowLinksCommand(options *queryOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:     "links",
+		Short:   "Show links as their racks see them",
+		Example: "  evpn show links",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			targets, _, err := options.selectTargets(scenario.RoleRack)
+			if err != nil {
+				return err
+			}
+			return showRows(command, options, targets, (*admin.Client).GetLinks, formatLink, errors.New("no links"))
 		},
 	}
 }
@@ -136,13 +125,16 @@ func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return showRows(command, options, targets, func(client *admin.Client, ctx context.Context) (admin.Rows, error) {
-				rows, err := client.GetEthernetSegments(ctx)
-				return slices.DeleteFunc(rows, func(row json.RawMessage) bool {
-					var segment struct{ Rack uint32 }
-					return command.Flags().Changed("rack") && (json.Unmarshal(row, &segment) != nil || segment.Rack != rack)
+			isWholeLab := options.socketPath == "" && len(options.nodeNames) == 0
+			return showRows(command, options, targets, func(client *admin.Client, ctx context.Context) ([]node.EthernetSegmentInfo, error) {
+				segments, err := client.GetEthernetSegments(ctx)
+				return slices.DeleteFunc(segments, func(segment node.EthernetSegmentInfo) bool {
+					if command.Flags().Changed("rack") {
+						return segment.Rack != fabric.RackID(rack)
+					}
+					return isWholeLab && !segment.IsLocal
 				}), err
-			}, errors.New("no Ethernet segment matches"))
+			}, formatEthernetSegment, errors.New("no Ethernet segment matches"))
 		},
 	}
 	command.Flags().Uint32Var(&rack, "rack", 0, "show only the rack with this `ID`; a scenario's rack r has the ID r+1")
@@ -172,9 +164,13 @@ func newShowMACCommand(options *queryOptions) *cobra.Command {
 			if key.VNI == 0 || key.VNI > fabric.MaxVNI {
 				return fmt.Errorf("--vni: expected the tenant segment of %v, from 1 to %d", mac, fabric.MaxVNI)
 			}
-			return showRows(command, options, targets, func(client *admin.Client, ctx context.Context) (admin.Rows, error) {
-				return client.GetAddress(ctx, key)
-			}, fmt.Errorf("no node has %v in tenant segment %d", mac, key.VNI))
+			return showRows(command, options, targets, func(client *admin.Client, ctx context.Context) ([]node.AddressInfo, error) {
+				info, err := client.GetAddress(ctx, key)
+				if info == nil {
+					return nil, err
+				}
+				return []node.AddressInfo{*info}, err
+			}, formatAddress, fmt.Errorf("no node has %v in tenant segment %d", mac, key.VNI))
 		},
 	}
 	command.Flags().Uint32Var(&vni, "vni", 0, "tenant segment `number`; optional for the initial VMs of a lab")
@@ -182,42 +178,16 @@ func newShowMACCommand(options *queryOptions) *cobra.Command {
 }
 
 // showRows runs query, and fails with errNoRows if no node returns a row.
-func showRows(
+func showRows[Row any](
 	command *cobra.Command, options *queryOptions, targets []queryTarget,
-	query func(*admin.Client, context.Context) (admin.Rows, error), errNoRows error,
+	query func(*admin.Client, context.Context) ([]Row, error), format func(Row) []field, errNoRows error,
 ) error {
-	return runQuery(command, options, targets, query, func(answers []nodeAnswer[admin.Rows]) error {
-		return writeRows(command.OutOrStdout(), answers, options.socketPath == "")
-	}, func(answers []nodeAnswer[admin.Rows]) error {
-		if slices.ContainsFunc(answers, func(answer nodeAnswer[admin.Rows]) bool { return len(answer.Result) > 0 }) {
+	return runQuery(command, options, targets, query, func(answers []nodeAnswer[[]Row]) error {
+		return writeTable(command.OutOrStdout(), groupRows(answers, format, options.socketPath == ""))
+	}, func(answers []nodeAnswer[[]Row]) error {
+		if slices.ContainsFunc(answers, func(answer nodeAnswer[[]Row]) bool { return len(answer.Result) > 0 }) {
 			return nil
 		}
 		return errNoRows
 	})
-}
-
-// writeRows prints each distinct row once, so nodes that disagree stand out in a large fabric.
-func writeRows(output io.Writer, answers []nodeAnswer[admin.Rows], hasNodeColumn bool) error {
-	var objects admin.Rows
-	nodeNames := map[string][]string{}
-	for _, answer := range answers {
-		for _, object := range answer.Result {
-			if nodeNames[string(object)] == nil {
-				objects = append(objects, object)
-			}
-			nodeNames[string(object)] = append(nodeNames[string(object)], answer.Node)
-		}
-	}
-	rows := make([][]field, len(objects))
-	for index, object := range objects {
-		fields, err := flattenObject(object)
-		if err != nil {
-			return err
-		}
-		if hasNodeColumn {
-			rows[index] = []field{{"node", abbreviateNames(nodeNames[string(object)])}}
-		}
-		rows[index] = append(rows[index], fields...)
-	}
-	return writeTable(output, rows)
 }

@@ -1,29 +1,32 @@
 package cli
 
 import (
-	"encoding/json"
 	"strings"
 	"testing"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
-func TestWriteRowsGroupsEqualAnswers(t *testing.T) {
-	current := json.RawMessage(`{"rack":2,"is_local":false,"next_hops":["10.0.0.1","10.0.0.2"]}`)
-	stale := json.RawMessage(`{"rack":1,"next_hops":null,"probe":{"count":3}}`)
+func TestTableGroupsEqualAnswers(t *testing.T) {
+	current := []node.AddressInfo{{
+		Address: fabric.Address{Key: fabric.Key{VNI: 7}, IP: 10<<24 | 9, Rack: 2, Sequence: 5},
+		Members: []node.MemberInfo{{Switch: 10<<24 | 1, State: "up"}},
+	}}
+	stale := []node.AddressInfo{{Address: fabric.Address{Key: fabric.Key{VNI: 7}, Rack: 1, Sequence: 4, WithdrawnAt: 1}}}
 	var output strings.Builder
-	err := writeRows(&output, []nodeAnswer[admin.Rows]{
-		{Node: "switch-0", Result: admin.Rows{current}},
-		{Node: "switch-1", Result: admin.Rows{stale}},
-		{Node: "switch-2", Result: admin.Rows{current}},
+	err := writeTable(&output, groupRows([]nodeAnswer[[]node.AddressInfo]{
+		{Node: "switch-0", Result: current},
+		{Node: "switch-1", Result: stale},
+		{Node: "switch-2", Result: current},
 		{Node: "switch-3"},
-		{Node: "switch-4", Result: admin.Rows{current}},
-	}, true)
-	const expected = `NODE                   RACK  LOCAL  NEXT_HOPS           PROBE.COUNT
-switch-0 and 2 others  2     false  10.0.0.1, 10.0.0.2  -
-switch-1               1     -      -                   3
+		{Node: "switch-4", Result: current},
+	}, formatAddress, true))
+	const expected = `NODE                   VNI  IP        STATE      RACK  SEQUENCE  DF  ATTACHMENTS
+switch-0 and 2 others  7    10.0.0.9  live       2     5         -   10.0.0.1 up (unreachable)
+switch-1               7    -         withdrawn  1     4         -   -
 `
 	if err != nil || output.String() != expected {
-		t.Errorf("writeRows returned %v and printed:\n%s", err, &output)
+		t.Errorf("writeTable returned %v and printed:\n%s", err, &output)
 	}
 }

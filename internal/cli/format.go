@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// field is one cell of a table, with the name of its column.
+type field struct {
+	name  string
+	value any
+}
+
+// writeTable prints rows that all have the same columns.
+func writeTable(output io.Writer, rows [][]field) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for index, row := range rows {
+		var names, values []string
+		for _, cell := range row {
+			names, values = append(names, strings.ToUpper(cell.name)), append(values, formatValue(cell.value))
+		}
+		if index == 0 {
+			fmt.Fprintln(table, strings.Join(names, "\t"))
+		}
+		fmt.Fprintln(table, strings.Join(values, "\t"))
+	}
+	return table.Flush()
+}
+
+func formatValue(value any) string {
+	switch value {
+	case "", fabric.IPv4(0), fabric.RouterID(0):
+		return "-"
+	default:
+		return fmt.Sprint(value)
+	}
+}
+
+// groupRows returns each distinct row once, so nodes that disagree stand out in a large fabric.
+func groupRows[Row any](answers []nodeAnswer[[]Row], format func(Row) []field, hasNodeColumn bool) [][]field {
+	var rows [][]field
+	nodeNames := map[string][]string{}
+	for _, answer := range answers {
+		for _, result := range answer.Result {
+			row := format(result)
+			key := fmt.Sprint(row)
+			if nodeNames[key] == nil {
+				rows = append(rows, row)
+			}
+			nodeNames[key] = append(nodeNames[key], answer.Node)
+		}
+	}
+	if hasNodeColumn {
+		for index, row := range rows {
+			rows[index] = slices.Insert(row, 0, field{"node", abbreviateNames(nodeNames[fmt.Sprint(row)])})
+		}
+	}
+	return rows
+}
+
+func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
+
+func formatPeer(peer node.PeerInfo) []field {
+	return []field{
+		{"peer", peer.RouterID}, {"address", peer.Address}, {"role", peer.Role}, {"state", peer.State}, {"bfd", peer.BFD},
+		{"active", peer.IsActive}, {"uptime", formatSeconds(peer.UptimeSeconds)},
+		{"received", peer.MessagesReceived}, {"malformed", peer.Malformed}, {"backlog", peer.BacklogBytes},
+	}
+}
+
+func formatLink(link admin.Link) []field {
+	return []field{{"rack", link.Rack}, {"switch", link.Switch}, {"state", link.State}, {"carrier", link.HasCarrier}, {"remote_bfd", link.RemoteBFDState}}
+}
+
+func formatMembers(members []node.MemberInfo) string {
+	texts := make([]string, len(members))
+	for index, member := range members {
+		texts[index] = fmt.Sprintf("%v %s", member.Switch, member.State)
+		if !member.IsReachable {
+			texts[index] += " (unreachable)"
+		}
+	}
+	return strings.Join(texts, ", ")
+}
+
+func formatEthernetSegment(segment node.EthernetSegmentInfo) []field {
+	var nextHops []string
+	for _, member := range segment.Members {
+		if member.IsNextHop {
+			nextHops = append(nextHops, member.Switch.String())
+		}
+	}
+	return []field{
+		{"rack", segment.Rack}, {"esi", segment.ESI}, {"attachments", formatMembers(segment.Members)}, {"next_hops", strings.Join(nextHops, ", ")},
+	}
+}
+
+func formatAddress(info node.AddressInfo) []field {
+	state := "live"
+	if info.IsWithdrawn() {
+		state = "withdrawn"
+	}
+	return []field{
+		{"vni", info.VNI}, {"ip", info.IP}, {"state", state}, {"rack", info.Rack}, {"sequence", info.Sequence},
+		{"df", info.DesignatedForwarder}, {"attachments", formatMembers(info.Members)},
+	}
+}
+
+func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status]) error {
+	rows := make([][]field, len(answers))
+	for index, answer := range answers {
+		status := answer.Result
+		rows[index] = []field{
+			{"node", answer.Node}, {"serving", status.IsServing}, {"settled", status.IsSettled},
+			{"addresses", status.AddressCount}, {"uptime", formatSeconds(status.UptimeSeconds)}, {"pid", status.PID},
+		}
+	}
+	return writeTable(output, rows)
+}
+
+// writeStatusDetail prints the JSON of status as block YAML, with its keys in their order.
+func writeStatusDetail(output io.Writer, status admin.Status) error {
+	data, err := json.Marshal(status)
+	if err != nil {
+		return err
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return err
+	}
+	clearStyle(&document)
+	return yaml.NewEncoder(output).Encode(&document)
+}
+
+func clearStyle(tree *yaml.Node) {
+	tree.Style = 0
+	for _, child := range tree.Content {
+		clearStyle(child)
+	}
+}
