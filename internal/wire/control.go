@@ -82,7 +82,7 @@ func appendControl(buffer []byte, message Message) []byte {
 		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
 		output = output.putInteger(uint64(message.Horizon), 8)
 	case *Status:
-		output = output.begin(subtypeStatus).putBool(message.IsServing).
+		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).
 			putInteger(uint64(message.Component), 4).putInteger(uint64(message.ComponentSize), 2).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
 	case *FeedMode:
@@ -224,6 +224,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 	case subtypeStatus:
 		status := &storage.status
 		status.IsServing = input.readBool()
+		status.HasUploads = input.readBool()
 		status.Component, status.ComponentSize = fabric.RouterID(input.readInteger(4)), uint16(input.readInteger(2))
 		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
 		return status

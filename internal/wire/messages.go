@@ -73,9 +73,13 @@ type Hello struct {
 	Horizon fabric.Timestamp
 }
 
-// Status is a reflector's first message, sent again whenever a field changes.
+// Status is a reflector's first message to a reflector, and its answer to Hello. It is sent again
+// whenever a field changes.
 type Status struct {
 	IsServing bool
+	// HasUploads means that the sender, while catching up, holds the addresses of every switch that
+	// it can reach.
+	HasUploads bool
 	// Component is the lowest router ID, and ComponentSize the number, of the reflectors that the
 	// sender exchanges changes with, directly or through others.
 	Component     fabric.RouterID
