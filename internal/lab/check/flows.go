@@ -122,7 +122,8 @@ func (w *worker) checkGaps(probes *flow, span interval, route path, rule gapRule
 			arrivals = append(arrivals, current.at)
 		}
 	}
-	w.arrivals = append(arrivals, span.end)
+	arrivals = append(arrivals, span.end)
+	w.arrivals = arrivals
 	slices.Sort(w.arrivals)
 	faults := slices.DeleteFunc(slices.Concat(w.racks[route.source].faults, w.racks[route.destination].faults), func(f *fault) bool {
 		return !f.getGapWindow().overlaps(span)

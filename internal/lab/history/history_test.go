@@ -159,7 +159,7 @@ func parseRecords(data []byte) ([]Record, error) {
 
 func TestTruncationAndZeroedSlotAreErrors(t *testing.T) {
 	data := encodeClosedLog(t)
-	for size := range len(data) {
+	for size := range data {
 		if _, err := parseRecords(data[:size]); err == nil {
 			t.Fatalf("log truncated to %d of %d bytes has no error", size, len(data))
 		}

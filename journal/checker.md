@@ -1,0 +1,44 @@
+# History and checker
+
+## Problem
+
+The reference fabric loads 1.08 billion table entries at startup and changes about 20 million more in
+a 60 s run. The checker needs every change with its time, also from processes that get SIGKILL, and
+the recording must not distort the latencies that it measures.
+
+## Log
+
+Records are stores into a 256 KiB shared file mapping, with the kind byte written last. The startup
+is replaced by a checkpoint (count and checksum per tenant segment). Buffered writes were not tried:
+they lose the last records of a killed process, which are the ones that matter.
+
+Measured on a 32-core VM that was busy with other builds, three runs each, `BenchmarkObserveAddress`:
+
+| variant | disk file system, ns per record | tmpfs, ns per record |
+|---|---|---|
+| page faults on demand (kept) | 43, 45, 49 | 34, 32, 32 |
+| `MADV_POPULATE_WRITE` on each window | 51, 45, 45 | 32, 32, 33 |
+
+The guess that taking the page faults in one call would help was wrong, so the call is not there.
+A checkpoint of 1.8 million entries takes 5.8 ms, without the cost of walking a real table.
+
+## Deadlines that restart
+
+The first idea was to ask, for each move, whether a path existed at each instant of the following
+second. That demands too much: if path B returns 1 ms before path A fails, a path always existed, but
+B's sessions have had 1 ms to reconnect. The checker instead prolongs every fault by the deadline.
+What is connected in that network at time t has worked for a whole deadline, over one path. A check
+is then one lookup, and a fault that starts during the deadline needs no special case.
+
+## Moves as state, not as events
+
+Timing a move by the first matching table change fails for A→B→A: a switch that never sees B has no
+change, and one that sees B late is right, then wrong, then right. The checker computes the intervals
+in which a switch holds neither the move's location nor a later one. The sample is the end of the
+last such interval that starts within the deadline.
+
+## Cost
+
+`BenchmarkCheckReferenceSize` (19.7 million changes, 1,524 logs, no packets) took 10.8 s on 8 threads
+of the same busy VM, in one run. The largest single item in its profile is the lookup from address to
+VM, 14 of 63 CPU seconds. `BenchmarkCheckSmallHistory` (2,000 packets, 2 faults) takes 2 ms.
