@@ -1,6 +1,13 @@
 package bgp
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/netip"
+	"strconv"
+	"strings"
+)
 
 // ExtendedCommunity is a CommunityKind followed by a 6-byte value (RFC 4360).
 type ExtendedCommunity uint64
@@ -94,4 +101,36 @@ func AppendExtendedCommunities(buffer []byte, communities ...ExtendedCommunity) 
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(community))
 	}
 	return buffer
+}
+
+// RouteTarget is a route target in a configuration file, written ASN:NUMBER or IPV4:NUMBER.
+type RouteTarget ExtendedCommunity
+
+// MarshalText implements encoding.TextMarshaler.
+func (target RouteTarget) MarshalText() ([]byte, error) {
+	switch ExtendedCommunity(target).Kind() {
+	case KindTargetIPv4:
+		return fmt.Appendf(nil, "%d.%d.%d.%d:%d", uint8(target>>40), uint8(target>>32), uint8(target>>24), uint8(target>>16), uint16(target)), nil
+	case KindTargetFourOctetAS:
+		return fmt.Appendf(nil, "%d:%d", uint32(target>>16), uint16(target)), nil
+	}
+	return fmt.Appendf(nil, "%d:%d", uint16(target>>32), uint32(target)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (target *RouteTarget) UnmarshalText(text []byte) error {
+	administrator, numberText, _ := strings.Cut(strings.TrimSpace(string(text)), ":")
+	kind, numberBits := KindTargetTwoOctetAS, 32
+	prefix, prefixErr := strconv.ParseUint(administrator, 10, 32)
+	if address, err := netip.ParseAddr(administrator); err == nil {
+		kind, numberBits, prefix, prefixErr = KindTargetIPv4, 16, uint64(binary.BigEndian.Uint32(address.AsSlice())), nil
+	} else if prefix > math.MaxUint16 {
+		kind, numberBits = KindTargetFourOctetAS, 16
+	}
+	number, numberErr := strconv.ParseUint(numberText, 10, numberBits)
+	if prefixErr != nil || numberErr != nil {
+		return fmt.Errorf("invalid route target %q: expected ASN:NUMBER or IPV4:NUMBER in 6 bytes, such as 65000:100", text)
+	}
+	*target = RouteTarget(NewExtendedCommunity(kind, prefix<<numberBits|number))
+	return nil
 }

@@ -124,6 +124,19 @@ func TestKeyOmitsOnlyNonKeyFields(t *testing.T) {
 	}
 }
 
+func TestRouteTargetText(t *testing.T) {
+	for text, expected := range map[string]bgp.RouteTarget{
+		"65000:70000": 0x0002_fde8_00011170, "70000:5": 0x0202_00011170_0005, "10.0.0.1:5": 0x0102_0a000001_0005,
+		"": 0, "65000": 0, "70000:70000": 0, "::1:5": 0, "1:-1": 0,
+	} {
+		var target bgp.RouteTarget
+		err := target.UnmarshalText([]byte(text))
+		if target != expected || (err == nil) != (expected != 0) || (err == nil && string(requireValue(target.MarshalText())) != text) {
+			t.Errorf("%q is parsed as %#x, expected %#x: %v", text, target, expected, err)
+		}
+	}
+}
+
 func FuzzUpdate(f *testing.F) {
 	for _, route := range listRoutes() {
 		f.Add(makeBody(route.AppendTo(nil), bgp.AppendInternalAttributes(nil)))
