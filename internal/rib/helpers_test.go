@@ -48,7 +48,7 @@ type harness struct {
 func newHarness(test failer, config Config) *harness {
 	setup := &harness{test: test, now: 1}
 	config.RouterID = reflectorID
-	config.ClosePeer = func(connection node.ConnectionID, notification *bgp.Notification) {
+	config.ClosePeer = func(_ fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
 		setup.clients[connection-1].closedBy = notification
 	}
 	setup.rib = New(config, setup)

@@ -45,7 +45,7 @@ type Config struct {
 	// MaxPathsPerPeer is the number of paths beyond which a peer's session is closed.
 	MaxPathsPerPeer int
 	// ClosePeer must close a session that the RIB has already removed.
-	ClosePeer func(connection node.ConnectionID, notification *bgp.Notification)
+	ClosePeer func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification)
 	// OnBestPath, if not nil, is told of each change of a best path. It must not call the RIB.
 	OnBestPath func(BestPath)
 
@@ -143,7 +143,7 @@ func (rib *RIB) AddPeer(now fabric.Instant, description Peer) error {
 	}
 	if replaced := from.peer; replaced != nil {
 		rib.RemovePeer(now, replaced.Connection, nil)
-		rib.config.ClosePeer(replaced.Connection, bgp.NewNotification(bgp.CeaseCollision, "peer %s opened another session", description.RouterID))
+		rib.config.ClosePeer(now, replaced.Connection, bgp.NewNotification(bgp.CeaseCollision, "peer %s opened another session", description.RouterID))
 	}
 	capabilities := &description.Capabilities
 	added := &peer{Peer: description, source: from, feed: feed{needsScan: true, needsFullScan: true, progressAt: now}}
@@ -190,7 +190,7 @@ func (rib *RIB) RemovePeer(now fabric.Instant, connection node.ConnectionID, not
 func (rib *RIB) closePeer(closed *peer, notification *bgp.Notification) {
 	rib.counters.SlowPeersClosed++
 	rib.RemovePeer(rib.now, closed.Connection, notification)
-	rib.config.ClosePeer(closed.Connection, notification)
+	rib.config.ClosePeer(rib.now, closed.Connection, notification)
 }
 
 // Advance does a bounded amount of work and returns its next deadline, as node.Machine.Advance.
