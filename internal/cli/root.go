@@ -76,6 +76,6 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newLabCommand())
-	root.AddCommand(newShowCommand())
+	root.AddCommand(newReflectorCommand(), newRackCommand(), newShowCommand())
 	return root
 }

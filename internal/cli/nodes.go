@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/daemon"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// newNodeCommand returns the command that runs one node of role. load gets the value of --config.
+func newNodeCommand[Settings any](
+	role admin.Role,
+	load func(path string) (Settings, error),
+	run func(context.Context, Settings, *slog.Logger) error,
+) *cobra.Command {
+	var path string
+	var level slog.Level
+	command := &cobra.Command{
+		Use:     string(role),
+		Example: fmt.Sprintf("  evpn %[1]s --config %[1]s.yaml", role),
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := load(path)
+			if err != nil {
+				return err
+			}
+			daemon.TuneRuntime(role)
+			return run(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+		},
+	}
+	command.Flags().StringVar(&path, "config", "", "YAML configuration `file`, described in docs/configuration.md")
+	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "minimum `level` of the log on stderr: debug, info, warn or error")
+	return command
+}
+
+func newRackCommand() *cobra.Command {
+	command := newNodeCommand(admin.RoleRack, config.LoadRackHost, daemon.RunRackHost)
+	command.Short = "Run a process that hosts racks and their VMs"
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}
+
+func newReflectorCommand() *cobra.Command {
+	var settings config.Reflector
+	var allowed []string
+	command := newNodeCommand(admin.RoleReflector, func(path string) (config.Reflector, error) {
+		if path != "" {
+			return config.LoadReflector(path)
+		}
+		return completeReflectorFlags(settings, allowed)
+	}, daemon.RunReflector)
+	command.Short = "Run a route reflector"
+	command.Example += "\n  evpn reflector --listen 127.0.0.1:1790 --asn 65000 --router-id 10.255.0.1 --allow 127.0.0.0/8 --data-dir data"
+
+	flags := command.Flags()
+	flags.TextVar(&settings.Listen, "listen", config.DefaultListen, "`IPv4:port` for BGP; UDP on this port and the next is also used")
+	flags.Uint32Var(&settings.ASN, "asn", 0, "AS `number` of the fabric")
+	flags.TextVar(&settings.RouterID, "router-id", fabric.RouterID(0), "BGP identifier: an `IPv4` address outside 127.0.0.0/8")
+	flags.Lookup("router-id").DefValue = ""
+	flags.StringSliceVar(&allowed, "allow", nil, "accept any BGP speaker in this `CIDR` prefix; may be repeated")
+	flags.StringVar(&settings.DataDir, "data-dir", "", "`directory` of the store")
+	flags.StringVar(&settings.Admin, "admin", "", "`path` of a Unix socket to create for evpn show")
+	for _, name := range []string{"listen", "asn", "router-id", "allow", "data-dir", "admin"} {
+		command.MarkFlagsMutuallyExclusive("config", name)
+	}
+	return command
+}
+
+// completeReflectorFlags validates settings as a file would be, with errors that name the flags.
+func completeReflectorFlags(settings config.Reflector, allowed []string) (config.Reflector, error) {
+	for _, text := range allowed {
+		prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
+		if err != nil {
+			return settings, fmt.Errorf("--allow: invalid prefix %q: expected address/length, such as 10.0.0.0/8 or 10.0.0.1/32", text)
+		}
+		settings.Allow = append(settings.Allow, prefix)
+	}
+	if settings.RouterID == 0 && settings.ASN == 0 {
+		return settings, errors.New("expected --config, or --asn, --router-id, --allow and --data-dir; see 'evpn reflector --help'")
+	}
+	settings.ApplyDefaults()
+	return settings, settings.Validate(func(path, format string, arguments ...any) error {
+		key, _, _ := strings.Cut(path, "[")
+		return fmt.Errorf("--%s: %s", strings.ReplaceAll(key, "_", "-"), fmt.Sprintf(format, arguments...))
+	})
+}

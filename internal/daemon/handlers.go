@@ -1,0 +1,81 @@
+package daemon
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"runtime"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// callOnLoop runs function on the event loop, which owns the state machine.
+func callOnLoop[Result any](process *process, function func(now fabric.Instant) (Result, error)) (result Result, err error) {
+	if stopErr := process.driver.Do(func(now fabric.Instant) { result, err = function(now) }); stopErr != nil {
+		return result, stopErr
+	}
+	return result, err
+}
+
+// handleQuery serves operation from the event loop. The response is encoded on another goroutine,
+// so it must not share memory with the state machine.
+func handleQuery[Request, Response any](process *process, operation admin.Operation[Request, Response], query func(fabric.Instant, Request) Response) {
+	operation.Handle(process.admin, func(_ context.Context, request Request) (Response, error) {
+		return callOnLoop(process, func(now fabric.Instant) (Response, error) { return query(now, request), nil })
+	})
+}
+
+// handleCommand serves an operation without a response from the event loop.
+func handleCommand[Request any](process *process, operation admin.Operation[Request, admin.Empty], command func(fabric.Instant, Request) error) {
+	operation.Handle(process.admin, func(_ context.Context, request Request) (admin.Empty, error) {
+		return callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, command(now, request) })
+	})
+}
+
+// handleStatus serves admin.GetStatus. getStatus fills in the fields that depend on the role, and
+// returns the state machine's own status as detail.
+func (process *process) handleStatus(getStatus func(now fabric.Instant) (status admin.Status, detail any)) {
+	admin.GetStatus.Handle(process.admin, func(context.Context, admin.Empty) (status admin.Status, err error) {
+		var detail any
+		if err := process.driver.Do(func(now fabric.Instant) { status, detail = getStatus(now) }); err != nil {
+			return status, err
+		}
+		status.Role, status.Name, status.PID = process.role, process.name, os.Getpid()
+		status.UptimeSeconds = driver.Now().Sub(process.startedAt).Round(time.Millisecond).Seconds()
+		status.GoroutineCount = runtime.NumGoroutine()
+		status.Sockets = process.driver.GetCounters()
+		status.Detail, err = json.Marshal(detail)
+		return status, err
+	})
+}
+
+// router is a switch or a reflector.
+type router interface {
+	node.TableReader
+	GetPeers(now fabric.Instant) []node.PeerInfo
+	GetEthernetSegments() []node.EthernetSegmentInfo
+	GetAddress(key fabric.Key) (node.AddressInfo, bool)
+}
+
+func (process *process) handleInspection(machine router) {
+	handleQuery(process, admin.GetPeers, func(now fabric.Instant, _ admin.Empty) []node.PeerInfo { return machine.GetPeers(now) })
+	handleQuery(process, admin.GetEthernetSegments, func(fabric.Instant, admin.Empty) []node.EthernetSegmentInfo {
+		return machine.GetEthernetSegments()
+	})
+	handleQuery(process, admin.GetAddress, func(_ fabric.Instant, key fabric.Key) *node.AddressInfo {
+		if info, isKnown := machine.GetAddress(key); isKnown {
+			return &info
+		}
+		return nil
+	})
+	if process.lab != nil {
+		handleCommand(process, admin.WriteCheckpoint, func(now fabric.Instant, _ admin.Empty) error {
+			process.lab.recorder.Checkpoint(now, machine)
+			return nil
+		})
+	}
+}

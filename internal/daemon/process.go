@@ -1,0 +1,93 @@
+// Package daemon runs one node as an operating system process: it connects the node's state machine
+// to sockets, its store and the admin API, and in a lab to the fault hooks and the history.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/node"
+)
+
+// process holds what every role needs.
+type process struct {
+	settings    config.Process
+	role        admin.Role
+	name        string
+	startedAt   fabric.Instant
+	driver      *driver.Driver
+	admin       *admin.Server
+	environment node.Environment
+	// lab is nil outside a lab.
+	lab *labHooks
+}
+
+// openProcess binds the node's sockets. routerID is zero for a rack process.
+func openProcess(settings config.Process, role admin.Role, routerID fabric.RouterID, logger *slog.Logger) (*process, error) {
+	name := routerID.String()
+	if settings.Lab != nil {
+		name = settings.Lab.Name
+	} else if routerID == 0 {
+		name = settings.Listen.String()
+	}
+	logger = logger.With("node", name)
+	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == admin.RoleReflector})
+	if err != nil {
+		return nil, err
+	}
+	opened := &process{
+		settings: settings, role: role, name: name, startedAt: driver.Now(), driver: sockets, admin: admin.NewServer(logger),
+		environment: node.Environment{Network: sockets, Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
+	}
+	if settings.Lab != nil {
+		if err := opened.joinLab(routerID); err != nil {
+			sockets.Release()
+			return nil, fmt.Errorf("join lab %s: %w", settings.Lab.Directory, err)
+		}
+	}
+	return opened, nil
+}
+
+// getEnvironment reads the clocks, for the construction of the state machine.
+func (process *process) getEnvironment() node.Environment {
+	environment := process.environment
+	environment.Now, environment.WallClock = driver.Now(), fabric.Timestamp(time.Now().UnixNano())
+	if process.lab != nil {
+		environment.WallClock = environment.WallClock.Add(process.lab.emulator.GetClockOffset())
+	}
+	return environment
+}
+
+// runMachine serves the admin API and drives machine until ctx is canceled.
+func (process *process) runMachine(ctx context.Context, machine node.Machine, callbacks conditions.Callbacks) (err error) {
+	if process.lab != nil {
+		process.lab.emulator.Attach(machine, callbacks)
+		machine = process.lab.emulator
+	}
+	if process.settings.Admin != "" {
+		if err := process.admin.Start(process.settings.Admin); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, process.admin.Close()) }()
+	}
+	process.environment.Logger.Info("started", "role", process.role, "listen", process.settings.Listen, "admin", process.settings.Admin)
+	defer process.environment.Logger.Info("stopped")
+	return process.driver.Run(ctx, machine)
+}
+
+func (process *process) close() error {
+	process.driver.Release()
+	if process.lab == nil {
+		return nil
+	}
+	return errors.Join(process.lab.recorder.Close(), process.lab.subscriber.Close())
+}

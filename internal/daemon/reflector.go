@@ -1,0 +1,76 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/reflector"
+	"bilvane.example/evpn/internal/store"
+)
+
+// RunReflector runs a route reflector until ctx is canceled, or until its store has lost committed
+// data, which only a restart and a catch-up from its peers can repair.
+func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.Logger) (err error) {
+	process, err := openProcess(settings.Process, admin.RoleReflector, settings.RouterID, logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, process.close()) }()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+
+	var machine *reflector.Reflector
+	options := store.Options{Logger: process.environment.Logger, OnCommit: func(result error) {
+		if errors.Is(result, store.ErrCorrupt) {
+			cancel(result)
+		}
+		// Do fails only during shutdown, when nothing is acknowledged any more.
+		_ = process.driver.Do(func(now fabric.Instant) { machine.HandleCommit(now, result) })
+	}}
+	if process.lab != nil {
+		options.BeforeSync = process.lab.applyStorageFault
+	}
+	disk, contents, err := store.Open(settings.DataDir, options)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		// The driver stops first, so that OnCommit cannot wait for it.
+		process.driver.Release()
+		err = errors.Join(err, disk.Close())
+	}()
+	machine = reflector.New(settings, process.getEnvironment(), disk)
+	restoreContents(machine, contents)
+
+	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
+		detail := machine.GetStatus(now)
+		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
+	})
+	process.handleInspection(machine)
+	if process.lab != nil {
+		admin.SnapshotStore.Handle(process.admin, func(_ context.Context, request admin.SnapshotRequest) (admin.Empty, error) {
+			return admin.Empty{}, disk.Snapshot(request.Directory)
+		})
+	}
+	err = process.runMachine(ctx, machine, conditions.Callbacks{})
+	if cause := context.Cause(ctx); errors.Is(cause, store.ErrCorrupt) {
+		return fmt.Errorf("data directory %s: %w; restart the reflector to rebuild it from its peers", settings.DataDir, cause)
+	}
+	return err
+}
+
+// restoreContents releases each chunk once the reflector has copied it.
+func restoreContents(machine *reflector.Reflector, contents store.Contents) {
+	for index, chunk := range contents.Chunks {
+		machine.Restore(driver.Now(), chunk)
+		contents.Chunks[index] = nil
+	}
+	machine.RestoreMetadata(contents.Metadata)
+}
