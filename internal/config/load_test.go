@@ -39,6 +39,7 @@ func TestLoadRejectsImpossibleValues(t *testing.T) {
 		{"reflector", "[1, 2]", "[1, 0]", ":11: switches[0].racks[1]: rack ID 0 is out of range"},
 		{"reflector", "127.0.0.0/8", "'::1/128'", ":12: allow[0]: ::1/128 is not an IPv4 prefix"},
 		{"reflector", ":1790", ":65535", ":1: listen: port 65535 is out of range"},
+		{"reflector", `"65000:100"`, "", ":14: filters[0].route_targets: required"},
 		{"switch", "90s", "0s", ":6: address_timeout: 0s is out of range"},
 		{"switch", "127.0.0.1:1800", "0.0.0.0:1800", ":1: listen: 0.0.0.0 is not a tunnel endpoint"},
 		{"switch", "127.0.0.1:1790", "localhost:1790", ":8: reflectors[0].address: invalid endpoint"},

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -52,8 +53,16 @@ type Reflector struct {
 	Switches []Client `yaml:"switches,omitempty"`
 	// Allow admits any BGP speaker whose source address is in one of these prefixes.
 	Allow []netip.Prefix `yaml:"allow,omitempty"`
+	// Filters limits what individual standard speakers are sent.
+	Filters []Filter `yaml:"filters,omitempty"`
 	// TombstoneRetention is the minimum time for which a withdrawal is remembered.
 	TombstoneRetention time.Duration `yaml:"tombstone_retention,omitempty"`
+}
+
+// Filter makes a reflector send a standard speaker only the routes with one of RouteTargets.
+type Filter struct {
+	RouterID     fabric.RouterID   `yaml:"router_id"`
+	RouteTargets []bgp.RouteTarget `yaml:"route_targets"`
 }
 
 // Client is a switch as its reflector knows it.

@@ -118,6 +118,12 @@ func (reflector *Reflector) Validate(newError ErrorFunc) error {
 			check.requireUnique(path, rackPath, rack)
 		}
 	}
+	for index, filter := range reflector.Filters {
+		path := fmt.Sprintf("filters[%d]", index)
+		check.require(filter.RouterID != 0, path+".router_id", "required: expected the BGP identifier of a standard speaker")
+		check.requireUnique("filters", path+".router_id", filter.RouterID)
+		check.require(len(filter.RouteTargets) > 0, path+".route_targets", "required: expected a list such as [\"65000:100\"]")
+	}
 	for index, prefix := range reflector.Allow {
 		check.require(prefix.Addr().Is4(), fmt.Sprintf("allow[%d]", index), "%v is not an IPv4 prefix", prefix)
 	}

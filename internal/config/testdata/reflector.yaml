@@ -10,3 +10,5 @@ mesh:
 switches:
   - {router_id: 10.0.0.1, address: "127.0.0.1:1800", racks: [1, 2]}
 allow: [127.0.0.0/8]
+filters:
+  - {router_id: 10.1.0.1, route_targets: ["65000:100"]}
