@@ -39,6 +39,11 @@ type Address struct {
 // IsWithdrawn reports whether address is a tombstone.
 func (address *Address) IsWithdrawn() bool { return address.WithdrawnAt != 0 }
 
+// IsCollectable reports whether address is a tombstone from before horizon.
+func (address *Address) IsCollectable(horizon Timestamp) bool {
+	return address.IsWithdrawn() && address.WithdrawnAt < horizon.Seconds()
+}
+
 // Location returns the rack that traffic is forwarded to, or NoRack for a tombstone.
 func (address *Address) Location() RackID {
 	if address.IsWithdrawn() {

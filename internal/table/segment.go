@@ -242,3 +242,16 @@ func (s *Segment) VisitBindings(visit func(mac fabric.MAC, ip fabric.IPv4)) {
 		}
 	}
 }
+
+// ContainsFunc reports whether isMatch is true for any record, tombstones included.
+func (s *Segment) ContainsFunc(isMatch func(address *fabric.Address) bool) bool {
+	var address fabric.Address
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			if b.entries[index].unpack(s.vni, &address); isMatch(&address) {
+				return true
+			}
+		}
+	}
+	return false
+}

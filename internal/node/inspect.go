@@ -1,0 +1,49 @@
+package node
+
+import "bilvane.example/evpn/internal/fabric"
+
+// PeerInfo describes one configured or connected BGP peer.
+type PeerInfo struct {
+	RouterID fabric.RouterID `json:"router_id"`
+	Address  fabric.Endpoint `json:"address"`
+	// Role is switch, reflector or standard.
+	Role string `json:"role"`
+	// State is connecting, catching-up (the peer is), syncing or synchronized.
+	State string `json:"state"`
+	BFD   string `json:"bfd"`
+	// IsActive marks a feed that sends changes at once.
+	IsActive         bool    `json:"active"`
+	UptimeSeconds    float64 `json:"uptime_s"`
+	MessagesReceived uint64  `json:"messages_received"`
+	Malformed        uint64  `json:"malformed"`
+	BacklogBytes     int     `json:"backlog_bytes"`
+}
+
+// EthernetSegmentInfo describes one rack as a node knows it.
+type EthernetSegmentInfo struct {
+	Rack fabric.RackID `json:"rack"`
+	ESI  string        `json:"esi"`
+	// IsLocal marks a rack that the switch has a link to.
+	IsLocal bool         `json:"local"`
+	Members []MemberInfo `json:"members"`
+}
+
+// MemberInfo describes one attachment.
+type MemberInfo struct {
+	Switch   fabric.RouterID `json:"switch"`
+	State    string          `json:"state"`
+	Sequence fabric.Sequence `json:"sequence"`
+	// IsReachable means that a reflector hears the switch.
+	IsReachable bool `json:"reachable"`
+	// IsNextHop means that the switch that answers uses the attachment for unicast.
+	IsNextHop bool `json:"next_hop"`
+}
+
+// AddressInfo describes one address as a node knows it.
+type AddressInfo struct {
+	fabric.Address
+	Members []MemberInfo `json:"members"`
+	// DesignatedForwarder is the switch that delivers the tenant segment's broadcasts into the rack.
+	// A reflector leaves it zero.
+	DesignatedForwarder fabric.RouterID `json:"designated_forwarder,omitempty"`
+}

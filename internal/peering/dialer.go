@@ -1,0 +1,43 @@
+package peering
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// dialTimeout is below TCP's first SYN retransmission (1 s), which would use up the whole
+	// deadline of a move after a partition heals. It bounds the supported round trip.
+	dialTimeout    = 450 * time.Millisecond
+	redialInterval = 100 * time.Millisecond
+)
+
+// Dialer keeps trying to connect to one peer. The zero value dials at once.
+type Dialer struct {
+	pending node.ConnectionID
+	// deadline is when pending times out, or else when the next attempt starts.
+	deadline fabric.Instant
+}
+
+// Advance dials or gives up if it is time to, and returns the next deadline. The owner calls it
+// while it has no connection to the peer.
+func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint) fabric.Instant {
+	if now >= d.deadline {
+		if d.pending != 0 {
+			network.Close(d.pending)
+		}
+		d.pending, d.deadline = network.Dial(peer), now.Add(dialTimeout)
+	}
+	return d.deadline
+}
+
+// Finish reports whether connection, which has connected or failed, is this dialer's attempt.
+func (d *Dialer) Finish(now fabric.Instant, connection node.ConnectionID) bool {
+	if connection != d.pending {
+		return false
+	}
+	d.pending, d.deadline = 0, now.Add(redialInterval)
+	return true
+}

@@ -1,0 +1,132 @@
+// Package peering runs a BGP session together with its BFD session and its clock exchange, for
+// switches and reflectors.
+package peering
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/clock"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// LazyInterval is the batching interval of a standby feed, in both directions.
+	LazyInterval = 200 * time.Millisecond
+	// OpenTimeout bounds the OPEN exchange of a dialled connection, and then the BFD handshake.
+	// Until BFD is up nothing else would notice that the path has failed.
+	OpenTimeout = 2 * time.Second
+)
+
+// Peering is one connection to a switch or reflector.
+type Peering struct {
+	*session.Session
+	Connection node.ConnectionID
+	// Endpoint and EstablishedAt are zero before Start.
+	Endpoint      fabric.Endpoint
+	EstablishedAt fabric.Instant
+
+	network     node.Network
+	bfd         bfd.Session
+	isBFDActive bool
+	hasBeenUp   bool
+	clockPoller clock.Poller
+	packet      [bfd.PacketSize]byte
+}
+
+// New starts the BGP session on a connected transport.
+func New(config session.Config, network node.Network, connection node.ConnectionID, now fabric.Instant) Peering {
+	return Peering{Session: session.New(config, network, connection, now), Connection: connection, network: network}
+}
+
+// Start begins BFD with the fabric peer at endpoint, once the BGP session is established.
+// seed makes the discriminator differ from that of an earlier process at the same endpoint.
+func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval time.Duration, seed uint64) {
+	p.Endpoint, p.EstablishedAt = endpoint, now
+	p.bfd = bfd.NewSession(bfd.Discriminator(seed+uint64(p.Connection))|1<<31, interval)
+}
+
+// IsStarted reports whether Start was called.
+func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
+
+// ReceiveBFD applies a control packet of the peer. An error has closed the connection.
+func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet) error {
+	return p.applyTransition(p.bfd.Receive(now, packet))
+}
+
+// applyTransition closes the connection when BFD goes down, so that recovery never waits for TCP's
+// retransmission backoff.
+func (p *Peering) applyTransition(transition bfd.Transition) error {
+	switch transition {
+	case bfd.CameUp:
+		p.hasBeenUp = true
+	case bfd.Failed, bfd.Disabled:
+		return p.Fail(bgp.CeaseBFDDown, "BFD is down")
+	case bfd.Unchanged:
+	}
+	return nil
+}
+
+// Fail closes the connection with a NOTIFICATION, and returns it as an error.
+func (p *Peering) Fail(code bgp.ErrorCode, format string, arguments ...any) error {
+	notification := bgp.NewNotification(code, format, arguments...)
+	p.Close(notification)
+	return notification
+}
+
+// RunTimers returns the next deadline. Detection is postponed to extension. The first BFD packet
+// waits for isInPhase, so that a node can send all of its packets in one wake-up. An error has
+// closed the connection.
+func (p *Peering) RunTimers(now, extension fabric.Instant, isInPhase bool) (fabric.Instant, error) {
+	deadline, err := p.Advance(now)
+	if p.isBFDActive = p.isBFDActive || isInPhase && p.IsStarted(); err != nil || !p.isBFDActive {
+		return deadline, err
+	}
+	p.bfd.Extend(extension)
+	if err := p.applyTransition(p.bfd.Expire(now)); err != nil {
+		return deadline, err
+	}
+	if !p.hasBeenUp && now.Sub(p.EstablishedAt) > OpenTimeout && extension < now {
+		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD did not come up in %v", OpenTimeout)
+	}
+	if p.bfd.ShouldSend(now) {
+		p.network.Send(node.LivenessChannel, p.Endpoint, p.bfd.AppendPacket(now, p.packet[:0]))
+	}
+	return min(deadline, p.bfd.GetDeadline()), nil
+}
+
+// PollClock sends a clock request if one is due.
+func (p *Peering) PollClock(now fabric.Instant) {
+	if p.clockPoller.ShouldRequest(now) {
+		p.Send(&wire.ClockRequest{SentAt: now})
+	}
+}
+
+// AnswerClock replies to request with the local fabric time.
+func (p *Peering) AnswerClock(now fabric.Instant, request *wire.ClockRequest, local *clock.Clock) {
+	p.Send(&wire.ClockReply{SentAt: request.SentAt, Time: local.Read(now), IsEstablished: local.IsEstablished()})
+}
+
+// ConvertClockReply returns the sample in reply, unless it is not from an established clock.
+func (p *Peering) ConvertClockReply(now fabric.Instant, reply *wire.ClockReply) (sample clock.Sample, isValid bool) {
+	sample = clock.Sample{SentAt: reply.SentAt, ReceivedAt: now, PeerTime: reply.Time}
+	return sample, reply.IsEstablished && reply.SentAt >= p.EstablishedAt && reply.SentAt <= now
+}
+
+// SendSignal sends a message without parameters.
+func (p *Peering) SendSignal(kind wire.SignalKind) { p.Send(&wire.Signal{Kind: kind}) }
+
+// GetBacklog returns the number of bytes that the transport has not taken yet.
+func (p *Peering) GetBacklog() int { return p.network.GetBacklog(p.Connection) }
+
+// Describe fills in the fields of info that belong to the connection.
+func (p *Peering) Describe(now fabric.Instant, info *node.PeerInfo) {
+	counters := p.Counters()
+	info.RouterID, info.Address, info.BFD = p.Peer().RouterID, p.Endpoint, p.bfd.GetState().String()
+	info.UptimeSeconds, info.BacklogBytes = now.Sub(p.EstablishedAt).Seconds(), p.GetBacklog()
+	info.MessagesReceived, info.Malformed = counters.Messages, counters.Malformed
+}

@@ -1,0 +1,230 @@
+package reflector
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// segment is one tenant segment. The mark of a record means that its key is in disk.dirty.
+type segment struct {
+	table.Segment
+	// subscribers has one bit per peer.slot.
+	subscribers []uint64
+}
+
+// addressTable is the whole table.
+type addressTable struct {
+	segments map[fabric.VNI]*segment
+	// byRack counts the live addresses of each rack per tenant segment.
+	byRack    map[fabric.RackID]map[fabric.VNI]int32
+	liveCount int
+	// sortedVNIs caches the keys of segments, which are never deleted.
+	sortedVNIs []fabric.VNI
+}
+
+func newAddressTable() addressTable {
+	return addressTable{segments: map[fabric.VNI]*segment{}, byRack: map[fabric.RackID]map[fabric.VNI]int32{}}
+}
+
+func (t *addressTable) getOrCreate(vni fabric.VNI) *segment {
+	s := t.segments[vni]
+	if s == nil {
+		s = &segment{Segment: table.NewSegment(vni)}
+		t.segments[vni] = s
+	}
+	return s
+}
+
+func (t *addressTable) get(key fabric.Key) (fabric.Address, bool) {
+	if s := t.segments[key.VNI]; s != nil {
+		return s.Get(key.MAC)
+	}
+	return fabric.Address{}, false
+}
+
+// listVNIs returns an immutable list in ascending order.
+func (t *addressTable) listVNIs() []fabric.VNI {
+	if len(t.sortedVNIs) != len(t.segments) {
+		t.sortedVNIs = slices.Sorted(maps.Keys(t.segments))
+	}
+	return t.sortedVNIs
+}
+
+func (t *addressTable) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {
+	for _, rack := range racks {
+		vnis = slices.AppendSeq(vnis, maps.Keys(t.byRack[rack]))
+	}
+	slices.Sort(vnis)
+	return slices.Compact(vnis)
+}
+
+func (t *addressTable) addToCount(rack fabric.RackID, vni fabric.VNI, delta int32) {
+	if rack == fabric.NoRack {
+		return
+	}
+	counts := t.byRack[rack]
+	if counts == nil {
+		counts = map[fabric.VNI]int32{}
+		t.byRack[rack] = counts
+	}
+	t.liveCount += int(delta)
+	if counts[vni] += delta; delta < 0 && counts[vni] == 0 {
+		delete(counts, vni)
+	}
+}
+
+func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous, current fabric.RackID) {
+	if previous != current {
+		r.addresses.addToCount(previous, key.VNI, -1)
+		r.addresses.addToCount(current, key.VNI, 1)
+		r.observer.ObserveAddress(now, key, current)
+	}
+}
+
+// Restore loads records from the disk.
+func (r *Reflector) Restore(now fabric.Instant, records []fabric.Address) {
+	var s *segment
+	for index := range records {
+		record := &records[index]
+		if s == nil || s.VNI() != record.VNI {
+			s = r.addresses.getOrCreate(record.VNI)
+		}
+		if previous, isApplied := s.Merge(record); isApplied {
+			r.recordLocation(now, record.Key, previous, record.Location())
+		}
+	}
+}
+
+// RestoreMetadata loads the rest of the disk's contents.
+func (r *Reflector) RestoreMetadata(metadata node.StoreMetadata) {
+	r.retention, r.disk.metadata = metadata.Retention, metadata
+	for _, n := range r.neighbors {
+		n.syncedUntil = metadata.SavedAt
+	}
+}
+
+func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.Addresses) {
+	if p.neighbor != nil && r.isObsolete(p) {
+		return
+	}
+	isClaim := p.neighbor == nil && !message.IsBulk
+	var s *segment
+	for index := range message.Records {
+		record := &message.Records[index]
+		if p.neighbor == nil && !p.racks.Contains(record.Rack) {
+			r.counters.RefusedRoutes++
+			continue
+		}
+		if s == nil || s.VNI() != record.VNI {
+			if s = r.addresses.getOrCreate(record.VNI); message.IsBulk && p.neighbor != nil {
+				s.Reserve(message.Records[index:])
+			}
+		}
+		if isClaim {
+			p.addClaim(record.Key)
+			if !r.completeClaim(now, s, record) {
+				continue
+			}
+		}
+		previous, isApplied := s.Merge(record)
+		if !isApplied {
+			continue
+		}
+		r.recordLocation(now, record.Key, previous, record.Location())
+		r.disk.markDirty(s, record.Key)
+		r.distribute(now, s, record, p, message.IsBulk)
+	}
+}
+
+// completeClaim fills in the fields of a switch's advertisement that the reflector owns, and reports
+// whether the advertisement is newer than the current record.
+func (r *Reflector) completeClaim(now fabric.Instant, s *segment, claim *fabric.Address) bool {
+	if claim.IsWithdrawn() {
+		claim.WithdrawnAt = max(1, r.clock.Read(now).Seconds())
+	}
+	current, isKnown := s.Get(claim.MAC)
+	if claim.Mobility = current.Mobility; !isKnown {
+		return true
+	}
+	if !claim.Supersedes(&current) {
+		return false
+	}
+	if claim.Rack != current.Rack {
+		claim.Mobility = min(claim.Mobility+1, fabric.MaxMobility)
+	}
+	return true
+}
+
+func (r *Reflector) sendCurrentRecords(p *peer, keys []fabric.Key) {
+	r.scratch = wire.Addresses{Records: r.scratch.Records[:0]}
+	for _, key := range keys {
+		if record, isKnown := r.addresses.get(key); isKnown {
+			r.scratch.Records = append(r.scratch.Records, record)
+		}
+	}
+	if len(r.scratch.Records) > 0 {
+		p.Send(&r.scratch)
+	}
+}
+
+const (
+	changeLogSize = 1 << 16
+	// replayMargin covers the changes that were in flight or batched when a session failed.
+	replayMargin = time.Second
+)
+
+// changeLog holds the latest changes. After an interruption they reach a peer in a fraction of the
+// time of a digest exchange, in which each of them would cost a whole bucket.
+type changeLog struct {
+	entries []loggedChange
+	count   uint64
+}
+
+type loggedChange struct {
+	record    fabric.Address
+	appliedAt fabric.Timestamp
+}
+
+// replay is a position in a changeLog. It runs from the newest change backwards, so that the peer
+// applies no intermediate location.
+type replay struct {
+	isRunning bool
+	position  uint64
+	since     fabric.Timestamp
+}
+
+func (l *changeLog) add(record *fabric.Address, appliedAt fabric.Timestamp) {
+	if len(l.entries) < changeLogSize {
+		l.entries = append(l.entries, loggedChange{})
+	}
+	l.entries[l.count%changeLogSize] = loggedChange{*record, appliedAt}
+	l.count++
+}
+
+func (l *changeLog) startReplay(since fabric.Timestamp) replay {
+	return replay{isRunning: true, position: l.count, since: since.Add(-replayMargin)}
+}
+
+// appendNext skips what was applied before horizon, because its tombstone may have been collected.
+func (l *changeLog) appendNext(cursor *replay, records []fabric.Address, limit int, horizon fabric.Timestamp) []fabric.Address {
+	for len(records) < limit {
+		if cursor.position <= l.count-uint64(len(l.entries)) {
+			cursor.isRunning = false
+			break
+		}
+		cursor.position--
+		entry := &l.entries[cursor.position%changeLogSize]
+		if entry.appliedAt < max(cursor.since, horizon) {
+			cursor.isRunning = false
+			break
+		}
+		records = append(records, entry.record)
+	}
+	return records
+}

@@ -1,0 +1,144 @@
+package reflector
+
+import (
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// bulkWindow is the backlog above which no more bulk data is queued ahead of later changes.
+	bulkWindow = 128 << 10
+	// bulkBudget bounds the records of one Advance, and with it the delay of other work.
+	bulkBudget = 16 << 10
+	// bulkChunk leaves room in one UPDATE for the bucket by which a Difference overshoots.
+	bulkChunk = wire.MaxAddressCount - 160
+	// segmentCost is the work of comparing a tenant segment's digests, in records.
+	segmentCost = 8
+	// maxQueuedSegments bounds the subscriptions that one peer has outstanding.
+	maxQueuedSegments = 1 << 20
+)
+
+// transfers is the bulk data that a peer has asked for. It refers to the table and copies nothing.
+type transfers struct {
+	replay   replay
+	segments []segmentTransfer
+	// listed holds the tenant segments of each Subscribe since the last SubscribeAll.
+	listed map[fabric.VNI]struct{}
+	// isSyncRequested means that SyncComplete follows the last of segments.
+	isSyncRequested bool
+}
+
+type segmentTransfer struct {
+	segment    *segment
+	difference table.Difference
+}
+
+func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.Subscription) {
+	t := &p.transfers
+	if len(t.segments) > maxQueuedSegments {
+		r.closePeer(now, p, p.Fail(bgp.CeaseOutOfResources, "more than %d subscriptions are outstanding", maxQueuedSegments))
+		return
+	}
+	for _, subscription := range subscriptions {
+		s := r.addresses.getOrCreate(subscription.VNI)
+		if p.neighbor == nil {
+			setBit(&s.subscribers, p.slot, true)
+		} else {
+			if t.listed == nil {
+				t.listed = map[fabric.VNI]struct{}{}
+			}
+			t.listed[subscription.VNI] = struct{}{}
+		}
+		t.segments = append(t.segments, segmentTransfer{s, table.NewDifference(subscription.Digests)})
+	}
+}
+
+func (r *Reflector) subscribeAll(p *peer) {
+	t := &p.transfers
+	if t.isSyncRequested {
+		return
+	}
+	for _, vni := range r.addresses.listVNIs() {
+		s := r.addresses.segments[vni]
+		_, isListed := t.listed[vni]
+		if p.neighbor == nil {
+			isListed = getWord(s.subscribers, p.slot/64)>>(p.slot%64)&1 == 1
+		}
+		if !isListed && !s.IsEmpty() {
+			t.segments = append(t.segments, segmentTransfer{segment: s})
+		}
+	}
+	t.listed, t.isSyncRequested = nil, true
+	if p.neighbor == nil {
+		setBit(&r.feed.wildcards, p.slot, true)
+	}
+}
+
+func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
+	for _, vni := range vnis {
+		if s := r.addresses.segments[vni]; s != nil {
+			setBit(&s.subscribers, p.slot, false)
+		}
+	}
+}
+
+// canSendBulk holds back a switch's subscriptions until the table is complete.
+func (r *Reflector) canSendBulk(p *peer) bool {
+	t := &p.transfers
+	return (t.replay.isRunning || len(t.segments) > 0 || t.isSyncRequested) && !p.isClosed &&
+		(p.neighbor != nil || r.catchUp.isServing) && p.GetBacklog() < bulkWindow
+}
+
+// sendBulk serves the peers in turn, and returns now if the budget ended before the work did.
+func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
+	budget := bulkBudget
+	for idleCount := 0; idleCount < len(r.connections); {
+		r.feed.bulkTurn = (r.feed.bulkTurn + 1) % len(r.connections)
+		p := r.connections[r.feed.bulkTurn]
+		if idleCount++; !r.canSendBulk(p) {
+			continue
+		}
+		idleCount = 0
+		if budget -= r.sendChunk(p); budget <= 0 {
+			return now
+		}
+	}
+	return fabric.Never
+}
+
+// sendChunk sends about one UPDATE, and returns its cost in records.
+func (r *Reflector) sendChunk(p *peer) (cost int) {
+	t := &p.transfers
+	records, isReplay := r.scratch.Records[:0], t.replay.isRunning
+	var complete []fabric.VNI
+	if isReplay {
+		records = r.recent.appendNext(&t.replay, records, bulkChunk, r.retention.Horizon)
+	}
+	for ; !isReplay && len(t.segments) > 0 && len(records) < bulkChunk && cost < bulkChunk; cost += segmentCost {
+		transfer := &t.segments[0]
+		var isDone bool
+		if records, isDone = transfer.difference.AppendNext(&transfer.segment.Segment, records, bulkChunk); isDone {
+			complete = append(complete, transfer.segment.VNI())
+			*transfer, t.segments = segmentTransfer{}, t.segments[1:]
+		}
+	}
+	if r.scratch = (wire.Addresses{IsBulk: true, Records: records}); len(records) > 0 {
+		r.counters.BulkRecordsSent += uint64(len(records))
+		p.Send(&r.scratch)
+	}
+	if len(complete) > 0 && p.neighbor == nil {
+		p.Send(&wire.SegmentsComplete{VNIs: complete})
+	}
+	switch {
+	case isReplay && !t.replay.isRunning:
+		p.SendSignal(wire.ReplayComplete)
+	case !isReplay && len(t.segments) == 0:
+		if t.segments = nil; t.isSyncRequested {
+			t.isSyncRequested = false
+			p.SendSignal(wire.SyncComplete)
+		}
+	}
+	return cost + len(records) + 1
+}

@@ -1,0 +1,204 @@
+package reflector
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// connectGrace is how long a catch-up waits for configured peers that have not connected. It
+	// covers one dial timeout. Without a serving reflector the wait is twice as long.
+	connectGrace = 700 * time.Millisecond
+	// maxParallelPulls bounds the peers that may send the same differences at the same time.
+	maxParallelPulls = 8
+	repairInterval   = 30 * time.Second
+)
+
+// catchUp tracks whether the table may be served. A reflector cannot know that its disk is current,
+// nor its memory after it was stalled or alone.
+type catchUp struct {
+	isServing  bool
+	hasUploads bool
+	// startedAt is the first Advance of this catch-up, then the arrival of its first peer.
+	startedAt fabric.Instant
+	hasPeer   bool
+	// stalledAt and meshLossAt are the last times that this process ran again after a stall, and
+	// that it lost a reflector.
+	stalledAt, meshLossAt fabric.Instant
+}
+
+func (c *catchUp) notePeer(now fabric.Instant) {
+	if !c.hasPeer {
+		c.hasPeer, c.startedAt = true, now
+	}
+}
+
+func (c *catchUp) noteLateness(now fabric.Instant, lateness, bfdInterval time.Duration) {
+	if lateness >= (bfd.DetectMultiplier-1)*bfdInterval {
+		c.stalledAt = now
+	}
+}
+
+type pullState uint8
+
+const (
+	pullIdle pullState = iota
+	pullReplaying
+	pullComparing
+)
+
+// pull is the progress of merging a reflector's table into this one.
+type pull struct {
+	state        pullState
+	isNeeded     bool
+	hasCompleted bool
+	// status is the peer's at the start of the running or last pull.
+	status wire.Status
+}
+
+func (r *Reflector) receiveStatus(now fabric.Instant, p *peer, status *wire.Status) {
+	previous, wasObsolete := p.status, r.isObsolete(p)
+	p.status, p.hasStatus = *status, true
+	if status.IsServing && !previous.IsServing || status.HasUploads && !previous.HasUploads || wasObsolete && !r.isObsolete(p) {
+		p.pull.isNeeded = true
+	}
+	r.checkHorizon(now, status.Retention.Horizon)
+}
+
+// startPulls pulls from serving reflectors, and during a catch-up without any, from the others.
+// The first pull of a catch-up runs alone, because it leaves little for the rest to send.
+func (r *Reflector) startPulls(now fabric.Instant) {
+	if now >= r.nextRepairAt && len(r.mesh) > 0 {
+		if r.repairCount++; r.nextRepairAt != 0 && !r.feed.isBusy {
+			r.mesh[r.repairCount%len(r.mesh)].pull.isNeeded = true
+		}
+		r.nextRepairAt = now.Add(repairInterval + time.Duration(r.seed%uint64(repairInterval/4)))
+	}
+	capacity, hasServingPeer := 1, false
+	for _, p := range r.mesh {
+		hasServingPeer = hasServingPeer || p.status.IsServing
+		if p.pull.hasCompleted || r.catchUp.isServing {
+			capacity = maxParallelPulls
+		}
+	}
+	for _, p := range r.mesh {
+		if p.pull.state != pullIdle {
+			capacity--
+		}
+	}
+	for _, p := range r.mesh {
+		isSource := p.status.IsServing || p.status.HasUploads && !hasServingPeer && !r.catchUp.isServing
+		if capacity > 0 && p.pull.isNeeded && p.pull.state == pullIdle && isSource && !r.isObsolete(p) {
+			capacity--
+			r.startPull(p)
+		}
+	}
+}
+
+func (r *Reflector) startPull(p *peer) {
+	p.pull.isNeeded, p.pull.status = false, p.status
+	r.counters.Resyncs++
+	if !p.pull.hasCompleted && p.neighbor.syncedUntil != 0 {
+		p.pull.state = pullReplaying
+		p.Send(&wire.Replay{Since: p.neighbor.syncedUntil})
+		return
+	}
+	r.sendDigests(p)
+}
+
+func (r *Reflector) sendDigests(p *peer) {
+	p.pull.state = pullComparing
+	var request wire.Subscribe
+	var digests []uint64
+	for _, vni := range r.addresses.listVNIs() {
+		start := len(digests)
+		if digests = r.addresses.segments[vni].AppendDigests(digests, wire.MaxDigestCount); len(digests) > start {
+			request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: vni, Digests: digests[start:]})
+		}
+	}
+	p.Send(&request)
+	p.Send(&wire.SubscribeAll{})
+}
+
+func (r *Reflector) continuePull(p *peer, signal wire.SignalKind) {
+	switch {
+	case signal == wire.ResyncRequired:
+		p.pull.isNeeded = true
+	case signal == wire.ReplayComplete && p.pull.state == pullReplaying:
+		r.sendDigests(p)
+	case signal == wire.SyncComplete && p.pull.state == pullComparing:
+		p.pull.state, p.pull.hasCompleted, r.topology.isLocalStale = pullIdle, true, true
+		r.inheritRetention(&p.pull.status)
+	}
+}
+
+func (p *peer) isSynchronized() bool {
+	return p.pull.hasCompleted && p.pull.state == pullIdle && !p.pull.isNeeded
+}
+
+func (r *Reflector) advanceCatchUp(now fabric.Instant) {
+	c := &r.catchUp
+	if c.startedAt == 0 {
+		c.startedAt = now
+		r.clock.AdvanceTo(now, r.disk.metadata.SavedAt)
+	}
+	isAlone := len(r.byEndpoint) == 0 && len(r.neighbors) > 0
+	wasDropped := c.stalledAt != 0 && c.meshLossAt >= c.stalledAt.Add(-r.config.BFDInterval) && c.meshLossAt.Sub(c.stalledAt) < connectGrace
+	if c.isServing && (isAlone || wasDropped) {
+		r.restartCatchUp(now, "lost contact with the mesh")
+	}
+	if c.isServing {
+		return
+	}
+	if isAlone {
+		c.hasPeer = false
+		return
+	}
+	hasServingPeer := slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isClosed && p.status.IsServing })
+	if !c.hasUploads && r.hasAllUploads(now, hasServingPeer) {
+		c.hasUploads = true
+		r.announceStatus()
+	}
+	isPending := func(p *peer) bool {
+		isSource := p.status.IsServing || !hasServingPeer || !p.hasStatus
+		return !p.isClosed && isSource && !p.isSynchronized()
+	}
+	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) {
+		c.isServing = true
+		r.clock.Establish()
+		r.announceStatus()
+		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(c.startedAt))
+		r.observer.ObserveServing(now, true)
+	}
+}
+
+// hasAllUploads reports whether every peer that can be expected has connected, and every connected
+// switch has sent its racks' addresses.
+func (r *Reflector) hasAllUploads(now fabric.Instant, hasServingPeer bool) bool {
+	grace := 2 * connectGrace
+	if hasServingPeer {
+		grace = connectGrace
+	}
+	isEveryoneConnected := len(r.config.Allow) == 0 && len(r.byEndpoint) == len(r.config.Mesh)+len(r.config.Switches)
+	return (isEveryoneConnected || now.Sub(r.catchUp.startedAt) >= grace) &&
+		!slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasUploaded })
+}
+
+// restartCatchUp stops serving. Every session restarts, so a peer sees one catch-up per session.
+func (r *Reflector) restartCatchUp(now fabric.Instant, reason string) {
+	r.logger.Warn("catching up again", "reason", reason)
+	if r.catchUp.isServing {
+		r.observer.ObserveServing(now, false)
+	}
+	for _, p := range r.connections {
+		if p.IsStarted() && !p.isClosed {
+			r.closePeer(now, p, p.Fail(bgp.CeaseReset, "catching up again: %s", reason))
+		}
+	}
+	r.catchUp, r.recent = catchUp{startedAt: now}, changeLog{}
+}

@@ -1,0 +1,302 @@
+package reflector
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// Each write wakes a process, and wake-ups limit a crowded host. So a flush of moves is followed
+	// by a pause of wakeUpCost per switch written to: none in a quiet fabric. Two maximal pauses fit
+	// one BFD interval, so a busy switch needs no wake-up of its own for BFD.
+	wakeUpCost      = 400 * time.Microsecond
+	maxMoveInterval = 22 * time.Millisecond
+	// urgentWakeUpCost paces attachment changes in the same way, so that a burst shares one flush.
+	urgentWakeUpCost = 100 * time.Microsecond
+	meshWakeUpCost   = 50 * time.Microsecond
+	// relayInterval batches the changes that the mesh has most likely received from their origin.
+	relayInterval = 100 * time.Millisecond
+
+	// A queue past its limit is discarded, and the peer resynchronizes.
+	maxEagerRecords = 1 << 16
+	maxLazyRecords  = 1 << 13
+	// maxQueuedAttachments and maxBacklog close the session of a peer that does not read.
+	maxQueuedAttachments = 1 << 17
+	maxBacklog           = 32 << 20
+	// changeWindow is the backlog above which changes stay in their queue.
+	changeWindow = 1 << 20
+	// A resynchronization waits until the table changes slowly enough to be followed, or until
+	// maxResyncDelay has passed.
+	maxResyncDelay = 10 * time.Second
+)
+
+// queue holds the changes that a peer has not been sent yet.
+type queue struct {
+	attachments []fabric.Attachment
+	adjacencies []fabric.RouterID
+	// eager holds all changes for a switch, and for a reflector those that it may have no other
+	// source of. relayed holds the rest for a reflector.
+	eager, relayed []fabric.Address
+	// isUrgent means that attachments or adjacencies must not wait for lazyAt.
+	isUrgent bool
+	lazyAt   fabric.Instant
+	// overflowedAt is set from the discarding of changes until ResyncRequired is sent.
+	overflowedAt fabric.Instant
+}
+
+// feed is the state of the fan-out to switches and reflectors.
+type feed struct {
+	slots  []*peer
+	byRack map[fabric.RackID][]*peer
+	// wildcards has the bit of each switch that imports every tenant segment.
+	wildcards []uint64
+	// The earliest instants of the next flush of each class.
+	urgentAt, movesAt, meshAt fabric.Instant
+	// changeCount counts the changes since windowStart. isBusy judges the previous window.
+	windowStart fabric.Instant
+	changeCount int
+	isBusy      bool
+	// bulkTurn is the index in Reflector.connections that was last offered bulk data.
+	bulkTurn int
+}
+
+func setBit(set *[]uint64, index int, isSet bool) {
+	if index/64 >= len(*set) {
+		if !isSet {
+			return
+		}
+		*set = append(*set, make([]uint64, index/64+1-len(*set))...)
+	}
+	if (*set)[index/64] &^= 1 << (index % 64); isSet {
+		(*set)[index/64] |= 1 << (index % 64)
+	}
+}
+
+func getWord(set []uint64, index int) uint64 {
+	if index < len(set) {
+		return set[index]
+	}
+	return 0
+}
+
+func (f *feed) addClient(p *peer) {
+	if p.slot = slices.Index(f.slots, nil); p.slot < 0 {
+		p.slot, f.slots = len(f.slots), append(f.slots, nil)
+	}
+	f.slots[p.slot] = p
+}
+
+func (f *feed) addRacks(p *peer) {
+	for _, rack := range p.racks.List() {
+		f.byRack[rack] = append(f.byRack[rack], p)
+	}
+}
+
+func (f *feed) removeClient(p *peer, addresses *addressTable) {
+	f.slots[p.slot] = nil
+	setBit(&f.wildcards, p.slot, false)
+	for _, s := range addresses.segments {
+		setBit(&s.subscribers, p.slot, false)
+	}
+	for _, rack := range p.racks.List() {
+		f.byRack[rack] = slices.DeleteFunc(f.byRack[rack], func(other *peer) bool { return other == p })
+	}
+}
+
+// distribute queues a change that source caused for every peer that needs it.
+func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk bool) {
+	if r.catchUp.isServing {
+		r.feed.changeCount++
+		r.recent.add(record, r.clock.Read(now))
+		r.feedSubscribers(now, s, record)
+	} else {
+		if isBulk {
+			// Every peer compares digests with this reflector once it serves.
+			return
+		}
+		// Switches that already have a table need not wait for the end of the catch-up.
+		for _, p := range r.clients {
+			r.enqueueForClient(now, p, record)
+		}
+	}
+	for _, p := range r.mesh {
+		switch {
+		case p == source:
+		case !isBulk && r.topology.needsRelay(source, p):
+			r.enqueue(now, p, &p.queue.eager, record, maxEagerRecords)
+		case p.queue.overflowedAt == 0:
+			r.enqueue(now, p, &p.queue.relayed, record, maxLazyRecords)
+		}
+	}
+}
+
+// feedSubscribers also feeds the switches of the record's rack, which join its tenant segment.
+func (r *Reflector) feedSubscribers(now fabric.Instant, s *segment, record *fabric.Address) {
+	getSubscribers := func(word int) uint64 { return getWord(s.subscribers, word) | getWord(r.feed.wildcards, word) }
+	for word := range max(len(s.subscribers), len(r.feed.wildcards)) {
+		for set := getSubscribers(word); set != 0; set &= set - 1 {
+			r.enqueueForClient(now, r.feed.slots[word*64+bits.TrailingZeros64(set)], record)
+		}
+	}
+	for _, p := range r.feed.byRack[record.Location()] {
+		if getSubscribers(p.slot/64)>>(p.slot%64)&1 == 0 {
+			r.enqueueForClient(now, p, record)
+		}
+	}
+}
+
+func (r *Reflector) enqueueForClient(now fabric.Instant, p *peer, record *fabric.Address) {
+	switch {
+	case p.isActive:
+		r.enqueue(now, p, &p.queue.eager, record, maxEagerRecords)
+	case p.queue.overflowedAt == 0:
+		r.enqueue(now, p, &p.queue.eager, record, maxLazyRecords)
+	}
+}
+
+func (r *Reflector) enqueue(now fabric.Instant, p *peer, records *[]fabric.Address, record *fabric.Address, limit int) {
+	if len(*records) >= limit {
+		*records = nil
+		r.counters.QueueOverflows++
+		if p.queue.overflowedAt == 0 {
+			p.queue.overflowedAt = now
+		}
+	}
+	*records = append(*records, *record)
+}
+
+// flushFeeds sends the attachments and the moves that are due, and returns the next deadline.
+func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
+	f := &r.feed
+	if now.Sub(f.windowStart) >= peering.LazyInterval {
+		f.isBusy, f.changeCount, f.windowStart = f.changeCount > maxLazyRecords/2, 0, now
+	}
+	isUrgentDue := now >= f.urgentAt
+	if isUrgentDue {
+		r.updateTopology(now)
+	}
+	deadline := fabric.Never
+	if r.topology.isLocalStale || r.topology.isStale {
+		deadline = f.urgentAt
+	}
+	deadline = min(deadline, r.flushGroup(now, r.mesh, &f.meshAt, meshWakeUpCost, isUrgentDue))
+	return min(deadline, r.flushGroup(now, r.clients, &f.movesAt, wakeUpCost, isUrgentDue))
+}
+
+// flushGroup flushes the peers that have something due. movesAt is when their eager changes are.
+func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, movesAt *fabric.Instant, cost time.Duration, isUrgentDue bool) fabric.Instant {
+	deadline, isMoveDue := fabric.Never, now >= *movesAt
+	var moveCount, urgentCount time.Duration
+	for _, p := range peers {
+		q := &p.queue
+		isEager := p.isActive || p.neighbor != nil
+		hasMoves, hasUrgent := isEager && len(q.eager) > 0, isEager && q.isUrgent
+		switch {
+		case !hasMoves && !hasUrgent && now < q.lazyAt:
+		case !r.canAcceptChanges(now, p):
+		case hasUrgent && isUrgentDue:
+			urgentCount++
+			r.flushPeer(now, p)
+		case hasMoves && (isMoveDue || len(q.eager) >= wire.MaxAddressCount):
+			moveCount++
+			r.flushPeer(now, p)
+		case hasUrgent:
+			deadline = min(deadline, r.feed.urgentAt)
+		case hasMoves:
+			deadline = min(deadline, *movesAt)
+		default:
+			r.flushPeer(now, p)
+		}
+	}
+	if isMoveDue && moveCount > 0 {
+		*movesAt = now.Add(min(moveCount*cost, maxMoveInterval))
+	}
+	r.feed.urgentAt = max(r.feed.urgentAt, now.Add(min(urgentCount*min(cost, urgentWakeUpCost), maxMoveInterval)))
+	return deadline
+}
+
+func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {
+	backlog := p.GetBacklog()
+	if backlog > maxBacklog || len(p.queue.attachments) > maxQueuedAttachments {
+		r.closePeer(now, p, p.Fail(bgp.CeaseOutOfResources, "peer does not read: %d bytes and %d attachments are queued", backlog, len(p.queue.attachments)))
+	}
+	return backlog < changeWindow && !p.isClosed
+}
+
+// flushPeer sends p's queue, attachments first. Relayed changes go only when they are due, so that
+// they do not multiply the work of the mesh at the rate of the eager ones.
+func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
+	q := &p.queue
+	if p.neighbor == nil && !p.hasSentHello {
+		return
+	}
+	if len(q.attachments) > 0 {
+		p.Send(&wire.Attachments{Records: q.attachments})
+	}
+	r.topology.sendChanges(p)
+	q.attachments, q.isUrgent = nil, false
+	r.sendChanges(p, &q.eager, false)
+	if now >= q.lazyAt {
+		r.sendChanges(p, &q.relayed, true)
+		if q.lazyAt = now.Add(peering.LazyInterval); p.neighbor != nil {
+			q.lazyAt = now.Add(relayInterval)
+		}
+	}
+	r.sendStatus(p)
+	isCalm := !r.feed.isBusy && now.Sub(q.overflowedAt) >= peering.LazyInterval
+	if q.overflowedAt != 0 && (isCalm || now.Sub(q.overflowedAt) > maxResyncDelay) {
+		q.overflowedAt = 0
+		r.sendRackSegments(p)
+		p.SendSignal(wire.ResyncRequired)
+	}
+}
+
+func (r *Reflector) sendChanges(p *peer, records *[]fabric.Address, isBulk bool) {
+	if len(*records) == 0 {
+		return
+	}
+	p.Send(&wire.Addresses{IsBulk: isBulk, Records: *records})
+	if *records = (*records)[:0]; cap(*records) > maxLazyRecords/2 {
+		*records = nil
+	}
+}
+
+// sendStatus sends the status if it has changed. A switch learns its tenant segments first.
+func (r *Reflector) sendStatus(p *peer) {
+	status := wire.Status{
+		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention,
+		Component: r.topology.component[0], ComponentSize: uint16(len(r.topology.component)),
+	}
+	if p.queue.overflowedAt != 0 && p.hasSentStatus {
+		// The peer has missed changes, so it must not conclude that it holds the newer tombstones.
+		status.Retention.VerifiedAt = p.sentStatus.Retention.VerifiedAt
+		status.Retention.Horizon = p.sentStatus.Retention.Horizon
+	}
+	if p.hasSentStatus && status == p.sentStatus {
+		return
+	}
+	if !p.sentStatus.IsServing {
+		r.sendRackSegments(p)
+	}
+	p.sentStatus, p.hasSentStatus = status, true
+	p.Send(&p.sentStatus)
+}
+
+func (r *Reflector) sendRackSegments(p *peer) {
+	if p.neighbor == nil && r.catchUp.isServing {
+		p.Send(&wire.RackSegments{VNIs: r.addresses.listRackSegments(p.racks.List()), IsFinal: true})
+	}
+}
+
+// announceStatus makes every peer's flush due, standby feeds included.
+func (r *Reflector) announceStatus() {
+	for _, p := range r.connections {
+		p.queue.lazyAt = 0
+	}
+}

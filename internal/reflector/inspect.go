@@ -1,0 +1,129 @@
+package reflector
+
+import (
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// Counters counts events since the start of the process.
+type Counters struct {
+	RefusedConnections uint64 `json:"refused_connections"`
+	// RefusedRoutes counts addresses that a switch advertised for a rack that is not its own.
+	RefusedRoutes     uint64 `json:"refused_routes"`
+	MalformedMessages uint64 `json:"malformed_messages"`
+	IgnoredDatagrams  uint64 `json:"ignored_datagrams"`
+	QueueOverflows    uint64 `json:"queue_overflows"`
+	Resyncs           uint64 `json:"resyncs"`
+	BulkRecordsSent   uint64 `json:"bulk_records_sent"`
+	Commits           uint64 `json:"commits"`
+	CommitFailures    uint64 `json:"commit_failures"`
+}
+
+// Status summarizes a reflector.
+type Status struct {
+	RouterID  fabric.RouterID `json:"router_id"`
+	IsServing bool            `json:"serving"`
+	// IsSettled means that every configured peer is connected and in sync, and the disk nearly so.
+	IsSettled           bool             `json:"settled"`
+	FabricTime          fabric.Timestamp `json:"fabric_time"`
+	Horizon             fabric.Timestamp `json:"collection_horizon"`
+	AddressCount        int              `json:"addresses"`
+	ReflectorCount      int              `json:"reachable_reflectors"`
+	SwitchCount         int              `json:"reachable_switches"`
+	UnsavedCount        int              `json:"unsaved_addresses"`
+	PendingBarrierCount int              `json:"pending_barriers"`
+	Counters            Counters         `json:"counters"`
+}
+
+// GetStatus returns the summary. Its cost does not depend on the size of the table.
+func (r *Reflector) GetStatus(now fabric.Instant) Status {
+	status := Status{
+		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
+		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
+		UnsavedCount: int(r.disk.enqueuedCount - r.disk.storedCount), PendingBarrierCount: len(r.disk.waiters), Counters: r.counters,
+	}
+	status.IsSettled = status.IsServing && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)
+	for _, p := range r.byConnection {
+		status.Counters.MalformedMessages += p.Counters().Malformed
+		status.IsSettled = status.IsSettled && (!p.IsStarted() || p.describeState() == "synchronized")
+	}
+	return status
+}
+
+func (p *peer) describeState() string {
+	switch {
+	case p.neighbor != nil && !p.status.IsServing:
+		return "catching-up"
+	case p.neighbor != nil && !p.isSynchronized(), p.neighbor == nil && !p.isReady,
+		p.queue.overflowedAt != 0, len(p.transfers.segments) > 0:
+		return "syncing"
+	}
+	return "synchronized"
+}
+
+// GetPeers describes the configured peers, then the others that are connected.
+func (r *Reflector) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
+	for _, configured := range r.config.Mesh {
+		peers = append(peers, node.PeerInfo{RouterID: configured.RouterID, Address: configured.Address, Role: "reflector", State: "connecting"})
+	}
+	for _, configured := range r.config.Switches {
+		peers = append(peers, node.PeerInfo{RouterID: configured.RouterID, Address: configured.Address, Role: "switch", State: "connecting"})
+	}
+	for _, p := range r.connections {
+		if p.isClosed || !p.IsStarted() {
+			continue
+		}
+		index := slices.IndexFunc(peers, func(info node.PeerInfo) bool { return info.RouterID == p.id })
+		if index < 0 {
+			index, peers = len(peers), append(peers, node.PeerInfo{Role: "switch"})
+		}
+		p.Describe(now, &peers[index])
+		peers[index].State, peers[index].IsActive = p.describeState(), p.isActive || p.neighbor != nil
+	}
+	return peers
+}
+
+func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberInfo) {
+	for _, attachment := range r.attachments[rack] {
+		_, isReachable := slices.BinarySearch(r.topology.reachable, attachment.Switch)
+		members = append(members, node.MemberInfo{
+			Switch: attachment.Switch, State: attachment.State.String(), Sequence: attachment.Sequence, IsReachable: isReachable,
+		})
+	}
+	return members
+}
+
+// GetEthernetSegments describes every rack, in ascending order.
+func (r *Reflector) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
+	for _, rack := range slices.Sorted(maps.Keys(r.attachments)) {
+		racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: rack.ESI().String(), Members: r.describeMembers(rack)})
+	}
+	return racks
+}
+
+// GetAddress returns the record of key, which may be a tombstone.
+func (r *Reflector) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
+	info.Address, isKnown = r.addresses.get(key)
+	info.Members = r.describeMembers(info.Rack)
+	return info, isKnown
+}
+
+// VisitSegments implements node.TableReader.
+func (r *Reflector) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
+	for _, vni := range r.addresses.listVNIs() {
+		visit(vni, node.SegmentComplete)
+	}
+}
+
+// VisitAddresses implements node.TableReader.
+func (r *Reflector) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.RackID)) {
+	if s := r.addresses.segments[vni]; s != nil {
+		s.VisitLive(visit)
+	}
+}
+
+// VisitNextHops implements node.TableReader.
+func (r *Reflector) VisitNextHops(func(fabric.RackID, fabric.RouterID)) {}

@@ -1,0 +1,292 @@
+package reflector
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/clock"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// maxUnadmitted bounds the accepted connections that have not completed their OPEN exchange.
+const maxUnadmitted = 4096
+
+// neighbor is a configured reflector. It outlives its connections. The lower router ID dials.
+type neighbor struct {
+	config.Peer
+	dialer     peering.Dialer
+	connection *peer
+	estimate   clock.Estimate
+	// syncedUntil is the fabric time up to which this reflector has the neighbor's changes.
+	syncedUntil fabric.Timestamp
+}
+
+// peer is one connection.
+type peer struct {
+	peering.Peering
+	reflector *Reflector
+	remote    fabric.Endpoint
+	id        fabric.RouterID
+	isClosed  bool
+	queue     queue
+	transfers transfers
+	// sentStatus is the last Status sent, once hasSentStatus is set.
+	sentStatus    wire.Status
+	hasSentStatus bool
+
+	// neighbor is nil unless the peer is a reflector.
+	neighbor  *neighbor
+	status    wire.Status
+	hasStatus bool
+	pull      pull
+
+	// The remaining fields belong to a switch.
+	racks    table.RackSet
+	estimate clock.Estimate
+	// slot is the switch's bit in each segment's subscriber set.
+	slot         int
+	hasSentHello bool
+	hasUploaded  bool
+	isReady      bool
+	isActive     bool
+	// reachable is the set of switches as last sent.
+	reachable        []fabric.RouterID
+	reachableVersion uint64
+	// claims holds the keys advertised since the last Barrier.
+	claims []fabric.Key
+}
+
+func (r *Reflector) finishDial(now fabric.Instant, connection node.ConnectionID) *neighbor {
+	for _, n := range r.neighbors {
+		if n.dialer.Finish(now, connection) {
+			return n
+		}
+	}
+	return nil
+}
+
+// addConnection starts a session. dialled is nil for an accepted connection.
+func (r *Reflector) addConnection(now fabric.Instant, connection node.ConnectionID, remote fabric.Endpoint, dialled *neighbor) {
+	if dialled == nil && (!r.isKnownSource(remote.IP) || len(r.byConnection)-len(r.byEndpoint) > maxUnadmitted) {
+		r.counters.RefusedConnections++
+		r.network.Close(connection)
+		return
+	}
+	p := &peer{reflector: r, remote: remote, neighbor: dialled}
+	settings := session.Config{
+		ASN: r.config.ASN, RouterID: r.config.RouterID, IsPassive: dialled == nil, Admit: p.admit, Buffers: &r.buffers,
+		Capability: wire.Capability{Role: wire.RoleReflector, Site: r.config.Site, Endpoint: r.config.Listen},
+	}
+	if dialled != nil {
+		settings.OpenTimeout, dialled.connection = peering.OpenTimeout, p
+	}
+	p.Peering = peering.New(settings, r.network, connection, now)
+	r.connections, r.byConnection[connection] = append(r.connections, p), p
+}
+
+func (r *Reflector) isAllowed(source fabric.IPv4) bool {
+	return slices.ContainsFunc(r.config.Allow, func(prefix netip.Prefix) bool { return prefix.Contains(source.Addr()) })
+}
+
+func (r *Reflector) isKnownSource(source fabric.IPv4) bool {
+	return r.isAllowed(source) ||
+		slices.ContainsFunc(r.config.Switches, func(client config.Client) bool { return client.Address.IP == source }) ||
+		slices.ContainsFunc(r.config.Mesh, func(other config.Peer) bool { return other.Address.IP == source })
+}
+
+func (r *Reflector) findNeighbor(id fabric.RouterID) *neighbor {
+	if index := slices.IndexFunc(r.neighbors, func(n *neighbor) bool { return n.RouterID == id }); index >= 0 {
+		return r.neighbors[index]
+	}
+	return nil
+}
+
+func (r *Reflector) findSwitch(id fabric.RouterID) *config.Client {
+	if index := slices.IndexFunc(r.config.Switches, func(client config.Client) bool { return client.RouterID == id }); index >= 0 {
+		return &r.config.Switches[index]
+	}
+	return nil
+}
+
+// admit accepts a configured router ID only from its configured endpoint and in its own role, and
+// any other speaker only from an allowed prefix and not as a reflector.
+func (p *peer) admit(open session.Peer) error {
+	r, capability := p.reflector, open.Capability
+	isAt := func(role wire.Role, endpoint fabric.Endpoint) bool {
+		return capability != nil && capability.Role == role && capability.Endpoint == endpoint && p.remote.IP == endpoint.IP
+	}
+	var isAdmitted bool
+	if n := r.findNeighbor(open.RouterID); n != nil || p.neighbor != nil {
+		isAdmitted = n != nil && (p.neighbor == n || p.neighbor == nil && n.RouterID < r.config.RouterID) && isAt(wire.RoleReflector, n.Address)
+	} else if client := r.findSwitch(open.RouterID); client != nil {
+		isAdmitted = isAt(wire.RoleSwitch, client.Address)
+	} else {
+		isAdmitted = r.isAllowed(p.remote.IP) && (capability == nil || isAt(wire.RoleSwitch, capability.Endpoint))
+	}
+	if !isAdmitted {
+		r.counters.RefusedConnections++
+		return fmt.Errorf("router ID %v from %v matches no entry of mesh, switches or allow", open.RouterID, p.remote.IP)
+	}
+	return nil
+}
+
+// HandleEstablished implements session.Handler.
+func (p *peer) HandleEstablished(now fabric.Instant) {
+	r, open := p.reflector, p.Peer()
+	p.id = open.RouterID
+	for _, previous := range r.connections {
+		if previous != p && !previous.isClosed && previous.IsStarted() && (previous.id == p.id || previous.Endpoint == open.Capability.Endpoint) {
+			r.closePeer(now, previous, previous.Fail(bgp.CeaseCollision, "replaced by a new connection"))
+		}
+	}
+	p.Start(now, open.Capability.Endpoint, r.config.BFDInterval, r.seed)
+	r.byEndpoint[p.Endpoint] = p
+	r.catchUp.notePeer(now)
+	r.logger.Debug("session established", "peer", p.id)
+	if open.Capability.Role == wire.RoleSwitch {
+		r.feed.addClient(p)
+		r.clients = append(r.clients, p)
+		return
+	}
+	p.neighbor = r.findNeighbor(p.id)
+	p.neighbor.connection = p
+	r.mesh = append(r.mesh, p)
+	p.Send(&wire.Attachments{Records: r.listAttachments()})
+	r.topology.sendAll(p)
+	r.sendStatus(p)
+}
+
+// HandleMessage implements session.Handler.
+func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
+	r := p.reflector
+	switch message := message.(type) {
+	case *wire.Addresses:
+		r.receiveAddresses(now, p, message)
+	case *wire.Attachments:
+		r.receiveAttachments(p, message.Records)
+	case *wire.Subscribe:
+		r.subscribe(now, p, message.Subscriptions)
+	case *wire.SubscribeAll:
+		r.subscribeAll(p)
+	case *wire.Replay:
+		p.transfers.replay = r.recent.startReplay(message.Since)
+	case *wire.Barrier:
+		r.receiveBarrier(p, message.ID)
+	case *wire.ClockRequest:
+		p.AnswerClock(now, message, &r.clock)
+	case *wire.ClockReply:
+		r.receiveClockReply(now, p, message)
+	default:
+		if p.neighbor != nil {
+			r.handleMeshMessage(now, p, message)
+		} else {
+			r.handleClientMessage(now, p, message)
+		}
+	}
+}
+
+func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Status:
+		r.receiveStatus(now, p, message)
+	case *wire.Adjacency:
+		r.receiveAdjacency(p, message)
+	case *wire.BarrierAck:
+		r.disk.confirmReplica(p, message.ID)
+	case *wire.Signal:
+		r.continuePull(p, message.Kind)
+	}
+}
+
+func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Hello:
+		r.receiveHello(now, p, message)
+	case *wire.FeedMode:
+		p.isActive = message.IsActive
+		r.flushPeer(now, p)
+	case *wire.Unsubscribe:
+		r.unsubscribe(p, message.VNIs)
+	case *wire.Query:
+		r.sendCurrentRecords(p, message.Keys)
+	case *wire.Signal:
+		p.hasUploaded = p.hasUploaded || message.Kind == wire.UploadComplete
+		if message.Kind == wire.Ready {
+			p.isReady, r.topology.isLocalStale = true, true
+		}
+	}
+}
+
+func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello) {
+	if r.checkHorizon(now, hello.Horizon); p.isClosed || p.hasSentHello {
+		return
+	}
+	client := r.findSwitch(p.id)
+	for _, rack := range hello.Racks {
+		if client != nil && !slices.Contains(client.Racks, rack) {
+			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
+			return
+		}
+		p.racks.Add(rack)
+	}
+	p.hasSentHello = true
+	r.feed.addRacks(p)
+	p.Send(&wire.Attachments{Records: r.listAttachments()})
+	r.flushPeer(now, p)
+}
+
+func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.ClockReply) {
+	sample, isValid := p.ConvertClockReply(now, reply)
+	estimate := &p.estimate
+	if p.neighbor != nil {
+		estimate = &p.neighbor.estimate
+	}
+	if isValid && (p.neighbor != nil || !r.clock.IsEstablished()) {
+		estimate.Add(sample)
+		r.clock.Align(estimate)
+	}
+}
+
+func (r *Reflector) checkError(now fabric.Instant, p *peer, err error) {
+	if err != nil {
+		r.closePeer(now, p, err)
+	}
+}
+
+// closePeer forgets a connection. It withdraws no route.
+func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
+	if p.isClosed {
+		return
+	}
+	p.isClosed = true
+	p.Close(nil)
+	delete(r.byConnection, p.Connection)
+	r.counters.MalformedMessages += p.Counters().Malformed
+	if p.neighbor != nil && p.neighbor.connection == p {
+		p.neighbor.connection = nil
+	}
+	if !p.IsStarted() {
+		r.logger.Debug("connection closed", "remote", p.remote, "cause", cause)
+		return
+	}
+	r.logger.Info("session closed", "peer", p.id, "cause", cause)
+	r.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: p.id})
+	delete(r.byEndpoint, p.Endpoint)
+	r.topology.isLocalStale = true
+	if p.neighbor == nil {
+		r.feed.removeClient(p, &r.addresses)
+		return
+	}
+	if p.pull.hasCompleted {
+		p.neighbor.syncedUntil = r.clock.Read(now).Add(-r.stall.GetLateness(now))
+	}
+	r.catchUp.meshLossAt = now
+}

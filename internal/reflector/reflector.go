@@ -1,0 +1,164 @@
+// Package reflector is the state machine of a route reflector. It holds the whole table, exchanges
+// it with the other reflectors, feeds the switches, and acknowledges what is durable.
+package reflector
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/clock"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/wire"
+)
+
+var errConnectionLost = errors.New("connection lost")
+
+// Reflector implements node.Machine and node.TableReader.
+type Reflector struct {
+	config   config.Reflector
+	network  node.Network
+	observer node.Observer
+	logger   *slog.Logger
+	seed     uint64
+	clock    clock.Clock
+	stall    bfd.StallDetector
+	buffers  session.Buffers
+	counters Counters
+
+	// connections holds every connection in the order of its arrival. clients and mesh hold the
+	// established ones with switches and reflectors. A closed peer stays in all three until the
+	// next Advance, so that closing one never disturbs a loop over them.
+	connections  []*peer
+	clients      []*peer
+	mesh         []*peer
+	byConnection map[node.ConnectionID]*peer
+	byEndpoint   map[fabric.Endpoint]*peer
+	neighbors    []*neighbor
+
+	addresses   addressTable
+	attachments map[fabric.RackID][]fabric.Attachment
+	// attachmentList caches the contents of attachments.
+	attachmentList []fabric.Attachment
+	feed           feed
+	recent         changeLog
+	disk           disk
+	catchUp        catchUp
+	topology       topology
+	retention      node.Retention
+	// inheritedHorizon is the latest horizon of a reflector whose whole table this one has merged.
+	inheritedHorizon fabric.Timestamp
+	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
+	nextRepairAt fabric.Instant
+	repairCount  int
+	// scratch is reused for the records of one message.
+	scratch wire.Addresses
+}
+
+// New returns a reflector that is catching up. The driver restores the disk's contents before the
+// first Advance.
+func New(settings config.Reflector, environment node.Environment, store node.Store) *Reflector {
+	r := &Reflector{
+		config:       settings,
+		network:      environment.Network,
+		observer:     environment.Observer,
+		logger:       environment.Logger,
+		seed:         environment.Seed,
+		clock:        clock.New(environment.Now, environment.WallClock),
+		byConnection: map[node.ConnectionID]*peer{},
+		byEndpoint:   map[fabric.Endpoint]*peer{},
+		addresses:    newAddressTable(),
+		attachments:  map[fabric.RackID][]fabric.Attachment{},
+		feed:         feed{byRack: map[fabric.RackID][]*peer{}},
+		disk:         disk{store: store},
+		topology:     newTopology(settings.RouterID),
+	}
+	for _, configured := range settings.Mesh {
+		r.neighbors = append(r.neighbors, &neighbor{Peer: configured})
+	}
+	return r
+}
+
+// HandleDatagram implements node.Machine. A reflector receives only BFD.
+func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
+	p := r.byEndpoint[from]
+	var packet bfd.Packet
+	if p == nil || channel != node.LivenessChannel || bfd.Decode(payload, &packet) != nil {
+		r.counters.IgnoredDatagrams++
+		return
+	}
+	r.checkError(now, p, p.ReceiveBFD(now, &packet))
+}
+
+// HandleConnect implements node.Machine.
+func (r *Reflector) HandleConnect(now fabric.Instant, connection node.ConnectionID, remote fabric.Endpoint) {
+	r.addConnection(now, connection, remote, r.finishDial(now, connection))
+}
+
+// HandleStream implements node.Machine.
+func (r *Reflector) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
+	if p := r.byConnection[connection]; p != nil {
+		r.checkError(now, p, p.Receive(now, data, p))
+	}
+}
+
+// HandleDisconnect implements node.Machine.
+func (r *Reflector) HandleDisconnect(now fabric.Instant, connection node.ConnectionID) {
+	if p := r.byConnection[connection]; p != nil {
+		r.closePeer(now, p, errConnectionLost)
+	}
+	r.finishDial(now, connection)
+}
+
+// Advance implements node.Machine. Output is produced in the order of its priority.
+func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
+	deadline := r.runPeerTimers(now)
+	r.advanceCatchUp(now)
+	r.compactPeers()
+	r.advanceRetention(now)
+	r.startPulls(now)
+	deadline = min(deadline, r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now))
+	return r.stall.RecordDeadline(now, deadline)
+}
+
+func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
+	// The timers without a deadline of their own run at least this often.
+	deadline := now.Add(r.config.BFDInterval)
+	r.catchUp.noteLateness(now, r.stall.GetLateness(now), r.config.BFDInterval)
+	extension := r.stall.GetExtension(now, r.config.BFDInterval)
+	for _, p := range r.connections {
+		if p.isClosed {
+			continue
+		}
+		next, err := p.RunTimers(now, extension, true)
+		if err != nil {
+			r.closePeer(now, p, err)
+			continue
+		}
+		deadline = min(deadline, next)
+		// A switch's clock matters only as long as no reflector has one to offer.
+		if p.IsStarted() && (p.neighbor != nil || !r.clock.IsEstablished()) {
+			p.PollClock(now)
+		}
+	}
+	for _, n := range r.neighbors {
+		if n.connection == nil && r.config.RouterID < n.RouterID {
+			deadline = min(deadline, n.dialer.Advance(now, r.network, n.Address))
+		}
+	}
+	return deadline
+}
+
+func (r *Reflector) compactPeers() {
+	if len(r.connections) == len(r.byConnection) {
+		return
+	}
+	isClosed := func(p *peer) bool { return p.isClosed }
+	r.connections = slices.DeleteFunc(r.connections, isClosed)
+	r.clients = slices.DeleteFunc(r.clients, isClosed)
+	r.mesh = slices.DeleteFunc(r.mesh, isClosed)
+}

@@ -1,0 +1,90 @@
+package reflector
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// retentionSteps is how often per retention period VerifiedAt and Horizon advance. They advance to
+// the same values on every reflector, so that tables differ in their tombstones only briefly.
+const retentionSteps = 4
+
+// isObsolete reports whether p's table may hold addresses whose tombstones are collected here.
+func (r *Reflector) isObsolete(p *peer) bool {
+	return p.status.Retention.VerifiedAt < r.retention.Horizon
+}
+
+// checkHorizon discards the records that a peer's collection may have withdrawn unnoticed. Every
+// reflector, this one in an earlier life included, had stored the table by then, so the peers have
+// those that are still live.
+func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
+	if horizon <= r.retention.VerifiedAt {
+		return
+	}
+	r.retention.VerifiedAt, r.retention.Horizon, r.inheritedHorizon = horizon, 0, 0
+	r.announceStatus()
+	isOld := func(record *fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) }
+	hasOld := false
+	for _, s := range r.addresses.segments {
+		hasOld = hasOld || s.ContainsFunc(isOld)
+	}
+	if hasOld {
+		r.restartCatchUp(now, "the table is older than the last tombstone collection")
+		for _, vni := range r.addresses.listVNIs() {
+			r.deleteRecords(now, r.addresses.segments[vni], isOld)
+		}
+	}
+}
+
+func (r *Reflector) deleteRecords(now fabric.Instant, s *segment, shouldDelete func(*fabric.Address) bool) {
+	s.DeleteFunc(func(record *fabric.Address, isDirty bool) bool {
+		if !shouldDelete(record) {
+			return false
+		}
+		r.recordLocation(now, record.Key, record.Location(), fabric.NoRack)
+		if !isDirty {
+			r.disk.enqueue(record.Key)
+		}
+		return true
+	})
+}
+
+// inheritRetention follows a complete pull: this table now holds whatever the peer's did.
+func (r *Reflector) inheritRetention(status *wire.Status) {
+	r.retention.VerifiedAt = max(r.retention.VerifiedAt, status.Retention.VerifiedAt)
+	r.inheritedHorizon = max(r.inheritedHorizon, status.Retention.Horizon)
+}
+
+// advanceRetention collects the tombstones that every configured reflector has stored for a whole
+// retention period.
+func (r *Reflector) advanceRetention(now fabric.Instant) {
+	if !r.catchUp.isServing {
+		return
+	}
+	step := fabric.Timestamp(r.config.TombstoneRetention / retentionSteps)
+	if verifiedAt := r.clock.Read(now) / step * step; verifiedAt > r.retention.VerifiedAt && len(r.mesh) == len(r.neighbors) &&
+		!slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isSynchronized() }) {
+		r.retention.VerifiedAt = verifiedAt
+	}
+	storedByAll := r.disk.metadata.Retention.VerifiedAt
+	for _, n := range r.neighbors {
+		adjacency := r.topology.adjacencies[n.RouterID]
+		if adjacency == nil {
+			storedByAll = 0
+			break
+		}
+		storedByAll = min(storedByAll, adjacency.VerifiedAt)
+	}
+	horizon := max(storedByAll.Add(-r.config.TombstoneRetention), r.inheritedHorizon)
+	if horizon <= r.retention.Horizon {
+		return
+	}
+	r.retention.Horizon = horizon
+	for _, vni := range r.addresses.listVNIs() {
+		if s := r.addresses.segments[vni]; s.CountTombstones() > 0 {
+			r.deleteRecords(now, s, func(record *fabric.Address) bool { return record.IsCollectable(horizon) })
+		}
+	}
+}

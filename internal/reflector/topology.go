@@ -1,0 +1,227 @@
+package reflector
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// topology is the link-state database of the mesh. A record counts only while its reflector is
+// connected to this one through adjacencies that both ends report, so no record needs a lifetime.
+type topology struct {
+	self        fabric.RouterID
+	adjacencies map[fabric.RouterID]*wire.Adjacency
+	// component and reachable are sorted, and replaced rather than modified.
+	component []fabric.RouterID
+	reachable []fabric.RouterID
+	// isLocalStale means that this reflector's record must be rebuilt; isStale, the two lists.
+	isLocalStale, isStale bool
+	// isSuperseded means that the mesh holds a later record of this reflector than its own.
+	isSuperseded bool
+	// isPartial means that some reflectors of the component have no session with each other.
+	isPartial        bool
+	reachableVersion uint64
+}
+
+func newTopology(self fabric.RouterID) topology {
+	return topology{
+		self: self, component: []fabric.RouterID{self},
+		adjacencies: map[fabric.RouterID]*wire.Adjacency{self: {Reflector: self}},
+	}
+}
+
+func (t *topology) hears(reflector, other fabric.RouterID) bool {
+	adjacency := t.adjacencies[reflector]
+	if adjacency == nil {
+		return false
+	}
+	_, isFound := slices.BinarySearch(adjacency.Reflectors, other)
+	return isFound
+}
+
+// needsRelay reports whether target may not get from source itself what source sent here. Everything
+// is relayed in any case, but later.
+func (t *topology) needsRelay(source, target *peer) bool {
+	return source == nil || source.neighbor == nil || t.isPartial && !t.hears(source.id, target.id)
+}
+
+func (t *topology) sendAll(p *peer) {
+	for _, id := range slices.Sorted(maps.Keys(t.adjacencies)) {
+		p.Send(t.adjacencies[id])
+	}
+}
+
+// sendChanges sends a reflector the changed records, or a switch the changes of the reachable set.
+func (t *topology) sendChanges(p *peer) {
+	for _, id := range p.queue.adjacencies {
+		p.Send(t.adjacencies[id])
+	}
+	p.queue.adjacencies = p.queue.adjacencies[:0]
+	if p.neighbor != nil || p.reachableVersion == t.reachableVersion {
+		return
+	}
+	p.Send(&wire.Reachability{Added: subtractSorted(t.reachable, p.reachable), Removed: subtractSorted(p.reachable, t.reachable)})
+	p.reachable, p.reachableVersion = t.reachable, t.reachableVersion
+}
+
+func subtractSorted(left, right []fabric.RouterID) (difference []fabric.RouterID) {
+	for _, id := range left {
+		for len(right) > 0 && right[0] < id {
+			right = right[1:]
+		}
+		if len(right) == 0 || right[0] != id {
+			difference = append(difference, id)
+		}
+	}
+	return difference
+}
+
+func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
+	t := &r.topology
+	current := t.adjacencies[received.Reflector]
+	switch {
+	case current != nil && received.Sequence <= current.Sequence:
+	case received.Reflector == t.self:
+		// This is from before a restart, so the next record must go above it.
+		current.Sequence, t.isLocalStale, t.isSuperseded = received.Sequence, true, true
+	case r.findNeighbor(received.Reflector) != nil:
+		adjacency := *received
+		adjacency.Reflectors, adjacency.Switches = slices.Clone(received.Reflectors), slices.Clone(received.Switches)
+		r.floodAdjacency(source, &adjacency)
+	}
+}
+
+func (r *Reflector) floodAdjacency(source *peer, adjacency *wire.Adjacency) {
+	r.topology.adjacencies[adjacency.Reflector], r.topology.isStale = adjacency, true
+	for _, p := range r.mesh {
+		if p == source || p.id == adjacency.Reflector {
+			continue
+		}
+		if !slices.Contains(p.queue.adjacencies, adjacency.Reflector) {
+			p.queue.adjacencies = append(p.queue.adjacencies, adjacency.Reflector)
+		}
+		p.queue.isUrgent = p.queue.isUrgent || r.topology.needsRelay(source, p)
+	}
+}
+
+func (r *Reflector) updateTopology(now fabric.Instant) {
+	t := &r.topology
+	if t.isLocalStale {
+		r.updateLocalAdjacency(now)
+	}
+	if !t.isStale {
+		return
+	}
+	component, reachable, edgeCount := []fabric.RouterID{t.self}, []fabric.RouterID(nil), 0
+	for index := 0; index < len(component); index++ {
+		adjacency := t.adjacencies[component[index]]
+		reachable = mergeSorted(reachable, adjacency.Switches)
+		for _, other := range adjacency.Reflectors {
+			if !t.hears(other, adjacency.Reflector) {
+				continue
+			}
+			if edgeCount++; !slices.Contains(component, other) {
+				component = append(component, other)
+			}
+		}
+	}
+	slices.Sort(component)
+	if !slices.Equal(component, t.component) {
+		t.component = component
+		r.announceStatus()
+	}
+	t.isStale, t.isPartial = false, edgeCount < len(component)*(len(component)-1)
+	if !slices.Equal(reachable, t.reachable) {
+		t.reachable = reachable
+		t.reachableVersion++
+		for _, p := range r.clients {
+			p.queue.isUrgent = true
+		}
+	}
+}
+
+func mergeSorted(left, right []fabric.RouterID) []fabric.RouterID {
+	merged := make([]fabric.RouterID, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		lowest := min(left[0], right[0])
+		merged = append(merged, lowest)
+		if left[0] == lowest {
+			left = left[1:]
+		}
+		if right[0] == lowest {
+			right = right[1:]
+		}
+	}
+	return append(append(merged, left...), right...)
+}
+
+// updateLocalAdjacency lists a reflector once its table has been merged, and a switch once its
+// attachment records are current.
+func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
+	t := &r.topology
+	previous := t.adjacencies[t.self]
+	local := &wire.Adjacency{
+		Reflector: t.self, VerifiedAt: r.disk.metadata.Retention.VerifiedAt,
+		Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
+	}
+	for _, p := range r.connections {
+		switch {
+		case p.isClosed:
+		case p.pull.hasCompleted:
+			local.Reflectors = append(local.Reflectors, p.id)
+		case p.isReady:
+			local.Switches = append(local.Switches, p.id)
+		}
+	}
+	slices.Sort(local.Reflectors)
+	slices.Sort(local.Switches)
+	if t.isSuperseded || local.VerifiedAt != previous.VerifiedAt ||
+		!slices.Equal(local.Reflectors, previous.Reflectors) || !slices.Equal(local.Switches, previous.Switches) {
+		r.floodAdjacency(nil, local)
+	}
+	t.isLocalStale, t.isSuperseded = false, false
+}
+
+func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment) {
+	for _, record := range records {
+		if source.neighbor == nil && (record.Switch != source.id || !source.racks.Contains(record.Rack)) || !r.mergeAttachment(&record) {
+			continue
+		}
+		for _, p := range r.connections {
+			if p != source && p.IsStarted() {
+				p.queue.attachments = append(p.queue.attachments, record)
+				p.queue.isUrgent = p.queue.isUrgent || p.neighbor == nil || r.topology.needsRelay(source, p)
+			}
+		}
+	}
+}
+
+func (r *Reflector) mergeAttachment(record *fabric.Attachment) bool {
+	members := r.attachments[record.Rack]
+	index, isFound := slices.BinarySearchFunc(members, record.Switch, func(member fabric.Attachment, id fabric.RouterID) int {
+		return cmp.Compare(member.Switch, id)
+	})
+	switch {
+	case !isFound:
+		r.attachments[record.Rack] = slices.Insert(members, index, *record)
+	case record.Supersedes(&members[index]):
+		members[index] = *record
+	default:
+		return false
+	}
+	r.attachmentList = nil
+	return true
+}
+
+// listAttachments returns every record, ordered by rack and switch.
+func (r *Reflector) listAttachments() []fabric.Attachment {
+	if r.attachmentList == nil {
+		for _, rack := range slices.Sorted(maps.Keys(r.attachments)) {
+			r.attachmentList = append(r.attachmentList, r.attachments[rack]...)
+		}
+	}
+	return r.attachmentList
+}
