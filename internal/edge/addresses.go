@@ -1,0 +1,223 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// segment is an imported tenant segment. The mark of a record means that a sweep has not seen it.
+type segment struct {
+	table.Segment
+	// subscribed and awaited have the bit of each feed that was sent a subscription, and that has
+	// not finished answering it.
+	subscribed, awaited uint64
+	// localCount counts the live addresses in this switch's racks, and taskCount the learner's tasks.
+	localCount, taskCount int32
+	state                 node.SegmentState
+	// usedAt is when the switch last had a reason to import the tenant segment.
+	usedAt       fabric.Instant
+	isQueuedIdle bool
+	// hostingRacks and bindings are built by the first broadcast or ARP request that needs them.
+	hostingRacks []*ethernetSegment
+	bindings     map[fabric.IPv4]fabric.MAC
+}
+
+// addressTable changes only by what reflectors send, also for this switch's own racks.
+type addressTable struct {
+	segments  map[fabric.VNI]*segment
+	liveCount int
+	// idle holds the tenant segments that may have no local address, in the order of checkAt.
+	idle []idleSegment
+}
+
+type idleSegment struct {
+	segment *segment
+	checkAt fabric.Instant
+}
+
+// listSegments returns the tenant segments in ascending order.
+func (t *addressTable) listSegments() []*segment {
+	return t.listSegmentsFunc(func(*segment) bool { return true })
+}
+
+func (t *addressTable) listSegmentsFunc(isMatch func(*segment) bool) (list []*segment) {
+	for _, tenant := range t.segments {
+		if isMatch(tenant) {
+			list = append(list, tenant)
+		}
+	}
+	slices.SortFunc(list, func(left, right *segment) int { return cmp.Compare(left.VNI(), right.VNI()) })
+	return list
+}
+
+// join imports vni if it is not imported, and restarts its hold-down.
+func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
+	tenant := s.addresses.segments[vni]
+	if tenant != nil {
+		tenant.usedAt = now
+		return tenant
+	}
+	tenant = &segment{Segment: table.NewSegment(vni), state: node.SegmentJoining, usedAt: now}
+	s.addresses.segments[vni] = tenant
+	if s.config.Import == config.ImportAll {
+		// The default subscription already covers it.
+		if s.hasTable {
+			tenant.state = node.SegmentComplete
+		}
+	} else {
+		s.queueIdle(now, tenant)
+		for _, f := range s.feeds {
+			if f.phase >= phaseComparing {
+				f.unsubscribed = append(f.unsubscribed, tenant)
+			}
+		}
+	}
+	s.observer.ObserveSegment(now, vni, tenant.state)
+	return tenant
+}
+
+func (s *Switch) markComplete(now fabric.Instant, tenant *segment) {
+	if tenant.state != node.SegmentComplete {
+		tenant.state = node.SegmentComplete
+		s.observer.ObserveSegment(now, tenant.VNI(), tenant.state)
+	}
+}
+
+func (s *Switch) queueIdle(now fabric.Instant, tenant *segment) {
+	if !tenant.isQueuedIdle && s.config.Import != config.ImportAll {
+		tenant.isQueuedIdle = true
+		s.addresses.idle = append(s.addresses.idle, idleSegment{tenant, now.Add(s.config.SegmentHoldDown)})
+	}
+}
+
+// leaveIdleSegments drops the tenant segments whose hold-down has ended. A switch without a
+// synchronized reflector drops nothing.
+func (s *Switch) leaveIdleSegments(now fabric.Instant) {
+	for t := &s.addresses; s.isServing && len(t.idle) > 0 && t.idle[0].checkAt <= now; {
+		tenant := t.idle[0].segment
+		t.idle[0], t.idle, tenant.isQueuedIdle = idleSegment{}, t.idle[1:], false
+		if tenant.localCount > 0 {
+			continue
+		}
+		if tenant.taskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown {
+			s.queueIdle(now, tenant)
+			continue
+		}
+		for _, f := range s.feeds {
+			if tenant.subscribed&f.bit != 0 {
+				f.left = append(f.left, tenant.VNI())
+			}
+		}
+		delete(t.segments, tenant.VNI())
+		t.liveCount -= tenant.CountLive()
+		tenant.state = node.SegmentLeft
+		s.observer.ObserveSegment(now, tenant.VNI(), tenant.state)
+	}
+}
+
+func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Addresses) {
+	var tenant *segment
+	for index := range message.Records {
+		record := &message.Records[index]
+		if tenant == nil || tenant.VNI() != record.VNI {
+			if tenant = s.admitRecord(now, f, record); tenant == nil {
+				continue
+			}
+			if message.IsBulk && tenant.state != node.SegmentComplete {
+				tenant.Reserve(message.Records[index:])
+			}
+		}
+		s.mergeRecord(now, tenant, record)
+	}
+}
+
+// admitRecord returns the table that record goes into, or nil. A record in one of this switch's
+// racks joins its tenant segment. A tenant segment that is still filling takes records only from the
+// feeds that fill it: a lagging feed could hold a location older than one held before a leave.
+func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address) *segment {
+	tenant := s.addresses.segments[record.VNI]
+	if tenant == nil && (s.config.Import == config.ImportAll || s.localRacks.Contains(record.Location())) {
+		tenant = s.join(now, record.VNI)
+	}
+	if tenant == nil || tenant.state != node.SegmentComplete && tenant.subscribed&f.bit == 0 && (!f.isActive || !f.status.IsServing) {
+		return nil
+	}
+	return tenant
+}
+
+func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric.Address) {
+	ip := record.IP
+	if record.IsWithdrawn() && tenant.localCount > 0 {
+		// A tombstone has no IP, and a probe of the VM needs it.
+		current, _ := tenant.Get(record.MAC)
+		ip = current.IP
+	}
+	previous, isApplied := tenant.Merge(record)
+	if s.sync.sweeper != nil {
+		tenant.SetMark(record.MAC, false)
+	}
+	if !isApplied {
+		return
+	}
+	if tenant.bindings != nil && record.IP != 0 {
+		tenant.bind(record.MAC, record.IP)
+	}
+	s.recordLocation(now, tenant, record.Key, previous, record.Location(), ip)
+	if tenant.taskCount > 0 {
+		s.reviewTasks(now, record)
+	}
+}
+
+// recordLocation accounts for a change of location. If the address leaves one of this switch's
+// racks, the VM is probed there, in case it has come back or never left.
+func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.Key, previous, current fabric.RackID, ip fabric.IPv4) {
+	if previous == current {
+		return
+	}
+	s.observer.ObserveAddress(now, key, current)
+	tenant.hostingRacks = nil
+	if previous == fabric.NoRack {
+		s.addresses.liveCount++
+	} else if current == fabric.NoRack {
+		s.addresses.liveCount--
+	}
+	if s.localRacks.Contains(current) {
+		tenant.localCount++
+	}
+	if l := s.findLink(previous); l != nil {
+		if tenant.localCount--; tenant.localCount == 0 {
+			tenant.usedAt = now
+			s.queueIdle(now, tenant)
+		}
+		s.startReclaim(now, l, tenant, key, ip)
+	}
+}
+
+// bind makes mac the owner of ip, unless a later record of another MAC has it.
+func (tenant *segment) bind(mac fabric.MAC, ip fabric.IPv4) {
+	if owner, isBound := tenant.bindings[ip]; isBound && owner != mac {
+		rival, _ := tenant.Get(owner)
+		if record, _ := tenant.Get(mac); rival.IP == ip && rival.Sequence > record.Sequence {
+			return
+		}
+	}
+	if tenant.bindings[ip] = mac; len(tenant.bindings) > 2*tenant.CountLive()+64 {
+		// Most entries are of addresses that are gone.
+		tenant.bindings = nil
+	}
+}
+
+func (tenant *segment) resolveIP(ip fabric.IPv4) (owner fabric.Address, isKnown bool) {
+	if tenant.bindings == nil {
+		tenant.bindings = make(map[fabric.IPv4]fabric.MAC, tenant.CountLive())
+		tenant.VisitBindings(tenant.bind)
+	}
+	owner, isKnown = tenant.Get(tenant.bindings[ip])
+	return owner, isKnown && ip != 0 && owner.IP == ip
+}

@@ -1,0 +1,164 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// barrierInterval groups advertisements for acknowledgement. They are sent without waiting for it.
+	barrierInterval = 20 * time.Millisecond
+	// An unacknowledged batch goes to every reflector after firstResendDelay, which then doubles.
+	firstResendDelay = 500 * time.Millisecond
+	maxResendDelay   = 8 * time.Second
+)
+
+// advertiser sends this switch's routes until a reflector has made them durable.
+type advertiser struct {
+	// open holds the tasks that no Barrier covers yet, of which the first sentCount have been sent.
+	open          []*task
+	sentCount     int
+	batches       []batch
+	lastBarrierID uint64
+	nextBarrierAt fabric.Instant
+}
+
+type batch struct {
+	id       uint64
+	tasks    []*task
+	resendAt fabric.Instant
+	delay    time.Duration
+}
+
+func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, isManaged bool) {
+	t := s.startTask(l, tenant, record.Key, purposeAdvertise, record.IP)
+	if t == nil {
+		return
+	}
+	t.record, t.isManaged = *record, isManaged
+	s.advertiser.open = append(s.advertiser.open, t)
+	s.counters.Advertised++
+	s.observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
+}
+
+func (s *Switch) isCurrent(t *task) bool { return s.learner.tasks[t.localKey] == t }
+
+// listRecords returns the routes of the tasks that have not been replaced.
+func (s *Switch) listRecords(tasks []*task) (records []fabric.Address) {
+	for _, t := range tasks {
+		if s.isCurrent(t) {
+			records = append(records, t.record)
+		}
+	}
+	return records
+}
+
+// flushAdvertisements sends new routes to the active feeds at once. The standby feeds get a copy
+// later, in case the active reflector turns out to be cut off from the mesh.
+func (s *Switch) flushAdvertisements(now fabric.Instant) {
+	a := &s.advertiser
+	if records := s.listRecords(a.open[a.sentCount:]); len(records) > 0 {
+		for _, f := range s.feeds {
+			if f.isActive {
+				f.connection.Send(&wire.Addresses{Records: records})
+			} else if f.hasStatus {
+				f.copies = append(f.copies, records...)
+			}
+		}
+	}
+	if a.sentCount = len(a.open); a.sentCount > 0 && now >= a.nextBarrierAt {
+		a.nextBarrierAt = now.Add(barrierInterval)
+		s.closeBatch(now)
+		for _, f := range s.feeds {
+			if f.isActive {
+				f.connection.Send(&wire.Barrier{ID: a.lastBarrierID})
+			}
+		}
+	}
+	for index := range a.batches {
+		if b := &a.batches[index]; now >= b.resendAt {
+			b.delay = min(2*b.delay, maxResendDelay)
+			b.resendAt = now.Add(b.delay)
+			b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) })
+			for _, f := range s.feeds {
+				s.sendBatch(f, b)
+			}
+		}
+	}
+	a.batches = slices.DeleteFunc(a.batches, func(b batch) bool { return len(b.tasks) == 0 })
+}
+
+// closeBatch turns the tasks that have been sent into a batch.
+func (s *Switch) closeBatch(now fabric.Instant) {
+	a := &s.advertiser
+	a.lastBarrierID++
+	a.batches = append(a.batches, batch{id: a.lastBarrierID, tasks: a.open[:a.sentCount], resendAt: now.Add(firstResendDelay), delay: firstResendDelay})
+	a.open, a.sentCount = slices.Clone(a.open[a.sentCount:]), 0
+}
+
+func (s *Switch) sendBatch(f *feed, b *batch) {
+	if records := s.listRecords(b.tasks); f.hasStatus && len(records) > 0 {
+		f.connection.Send(&wire.Addresses{Records: records})
+		f.connection.Send(&wire.Barrier{ID: b.id})
+	}
+}
+
+// resendAdvertisements gives a feed that has become active everything that is unacknowledged.
+func (s *Switch) resendAdvertisements(now fabric.Instant, f *feed) {
+	if s.advertiser.sentCount > 0 {
+		s.closeBatch(now)
+	}
+	for index := range s.advertiser.batches {
+		s.sendBatch(f, &s.advertiser.batches[index])
+	}
+}
+
+// abandonAdvertisements runs when the last reflector is lost. Nothing is advertised later on the
+// strength of an old answer: a rack repeats its announcements, and an unmanaged VM is probed again.
+func (s *Switch) abandonAdvertisements(now fabric.Instant) {
+	a := &s.advertiser
+	tasks := a.open
+	for _, b := range a.batches {
+		tasks = append(tasks, b.tasks...)
+	}
+	a.open, a.sentCount, a.batches = nil, 0, nil
+	for _, t := range tasks {
+		if !s.isCurrent(t) {
+			continue
+		}
+		if t.record.IsWithdrawn() {
+			s.endTask(t)
+		} else {
+			s.schedule(s.startTask(t.link, t.segment, t.Key, purposeLearn, t.ip), now)
+		}
+	}
+}
+
+// receiveAcknowledgement ends a batch. The reflector has sent the winning records first, so the table
+// tells which advertisements lost. Their VMs are probed, in case they are here after all.
+func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
+	a := &s.advertiser
+	index := slices.IndexFunc(a.batches, func(b batch) bool { return b.id == id })
+	if index < 0 {
+		return
+	}
+	tasks := a.batches[index].tasks
+	a.batches = slices.Delete(a.batches, index, index+1)
+	for _, t := range tasks {
+		if !s.isCurrent(t) {
+			continue
+		}
+		s.endTask(t)
+		winner, _ := t.segment.Get(t.MAC)
+		hasLost := winner.Supersedes(&t.record) && winner.Location() != t.record.Location()
+		if t.isManaged && (!hasLost || t.record.IsWithdrawn()) {
+			s.queueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.record.Sequence, WinningSequence: winner.Sequence, IsAccepted: true})
+		} else if hasLost != t.record.IsWithdrawn() {
+			s.startReclaim(now, t.link, t.segment, t.Key, t.ip)
+		}
+	}
+}

@@ -1,0 +1,226 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// A broadcast reaches up to every switch, so it asks for echoes less often than unicast does.
+	broadcastEchoIntervals = 5
+	// witnessIntervals spaces the echoes by which an idle switch checks that anyone hears it.
+	witnessIntervals = 5
+	// proofLifetime and failureLifetime are how long after its last use a tunnel stays verified,
+	// and stays failed.
+	proofLifetime   = 250 * time.Millisecond
+	failureLifetime = 2 * time.Second
+)
+
+// tunnel is what echoes have shown about the path to one switch. They need no reflector, and flow
+// only while there is traffic. A request's token is the instant at which it was sent.
+type tunnel struct {
+	requestedAt, usedAt fabric.Instant
+	// unansweredAt is the oldest request without a reply, and requestCount the requests since then.
+	unansweredAt fabric.Instant
+	// roundTrip is the shortest seen, or zero. It includes the wait for the liveness socket's poll.
+	roundTrip time.Duration
+	// rack is the last destination, whose other switches are tested when this one misses an echo.
+	rack                            *ethernetSegment
+	requestCount                    uint8
+	isWatched, isFailed, isVerified bool
+}
+
+func (t *tunnel) forgetFailure() { t.isFailed, t.unansweredAt, t.requestCount = false, 0, 0 }
+
+type echoState struct {
+	// watched holds the switches with an unanswered request, a failure or a proof.
+	watched []*remote
+	// defaultRoundTrip is assumed for a switch that has not answered yet.
+	defaultRoundTrip time.Duration
+	// silentAt is when witnesses are asked, unless any switch answers first. Zero if nothing is owed.
+	silentAt     fabric.Instant
+	witnessRound int
+	backgroundAt fabric.Instant
+	// isIsolated means that no switch answers, so the racks should use their other links.
+	isIsolated bool
+}
+
+// takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
+func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Duration) uint64 {
+	t := &r.tunnel
+	if now.Sub(t.requestedAt) < interval {
+		return 0
+	}
+	if t.unansweredAt == 0 {
+		t.unansweredAt, t.requestCount = now, 0
+	}
+	t.requestedAt, t.requestCount = now, min(t.requestCount, 100)+1
+	if !t.isWatched {
+		t.isWatched, s.echo.watched = true, append(s.echo.watched, r)
+	}
+	s.expectReply(now.Add(s.getRoundTrip(r) + s.config.BFDInterval))
+	return uint64(now)
+}
+
+func (s *Switch) expectReply(deadline fabric.Instant) {
+	if s.echo.silentAt == 0 || s.echo.witnessRound == 0 && deadline < s.echo.silentAt {
+		s.echo.silentAt = deadline
+	}
+}
+
+func (s *Switch) getRoundTrip(r *remote) time.Duration {
+	if r.tunnel.roundTrip == 0 {
+		return s.echo.defaultRoundTrip
+	}
+	return r.tunnel.roundTrip
+}
+
+// requestEcho tests the tunnel to r without a frame, at most once per interval.
+func (s *Switch) requestEcho(now fabric.Instant, r *remote) {
+	if token := s.takeEchoToken(now, r, s.config.BFDInterval*3/4); token != 0 {
+		s.sendEchoRequest(node.DataChannel, r, token)
+	}
+}
+
+func (s *Switch) sendEchoRequest(channel node.Channel, r *remote, token uint64) {
+	s.send(channel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.config.RouterID, EchoToken: token})
+}
+
+func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
+	t, sentAt := &r.tunnel, fabric.Instant(token)
+	if sentAt <= 0 || sentAt > now {
+		s.drops[node.DropMalformed]++
+		return
+	}
+	s.echo.silentAt, s.echo.witnessRound, s.echo.isIsolated = 0, 0, false
+	if t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
+		return
+	}
+	// A reply after a failure replaces the estimate, in case the path has only become slower.
+	if elapsed := max(1, now.Sub(sentAt)); t.roundTrip == 0 || elapsed < t.roundTrip || t.isFailed {
+		t.roundTrip = min(elapsed, failureLifetime/4)
+	}
+	wasUsable := t.isVerified && !t.isFailed
+	t.forgetFailure()
+	if t.isVerified = true; sentAt < t.requestedAt {
+		t.unansweredAt, t.requestCount = min(t.requestedAt, sentAt.Add(s.config.BFDInterval)), 1
+	}
+	if !wasUsable {
+		s.updateRacksOf(now, r)
+	}
+}
+
+func (s *Switch) advanceEchoes(now, extension fabric.Instant) fabric.Instant {
+	deadline := fabric.Never
+	// The loop may append to watched.
+	for index := 0; index < len(s.echo.watched); index++ {
+		deadline = min(deadline, s.watchTunnel(now, extension, s.echo.watched[index]))
+	}
+	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
+	return min(deadline, s.watchIsolation(now, extension))
+}
+
+// watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
+func (s *Switch) watchTunnel(now, extension fabric.Instant, r *remote) fabric.Instant {
+	t, interval := &r.tunnel, s.config.BFDInterval
+	if t.isFailed || t.unansweredAt == 0 {
+		lifetime := proofLifetime
+		if t.isFailed {
+			lifetime = failureLifetime
+		}
+		if now.Sub(max(t.usedAt, t.requestedAt)) > lifetime {
+			matters := t.isFailed || !r.isReachable
+			t.forgetFailure()
+			if t.isWatched, t.isVerified = false, false; matters {
+				s.updateRacksOf(now, r)
+			}
+		}
+		return fabric.Never
+	}
+	overdueAt := t.unansweredAt.Add(s.getRoundTrip(r) + interval)
+	if now < overdueAt {
+		return fabric.Never
+	}
+	failsAt := max(overdueAt.Add(interval*3/2), extension)
+	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
+		t.isFailed, t.isVerified = true, false
+		s.counters.TunnelFailures++
+		s.observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
+		s.updateRacksOf(now, r)
+		return fabric.Never
+	}
+	s.requestEcho(now, r)
+	if rack := t.rack; rack != nil {
+		// If a partition is the cause, failing over one switch at a time would take too long.
+		t.rack = nil
+		for index := range rack.members {
+			if m := &rack.members[index]; m.remote != s.topology.self && m.state != fabric.LinkDown {
+				s.requestEcho(now, m.remote)
+			}
+		}
+	}
+	if repeatAt := t.requestedAt.Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
+		return repeatAt
+	}
+	return failsAt
+}
+
+// watchIsolation asks a few witnesses when no switch has answered, and concludes from their silence
+// that the fault is this switch's own.
+func (s *Switch) watchIsolation(now, extension fabric.Instant) fabric.Instant {
+	e, interval := &s.echo, s.config.BFDInterval
+	if now >= e.backgroundAt {
+		e.backgroundAt = now.Add(witnessIntervals * interval)
+		// Both ends read this exchange on their own ticks, so it wakes nobody.
+		if witness := s.drawWitness(true); witness != nil {
+			s.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
+			s.expectReply(now.Add(e.defaultRoundTrip + 2*interval))
+		}
+	}
+	if e.silentAt == 0 || now < e.silentAt && e.witnessRound == 0 {
+		return fabric.Never
+	}
+	if now < e.silentAt {
+		return e.silentAt
+	}
+	hasWitness := false
+	for _, isSibling := range [...]bool{true, true, false, false} {
+		if witness := s.drawWitness(isSibling); witness != nil {
+			hasWitness = true
+			s.sendEchoRequest(node.DataChannel, witness, uint64(now))
+		}
+	}
+	if !hasWitness {
+		e.silentAt, e.witnessRound, e.isIsolated = 0, 0, false
+		return fabric.Never
+	}
+	e.witnessRound++
+	e.isIsolated = e.isIsolated || e.witnessRound >= bfd.DetectMultiplier && now >= extension
+	e.silentAt = now.Add(interval)
+	return e.silentAt
+}
+
+// drawWitness returns a random reachable switch, from those that share a rack with this one if
+// preferSibling is set and the draw finds one, or nil.
+func (s *Switch) drawWitness(preferSibling bool) *remote {
+	if preferSibling && len(s.links) > 0 {
+		members := s.links[s.random.IntN(len(s.links))].rack.members
+		for index, offset := 0, s.random.IntN(len(members)); index < len(members); index++ {
+			if r := members[(index+offset)%len(members)].remote; r != s.topology.self && r.isReachable {
+				return r
+			}
+		}
+	}
+	remotes := s.topology.remoteList
+	for index, offset := 0, s.random.IntN(len(remotes)+1); index < len(remotes); index++ {
+		if r := remotes[(index+offset)%len(remotes)]; r.isReachable && r.endpoint.Port != 0 {
+			return r
+		}
+	}
+	return nil
+}

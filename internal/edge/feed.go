@@ -1,0 +1,239 @@
+package edge
+
+import (
+	"fmt"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// feed is the switch's relation to one configured reflector. Every feed carries every change. An
+// active one does so at once, and a standby one in batches, so the choice affects only latency.
+type feed struct {
+	config.Peer
+	edge   *Switch
+	bit    uint64
+	dialer peering.Dialer
+	// syncedUntil is the fabric time at which a synchronized session last ended.
+	syncedUntil fabric.Timestamp
+	// roundTrip is the shortest of the clock exchanges.
+	roundTrip time.Duration
+	// lastFailure keeps a refused session from filling the log.
+	lastFailure string
+	feedSession
+}
+
+// feedSession is the part of a feed that ends with its connection.
+type feedSession struct {
+	connection *peering.Peering
+	status     wire.Status
+	hasStatus  bool
+	isActive   bool
+	phase      syncPhase
+	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
+	isSynced, needsSync bool
+	// awaitedCount counts the unanswered subscriptions, of which the first syncCount belong to the
+	// running synchronization. The reflector answers in order.
+	awaitedCount, syncCount int
+	// The output that waits for the next flush, which for a standby feed is at lazyAt.
+	unsubscribed []*segment
+	left         []fabric.VNI
+	queries      []fabric.Key
+	copies       []fabric.Address
+	lazyAt       fabric.Instant
+}
+
+func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
+	opened := peering.New(session.Config{
+		ASN: s.config.ASN, RouterID: s.config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers,
+		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen},
+	}, s.network, connection, now)
+	f.connection = &opened
+	for _, r := range s.topology.remoteList {
+		r.heardBy &^= f.bit
+	}
+}
+
+func (f *feed) admit(open session.Peer) error {
+	if open.RouterID != f.RouterID || open.Capability == nil || open.Capability.Role != wire.RoleReflector {
+		return fmt.Errorf("expected reflector %v at %v, found router ID %v", f.RouterID, f.Address, open.RouterID)
+	}
+	return nil
+}
+
+func (s *Switch) checkError(now fabric.Instant, f *feed, err error) {
+	if err != nil {
+		s.closeFeed(now, f, err)
+	}
+}
+
+// closeFeed ends a session. It removes no route.
+func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
+	if f.connection == nil {
+		return
+	}
+	f.connection.Close(nil)
+	s.counters.MalformedMessages += f.connection.Counters().Malformed
+	if f.connection.IsStarted() {
+		s.logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
+		s.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+	} else if text := cause.Error(); text != f.lastFailure {
+		f.lastFailure = text
+		s.logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
+	}
+	if f.isSynced {
+		f.syncedUntil = s.clock.Read(now).Add(-s.stall.GetLateness(now))
+	}
+	if f.phase >= phaseComparing || f.isSynced {
+		for _, tenant := range s.addresses.segments {
+			tenant.subscribed, tenant.awaited = tenant.subscribed&^f.bit, tenant.awaited&^f.bit
+		}
+	}
+	if s.sync.sweeper == f {
+		s.sync.sweeper = nil
+	}
+	f.feedSession = feedSession{}
+	s.selectFeeds(now)
+}
+
+func (s *Switch) runFeedTimers(now, extension fabric.Instant, isInPhase bool) fabric.Instant {
+	deadline := fabric.Never
+	for _, f := range s.feeds {
+		if f.connection == nil {
+			f.dialer.Advance(now, s.network, f.Address)
+			continue
+		}
+		next, err := f.connection.RunTimers(now, extension, isInPhase)
+		if err != nil {
+			s.closeFeed(now, f, err)
+			continue
+		}
+		if deadline = min(deadline, next); f.status.IsServing {
+			f.connection.PollClock(now)
+		}
+	}
+	return deadline
+}
+
+// HandleEstablished implements session.Handler.
+func (f *feed) HandleEstablished(now fabric.Instant) {
+	s := f.edge
+	f.connection.Start(now, f.Address, s.config.BFDInterval, s.seed)
+	f.connection.Send(&wire.Hello{Racks: s.localRacks.List(), Horizon: s.sync.heardHorizon})
+}
+
+// HandleMessage implements session.Handler.
+func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
+	s := f.edge
+	switch message := message.(type) {
+	case *wire.Addresses:
+		s.receiveAddresses(now, f, message)
+	case *wire.Attachments:
+		s.receiveAttachments(now, message.Records)
+	case *wire.Reachability:
+		s.receiveReachability(now, f, message)
+	case *wire.Status:
+		s.receiveStatus(now, f, message)
+	case *wire.RackSegments:
+		for _, vni := range message.VNIs {
+			s.join(now, vni)
+		}
+	case *wire.SegmentsComplete:
+		s.completeSegments(now, f, message.VNIs)
+	case *wire.Signal:
+		s.continueSync(now, f, message.Kind)
+	case *wire.BarrierAck:
+		s.receiveAcknowledgement(now, message.ID)
+	case *wire.ClockRequest:
+		f.connection.AnswerClock(now, message, &s.clock)
+	case *wire.ClockReply:
+		s.receiveClockReply(now, f, message)
+	}
+}
+
+func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockReply) {
+	sample, isValid := f.connection.ConvertClockReply(now, reply)
+	if !isValid {
+		return
+	}
+	s.estimate.Add(sample)
+	s.clock.Follow(&s.estimate)
+	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
+		f.roundTrip, s.echo.defaultRoundTrip = elapsed, 0
+		for _, other := range s.feeds {
+			s.echo.defaultRoundTrip = max(s.echo.defaultRoundTrip, other.roundTrip)
+		}
+	}
+}
+
+// selectFeeds makes one feed active per component of the mesh, so that the switch hears at once from
+// every side of a partition that it can reach. A reflector that is catching up is active only if no
+// other is connected, and its view of the switches never counts.
+func (s *Switch) selectFeeds(now fabric.Instant) {
+	var viewMask uint64
+	isServing, isOnline := false, false
+	for _, f := range s.feeds {
+		isActive := f.hasStatus
+		for _, other := range s.feeds {
+			isRival := other.hasStatus && (other.status.Component == f.status.Component || other.status.IsServing && !f.status.IsServing)
+			isActive = isActive && (!isRival || !other.isPreferredTo(f))
+		}
+		if isActive != f.isActive {
+			f.isActive = isActive
+			f.connection.Send(&wire.FeedMode{IsActive: isActive})
+			if isActive {
+				s.resendAdvertisements(now, f)
+			}
+		}
+		if isActive && f.status.IsServing {
+			viewMask |= f.bit
+		}
+		isServing, isOnline = isServing || f.isSynced && s.hasTable, isOnline || isActive && s.hasTable
+	}
+	s.setViewMask(now, viewMask)
+	if isServing != s.isServing {
+		s.isServing = isServing
+		s.observer.ObserveServing(now, isServing)
+	}
+	if s.isOnline && !isOnline {
+		s.abandonAdvertisements(now)
+	}
+	s.isOnline = isOnline
+}
+
+func (f *feed) getProgress() int {
+	switch {
+	case f.isSynced:
+		return 3
+	case f.phase != phaseIdle:
+		return 2
+	case f.status.IsServing:
+		return 1
+	}
+	return 0
+}
+
+func (f *feed) isPreferredTo(other *feed) bool {
+	return f.getProgress() > other.getProgress() || f.getProgress() == other.getProgress() && f.bit < other.bit
+}
+
+// flushFeed sends the queued output. Queries go first, because a move waits for their answers.
+func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
+	if !f.hasStatus || !f.isActive && now < f.lazyAt {
+		return
+	}
+	f.lazyAt = now.Add(peering.LazyInterval)
+	if len(f.queries) > 0 {
+		f.connection.Send(&wire.Query{Keys: f.queries})
+	}
+	if len(f.copies) > 0 {
+		f.connection.Send(&wire.Addresses{IsBulk: true, Records: f.copies})
+	}
+	f.queries, f.copies = nil, nil
+	s.flushSubscriptions(f)
+}

@@ -1,0 +1,157 @@
+package edge
+
+import (
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// Counters counts events since the start of the process.
+type Counters struct {
+	// Delivered counts frames sent into a rack, and Tunnelled those sent to a switch, of which
+	// Redirected had come from one.
+	Delivered  uint64 `json:"delivered"`
+	Tunnelled  uint64 `json:"tunnelled"`
+	Redirected uint64 `json:"redirected"`
+	// Detours counts frames for which the ingress had no next hop and tried another switch.
+	Detours uint64 `json:"detours"`
+	Flooded uint64 `json:"flooded"`
+	// BroadcastsLost counts the destination racks of broadcasts that had no forwarder.
+	BroadcastsLost    uint64 `json:"broadcasts_lost"`
+	ARPAnswered       uint64 `json:"arp_answered"`
+	Probes            uint64 `json:"probes"`
+	Advertised        uint64 `json:"advertised"`
+	Expired           uint64 `json:"expired"`
+	LearningRefused   uint64 `json:"learning_refused"`
+	TunnelFailures    uint64 `json:"tunnel_failures"`
+	Resyncs           uint64 `json:"resyncs"`
+	MalformedMessages uint64 `json:"malformed_messages"`
+}
+
+// Status summarizes a switch.
+type Status struct {
+	RouterID  fabric.RouterID `json:"router_id"`
+	IsServing bool            `json:"serving"`
+	// IsSettled means that every feed is synchronized, every link is up and no route is pending.
+	IsSettled      bool              `json:"settled"`
+	IsDrained      bool              `json:"drained"`
+	IsIsolated     bool              `json:"isolated"`
+	FabricTime     fabric.Timestamp  `json:"fabric_time"`
+	AddressCount   int               `json:"addresses"`
+	SegmentCount   int               `json:"tenant_segments"`
+	TaskCount      int               `json:"pending_addresses"`
+	DuplicateCount int               `json:"duplicate_addresses"`
+	Counters       Counters          `json:"counters"`
+	Drops          map[string]uint64 `json:"drops"`
+}
+
+// GetStatus returns the summary. Its cost does not depend on the size of the table.
+func (s *Switch) GetStatus(now fabric.Instant) Status {
+	status := Status{
+		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.echo.isIsolated,
+		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: len(s.addresses.segments),
+		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
+		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0,
+	}
+	for reason, count := range s.drops {
+		status.Drops[node.DropReason(reason).String()] = count
+	}
+	for _, c := range s.learner.conflicts {
+		if c.isDuplicate() {
+			status.DuplicateCount++
+		}
+	}
+	for _, f := range s.feeds {
+		status.IsSettled = status.IsSettled && f.describeState() == "synchronized"
+		if f.connection != nil {
+			status.Counters.MalformedMessages += f.connection.Counters().Malformed
+		}
+	}
+	for _, l := range s.links {
+		status.IsSettled = status.IsSettled && l.attachment.State == fabric.LinkUp
+	}
+	return status
+}
+
+func (f *feed) describeState() string {
+	switch {
+	case !f.hasStatus:
+		return "connecting"
+	case !f.status.IsServing:
+		return "catching-up"
+	case f.phase != phaseFollowing || f.needsSync || f.awaitedCount+len(f.unsubscribed) > 0:
+		return "syncing"
+	}
+	return "synchronized"
+}
+
+// GetPeers describes the configured reflectors.
+func (s *Switch) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
+	for _, f := range s.feeds {
+		info := node.PeerInfo{RouterID: f.RouterID, Address: f.Address, Role: "reflector", State: f.describeState(), IsActive: f.isActive}
+		if f.hasStatus {
+			f.connection.Describe(now, &info)
+		}
+		peers = append(peers, info)
+	}
+	return peers
+}
+
+func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
+	for _, m := range rack.members {
+		members = append(members, node.MemberInfo{
+			Switch: m.remote.id, State: m.state.String(), Sequence: m.sequence, IsReachable: m.remote.isReachable, IsNextHop: m.isNextHop,
+		})
+	}
+	return members
+}
+
+// GetEthernetSegments describes every rack, in ascending order.
+func (s *Switch) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
+	for _, id := range slices.Sorted(maps.Keys(s.topology.racks)) {
+		rack := s.topology.racks[id]
+		racks = append(racks, node.EthernetSegmentInfo{Rack: id, ESI: id.ESI().String(), IsLocal: rack.link != nil, Members: rack.describeMembers()})
+	}
+	return racks
+}
+
+// GetAddress returns the record of key, which may be a tombstone.
+func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
+	if tenant := s.addresses.segments[key.VNI]; tenant != nil {
+		info.Address, isKnown = tenant.Get(key.MAC)
+	}
+	if rack := s.topology.racks[info.Rack]; rack != nil {
+		info.Members = rack.describeMembers()
+		if forwarder := rack.elect(key.VNI, 0, false); forwarder != nil {
+			info.DesignatedForwarder = forwarder.id
+		}
+	}
+	return info, isKnown
+}
+
+// VisitSegments implements node.TableReader.
+func (s *Switch) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
+	for _, tenant := range s.addresses.listSegments() {
+		visit(tenant.VNI(), tenant.state)
+	}
+}
+
+// VisitAddresses implements node.TableReader.
+func (s *Switch) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.RackID)) {
+	if tenant := s.addresses.segments[vni]; tenant != nil {
+		tenant.VisitLive(visit)
+	}
+}
+
+// VisitNextHops implements node.TableReader.
+func (s *Switch) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) {
+	for _, id := range slices.Sorted(maps.Keys(s.topology.racks)) {
+		for _, m := range s.topology.racks[id].members {
+			if m.isNextHop {
+				visit(id, m.remote.id)
+			}
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package edge
+
+import (
+	"cmp"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// announcementPeriod covers the rounds in which a hypervisor announces one migration.
+	announcementPeriod = time.Second
+	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
+	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
+	freeReclaimCount  = 3
+	firstReclaimDelay = 250 * time.Millisecond
+	maxReclaimDelay   = 8 * time.Second
+	conflictLifetime  = time.Minute
+)
+
+// conflict counts how often a VM answered here although another rack had claimed its address. A
+// migration resets it, so it backs off only a MAC that is alive in two racks.
+type conflict struct {
+	count  int
+	lastAt fabric.Instant
+}
+
+func (c conflict) isDuplicate() bool { return c.count >= freeReclaimCount }
+
+// getNextAt returns the earliest instant of the next reclaim.
+func (c conflict) getNextAt() fabric.Instant {
+	if !c.isDuplicate() {
+		return 0
+	}
+	return c.lastAt.Add(min(firstReclaimDelay<<min(c.count-freeReclaimCount, 16), maxReclaimDelay))
+}
+
+func (s *Switch) countConflict(now fabric.Instant, key localKey, rival *fabric.Address) {
+	c := s.learner.conflicts[key]
+	if rival.Location() == fabric.NoRack || rival.Rack == key.rack || c.count == 0 && len(s.learner.conflicts) >= maxTasks {
+		return
+	}
+	c.count, c.lastAt = c.count+1, now
+	if s.learner.conflicts[key] = c; c.count == freeReclaimCount {
+		s.logger.Warn("duplicate address", "vni", key.VNI, "mac", key.MAC, "rack", key.rack, "other_rack", rival.Rack)
+	}
+}
+
+// learnSource starts to probe the sender of a frame if the table has it elsewhere, and returns its
+// tenant segment. The frame itself claims nothing: it may have waited in a socket for any time.
+func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *segment {
+	tenant := s.join(now, key.VNI)
+	record, _ := tenant.Get(key.MAC)
+	local, isMigration := localKey{key, l.Rack}, arp.Operation == packet.RARPRequest
+	var current *task
+	if tenant.taskCount > 0 {
+		current = s.learner.tasks[local]
+	}
+	// A migration into the rack of an old record has passed through a rack whose claim is still on its way.
+	isReturn := isMigration && s.clock.Read(now).Add(-announcementPeriod) > fabric.Timestamp(record.Sequence)
+	if record.Location() == l.Rack && !isReturn && (arp.SenderIP == 0 || record.IP != 0) {
+		if current != nil && current.purpose == purposeAge {
+			s.endTask(current)
+		}
+		return tenant
+	}
+	if isMigration {
+		delete(s.learner.conflicts, local)
+	}
+	ip := cmp.Or(arp.SenderIP, record.IP, packet.GetSourceIP(p.Frame))
+	if current != nil {
+		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip
+		if current.purpose == purposeAdvertise && !current.record.IsWithdrawn() || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {
+			return tenant
+		}
+		if ip = cmp.Or(ip, current.ip); ip == 0 && current.purpose == purposeLearn {
+			return tenant
+		}
+	}
+	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
+		s.startProbing(now, t)
+	}
+	return tenant
+}
+
+// startReclaim probes a VM whose address has left the rack of l.
+func (s *Switch) startReclaim(now fabric.Instant, l *link, tenant *segment, key fabric.Key, ip fabric.IPv4) {
+	if current := s.learner.tasks[localKey{key, l.Rack}]; !l.isWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
+		// A rack that has lost its links announces its VMs again, and any other task ends in a probe.
+		return
+	}
+	if t := s.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
+		s.schedule(t, max(now, s.getReclaimTime(t)))
+	}
+}
+
+func (s *Switch) getReclaimTime(t *task) fabric.Instant {
+	if record, _ := t.segment.Get(t.MAC); record.Location() == fabric.NoRack {
+		return 0
+	}
+	return s.learner.conflicts[t.localKey].getNextAt()
+}
+
+// reviewTasks resumes the tasks that have waited for record: for its IP, or for the end of a conflict.
+func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
+	for _, l := range s.links {
+		t := s.learner.tasks[localKey{record.Key, l.Rack}]
+		switch {
+		case t == nil || t.purpose > purposeReclaim:
+		case t.ip == 0 && record.IP != 0:
+			t.ip, t.round = record.IP, 0
+			s.startProbing(now, t)
+		case record.IsWithdrawn() && t.round == 0 && !t.isNumbered:
+			s.schedule(t, now)
+		}
+	}
+}
+
+// receiveAnnouncement advertises a managed VM under the number that travels with it. A late
+// announcement is harmless, because that number is below every later location's.
+func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
+	if !s.isOnline {
+		return
+	}
+	local := localKey{announcement.Key, l.Rack}
+	s.observer.ObserveConfirmation(now, local.Key, l.Rack)
+	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
+	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
+	if announcement.IsDeleted {
+		claim.IP, claim.WithdrawnAt = 0, s.clock.Read(now).Seconds()
+	}
+	record, isKnown := tenant.Get(local.MAC)
+	claim.Mobility = record.Mobility
+	switch {
+	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
+	case isKnown && record.Supersedes(&claim):
+		s.rejectAnnouncement(now, l, current, &claim, &record)
+	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
+		// This answers the probe. If the rack does await a verdict, it announces again.
+		s.endTask(current)
+	default:
+		if claim.Sequence > record.Sequence+1 {
+			delete(s.learner.conflicts, local)
+		}
+		s.advertise(now, l, tenant, &claim, true)
+	}
+}
+
+// rejectAnnouncement tells the rack the winning number, so that it goes above it if it has the VM.
+func (s *Switch) rejectAnnouncement(now fabric.Instant, l *link, current *task, claim, winner *fabric.Address) {
+	local := localKey{claim.Key, l.Rack}
+	if !claim.IsWithdrawn() {
+		if winner.Location() != fabric.NoRack && now < s.learner.conflicts[local].getNextAt() {
+			return
+		}
+		if current != nil && current.purpose <= purposeReclaim && current.round > 0 {
+			s.countConflict(now, local, winner)
+			s.endTask(current)
+		}
+	}
+	s.queueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: winner.Sequence})
+}

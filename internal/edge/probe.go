@@ -1,0 +1,137 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// A nonce is a random base, the round modulo nonceRounds, and the index within the round.
+	nonceRounds    = 4
+	probesPerRound = 8
+	nonceBaseMask  = packet.MaxProbeNonce &^ (nonceRounds*probesPerRound - 1)
+
+	// offlineRetryInterval is how often a task checks whether the switch has a reflector again.
+	offlineRetryInterval = 50 * time.Millisecond
+	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
+	lookupTimeout = 2 * time.Second
+	// agingRounds is the number of rounds per address timeout after a VM missed a probe.
+	agingRounds = 8
+)
+
+// roundIntervals holds the wait after each round of a learning or reclaiming task.
+var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond}
+
+// startProbing sends the first probe without waiting for the pacing of runTasks, which one frame per
+// probe replaces. A VM that has sent only RARP has no known IP, so its record is fetched first.
+func (s *Switch) startProbing(now fabric.Instant, t *task) {
+	if t.ip != 0 || !s.isOnline {
+		s.runProbeTask(now, t)
+		return
+	}
+	for _, f := range s.feeds {
+		if f.isActive {
+			f.queries = append(f.queries, t.Key)
+		}
+	}
+	t.round = 1
+	s.schedule(t, now.Add(lookupTimeout))
+}
+
+// runProbeTask sends the next round of probes, or ends the task. It always reschedules or ends t.
+func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
+	switch {
+	case !t.link.isWorking() || t.purpose == purposeAge && !s.isServing:
+		s.endTask(t)
+	case t.purpose == purposeAge:
+		s.runAgingTask(now, t)
+	case !s.isOnline:
+		// An answer from before the reflectors came back proves nothing afterwards.
+		t.round, t.isNumbered, t.sequences = 0, false, [nonceRounds]fabric.Sequence{}
+		s.schedule(t, now.Add(offlineRetryInterval))
+	case t.round == 0 && now < s.getReclaimTime(t):
+		s.schedule(t, s.getReclaimTime(t))
+	case t.round == len(roundIntervals):
+		s.endTask(t)
+	default:
+		s.runClaimingTask(now, t)
+	}
+}
+
+// runClaimingTask takes a sequence number and only then probes. An answer therefore shows that the VM
+// was here at or after that fabric time, and any later location gets a higher number.
+func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
+	if !t.isNumbered {
+		record, _ := t.segment.Get(t.MAC)
+		latest, passedAt := s.clock.ReadLatest(now)
+		t.sequences[t.round] = min(max(record.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
+		if t.isNumbered = passedAt > now; t.isNumbered {
+			s.schedule(t, passedAt)
+			return
+		}
+	}
+	t.isNumbered = false
+	s.schedule(t, now.Add(roundIntervals[t.round]))
+	s.sendProbes(t)
+}
+
+// sendProbes sends one round. The rack hashes each reply to any of its links, and the switch at that
+// link may be unable to relay it. So a VM that is expected to answer gets several after a miss.
+func (s *Switch) sendProbes(t *task) {
+	count := 1
+	if t.round > 0 && t.purpose != purposeReclaim {
+		count = probesPerRound
+	}
+	for index := range count {
+		probe := packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.nonce | uint32(t.round%nonceRounds*probesPerRound+index)}
+		s.frame = packet.AppendProbe(s.frame[:0], probe, t.MAC, t.ip)
+		s.deliver(t.link, t.VNI, s.frame)
+	}
+	s.counters.Probes += uint64(count)
+	t.round++
+}
+
+func getProbeTag(id fabric.RouterID) uint16 { return uint16(id ^ id>>16) }
+
+// receiveProbeReply handles an unmanaged VM's answer, and with mayRelay passes on a sibling's.
+func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet, mayRelay bool) {
+	probe, isProbe := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
+	if !isProbe {
+		s.drops[node.DropMalformed]++
+		return
+	}
+	for index := range l.rack.members {
+		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
+			s.send(node.DataChannel, r.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, Frame: p.Frame})
+		}
+	}
+	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]
+	if t == nil || t.purpose == purposeAdvertise || probe.Tag != getProbeTag(s.config.RouterID) || probe.Nonce&nonceBaseMask != t.nonce {
+		return
+	}
+	if t.purpose == purposeAge {
+		s.endTask(t)
+		return
+	}
+	sequence := t.sequences[probe.Nonce/probesPerRound%nonceRounds]
+	if sequence == 0 || !s.isOnline {
+		return
+	}
+	s.observer.ObserveConfirmation(now, t.Key, l.Rack)
+	record, _ := t.segment.Get(t.MAC)
+	switch {
+	case record.Location() == l.Rack && (t.purpose == purposeReclaim || record.Sequence >= sequence):
+		s.endTask(t)
+	case record.Sequence >= sequence:
+		// A later record arrived during the probe, so this answer is too old to override it.
+		s.startProbing(now, s.startTask(l, t.segment, t.Key, t.purpose, t.ip))
+	default:
+		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {
+			s.countConflict(now, t.localKey, &record)
+		}
+		s.advertise(now, l, t.segment, &fabric.Address{Key: t.Key, Sequence: sequence, Rack: l.Rack, IP: t.ip}, false)
+	}
+}

@@ -1,0 +1,219 @@
+// Package edge is the state machine of an edge switch: it learns its racks' addresses, keeps the
+// tables that reflectors feed it, and forwards frames between rack links and tunnels.
+package edge
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/clock"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/table"
+)
+
+var errConnectionLost = errors.New("connection lost")
+
+// Switch implements node.Machine and node.TableReader.
+type Switch struct {
+	config   config.Switch
+	network  node.Network
+	observer node.Observer
+	logger   *slog.Logger
+	seed     uint64
+	random   *rand.Rand
+	clock    clock.Clock
+	estimate clock.Estimate
+	stall    bfd.StallDetector
+	buffers  session.Buffers
+	counters Counters
+	drops    [node.DropReasonCount]uint64
+
+	// hasTable is set by the first complete synchronization. Until then the links are out.
+	hasTable bool
+	// isServing means that some feed is synchronized.
+	isServing bool
+	// isOnline means that there is a table and a reflector to advertise to.
+	isOnline  bool
+	isDrained bool
+
+	links      []*link
+	localRacks table.RackSet
+	feeds      []*feed
+	sync       syncState
+	addresses  addressTable
+	topology   topology
+	echo       echoState
+	learner    learner
+	advertiser advertiser
+	aging      aging
+	held       []heldPacket
+	flood      floodScratch
+
+	// Reused for the packet being handled and the datagram being sent.
+	received packet.Packet
+	output   []byte
+	frame    []byte
+}
+
+// New returns a switch without a table.
+func New(settings config.Switch, environment node.Environment) *Switch {
+	s := &Switch{
+		config:    settings,
+		network:   environment.Network,
+		observer:  environment.Observer,
+		logger:    environment.Logger,
+		seed:      environment.Seed,
+		random:    rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
+		clock:     clock.New(environment.Now, environment.WallClock),
+		addresses: addressTable{segments: map[fabric.VNI]*segment{}},
+		topology:  newTopology(settings.RouterID, settings.Listen),
+		learner:   learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
+	}
+	for _, configured := range settings.Links {
+		s.addLink(environment.Now, configured)
+	}
+	for index, configured := range settings.Reflectors {
+		s.feeds = append(s.feeds, &feed{Peer: configured, edge: s, bit: 1 << index})
+	}
+	return s
+}
+
+// HandleDatagram implements node.Machine.
+func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
+	var control bfd.Packet
+	if channel == node.LivenessChannel && bfd.Decode(payload, &control) == nil {
+		s.receiveBFD(now, from, &control)
+		return
+	}
+	p := &s.received
+	if packet.Decode(payload, p) != nil {
+		s.drops[node.DropMalformed]++
+		return
+	}
+	if len(p.Frame) > packet.MaxFrameSize {
+		s.drops[node.DropOversize]++
+		return
+	}
+	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements {
+		s.receiveFromLink(now, from, p)
+	} else {
+		s.receiveFromTunnel(now, from, p)
+	}
+}
+
+func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet) {
+	for _, f := range s.feeds {
+		if f.Address == from {
+			if f.connection != nil && f.connection.IsStarted() {
+				s.checkError(now, f, f.connection.ReceiveBFD(now, control))
+			}
+			return
+		}
+	}
+	if l := s.findLink(control.MyDiscriminator.GetRack()); l == nil || l.Address != from {
+		s.drops[node.DropUnknownSource]++
+	} else if l.hasCarrier {
+		s.applyTransition(now, l, l.bfd.Receive(now, control))
+	}
+}
+
+func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
+	l := s.findLink(p.Rack)
+	switch {
+	case l == nil || l.Address != from:
+		s.drops[node.DropUnknownSource]++
+	case !s.hasTable:
+		s.drops[node.DropNoTable]++
+	case p.Kind == packet.KindAnnouncements:
+		for index := range p.Announcements {
+			s.receiveAnnouncement(now, l, &p.Announcements[index])
+		}
+	default:
+		s.receiveFrame(now, l, p)
+	}
+}
+
+func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
+	sender := s.topology.remotes[p.Sender]
+	if sender == nil || sender.endpoint != from {
+		s.drops[node.DropUnknownSource]++
+		return
+	}
+	if p.Kind == packet.KindEchoReply {
+		s.receiveEchoReply(now, sender, p.EchoToken)
+		return
+	}
+	if p.EchoToken != 0 {
+		s.send(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindEchoReply, Sender: s.config.RouterID, EchoToken: p.EchoToken})
+	}
+	switch p.Kind {
+	case packet.KindUnicast:
+		s.receiveUnicast(now, p)
+	case packet.KindBroadcast:
+		s.receiveBroadcast(now, p)
+	case packet.KindProbeRelay:
+		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil {
+			s.receiveProbeReply(now, l, p, false)
+		}
+	default:
+	}
+}
+
+func (s *Switch) send(channel node.Channel, to fabric.Endpoint, p *packet.Packet) {
+	s.output = packet.Append(s.output[:0], p)
+	s.network.Send(channel, to, s.output)
+}
+
+// HandleConnect implements node.Machine.
+func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID, _ fabric.Endpoint) {
+	for _, f := range s.feeds {
+		if f.dialer.Finish(now, connection) {
+			s.openFeed(now, f, connection)
+			return
+		}
+	}
+	s.network.Close(connection)
+}
+
+// HandleStream implements node.Machine.
+func (s *Switch) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
+	for _, f := range s.feeds {
+		if f.connection != nil && f.connection.Connection == connection {
+			s.checkError(now, f, f.connection.Receive(now, data, f))
+		}
+	}
+}
+
+// HandleDisconnect implements node.Machine.
+func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.ConnectionID) {
+	for _, f := range s.feeds {
+		if !f.dialer.Finish(now, connection) && f.connection != nil && f.connection.Connection == connection {
+			s.closeFeed(now, f, errConnectionLost)
+		}
+	}
+}
+
+// Advance implements node.Machine. BFD wakes the switch once per interval, so timers that tolerate
+// that much delay report no deadline of their own.
+func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
+	extension := s.stall.GetExtension(now, s.config.BFDInterval)
+	isInPhase := s.expireLinks(now, extension)
+	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, extension, isInPhase))
+	s.advanceSync(now)
+	deadline = min(deadline, s.advanceEchoes(now, extension), s.releaseHeld(now))
+	deadline = min(deadline, s.signalLinks(now))
+	s.advanceAging(now)
+	deadline = min(deadline, s.runTasks(now))
+	s.leaveIdleSegments(now)
+	s.flushAdvertisements(now)
+	for _, f := range s.feeds {
+		s.flushFeed(now, f)
+	}
+	return s.stall.RecordDeadline(now, deadline)
+}

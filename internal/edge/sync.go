@@ -1,0 +1,252 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// startupGrace is how long a switch without a table waits for its other reflectors once the first
+// serves. One of them may be the only one that knows a location that the switch held before.
+const startupGrace = 300 * time.Millisecond
+
+type syncPhase uint8
+
+const (
+	phaseIdle syncPhase = iota
+	phaseReplaying
+	phaseComparing
+	phaseFollowing
+)
+
+// syncState is the part of synchronization that all feeds share.
+type syncState struct {
+	firstServingAt fabric.Instant
+	// retention is this table's. heardHorizon is the latest horizon of any reflector.
+	retention    node.Retention
+	heardHorizon fabric.Timestamp
+	// sweeper is the feed whose synchronization deletes what it does not send, which is needed only
+	// if tombstones from before sweepHorizon were collected while this switch was away.
+	sweeper      *feed
+	sweepHorizon fabric.Timestamp
+}
+
+func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
+	isFirst := !f.hasStatus
+	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
+	f.status, f.hasStatus = *status, true
+	if status.IsServing && s.sync.firstServingAt == 0 {
+		s.sync.firstServingAt = now
+	}
+	if isFirst {
+		s.introduce(f)
+	}
+	s.sync.heardHorizon = max(s.sync.heardHorizon, status.Retention.Horizon)
+	for _, other := range s.feeds {
+		// The next Hello tells such a reflector to discard its table.
+		if other.hasStatus && other.status.Retention.VerifiedAt < s.sync.heardHorizon {
+			s.closeFeed(now, other, other.connection.Fail(bgp.CeaseReset, "the reflector's table is older than the last tombstone collection"))
+		}
+	}
+	s.selectFeeds(now)
+}
+
+// introduce sends what only this switch may be able to tell: its attachments, and its racks'
+// addresses. It has received the reflector's attachment records, so its own are above them.
+func (s *Switch) introduce(f *feed) {
+	var attachments wire.Attachments
+	for _, l := range s.links {
+		attachments.Records = append(attachments.Records, l.attachment)
+	}
+	f.connection.Send(&attachments)
+	f.connection.SendSignal(wire.Ready)
+
+	upload := wire.Addresses{IsBulk: true}
+	for _, tenant := range s.addresses.listSegments() {
+		if tenant.localCount > 0 || tenant.CountTombstones() > 0 {
+			upload.Records = tenant.AppendAtRacks(upload.Records, &s.localRacks)
+		}
+	}
+	if horizon := max(f.status.Retention.Horizon, s.sync.heardHorizon); s.sync.retention.VerifiedAt < horizon {
+		upload.Records = slices.DeleteFunc(upload.Records, func(record fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) })
+	}
+	if len(upload.Records) > 0 {
+		f.connection.Send(&upload)
+	}
+	f.connection.SendSignal(wire.UploadComplete)
+}
+
+func (f *feed) isSyncing() bool { return f.phase == phaseReplaying || f.phase == phaseComparing }
+
+// advanceSync starts the synchronizations that are due. A standby feed waits for the others, which
+// leave it nothing to send.
+func (s *Switch) advanceSync(now fabric.Instant) {
+	if !s.hasTable && now.Sub(s.sync.firstServingAt) < startupGrace && slices.ContainsFunc(s.feeds, func(f *feed) bool { return !f.hasStatus }) {
+		return
+	}
+	for _, f := range s.feeds {
+		needsSweep := s.sync.retention.VerifiedAt < f.status.Retention.Horizon
+		if !f.status.IsServing || f.isSyncing() || s.sync.sweeper != nil {
+			continue
+		}
+		if !f.needsSync && !needsSweep {
+			s.followRetention(f)
+			continue
+		}
+		isAnotherDue := slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isSyncing() || other.isActive && other.needsSync })
+		if f.awaitedCount == 0 && (f.isActive || !isAnotherDue) {
+			s.startSync(now, f)
+		}
+	}
+	if !s.hasTable && s.clock.IsEstablished() && s.topology.viewMask != 0 &&
+		!slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && (!f.isSynced || f.awaitedCount > 0) }) {
+		s.hasTable = true
+		s.logger.Info("table complete", "addresses", s.addresses.liveCount, "segments", len(s.addresses.segments))
+		s.selectFeeds(now)
+	}
+}
+
+func (s *Switch) startSync(now fabric.Instant, f *feed) {
+	f.needsSync = false
+	s.counters.Resyncs++
+	since := f.syncedUntil
+	for _, other := range s.feeds {
+		if other.isSynced && other.status.Component == f.status.Component {
+			since = 0
+		}
+	}
+	if since == 0 {
+		s.subscribeAgain(now, f)
+		return
+	}
+	f.phase = phaseReplaying
+	f.connection.Send(&wire.Replay{Since: since})
+}
+
+// subscribeAgain sends the digests of every tenant segment, or for a sweep, asks for everything.
+func (s *Switch) subscribeAgain(now fabric.Instant, f *feed) {
+	segments := s.addresses.listSegments()
+	if horizon := f.status.Retention.Horizon; s.sync.retention.VerifiedAt < horizon && s.sync.sweeper == nil {
+		s.sync.sweeper, s.sync.sweepHorizon = f, horizon
+		for _, tenant := range segments {
+			tenant.MarkAll()
+		}
+	}
+	f.phase, f.unsubscribed, f.syncCount = phaseComparing, nil, len(segments)
+	s.subscribe(f, segments)
+	if s.config.Import == config.ImportAll {
+		f.connection.Send(&wire.SubscribeAll{})
+	} else if len(segments) == 0 {
+		s.completeSync(now, f)
+	}
+}
+
+func (s *Switch) subscribe(f *feed, segments []*segment) {
+	if len(f.left) > 0 {
+		f.connection.Send(&wire.Unsubscribe{VNIs: f.left})
+		f.left = nil
+	}
+	if len(segments) == 0 {
+		return
+	}
+	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 0, len(segments))}
+	var digests []uint64
+	for _, tenant := range segments {
+		start := len(digests)
+		if s.sync.sweeper != f {
+			digests = tenant.AppendDigests(digests, wire.MaxDigestCount)
+		}
+		request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: tenant.VNI(), Digests: digests[start:]})
+		tenant.subscribed, tenant.awaited = tenant.subscribed|f.bit, tenant.awaited|f.bit
+	}
+	f.awaitedCount += len(segments)
+	f.connection.Send(&request)
+}
+
+// flushSubscriptions subscribes to the tenant segments joined since the last flush. A standby feed
+// gets each only once it is complete, so that its addresses travel once.
+func (s *Switch) flushSubscriptions(f *feed) {
+	var due []*segment
+	f.unsubscribed = slices.DeleteFunc(f.unsubscribed, func(tenant *segment) bool {
+		isDue := tenant.state == node.SegmentComplete || f.isActive && tenant.state == node.SegmentJoining
+		if isDue {
+			due = append(due, tenant)
+		}
+		return isDue || tenant.state == node.SegmentLeft
+	})
+	s.subscribe(f, due)
+}
+
+func (s *Switch) completeSegments(now fabric.Instant, f *feed, vnis []fabric.VNI) {
+	for _, vni := range vnis {
+		tenant := s.addresses.segments[vni]
+		if tenant == nil || tenant.awaited&f.bit == 0 {
+			continue
+		}
+		tenant.awaited &^= f.bit
+		f.awaitedCount--
+		if s.sync.sweeper == f {
+			s.sweep(now, tenant)
+		}
+		s.markComplete(now, tenant)
+		if f.syncCount--; f.syncCount == 0 && f.phase == phaseComparing && s.config.Import != config.ImportAll {
+			s.completeSync(now, f)
+		}
+	}
+}
+
+// sweep deletes the records from before the horizon that the sweeper did not send.
+func (s *Switch) sweep(now fabric.Instant, tenant *segment) {
+	var swept []fabric.Address
+	tenant.DeleteFunc(func(record *fabric.Address, isUnseen bool) bool {
+		isSwept := isUnseen && record.Sequence < fabric.Sequence(s.sync.sweepHorizon)
+		if isSwept {
+			swept = append(swept, *record)
+		}
+		return isSwept
+	})
+	for _, record := range swept {
+		s.recordLocation(now, tenant, record.Key, record.Location(), fabric.NoRack, record.IP)
+	}
+}
+
+func (s *Switch) continueSync(now fabric.Instant, f *feed, signal wire.SignalKind) {
+	switch {
+	case signal == wire.ResyncRequired:
+		f.needsSync = f.status.IsServing
+	case signal == wire.ReplayComplete && f.phase == phaseReplaying:
+		s.subscribeAgain(now, f)
+	case signal == wire.SyncComplete && f.phase == phaseComparing:
+		for _, tenant := range s.addresses.listSegments() {
+			s.markComplete(now, tenant)
+		}
+		s.completeSync(now, f)
+	}
+}
+
+func (s *Switch) completeSync(now fabric.Instant, f *feed) {
+	f.phase, f.isSynced = phaseFollowing, true
+	if s.sync.sweeper == f {
+		s.sync.sweeper, s.sync.retention.VerifiedAt = nil, max(s.sync.retention.VerifiedAt, s.sync.sweepHorizon)
+	}
+	s.selectFeeds(now)
+}
+
+// followRetention collects the tombstones that a synchronized reflector has collected.
+func (s *Switch) followRetention(f *feed) {
+	own, theirs := &s.sync.retention, f.status.Retention
+	if own.VerifiedAt = max(own.VerifiedAt, theirs.VerifiedAt); theirs.Horizon <= own.Horizon {
+		return
+	}
+	own.Horizon = theirs.Horizon
+	for _, tenant := range s.addresses.segments {
+		if tenant.CountTombstones() > 0 {
+			tenant.DeleteFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(own.Horizon) })
+		}
+	}
+}

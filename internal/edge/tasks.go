@@ -1,0 +1,148 @@
+package edge
+
+import (
+	"container/heap"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	// maxTasks bounds the addresses that a switch is probing or advertising at one time.
+	maxTasks = 1 << 17
+	// At most taskBudget tasks run per taskInterval, so that their probes fit a rack's socket buffer.
+	taskBudget   = 128
+	taskInterval = 2 * time.Millisecond
+)
+
+// localKey is an address in one of this switch's racks.
+type localKey struct {
+	fabric.Key
+	rack fabric.RackID
+}
+
+type purpose uint8
+
+const (
+	// purposeLearn follows a frame from a VM that the table does not have in that rack.
+	purposeLearn purpose = iota
+	// purposeReclaim follows a record that takes an address away from one of this switch's racks.
+	purposeReclaim
+	// purposeAge checks that a VM is still there.
+	purposeAge
+	// purposeAdvertise waits for a reflector's acknowledgement.
+	purposeAdvertise
+)
+
+// task is the work in progress on one localKey.
+type task struct {
+	localKey
+	link    *link
+	segment *segment
+	purpose purpose
+	ip      fabric.IPv4
+
+	// startedAt is the first probe. round counts the rounds of probes sent since then, and sequences
+	// holds the number that an answer to each of the latest rounds entitles the switch to advertise.
+	startedAt fabric.Instant
+	round     int
+	nonce     uint32
+	sequences [nonceRounds]fabric.Sequence
+	// isNumbered means that the next round has its sequence number and waits for the clock to pass it.
+	isNumbered bool
+
+	// record is what is being advertised, and isManaged whether the rack awaits a verdict on it.
+	record    fabric.Address
+	isManaged bool
+
+	dueAt fabric.Instant
+	// position is 1 + the index in learner.timers, or 0.
+	position int
+}
+
+// learner holds the tasks.
+type learner struct {
+	tasks     map[localKey]*task
+	timers    taskHeap
+	conflicts map[localKey]conflict
+	// resumeAt paces runTasks after it used up its budget.
+	resumeAt  fabric.Instant
+	peakCount int
+}
+
+type taskHeap []*task
+
+func (h taskHeap) Len() int           { return len(h) }
+func (h taskHeap) Less(i, j int) bool { return h[i].dueAt < h[j].dueAt }
+
+func (h taskHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].position, h[j].position = i+1, j+1
+}
+
+func (h *taskHeap) Push(element any) {
+	if t, isTask := element.(*task); isTask {
+		*h = append(*h, t)
+		t.position = len(*h)
+	}
+}
+
+func (h *taskHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h, t.position = nil, (*h)[:last], 0
+	return t
+}
+
+// startTask replaces any task on key. It returns nil if there are too many.
+func (s *Switch) startTask(l *link, tenant *segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
+	local := localKey{key, l.Rack}
+	if previous := s.learner.tasks[local]; previous != nil {
+		s.endTask(previous)
+	} else if len(s.learner.tasks) >= maxTasks {
+		s.counters.LearningRefused++
+		return nil
+	}
+	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.random.Uint32() & nonceBaseMask}
+	s.learner.tasks[local] = t
+	s.learner.peakCount = max(s.learner.peakCount, len(s.learner.tasks))
+	tenant.taskCount++
+	return t
+}
+
+func (s *Switch) endTask(t *task) {
+	if t.position != 0 {
+		heap.Remove(&s.learner.timers, t.position-1)
+	}
+	delete(s.learner.tasks, t.localKey)
+	t.segment.taskCount--
+	if len(s.learner.tasks) == 0 && s.learner.peakCount > taskBudget {
+		// A map keeps its largest size.
+		s.learner.tasks, s.learner.timers, s.learner.peakCount = map[localKey]*task{}, nil, 0
+	}
+}
+
+func (s *Switch) schedule(t *task, dueAt fabric.Instant) {
+	if t.dueAt = dueAt; t.position == 0 {
+		heap.Push(&s.learner.timers, t)
+	} else {
+		heap.Fix(&s.learner.timers, t.position-1)
+	}
+}
+
+func (s *Switch) runTasks(now fabric.Instant) fabric.Instant {
+	l := &s.learner
+	for budget := taskBudget; len(l.timers) > 0 && l.timers[0].dueAt <= now; budget-- {
+		if budget == 0 {
+			l.resumeAt = now.Add(taskInterval)
+		}
+		if now < l.resumeAt {
+			return l.resumeAt
+		}
+		s.runProbeTask(now, l.timers[0])
+	}
+	if len(l.timers) > 0 && l.timers[0].isNumbered {
+		return l.timers[0].dueAt
+	}
+	return fabric.Never
+}

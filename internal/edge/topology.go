@@ -1,0 +1,236 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// topology holds every rack and switch of the fabric. An address points to a rack, and the rack to
+// its attachments, so one attachment record redirects all of a rack's addresses.
+type topology struct {
+	racks   map[fabric.RackID]*ethernetSegment
+	remotes map[fabric.RouterID]*remote
+	// remoteList holds the other switches in the order in which they became known.
+	remoteList []*remote
+	self       *remote
+	// viewMask has the bits of the feeds whose reachable sets count. While it is zero the last
+	// known reachability stays.
+	viewMask uint64
+}
+
+// ethernetSegment is one rack.
+type ethernetSegment struct {
+	id fabric.RackID
+	// link is nil unless the rack is attached to this switch.
+	link *link
+	// members is sorted by router ID.
+	members []member
+}
+
+type member struct {
+	remote    *remote
+	sequence  fabric.Sequence
+	state     fabric.LinkState
+	isNextHop bool
+}
+
+// remote is a switch. topology.self is this one.
+type remote struct {
+	id       fabric.RouterID
+	endpoint fabric.Endpoint
+	// endpointSequence is the version of the attachment record that endpoint is from.
+	endpointSequence fabric.Sequence
+	racks            []*ethernetSegment
+	// heardBy has the bit of each feed whose reachable set includes the switch.
+	heardBy     uint64
+	isReachable bool
+	// copyIndex is 1 + the index in floodScratch.copies of the copy being filled for the switch.
+	copyIndex int32
+	tunnel    tunnel
+}
+
+// rank orders the attachments of a rack. Only those of the highest rank present are used.
+type rank uint8
+
+const (
+	rankUnusable rank = iota
+	// rankUnreachable is an attachment whose switch no reflector hears: dead, or only cut off.
+	rankUnreachable
+	rankStandby
+	rankUp
+)
+
+func (m *member) getRank() rank {
+	switch {
+	case m.state == fabric.LinkDown:
+		return rankUnusable
+	case !m.remote.isReachable:
+		return rankUnreachable
+	case m.state == fabric.LinkStandby:
+		return rankStandby
+	}
+	return rankUp
+}
+
+// getUnicastRank also requires that the tunnel works, and for an unreachable switch, proof of that.
+func (m *member) getUnicastRank() rank {
+	if t := &m.remote.tunnel; t.isFailed || !m.remote.isReachable && !t.isVerified {
+		return rankUnusable
+	}
+	return m.getRank()
+}
+
+func newTopology(id fabric.RouterID, endpoint fabric.Endpoint) topology {
+	return topology{
+		racks: map[fabric.RackID]*ethernetSegment{}, remotes: map[fabric.RouterID]*remote{},
+		self: &remote{id: id, endpoint: endpoint, isReachable: true},
+	}
+}
+
+func (t *topology) getOrCreateRack(id fabric.RackID) *ethernetSegment {
+	rack := t.racks[id]
+	if rack == nil {
+		rack = &ethernetSegment{id: id}
+		t.racks[id] = rack
+	}
+	return rack
+}
+
+func (t *topology) getOrCreateRemote(id fabric.RouterID) *remote {
+	if id == t.self.id {
+		return t.self
+	}
+	r := t.remotes[id]
+	if r == nil {
+		r = &remote{id: id}
+		t.remotes[id], t.remoteList = r, append(t.remoteList, r)
+	}
+	return r
+}
+
+func (rack *ethernetSegment) findMember(r *remote) *member {
+	for index := range rack.members {
+		if rack.members[index].remote == r {
+			return &rack.members[index]
+		}
+	}
+	return nil
+}
+
+func (rack *ethernetSegment) getWorkingLink() *link {
+	if rack.link == nil || !rack.link.isWorking() {
+		return nil
+	}
+	return rack.link
+}
+
+func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachment) {
+	for index := range records {
+		record := &records[index]
+		if record.Switch != s.config.RouterID {
+			s.applyAttachment(now, record)
+		} else if l := s.findLink(record.Rack); l != nil && record.Supersedes(&l.attachment) {
+			// The record is from before a restart, so the present state must go above it.
+			l.attachment.Sequence = record.Sequence
+			s.setLinkState(now, l, l.attachment.State)
+		}
+	}
+}
+
+func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) {
+	rack, r := s.topology.getOrCreateRack(record.Rack), s.topology.getOrCreateRemote(record.Switch)
+	index, isFound := slices.BinarySearchFunc(rack.members, r.id, func(m member, id fabric.RouterID) int { return cmp.Compare(m.remote.id, id) })
+	if !isFound {
+		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r}), append(r.racks, rack)
+	}
+	m := &rack.members[index]
+	if isFound && !record.Supersedes(&fabric.Attachment{Sequence: m.sequence, State: m.state, Endpoint: r.endpoint}) {
+		return
+	}
+	m.sequence, m.state = record.Sequence, record.State
+	if record.Sequence >= r.endpointSequence {
+		r.endpoint, r.endpointSequence = record.Endpoint, record.Sequence
+	}
+	if rack.link != nil {
+		rack.link.unattachedAt = 0
+	}
+	s.updateNextHops(now, rack)
+}
+
+// updateNextHops selects the attachments of the highest rank, and this switch's own if it works.
+func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
+	best := rankUnreachable
+	for index := range rack.members {
+		best = max(best, rack.members[index].getUnicastRank())
+	}
+	for index := range rack.members {
+		m := &rack.members[index]
+		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
+		if isNextHop != m.isNextHop {
+			m.isNextHop = isNextHop
+			s.observer.ObserveNextHop(now, rack.id, m.remote.id, isNextHop)
+		}
+	}
+}
+
+func (s *Switch) updateRacksOf(now fabric.Instant, r *remote) {
+	for _, rack := range r.racks {
+		s.updateNextHops(now, rack)
+	}
+}
+
+func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
+	for _, id := range change.Added {
+		r := s.topology.getOrCreateRemote(id)
+		r.heardBy |= f.bit
+		s.updateReachability(now, r)
+	}
+	for _, id := range change.Removed {
+		r := s.topology.getOrCreateRemote(id)
+		r.heardBy &^= f.bit
+		s.updateReachability(now, r)
+	}
+}
+
+func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
+	if mask != s.topology.viewMask {
+		s.topology.viewMask = mask
+		for _, r := range s.topology.remoteList {
+			s.updateReachability(now, r)
+		}
+	}
+}
+
+func (s *Switch) updateReachability(now fabric.Instant, r *remote) {
+	isReachable := r.heardBy&s.topology.viewMask != 0
+	if s.topology.viewMask == 0 || r == s.topology.self || isReachable == r.isReachable {
+		return
+	}
+	if r.isReachable = isReachable; isReachable {
+		r.tunnel.forgetFailure()
+	} else if r.tunnel.isVerified {
+		// The switch may have just died, so its proof must not outlive three missed echoes.
+		s.requestEcho(now, r)
+	}
+	s.updateRacksOf(now, r)
+}
+
+// elect returns the designated forwarder of vni on rack by HRW among the attachments of the highest
+// rank, or nil. It passes over excluded, and with avoidFailed, over switches whose tunnel has failed.
+func (rack *ethernetSegment) elect(vni fabric.VNI, excluded fabric.RouterID, avoidFailed bool) (winner *remote) {
+	digest, best := fabric.ComputeElectionDigest(vni, rack.id.ESI()), rankUnusable
+	for index := range rack.members {
+		m := &rack.members[index]
+		candidate := m.getRank()
+		if candidate == rankUnusable || m.remote.id == excluded || avoidFailed && m.remote.tunnel.isFailed {
+			continue
+		}
+		if candidate > best || candidate == best && digest.Prefers(m.remote.id, winner.id) {
+			winner, best = m.remote, candidate
+		}
+	}
+	return winner
+}
