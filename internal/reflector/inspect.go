@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rib"
 )
 
 // Counters counts events since the start of the process.
@@ -36,6 +37,7 @@ type Status struct {
 	UnsavedCount        int              `json:"unsaved_addresses"`
 	PendingBarrierCount int              `json:"pending_barriers"`
 	Counters            Counters         `json:"counters"`
+	Standard            rib.Status       `json:"standard"`
 }
 
 // GetStatus returns the summary. Its cost does not depend on the size of the table.
@@ -44,6 +46,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
 		UnsavedCount: int(r.disk.enqueuedCount - r.disk.storedCount), PendingBarrierCount: len(r.disk.waiters), Counters: r.counters,
+		Standard: r.standard.GetStatus(),
 	}
 	status.IsSettled = status.IsServing && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)
 	for _, p := range r.byConnection {
@@ -83,7 +86,7 @@ func (r *Reflector) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
 		p.Describe(now, &peers[index])
 		peers[index].State, peers[index].IsActive = p.describeState(), p.isActive || p.neighbor != nil
 	}
-	return peers
+	return r.appendStandardPeers(now, peers)
 }
 
 func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberInfo) {

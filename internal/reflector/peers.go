@@ -42,6 +42,9 @@ type peer struct {
 	sentStatus    wire.Status
 	hasSentStatus bool
 
+	// standardSince is when the session with a standard speaker was established.
+	standardSince fabric.Instant
+
 	// neighbor is nil unless the peer is a reflector.
 	neighbor  *neighbor
 	status    wire.Status
@@ -142,6 +145,10 @@ func (p *peer) admit(open session.Peer) error {
 func (p *peer) HandleEstablished(now fabric.Instant) {
 	r, open := p.reflector, p.Peer()
 	p.id = open.RouterID
+	if p.isStandard() {
+		r.addStandardPeer(now, p)
+		return
+	}
 	for _, previous := range r.connections {
 		if previous != p && !previous.isClosed && previous.IsStarted() && (previous.id == p.id || previous.Endpoint == open.Capability.Endpoint) {
 			r.closePeer(now, previous, previous.Fail(bgp.CeaseCollision, "replaced by a new connection"))
@@ -272,6 +279,10 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	r.counters.MalformedMessages += p.Counters().Malformed
 	if p.neighbor != nil && p.neighbor.connection == p {
 		p.neighbor.connection = nil
+	}
+	if p.isStandard() {
+		r.removeStandardPeer(now, p, cause)
+		return
 	}
 	if !p.IsStarted() {
 		r.logger.Debug("connection closed", "remote", p.remote, "cause", cause)

@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rib"
 	"bilvane.example/evpn/internal/session"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -55,6 +56,8 @@ type Reflector struct {
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
 	nextRepairAt fabric.Instant
 	repairCount  int
+	// standard holds the routes of speakers without the fabric capability.
+	standard *rib.RIB
 	// scratch is reused for the records of one message.
 	scratch wire.Addresses
 }
@@ -77,6 +80,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		disk:         disk{store: store},
 		topology:     newTopology(settings.RouterID),
 	}
+	r.standard = r.newStandardRIB()
 	for _, configured := range settings.Mesh {
 		r.neighbors = append(r.neighbors, &neighbor{Peer: configured})
 	}
@@ -121,7 +125,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.compactPeers()
 	r.advanceRetention(now)
 	r.startPulls(now)
-	deadline = min(deadline, r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now))
+	deadline = min(deadline, r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	return r.stall.RecordDeadline(now, deadline)
 }
 

@@ -1,0 +1,69 @@
+package reflector
+
+import (
+	"errors"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rib"
+	"bilvane.example/evpn/internal/session"
+)
+
+// A standard speaker has no BFD and takes no part in the versioned table. Its peer is never
+// started, and its routes are in a separate RIB.
+
+func (r *Reflector) newStandardRIB() *rib.RIB {
+	return rib.New(rib.Config{
+		RouterID: r.config.RouterID,
+		ClosePeer: func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
+			p := r.byConnection[connection]
+			p.Close(notification)
+			r.closePeer(now, p, notification)
+		},
+	}, r.network)
+}
+
+func (p *peer) isStandard() bool { return p.id != 0 && p.Peer().Capability == nil }
+
+func (r *Reflector) addStandardPeer(now fabric.Instant, p *peer) {
+	description := rib.Peer{Connection: p.Connection, RouterID: p.id, Address: p.remote.IP, Capabilities: p.Peer().Standard}
+	p.standardSince = now
+	if err := r.standard.AddPeer(now, description); err != nil {
+		notification, _ := errors.AsType[*bgp.Notification](err)
+		p.Close(notification)
+		r.closePeer(now, p, err)
+		return
+	}
+	r.logger.Info("session with a standard speaker established", "peer", p.id, "remote", p.remote)
+}
+
+// HandleStandardMessage implements session.StandardHandler.
+func (p *peer) HandleStandardMessage(now fabric.Instant, messageType bgp.MessageType, body []byte) error {
+	return p.reflector.standard.HandleMessage(now, p.Connection, messageType, body)
+}
+
+func (r *Reflector) removeStandardPeer(now fabric.Instant, p *peer, cause error) {
+	notification, _ := errors.AsType[*bgp.Notification](cause)
+	if received, isReceived := errors.AsType[*session.PeerError](cause); isReceived {
+		notification = received.Notification
+	}
+	r.standard.RemovePeer(now, p.Connection, notification)
+	r.logger.Info("session with a standard speaker closed", "peer", p.id, "cause", cause)
+}
+
+func (r *Reflector) appendStandardPeers(now fabric.Instant, peers []node.PeerInfo) []node.PeerInfo {
+	for _, p := range r.connections {
+		if p.isClosed || !p.isStandard() {
+			continue
+		}
+		info := node.PeerInfo{Role: "standard", State: "syncing", IsActive: true}
+		if r.standard.GetPeerStatus(p.Connection).IsSynchronized {
+			info.State = "synchronized"
+		}
+		p.Describe(now, &info)
+		info.Address, info.BFD, info.UptimeSeconds = p.remote, "none", now.Sub(p.standardSince).Seconds()
+		peers = append(peers, info)
+	}
+	return peers
+}
