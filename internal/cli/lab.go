@@ -25,7 +25,7 @@ func newLabCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newLabRunCommand(), newLabChaosCommand(), newLabCheckCommand(), newLabUpCommand(), newLabSuperviseCommand(),
+	command.AddCommand(newLabRunCommand(), newLabChaosCommand(), newLabSimCommand(), newLabCheckCommand(), newLabUpCommand(), newLabSuperviseCommand(),
 		newLabDownCommand(), newLabFaultCommand(), newLabMoveCommand(), newLabPingCommand())
 	return command
 }

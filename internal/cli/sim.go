@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/lab/chaos"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/sim"
+)
+
+const (
+	// simGCPercent trades memory for CPU: the live heap of a batch is a few megabytes per worker.
+	simGCPercent = 800
+	// maxDetailedFailures is the number of failing seeds of a batch that get their timelines printed.
+	maxDetailedFailures = 3
+	maxListedSeeds      = 10
+)
+
+type simFlags struct {
+	batch                 sim.Batch
+	size                  chaos.Size
+	outputDirectory       string
+	showsLogs, showsTrace bool
+}
+
+func newLabSimCommand() *cobra.Command {
+	var flags simFlags
+	command := &cobra.Command{
+		Use:   "sim [SCENARIO]",
+		Short: "Run scenarios in the deterministic simulator",
+		Long: `Run the nodes' state machines in simulated time, and check every promise. Each seed draws a
+random scenario, or replaces the seed of SCENARIO. A seed always gives the same run.
+
+The exit code is 0 if every seed passed, and 1 otherwise.`,
+		Example: `  evpn lab sim --count 10000
+  evpn lab sim --seed 42 --shrink --save failures
+  evpn lab sim failures/seed-42.yaml --logs --trace`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := flags.prepareBatch(command, arguments); err != nil {
+				return err
+			}
+			debug.SetGCPercent(simGCPercent)
+			return flags.runBatch(command)
+		},
+	}
+	set := command.Flags()
+	set.Uint64Var(&flags.batch.FirstSeed, "seed", 1, "start at seed `N`; with SCENARIO the default is its own seed")
+	set.Uint64Var(&flags.batch.Count, "count", 1, "run `K` consecutive seeds")
+	set.IntVar(&flags.batch.WorkerCount, "jobs", runtime.GOMAXPROCS(0), "number of parallel runs")
+	set.IntVar(&flags.size.Switches, "switches", 0, "number of switches of a random scenario (default 4 to 8)")
+	set.DurationVar(&flags.size.Duration, "duration", 0, "duration of a random scenario's load (default 3s to 6s)")
+	set.StringVar(&flags.outputDirectory, "save", "", "write each failing scenario, or that of a single seed, to `DIR`/seed-N.yaml")
+	set.BoolVar(&flags.batch.ShouldShrink, "shrink", false, "drop faults and load from each failing scenario while it still fails")
+	set.BoolVar(&flags.showsLogs, "logs", false, "print the nodes' logs of a single seed")
+	set.BoolVar(&flags.showsTrace, "trace", false, "print the history of a single seed")
+	return command
+}
+
+func (flags *simFlags) prepareBatch(command *cobra.Command, arguments []string) error {
+	switch {
+	case flags.batch.Count == 0 || flags.batch.WorkerCount < 1:
+		return fmt.Errorf("--count (%d) and --jobs (%d) must be positive", flags.batch.Count, flags.batch.WorkerCount)
+	case flags.batch.Count > 1 && (flags.showsLogs || flags.showsTrace):
+		return errors.New("--logs and --trace need a single seed: omit --count")
+	case len(arguments) > 0 && flags.size != chaos.Size{}:
+		return errors.New("--switches and --duration apply only to random scenarios: omit SCENARIO")
+	}
+	flags.batch.GetScenario = func(seed uint64) (*scenario.Scenario, error) { return sim.DrawScenario(seed, flags.size) }
+	if len(arguments) > 0 {
+		source, err := scenario.LoadFile(arguments[0])
+		if err != nil {
+			return err
+		}
+		if !command.Flags().Changed("seed") {
+			flags.batch.FirstSeed = source.Seed
+		}
+		flags.batch.GetScenario = func(seed uint64) (*scenario.Scenario, error) {
+			reseeded := *source
+			reseeded.Seed = seed
+			return &reseeded, nil
+		}
+	}
+	if flags.outputDirectory == "" {
+		return nil
+	}
+	return os.MkdirAll(flags.outputDirectory, 0o750)
+}
+
+func (flags *simFlags) runBatch(command *cobra.Command) error {
+	output, startedAt := command.OutOrStdout(), time.Now()
+	failedSeeds := map[report.Violation][]uint64{}
+	var runCount, failedCount int
+	err := flags.batch.Run(command.Context(), func(result *sim.Result) error {
+		failures := result.ListFailures()
+		if runCount++; len(failures) == 0 && flags.batch.Count > 1 {
+			return nil
+		}
+		if len(failures) > 0 {
+			failedCount++
+			fmt.Fprintf(output, "seed %d failed: %v\n", result.Scenario.Seed, failures)
+		}
+		for _, failure := range failures {
+			failedSeeds[failure] = append(failedSeeds[failure], result.Scenario.Seed)
+		}
+		if failedCount <= maxDetailedFailures {
+			if err := flags.printDetails(output, result); err != nil {
+				return err
+			}
+		}
+		if flags.outputDirectory == "" {
+			return nil
+		}
+		return result.Scenario.WriteFile(filepath.Join(flags.outputDirectory, fmt.Sprintf("seed-%d.yaml", result.Scenario.Seed)))
+	})
+	fmt.Fprintf(output, "%d of %d seeds failed, in %.1f s\n", failedCount, runCount, time.Since(startedAt).Seconds())
+	for _, failure := range slices.Sorted(maps.Keys(failedSeeds)) {
+		seeds := slices.Sorted(slices.Values(failedSeeds[failure]))
+		fmt.Fprintf(output, "  %-24s %6d, first: %v\n", failure, len(seeds), seeds[:min(len(seeds), maxListedSeeds)])
+	}
+	if err == nil && failedCount > 0 {
+		return &exitError{code: exitFailure}
+	}
+	return err
+}
+
+func (flags *simFlags) printDetails(output io.Writer, result *sim.Result) error {
+	if flags.showsLogs {
+		result = sim.Run(result.Scenario, output)
+	}
+	if flags.showsTrace {
+		if err := result.WriteTrace(output); err != nil {
+			return err
+		}
+	}
+	if result.Err != nil {
+		fmt.Fprintf(output, "%v\n\n", result.Err)
+	} else {
+		fmt.Fprintln(output, result.Report.FormatVerdict())
+	}
+	return nil
+}

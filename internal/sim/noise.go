@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// noise is the behavior of the simulated hosts that no fault of the scenario describes. The checker
+// does not know of it, so it stays far below every deadline and failure detection time.
+type noise struct {
+	*rand.Rand
+	// One packet or wake-up in outlierPeriod is delayed by up to maxOutlierDelay more.
+	maxNetworkDelay, maxSchedulingDelay, maxOutlierDelay time.Duration
+	maxCommitDelay                                       time.Duration
+	// lossPeriod is the mean number of datagrams per lost one, or 0 for no loss.
+	lossPeriod int
+	// streamBufferSize bounds the bytes of one direction of a connection that are sent and unread.
+	streamBufferSize int
+	// socketCapacity bounds the unread datagrams of one socket.
+	socketCapacity int
+}
+
+const (
+	minDelay      = 10 * time.Microsecond
+	outlierPeriod = 128
+	// noiseStream separates the simulator's random numbers from those of the scenario.
+	noiseStream = 300
+)
+
+func newNoise(seed uint64) *noise {
+	random := rand.New(rand.NewPCG(seed, noiseStream))
+	return &noise{
+		Rand:               random,
+		maxNetworkDelay:    drawChoice[time.Duration](random, 20, 100, 400) * time.Microsecond,
+		maxSchedulingDelay: drawChoice[time.Duration](random, 20, 100, 400) * time.Microsecond,
+		maxOutlierDelay:    drawChoice[time.Duration](random, 1, 3, 10) * time.Millisecond,
+		maxCommitDelay:     drawChoice[time.Duration](random, 1, 10, 50) * time.Millisecond,
+		lossPeriod:         drawChoice(random, 0, 0, 1000),
+		streamBufferSize:   drawChoice(random, 1<<10, 16<<10, 384<<10),
+		socketCapacity:     drawChoice(random, 1<<10, 1<<13),
+	}
+}
+
+func drawChoice[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+// drawDuration returns a value from 0 to below limit, which is at most 4 s.
+func (n *noise) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(uint64(n.Uint32()) * uint64(limit) >> 32)
+}
+
+func (n *noise) drawDelay(limit time.Duration) time.Duration {
+	bits := n.Uint64()
+	if bits%outlierPeriod == 0 {
+		limit += n.maxOutlierDelay
+	}
+	return minDelay + time.Duration(bits>>32*uint64(limit)>>32)
+}
+
+func (n *noise) drawNetworkDelay() time.Duration    { return n.drawDelay(n.maxNetworkDelay) }
+func (n *noise) drawSchedulingDelay() time.Duration { return n.drawDelay(n.maxSchedulingDelay) }
+func (n *noise) drawLoss() bool                     { return n.lossPeriod > 0 && n.IntN(n.lossPeriod) == 0 }
+func (n *noise) drawBool() bool                     { return n.Uint64()&1 == 0 }

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/node"
+)
+
+// disk holds what a reflector has committed. The zero value is an empty disk.
+type disk struct {
+	addresses map[fabric.Key]fabric.Address
+	metadata  node.StoreMetadata
+}
+
+func (d *disk) clone() disk { return disk{maps.Clone(d.addresses), d.metadata} }
+
+func (d *disk) applyBatch(batch *node.StoreBatch) {
+	if batch.Clear || d.addresses == nil {
+		d.addresses = map[fabric.Key]fabric.Address{}
+	}
+	for _, address := range batch.Addresses {
+		d.addresses[address.Key] = address
+	}
+	for _, key := range batch.Deleted {
+		delete(d.addresses, key)
+	}
+	d.metadata = batch.Metadata
+}
+
+// listAddresses returns the addresses in the order of the real store.
+func (d *disk) listAddresses() []fabric.Address {
+	return slices.SortedFunc(maps.Values(d.addresses), func(first, second fabric.Address) int {
+		return first.Compare(second.Key)
+	})
+}
+
+// store is the node.Store of one reflector process.
+type store struct {
+	world        *world
+	disk         *disk
+	getFault     func() conditions.StorageFault
+	handleCommit func(now fabric.Instant, err error)
+
+	// pending is the commit in progress, and err its result. Without one, finishesAt is Never.
+	pending    *node.StoreBatch
+	err        error
+	finishesAt fabric.Instant
+}
+
+// Commit implements node.Store.
+func (s *store) Commit(batch *node.StoreBatch) {
+	if s.pending != nil {
+		panic("Commit was called while a commit is in progress")
+	}
+	fault := s.getFault()
+	s.pending, s.err = batch, nil
+	s.finishesAt = s.world.now.Add(fault.Delay + s.world.noise.drawDelay(s.world.noise.maxCommitDelay))
+	if fault.IsFull {
+		s.err = syscall.ENOSPC
+	}
+}
+
+func (s *store) finishCommit(now fabric.Instant) {
+	if s.world.now < s.finishesAt {
+		return
+	}
+	if s.err == nil {
+		s.disk.applyBatch(s.pending)
+	}
+	s.pending, s.finishesAt = nil, fabric.Never
+	s.handleCommit(now, s.err)
+}
+
+// losePower either keeps or drops the commit in progress.
+func (s *store) losePower() {
+	if s.pending != nil && s.err == nil && s.world.noise.drawBool() {
+		s.disk.applyBatch(s.pending)
+	}
+}
