@@ -93,3 +93,10 @@ func completeReflectorFlags(settings config.Reflector, allowed []string) (config
 		return fmt.Errorf("--%s: %s", strings.ReplaceAll(key, "_", "-"), fmt.Sprintf(format, arguments...))
 	})
 }
+
+func newSwitchCommand() *cobra.Command {
+	command := newNodeCommand(admin.RoleSwitch, config.LoadSwitch, daemon.RunSwitch)
+	command.Short = "Run an edge switch"
+	cobra.CheckErr(command.MarkFlagRequired("config"))
+	return command
+}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	internalDirectory = "../../internal"
+	internalPrefix    = "bilvane.example/evpn/internal/"
+)
+
+// layers lists the packages from the bottom up. A package imports only from its own layer or lower
+// ones. A subpackage is in the layer of its parent, unless it is listed itself.
+var layers = [][]string{
+	{"fabric", "bgp"},
+	{"node", "config"},
+	protocolPackages,
+	{"driver", "store"},
+	{"lab"},
+	{"admin", "sim"},
+	{"lab/runner", "peerbench"},
+	{"daemon"},
+	{"cli"},
+}
+
+// protocolPackages hold the state machines of the nodes, and what they are built from.
+var protocolPackages = []string{
+	"bgp", "wire", "packet", "bfd", "clock", "table", "session", "peering", "rib", "reflector", "edge", "rack",
+}
+
+// deterministicPackages run unchanged in the simulator.
+var deterministicPackages = append([]string{"fabric", "node", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
+
+// parsePackages returns the files, without tests, of each package under internal/.
+func parsePackages(t *testing.T) map[string][]*ast.File {
+	t.Helper()
+	packages := map[string][]*ast.File{}
+	err := filepath.WalkDir(internalDirectory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		name := strings.TrimPrefix(filepath.Dir(path), internalDirectory+"/")
+		packages[name] = append(packages[name], file)
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return packages
+}
+
+func listImports(files []*ast.File) []string {
+	var paths []string
+	for _, file := range files {
+		for _, spec := range file.Imports {
+			paths = append(paths, strings.Trim(spec.Path.Value, `"`))
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+func findLayer(name string) int {
+	for ; name != "."; name = filepath.Dir(name) {
+		if index := slices.IndexFunc(layers, func(layer []string) bool { return slices.Contains(layer, name) }); index >= 0 {
+			return index
+		}
+	}
+	return -1
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for name, files := range parsePackages(t) {
+		if findLayer(name) < 0 {
+			t.Errorf("package %s is in no layer", name)
+			continue
+		}
+		for _, path := range listImports(files) {
+			if imported, isInternal := strings.CutPrefix(path, internalPrefix); isInternal && findLayer(imported) > findLayer(name) {
+				t.Errorf("%s imports %s, which is in a higher layer", name, imported)
+			}
+		}
+	}
+}
+
+func TestStateMachinesAreDeterministic(t *testing.T) {
+	forbiddenImports := []string{"net", "net/http", "os", "os/exec", "syscall", "crypto/rand", "math/rand", "golang.org/x/sys/unix"}
+	clockFunctions := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "Tick", "NewTimer", "NewTicker"}
+	packages := parsePackages(t)
+	for _, name := range deterministicPackages {
+		if len(packages[name]) == 0 {
+			t.Errorf("package %s does not exist", name)
+		}
+		for _, path := range listImports(packages[name]) {
+			if slices.Contains(forbiddenImports, path) || path == internalPrefix+"driver" || path == internalPrefix+"store" {
+				t.Errorf("%s imports %s", name, path)
+			}
+		}
+		for _, file := range packages[name] {
+			for syntax := range ast.Preorder(file) {
+				switch syntax := syntax.(type) {
+				case *ast.GoStmt:
+					t.Errorf("%s starts a goroutine", name)
+				case *ast.SelectorExpr:
+					if qualifier, isIdentifier := syntax.X.(*ast.Ident); isIdentifier && qualifier.Name == "time" && slices.Contains(clockFunctions, syntax.Sel.Name) {
+						t.Errorf("%s calls time.%s", name, syntax.Sel.Name)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestCheckerSharesNoProtocolLogic(t *testing.T) {
+	packages := parsePackages(t)
+	if len(packages["lab/check"]) == 0 {
+		t.Fatal("package lab/check does not exist")
+	}
+	// The plan and the topology are the checker's ground truth. They import the nodes' configuration
+	// and the hash of the LAG to generate the load, so the search stops at them.
+	groundTruth := []string{"lab/plan", "lab/topology", "lab/scenario"}
+	reached := []string{"lab/check"}
+	for index := 0; index < len(reached); index++ {
+		for _, path := range listImports(packages[reached[index]]) {
+			imported, isInternal := strings.CutPrefix(path, internalPrefix)
+			if slices.Contains(protocolPackages, imported) {
+				t.Errorf("the checker imports %s through %s", imported, reached[index])
+			} else if isInternal && !slices.Contains(reached, imported) && !slices.Contains(groundTruth, imported) {
+				reached = append(reached, imported)
+			}
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+)
+
+// RunSwitch runs an edge switch until ctx is canceled.
+func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger) (err error) {
+	process, err := openProcess(settings.Process, admin.RoleSwitch, settings.RouterID, logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, process.close()) }()
+	machine := edge.New(settings, process.getEnvironment())
+
+	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
+		detail := machine.GetStatus(now)
+		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
+	})
+	process.handleInspection(machine)
+
+	// The switch is drained while either the operator or a lab's fault asks for it.
+	var isDrainedByOperator, isDrainedByFault bool
+	handleCommand(process, admin.SetDrain, func(now fabric.Instant, request admin.DrainRequest) error {
+		isDrainedByOperator = request.IsDrained
+		machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)
+		return nil
+	})
+	return process.runMachine(ctx, machine, conditions.Callbacks{
+		SetCarrier: func(now fabric.Instant, link conditions.Link, isUp bool) { machine.SetCarrier(now, link.Rack, isUp) },
+		SetDrained: func(now fabric.Instant, isDrained bool) {
+			isDrainedByFault = isDrained
+			machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)
+		},
+	})
+}
