@@ -55,14 +55,18 @@ func (s *Segment) getBucketIndex(hash uint64) int { return int(hash >> (hashBits
 func (s *Segment) search(hash uint64) (b *bucket, index int, isFound bool) {
 	b = &s.buckets[s.getBucketIndex(hash)]
 	entries := b.entries
-	if len(entries) == 0 || entries[len(entries)-1].getHash() < hash {
-		return b, len(entries), false
+	// A copy in hash order appends to buckets that Reserve left mostly empty. In any other bucket
+	// this test would cost a cache miss.
+	if size := len(entries); size == 0 || cap(entries)-size > size/4 && entries[size-1].getHash() < hash {
+		return b, size, false
 	}
 	// Hashes are uniform, so interpolation lands within a few entries.
 	fraction := hash << s.bits & hashMask >> 24
 	index = int(fraction * uint64(len(entries)) >> 24)
 	for entries[index].getHash() < hash {
-		index++
+		if index++; index == len(entries) {
+			return b, index, false
+		}
 	}
 	for index > 0 && entries[index-1].getHash() >= hash {
 		index--
