@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/daemon"
+	"bilvane.example/evpn/internal/lab/runner"
+)
+
+func runCommandLine(line string) (exitCode int, output string) {
+	var buffer bytes.Buffer
+	exitCode = Run(strings.Fields(line), &buffer, &buffer)
+	return exitCode, buffer.String()
+}
+
+func waitForOutput(t *testing.T, line string, expectedCode int, pattern string) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		exitCode, output := runCommandLine(line)
+		if exitCode == expectedCode && regexp.MustCompile(pattern).MatchString(output) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("evpn %s: exit code %d, expected %d and %q in:\n%s", line, exitCode, expectedCode, pattern, output)
+		}
+	}
+}
+
+// writeDocumentedConfigs writes the example files of the documentation to the working directory,
+// on a random loopback address so that concurrent tests do not compete for the ports.
+func writeDocumentedConfigs(t *testing.T) {
+	t.Helper()
+	page, err := os.ReadFile("../../docs/configuration.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(t.TempDir())
+	address := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+	for _, block := range regexp.MustCompile("(?s)```yaml\n# (\\S+)\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		if err := os.WriteFile(block[1], []byte(strings.ReplaceAll(block[2], "127.0.0.1", address)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func startNode[Settings any](
+	t *testing.T, path string, load func(string) (Settings, error), run func(context.Context, Settings, *slog.Logger) error,
+) (stop func()) {
+	t.Helper()
+	settings, err := load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		if err := run(ctx, settings, slog.New(slog.NewTextHandler(t.Output(), nil))); err != nil {
+			t.Errorf("%s: %v", path, err)
+		}
+	})
+	stop = func() {
+		cancel()
+		group.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
+	writeDocumentedConfigs(t)
+	stopReflector := startNode(t, "reflector.yaml", config.LoadReflector, daemon.RunReflector)
+	stopSwitch := startNode(t, "switch.yaml", config.LoadSwitch, daemon.RunSwitch)
+	startNode(t, "rack.yaml", config.LoadRackHost, daemon.RunRackHost)
+
+	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", exitSuccess, `192\.168\.0\.10`)
+	waitForOutput(t, "show mac 0200.0000.000B --vni 100 --admin switch.sock", exitSuccess, `192\.168\.0\.11`)
+	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 101 --admin switch.sock", exitFailure, "no node has")
+	waitForOutput(t, "show status --admin switch.sock", exitSuccess, `\nsettled: true\naddresses: 2\n`)
+	waitForOutput(t, "show peers --admin switch.sock", exitSuccess, `10\.255\.0\.1`)
+	waitForOutput(t, "show es --rack 2 --admin switch.sock", exitSuccess, `^RACK.*\n2 .*\n$`)
+	waitForOutput(t, "show es --rack 3 --admin reflector.sock", exitFailure, "no Ethernet segment")
+
+	_, output := runCommandLine("show status --json --admin reflector.sock")
+	var answers []nodeAnswer[admin.Status]
+	if err := json.Unmarshal([]byte(output), &answers); err != nil || len(answers) != 1 || answers[0].Result.AddressCount != 2 {
+		t.Errorf("show status --json printed %s (%v)", output, err)
+	}
+
+	client := admin.NewClient("switch.sock")
+	if err := client.WriteCheckpoint(t.Context()); err == nil {
+		t.Error("a node outside a lab served a lab operation")
+	}
+	if err := client.SetDrained(t.Context(), true); err != nil {
+		t.Fatal(err)
+	}
+	waitForOutput(t, "show links --admin rack.sock", exitSuccess, "standby")
+
+	stopSwitch()
+	stopReflector()
+	startNode(t, "reflector.yaml", config.LoadReflector, daemon.RunReflector)
+	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", exitSuccess, `192\.168\.0\.10`)
+}
+
+func TestInvalidCommandLineNamesItsCause(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv(runner.CurrentLabVariable, filepath.Join(t.TempDir(), "current"))
+	const reflector = "reflector --asn 1 --data-dir data "
+	for line, expected := range map[string]string{
+		"switch":                            `"config" not set`,
+		"rack --config missing.yaml":        "missing.yaml: no such file",
+		"reflector":                         "expected --config, or",
+		reflector + "--config f.yaml":       "[asn config] were all set",
+		reflector + "--router-id 127.0.0.1": "--router-id: 127.0.0.1 is not a valid router ID",
+		reflector + "--router-id 10.0.0.1":  "--allow: required",
+		reflector + "--allow 10.0.0.1":      "--allow: invalid prefix",
+		"show routes":                       `unknown command "routes"`,
+		"show status":                       "no lab is running",
+		"show status --admin missing.sock":  "missing.sock",
+		"show mac 02:00":                    "invalid MAC address",
+		"show mac 020000000001 --admin a":   "--vni: expected",
+	} {
+		if exitCode, output := runCommandLine(line); exitCode != exitCouldNotRun || !strings.Contains(output, expected) {
+			t.Errorf("evpn %s: exit code %d and %q, expected %d and %q", line, exitCode, output, exitCouldNotRun, expected)
+		}
+	}
+}
