@@ -19,3 +19,7 @@ collections are cheap. An idle process keeps the garbage of a bulk transfer unti
 later, so each collection that finds 4 MB of growth arms a one-shot timer of 1 to 4 s that calls
 `debug.FreeOSMemory`. The jitter keeps 1,500 processes from doing it together. A periodic timer would wake idle
 switches. These settings are reasoned, and were not measured one by one.
+
+**Result**, one run of `evpn lab up` with 8 switches, 120 racks, 718,000 managed VMs and `import: all`, 5 s after
+convergence: switches have an RSS of 48 to 53 MB, of which 28 to 33 MB is anonymous, after peaks of 109 to 169 MB.
+Each of these switches learned far more local VMs than one of the reference fabric does. Reflectors have 87 to 88 MB.
