@@ -21,7 +21,7 @@ import (
 const description = `Drive route reflectors through a load, moves and a storm with plain iBGP clients, and verify
 every client's table. Reflectors run one at a time, alternately if --runs is above 1.
 
-A REFLECTOR is evpn, frr, gobgp or bird (2.17 or later), which is started on a free port;
+A REFLECTOR is evpn, frr, gobgp, bird2 or bird3 (with EVPN), which is started on a free port;
 KIND=PROGRAM to give the program's path; or the loopback IP:PORT of one that is running. That one
 must be in AS 65000 and accept reflector clients from 127.1.0.1 upward.`
 

@@ -17,7 +17,10 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-const reflectorRouterID = "10.0.0.1"
+const (
+	reflectorRouterID = "10.0.0.1"
+	bgpdPath          = "/usr/lib/frr/bgpd"
+)
 
 // Reflector is a reflector under test. One that is already running needs only the exported fields.
 type Reflector struct {
@@ -41,18 +44,19 @@ type launcher struct {
 
 var launchers = map[string]launcher{
 	"evpn":  {"evpn", configureEVPN},
-	"frr":   {"/usr/lib/frr/bgpd", configureFRR},
+	"frr":   {bgpdPath, configureFRR},
 	"gobgp": {"gobgpd", configureGoBGP},
-	"bird":  {"bird", configureBIRD},
+	"bird2": {"bird", configureBIRD2},
+	"bird3": {"bird", configureBIRD3},
 }
 
-// StartReflector starts "KIND" or "KIND=PROGRAM" on a free loopback port. KIND is evpn, frr, gobgp
-// or bird. cpuList, unless empty, confines it as taskset does.
+// StartReflector starts "KIND" or "KIND=PROGRAM" on a free loopback port. KIND is evpn, frr, gobgp,
+// bird2 or bird3. cpuList, unless empty, confines it as taskset does.
 func StartReflector(specification string, clientCount int, cpuList string) (*Reflector, error) {
 	kind, program, _ := strings.Cut(specification, "=")
 	starter, isKnown := launchers[kind]
 	if !isKnown {
-		return nil, fmt.Errorf("reflector kind is %q, expected evpn, frr, gobgp or bird", kind)
+		return nil, fmt.Errorf("reflector kind is %q, expected evpn, frr, gobgp, bird2 or bird3", kind)
 	}
 	program, err := exec.LookPath(cmp.Or(program, starter.defaultProgram))
 	if err != nil {
@@ -179,8 +183,13 @@ func configureFRR(directory string, address netip.AddrPort, clientCount int) (st
   neighbor clients route-reflector-client
  exit-address-family
 `, asn, reflectorRouterID, formatNeighbors(" neighbor %s peer-group clients\n", clientCount))
-	return config, []string{
-		"--no_zebra", "--no_kernel", "--skip_runas", "--listenon", address.Addr().String(), "--bgp_port", strconv.Itoa(int(address.Port())),
+	return config, listFRRArguments(directory, address.Addr().String(), address.Port())
+}
+
+// listFRRArguments runs bgpd alone and unprivileged. Port zero disables its listener.
+func listFRRArguments(directory, listenIP string, port uint16) []string {
+	return []string{
+		"--no_zebra", "--no_kernel", "--skip_runas", "--listenon", listenIP, "--bgp_port", strconv.Itoa(int(port)),
 		"--vty_port", "0", "--vty_socket", directory, "--pid_file", filepath.Join(directory, "pid"),
 		"--config_file", filepath.Join(directory, "config"), "--log", "stdout",
 	}
@@ -195,16 +204,21 @@ func configureGoBGP(directory string, address netip.AddrPort, clientCount int) (
     graceful-restart: {config: {enabled: true, restart-time: 120}}
     afi-safis: [{config: {afi-safi-name: l2vpn-evpn}, mp-graceful-restart: {config: {enabled: true}}}]
 `, clientCount)
-	return config, []string{
+	return config, listGoBGPArguments(directory)
+}
+
+// listGoBGPArguments moves the API to a Unix socket, and the metrics listener to a free loopback port.
+func listGoBGPArguments(directory string) []string {
+	return []string{
 		"--config-type", "yaml", "--config-file", filepath.Join(directory, "config"), "--log-level", "warn",
-		"--api-hosts", "unix://" + filepath.Join(directory, "api"), "--pprof-disable", "--metrics-path", "",
+		"--api-hosts", "unix://" + filepath.Join(directory, "api"), "--pprof-disable", "--pprof-host", "127.0.0.1:0",
 	}
 }
 
-func configureBIRD(directory string, address netip.AddrPort, clientCount int) (string, []string) {
+func configureBIRD2(directory string, address netip.AddrPort, clientCount int) (string, []string) {
 	config := fmt.Sprintf(`log stderr { warning, error, fatal };
 router id %s;
-evpn table routes;
+evpn table reflected;
 protocol device {}
 template bgp clients {
   local %s port %d as %d;
@@ -214,4 +228,10 @@ template bgp clients {
 `, reflectorRouterID, address.Addr(), address.Port(), asn)
 	config += formatNeighbors("protocol bgp from clients { neighbor %s internal; }\n", clientCount)
 	return config, []string{"-f", "-c", filepath.Join(directory, "config"), "-s", filepath.Join(directory, "control")}
+}
+
+// configureBIRD3 allows as many threads as the driver of this module has writers.
+func configureBIRD3(directory string, address netip.AddrPort, clientCount int) (string, []string) {
+	config, arguments := configureBIRD2(directory, address, clientCount)
+	return "thread group worker { threads 8; default; };\n" + config, arguments
 }
