@@ -28,6 +28,14 @@ func (p *peer) isStandard() bool { return p.id != 0 && p.Peer().Capability == ni
 
 func (r *Reflector) addStandardPeer(now fabric.Instant, p *peer) {
 	description := rib.Peer{Connection: p.Connection, RouterID: p.id, Address: p.remote.IP, Capabilities: p.Peer().Standard}
+	for _, filter := range r.config.Filters {
+		if filter.RouterID == p.id {
+			description.RouteTargets = make([]bgp.ExtendedCommunity, len(filter.RouteTargets))
+			for index, target := range filter.RouteTargets {
+				description.RouteTargets[index] = bgp.ExtendedCommunity(target)
+			}
+		}
+	}
 	p.standardSince = now
 	if err := r.standard.AddPeer(now, description); err != nil {
 		notification, _ := errors.AsType[*bgp.Notification](err)

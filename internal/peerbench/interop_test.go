@@ -1,0 +1,141 @@
+package peerbench
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"bilvane.example/evpn/internal/config"
+)
+
+func requirePrograms(t *testing.T, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") == "" {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+}
+
+// speaker is a third-party BGP daemon, and the command line prefix of its control program.
+type speaker struct {
+	process *Reflector
+	control []string
+}
+
+func startSpeaker(t *testing.T, directory, configText, program string, arguments, control []string) *speaker {
+	t.Helper()
+	process := &Reflector{directory: directory, exited: make(chan struct{})}
+	if err := process.startProcess(configText, program, arguments); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if log, _ := os.ReadFile(filepath.Join(directory, "log")); t.Failed() {
+			t.Logf("%s logged:\n%s", program, log)
+		}
+		if err := process.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	return &speaker{process: process, control: control}
+}
+
+// waitForOutput repeats a control command until it succeeds and prints every text of present and
+// none of absent.
+func (daemon *speaker) waitForOutput(t *testing.T, command string, present []string, absent ...string) {
+	t.Helper()
+	arguments := strings.Fields(command)
+	if daemon.control[0] == "vtysh" {
+		arguments = []string{command}
+	}
+	waitUntil(t, fmt.Sprintf("%q prints %q and not %q", command, present, absent), func() (string, bool) {
+		output, err := exec.CommandContext(t.Context(), daemon.control[0], slices.Concat(daemon.control[1:], arguments)...).CombinedOutput()
+		isPrinted := func(text string) bool { return strings.Contains(string(output), text) }
+		isMissing := func(text string) bool { return !isPrinted(text) }
+		return string(output), err == nil && !slices.ContainsFunc(present, isMissing) && !slices.ContainsFunc(absent, isPrinted)
+	})
+}
+
+func startFRRClient(t *testing.T, reflector *Reflector) *speaker {
+	directory := t.TempDir()
+	configText := fmt.Sprintf(`router bgp 65000
+ bgp router-id 10.2.0.1
+ no bgp default ipv4-unicast
+ no bgp network import-check
+ bgp graceful-restart
+ neighbor 127.0.0.1 remote-as 65000
+ neighbor 127.0.0.1 port %d
+ neighbor 127.0.0.1 update-source 127.2.0.1
+ neighbor 127.0.0.1 timers connect 1
+ address-family l2vpn evpn
+  neighbor 127.0.0.1 activate
+  network 10.77.0.0/24 rd 10.2.0.1:1 ethtag 0 label 100 esi 00:00:00:00:00:00:00:00:00:00 gwip 10.77.0.1 routermac 02:00:00:00:00:77
+ exit-address-family
+`, reflector.Address.Port())
+	return startSpeaker(t, directory, configText, bgpdPath, listFRRArguments(directory, "127.2.0.1", 0),
+		[]string{"vtysh", "--vty_socket", directory, "--config_dir", directory, "--daemon", "bgpd", "--command"})
+}
+
+// startGoBGPClient starts a client that uses RT constraint if hasConstraint is set.
+func startGoBGPClient(t *testing.T, reflector *Reflector, index int, hasConstraint bool) *speaker {
+	directory, families := t.TempDir(), "{config: {afi-safi-name: l2vpn-evpn}, mp-graceful-restart: {config: {enabled: true}}}"
+	if hasConstraint {
+		families += ", {config: {afi-safi-name: rtc}}"
+	}
+	configText := fmt.Sprintf(`global:
+  config: {as: 65000, router-id: 10.2.0.%[1]d, port: -1}
+neighbors:
+  - config: {neighbor-address: 127.0.0.1, peer-as: 65000}
+    transport: {config: {local-address: 127.2.0.%[1]d, remote-port: %[2]d}}
+    timers: {config: {connect-retry: 1}}
+    graceful-restart: {config: {enabled: true, restart-time: 120}}
+    afi-safis: [%[3]s]
+`, index, reflector.Address.Port(), families)
+	return startSpeaker(t, directory, configText, "gobgpd", listGoBGPArguments(directory),
+		[]string{"gobgp", "--target", "unix://" + filepath.Join(directory, "api")})
+}
+
+func TestFRRAndGoBGPAsClients(t *testing.T) {
+	requirePrograms(t, bgpdPath, "vtysh", "gobgpd", "gobgp")
+	const (
+		showFRR, showGoBGP = "show bgp l2vpn evpn", "global rib -a evpn"
+		esi, suffix        = " esi ARBITRARY 00:00:00:00:00:00:00:00:09 ", " rd 10.2.0.2:1 encap vxlan nexthop 10.2.0.2 rt 65000:"
+		firstMAC, otherMAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
+	)
+	reflector := startOwnReflector(t, config.Reflector{})
+	frr, origin, constrained := startFRRClient(t, reflector), startGoBGPClient(t, reflector, 2, false), startGoBGPClient(t, reflector, 3, true)
+	routes := []string{
+		"a-d" + esi + "etag 4294967295 label 0" + suffix + "1",
+		"macadv " + firstMAC + " 10.5.0.1 etag 0 label 1" + suffix + "1",
+		"macadv " + otherMAC + " 2001:db8::2 etag 0 label 2" + suffix + "2",
+		"multicast 10.2.0.2 etag 0 pmsi ingress-repl 1 10.2.0.2" + suffix + "1",
+		"esi 10.2.0.2" + esi + suffix + "1",
+		"prefix 10.6.0.0/24 gw 10.5.0.1 etag 0 label 1" + suffix + "1",
+	}
+	for _, route := range routes {
+		origin.waitForOutput(t, showGoBGP+" add "+route, nil)
+	}
+	frr.waitForOutput(t, showFRR, []string{"[1]:[", firstMAC, otherMAC, "[3]:[0]:[32]:[10.2.0.2]", "[4]:[00:", "[5]:[0]:[24]:[10.6.0.0]"})
+	origin.waitForOutput(t, showGoBGP, []string{"10.77.0.0/24", "Originator: 10.2.0.1", "ClusterList: [10.0.0.1]"})
+
+	constrained.waitForOutput(t, "vrf add tenant rd 10.2.0.3:1 rt import 65000:2", nil)
+	constrained.waitForOutput(t, showGoBGP, []string{otherMAC}, firstMAC)
+
+	origin.waitForOutput(t, showGoBGP+" del "+routes[2], nil)
+	frr.waitForOutput(t, showFRR, []string{firstMAC}, otherMAC)
+	constrained.waitForOutput(t, showGoBGP, nil, otherMAC)
+
+	// The routes of a killed client are retained until it has restarted and sent End-of-RIB.
+	if err := origin.process.command.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	<-origin.process.exited
+	constrained.waitForOutput(t, "vrf add other rd 10.2.0.3:2 rt import 65000:1", nil)
+	constrained.waitForOutput(t, showGoBGP, []string{firstMAC})
+	startGoBGPClient(t, reflector, 2, false)
+	frr.waitForOutput(t, showFRR, []string{"10.77.0.0"}, firstMAC)
+}
