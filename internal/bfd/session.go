@@ -39,6 +39,7 @@ const (
 // also calls AppendPacket for a link without carrier, and discards the result.
 type Session struct {
 	interval       time.Duration
+	extraInterval  time.Duration
 	remoteMinRX    time.Duration
 	periodicSentAt fabric.Instant
 	// expiresAt is zero while the peer is not heard.
@@ -101,8 +102,14 @@ func (session *Session) Reset() Transition {
 	return session.goDown(PathDown, Failed)
 }
 
-// Extend postpones detection to until, if that is later. The owner calls it after its own process
-// was stalled, because the peer's silence may then be a local effect.
+// Allow applies the result of StallDetector.Measure. The slack is also advertised, as a longer
+// Desired Min TX Interval, so that the peer waits as long. The real transmit rate stays.
+func (session *Session) Allow(allowance Allowance) {
+	session.extraInterval = allowance.Slack / DetectMultiplier
+	session.Extend(allowance.Until)
+}
+
+// Extend postpones detection to until, if that is later.
 func (session *Session) Extend(until fabric.Instant) {
 	if session.expiresAt != 0 {
 		session.expiresAt = max(session.expiresAt, until)
@@ -120,7 +127,7 @@ func (session *Session) Receive(now fabric.Instant, packet *Packet) Transition {
 	session.remoteDiagnostic = packet.Diagnostic
 	session.remoteMinRX = packet.RequiredMinRX
 	session.isRemoteDemand = packet.IsDemand
-	session.expiresAt = now.Add(time.Duration(packet.DetectMultiplier) * max(session.interval, packet.DesiredMinTX))
+	session.expiresAt = now.Add(time.Duration(packet.DetectMultiplier) * max(session.interval+session.extraInterval, packet.DesiredMinTX))
 	if session.state == AdminDown {
 		return Unchanged
 	}
@@ -163,7 +170,7 @@ func (session *Session) AppendPacket(now fabric.Instant, buffer []byte) []byte {
 		DetectMultiplier:  DetectMultiplier,
 		MyDiscriminator:   session.discriminator,
 		YourDiscriminator: session.remoteDiscriminator,
-		DesiredMinTX:      session.interval,
+		DesiredMinTX:      session.interval + session.extraInterval,
 		RequiredMinRX:     session.interval,
 	}
 	if session.state >= Init {

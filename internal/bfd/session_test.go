@@ -162,16 +162,37 @@ func TestStallPostponesDetectionOnce(t *testing.T) {
 	session := newUpPair(t).sessions[0]
 	var detector StallDetector
 	deadline := detector.RecordDeadline(start, session.GetDeadline())
-	if extension := detector.GetExtension(deadline.Add(time.Millisecond), interval); extension != 0 {
+	if extension := detector.Measure(deadline.Add(time.Millisecond), interval).Until; extension != 0 {
 		t.Errorf("a lateness of 1 ms gave the extension %d", extension)
 	}
 	resumedAt := deadline.Add(time.Second)
 	if actual := detector.GetLateness(resumedAt); actual != time.Second {
 		t.Errorf("lateness %v, expected 1s", actual)
 	}
-	session.Extend(detector.GetExtension(resumedAt, interval))
+	session.Allow(detector.Measure(resumedAt, interval))
 	if session.Expire(resumedAt.Add(3*interval-1)) != Unchanged || session.Expire(resumedAt.Add(3*interval)) != Failed {
 		t.Error("expected expiry one detection time after the stall")
+	}
+}
+
+func TestOnlyRecurringLatenessGivesSlack(t *testing.T) {
+	var detector StallDetector
+	now := start
+	runLate := func(count int, lateness time.Duration) (allowance Allowance) {
+		for range count {
+			now = detector.RecordDeadline(now, now.Add(interval)).Add(lateness)
+			allowance = detector.Measure(now, interval)
+		}
+		return allowance
+	}
+	if slack := runLate(1, time.Minute).Slack; slack != 0 {
+		t.Errorf("one stall gave a slack of %v", slack)
+	}
+	if slack := runLate(20, 2*interval).Slack; slack < 6*interval {
+		t.Errorf("a recurring lateness of %v gave a slack of only %v", 2*interval, slack)
+	}
+	if slack := runLate(20, 0).Slack; slack != 0 {
+		t.Errorf("the slack is still %v after the overload", slack)
 	}
 }
 

@@ -6,10 +6,29 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
+const (
+	// smoothingWindows is the time constant of the mean lateness, in intervals.
+	smoothingWindows = 8
+	// slackFactor converts the mean lateness in excess of what is tolerated into detection time.
+	slackFactor = 12
+)
+
+// Allowance is the extra time that peers get because the local host is slow.
+type Allowance struct {
+	// Until postpones every detection after a stall, during which the peers may have stalled too.
+	Until fabric.Instant
+	// Slack lengthens the detection time, at both ends, while the host is overloaded. Without it a
+	// false detection causes a resynchronization, whose load causes more false detections.
+	Slack time.Duration
+}
+
 // StallDetector measures how long a process ran past its own deadline, because it was paused or
 // not scheduled. The zero value is ready for use.
 type StallDetector struct {
 	expectedAt fabric.Instant
+	// meanLateness averages the worst lateness of each interval. worstLateness is this interval's.
+	windowEnd                   fabric.Instant
+	meanLateness, worstLateness time.Duration
 }
 
 // RecordDeadline stores the deadline that the Advance at now returns, and returns it.
@@ -26,13 +45,17 @@ func (detector *StallDetector) GetLateness(now fabric.Instant) time.Duration {
 	return max(now.Sub(detector.expectedAt), 0)
 }
 
-// GetExtension returns the argument for Session.Extend at now, for sessions with this interval.
-// It is zero, which extends nothing, unless the lateness reaches half an interval. The peers may
-// have been stalled too, so they get the same time again, up to one detection time.
-func (detector *StallDetector) GetExtension(now fabric.Instant, interval time.Duration) fabric.Instant {
-	lateness := detector.GetLateness(now)
-	if lateness < interval/2 {
-		return 0
+// Measure returns the allowance at the start of an Advance, for sessions with this interval.
+// One stall, however long, gives no slack; only lateness that recurs does.
+func (detector *StallDetector) Measure(now fabric.Instant, interval time.Duration) (allowance Allowance) {
+	lateness := min(detector.GetLateness(now), DetectMultiplier*interval)
+	if detector.worstLateness = max(detector.worstLateness, lateness); now >= detector.windowEnd {
+		detector.meanLateness += (detector.worstLateness - detector.meanLateness) / smoothingWindows
+		detector.windowEnd, detector.worstLateness = now.Add(interval*3/4), 0
 	}
-	return now.Add(min(lateness, DetectMultiplier*interval))
+	if lateness >= interval/2 {
+		allowance.Until = now.Add(lateness)
+	}
+	allowance.Slack = slackFactor * max(0, detector.meanLateness-DetectMultiplier*interval/smoothingWindows)
+	return allowance
 }

@@ -115,18 +115,18 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	}
 }
 
-func (s *Switch) advanceEchoes(now, extension fabric.Instant) fabric.Instant {
+func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	deadline := fabric.Never
 	// The loop may append to watched.
 	for index := 0; index < len(s.echo.watched); index++ {
-		deadline = min(deadline, s.watchTunnel(now, extension, s.echo.watched[index]))
+		deadline = min(deadline, s.watchTunnel(now, allowance, s.echo.watched[index]))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
-	return min(deadline, s.watchIsolation(now, extension))
+	return min(deadline, s.watchIsolation(now, allowance))
 }
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
-func (s *Switch) watchTunnel(now, extension fabric.Instant, r *remote) fabric.Instant {
+func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *remote) fabric.Instant {
 	t, interval := &r.tunnel, s.config.BFDInterval
 	if t.isFailed || t.unansweredAt == 0 {
 		lifetime := proofLifetime
@@ -142,11 +142,11 @@ func (s *Switch) watchTunnel(now, extension fabric.Instant, r *remote) fabric.In
 		}
 		return fabric.Never
 	}
-	overdueAt := t.unansweredAt.Add(s.getRoundTrip(r) + interval)
+	overdueAt := t.unansweredAt.Add(s.getRoundTrip(r) + interval + allowance.Slack)
 	if now < overdueAt {
 		return fabric.Never
 	}
-	failsAt := max(overdueAt.Add(interval*3/2), extension)
+	failsAt := max(overdueAt.Add(interval*3/2), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		t.isFailed, t.isVerified = true, false
 		s.counters.TunnelFailures++
@@ -172,7 +172,7 @@ func (s *Switch) watchTunnel(now, extension fabric.Instant, r *remote) fabric.In
 
 // watchIsolation asks a few witnesses when no switch has answered, and concludes from their silence
 // that the fault is this switch's own.
-func (s *Switch) watchIsolation(now, extension fabric.Instant) fabric.Instant {
+func (s *Switch) watchIsolation(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	e, interval := &s.echo, s.config.BFDInterval
 	if now >= e.backgroundAt {
 		e.backgroundAt = now.Add(witnessIntervals * interval)
@@ -182,7 +182,7 @@ func (s *Switch) watchIsolation(now, extension fabric.Instant) fabric.Instant {
 			s.expectReply(now.Add(e.defaultRoundTrip + 2*interval))
 		}
 	}
-	if e.silentAt == 0 || now < e.silentAt && e.witnessRound == 0 {
+	if e.silentAt == 0 || now < e.silentAt.Add(allowance.Slack) && e.witnessRound == 0 {
 		return fabric.Never
 	}
 	if now < e.silentAt {
@@ -200,8 +200,8 @@ func (s *Switch) watchIsolation(now, extension fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	e.witnessRound++
-	e.isIsolated = e.isIsolated || e.witnessRound >= bfd.DetectMultiplier && now >= extension
-	e.silentAt = now.Add(interval)
+	e.isIsolated = e.isIsolated || e.witnessRound >= bfd.DetectMultiplier && now >= allowance.Until
+	e.silentAt = now.Add(interval + allowance.Slack)
 	return e.silentAt
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -101,14 +102,14 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 	s.selectFeeds(now)
 }
 
-func (s *Switch) runFeedTimers(now, extension fabric.Instant, isInPhase bool) fabric.Instant {
+func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) fabric.Instant {
 	deadline := fabric.Never
 	for _, f := range s.feeds {
 		if f.connection == nil {
-			f.dialer.Advance(now, s.network, f.Address)
+			f.dialer.Advance(now, s.network, f.Address, allowance.Slack)
 			continue
 		}
-		next, err := f.connection.RunTimers(now, extension, isInPhase)
+		next, err := f.connection.RunTimers(now, allowance, isInPhase)
 		if err != nil {
 			s.closeFeed(now, f, err)
 			continue

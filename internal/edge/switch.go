@@ -185,7 +185,7 @@ func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID,
 func (s *Switch) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
 	for _, f := range s.feeds {
 		if f.connection != nil && f.connection.Connection == connection {
-			s.checkError(now, f, f.connection.Receive(now, data, f))
+			s.checkError(now, f, f.connection.ReceiveStream(now, data, f))
 		}
 	}
 }
@@ -202,11 +202,11 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 // Advance implements node.Machine. BFD wakes the switch once per interval, so timers that tolerate
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
-	extension := s.stall.GetExtension(now, s.config.BFDInterval)
-	isInPhase := s.expireLinks(now, extension)
-	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, extension, isInPhase))
+	allowance := s.stall.Measure(now, s.config.BFDInterval)
+	isInPhase := s.expireLinks(now, allowance)
+	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
 	s.advanceSync(now)
-	deadline = min(deadline, s.advanceEchoes(now, extension), s.releaseHeld(now))
+	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now))
 	deadline = min(deadline, s.signalLinks(now))
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))

@@ -22,15 +22,15 @@ type Dialer struct {
 }
 
 // Advance dials or gives up if it is time to, and returns the next deadline. The owner calls it
-// while it has no connection to the peer.
-func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint) fabric.Instant {
-	if now >= d.deadline {
+// while it has no connection to the peer. slack slows it down on an overloaded host.
+func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, slack time.Duration) fabric.Instant {
+	if now >= d.deadline.Add(slack) {
 		if d.pending != 0 {
 			network.Close(d.pending)
 		}
 		d.pending, d.deadline = network.Dial(peer), now.Add(dialTimeout)
 	}
-	return d.deadline
+	return d.deadline.Add(slack)
 }
 
 // Finish reports whether connection, which has connected or failed, is this dialer's attempt.

@@ -32,6 +32,7 @@ type Peering struct {
 
 	network     node.Network
 	bfd         bfd.Session
+	interval    time.Duration
 	isBFDActive bool
 	hasBeenUp   bool
 	clockPoller clock.Poller
@@ -46,12 +47,19 @@ func New(config session.Config, network node.Network, connection node.Connection
 // Start begins BFD with the fabric peer at endpoint, once the BGP session is established.
 // seed makes the discriminator differ from that of an earlier process at the same endpoint.
 func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval time.Duration, seed uint64) {
-	p.Endpoint, p.EstablishedAt = endpoint, now
+	p.Endpoint, p.EstablishedAt, p.interval = endpoint, now, interval
 	p.bfd = bfd.NewSession(bfd.Discriminator(seed+uint64(p.Connection))|1<<31, interval)
 }
 
 // IsStarted reports whether Start was called.
 func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
+
+// ReceiveStream processes the next bytes of the connection. They show that the peer is alive as well
+// as BFD does. An error has closed the connection.
+func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session.Handler) error {
+	p.bfd.Extend(now.Add(bfd.DetectMultiplier * p.interval))
+	return p.Receive(now, data, handler)
+}
 
 // ReceiveBFD applies a control packet of the peer. An error has closed the connection.
 func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet) error {
@@ -78,19 +86,19 @@ func (p *Peering) Fail(code bgp.ErrorCode, format string, arguments ...any) erro
 	return notification
 }
 
-// RunTimers returns the next deadline. Detection is postponed to extension. The first BFD packet
+// RunTimers returns the next deadline. The first BFD packet
 // waits for isInPhase, so that a node can send all of its packets in one wake-up. An error has
 // closed the connection.
-func (p *Peering) RunTimers(now, extension fabric.Instant, isInPhase bool) (fabric.Instant, error) {
+func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) (fabric.Instant, error) {
 	deadline, err := p.Advance(now)
 	if p.isBFDActive = p.isBFDActive || isInPhase && p.IsStarted(); err != nil || !p.isBFDActive {
 		return deadline, err
 	}
-	p.bfd.Extend(extension)
+	p.bfd.Allow(allowance)
 	if err := p.applyTransition(p.bfd.Expire(now)); err != nil {
 		return deadline, err
 	}
-	if !p.hasBeenUp && now.Sub(p.EstablishedAt) > OpenTimeout && extension < now {
+	if !p.hasBeenUp && now.Sub(p.EstablishedAt) > OpenTimeout+allowance.Slack && allowance.Until < now {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD did not come up in %v", OpenTimeout)
 	}
 	if p.bfd.ShouldSend(now) {

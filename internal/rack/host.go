@@ -112,11 +112,11 @@ func (host *Host) HandleDisconnect(fabric.Instant, node.ConnectionID) {}
 
 // Advance implements node.Machine.
 func (host *Host) Advance(now fabric.Instant) fabric.Instant {
-	extension := host.stall.GetExtension(now, host.bfdInterval)
+	allowance := host.stall.Measure(now, host.bfdInterval)
 	deadline := fabric.Never
 	for index := range host.racks {
 		rack := &host.racks[index]
-		deadline = min(deadline, host.advanceLinks(now, rack, extension))
+		deadline = min(deadline, host.advanceLinks(now, rack, allowance))
 		host.runUrgentTimers(now, rack)
 	}
 	host.runBulkStep(now)

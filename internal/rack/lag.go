@@ -91,11 +91,11 @@ func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, payload []
 }
 
 // advanceLinks runs the BFD sessions of rack, and returns their deadline.
-func (host *Host) advanceLinks(now fabric.Instant, rack *rack, extension fabric.Instant) fabric.Instant {
+func (host *Host) advanceLinks(now fabric.Instant, rack *rack, allowance bfd.Allowance) fabric.Instant {
 	deadline := fabric.Never
 	for index := range rack.links {
 		link := &rack.links[index]
-		link.session.Extend(extension)
+		link.session.Allow(allowance)
 		if transition := link.session.Expire(now); transition != bfd.Unchanged {
 			host.applyTransition(now, rack, link, transition)
 		}

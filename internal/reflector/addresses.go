@@ -138,7 +138,7 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 		}
 		r.recordLocation(now, record.Key, previous, record.Location())
 		r.disk.markDirty(s, record.Key)
-		r.distribute(now, s, record, p, message.IsBulk)
+		r.distribute(now, s, record, p, message.IsBulk, previous == fabric.NoRack && !record.IsWithdrawn())
 	}
 }
 

@@ -84,11 +84,12 @@ func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
 	}
 }
 
-// canSendBulk holds back a switch's subscriptions until the table is complete.
-func (r *Reflector) canSendBulk(p *peer) bool {
+// canSendBulk holds back a switch's subscriptions until the table is complete and no storm
+// would make the answers obsolete.
+func (r *Reflector) canSendBulk(now fabric.Instant, p *peer) bool {
 	t := &p.transfers
 	return (t.replay.isRunning || len(t.segments) > 0 || t.isSyncRequested) && !p.isClosed &&
-		(p.neighbor != nil || r.catchUp.isServing) && p.GetBacklog() < bulkWindow
+		(p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now)) && p.GetBacklog() < bulkWindow
 }
 
 // sendBulk serves the peers in turn, and returns now if the budget ended before the work did.
@@ -97,7 +98,7 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 	for idleCount := 0; idleCount < len(r.connections); {
 		r.feed.bulkTurn = (r.feed.bulkTurn + 1) % len(r.connections)
 		p := r.connections[r.feed.bulkTurn]
-		if idleCount++; !r.canSendBulk(p) {
+		if idleCount++; !r.canSendBulk(now, p) {
 			continue
 		}
 		idleCount = 0

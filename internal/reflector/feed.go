@@ -17,9 +17,11 @@ const (
 	// one BFD interval, so a busy switch needs no wake-up of its own for BFD.
 	wakeUpCost      = 400 * time.Microsecond
 	maxMoveInterval = 22 * time.Millisecond
-	// urgentWakeUpCost paces attachment changes in the same way, so that a burst shares one flush.
-	urgentWakeUpCost = 100 * time.Microsecond
-	meshWakeUpCost   = 50 * time.Microsecond
+	// Attachment changes skip that pause, urgentBurst times in a row and then once per
+	// urgentInterval. Beyond that rate they go with the moves.
+	urgentBurst    = 2
+	urgentInterval = 100 * time.Millisecond
+	meshWakeUpCost = 50 * time.Microsecond
 	// relayInterval batches the changes that the mesh has most likely received from their origin.
 	relayInterval = 100 * time.Millisecond
 
@@ -33,7 +35,14 @@ const (
 	changeWindow = 1 << 20
 	// A resynchronization waits until the table changes slowly enough to be followed, or until
 	// maxResyncDelay has passed.
-	maxResyncDelay = 10 * time.Second
+	maxResyncDelay = 20 * time.Second
+
+	// New addresses beyond a burst of stormBurst, or one per stormSpacing, are a storm, as in a cold
+	// start. A switch merges a sorted copy five times faster than single changes, so it gets them by
+	// resynchronization afterwards. Moves flow as usual.
+	stormBurst   = 1 << 15
+	stormSpacing = 200 * time.Microsecond
+	stormLinger  = 400 * time.Millisecond
 )
 
 // queue holds the changes that a peer has not been sent yet.
@@ -55,15 +64,48 @@ type feed struct {
 	slots  []*peer
 	byRack map[fabric.RackID][]*peer
 	// wildcards has the bit of each switch that imports every tenant segment.
-	wildcards []uint64
-	// The earliest instants of the next flush of each class.
-	urgentAt, movesAt, meshAt fabric.Instant
+	wildcards                []uint64
+	clientPacing, meshPacing pacing
+	// slack is the host's overload, which lengthens every pause.
+	slack time.Duration
+	// creationsUntil is the token bucket of new addresses, as the instant at which it is full again.
+	creationsUntil, stormStart, stormEnd fabric.Instant
 	// changeCount counts the changes since windowStart. isBusy judges the previous window.
 	windowStart fabric.Instant
 	changeCount int
 	isBusy      bool
+	// isDeferring means that every peer has been marked for resynchronization since the last Advance.
+	isDeferring bool
 	// bulkTurn is the index in Reflector.connections that was last offered bulk data.
 	bulkTurn int
+}
+
+// pacing limits the flushes to one group of peers.
+type pacing struct {
+	movesAt fabric.Instant
+	// urgentUntil is the token bucket of urgent flushes, as the instant at which it is full again.
+	urgentUntil fabric.Instant
+}
+
+func (p *pacing) getUrgentAt() fabric.Instant {
+	return min(p.movesAt, p.urgentUntil.Add(-(urgentBurst-1)*urgentInterval))
+}
+
+// admitCreation reports whether a new address may travel as a change.
+func (f *feed) admitCreation(now fabric.Instant) bool {
+	if f.creationsUntil.Sub(now) < stormBurst*stormSpacing {
+		f.creationsUntil = max(f.creationsUntil, now).Add(stormSpacing)
+		return true
+	}
+	if now >= f.stormEnd {
+		f.stormStart = now
+	}
+	f.stormEnd = now.Add(stormLinger)
+	return false
+}
+
+func (f *feed) isStormy(now fabric.Instant) bool {
+	return now < f.stormEnd && now.Sub(f.stormStart) < maxResyncDelay
 }
 
 func setBit(set *[]uint64, index int, isSet bool) {
@@ -110,8 +152,11 @@ func (f *feed) removeClient(p *peer, addresses *addressTable) {
 }
 
 // distribute queues a change that source caused for every peer that needs it.
-func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk bool) {
-	if r.catchUp.isServing {
+func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk, isNew bool) {
+	isDeferred := r.catchUp.isServing && isNew && !r.feed.admitCreation(now)
+	if isDeferred {
+		r.deferCreation(now)
+	} else if r.catchUp.isServing {
 		r.feed.changeCount++
 		r.recent.add(record, r.clock.Read(now))
 		r.feedSubscribers(now, s, record)
@@ -130,8 +175,21 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 		case p == source:
 		case !isBulk && r.topology.needsRelay(source, p):
 			r.enqueue(now, p, &p.queue.eager, record, maxEagerRecords)
-		case p.queue.overflowedAt == 0:
+		case p.queue.overflowedAt == 0 && !isDeferred:
 			r.enqueue(now, p, &p.queue.relayed, record, maxLazyRecords)
+		}
+	}
+}
+
+// deferCreation makes every peer resynchronize after the storm.
+func (r *Reflector) deferCreation(now fabric.Instant) {
+	if r.feed.isDeferring {
+		return
+	}
+	r.feed.isDeferring = true
+	for _, p := range r.connections {
+		if p.queue.overflowedAt == 0 && p.IsStarted() {
+			p.queue.overflowedAt = now
 		}
 	}
 }
@@ -177,22 +235,23 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	if now.Sub(f.windowStart) >= peering.LazyInterval {
 		f.isBusy, f.changeCount, f.windowStart = f.changeCount > maxLazyRecords/2, 0, now
 	}
-	isUrgentDue := now >= f.urgentAt
-	if isUrgentDue {
+	f.isBusy, f.isDeferring = f.isBusy || now < f.stormEnd, false
+	deadline := r.topologyAt
+	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.isStale) {
 		r.updateTopology(now)
+		r.topologyAt = now.Add(time.Duration(len(r.mesh))*meshWakeUpCost + f.slack/4)
 	}
-	deadline := fabric.Never
-	if r.topology.isLocalStale || r.topology.isStale {
-		deadline = f.urgentAt
+	if !r.topology.isLocalStale && !r.topology.isStale {
+		deadline = fabric.Never
 	}
-	deadline = min(deadline, r.flushGroup(now, r.mesh, &f.meshAt, meshWakeUpCost, isUrgentDue))
-	return min(deadline, r.flushGroup(now, r.clients, &f.movesAt, wakeUpCost, isUrgentDue))
+	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost), r.flushGroup(now, r.clients, &f.clientPacing, wakeUpCost))
 }
 
-// flushGroup flushes the peers that have something due. movesAt is when their eager changes are.
-func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, movesAt *fabric.Instant, cost time.Duration, isUrgentDue bool) fabric.Instant {
-	deadline, isMoveDue := fabric.Never, now >= *movesAt
-	var moveCount, urgentCount time.Duration
+// flushGroup flushes the peers that have something due.
+func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, cost time.Duration) fabric.Instant {
+	isMoveDue, isUrgentDue := now >= pace.movesAt, now >= pace.getUrgentAt()
+	var flushCount time.Duration
+	hasWaitingMoves, hasWaitingUrgent := false, false
 	for _, p := range peers {
 		q := &p.queue
 		isEager := p.isActive || p.neighbor != nil
@@ -200,25 +259,28 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, movesAt *fabri
 		switch {
 		case !hasMoves && !hasUrgent && now < q.lazyAt:
 		case !r.canAcceptChanges(now, p):
-		case hasUrgent && isUrgentDue:
-			urgentCount++
+		case hasUrgent && isUrgentDue || hasMoves && isMoveDue:
+			flushCount++
 			r.flushPeer(now, p)
-		case hasMoves && (isMoveDue || len(q.eager) >= wire.MaxAddressCount):
-			moveCount++
-			r.flushPeer(now, p)
-		case hasUrgent:
-			deadline = min(deadline, r.feed.urgentAt)
-		case hasMoves:
-			deadline = min(deadline, *movesAt)
+		case hasUrgent || hasMoves && len(q.eager) < wire.MaxAddressCount:
+			hasWaitingMoves, hasWaitingUrgent = true, hasWaitingUrgent || hasUrgent
 		default:
 			r.flushPeer(now, p)
 		}
 	}
-	if isMoveDue && moveCount > 0 {
-		*movesAt = now.Add(min(moveCount*cost, maxMoveInterval))
+	if flushCount > 0 {
+		if !isMoveDue {
+			pace.urgentUntil = max(pace.urgentUntil, now).Add(urgentInterval)
+		}
+		pace.movesAt = max(pace.movesAt, now.Add(min(flushCount*cost, maxMoveInterval)+r.feed.slack/4))
 	}
-	r.feed.urgentAt = max(r.feed.urgentAt, now.Add(min(urgentCount*min(cost, urgentWakeUpCost), maxMoveInterval)))
-	return deadline
+	switch {
+	case hasWaitingUrgent:
+		return pace.getUrgentAt()
+	case hasWaitingMoves:
+		return pace.movesAt
+	}
+	return fabric.Never
 }
 
 func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {

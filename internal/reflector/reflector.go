@@ -53,6 +53,8 @@ type Reflector struct {
 	retention      node.Retention
 	// inheritedHorizon is the latest horizon of a reflector whose whole table this one has merged.
 	inheritedHorizon fabric.Timestamp
+	// topologyAt is the earliest next recomputation of topology.
+	topologyAt fabric.Instant
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
 	nextRepairAt fabric.Instant
 	repairCount  int
@@ -106,7 +108,7 @@ func (r *Reflector) HandleConnect(now fabric.Instant, connection node.Connection
 // HandleStream implements node.Machine.
 func (r *Reflector) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
 	if p := r.byConnection[connection]; p != nil {
-		r.checkError(now, p, p.Receive(now, data, p))
+		r.checkError(now, p, p.ReceiveStream(now, data, p))
 	}
 }
 
@@ -132,13 +134,14 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	// The timers without a deadline of their own run at least this often.
 	deadline := now.Add(r.config.BFDInterval)
-	r.catchUp.noteLateness(now, r.stall.GetLateness(now), r.config.BFDInterval)
-	extension := r.stall.GetExtension(now, r.config.BFDInterval)
+	allowance := r.stall.Measure(now, r.config.BFDInterval)
+	r.catchUp.noteLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
+	r.feed.slack = allowance.Slack
 	for _, p := range r.connections {
 		if p.isClosed {
 			continue
 		}
-		next, err := p.RunTimers(now, extension, true)
+		next, err := p.RunTimers(now, allowance, true)
 		if err != nil {
 			r.closePeer(now, p, err)
 			continue
@@ -151,7 +154,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	}
 	for _, n := range r.neighbors {
 		if n.connection == nil && r.config.RouterID < n.RouterID {
-			deadline = min(deadline, n.dialer.Advance(now, r.network, n.Address))
+			deadline = min(deadline, n.dialer.Advance(now, r.network, n.Address, allowance.Slack))
 		}
 	}
 	return deadline
