@@ -32,13 +32,13 @@ func (state State) MarshalText() ([]byte, error) { return []byte(state.String())
 // Diagnostic is a 5-bit diagnostic code (RFC 5880 section 4.1).
 type Diagnostic uint8
 
-// The diagnostic codes in use.
+// The diagnostic codes in use. In state Up the last three mark a rack link as standby: its switch
+// reaches few other switches, has no reflector, or is drained.
 const (
 	NoDiagnostic         Diagnostic = 0
 	DetectionTimeExpired Diagnostic = 1
 	NeighborSignaledDown Diagnostic = 3
 	PathDown             Diagnostic = 5
-	// ConcatenatedPathDown in state Up marks a rack link as standby.
 	ConcatenatedPathDown Diagnostic = 6
 	AdministrativelyDown Diagnostic = 7
 )

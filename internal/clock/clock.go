@@ -5,6 +5,7 @@
 package clock
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -15,9 +16,11 @@ const (
 	driftDivisor = 20_000
 	// tolerance is the offset error that is accepted without a correction.
 	tolerance = time.Millisecond
-	// initialSampleCount samples are taken quickly at the start of a BGP session.
+	// minStep is the smallest correction of an established clock, because each one is announced.
+	minStep = 100 * time.Microsecond
+	// initialSampleCount samples are taken quickly at the start of a BGP session and after a step.
 	initialSampleCount = 8
-	initialInterval    = 100 * time.Millisecond
+	initialInterval    = 40 * time.Millisecond
 	steadyInterval     = 2 * time.Second
 )
 
@@ -43,7 +46,7 @@ func (e *Estimate) Add(sample Sample) {
 	e.low, e.high, e.updatedAt = e.low-drift, e.high+drift, sample.ReceivedAt
 	switch {
 	case e.sampleCount == 0 || low > e.high+tolerance || high < e.low-tolerance:
-		e.low, e.high, e.minWidth, e.sampleCount = low, high, high-low, 0
+		e.low, e.high, e.sampleCount = low, high, 0
 	case low > e.high:
 		e.low, e.high = e.high, low
 	case high < e.low:
@@ -51,9 +54,19 @@ func (e *Estimate) Add(sample Sample) {
 	default:
 		e.low, e.high = max(e.low, low), min(e.high, high)
 	}
-	e.minWidth = min(e.minWidth, e.high-e.low)
+	e.minWidth = min(cmp.Or(e.minWidth, high-low), high-low)
 	e.sampleCount++
 }
+
+// Shift accounts for a step of the peer's clock.
+func (e *Estimate) Shift(step time.Duration) { e.low, e.high = e.low+step, e.high+step }
+
+// Widen accounts for a forward step of one of the clocks that an estimate is shared by.
+func (e *Estimate) Widen(step time.Duration) { e.high += step }
+
+// Restart forgets the bounds, because the peer may have stepped unannounced. It keeps the shortest
+// round trip, which tells whether the path is still symmetric.
+func (e *Estimate) Restart() { e.sampleCount = 0 }
 
 func (e *Estimate) getMidpoint() time.Duration { return e.low + (e.high-e.low)/2 }
 
@@ -61,8 +74,10 @@ func (e *Estimate) getMidpoint() time.Duration { return e.low + (e.high-e.low)/2
 type Clock struct {
 	offset time.Duration
 	// uncertainty is the possible error of offset in excess of half the tolerance.
-	uncertainty   time.Duration
-	isEstablished bool
+	uncertainty time.Duration
+	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
+	localRoundTrip time.Duration
+	isEstablished  bool
 }
 
 // New returns a clock that equals the wall clock.
@@ -90,17 +105,26 @@ func (c *Clock) Follow(estimate *Estimate) {
 	c.uncertainty = max(0, (estimate.high-estimate.low-tolerance)/2)
 }
 
-// Align corrects a reflector's clock by an established peer's. Established reflectors converge on
-// the latest of their clocks. A starting one also steps back, so its wall clock moves nobody.
-func (c *Clock) Align(estimate *Estimate) {
-	if c.offset < estimate.low || !c.isEstablished && c.offset > estimate.high {
+// AddLocalRoundTrip records the duration of an exchange with a peer of the same site.
+func (c *Clock) AddLocalRoundTrip(roundTrip time.Duration) {
+	c.localRoundTrip = min(cmp.Or(c.localRoundTrip, roundTrip), roundTrip)
+}
+
+// Align corrects a reflector's clock by an established peer's, and returns the step. Established
+// reflectors converge on the latest of their clocks. A starting one also steps back, so its wall
+// clock moves nobody.
+func (c *Clock) Align(estimate *Estimate) (step time.Duration) {
+	previous, width := c.offset, estimate.high-estimate.low
+	if c.offset < estimate.low-minStep || !c.isEstablished && c.offset > estimate.high {
 		c.offset = estimate.low
 	}
-	// The midpoint assumes a symmetric path, which a path that has become slower need not be.
-	isSymmetric := estimate.sampleCount >= initialSampleCount && estimate.high-estimate.low <= estimate.minWidth+tolerance/2
-	if midpoint := estimate.getMidpoint(); isSymmetric && midpoint > c.offset+tolerance {
+	// The midpoint assumes a symmetric path. One that has become slower need not be, and this host's
+	// own delay may all be outbound.
+	isSymmetric := estimate.sampleCount >= initialSampleCount && width <= estimate.minWidth+tolerance/2
+	if midpoint := estimate.getMidpoint() - c.localRoundTrip/2; isSymmetric && midpoint > c.offset+tolerance/2 {
 		c.offset = midpoint
 	}
+	return c.offset - previous
 }
 
 // ReadLatest returns a time that true fabric time has not passed at now, and the instant at which
@@ -111,19 +135,24 @@ func (c *Clock) ReadLatest(now fabric.Instant) (latest fabric.Timestamp, passedA
 
 // Poller schedules the requests of one BGP session. The zero value is due at once.
 type Poller struct {
-	nextAt       fabric.Instant
-	requestCount int
+	nextAt      fabric.Instant
+	sampleCount int
 }
 
 // ShouldRequest reports whether to send a request now. It needs no timer of its own, because BFD
-// wakes the process more often than this.
+// wakes the process about this often.
 func (p *Poller) ShouldRequest(now fabric.Instant) bool {
 	if now < p.nextAt {
 		return false
 	}
-	p.requestCount++
-	if p.nextAt = now.Add(steadyInterval); p.requestCount < initialSampleCount {
+	if p.nextAt = now.Add(steadyInterval); !p.HasInitialSamples() {
 		p.nextAt = now.Add(initialInterval)
 	}
 	return true
 }
+
+// CountSample records a reply from an established clock.
+func (p *Poller) CountSample() { p.sampleCount++ }
+
+// HasInitialSamples reports whether enough replies have arrived for a precise estimate.
+func (p *Poller) HasInitialSamples() bool { return p.sampleCount >= initialSampleCount }

@@ -35,7 +35,7 @@ func TestAlign(t *testing.T) {
 	} {
 		local := New(start, trueTime.Add(test.skew))
 		local.isEstablished = test.isEstablished
-		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, local.Align)
+		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, func(e *Estimate) { local.Align(e) })
 		if actual := time.Duration(local.Read(start) - trueTime); actual != test.expectedError {
 			t.Errorf("%s: error = %v, expected %v", name, actual, test.expectedError)
 		}
@@ -44,9 +44,9 @@ func TestAlign(t *testing.T) {
 
 func TestAlignIgnoresPathThatBecameAsymmetric(t *testing.T) {
 	local, estimate := New(start, trueTime), &Estimate{}
-	addSamples(estimate, start, time.Millisecond, time.Millisecond, local.Align)
+	addSamples(estimate, start, time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e) })
 	for minute := range 5 {
-		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, local.Align)
+		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e) })
 	}
 	if actual := local.Read(start); actual != trueTime {
 		t.Fatalf("clock moved by %v", time.Duration(actual-trueTime))

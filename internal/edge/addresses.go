@@ -96,10 +96,11 @@ func (s *Switch) queueIdle(now fabric.Instant, tenant *segment) {
 	}
 }
 
-// leaveIdleSegments drops the tenant segments whose hold-down has ended. A switch without a
-// synchronized reflector drops nothing.
+// leaveIdleSegments drops the tenant segments whose hold-down has ended. Leaving forgets
+// versions, so it waits while some reflector may lack them: the next join could be answered by it.
 func (s *Switch) leaveIdleSegments(now fabric.Instant) {
-	for t := &s.addresses; s.isServing && len(t.idle) > 0 && t.idle[0].checkAt <= now; {
+	mayLeave := s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isSynced && f.status.IsMeshComplete })
+	for t := &s.addresses; mayLeave && len(t.idle) > 0 && t.idle[0].checkAt <= now; {
 		tenant := t.idle[0].segment
 		t.idle[0], t.idle, tenant.isQueuedIdle = idleSegment{}, t.idle[1:], false
 		if tenant.localCount > 0 {

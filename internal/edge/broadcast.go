@@ -34,7 +34,10 @@ func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packe
 		}
 		elected := rack.elect(p.VNI, 0, false)
 		forwarder, isForced := elected, false
-		if elected != nil && elected.tunnel.isFailed {
+		if !s.isServing && rack.getWorkingLink() != nil {
+			// The election may be out of date, and the forwarder cannot pass the rack back to its ingress.
+			forwarder = s.topology.self
+		} else if elected != nil && elected.tunnel.isFailed {
 			forwarder, isForced = s.bypassFailed(now, rack, p.VNI, 0), true
 		}
 		if forwarder == nil {

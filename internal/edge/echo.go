@@ -13,8 +13,6 @@ import (
 const (
 	// A broadcast reaches up to every switch, so it asks for echoes less often than unicast does.
 	broadcastEchoIntervals = 5
-	// witnessIntervals spaces the echoes by which an idle switch checks that anyone hears it.
-	witnessIntervals = 5
 	// proofLifetime and failureLifetime are how long after its last use a tunnel stays verified,
 	// and stays failed.
 	proofLifetime   = 250 * time.Millisecond
@@ -42,12 +40,6 @@ type echoState struct {
 	watched []*remote
 	// defaultRoundTrip is assumed for a switch that has not answered yet.
 	defaultRoundTrip time.Duration
-	// silentAt is when witnesses are asked, unless any switch answers first. Zero if nothing is owed.
-	silentAt     fabric.Instant
-	witnessRound int
-	backgroundAt fabric.Instant
-	// isIsolated means that no switch answers, so the racks should use their other links.
-	isIsolated bool
 }
 
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
@@ -63,14 +55,7 @@ func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Dura
 	if !t.isWatched {
 		t.isWatched, s.echo.watched = true, append(s.echo.watched, r)
 	}
-	s.expectReply(now.Add(s.getRoundTrip(r) + s.config.BFDInterval))
 	return uint64(now)
-}
-
-func (s *Switch) expectReply(deadline fabric.Instant) {
-	if s.echo.silentAt == 0 || s.echo.witnessRound == 0 && deadline < s.echo.silentAt {
-		s.echo.silentAt = deadline
-	}
 }
 
 func (s *Switch) getRoundTrip(r *remote) time.Duration {
@@ -97,7 +82,7 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 		s.drops[node.DropMalformed]++
 		return
 	}
-	s.echo.silentAt, s.echo.witnessRound, s.echo.isIsolated = 0, 0, false
+	s.survey.countAnswer(r, sentAt)
 	if t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
 		return
 	}
@@ -122,7 +107,7 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 		deadline = min(deadline, s.watchTunnel(now, allowance, s.echo.watched[index]))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
-	return min(deadline, s.watchIsolation(now, allowance))
+	return min(deadline, s.advanceSurvey(now, allowance))
 }
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
@@ -150,11 +135,15 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		t.isFailed, t.isVerified = true, false
 		s.counters.TunnelFailures++
+		s.startSurvey(now)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
 		s.updateRacksOf(now, r)
 		return fabric.Never
 	}
 	s.requestEcho(now, r)
+	if now >= overdueAt.Add(allowance.Slack) && now.Sub(s.survey.startedAt) >= surveyIntervals*interval {
+		s.startSurvey(now)
+	}
 	if rack := t.rack; rack != nil {
 		// If a partition is the cause, failing over one switch at a time would take too long.
 		t.rack = nil
@@ -168,59 +157,4 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return repeatAt
 	}
 	return failsAt
-}
-
-// watchIsolation asks a few witnesses when no switch has answered, and concludes from their silence
-// that the fault is this switch's own.
-func (s *Switch) watchIsolation(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
-	e, interval := &s.echo, s.config.BFDInterval
-	if now >= e.backgroundAt {
-		e.backgroundAt = now.Add(witnessIntervals * interval)
-		// Both ends read this exchange on their own ticks, so it wakes nobody.
-		if witness := s.drawWitness(true); witness != nil {
-			s.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
-			s.expectReply(now.Add(e.defaultRoundTrip + 2*interval))
-		}
-	}
-	if e.silentAt == 0 || now < e.silentAt.Add(allowance.Slack) && e.witnessRound == 0 {
-		return fabric.Never
-	}
-	if now < e.silentAt {
-		return e.silentAt
-	}
-	hasWitness := false
-	for _, isSibling := range [...]bool{true, true, false, false} {
-		if witness := s.drawWitness(isSibling); witness != nil {
-			hasWitness = true
-			s.sendEchoRequest(node.DataChannel, witness, uint64(now))
-		}
-	}
-	if !hasWitness {
-		e.silentAt, e.witnessRound, e.isIsolated = 0, 0, false
-		return fabric.Never
-	}
-	e.witnessRound++
-	e.isIsolated = e.isIsolated || e.witnessRound >= bfd.DetectMultiplier && now >= allowance.Until
-	e.silentAt = now.Add(interval + allowance.Slack)
-	return e.silentAt
-}
-
-// drawWitness returns a random reachable switch, from those that share a rack with this one if
-// preferSibling is set and the draw finds one, or nil.
-func (s *Switch) drawWitness(preferSibling bool) *remote {
-	if preferSibling && len(s.links) > 0 {
-		members := s.links[s.random.IntN(len(s.links))].rack.members
-		for index, offset := 0, s.random.IntN(len(members)); index < len(members); index++ {
-			if r := members[(index+offset)%len(members)].remote; r != s.topology.self && r.isReachable {
-				return r
-			}
-		}
-	}
-	remotes := s.topology.remoteList
-	for index, offset := 0, s.random.IntN(len(remotes)+1); index < len(remotes); index++ {
-		if r := remotes[(index+offset)%len(remotes)]; r.isReachable && r.endpoint.Port != 0 {
-			return r
-		}
-	}
-	return nil
 }

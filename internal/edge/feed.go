@@ -154,6 +154,21 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		f.connection.AnswerClock(now, message, &s.clock)
 	case *wire.ClockReply:
 		s.receiveClockReply(now, f, message)
+	case *wire.ClockStep:
+		s.receiveClockStep(message.Step)
+	}
+}
+
+// receiveClockStep samples every reflector again, because the others follow the one that stepped.
+func (s *Switch) receiveClockStep(step time.Duration) {
+	if s.clock.IsEstablished() {
+		s.estimate.Widen(step)
+		s.clock.Follow(&s.estimate)
+	}
+	for _, f := range s.feeds {
+		if f.connection != nil {
+			f.connection.RestartClockPolling()
+		}
 	}
 }
 

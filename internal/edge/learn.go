@@ -103,11 +103,17 @@ func (s *Switch) getReclaimTime(t *task) fabric.Instant {
 }
 
 // reviewTasks resumes the tasks that have waited for record: for its IP, or for the end of a conflict.
+// It also ends an advertisement that record has replaced.
 func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 	for _, l := range s.links {
 		t := s.learner.tasks[localKey{record.Key, l.Rack}]
 		switch {
-		case t == nil || t.purpose > purposeReclaim:
+		case t == nil:
+		case t.purpose == purposeAdvertise && !t.record.IsWithdrawn() && record.Location() != l.Rack && record.Supersedes(&t.record):
+			// The acknowledgement may wait for a disk, and the VM may have come back meanwhile.
+			s.endTask(t)
+			s.startReclaim(now, l, t.segment, t.Key, t.ip)
+		case t.purpose > purposeReclaim:
 		case t.ip == 0 && record.IP != 0:
 			t.ip, t.round = record.IP, 0
 			s.startProbing(now, t)

@@ -18,7 +18,9 @@ type link struct {
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
 	isUnsent   bool
-	verdicts   []packet.Verdict
+	// isAnnounced is false while the link has never been up and no record says otherwise.
+	isAnnounced bool
+	verdicts    []packet.Verdict
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
 }
@@ -35,7 +37,7 @@ func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 	l.rack.link = l
 	s.links = append(s.links, l)
 	s.localRacks.Add(l.Rack)
-	s.setLinkState(now, l, fabric.LinkDown)
+	s.applyAttachment(now, &l.attachment)
 }
 
 func (s *Switch) findLink(rack fabric.RackID) *link {
@@ -66,7 +68,20 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 	s.updateLinkState(now, l)
 }
 
-func (s *Switch) isStandby() bool { return !s.isServing || s.isDrained || s.echo.isIsolated }
+// getLinkDiagnostic returns the worst reason for standby, by which a rack ranks its standby links.
+func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
+	switch {
+	case s.survey.isIsolated:
+		return bfd.PathDown
+	case !s.isServing:
+		return bfd.ConcatenatedPathDown
+	case s.isDrained:
+		return bfd.AdministrativelyDown
+	}
+	return bfd.NoDiagnostic
+}
+
+func (s *Switch) isStandby() bool { return s.getLinkDiagnostic() != bfd.NoDiagnostic }
 
 func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 	state := fabric.LinkUp
@@ -81,7 +96,7 @@ func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 }
 
 func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkState) {
-	l.attachment.State, l.isUnsent = state, true
+	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
 	l.attachment.Sequence = max(l.attachment.Sequence+1, fabric.Sequence(s.clock.Read(now)))
 	s.applyAttachment(now, &l.attachment)
 }
@@ -97,10 +112,7 @@ func (s *Switch) expireLinks(now fabric.Instant, allowance bfd.Allowance) (isInP
 
 // signalLinks tells the racks, by BFD, and the reflectors the state of each link.
 func (s *Switch) signalLinks(now fabric.Instant) fabric.Instant {
-	deadline, diagnostic := fabric.Never, bfd.NoDiagnostic
-	if s.isStandby() {
-		diagnostic = bfd.ConcatenatedPathDown
-	}
+	deadline, diagnostic := fabric.Never, s.getLinkDiagnostic()
 	var changed []fabric.Attachment
 	for _, l := range s.links {
 		l.bfd.SetAdminDown(!s.hasTable)

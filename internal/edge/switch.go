@@ -49,6 +49,7 @@ type Switch struct {
 	addresses  addressTable
 	topology   topology
 	echo       echoState
+	survey     survey
 	learner    learner
 	advertiser advertiser
 	aging      aging

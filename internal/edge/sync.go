@@ -61,7 +61,9 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 func (s *Switch) introduce(f *feed) {
 	var attachments wire.Attachments
 	for _, l := range s.links {
-		attachments.Records = append(attachments.Records, l.attachment)
+		if l.isAnnounced {
+			attachments.Records = append(attachments.Records, l.attachment)
+		}
 	}
 	f.connection.Send(&attachments)
 	f.connection.SendSignal(wire.Ready)

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -28,11 +27,15 @@ type ethernetSegment struct {
 	link *link
 	// members is sorted by router ID.
 	members []member
+	// inlineMembers backs members for the usual rack, which saves a cache miss per lookup.
+	inlineMembers [4]member
 }
 
 type member struct {
-	remote    *remote
-	sequence  fabric.Sequence
+	remote   *remote
+	sequence fabric.Sequence
+	// id repeats remote.id, because most records are repeats that need nothing else of remote.
+	id        fabric.RouterID
 	state     fabric.LinkState
 	isNextHop bool
 }
@@ -94,6 +97,7 @@ func (t *topology) getOrCreateRack(id fabric.RackID) *ethernetSegment {
 	rack := t.racks[id]
 	if rack == nil {
 		rack = &ethernetSegment{id: id}
+		rack.members = rack.inlineMembers[:0]
 		t.racks[id] = rack
 	}
 	return rack
@@ -141,15 +145,20 @@ func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachm
 }
 
 func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) {
-	rack, r := s.topology.getOrCreateRack(record.Rack), s.topology.getOrCreateRemote(record.Switch)
-	index, isFound := slices.BinarySearchFunc(rack.members, r.id, func(m member, id fabric.RouterID) int { return cmp.Compare(m.remote.id, id) })
-	if !isFound {
-		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r}), append(r.racks, rack)
+	rack := s.topology.getOrCreateRack(record.Rack)
+	index := 0
+	for index < len(rack.members) && rack.members[index].id < record.Switch {
+		index++
+	}
+	if index == len(rack.members) || rack.members[index].id != record.Switch {
+		r := s.topology.getOrCreateRemote(record.Switch)
+		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r, id: r.id}), append(r.racks, rack)
 	}
 	m := &rack.members[index]
-	if isFound && !record.Supersedes(&fabric.Attachment{Sequence: m.sequence, State: m.state, Endpoint: r.endpoint}) {
+	if record.Sequence < m.sequence || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
 		return
 	}
+	r := m.remote
 	m.sequence, m.state = record.Sequence, record.State
 	if record.Sequence >= r.endpointSequence {
 		r.endpoint, r.endpointSequence = record.Endpoint, record.Sequence
@@ -171,7 +180,7 @@ func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
 		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
 		if isNextHop != m.isNextHop {
 			m.isNextHop = isNextHop
-			s.observer.ObserveNextHop(now, rack.id, m.remote.id, isNextHop)
+			s.observer.ObserveNextHop(now, rack.id, m.id, isNextHop)
 		}
 	}
 }
@@ -225,10 +234,10 @@ func (rack *ethernetSegment) elect(vni fabric.VNI, excluded fabric.RouterID, avo
 	for index := range rack.members {
 		m := &rack.members[index]
 		candidate := m.getRank()
-		if candidate == rankUnusable || m.remote.id == excluded || avoidFailed && m.remote.tunnel.isFailed {
+		if candidate == rankUnusable || m.id == excluded || avoidFailed && m.remote.tunnel.isFailed {
 			continue
 		}
-		if candidate > best || candidate == best && digest.Prefers(m.remote.id, winner.id) {
+		if candidate > best || candidate == best && digest.Prefers(m.id, winner.id) {
 			winner, best = m.remote, candidate
 		}
 	}

@@ -122,8 +122,17 @@ func (p *Peering) AnswerClock(now fabric.Instant, request *wire.ClockRequest, lo
 // ConvertClockReply returns the sample in reply, unless it is not from an established clock.
 func (p *Peering) ConvertClockReply(now fabric.Instant, reply *wire.ClockReply) (sample clock.Sample, isValid bool) {
 	sample = clock.Sample{SentAt: reply.SentAt, ReceivedAt: now, PeerTime: reply.Time}
-	return sample, reply.IsEstablished && reply.SentAt >= p.EstablishedAt && reply.SentAt <= now
+	if isValid = reply.IsEstablished && reply.SentAt >= p.EstablishedAt && reply.SentAt <= now; isValid {
+		p.clockPoller.CountSample()
+	}
+	return sample, isValid
 }
+
+// RestartClockPolling takes the initial samples again.
+func (p *Peering) RestartClockPolling() { p.clockPoller = clock.Poller{} }
+
+// HasClockSamples reports whether the initial samples have been taken.
+func (p *Peering) HasClockSamples() bool { return p.clockPoller.HasInitialSamples() }
 
 // SendSignal sends a message without parameters.
 func (p *Peering) SendSignal(kind wire.SignalKind) { p.Send(&wire.Signal{Kind: kind}) }

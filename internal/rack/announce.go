@@ -75,7 +75,7 @@ func (rack *rack) scheduleRound(at fabric.Instant, index slot) {
 	switch {
 	case entry.isUrgent:
 		rack.urgent.push(next)
-	case rack.bestState != fabric.LinkDown:
+	case rack.bestPreference != preferenceDown:
 		rack.bulk.push(next)
 	}
 }

@@ -36,11 +36,10 @@ type Host struct {
 
 // rack is the state of one Ethernet segment.
 type rack struct {
-	id    fabric.RackID
-	links []link
-	// bestState is the highest state of any link. Only links in that state carry frames.
-	bestState fabric.LinkState
-	vms       vmTable
+	id             fabric.RackID
+	links          []link
+	bestPreference preference
+	vms            vmTable
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue

@@ -46,7 +46,7 @@ func (host *Host) GetStatus(fabric.Instant) Status {
 	status := Status{IsServing: true, IsHeld: host.isHeld, RackCount: len(host.racks), Counters: host.counters}
 	for index := range host.racks {
 		rack := &host.racks[index]
-		status.IsServing = status.IsServing && rack.bestState != fabric.LinkDown
+		status.IsServing = status.IsServing && rack.bestPreference != preferenceDown
 		status.LinkCount += len(rack.links)
 		status.VMCount += rack.vms.hostedCount
 		status.UnacceptedCount += rack.vms.unacceptedCount

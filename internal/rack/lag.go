@@ -17,27 +17,55 @@ type link struct {
 	batch []packet.Announcement
 }
 
+// preference ranks links by what their switches can do. Only those of the highest carry frames.
+type preference uint8
+
+const (
+	preferenceDown preference = iota
+	preferenceIsolated
+	preferenceWithoutReflector
+	preferenceDrained
+	preferenceActive
+)
+
+func (link *link) getPreference() preference {
+	if !link.session.IsUp() {
+		return preferenceDown
+	}
+	switch link.session.GetRemoteDiagnostic() {
+	case bfd.PathDown:
+		return preferenceIsolated
+	case bfd.ConcatenatedPathDown:
+		return preferenceWithoutReflector
+	case bfd.AdministrativelyDown:
+		return preferenceDrained
+	default:
+		return preferenceActive
+	}
+}
+
 func (link *link) getState() fabric.LinkState {
-	switch {
-	case !link.session.IsUp():
+	switch link.getPreference() {
+	case preferenceDown:
 		return fabric.LinkDown
-	case link.session.GetRemoteDiagnostic() == bfd.ConcatenatedPathDown:
+	case preferenceActive:
+		return fabric.LinkUp
+	default:
 		return fabric.LinkStandby
 	}
-	return fabric.LinkUp
 }
 
 // selectLink returns the link of frame's flow, or nil if all are down. It uses rendezvous hashing,
 // so the loss of a link moves only that link's flows.
 func (rack *rack) selectLink(frame []byte) *link {
-	if rack.bestState == fabric.LinkDown {
+	if rack.bestPreference == preferenceDown {
 		return nil
 	}
 	var selected *link
 	flow, highestWeight := packet.HashFlow(frame), uint64(0)
 	for index := range rack.links {
 		link := &rack.links[index]
-		if weight := packet.Mix(flow ^ uint64(link.peer.RouterID)); link.getState() == rack.bestState && weight >= highestWeight {
+		if weight := packet.Mix(flow ^ uint64(link.peer.RouterID)); link.getPreference() == rack.bestPreference && weight >= highestWeight {
 			selected, highestWeight = link, weight
 		}
 	}
@@ -116,16 +144,16 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})
 		host.environment.Logger.Info("link failed", "rack", rack.id, "switch", changed.peer.RouterID, "has_carrier", changed.hasCarrier)
 	}
-	previous := rack.bestState
-	rack.bestState = fabric.LinkDown
+	previous := rack.bestPreference
+	rack.bestPreference = preferenceDown
 	for index := range rack.links {
-		rack.bestState = max(rack.bestState, rack.links[index].getState())
+		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
 	switch {
-	case rack.bestState == fabric.LinkDown:
+	case rack.bestPreference == preferenceDown:
 		// The first link to return restarts every bulk timer.
 		rack.bulk = nil
-	case rack.bestState > previous && !host.isHeld:
+	case rack.bestPreference > previous && !host.isHeld:
 		rack.restartAnnouncements(now)
 	}
 }

@@ -14,6 +14,9 @@ const (
 	// connectGrace is how long a catch-up waits for configured peers that have not connected. It
 	// covers one dial timeout. Without a serving reflector the wait is twice as long.
 	connectGrace = 700 * time.Millisecond
+	// resumeGrace replaces connectGrace for a process that has served before. The deadlines of moves
+	// and withdrawals apply to it, so it covers only one redial.
+	resumeGrace = 200 * time.Millisecond
 	// maxParallelPulls bounds the peers that may send the same differences at the same time.
 	maxParallelPulls = 8
 	repairInterval   = 30 * time.Second
@@ -24,6 +27,7 @@ const (
 type catchUp struct {
 	isServing  bool
 	hasUploads bool
+	hasServed  bool
 	// startedAt is the first Advance of this catch-up, then the arrival of its first peer.
 	startedAt fabric.Instant
 	hasPeer   bool
@@ -148,7 +152,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.clock.AdvanceTo(now, r.disk.metadata.SavedAt)
 	}
 	isAlone := len(r.byEndpoint) == 0 && len(r.neighbors) > 0
-	wasDropped := c.stalledAt != 0 && c.meshLossAt >= c.stalledAt.Add(-r.config.BFDInterval) && c.meshLossAt.Sub(c.stalledAt) < connectGrace
+	wasDropped := c.stalledAt != 0 && c.meshLossAt >= c.stalledAt.Add(-r.config.BFDInterval) && c.meshLossAt.Sub(c.stalledAt) < resumeGrace
 	if c.isServing && (isAlone || wasDropped) {
 		r.restartCatchUp(now, "lost contact with the mesh")
 	}
@@ -181,7 +185,9 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 // switch has sent its racks' addresses.
 func (r *Reflector) hasAllUploads(now fabric.Instant, hasServingPeer bool) bool {
 	grace := 2 * connectGrace
-	if hasServingPeer {
+	if r.catchUp.hasServed {
+		grace = resumeGrace
+	} else if hasServingPeer {
 		grace = connectGrace
 	}
 	isEveryoneConnected := len(r.config.Allow) == 0 && len(r.byEndpoint) == len(r.config.Mesh)+len(r.config.Switches)
@@ -200,5 +206,5 @@ func (r *Reflector) restartCatchUp(now fabric.Instant, reason string) {
 			r.closePeer(now, p, p.Fail(bgp.CeaseReset, "catching up again: %s", reason))
 		}
 	}
-	r.catchUp, r.recent = catchUp{startedAt: now}, changeLog{}
+	r.catchUp, r.recent = catchUp{startedAt: now, hasServed: r.catchUp.isServing || r.catchUp.hasServed}, changeLog{}
 }

@@ -333,7 +333,8 @@ func (r *Reflector) sendChanges(p *peer, records *[]fabric.Address, isBulk bool)
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention,
-		Component: r.topology.component[0], ComponentSize: uint16(len(r.topology.component)),
+		IsMeshComplete: len(r.topology.component) > len(r.neighbors),
+		Component:      r.topology.component[0], ComponentSize: uint16(len(r.topology.component)),
 	}
 	if p.queue.overflowedAt != 0 && p.hasSentStatus {
 		// The peer has missed changes, so it must not conclude that it holds the newer tombstones.

@@ -60,7 +60,7 @@ func (p *peer) describeState() string {
 	switch {
 	case p.neighbor != nil && !p.status.IsServing:
 		return "catching-up"
-	case p.neighbor != nil && !p.isSynchronized(), p.neighbor == nil && !p.isReady,
+	case p.neighbor != nil && (!p.isSynchronized() || !p.HasClockSamples()), p.neighbor == nil && !p.isReady,
 		p.queue.overflowedAt != 0, len(p.transfers.segments) > 0:
 		return "syncing"
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/clock"
@@ -165,6 +166,7 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	}
 	p.neighbor = r.findNeighbor(p.id)
 	p.neighbor.connection = p
+	p.neighbor.estimate.Restart()
 	r.mesh = append(r.mesh, p)
 	p.Send(&wire.Attachments{Records: r.listAttachments()})
 	r.topology.sendAll(p)
@@ -206,6 +208,9 @@ func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.
 		r.receiveStatus(now, p, message)
 	case *wire.Adjacency:
 		r.receiveAdjacency(p, message)
+	case *wire.ClockStep:
+		p.neighbor.estimate.Shift(message.Step)
+		p.RestartClockPolling()
 	case *wire.BarrierAck:
 		r.disk.confirmReplica(p, message.ID)
 	case *wire.Signal:
@@ -252,13 +257,27 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 
 func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.ClockReply) {
 	sample, isValid := p.ConvertClockReply(now, reply)
+	if reply.SentAt < now && p.Peer().Capability.Site == r.config.Site {
+		r.clock.AddLocalRoundTrip(now.Sub(reply.SentAt))
+	}
 	estimate := &p.estimate
 	if p.neighbor != nil {
 		estimate = &p.neighbor.estimate
 	}
 	if isValid && (p.neighbor != nil || !r.clock.IsEstablished()) {
 		estimate.Add(sample)
-		r.clock.Align(estimate)
+		r.announceClockStep(r.clock.Align(estimate))
+	}
+}
+
+func (r *Reflector) announceClockStep(step time.Duration) {
+	if step <= 0 || !r.clock.IsEstablished() {
+		return
+	}
+	for _, p := range slices.Concat(r.mesh, r.clients) {
+		if !p.isClosed {
+			p.Send(&wire.ClockStep{Step: step})
+		}
 	}
 }
 

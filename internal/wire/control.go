@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
@@ -28,6 +29,7 @@ const (
 	subtypeClockReply
 	subtypeAdjacency
 	subtypeReachability
+	subtypeClockStep
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
@@ -82,7 +84,7 @@ func appendControl(buffer []byte, message Message) []byte {
 		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
 		output = output.putInteger(uint64(message.Horizon), 8)
 	case *Status:
-		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).
+		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).
 			putInteger(uint64(message.Component), 4).putInteger(uint64(message.ComponentSize), 2).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
 	case *FeedMode:
@@ -100,6 +102,8 @@ func appendControl(buffer []byte, message Message) []byte {
 	case *ClockReply:
 		output = output.begin(subtypeClockReply).putInteger(uint64(message.SentAt), 8).
 			putInteger(uint64(message.Time), 8).putBool(message.IsEstablished)
+	case *ClockStep:
+		output = output.begin(subtypeClockStep).putInteger(uint64(message.Step), 8)
 	case *Adjacency:
 		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).
 			putInteger(uint64(message.Sequence), 8).putInteger(uint64(message.VerifiedAt), 8)
@@ -198,6 +202,7 @@ type controlStorage struct {
 	barrierAck       BarrierAck
 	clockRequest     ClockRequest
 	clockReply       ClockReply
+	clockStep        ClockStep
 	adjacency        Adjacency
 	reachability     Reachability
 }
@@ -224,7 +229,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 	case subtypeStatus:
 		status := &storage.status
 		status.IsServing = input.readBool()
-		status.HasUploads = input.readBool()
+		status.HasUploads, status.IsMeshComplete = input.readBool(), input.readBool()
 		status.Component, status.ComponentSize = fabric.RouterID(input.readInteger(4)), uint16(input.readInteger(2))
 		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
 		return status
@@ -251,6 +256,10 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		reply := &storage.clockReply
 		reply.SentAt, reply.Time, reply.IsEstablished = fabric.Instant(input.readInteger(8)), input.readTimestamp(), input.readBool()
 		return reply
+	case subtypeClockStep:
+		storage.clockStep.Step = time.Duration(input.readInteger(8))
+		input.require(storage.clockStep.Step > 0)
+		return &storage.clockStep
 	}
 	return nil
 }

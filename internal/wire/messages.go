@@ -5,6 +5,8 @@
 package wire
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -80,6 +82,8 @@ type Status struct {
 	// HasUploads means that the sender, while catching up, holds the addresses of every switch that
 	// it can reach.
 	HasUploads bool
+	// IsMeshComplete means that the sender's component holds every configured reflector.
+	IsMeshComplete bool
 	// Component is the lowest router ID, and ComponentSize the number, of the reflectors that the
 	// sender exchanges changes with, directly or through others.
 	Component     fabric.RouterID
@@ -146,6 +150,10 @@ type ClockReply struct {
 	IsEstablished bool
 }
 
+// ClockStep announces that a reflector has set its established clock forward. Without it, a step
+// below the round trip would not contradict earlier samples.
+type ClockStep struct{ Step time.Duration }
+
 // Adjacency is a reflector's link-state record, flooded through the mesh.
 type Adjacency struct {
 	Reflector  fabric.RouterID
@@ -177,5 +185,6 @@ func (*Barrier) isMessage()          {}
 func (*BarrierAck) isMessage()       {}
 func (*ClockRequest) isMessage()     {}
 func (*ClockReply) isMessage()       {}
+func (*ClockStep) isMessage()        {}
 func (*Adjacency) isMessage()        {}
 func (*Reachability) isMessage()     {}

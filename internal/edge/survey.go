@@ -1,0 +1,117 @@
+package edge
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// surveySize is the number of witnesses that a survey samples.
+	surveySize = 8
+	// surveyIntervals spaces the background echoes, and the surveys that no failed tunnel has caused.
+	surveyIntervals = 5
+)
+
+// survey decides whether a missed echo is this switch's own fault. It asks a random sample of all
+// switches, because one answer would not do: a few switches can be cut off together.
+type survey struct {
+	// silent holds the witnesses that have not answered. The survey runs while missingCount, the
+	// answers that are missing for half of the sample, is positive.
+	silent       []*remote
+	missingCount int
+	round        int
+	// startedAt is the start of the latest survey, and dueAt its next step.
+	startedAt, dueAt fabric.Instant
+	// backgroundAt is the next echo of a switch that may be idle. backgroundDeadline is zero once
+	// any switch has answered since.
+	backgroundAt, backgroundDeadline fabric.Instant
+	// isIsolated means that most witnesses were silent, so the racks should use their other links.
+	isIsolated bool
+}
+
+func (v *survey) countAnswer(r *remote, sentAt fabric.Instant) {
+	v.backgroundDeadline = 0
+	if index := slices.Index(v.silent, r); index >= 0 && sentAt >= v.startedAt {
+		v.silent = slices.Delete(v.silent, index, index+1)
+		v.missingCount--
+		v.isIsolated = v.isIsolated && v.missingCount > 0
+	}
+}
+
+// startSurvey does nothing while a survey runs.
+func (s *Switch) startSurvey(now fabric.Instant) {
+	v, remotes := &s.survey, s.topology.remoteList
+	if v.missingCount > 0 {
+		return
+	}
+	v.silent = v.silent[:0]
+	// Floyd's algorithm draws a sample without repetition.
+	for limit := max(0, len(remotes)-surveySize); limit < len(remotes); limit++ {
+		witness := remotes[s.random.IntN(limit+1)]
+		if slices.Contains(v.silent, witness) {
+			witness = remotes[limit]
+		}
+		v.silent = append(v.silent, witness)
+	}
+	v.silent = slices.DeleteFunc(v.silent, func(r *remote) bool { return r.endpoint.Port == 0 })
+	v.missingCount, v.round, v.startedAt, v.dueAt = (len(v.silent)+1)/2, 0, now, now
+}
+
+func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
+	v, interval := &s.survey, s.config.BFDInterval
+	if now >= v.backgroundAt {
+		v.backgroundAt = now.Add(surveyIntervals * interval)
+		// Both ends read this exchange on their own ticks, so it wakes nobody.
+		if witness := s.drawWitness(true); witness != nil {
+			s.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
+			v.backgroundDeadline = now.Add(s.echo.defaultRoundTrip + 2*interval + allowance.Slack)
+		}
+	}
+	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline || v.isIsolated && now.Sub(v.startedAt) >= surveyIntervals*interval {
+		v.backgroundDeadline = 0
+		s.startSurvey(now)
+	}
+	switch {
+	case v.missingCount <= 0:
+		return fabric.Never
+	case now < v.dueAt:
+	case v.round < bfd.DetectMultiplier:
+		for _, witness := range v.silent {
+			s.sendEchoRequest(node.DataChannel, witness, uint64(now))
+		}
+		if v.round++; v.round < bfd.DetectMultiplier {
+			v.dueAt = now.Add(interval * 3 / 4)
+		} else {
+			v.dueAt = now.Add(s.echo.defaultRoundTrip + interval/2 + allowance.Slack)
+		}
+	case now < allowance.Until:
+		v.dueAt = allowance.Until
+	default:
+		v.isIsolated, v.missingCount, v.silent = true, 0, v.silent[:0]
+		return fabric.Never
+	}
+	return v.dueAt
+}
+
+// drawWitness returns a random reachable switch, from those that share a rack with this one if
+// preferSibling is set and the draw finds one, or nil.
+func (s *Switch) drawWitness(preferSibling bool) *remote {
+	if preferSibling && len(s.links) > 0 {
+		members := s.links[s.random.IntN(len(s.links))].rack.members
+		for index, offset := 0, s.random.IntN(len(members)); index < len(members); index++ {
+			if r := members[(index+offset)%len(members)].remote; r != s.topology.self && r.isReachable {
+				return r
+			}
+		}
+	}
+	remotes := s.topology.remoteList
+	for index, offset := 0, s.random.IntN(len(remotes)+1); index < len(remotes); index++ {
+		if r := remotes[(index+offset)%len(remotes)]; r.isReachable && r.endpoint.Port != 0 {
+			return r
+		}
+	}
+	return nil
+}
