@@ -32,6 +32,8 @@ var streamOptions = []socketOption{
 	{unix.SOL_SOCKET, unix.SO_REUSEADDR, 1},
 	{unix.SOL_SOCKET, unix.SO_RCVBUF, streamReceiveBuffer},
 	{unix.IPPROTO_TCP, unix.TCP_NODELAY, 1},
+	// With exponential backoff, three losses of a sparse update would exceed the deadline of a move.
+	{unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1},
 	{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes},
 	{unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1},
 }

@@ -11,7 +11,8 @@ import (
 
 const (
 	reorderDelay = 10 * time.Millisecond
-	// retransmissionTimeout is Linux's minimum. It doubles with each further loss.
+	// retransmissionTimeout is Linux's minimum. The driver sets TCP_THIN_LINEAR_TIMEOUTS, so it does
+	// not double during the first maxRetransmissions.
 	retransmissionTimeout = 200 * time.Millisecond
 	maxRetransmissions    = 6
 )
@@ -176,12 +177,17 @@ func drawDatagramDelay(random *rand.Rand, groups ...[]Impairment) (delay time.Du
 	return delay, isLost
 }
 
-func drawStreamDelay(random *rand.Rand, impairments []Impairment) (delay time.Duration) {
+// drawStreamDelay returns the delay of a segment's first transmission, and how often it is lost.
+func drawStreamDelay(random *rand.Rand, impairments []Impairment) (delay time.Duration, lossCount int) {
 	for _, impairment := range impairments {
 		delay += impairment.drawDelay(random)
-		for attempt := 0; attempt < maxRetransmissions && impairment.Loss < 1 && random.Float64() < impairment.Loss; attempt++ {
-			delay += retransmissionTimeout << attempt
+		for lossCount < maxRetransmissions && impairment.Loss < 1 && random.Float64() < impairment.Loss {
+			lossCount++
 		}
 	}
-	return delay
+	return delay, lossCount
+}
+
+func (result *effects) hasLoss() bool {
+	return slices.ContainsFunc(result.impairments, func(impairment Impairment) bool { return impairment.Loss > 0 })
 }

@@ -26,6 +26,8 @@ type streamEvent struct {
 	// due is zero for an outbound event until the next Advance.
 	due  fabric.Instant
 	data []byte
+	// lossCount is the number of retransmission timeouts that due includes.
+	lossCount int
 }
 
 // stream is one connection. Events leave its queues strictly in order, so a late one delays the rest.
@@ -202,9 +204,10 @@ func (emulator *Emulator) scheduleOutbound(now fabric.Instant, connection *strea
 	if len(events) == 0 {
 		return
 	}
-	due := now.Add(emulator.getStreamDelay(connection, events[0].kind) + drawStreamDelay(emulator.random, emulator.current.impairments))
+	delay, lossCount := drawStreamDelay(emulator.random, emulator.current.impairments)
+	due := now.Add(emulator.getStreamDelay(connection, events[0].kind) + delay + time.Duration(lossCount)*retransmissionTimeout)
 	for index := range events {
-		events[index].due = due
+		events[index].due, events[index].lossCount = due, lossCount
 	}
 }
 
@@ -213,15 +216,20 @@ func (emulator *Emulator) scheduleOutbound(now fabric.Instant, connection *strea
 func (emulator *Emulator) releaseOutbound(now fabric.Instant, connection *stream) fabric.Instant {
 	emulator.scheduleOutbound(now, connection)
 	deadline, releasedCount := fabric.Never, 0
-	for _, event := range connection.outbound {
+	for index := range connection.outbound {
+		event := &connection.outbound[index]
 		if emulator.isHeld(connection, event.kind) {
 			break
+		}
+		// Once the loss has ended, the next retransmission succeeds.
+		for event.lossCount > 0 && event.due.Add(-retransmissionTimeout) > now && !emulator.current.hasLoss() {
+			event.due, event.lossCount = event.due.Add(-retransmissionTimeout), event.lossCount-1
 		}
 		if event.due > now {
 			deadline = roundDeadline(event.due, streamGranularity)
 			break
 		}
-		emulator.transmitEvent(connection, event)
+		emulator.transmitEvent(connection, *event)
 		connection.outboundSize -= len(event.data)
 		releasedCount++
 	}
