@@ -37,6 +37,13 @@ change, and one that sees B late is right, then wrong, then right. The checker c
 in which a switch holds neither the move's location nor a later one. The sample is the end of the
 last such interval that starts within the deadline.
 
+## The restart allowance hid samples
+
+At first the 10 s that a restarted node gets also decided which samples count. In a 12-switch run
+that restarted all four reflectors, they served again after 0.15 s, yet only 113 moves had a sample
+and 1,301 had none. `withdrawal_ms` was 0, because only the failed link's own switch counted. Samples
+now use the time at which a node serves, and only violations use the 10 s.
+
 ## Cost
 
 `BenchmarkCheckReferenceSize` (19.7 million changes, 1,524 logs, no packets) took 10.8 s on 8 threads

@@ -65,6 +65,17 @@ func TestFiguresEndAtTheLastSwitch(t *testing.T) {
 	}
 }
 
+func TestRestartDeadlineHidesNoSample(t *testing.T) {
+	s := newScript()
+	s.restart(1000, reflector1, nil)
+	s.restart(1000, reflector2, nil)
+	s.moveVM(2000, managedVM, 2)
+	s.setAddress(3500, holders, managedVM, 2)
+	if result := s.check(t); result.CountViolations() != 0 || result.Move.Max != 1500 {
+		t.Errorf("expected a move of 1500 ms and no violation:\n%s", result.FormatVerdict())
+	}
+}
+
 func TestIncompleteHistoryIsAnError(t *testing.T) {
 	removeLog := func(id fabric.RouterID) func(*Input) {
 		return func(input *Input) {

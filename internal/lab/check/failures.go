@@ -147,7 +147,7 @@ func (c *routerCheck) checkWithdrawals() {
 		switch {
 		case lateAt == fabric.Never && stoppedAt == overdue.end && overdue.end <= overdue.start:
 			c.exempted[exemptFailureUndone]++
-		case lateAt < stoppedAt, isDue(c.failover.getNetwork(overdue.start), 0), stoppedAt < overdue.start && isDue(c.failover.getNetwork(stoppedAt), 0):
+		case lateAt < stoppedAt, isDue(c.failoverSampling.getNetwork(overdue.start), 0), stoppedAt < overdue.start && isDue(c.failoverSampling.getNetwork(stoppedAt), 0):
 			result.merge(outcome{last: c.router, lastAt: stoppedAt})
 		default:
 			c.exempted[exemptWithdrawalUnreachable]++

@@ -161,8 +161,8 @@ func (span interval) overlaps(other interval) bool {
 // hasPathThroughout reports whether a gap is a sample: some path worked at every instant of it, and
 // had not only just returned.
 func (c *checker) hasPathThroughout(route path, span interval) bool {
-	return c.hasSurvivingPath(c.failover, route, span.start) && c.current.findFirst(span, func(_ *network, at fabric.Instant) bool {
-		return !c.hasSurvivingPath(c.current, route, at)
+	return c.hasSurvivingPath(c.failoverSampling, route, span.start) && c.currentSampling.findFirst(span, func(_ *network, at fabric.Instant) bool {
+		return !c.hasSurvivingPath(c.currentSampling, route, at)
 	}) == fabric.Never
 }
 

@@ -84,8 +84,8 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 	if convergedAt == 0 {
 		return
 	}
-	reason := c.findMoveExemption(c.move.getNetwork(deadline), index, deadline)
-	if reason == "" || lateAt < convergedAt || convergedAt < deadline && isDue(c.move.getNetwork(convergedAt), convergedAt) {
+	reason := c.findMoveExemption(c.moveSampling.getNetwork(deadline), index, deadline)
+	if reason == "" || lateAt < convergedAt || convergedAt < deadline && isDue(c.moveSampling.getNetwork(convergedAt), convergedAt) {
 		result.merge(outcome{last: c.router, lastAt: convergedAt})
 	} else {
 		c.exempted[reason]++

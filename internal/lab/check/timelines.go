@@ -17,6 +17,9 @@ type timelines struct {
 	current timeline
 	// failover and move are what has worked for failoverDeadline and moveDeadline.
 	failover, move timeline
+	// The sampling timelines select the samples of the figures. A restarted router counts
+	// in them as soon as it serves, so that its restartDeadline hides no latency.
+	currentSampling, failoverSampling, moveSampling timeline
 	// recovery is what a restarting router can reach: move, but with restarts taking no time.
 	recovery timeline
 }
@@ -44,6 +47,12 @@ func (c *checker) buildTimelines(results *findings) {
 	c.current = c.buildTimeline(faults)
 	c.failover = c.buildTimeline(extendConditions(faults, failoverDeadline))
 	c.move = c.buildTimeline(extendConditions(faults, moveDeadline))
+	c.currentSampling, c.failoverSampling, c.moveSampling = c.current, c.failover, c.move
+	if served := slices.DeleteFunc(slices.Clone(faults), func(entry condition) bool { return entry.phase == flagCatchingUp }); len(served) < len(faults) {
+		c.currentSampling = c.buildTimeline(served)
+		c.failoverSampling = c.buildTimeline(extendConditions(served, failoverDeadline))
+		c.moveSampling = c.buildTimeline(extendConditions(served, moveDeadline))
+	}
 
 	certainTimeline := c.buildTimeline(certain)
 	for _, current := range c.switches {
@@ -86,7 +95,7 @@ func (c *checker) listRestartConditions(routers []*router, faults []condition, r
 			synchronizedAt := min(servingAt, deadline, process.end)
 			caughtUpAt := min(max(synchronizedAt, process.start.Add(restartDeadline)), process.end)
 			conditions = append(conditions,
-				condition{interval: interval{process.start, synchronizedAt}, router: current, phase: flagUnsynchronized},
+				condition{interval: interval{process.start, synchronizedAt}, router: current, phase: flagUnsynchronized | flagCatchingUp},
 				condition{interval: interval{process.start, caughtUpAt}, router: current, phase: flagCatchingUp})
 		}
 	}
