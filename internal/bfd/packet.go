@@ -32,15 +32,16 @@ func (state State) MarshalText() ([]byte, error) { return []byte(state.String())
 // Diagnostic is a 5-bit diagnostic code (RFC 5880 section 4.1).
 type Diagnostic uint8
 
-// The diagnostic codes in use. In state Up the last three mark a rack link as standby: its switch
-// reaches few other switches, has no reflector, or is drained.
+// The diagnostic codes in use. In state Up the last four mark a rack link as standby: its switch
+// reaches no other switch, has no reflector, is drained, or reaches only a minority of the switches.
 const (
-	NoDiagnostic         Diagnostic = 0
-	DetectionTimeExpired Diagnostic = 1
-	NeighborSignaledDown Diagnostic = 3
-	PathDown             Diagnostic = 5
-	ConcatenatedPathDown Diagnostic = 6
-	AdministrativelyDown Diagnostic = 7
+	NoDiagnostic                Diagnostic = 0
+	DetectionTimeExpired        Diagnostic = 1
+	NeighborSignaledDown        Diagnostic = 3
+	PathDown                    Diagnostic = 5
+	ConcatenatedPathDown        Diagnostic = 6
+	AdministrativelyDown        Diagnostic = 7
+	ReverseConcatenatedPathDown Diagnostic = 8
 )
 
 // Discriminator identifies a session at one of its ends. It is never zero.

@@ -99,14 +99,14 @@ func (s *Switch) queueIdle(now fabric.Instant, tenant *segment) {
 // leaveIdleSegments drops the tenant segments whose hold-down has ended. Leaving forgets
 // versions, so it waits while some reflector may lack them: the next join could be answered by it.
 func (s *Switch) leaveIdleSegments(now fabric.Instant) {
-	mayLeave := s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isSynced && f.status.IsMeshComplete })
-	for t := &s.addresses; mayLeave && len(t.idle) > 0 && t.idle[0].checkAt <= now; {
+	for t := &s.addresses; len(t.idle) > 0 && t.idle[0].checkAt <= now && s.isMeshComplete(); {
 		tenant := t.idle[0].segment
 		t.idle[0], t.idle, tenant.isQueuedIdle = idleSegment{}, t.idle[1:], false
 		if tenant.localCount > 0 {
 			continue
 		}
-		if tenant.taskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown {
+		if tenant.taskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
+			s.hasLocalTombstone(tenant) {
 			s.queueIdle(now, tenant)
 			continue
 		}
@@ -120,6 +120,12 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 		tenant.state = node.SegmentLeft
 		s.observer.ObserveSegment(now, tenant.VNI(), tenant.state)
 	}
+}
+
+// hasLocalTombstone reports whether tenant, which has no live local address, holds a withdrawal that
+// only this rack's switches could restore to reflectors that restart with old disks.
+func (s *Switch) hasLocalTombstone(tenant *segment) bool {
+	return tenant.CountTombstones() > 0 && len(tenant.AppendAtRacks(nil, &s.localRacks)) > 0
 }
 
 func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Addresses) {

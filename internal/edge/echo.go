@@ -13,6 +13,8 @@ import (
 const (
 	// A broadcast reaches up to every switch, so it asks for echoes less often than unicast does.
 	broadcastEchoIntervals = 5
+	// maxEchoAge discards the replies that a pause of either end has delayed.
+	maxEchoAge = 450 * time.Millisecond
 	// proofLifetime and failureLifetime are how long after its last use a tunnel stays verified,
 	// and stays failed.
 	proofLifetime   = 250 * time.Millisecond
@@ -82,13 +84,16 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 		s.drops[node.DropMalformed]++
 		return
 	}
+	if now.Sub(sentAt) > maxEchoAge {
+		return
+	}
 	s.survey.countAnswer(r, sentAt)
 	if t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
 		return
 	}
 	// A reply after a failure replaces the estimate, in case the path has only become slower.
 	if elapsed := max(1, now.Sub(sentAt)); t.roundTrip == 0 || elapsed < t.roundTrip || t.isFailed {
-		t.roundTrip = min(elapsed, failureLifetime/4)
+		t.roundTrip = elapsed
 	}
 	wasUsable := t.isVerified && !t.isFailed
 	t.forgetFailure()
@@ -141,7 +146,7 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	s.requestEcho(now, r)
-	if now >= overdueAt.Add(allowance.Slack) && now.Sub(s.survey.startedAt) >= surveyIntervals*interval {
+	if now.Sub(s.survey.startedAt) >= surveyIntervals*interval {
 		s.startSurvey(now)
 	}
 	if rack := t.rack; rack != nil {

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -220,6 +221,11 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		s.abandonAdvertisements(now)
 	}
 	s.isOnline = isOnline
+}
+
+// isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
+func (s *Switch) isMeshComplete() bool {
+	return s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isSynced && f.status.IsMeshComplete })
 }
 
 func (f *feed) getProgress() int {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -82,6 +83,31 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		s.startProbing(now, t)
 	}
 	return tenant
+}
+
+// relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
+// which this switch's routes do not reach. The LAG sends it on one link only.
+func (s *Switch) relayAnnouncement(l *link, p *packet.Packet) {
+	isMeshComplete := s.isMeshComplete()
+	for index := range l.rack.members {
+		if r := l.rack.members[index].remote; r != s.topology.self && (!isMeshComplete || !r.isReachable) {
+			s.relayFrame(r, l, p)
+		}
+	}
+}
+
+func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {
+	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, Frame: p.Frame})
+}
+
+// receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
+func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Packet) {
+	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
+	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
+		s.receiveProbeReply(now, l, p, false)
+	} else if s.hasTable && l.isWorking() && packet.IsValidKey(source) {
+		s.learnSource(now, l, source, p, &arp)
+	}
 }
 
 // startReclaim probes a VM whose address has left the rack of l.

@@ -73,6 +73,8 @@ func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
 	switch {
 	case s.survey.isIsolated:
 		return bfd.PathDown
+	case s.survey.isMinority:
+		return bfd.ReverseConcatenatedPathDown
 	case !s.isServing:
 		return bfd.ConcatenatedPathDown
 	case s.isDrained:

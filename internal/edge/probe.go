@@ -105,7 +105,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	}
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
-			s.send(node.DataChannel, r.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, Frame: p.Frame})
+			s.relayFrame(r, l, p)
 		}
 	}
 	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]

@@ -28,16 +28,23 @@ type survey struct {
 	// backgroundAt is the next echo of a switch that may be idle. backgroundDeadline is zero once
 	// any switch has answered since.
 	backgroundAt, backgroundDeadline fabric.Instant
-	// isIsolated means that most witnesses were silent, so the racks should use their other links.
-	isIsolated bool
+	// hasAnswer tells whether any switch has answered since startedAt.
+	hasAnswer bool
+	// isMinority means that most witnesses were silent, and isIsolated that every switch was. The
+	// racks then prefer their other links.
+	isMinority, isIsolated bool
 }
 
 func (v *survey) countAnswer(r *remote, sentAt fabric.Instant) {
 	v.backgroundDeadline = 0
-	if index := slices.Index(v.silent, r); index >= 0 && sentAt >= v.startedAt {
+	if sentAt < v.startedAt {
+		return
+	}
+	v.hasAnswer, v.isIsolated = true, false
+	if index := slices.Index(v.silent, r); index >= 0 {
 		v.silent = slices.Delete(v.silent, index, index+1)
 		v.missingCount--
-		v.isIsolated = v.isIsolated && v.missingCount > 0
+		v.isMinority = v.isMinority && v.missingCount > 0
 	}
 }
 
@@ -57,7 +64,7 @@ func (s *Switch) startSurvey(now fabric.Instant) {
 		v.silent = append(v.silent, witness)
 	}
 	v.silent = slices.DeleteFunc(v.silent, func(r *remote) bool { return r.endpoint.Port == 0 })
-	v.missingCount, v.round, v.startedAt, v.dueAt = (len(v.silent)+1)/2, 0, now, now
+	v.missingCount, v.hasAnswer, v.round, v.startedAt, v.dueAt = (len(v.silent)+1)/2, false, 0, now, now
 }
 
 func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
@@ -70,7 +77,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 			v.backgroundDeadline = now.Add(s.echo.defaultRoundTrip + 2*interval + allowance.Slack)
 		}
 	}
-	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline || v.isIsolated && now.Sub(v.startedAt) >= surveyIntervals*interval {
+	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline || v.isMinority && now.Sub(v.startedAt) >= surveyIntervals*interval {
 		v.backgroundDeadline = 0
 		s.startSurvey(now)
 	}
@@ -90,7 +97,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 	case now < allowance.Until:
 		v.dueAt = allowance.Until
 	default:
-		v.isIsolated, v.missingCount, v.silent = true, 0, v.silent[:0]
+		v.isMinority, v.isIsolated, v.missingCount, v.silent = true, !v.hasAnswer, 0, v.silent[:0]
 		return fabric.Never
 	}
 	return v.dueAt

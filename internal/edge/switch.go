@@ -160,7 +160,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.receiveBroadcast(now, p)
 	case packet.KindProbeRelay:
 		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil {
-			s.receiveProbeReply(now, l, p, false)
+			s.receiveRelayedFrame(now, l, p)
 		}
 	default:
 	}

@@ -39,6 +39,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
 	switch {
 	case isARP && arp.IsGratuitous():
+		s.relayAnnouncement(l, p)
 	case destination.IsMulticast():
 		if !isARP || !s.answerARP(l, tenant, &arp) {
 			s.floodFrame(now, tenant, p)

@@ -41,7 +41,7 @@ const (
 	KindEchoRequest
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
-	// KindProbeRelay passes a probe reply to the sibling switch that probed: Sender, Rack, VNI, Frame.
+	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, VNI, Frame.
 	KindProbeRelay
 	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Announcements.
 	KindAnnouncements

@@ -17,9 +17,11 @@ import (
 const (
 	// LazyInterval is the batching interval of a standby feed, in both directions.
 	LazyInterval = 200 * time.Millisecond
-	// OpenTimeout bounds the OPEN exchange of a dialled connection, and then the BFD handshake.
-	// Until BFD is up nothing else would notice that the path has failed.
+	// OpenTimeout bounds the OPEN exchange of a dialled connection.
 	OpenTimeout = 2 * time.Second
+	// handshakeIntervals is the silence after which a session fails while its BFD is not up yet.
+	// It covers a round trip of 200 ms at the default interval.
+	handshakeIntervals = 6
 )
 
 // Peering is one connection to a switch or reflector.
@@ -30,9 +32,11 @@ type Peering struct {
 	Endpoint      fabric.Endpoint
 	EstablishedAt fabric.Instant
 
-	network     node.Network
-	bfd         bfd.Session
-	interval    time.Duration
+	network  node.Network
+	bfd      bfd.Session
+	interval time.Duration
+	// heardAt is the last input of any kind.
+	heardAt     fabric.Instant
 	isBFDActive bool
 	hasBeenUp   bool
 	clockPoller clock.Poller
@@ -57,12 +61,14 @@ func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
 // ReceiveStream processes the next bytes of the connection. They show that the peer is alive as well
 // as BFD does. An error has closed the connection.
 func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session.Handler) error {
+	p.heardAt = now
 	p.bfd.Extend(now.Add(bfd.DetectMultiplier * p.interval))
 	return p.Receive(now, data, handler)
 }
 
 // ReceiveBFD applies a control packet of the peer. An error has closed the connection.
 func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet) error {
+	p.heardAt = now
 	return p.applyTransition(p.bfd.Receive(now, packet))
 }
 
@@ -98,8 +104,9 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if err := p.applyTransition(p.bfd.Expire(now)); err != nil {
 		return deadline, err
 	}
-	if !p.hasBeenUp && now.Sub(p.EstablishedAt) > OpenTimeout+allowance.Slack && allowance.Until < now {
-		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD did not come up in %v", OpenTimeout)
+	timeout := handshakeIntervals*p.interval + allowance.Slack
+	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now {
+		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", timeout)
 	}
 	if p.bfd.ShouldSend(now) {
 		p.network.Send(node.LivenessChannel, p.Endpoint, p.bfd.AppendPacket(now, p.packet[:0]))

@@ -52,7 +52,6 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 			rack.startTimer(now, slot(index), true)
 		default:
 			// The latest arrivals are due first: only they can have moved here during an outage.
-			entry.isMigration = false
 			rack.startTimer(now-fabric.Instant(entry.arrivalOrder), slot(index), false)
 		}
 	}
@@ -127,6 +126,8 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		rack.scheduleRound(now.Add(roundDelays[entry.round]), due.slot)
 		entry.round++
 	} else {
+		// A migration is announced as one until a switch with a reflector has had the chance to learn it.
+		entry.isMigration = entry.isMigration && rack.bestPreference < preferenceDrained
 		rack.vms.setPending(entry, false)
 	}
 	return datagramCost

@@ -23,6 +23,7 @@ type preference uint8
 const (
 	preferenceDown preference = iota
 	preferenceIsolated
+	preferenceMinority
 	preferenceWithoutReflector
 	preferenceDrained
 	preferenceActive
@@ -35,6 +36,8 @@ func (link *link) getPreference() preference {
 	switch link.session.GetRemoteDiagnostic() {
 	case bfd.PathDown:
 		return preferenceIsolated
+	case bfd.ReverseConcatenatedPathDown:
+		return preferenceMinority
 	case bfd.ConcatenatedPathDown:
 		return preferenceWithoutReflector
 	case bfd.AdministrativelyDown:
