@@ -83,8 +83,15 @@ func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
 func (c *routerCheck) hasReachableCopy(at fabric.Instant, stay int, isCopy func(held fabric.RackID, source *router) bool) bool {
 	state := c.recovery.getNetwork(at)
 	isSource := func(source *router) bool {
-		return source != c.router && state.areJoined(c.router, source) &&
-			isCopy(c.getHeldRack(source, c.vmIndex, at.Add(-c.truth.SiteRTT)), source)
+		if source == c.router || !state.areJoined(c.router, source) {
+			return false
+		}
+		held := c.getHeldEntry(source, c.vmIndex, at.Add(-c.truth.SiteRTT))
+		if held.period == nil && source.isReflector {
+			// A reflector that had no table yet knew of no deletion. It counts with the table that it has now.
+			held = c.getHeldEntry(source, c.vmIndex, at)
+		}
+		return held.period != nil && isCopy(held.rack, source)
 	}
 	return slices.ContainsFunc(c.reflectors, isSource) ||
 		slices.ContainsFunc(c.racks[c.vm.stays[stay].rack].links, func(l *link) bool { return isSource(l.owner) })

@@ -39,7 +39,7 @@ func (c *routerCheck) checkFinalEntries() {
 // isAging reports whether the address of a deleted VM may still point to held at at. Nothing
 // announces the deletion of an unmanaged VM, and aging restarts with each fault of the rack.
 func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
-	if c.truth.VMs[c.vmIndex].IsManaged || c.vm.findNextStay(0, held, at) < 0 {
+	if c.truth.VMs[c.vmIndex].IsManaged && !c.isDeletionLost() || c.vm.findNextStay(0, held, at) < 0 {
 		return false
 	}
 	start := max(c.vm.stays[len(c.vm.stays)-1].start, at.Add(-c.truth.AddressTimeout*3/2-agingSlack))
@@ -49,6 +49,20 @@ func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
 				return !state.isLinkWorking(l, flagUnsynchronized) || !state.hasSession(l.owner)
 			})
 		}) != fabric.Never
+}
+
+// isDeletionLost reports whether faults destroyed every copy of a VM's deletion:
+// the disk of every reflector, and the memory of each switch of the rack that the VM was deleted in.
+func (c *routerCheck) isDeletionLost() bool {
+	last := len(c.vm.stays) - 1
+	hasCopy := func(r *router) bool {
+		return !slices.ContainsFunc(c.faults, func(f *fault) bool {
+			return f.Action == history.ActionKill && f.isTarget[r.index] && f.possible.end > c.vm.stays[last].start &&
+				(!r.isReflector || f.Disk != "" && f.Disk != "keep")
+		})
+	}
+	return !slices.ContainsFunc(c.reflectors, hasCopy) &&
+		!slices.ContainsFunc(c.racks[c.vm.stays[last-1].rack].links, func(l *link) bool { return hasCopy(l.owner) })
 }
 
 // checkCheckpoints proves that the real table equals the ground truth at the start, and the table

@@ -53,6 +53,9 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Inst
 	if !isInitial && at < route.arrivedAt.Add(moveDeadline) {
 		return false
 	}
+	if slices.ContainsFunc(ingresses, func(ingress *link) bool { return c.isDeadEnd(state, ingress, route.destination) }) {
+		return false
+	}
 	return slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
 		isConnected := false
 		for _, ingress := range ingresses {
@@ -65,6 +68,33 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Inst
 		}
 		return isConnected && state.isLinkWorking(egress, flagCatchingUp)
 	})
+}
+
+// isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
+// destination. A LAG knows no destinations: it can only avoid a switch that is clearly worse connected
+// than another of its switches.
+func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
+	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(c.racks[destination].links, func(egress *link) bool {
+		return state.isLinkWorking(egress, flagUnsynchronized) && state.canExchange(ingress.owner, egress.owner)
+	}) {
+		return false
+	}
+	reach := c.measureReach(state, ingress.owner)
+	return !slices.ContainsFunc(c.racks[ingress.rack].links, func(other *link) bool {
+		otherReach := c.measureReach(state, other.owner)
+		return state.isLinkWorking(other, flagCatchingUp) && (reach == 0 && otherReach > 0 || reach < 1.0/3 && otherReach >= 2.0/3)
+	})
+}
+
+// measureReach returns the share of the other switches that r has a tunnel to.
+func (c *checker) measureReach(state *network, r *router) float64 {
+	count := 0
+	for _, other := range c.switches {
+		if other != r && state.canExchange(r, other) {
+			count++
+		}
+	}
+	return float64(count) / float64(max(1, len(c.switches)-1))
 }
 
 // isLastKnownPath reports whether egress has worked, and ingress has kept its table, since the two

@@ -54,7 +54,9 @@ func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fab
 		return
 	}
 	span, wasIsolated := c.router.findDetectableIsolation(confirmedAt)
-	if wasIsolated && c.current.getNetwork(record.Time).hasSession(c.router) && record.Time >= span.end {
+	// Aging has no confirmation: its check is the silence of a whole address timeout.
+	isAged := record.Flag != 0 && record.Time.Sub(span.end) >= c.truth.AddressTimeout
+	if wasIsolated && !isAged && c.current.getNetwork(record.Time).hasSession(c.router) && record.Time >= span.end {
 		c.addViolation(report.IsolatedAdvertisements, c.newAddressFinding(record.Time),
 			"advertised rack %d after reconnection, with no confirmation since %s s, when it was cut off", record.Rack, c.formatTime(confirmedAt))
 	}
@@ -83,7 +85,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	// Before it can detect the isolation, a switch's message may still pass a one-way partition, or
 	// wait in the socket of a paused reflector.
 	isBuffered := slices.ContainsFunc(c.faults, func(f *fault) bool {
-		return f.Action == history.ActionPause && f.possible.contains(record.Time) &&
+		return f.Action == history.ActionPause && f.possible.overlaps(interval{record.Time, isolation.start.Add(detectionAllowance)}) &&
 			slices.ContainsFunc(c.router.reflectors, func(r *router) bool { return f.isTarget[r.index] })
 	})
 	if record.Time < isolation.start.Add(detectionAllowance) && (at < isolation.end || isBuffered) {
@@ -143,7 +145,8 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 	for _, l := range c.racks[held].links {
 		// Promise 1 outranks: a packet is redirected at most once, and never back to its ingress.
 		isLoopFree := l.owner == c.router || reason != node.DropAlreadyRedirected && l.owner.ID != ingress
-		if isLoopFree && c.table.isNextHopUsed(l, isolation.start) && state.isLinkWorking(l, flagCatchingUp) && state.canExchange(c.router, l.owner) {
+		if isLoopFree && c.table.isNextHopUsed(l, isolation.start) && state.isLinkWorking(l, flagCatchingUp) && state.canExchange(c.router, l.owner) &&
+			isLastKnownPath(c.failover[:c.failover.findIndex(record.Time)+1], c.router, l) {
 			location := c.newAddressFinding(record.Time)
 			location.links = c.racks[held].links
 			c.addViolation(report.IsolatedDrops, location, "dropped %s (%v) while cut off, although %s works",

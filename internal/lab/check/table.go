@@ -329,8 +329,8 @@ func (t *table) getEntryEnd(entries []entry, index int) fabric.Instant {
 	return min(entries[index+1].start, t.end+1)
 }
 
-// getHeldRack returns the location that r held for a VM at at.
-func (m *model) getHeldRack(r *router, index int32, at fabric.Instant) fabric.RackID {
+// getHeldEntry returns what r held for a VM at at.
+func (m *model) getHeldEntry(r *router, index int32, at fabric.Instant) entry {
 	entries := r.getTable().appendEntries(make([]entry, 0, 8), index, &m.vms[index])
-	return entries[findEntry(entries, at)].rack
+	return entries[findEntry(entries, at)]
 }
