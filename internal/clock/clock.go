@@ -14,8 +14,8 @@ import (
 const (
 	// driftDivisor is the reciprocal of the assumed rate difference of two clocks (50 ppm).
 	driftDivisor = 20_000
-	// tolerance is the offset error that is accepted without a correction.
-	tolerance = time.Millisecond
+	// Tolerance is the offset error that is accepted without a correction.
+	Tolerance = time.Millisecond
 	// minStep is the smallest correction of an established clock, because each one is announced.
 	minStep = 100 * time.Microsecond
 	// initialSampleCount samples are taken quickly at the start of a BGP session and after a step.
@@ -42,10 +42,10 @@ type Estimate struct {
 func (e *Estimate) Add(sample Sample) {
 	low := time.Duration(sample.PeerTime) - time.Duration(sample.ReceivedAt)
 	high := time.Duration(sample.PeerTime) - time.Duration(sample.SentAt)
-	drift := sample.ReceivedAt.Sub(e.updatedAt) / driftDivisor
+	drift, previousWidth := sample.ReceivedAt.Sub(e.updatedAt)/driftDivisor, e.high-e.low
 	e.low, e.high, e.updatedAt = e.low-drift, e.high+drift, sample.ReceivedAt
 	switch {
-	case e.sampleCount == 0 || low > e.high+tolerance || high < e.low-tolerance:
+	case e.sampleCount == 0 || low > e.high+Tolerance || high < e.low-Tolerance:
 		e.low, e.high, e.sampleCount = low, high, 0
 	case low > e.high:
 		e.low, e.high = e.high, low
@@ -55,7 +55,10 @@ func (e *Estimate) Add(sample Sample) {
 		e.low, e.high = max(e.low, low), min(e.high, high)
 	}
 	e.minWidth = min(cmp.Or(e.minWidth, high-low), high-low)
-	e.sampleCount++
+	if e.sampleCount++; e.high-e.low < previousWidth-Tolerance {
+		// The earlier samples were mostly queueing delay, and these may still be.
+		e.sampleCount = 1
+	}
 }
 
 // Shift accounts for a step of the peer's clock.
@@ -102,7 +105,7 @@ func (c *Clock) AdvanceTo(now fabric.Instant, timestamp fabric.Timestamp) {
 // Follow sets a switch's clock to its reflectors'.
 func (c *Clock) Follow(estimate *Estimate) {
 	c.offset, c.isEstablished = estimate.getMidpoint(), true
-	c.uncertainty = max(0, (estimate.high-estimate.low-tolerance)/2)
+	c.uncertainty = max(0, (estimate.high-estimate.low-Tolerance)/2)
 }
 
 // AddLocalRoundTrip records the duration of an exchange with a peer of the same site.
@@ -113,15 +116,18 @@ func (c *Clock) AddLocalRoundTrip(roundTrip time.Duration) {
 // Align corrects a reflector's clock by an established peer's, and returns the step. Established
 // reflectors converge on the latest of their clocks. A starting one also steps back, so its wall
 // clock moves nobody.
-func (c *Clock) Align(estimate *Estimate) (step time.Duration) {
+//
+// Stepping to a lower bound never passes the peer. Stepping to a midpoint may, and the peer would
+// follow, without end. So midpoints count only with isQuiet, and only beyond their own noise.
+func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
 	previous, width := c.offset, estimate.high-estimate.low
 	if c.offset < estimate.low-minStep || !c.isEstablished && c.offset > estimate.high {
 		c.offset = estimate.low
 	}
 	// The midpoint assumes a symmetric path. One that has become slower need not be, and this host's
 	// own delay may all be outbound.
-	isSymmetric := estimate.sampleCount >= initialSampleCount && width <= estimate.minWidth+tolerance/2
-	if midpoint := estimate.getMidpoint() - c.localRoundTrip/2; isSymmetric && midpoint > c.offset+tolerance/2 {
+	isSymmetric := isQuiet && estimate.sampleCount >= initialSampleCount && width <= estimate.minWidth+Tolerance/2
+	if midpoint := estimate.getMidpoint() - c.localRoundTrip/2; isSymmetric && midpoint > c.offset+Tolerance {
 		c.offset = midpoint
 	}
 	return c.offset - previous

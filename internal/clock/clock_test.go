@@ -35,7 +35,7 @@ func TestAlign(t *testing.T) {
 	} {
 		local := New(start, trueTime.Add(test.skew))
 		local.isEstablished = test.isEstablished
-		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, func(e *Estimate) { local.Align(e) })
+		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, func(e *Estimate) { local.Align(e, true) })
 		if actual := time.Duration(local.Read(start) - trueTime); actual != test.expectedError {
 			t.Errorf("%s: error = %v, expected %v", name, actual, test.expectedError)
 		}
@@ -44,9 +44,9 @@ func TestAlign(t *testing.T) {
 
 func TestAlignIgnoresPathThatBecameAsymmetric(t *testing.T) {
 	local, estimate := New(start, trueTime), &Estimate{}
-	addSamples(estimate, start, time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e) })
+	addSamples(estimate, start, time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e, true) })
 	for minute := range 5 {
-		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e) })
+		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e, true) })
 	}
 	if actual := local.Read(start); actual != trueTime {
 		t.Fatalf("clock moved by %v", time.Duration(actual-trueTime))
@@ -58,7 +58,7 @@ func TestReadLatestBracketsTrueTimeOnAsymmetricPath(t *testing.T) {
 		local := New(start, 0)
 		addSamples(&Estimate{}, start, delays[0], delays[1], local.Follow)
 		latest, passedAt := local.ReadLatest(start)
-		if latest < trueTime.Add(-tolerance) || latest > trueTime.Add(passedAt.Sub(start)+tolerance) {
+		if latest < trueTime.Add(-Tolerance) || latest > trueTime.Add(passedAt.Sub(start)+Tolerance) {
 			t.Errorf("delays %v: latest is %v after true time, with a wait of %v", delays, time.Duration(latest-trueTime), passedAt.Sub(start))
 		}
 	}

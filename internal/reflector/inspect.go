@@ -19,6 +19,7 @@ type Counters struct {
 	QueueOverflows    uint64 `json:"queue_overflows"`
 	Resyncs           uint64 `json:"resyncs"`
 	BulkRecordsSent   uint64 `json:"bulk_records_sent"`
+	ClockSteps        uint64 `json:"clock_steps"`
 	Commits           uint64 `json:"commits"`
 	CommitFailures    uint64 `json:"commit_failures"`
 }

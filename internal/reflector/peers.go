@@ -209,8 +209,9 @@ func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.
 	case *wire.Adjacency:
 		r.receiveAdjacency(p, message)
 	case *wire.ClockStep:
-		p.neighbor.estimate.Shift(message.Step)
-		p.RestartClockPolling()
+		if p.neighbor.estimate.Shift(message.Step); message.Step > clock.Tolerance {
+			p.RestartClockPolling()
+		}
 	case *wire.BarrierAck:
 		r.disk.confirmReplica(p, message.ID)
 	case *wire.Signal:
@@ -266,7 +267,7 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 	}
 	if isValid && (p.neighbor != nil || !r.clock.IsEstablished()) {
 		estimate.Add(sample)
-		r.announceClockStep(r.clock.Align(estimate))
+		r.announceClockStep(r.clock.Align(estimate, r.feed.slack == 0))
 	}
 }
 
@@ -274,8 +275,10 @@ func (r *Reflector) announceClockStep(step time.Duration) {
 	if step <= 0 || !r.clock.IsEstablished() {
 		return
 	}
+	r.counters.ClockSteps++
 	for _, p := range slices.Concat(r.mesh, r.clients) {
-		if !p.isClosed {
+		// A switch's regular samples find a small step, without waking every switch for it.
+		if !p.isClosed && (p.neighbor != nil || step > 2*clock.Tolerance) {
 			p.Send(&wire.ClockStep{Step: step})
 		}
 	}

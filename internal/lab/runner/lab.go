@@ -194,10 +194,14 @@ func (instance *lab) startNode(id topology.NodeID) error {
 	child, err := instance.launcher.start(arguments, logPath, func(child *process) {
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))
 	})
-	if err == nil {
-		instance.members[id].current.Store(child)
+	if err != nil {
+		return err
 	}
-	return err
+	instance.members[id].current.Store(child)
+	if node.Role == scenario.RoleSwitch {
+		child.lowerPriority()
+	}
+	return nil
 }
 
 // explainFailure replaces err by the reason for which ctx was canceled, if it was. A call to a node

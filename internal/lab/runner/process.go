@@ -35,6 +35,16 @@ func (child *process) hasExited() bool {
 	}
 }
 
+// lowerPriority is for switches. A reflector or a rack process serves a hundred of them, and at equal
+// priority each switch that it wakes would preempt it.
+func (child *process) lowerPriority() {
+	const niceIncrement = 8
+	// The system call returns 20 - nice. A failure costs only latency.
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, child.pid, 20-priority+niceIncrement)
+	}
+}
+
 func (child *process) describeExit() string {
 	if child.status.Signaled() {
 		return "signal: " + child.status.Signal().String()
