@@ -42,6 +42,7 @@ type Session struct {
 	extraInterval  time.Duration
 	remoteMinRX    time.Duration
 	periodicSentAt fabric.Instant
+	receivedAt     fabric.Instant
 	// expiresAt is zero while the peer is not heard.
 	expiresAt fabric.Instant
 
@@ -104,9 +105,12 @@ func (session *Session) Reset() Transition {
 
 // Allow applies the result of StallDetector.Measure. The slack is also advertised, as a longer
 // Desired Min TX Interval, so that the peer waits as long. The real transmit rate stays.
-func (session *Session) Allow(allowance Allowance) {
+func (session *Session) Allow(now fabric.Instant, allowance Allowance) {
 	session.extraInterval = allowance.Slack / DetectMultiplier
 	session.Extend(allowance.Until)
+	if session.expiresAt != 0 && now >= session.expiresAt && allowance.ShouldDefer(now, session.receivedAt) {
+		session.expiresAt = now.Add(DeferralStep)
+	}
 }
 
 // Extend postpones detection to until, if that is later.
@@ -122,7 +126,7 @@ func (session *Session) Receive(now fabric.Instant, packet *Packet) Transition {
 	if packet.YourDiscriminator != 0 && packet.YourDiscriminator != session.discriminator {
 		return Unchanged
 	}
-	session.remoteDiscriminator = packet.MyDiscriminator
+	session.remoteDiscriminator, session.receivedAt = packet.MyDiscriminator, now
 	session.remoteState = packet.State
 	session.remoteDiagnostic = packet.Diagnostic
 	session.remoteMinRX = packet.RequiredMinRX

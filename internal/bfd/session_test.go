@@ -169,14 +169,32 @@ func TestStallPostponesDetectionOnce(t *testing.T) {
 	if actual := detector.GetLateness(resumedAt); actual != time.Second {
 		t.Errorf("lateness %v, expected 1s", actual)
 	}
-	session.Allow(detector.Measure(resumedAt, interval))
+	session.Allow(resumedAt, detector.Measure(resumedAt, interval))
 	if session.Expire(resumedAt.Add(3*interval-1)) != Unchanged || session.Expire(resumedAt.Add(3*interval)) != Failed {
 		t.Error("expected expiry one detection time after the stall")
 	}
 }
 
+type fakeHost struct{ isSaturated bool }
+
+func (host *fakeHost) IsHostSaturated(fabric.Instant) bool { return host.isSaturated }
+
+func TestSaturationDefersDetectionWithinALimit(t *testing.T) {
+	for saturation, expected := range map[time.Duration]time.Duration{0: 3 * interval, time.Second: time.Second, time.Hour: maxDeferral} {
+		session, host, now := newUpPair(t).sessions[0], &fakeHost{}, start
+		for ; session.IsUp(); now = now.Add(time.Millisecond) {
+			host.isSaturated = now.Sub(start) < saturation
+			session.Allow(now, Allowance{host: host})
+			session.Expire(now)
+		}
+		if actual := now.Sub(start); actual < expected || actual > expected+2*DeferralStep {
+			t.Errorf("saturation of %v: detection after %v, expected %v", saturation, actual, expected)
+		}
+	}
+}
+
 func TestOnlyRecurringLatenessGivesSlack(t *testing.T) {
-	var detector StallDetector
+	detector := StallDetector{Host: &fakeHost{isSaturated: true}}
 	now := start
 	runLate := func(count int, lateness time.Duration) (allowance Allowance) {
 		for range count {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 const (
@@ -11,6 +12,9 @@ const (
 	smoothingWindows = 8
 	// slackFactor converts the mean lateness in excess of what is tolerated into detection time.
 	slackFactor = 12
+	// A detection that is due on a saturated host is put off by DeferralStep, up to maxDeferral in all.
+	DeferralStep = 10 * time.Millisecond
+	maxDeferral  = 3 * time.Second
 )
 
 // Allowance is the extra time that peers get because the local host is slow.
@@ -20,11 +24,20 @@ type Allowance struct {
 	// Slack lengthens the detection time, at both ends, while the host is overloaded. Without it a
 	// false detection causes a resynchronization, whose load causes more false detections.
 	Slack time.Duration
+	host  node.Host
+}
+
+// ShouldDefer reports whether to wait longer for a peer that was due at dueAt. While the host is
+// saturated, a peer on the same host may only be waiting for a core. Once it is not, that peer has run.
+func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
+	return now.Sub(dueAt) < maxDeferral && node.IsSaturated(allowance.host, now)
 }
 
 // StallDetector measures how long a process ran past its own deadline, because it was paused or
 // not scheduled. The zero value is ready for use.
 type StallDetector struct {
+	// Host may be nil.
+	Host       node.Host
 	expectedAt fabric.Instant
 	// meanLateness averages the worst lateness of each interval. worstLateness is this interval's.
 	windowEnd                   fabric.Instant
@@ -46,16 +59,20 @@ func (detector *StallDetector) GetLateness(now fabric.Instant) time.Duration {
 }
 
 // Measure returns the allowance at the start of an Advance, for sessions with this interval.
-// One stall, however long, gives no slack; only lateness that recurs does.
+// One stall, however long, gives no slack; only lateness that recurs on a saturated host does.
 func (detector *StallDetector) Measure(now fabric.Instant, interval time.Duration) (allowance Allowance) {
 	lateness := min(detector.GetLateness(now), DetectMultiplier*interval)
-	if detector.worstLateness = max(detector.worstLateness, lateness); now >= detector.windowEnd {
+	if lateness > max(detector.worstLateness, interval/4) && node.IsSaturated(detector.Host, now) {
+		detector.worstLateness = lateness
+	}
+	if now >= detector.windowEnd {
 		detector.meanLateness += (detector.worstLateness - detector.meanLateness) / smoothingWindows
 		detector.windowEnd, detector.worstLateness = now.Add(interval*3/4), 0
 	}
 	if lateness >= interval/2 {
 		allowance.Until = now.Add(lateness)
 	}
+	allowance.host = detector.Host
 	allowance.Slack = slackFactor * max(0, detector.meanLateness-DetectMultiplier*interval/smoothingWindows)
 	return allowance
 }

@@ -60,6 +60,7 @@ func openProcess(settings config.Process, role admin.Role, routerID fabric.Route
 // getEnvironment reads the clocks, for the construction of the state machine.
 func (process *process) getEnvironment() node.Environment {
 	environment := process.environment
+	environment.Host = process.driver
 	environment.Now, environment.WallClock = driver.Now(), fabric.Timestamp(time.Now().UnixNano())
 	if process.lab != nil {
 		environment.WallClock = environment.WallClock.Add(process.lab.emulator.GetClockOffset())

@@ -50,12 +50,13 @@ type Driver struct {
 	pollFD, timerFD, wakeFD        int
 	dataFD, livenessFD, listenerFD int
 
-	loop     loopState
-	receiver *receiveBatch
-	sender   sendBatch
-	streams  streamTable
-	writers  writerPool
-	counters counters
+	loop       loopState
+	receiver   *receiveBatch
+	sender     sendBatch
+	streams    streamTable
+	writers    writerPool
+	counters   counters
+	saturation saturationProbe
 
 	isStopRequested atomic.Bool
 	// mutex guards the fields below, and keeps descriptors open while other goroutines use them.
@@ -82,6 +83,7 @@ func Open(options Options) (*Driver, error) {
 		*descriptor = noDescriptor
 	}
 	driver.streams.connections = map[node.ConnectionID]*connection{}
+	driver.saturation.open()
 	err := driver.openPoller()
 	if err == nil {
 		err = driver.openSockets(options)
@@ -94,7 +96,7 @@ func Open(options Options) (*Driver, error) {
 }
 
 func (driver *Driver) getDescriptors() []*int {
-	return []*int{&driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD}
+	return []*int{&driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.saturation.descriptor}
 }
 
 func (driver *Driver) openPoller() (err error) {

@@ -136,6 +136,9 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 	if now < overdueAt {
 		return fabric.Never
 	}
+	if allowance.ShouldDefer(now, overdueAt) {
+		return now.Add(interval / 2)
+	}
 	failsAt := max(overdueAt.Add(interval*3/2), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		t.isFailed, t.isVerified = true, false

@@ -219,6 +219,8 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 	}
 	if s.isOnline && !isOnline {
 		s.abandonAdvertisements(now)
+	} else if isOnline && !s.isOnline {
+		s.resumeTasks(now)
 	}
 	s.isOnline = isOnline
 }

@@ -14,8 +14,6 @@ const (
 	probesPerRound = 8
 	nonceBaseMask  = packet.MaxProbeNonce &^ (nonceRounds*probesPerRound - 1)
 
-	// offlineRetryInterval is how often a task checks whether the switch has a reflector again.
-	offlineRetryInterval = 50 * time.Millisecond
 	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
 	lookupTimeout = 2 * time.Second
 	// agingRounds is the number of rounds per address timeout after a VM missed a probe.
@@ -51,7 +49,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	case !s.isOnline:
 		// An answer from before the reflectors came back proves nothing afterwards.
 		t.round, t.isNumbered, t.sequences = 0, false, [nonceRounds]fabric.Sequence{}
-		s.schedule(t, now.Add(offlineRetryInterval))
+		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))
 	case t.round == len(roundIntervals):

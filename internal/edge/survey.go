@@ -77,7 +77,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 			v.backgroundDeadline = now.Add(s.echo.defaultRoundTrip + 2*interval + allowance.Slack)
 		}
 	}
-	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline || v.isMinority && now.Sub(v.startedAt) >= surveyIntervals*interval {
+	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !allowance.ShouldDefer(now, v.backgroundDeadline) || v.isMinority && now.Sub(v.startedAt) >= surveyIntervals*interval {
 		v.backgroundDeadline = 0
 		s.startSurvey(now)
 	}
@@ -85,6 +85,8 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 	case v.missingCount <= 0:
 		return fabric.Never
 	case now < v.dueAt:
+	case allowance.ShouldDefer(now, v.startedAt):
+		v.dueAt = now.Add(interval)
 	case v.round < bfd.DetectMultiplier:
 		for _, witness := range v.silent {
 			s.sendEchoRequest(node.DataChannel, witness, uint64(now))

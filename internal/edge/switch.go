@@ -70,6 +70,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		observer:  environment.Observer,
 		logger:    environment.Logger,
 		seed:      environment.Seed,
+		stall:     bfd.StallDetector{Host: environment.Host},
 		random:    rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
 		clock:     clock.New(environment.Now, environment.WallClock),
 		addresses: addressTable{segments: map[fabric.VNI]*segment{}},

@@ -130,6 +130,16 @@ func (s *Switch) schedule(t *task, dueAt fabric.Instant) {
 	}
 }
 
+// resumeTasks makes the tasks due that have waited for a reflector.
+func (s *Switch) resumeTasks(now fabric.Instant) {
+	for _, t := range s.learner.timers {
+		if t.dueAt == fabric.Never {
+			t.dueAt = now
+		}
+	}
+	heap.Init(&s.learner.timers)
+}
+
 func (s *Switch) runTasks(now fabric.Instant) fabric.Instant {
 	l := &s.learner
 	for budget := taskBudget; len(l.timers) > 0 && l.timers[0].dueAt <= now; budget-- {

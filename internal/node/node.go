@@ -77,7 +77,19 @@ type Environment struct {
 	WallClock fabric.Timestamp
 	// Seed makes nonces and timer phases differ between nodes and between restarts.
 	Seed uint64
+	// Host may be nil.
+	Host Host
 }
+
+// Host tells a machine about the computer that it shares with other nodes.
+type Host interface {
+	// IsHostSaturated reports whether runnable processes are waiting long for a core. It costs a
+	// system call, so a machine asks only before a decision that depends on it.
+	IsHostSaturated(now fabric.Instant) bool
+}
+
+// IsSaturated is Host.IsHostSaturated for a host that may be nil.
+func IsSaturated(host Host, now fabric.Instant) bool { return host != nil && host.IsHostSaturated(now) }
 
 // StoreMetadata is the part of a reflector's durable state that is not an address.
 type StoreMetadata struct {

@@ -100,12 +100,12 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if p.isBFDActive = p.isBFDActive || isInPhase && p.IsStarted(); err != nil || !p.isBFDActive {
 		return deadline, err
 	}
-	p.bfd.Allow(allowance)
+	p.bfd.Allow(now, allowance)
 	if err := p.applyTransition(p.bfd.Expire(now)); err != nil {
 		return deadline, err
 	}
 	timeout := handshakeIntervals*p.interval + allowance.Slack
-	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now {
+	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now && !allowance.ShouldDefer(now, p.EstablishedAt) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", timeout)
 	}
 	if p.bfd.ShouldSend(now) {

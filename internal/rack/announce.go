@@ -1,17 +1,21 @@
 package rack
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
 // Bulk announcing runs in steps. Its budgets are in units of one batched announcement on one link.
 const (
 	bulkStepInterval = 5 * time.Millisecond
-	datagramCost     = 8
-	hostStepBudget   = 500 * datagramCost
+	// maxBulkPause is how long the steps wait for a saturated host.
+	maxBulkPause   = 100 * time.Millisecond
+	datagramCost   = 8
+	hostStepBudget = 500 * datagramCost
 	// rackStepBudget keeps one step's burst well inside the socket buffer of a single switch.
 	rackStepBudget = 64 * datagramCost
 )
@@ -90,6 +94,11 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 	if now < host.nextBulkStepAt {
 		return
 	}
+	hasWork := slices.ContainsFunc(host.racks, func(rack rack) bool { return rack.bulk.getDeadline() <= now })
+	if hasWork && now.Sub(host.lastBulkStepAt) < maxBulkPause && node.IsSaturated(host.environment.Host, now) {
+		host.nextBulkStepAt = now.Add(bulkStepInterval)
+		return
+	}
 	hostCost := 0
 	for visitCount := 0; visitCount < len(host.racks) && hostCost < hostStepBudget; visitCount++ {
 		rack := &host.racks[host.nextBulkRack]
@@ -101,7 +110,7 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 		hostCost += rackCost
 	}
 	if hostCost > 0 {
-		host.nextBulkStepAt = now.Add(bulkStepInterval)
+		host.lastBulkStepAt, host.nextBulkStepAt = now, now.Add(bulkStepInterval)
 	}
 }
 

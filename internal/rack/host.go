@@ -28,6 +28,7 @@ type Host struct {
 	// nextBulkStepAt and nextBulkRack are when, and at which index of racks, bulk announcing continues.
 	nextBulkStepAt fabric.Instant
 	nextBulkRack   int
+	lastBulkStepAt fabric.Instant
 
 	// These buffers are reused by every packet.
 	input           packet.Packet
@@ -52,6 +53,7 @@ var _ node.Machine = (*Host)(nil)
 func New(settings config.RackHost, environment node.Environment) *Host {
 	host := &Host{
 		environment: environment,
+		stall:       bfd.StallDetector{Host: environment.Host},
 		bfdInterval: settings.BFDInterval,
 		racks:       make([]rack, len(settings.Racks)),
 		racksByID:   make(map[fabric.RackID]*rack, len(settings.Racks)),

@@ -126,7 +126,7 @@ func (host *Host) advanceLinks(now fabric.Instant, rack *rack, allowance bfd.All
 	deadline := fabric.Never
 	for index := range rack.links {
 		link := &rack.links[index]
-		link.session.Allow(allowance)
+		link.session.Allow(now, allowance)
 		if transition := link.session.Expire(now); transition != bfd.Unchanged {
 			host.applyTransition(now, rack, link, transition)
 		}

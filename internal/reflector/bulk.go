@@ -1,8 +1,11 @@
 package reflector
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -18,6 +21,10 @@ const (
 	segmentCost = 8
 	// maxQueuedSegments bounds the subscriptions that one peer has outstanding.
 	maxQueuedSegments = 1 << 20
+	maxJoinCount      = 16
+	// On a saturated host one budget is spent per maxBulkPause.
+	maxBulkPause      = 50 * time.Millisecond
+	bulkRetryInterval = 3 * time.Millisecond
 )
 
 // transfers is the bulk data that a peer has asked for. It refers to the table and copies nothing.
@@ -92,21 +99,30 @@ func (r *Reflector) canSendBulk(now fabric.Instant, p *peer) bool {
 		(p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now)) && p.GetBacklog() < bulkWindow
 }
 
+// isLong tells a synchronization from the joins that moves cause.
+func (t *transfers) isLong() bool { return len(t.segments) > maxJoinCount }
+
 // sendBulk serves the peers in turn, and returns now if the budget ended before the work did.
+// Each chunk makes a switch runnable, so on a saturated host synchronizations slow down.
 func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
-	budget := bulkBudget
+	budget, deadline := bulkBudget, fabric.Never
 	for idleCount := 0; idleCount < len(r.connections); {
 		r.feed.bulkTurn = (r.feed.bulkTurn + 1) % len(r.connections)
 		p := r.connections[r.feed.bulkTurn]
 		if idleCount++; !r.canSendBulk(now, p) {
 			continue
 		}
+		if p.neighbor == nil && p.transfers.isLong() && now.Sub(r.feed.bulkAt) < maxBulkPause && node.IsSaturated(r.stall.Host, now) {
+			deadline = now.Add(bulkRetryInterval)
+			continue
+		}
 		idleCount = 0
 		if budget -= r.sendChunk(p); budget <= 0 {
+			r.feed.bulkAt = now
 			return now
 		}
 	}
-	return fabric.Never
+	return deadline
 }
 
 // sendChunk sends about one UPDATE, and returns its cost in records.

@@ -78,6 +78,8 @@ type feed struct {
 	isDeferring bool
 	// bulkTurn is the index in Reflector.connections that was last offered bulk data.
 	bulkTurn int
+	// bulkAt is when a whole bulk budget was last spent.
+	bulkAt fabric.Instant
 }
 
 // pacing limits the flushes to one group of peers.

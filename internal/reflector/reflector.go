@@ -73,6 +73,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		observer:     environment.Observer,
 		logger:       environment.Logger,
 		seed:         environment.Seed,
+		stall:        bfd.StallDetector{Host: environment.Host},
 		clock:        clock.New(environment.Now, environment.WallClock),
 		byConnection: map[node.ConnectionID]*peer{},
 		byEndpoint:   map[fabric.Endpoint]*peer{},
