@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -10,6 +11,10 @@ import (
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
+
+// leaveQuietTime is how long a tenant segment must be unchanged before a switch leaves it. By then each
+// reflector has the change, or the mesh is known to be incomplete.
+const leaveQuietTime = 300 * time.Millisecond
 
 // segment is an imported tenant segment. The mark of a record means that a sweep has not seen it.
 type segment struct {
@@ -22,6 +27,7 @@ type segment struct {
 	state                 node.SegmentState
 	// usedAt is when the switch last had a reason to import the tenant segment.
 	usedAt       fabric.Instant
+	changedAt    fabric.Instant
 	isQueuedIdle bool
 	// hostingRacks and bindings are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
@@ -106,7 +112,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 			continue
 		}
 		if tenant.taskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
-			s.hasLocalTombstone(tenant) {
+			now.Sub(tenant.changedAt) < leaveQuietTime || s.hasLocalTombstone(tenant) {
 			s.queueIdle(now, tenant)
 			continue
 		}
@@ -140,7 +146,32 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 				tenant.Reserve(message.Records[index:])
 			}
 		}
-		s.mergeRecord(now, tenant, record)
+		if s.mergeRecord(now, tenant, record) {
+			s.bridgeRecord(f, record)
+		} else if f.phase == phaseComparing {
+			f.correctRecord(tenant, record)
+		}
+	}
+}
+
+// bridgeRecord passes a change in one of this switch's racks to the other components of the mesh.
+// The sibling that advertised it may have no session into them.
+func (s *Switch) bridgeRecord(source *feed, record *fabric.Address) {
+	if !s.sync.isBridge || !s.localRacks.Contains(record.Rack) {
+		return
+	}
+	for _, f := range s.feeds {
+		if f != source && f.isActive {
+			f.copies = append(f.copies, *record)
+		}
+	}
+}
+
+// correctRecord returns the later version of a record that a synchronization sent. If every reflector
+// has restarted with an old disk, switches hold the only copies of it.
+func (f *feed) correctRecord(tenant *segment, record *fabric.Address) {
+	if current, _ := tenant.Get(record.MAC); current.Supersedes(record) {
+		f.copies = append(f.copies, current)
 	}
 }
 
@@ -158,7 +189,7 @@ func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address
 	return tenant
 }
 
-func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric.Address) {
+func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric.Address) (isApplied bool) {
 	ip := record.IP
 	if record.IsWithdrawn() && tenant.localCount > 0 {
 		// A tombstone has no IP, and a probe of the VM needs it.
@@ -170,8 +201,9 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric
 		tenant.SetMark(record.MAC, false)
 	}
 	if !isApplied {
-		return
+		return false
 	}
+	tenant.changedAt = now
 	if tenant.bindings != nil && record.IP != 0 {
 		tenant.bind(record.MAC, record.IP)
 	}
@@ -179,6 +211,7 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric
 	if tenant.taskCount > 0 {
 		s.reviewTasks(now, record)
 	}
+	return true
 }
 
 // recordLocation accounts for a change of location. If the address leaves one of this switch's

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -80,7 +81,7 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 		}
 	}
 	for index := range a.batches {
-		if b := &a.batches[index]; now >= b.resendAt {
+		if b := &a.batches[index]; now >= b.resendAt && (now.Sub(b.resendAt) > maxResendDelay || !node.IsSaturated(s.stall.Host, now)) {
 			b.delay = min(2*b.delay, maxResendDelay)
 			b.resendAt = now.Add(b.delay)
 			b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) })

@@ -12,6 +12,8 @@ const (
 	// covering the tenant segments of one residue, so that probes share wake-ups without bursting.
 	agingPasses = 4
 	agingSteps  = 32
+	// minAgingMargin is the least time for which unanswered probes do not count towards the timeout.
+	minAgingMargin = 500 * time.Millisecond
 )
 
 type aging struct {
@@ -90,12 +92,13 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	case t.round >= agingRounds && now.Sub(t.startedAt) >= s.config.AddressTimeout:
 		s.withdraw(now, t.link, t.segment, &record)
 	default:
+		interval := s.config.AddressTimeout / agingRounds
 		if t.round == 0 {
-			t.startedAt = now
+			// The first replies may be lost on an undetected failure while the VM is still there.
+			t.startedAt = now.Add(max(interval, minAgingMargin))
 		}
 		s.sendProbes(t)
-		interval := s.config.AddressTimeout / agingRounds
-		s.schedule(t, max(t.startedAt.Add(time.Duration(t.round)*interval), now.Add(max(interval/2, 1))))
+		s.schedule(t, now.Add(max(min(interval, t.startedAt.Add(s.config.AddressTimeout).Sub(now)), interval/2, 1)))
 	}
 }
 

@@ -213,6 +213,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		isServing, isOnline = isServing || f.isSynced && s.hasTable, isOnline || isActive && s.hasTable
 	}
 	s.setViewMask(now, viewMask)
+	s.updateBridging()
 	if isServing != s.isServing {
 		s.isServing = isServing
 		s.observer.ObserveServing(now, isServing)

@@ -152,10 +152,11 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 // receiveAnnouncement advertises a managed VM under the number that travels with it. A late
 // announcement is harmless, because that number is below every later location's.
 func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
+	local := localKey{announcement.Key, l.Rack}
 	if !s.isOnline {
+		s.deferAnnouncement(now, l, announcement)
 		return
 	}
-	local := localKey{announcement.Key, l.Rack}
 	s.observer.ObserveConfirmation(now, local.Key, l.Rack)
 	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
 	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
@@ -176,6 +177,20 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 			delete(s.learner.conflicts, local)
 		}
 		s.advertise(now, l, tenant, &claim, true)
+	}
+}
+
+// deferAnnouncement probes the VM once there is a reflector. The rack stops announcing at the verdict
+// of any sibling, whose reflectors may be in another component.
+func (s *Switch) deferAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
+	if announcement.IsDeleted || s.learner.tasks[localKey{announcement.Key, l.Rack}] != nil {
+		return
+	}
+	tenant := s.join(now, announcement.VNI)
+	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence {
+		if t := s.startTask(l, tenant, announcement.Key, purposeLearn, announcement.IP); t != nil {
+			s.schedule(t, now)
+		}
 	}
 }
 

@@ -72,6 +72,8 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
 	switch {
 	case s.survey.isIsolated:
+		return bfd.EchoFunctionFailed
+	case s.survey.isMinority && !s.isServing:
 		return bfd.PathDown
 	case s.survey.isMinority:
 		return bfd.ReverseConcatenatedPathDown

@@ -16,12 +16,14 @@ const (
 
 	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
 	lookupTimeout = 2 * time.Second
+	// maxProbeDeferral bounds the wait for an answer on a saturated host.
+	maxProbeDeferral = 3 * time.Second
 	// agingRounds is the number of rounds per address timeout after a VM missed a probe.
 	agingRounds = 8
 )
 
 // roundIntervals holds the wait after each round of a learning or reclaiming task.
-var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond}
+var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond, 700 * time.Millisecond}
 
 // startProbing sends the first probe without waiting for the pacing of runTasks, which one frame per
 // probe replaces. A VM that has sent only RARP has no known IP, so its record is fetched first.
@@ -42,16 +44,19 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 // runProbeTask sends the next round of probes, or ends the task. It always reschedules or ends t.
 func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	switch {
-	case !t.link.isWorking() || t.purpose == purposeAge && !s.isServing:
+	case !t.link.isWorking() && t.purpose != purposeLearn || t.purpose == purposeAge && !s.isServing:
 		s.endTask(t)
 	case t.purpose == purposeAge:
 		s.runAgingTask(now, t)
-	case !s.isOnline:
-		// An answer from before the reflectors came back proves nothing afterwards.
+	case !s.isOnline || !t.link.isWorking():
+		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.isNumbered, t.sequences = 0, false, [nonceRounds]fabric.Sequence{}
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))
+	case t.round > 0 && t.purpose == purposeLearn && now.Sub(t.startedAt) < maxProbeDeferral && node.IsSaturated(s.stall.Host, now):
+		// The answer is probably waiting for a core, and more probes would make it wait longer.
+		s.schedule(t, now.Add(roundIntervals[1]))
 	case t.round == len(roundIntervals):
 		s.endTask(t)
 	default:
@@ -71,16 +76,16 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 			return
 		}
 	}
-	t.isNumbered = false
+	t.isNumbered, t.startedAt = false, now
 	s.schedule(t, now.Add(roundIntervals[t.round]))
 	s.sendProbes(t)
 }
 
 // sendProbes sends one round. The rack hashes each reply to any of its links, and the switch at that
-// link may be unable to relay it. So a VM that is expected to answer gets several after a miss.
+// link may be unable to relay it. So a VM that is expected to answer gets several after misses.
 func (s *Switch) sendProbes(t *task) {
 	count := 1
-	if t.round > 0 && t.purpose != purposeReclaim {
+	if t.round > 0 && t.purpose == purposeAge || t.round > 1 && t.purpose == purposeLearn {
 		count = probesPerRound
 	}
 	for index := range count {

@@ -34,6 +34,8 @@ type syncState struct {
 	// if tombstones from before sweepHorizon were collected while this switch was away.
 	sweeper      *feed
 	sweepHorizon fabric.Timestamp
+	// isBridge means that synchronized feeds lead into several components of the mesh.
+	isBridge bool
 }
 
 func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
@@ -67,7 +69,22 @@ func (s *Switch) introduce(f *feed) {
 	}
 	f.connection.Send(&attachments)
 	f.connection.SendSignal(wire.Ready)
+	s.uploadAddresses(f)
+	f.connection.SendSignal(wire.UploadComplete)
+}
 
+// updateBridging uploads to each side of a new partition what the other may have received last.
+func (s *Switch) updateBridging() {
+	sides := slices.DeleteFunc(slices.Clone(s.feeds), func(f *feed) bool { return !f.isActive || !f.isSynced })
+	wasBridge := s.sync.isBridge
+	if s.sync.isBridge = len(sides) > 1; s.sync.isBridge && !wasBridge {
+		for _, f := range sides {
+			s.uploadAddresses(f)
+		}
+	}
+}
+
+func (s *Switch) uploadAddresses(f *feed) {
 	upload := wire.Addresses{IsBulk: true}
 	for _, tenant := range s.addresses.listSegments() {
 		if tenant.localCount > 0 || tenant.CountTombstones() > 0 {
@@ -80,7 +97,6 @@ func (s *Switch) introduce(f *feed) {
 	if len(upload.Records) > 0 {
 		f.connection.Send(&upload)
 	}
-	f.connection.SendSignal(wire.UploadComplete)
 }
 
 func (f *feed) isSyncing() bool { return f.phase == phaseReplaying || f.phase == phaseComparing }

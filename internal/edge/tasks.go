@@ -42,7 +42,7 @@ type task struct {
 	purpose purpose
 	ip      fabric.IPv4
 
-	// startedAt is the first probe. round counts the rounds of probes sent since then, and sequences
+	// startedAt is when the address timeout starts. round counts the rounds of probes sent, and sequences
 	// holds the number that an answer to each of the latest rounds entitles the switch to advertise.
 	startedAt fabric.Instant
 	round     int

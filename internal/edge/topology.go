@@ -221,7 +221,10 @@ func (s *Switch) updateReachability(now fabric.Instant, r *remote) {
 	if r.isReachable = isReachable; isReachable {
 		r.tunnel.forgetFailure()
 	} else if r.tunnel.isVerified {
-		// The switch may have just died, so its proof must not outlive three missed echoes.
+		// The switch may have just died, so it must answer again.
+		r.tunnel.isVerified = false
+		r.tunnel.forgetFailure()
+		r.tunnel.requestedAt = 0
 		s.requestEcho(now, r)
 	}
 	s.updateRacksOf(now, r)

@@ -23,6 +23,7 @@ type preference uint8
 const (
 	preferenceDown preference = iota
 	preferenceIsolated
+	preferenceMinorityWithoutReflector
 	preferenceMinority
 	preferenceWithoutReflector
 	preferenceDrained
@@ -34,8 +35,10 @@ func (link *link) getPreference() preference {
 		return preferenceDown
 	}
 	switch link.session.GetRemoteDiagnostic() {
-	case bfd.PathDown:
+	case bfd.EchoFunctionFailed:
 		return preferenceIsolated
+	case bfd.PathDown:
+		return preferenceMinorityWithoutReflector
 	case bfd.ReverseConcatenatedPathDown:
 		return preferenceMinority
 	case bfd.ConcatenatedPathDown:

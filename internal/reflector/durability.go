@@ -1,12 +1,10 @@
 package reflector
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/wire"
 )
 
 const (
@@ -15,11 +13,6 @@ const (
 	awaitedCommitInterval = 50 * time.Millisecond
 	idleCommitInterval    = 500 * time.Millisecond
 	retryCommitInterval   = 500 * time.Millisecond
-	// replicaTimeout is how long a Barrier waits for one reflector before it asks the next.
-	replicaTimeout = time.Second
-	// Past these limits a switch gets no acknowledgement, and sends its routes again.
-	maxWaiters = 1 << 14
-	maxClaims  = 1 << 16
 )
 
 // disk tracks which changes are durable. A change propagates at once and never waits for it.
@@ -36,24 +29,6 @@ type disk struct {
 	lastCommitAt            fabric.Instant
 	// metadata is what the disk holds.
 	metadata node.StoreMetadata
-
-	waiters       []waiter
-	lastBarrierID uint64
-}
-
-// waiter is a Barrier that has not been answered.
-type waiter struct {
-	peer *peer
-	id   uint64
-	// position is the storedCount at which the local disk has everything before the Barrier.
-	position uint64
-	// claims is empty for the Barrier of a reflector, which asks only for the local disk.
-	claims       []fabric.Key
-	replica      *peer
-	replicaID    uint64
-	askedAt      fabric.Instant
-	attemptCount int
-	isReplicated bool
 }
 
 func (d *disk) enqueue(key fabric.Key) {
@@ -64,28 +39,6 @@ func (d *disk) enqueue(key fabric.Key) {
 func (d *disk) markDirty(s *segment, key fabric.Key) {
 	if !s.SetMark(key.MAC, true) {
 		d.enqueue(key)
-	}
-}
-
-func (p *peer) addClaim(key fabric.Key) {
-	if len(p.claims) < maxClaims {
-		p.claims = append(p.claims, key)
-	}
-}
-
-func (r *Reflector) receiveBarrier(p *peer, id uint64) {
-	claims := p.claims
-	p.claims = nil
-	if len(r.disk.waiters) < maxWaiters && len(claims) < maxClaims && (p.neighbor == nil || !r.isObsolete(p)) {
-		r.disk.waiters = append(r.disk.waiters, waiter{peer: p, id: id, position: r.disk.enqueuedCount, claims: claims, isReplicated: len(claims) == 0})
-	}
-}
-
-func (d *disk) confirmReplica(p *peer, id uint64) {
-	for index := range d.waiters {
-		if w := &d.waiters[index]; w.replica == p && w.replicaID == id {
-			w.isReplicated = true
-		}
 	}
 }
 
@@ -107,14 +60,6 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 
 func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 	d := &r.disk
-	isAwaited := false
-	d.waiters = slices.DeleteFunc(d.waiters, func(w waiter) bool { return w.peer.isClosed || r.answerBarrier(now, &w) })
-	for index := range d.waiters {
-		w := &d.waiters[index]
-		if isAwaited = isAwaited || w.position > d.storedCount; !w.isReplicated {
-			r.replicate(now, w)
-		}
-	}
 	interval := idleCommitInterval
 	switch {
 	case d.isCommitting:
@@ -125,7 +70,7 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	case len(d.dirty) >= maxBatchRecords:
 		interval = 0
-	case isAwaited:
+	case r.barriers.position > d.storedCount:
 		interval = awaitedCommitInterval
 	}
 	if dueAt := d.lastCommitAt.Add(interval); now < dueAt {
@@ -159,42 +104,4 @@ func (r *Reflector) buildBatch(now fabric.Instant) {
 			d.batch.Metadata.SavedAt = r.clock.Read(now)
 		}
 	}
-}
-
-// answerBarrier acknowledges w if this disk and another reflector's hold its routes, or this disk
-// alone if no reflector is connected. A switch first gets the records that won.
-func (r *Reflector) answerBarrier(now fabric.Instant, w *waiter) bool {
-	if w.position > r.disk.storedCount || !w.isReplicated && len(r.mesh) > 0 || w.peer.neighbor == nil && !r.catchUp.isServing {
-		return false
-	}
-	r.sendCurrentRecords(w.peer, w.claims)
-	for index := range r.scratch.Records {
-		if record := &r.scratch.Records[index]; !record.IsWithdrawn() && w.peer.racks.Contains(record.Rack) {
-			r.observer.ObserveAcknowledgement(now, record.Key, record.Rack)
-		}
-	}
-	w.peer.Send(&wire.BarrierAck{ID: w.id})
-	return true
-}
-
-// replicate asks a reflector to store w's routes, unless one has been asked recently. It tries the
-// other sites first.
-func (r *Reflector) replicate(now fabric.Instant, w *waiter) {
-	if len(r.mesh) == 0 || w.replica != nil && !w.replica.isClosed && now.Sub(w.askedAt) < replicaTimeout {
-		return
-	}
-	var remote, local []*peer
-	for index := range r.mesh {
-		p := r.mesh[(index+int(r.seed%uint64(len(r.mesh))))%len(r.mesh)]
-		if p.Peer().Capability.Site != r.config.Site {
-			remote = append(remote, p)
-		} else {
-			local = append(local, p)
-		}
-	}
-	r.disk.lastBarrierID++
-	w.replica, w.replicaID, w.askedAt = append(remote, local...)[w.attemptCount%len(r.mesh)], r.disk.lastBarrierID, now
-	w.attemptCount++
-	r.sendCurrentRecords(w.replica, w.claims)
-	w.replica.Send(&wire.Barrier{ID: w.replicaID})
 }

@@ -46,7 +46,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
-		UnsavedCount: int(r.disk.enqueuedCount - r.disk.storedCount), PendingBarrierCount: len(r.disk.waiters), Counters: r.counters,
+		UnsavedCount: int(r.disk.enqueuedCount - r.disk.storedCount), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		Standard: r.standard.GetStatus(),
 	}
 	status.IsSettled = status.IsServing && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)

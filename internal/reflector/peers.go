@@ -213,7 +213,7 @@ func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.
 			p.RestartClockPolling()
 		}
 	case *wire.BarrierAck:
-		r.disk.confirmReplica(p, message.ID)
+		r.barriers.confirmReplica(p, message.ID)
 	case *wire.Signal:
 		r.continuePull(p, message.Kind)
 	}

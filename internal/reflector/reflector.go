@@ -48,6 +48,7 @@ type Reflector struct {
 	feed           feed
 	recent         changeLog
 	disk           disk
+	barriers       barriers
 	catchUp        catchUp
 	topology       topology
 	retention      node.Retention
@@ -128,6 +129,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.compactPeers()
 	r.advanceRetention(now)
 	r.startPulls(now)
+	r.answerBarriers(now)
 	deadline = min(deadline, r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	return r.stall.RecordDeadline(now, deadline)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -191,7 +192,12 @@ func (instance *lab) writeConfig(id topology.NodeID) error {
 func (instance *lab) startNode(id topology.NodeID) error {
 	node, logPath := &instance.Topology.Nodes[id], instance.getNodePath(id, ".log")
 	arguments := []string{os.Args[0], string(node.Role), "--config", instance.getNodePath(id, ".yaml")}
-	child, err := instance.launcher.start(arguments, logPath, func(child *process) {
+	var environment []string
+	if node.Role == scenario.RoleReflector && os.Getenv("GOMAXPROCS") == "" {
+		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
+		environment = []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/len(instance.Topology.Reflectors)))}
+	}
+	child, err := instance.launcher.start(arguments, environment, logPath, func(child *process) {
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))
 	})
 	if err != nil {

@@ -84,7 +84,7 @@ func newLauncher() *launcher {
 
 // start runs arguments with its output appended to logPath. The child gets its own process group,
 // so that Ctrl-C reaches only the lab.
-func (starter *launcher) start(arguments []string, logPath string, onCrash func(*process)) (*process, error) {
+func (starter *launcher) start(arguments, environment []string, logPath string, onCrash func(*process)) (*process, error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (starter *launcher) start(arguments []string, logPath string, onCrash func(
 		var err error
 		// /proc/self/exe stays this binary even if a rebuild replaces the file during the run.
 		child.pid, err = syscall.ForkExec("/proc/self/exe", arguments, &syscall.ProcAttr{
-			Env: os.Environ(), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
+			Env: append(os.Environ(), environment...), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
 			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 		})
 		result <- err
