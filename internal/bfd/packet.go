@@ -32,11 +32,14 @@ func (state State) MarshalText() ([]byte, error) { return []byte(state.String())
 // Diagnostic is a 5-bit diagnostic code (RFC 5880 section 4.1).
 type Diagnostic uint8
 
-// The diagnostic codes in use. In state Up the last four mark a rack link as standby: its switch
-// reaches no other switch, has no reflector, is drained, or reaches only a minority of the switches.
+// The diagnostic codes in use. In state Up, some mark a rack link as standby. From worst to best,
+// its switch reaches no other switch (EchoFunctionFailed), only a minority and no reflector
+// (PathDown), only a minority (ReverseConcatenatedPathDown), no reflector (ConcatenatedPathDown),
+// or is drained (AdministrativelyDown).
 const (
 	NoDiagnostic                Diagnostic = 0
 	DetectionTimeExpired        Diagnostic = 1
+	EchoFunctionFailed          Diagnostic = 2
 	NeighborSignaledDown        Diagnostic = 3
 	PathDown                    Diagnostic = 5
 	ConcatenatedPathDown        Diagnostic = 6

@@ -68,7 +68,7 @@ type Filter struct {
 // Client is a switch as its reflector knows it.
 type Client struct {
 	Peer `yaml:",inline"`
-	// Racks lists the only racks for which the switch may advertise.
+	// Racks lists the only racks for which the switch may originate routes.
 	Racks []fabric.RackID `yaml:"racks"`
 }
 

@@ -15,6 +15,9 @@ import (
 // serves. One of them may be the only one that knows a location that the switch held before.
 const startupGrace = 300 * time.Millisecond
 
+// catchUpGrace replaces startupGrace for a reflector that is connected and catching up.
+const catchUpGrace = 2 * time.Second
+
 type syncPhase uint8
 
 const (
@@ -104,7 +107,11 @@ func (f *feed) isSyncing() bool { return f.phase == phaseReplaying || f.phase ==
 // advanceSync starts the synchronizations that are due. A standby feed waits for the others, which
 // leave it nothing to send.
 func (s *Switch) advanceSync(now fabric.Instant) {
-	if !s.hasTable && now.Sub(s.sync.firstServingAt) < startupGrace && slices.ContainsFunc(s.feeds, func(f *feed) bool { return !f.hasStatus }) {
+	isAwaited := func(f *feed) bool {
+		elapsed := now.Sub(s.sync.firstServingAt)
+		return !f.status.IsServing && (elapsed < startupGrace || f.hasStatus && elapsed < catchUpGrace)
+	}
+	if !s.hasTable && slices.ContainsFunc(s.feeds, isAwaited) {
 		return
 	}
 	for _, f := range s.feeds {

@@ -130,7 +130,7 @@ func (s *Switch) schedule(t *task, dueAt fabric.Instant) {
 	}
 }
 
-// resumeTasks makes the tasks due that have waited for a reflector.
+// resumeTasks makes the tasks due that have waited for a reflector or a link.
 func (s *Switch) resumeTasks(now fabric.Instant) {
 	for _, t := range s.learner.timers {
 		if t.dueAt == fabric.Never {
