@@ -2,10 +2,14 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
 )
+
+// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
+const transitAllowance = 50 * time.Millisecond
 
 // knowledge is what a router has held for an address so far.
 type knowledge struct {
@@ -86,11 +90,7 @@ func (c *routerCheck) hasReachableCopy(at fabric.Instant, stay int, isCopy func(
 		if source == c.router || !state.areJoined(c.router, source) {
 			return false
 		}
-		held := c.getHeldEntry(source, c.vmIndex, at.Add(-c.truth.SiteRTT))
-		if held.period == nil && source.isReflector {
-			// A reflector that had no table yet knew of no deletion. It counts with the table that it has now.
-			held = c.getHeldEntry(source, c.vmIndex, at)
-		}
+		held := c.getHeldEntry(source, c.vmIndex, at.Add(-c.truth.SiteRTT-transitAllowance))
 		return held.period != nil && isCopy(held.rack, source)
 	}
 	return slices.ContainsFunc(c.reflectors, isSource) ||

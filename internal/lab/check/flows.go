@@ -53,7 +53,7 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Inst
 	if !isInitial && at < route.arrivedAt.Add(moveDeadline) {
 		return false
 	}
-	if slices.ContainsFunc(ingresses, func(ingress *link) bool { return c.isDeadEnd(state, ingress, route.destination) }) {
+	if c.hasDeadEnd(state, route) {
 		return false
 	}
 	return slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
@@ -68,6 +68,10 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Inst
 		}
 		return isConnected && state.isLinkWorking(egress, flagCatchingUp)
 	})
+}
+
+func (c *checker) hasDeadEnd(state *network, route path) bool {
+	return slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool { return c.isDeadEnd(state, ingress, route.destination) })
 }
 
 // isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
@@ -202,9 +206,15 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
 	if start >= route.initialUntil {
 		start = max(start, route.arrivedAt.Add(moveDeadline))
 	}
-	at := rule.networks.findFirst(interval{start.Add(rule.deadline), current.end}, func(_ *network, at fabric.Instant) bool {
-		return w.hasSurvivingPath(rule.networks, route, at)
-	})
+	// The deadline starts again when a dead end disappears, as it does when a path returns.
+	deadEnds := w.current.listIntervals(func(state *network) bool { return state.overlaps(current.interval) && w.hasDeadEnd(state, route) })
+	at := fabric.Never
+	for _, deadEnd := range append(deadEnds, interval{current.end, current.end}) {
+		at = min(at, rule.networks.findFirst(interval{addSaturating(start, rule.deadline), deadEnd.start}, func(_ *network, at fabric.Instant) bool {
+			return w.hasSurvivingPath(rule.networks, route, at)
+		}))
+		start = max(start, deadEnd.end)
+	}
 	if at == fabric.Never {
 		w.exempted[rule.exemption]++
 		return false

@@ -73,7 +73,8 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
 		for _, current := range entries[first:] {
-			if current.period != nil && current.rack == location && current.start >= current.period.completeAt {
+			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
+				(location != fabric.NoRack || current.cause == causeChange || current.start <= record.Time) {
 				at = min(at, current.start)
 				break
 			}
