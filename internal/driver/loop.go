@@ -31,6 +31,8 @@ const (
 	maxPollAge = 20 * time.Millisecond
 	// yieldInterval is the longest time for which a busy loop keeps other goroutines from running.
 	yieldInterval = 10 * time.Millisecond
+	// maxInputTime is how long the loop handles the events of one poll before it calls Advance.
+	maxInputTime = 3 * time.Millisecond
 )
 
 type loopState struct {
@@ -136,7 +138,15 @@ func (driver *Driver) pollInput() error {
 	if eventCount == maxEventsPerPoll {
 		driver.loop.hasPendingWork = true
 	}
+	startedAt := fabric.Instant(0)
 	for index := range eventCount {
+		// A burst on many connections must not keep the timers from running.
+		if now := Now(); index == 0 {
+			startedAt = now
+		} else if now.Sub(startedAt) > maxInputTime {
+			driver.advanceMachine(driver.drainLiveness())
+			driver.loop.hasPendingWork, startedAt = true, Now()
+		}
 		event := &driver.loop.events[index]
 		switch token := getToken(event); token {
 		case timerToken:
