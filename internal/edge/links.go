@@ -100,6 +100,9 @@ func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 }
 
 func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkState) {
+	if !l.isWorking() && state != fabric.LinkDown {
+		s.resumeTasks(now)
+	}
 	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
 	l.attachment.Sequence = max(l.attachment.Sequence+1, fabric.Sequence(s.clock.Read(now)))
 	s.applyAttachment(now, &l.attachment)

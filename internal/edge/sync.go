@@ -30,6 +30,9 @@ const (
 // syncState is the part of synchronization that all feeds share.
 type syncState struct {
 	firstServingAt fabric.Instant
+	// hasSeenCatchUp means that a reflector was catching up while none served. They may all have old
+	// disks, which the switches that have tables correct within startupGrace.
+	hasSeenCatchUp bool
 	// retention is this table's. heardHorizon is the latest horizon of any reflector.
 	retention    node.Retention
 	heardHorizon fabric.Timestamp
@@ -45,6 +48,7 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	isFirst := !f.hasStatus
 	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
 	f.status, f.hasStatus = *status, true
+	s.sync.hasSeenCatchUp = s.sync.hasSeenCatchUp || !status.IsServing && s.sync.firstServingAt == 0
 	if status.IsServing && s.sync.firstServingAt == 0 {
 		s.sync.firstServingAt = now
 	}
@@ -109,7 +113,7 @@ func (f *feed) isSyncing() bool { return f.phase == phaseReplaying || f.phase ==
 func (s *Switch) advanceSync(now fabric.Instant) {
 	isAwaited := func(f *feed) bool {
 		elapsed := now.Sub(s.sync.firstServingAt)
-		return !f.status.IsServing && (elapsed < startupGrace || f.hasStatus && elapsed < catchUpGrace)
+		return elapsed < startupGrace && (!f.hasStatus || s.sync.hasSeenCatchUp) || elapsed < catchUpGrace && f.hasStatus && !f.status.IsServing
 	}
 	if !s.hasTable && slices.ContainsFunc(s.feeds, isAwaited) {
 		return
