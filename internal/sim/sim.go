@@ -148,10 +148,11 @@ func (s *simulation) runLoad() {
 	for _, step := range s.plan.Steps {
 		s.runUntil(start.Add(step.At))
 		fault := &s.plan.Faults[step.Fault]
-		s.logger.Info("fault", "action", fault.Action, "id", fault.ID, "is_undo", step.IsUndo)
 		if step.IsUndo {
+			s.logger.Info("undo", "id", fault.ID, "action", fault.Action)
 			s.undoFault(fault, conditionIDs[fault.ID])
 		} else {
+			s.logger.Info("fault", s.describeFault(fault)...)
 			conditionIDs[fault.ID] = s.injectFault(fault)
 		}
 	}

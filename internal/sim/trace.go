@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"reflect"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -34,6 +37,38 @@ func (s *simulation) newLogger(output io.Writer) *slog.Logger {
 		return slog.String(key, formatTime(s.now, s.record.LoadStart))
 	}
 	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}))
+}
+
+// describeFault returns the log attributes of fault that are set.
+func (s *simulation) describeFault(fault *plan.Fault) []any {
+	attributes := []any{"id", fault.ID, "action", fault.Action, "until", fault.End}
+	addAttribute := func(key string, value any) {
+		if !reflect.ValueOf(value).IsZero() {
+			attributes = append(attributes, key, value)
+		}
+	}
+	listNames := func(ids []topology.NodeID) (names []string) {
+		for _, id := range ids {
+			names = append(names, s.layout.Nodes[id].Name)
+		}
+		return names
+	}
+	var links []string
+	for _, link := range fault.Links {
+		links = append(links, fmt.Sprintf("%d/%s", link.Rack, s.layout.Nodes[link.Switch].Name))
+	}
+	addAttribute("nodes", listNames(fault.Nodes))
+	addAttribute("from", listNames(fault.FromNodes))
+	addAttribute("links", links)
+	addAttribute("rack_ids", fault.Racks)
+	addAttribute("mode", cmp.Or(string(fault.Plane), string(fault.Direction), string(fault.Disk)))
+	addAttribute("one_way", fault.IsOneWay)
+	addAttribute("delay", fault.Delay)
+	addAttribute("jitter", fault.Jitter)
+	addAttribute("loss", fault.Loss)
+	addAttribute("reorder", fault.Reorder)
+	addAttribute("offset", fault.Offset)
+	return attributes
 }
 
 // WriteTrace prints the history of all nodes in the order of time, one record per line.
