@@ -16,10 +16,6 @@ const (
 	// slotSize holds any UDP payload. It is not a multiple of the page size, so that the first
 	// bytes of the slots do not compete for one cache set.
 	slotSize = 64<<10 + 64
-
-	sendBatchSize = 64
-	// sendBatchBytes is the queued size at which a batch is sent before it is full.
-	sendBatchBytes = 64 << 10
 )
 
 // socketAddress is struct sockaddr_in with the port as big-endian bytes.
@@ -30,10 +26,22 @@ type socketAddress struct {
 	_       [8]byte
 }
 
-func makeMessageHeader(address *socketAddress, vector *unix.Iovec) messageHeader {
-	return messageHeader{header: unix.Msghdr{
-		Name: (*byte)(unsafe.Pointer(address)), Namelen: unix.SizeofSockaddrInet4, Iov: vector, Iovlen: 1,
-	}}
+// segmentOption is the control message that holds the size of the datagrams in a coalesced message:
+// UDP_SEGMENT (16 bits) on sending, UDP_GRO (32 bits) on receiving.
+type segmentOption struct {
+	header unix.Cmsghdr
+	value  [8]byte
+}
+
+func makeMessageHeader(address *socketAddress, vectors []unix.Iovec) messageHeader {
+	message := messageHeader{header: unix.Msghdr{Name: (*byte)(unsafe.Pointer(address)), Namelen: unix.SizeofSockaddrInet4, Iov: &vectors[0]}}
+	message.header.SetIovlen(len(vectors))
+	return message
+}
+
+func (message *messageHeader) attachOption(option *segmentOption) {
+	message.header.Control = (*byte)(unsafe.Pointer(option))
+	message.header.SetControllen(int(unsafe.Sizeof(*option)))
 }
 
 // receiveBatch is the only receive buffer, shared by both channels and all streams. It is mapped
@@ -43,6 +51,7 @@ type receiveBatch struct {
 	messages  [receiveBatchSize]messageHeader
 	vectors   [receiveBatchSize]unix.Iovec
 	addresses [receiveBatchSize]socketAddress
+	options   [receiveBatchSize]segmentOption
 }
 
 func newReceiveBatch() (*receiveBatch, error) {
@@ -54,7 +63,8 @@ func newReceiveBatch() (*receiveBatch, error) {
 	batch := &receiveBatch{memory: memory}
 	for index := range batch.messages {
 		batch.vectors[index] = makeVector(batch.getSlot(index))
-		batch.messages[index] = makeMessageHeader(&batch.addresses[index], &batch.vectors[index])
+		batch.messages[index] = makeMessageHeader(&batch.addresses[index], batch.vectors[index:index+1])
+		batch.messages[index].attachOption(&batch.options[index])
 	}
 	return batch, nil
 }
@@ -79,58 +89,27 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 			driver.counters.receiveErrors.Add(1)
 			continue
 		}
-		driver.counters.datagramsReceived.Add(uint64(count))
-		now := Now()
+		now, datagramCount := Now(), 0
 		for index := range count {
 			source := &batch.addresses[index]
 			from := makeEndpoint(source.address, binary.BigEndian.Uint16(source.port[:]))
-			driver.machine.HandleDatagram(now, channel, from, batch.getSlot(index)[:batch.messages[index].length])
+			message := &batch.messages[index]
+			data := batch.getSlot(index)[:message.length]
+			size := len(data)
+			if message.header.Controllen != 0 {
+				size = int(binary.NativeEndian.Uint32(batch.options[index].value[:]))
+			}
+			message.attachOption(&batch.options[index])
+			for isFirst := true; isFirst || len(data) > 0; isFirst = false {
+				size = min(size, len(data))
+				driver.machine.HandleDatagram(now, channel, from, data[:size:size])
+				data, datagramCount = data[size:], datagramCount+1
+			}
 		}
+		driver.counters.datagramsReceived.Add(uint64(datagramCount))
 		if count < receiveBatchSize {
 			return true
 		}
 	}
 	return false
-}
-
-type sendBatch struct {
-	// payloads holds the queued datagrams back to back. If append moves it, the vectors of the
-	// earlier datagrams keep the old array alive.
-	payloads  []byte
-	count     int
-	messages  [sendBatchSize]messageHeader
-	vectors   [sendBatchSize]unix.Iovec
-	addresses [sendBatchSize]socketAddress
-}
-
-// Send implements node.Network.
-func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
-	batch := &driver.sender
-	offset := len(batch.payloads)
-	batch.payloads = append(batch.payloads, payload...)
-	address, vector := &batch.addresses[batch.count], &batch.vectors[batch.count]
-	address.family = unix.AF_INET
-	binary.BigEndian.PutUint16(address.port[:], getChannelEndpoint(to, channel).Port)
-	binary.BigEndian.PutUint32(address.address[:], uint32(to.IP))
-	*vector = makeVector(batch.payloads[offset:])
-	batch.messages[batch.count] = makeMessageHeader(address, vector)
-	if batch.count++; batch.count == sendBatchSize || len(batch.payloads) >= sendBatchBytes {
-		driver.flushDatagrams()
-	}
-}
-
-func (driver *Driver) flushDatagrams() {
-	batch := &driver.sender
-	for messages := batch.messages[:batch.count]; len(messages) > 0; {
-		count, errno := transferMessages(unix.SYS_SENDMMSG, driver.dataFD, messages)
-		if errno != 0 {
-			// The error belongs to the first datagram, which is dropped.
-			driver.counters.sendErrors.Add(1)
-			count = 1
-		} else {
-			driver.counters.datagramsSent.Add(uint64(count))
-		}
-		messages = messages[count:]
-	}
-	batch.count, batch.payloads = 0, batch.payloads[:0]
 }

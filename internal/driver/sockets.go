@@ -24,6 +24,7 @@ type socketOption struct{ level, name, value int }
 var datagramOptions = []socketOption{
 	{unix.SOL_SOCKET, unix.SO_RCVBUF, datagramBufferSize},
 	{unix.SOL_SOCKET, unix.SO_SNDBUF, datagramBufferSize},
+	{unix.SOL_UDP, unix.UDP_GRO, 1},
 }
 
 // streamOptions are inherited by accepted connections. A dialed socket needs SO_REUSEADDR too, or

@@ -114,6 +114,9 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	return min(deadline, p.bfd.GetDeadline()), nil
 }
 
+// GetBFDDeadline returns the latest instant for the next RunTimers as far as BFD is concerned.
+func (p *Peering) GetBFDDeadline() fabric.Instant { return p.bfd.GetDeadline() }
+
 // PollClock sends a clock request if one is due.
 func (p *Peering) PollClock(now fabric.Instant) {
 	if p.clockPoller.ShouldRequest(now) {

@@ -24,7 +24,9 @@ type Host struct {
 	receive     func(now fabric.Instant, delivery Delivery)
 	counters    Counters
 
-	isHeld bool
+	// linksDueAt is the earliest deadline of any BFD session.
+	linksDueAt fabric.Instant
+	isHeld     bool
 	// nextBulkStepAt and nextBulkRack are when, and at which index of racks, bulk announcing continues.
 	nextBulkStepAt fabric.Instant
 	nextBulkRack   int
@@ -114,12 +116,19 @@ func (host *Host) HandleDisconnect(fabric.Instant, node.ConnectionID) {}
 // Advance implements node.Machine.
 func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 	allowance := host.stall.Measure(now, host.bfdInterval)
-	deadline := fabric.Never
+	// A host is nearly always awake, so running BFD at every chance would send a third more packets.
+	areLinksDue := now >= host.linksDueAt || allowance.Until != 0
+	if areLinksDue {
+		host.linksDueAt = fabric.Never
+	}
 	for index := range host.racks {
 		rack := &host.racks[index]
-		deadline = min(deadline, host.advanceLinks(now, rack, allowance))
+		if areLinksDue {
+			host.linksDueAt = min(host.linksDueAt, host.advanceLinks(now, rack, allowance))
+		}
 		host.runUrgentTimers(now, rack)
 	}
+	deadline := host.linksDueAt
 	host.runBulkStep(now)
 	for index := range host.racks {
 		rack := &host.racks[index]

@@ -145,6 +145,7 @@ func (host *Host) advanceLinks(now fabric.Instant, rack *rack, allowance bfd.All
 
 // applyTransition updates rack after an input to the BFD session of changed.
 func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link, transition bfd.Transition) {
+	host.linksDueAt = min(host.linksDueAt, changed.session.GetDeadline())
 	if transition == bfd.Failed {
 		host.counters.LinkFailures++
 		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})

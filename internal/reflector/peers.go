@@ -145,7 +145,7 @@ func (p *peer) admit(open session.Peer) error {
 // HandleEstablished implements session.Handler.
 func (p *peer) HandleEstablished(now fabric.Instant) {
 	r, open := p.reflector, p.Peer()
-	p.id = open.RouterID
+	p.id, r.timersDueAt = open.RouterID, 0
 	if p.isStandard() {
 		r.addStandardPeer(now, p)
 		return

@@ -54,6 +54,8 @@ type Reflector struct {
 	retention      node.Retention
 	// inheritedHorizon is the latest horizon of a reflector whose whole table this one has merged.
 	inheritedHorizon fabric.Timestamp
+	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
+	timersDueAt fabric.Instant
 	// topologyAt is the earliest next recomputation of topology.
 	topologyAt fabric.Instant
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
@@ -100,6 +102,7 @@ func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, fro
 		return
 	}
 	r.checkError(now, p, p.ReceiveBFD(now, &packet))
+	r.timersDueAt = min(r.timersDueAt, p.GetBFDDeadline())
 }
 
 // HandleConnect implements node.Machine.
@@ -139,7 +142,9 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	deadline := now.Add(r.config.BFDInterval)
 	allowance := r.stall.Measure(now, r.config.BFDInterval)
 	r.catchUp.noteLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
-	r.feed.slack = allowance.Slack
+	if r.feed.slack = allowance.Slack; now < r.timersDueAt && allowance.Until == 0 {
+		return r.timersDueAt
+	}
 	for _, p := range r.connections {
 		if p.isClosed {
 			continue
@@ -160,6 +165,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 			deadline = min(deadline, n.dialer.Advance(now, r.network, n.Address, allowance.Slack))
 		}
 	}
+	r.timersDueAt = deadline
 	return deadline
 }
 
