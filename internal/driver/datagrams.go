@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
 
