@@ -169,7 +169,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.announceStatus()
 	}
 	isPending := func(p *peer) bool {
-		isSource := p.status.IsServing || !hasServingPeer || !p.hasStatus
+		isSource := p.status.IsServing || !p.hasStatus || !hasServingPeer && (p.status.HasUploads || !c.hasServed)
 		return !p.isClosed && isSource && !p.isSynchronized()
 	}
 	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) {

@@ -13,10 +13,10 @@ import (
 
 const (
 	// Each write wakes a process, and wake-ups limit a crowded host. So a flush of moves is followed
-	// by a pause of wakeUpCost per switch written to: none in a quiet fabric. Two maximal pauses fit
-	// one BFD interval, so a busy switch needs no wake-up of its own for BFD.
-	wakeUpCost      = 400 * time.Microsecond
-	maxMoveInterval = 22 * time.Millisecond
+	// by a pause of wakeUpCost per switch written to: none in a quiet fabric. The longest pause is just
+	// within one BFD interval, so a busy switch needs no wake-up of its own for BFD.
+	wakeUpCost      = 750 * time.Microsecond
+	maxMoveInterval = 42 * time.Millisecond
 	// Attachment changes skip that pause, urgentBurst times in a row and then once per
 	// urgentInterval. Beyond that rate they go with the moves.
 	urgentBurst    = 2

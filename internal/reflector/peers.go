@@ -256,6 +256,9 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	r.flushPeer(now, p)
 }
 
+// quietPeriod is how long after the host was saturated clock samples may still be mostly queueing delay.
+const quietPeriod = 5 * time.Second
+
 func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.ClockReply) {
 	sample, isValid := p.ConvertClockReply(now, reply)
 	if reply.SentAt < now && p.Peer().Capability.Site == r.config.Site {
@@ -267,7 +270,10 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 	}
 	if isValid && (p.neighbor != nil || !r.clock.IsEstablished()) {
 		estimate.Add(sample)
-		r.announceClockStep(r.clock.Align(estimate, r.feed.slack == 0))
+		if node.IsSaturated(r.stall.Host, now) {
+			r.saturatedAt = now
+		}
+		r.announceClockStep(r.clock.Align(estimate, r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod))
 	}
 }
 

@@ -56,6 +56,7 @@ type Reflector struct {
 	inheritedHorizon fabric.Timestamp
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
 	timersDueAt fabric.Instant
+	saturatedAt fabric.Instant
 	// topologyAt is the earliest next recomputation of topology.
 	topologyAt fabric.Instant
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
@@ -143,6 +144,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	allowance := r.stall.Measure(now, r.config.BFDInterval)
 	r.catchUp.noteLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
 	if r.feed.slack = allowance.Slack; now < r.timersDueAt && allowance.Until == 0 {
+		r.pollClocks(now, r.mesh)
 		return r.timersDueAt
 	}
 	for _, p := range r.connections {
@@ -155,18 +157,33 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 			continue
 		}
 		deadline = min(deadline, next)
-		// A switch's clock matters only as long as no reflector has one to offer.
-		if p.IsStarted() && (p.neighbor != nil || !r.clock.IsEstablished()) {
-			p.PollClock(now)
-		}
 	}
 	for _, n := range r.neighbors {
 		if n.connection == nil && r.config.RouterID < n.RouterID {
 			deadline = min(deadline, n.dialer.Advance(now, r.network, n.Address, allowance.Slack))
 		}
 	}
+	if !r.clock.IsEstablished() {
+		// A switch's clock matters only as long as no reflector has one to offer.
+		r.pollClocks(now, r.clients)
+	}
+	if len(r.clients) <= maxQuietClients {
+		r.pollClocks(now, r.mesh)
+	}
 	r.timersDueAt = deadline
 	return deadline
+}
+
+// maxQuietClients is the number of switches whose BFD packets delay a clock request negligibly.
+// Behind a longer burst every request would leave late, which biases the midpoint of its sample.
+const maxQuietClients = 32
+
+func (r *Reflector) pollClocks(now fabric.Instant, peers []*peer) {
+	for _, p := range peers {
+		if !p.isClosed {
+			p.PollClock(now)
+		}
+	}
 }
 
 func (r *Reflector) compactPeers() {
