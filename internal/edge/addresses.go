@@ -148,7 +148,7 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 		}
 		if s.mergeRecord(now, tenant, record) {
 			s.bridgeRecord(f, record)
-		} else if f.phase == phaseComparing {
+		} else if f.phase == phaseComparing || tenant.CountTombstones() > 0 {
 			f.correctRecord(tenant, record)
 		}
 	}
@@ -167,10 +167,10 @@ func (s *Switch) bridgeRecord(source *feed, record *fabric.Address) {
 	}
 }
 
-// correctRecord returns the later version of a record that a synchronization sent. If every reflector
-// has restarted with an old disk, switches hold the only copies of it.
+// correctRecord returns the later version of a record that a synchronization sent, or that is
+// withdrawn. If every reflector has restarted with an old disk, switches hold the only copies of it.
 func (f *feed) correctRecord(tenant *segment, record *fabric.Address) {
-	if current, _ := tenant.Get(record.MAC); current.Supersedes(record) {
+	if current, _ := tenant.Get(record.MAC); current.Supersedes(record) && (f.phase == phaseComparing || current.IsWithdrawn()) {
 		f.copies = append(f.copies, current)
 	}
 }

@@ -69,8 +69,11 @@ func (rack *ethernetSegment) isKnownUnattached() bool {
 
 func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.Address) {
 	l := s.findLink(record.Rack)
+	current := s.learner.tasks[localKey{record.Key, l.Rack}]
+	// An unmanaged route that is in the table waits only for a disk, which must not postpone aging.
+	isBusy := current != nil && (current.purpose != purposeAdvertise || current.isManaged || current.record.Supersedes(record))
 	switch {
-	case record.IsWithdrawn() || s.learner.tasks[localKey{record.Key, l.Rack}] != nil:
+	case record.IsWithdrawn() || isBusy:
 	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= s.config.AddressTimeout && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
 	case l.rack.elect(record.VNI, 0, false) == s.topology.self:

@@ -61,6 +61,16 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	}
 }
 
+// announceArrivals announces again the VMs that arrived after lastArrivalOrder. A switch whose link
+// was down may have reflectors that no sibling reaches.
+func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) {
+	for index := range rack.vms.entries {
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && entry.arrivalOrder > lastArrivalOrder {
+			rack.startTimer(now, slot(index), false)
+		}
+	}
+}
+
 // startTimer replaces the timer of a VM by one for its first round.
 func (rack *rack) startTimer(at fabric.Instant, index slot, isUrgent bool) {
 	entry := &rack.vms.entries[index]

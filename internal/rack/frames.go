@@ -107,7 +107,7 @@ func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *pack
 	}
 	if isProbe {
 		host.counters.ProbesAnswered++
-		if target.isPending && !target.isManaged && !target.isUrgent {
+		if target.isPending && !target.isManaged && !target.isUrgent && !target.isMigration {
 			// A switch has noticed the bulk announcement, so one more round is enough.
 			target.round = uint8(len(roundDelays))
 		}

@@ -13,6 +13,8 @@ type link struct {
 	peer       config.Peer
 	session    bfd.Session
 	hasCarrier bool
+	// lastArrivalOrder is that of the rack's latest VM when the link went down.
+	lastArrivalOrder uint32
 	// batch holds fewer than packet.MaxAnnouncements entries, which the next Advance sends.
 	batch []packet.Announcement
 }
@@ -151,6 +153,9 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})
 		host.environment.Logger.Info("link failed", "rack", rack.id, "switch", changed.peer.RouterID, "has_carrier", changed.hasCarrier)
 	}
+	if transition == bfd.Failed || transition == bfd.Disabled {
+		changed.lastArrivalOrder = rack.vms.arrivalCount
+	}
 	previous := rack.bestPreference
 	rack.bestPreference = preferenceDown
 	for index := range rack.links {
@@ -162,5 +167,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		rack.bulk = nil
 	case rack.bestPreference > previous && !host.isHeld:
 		rack.restartAnnouncements(now)
+	case transition == bfd.CameUp && !host.isHeld:
+		rack.announceArrivals(now, changed.lastArrivalOrder)
 	}
 }
