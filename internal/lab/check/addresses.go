@@ -30,7 +30,7 @@ func (c *routerCheck) checkEntries() {
 				c.checkOrder(current, &known)
 			}
 		case current.cause == causeComplete:
-			c.checkAbsence(current.start, known)
+			c.checkAbsence(current.start, known, fabric.NoRack)
 		case previous.rack == fabric.NoRack:
 		case current.cause == causeChange:
 			c.checkRemoval(current.start, &known)
@@ -91,7 +91,7 @@ func (c *routerCheck) hasReachableCopy(at fabric.Instant, stay int, isCopy func(
 			return false
 		}
 		held := c.getHeldEntry(source, c.vmIndex, at.Add(-c.truth.SiteRTT-transitAllowance))
-		return held.period != nil && isCopy(held.rack, source)
+		return held.period != nil && held.period.end >= at && isCopy(held.rack, source)
 	}
 	return slices.ContainsFunc(c.reflectors, isSource) ||
 		slices.ContainsFunc(c.racks[c.vm.stays[stay].rack].links, func(l *link) bool { return isSource(l.owner) })
@@ -119,11 +119,14 @@ func (e entry) getIncarnation() int32 {
 	return e.period.incarnation
 }
 
-// checkAbsence handles an address that is missing from a table that has just become complete.
-func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge) {
+// checkAbsence handles an address that is missing from a table that has just become complete. If own
+// is not NoRack, the switch imports the tenant segment only for a copy that points there.
+func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabric.RackID) {
 	switch {
 	case !c.isDurable(at, known.stay):
-	case c.hasReachableCopy(at, known.stay, func(held fabric.RackID, _ *router) bool { return held != fabric.NoRack }):
+	case c.hasReachableCopy(at, known.stay, func(held fabric.RackID, _ *router) bool {
+		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
+	}):
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete")
 	default:
 		c.exempted[exemptNoCopy]++
@@ -136,7 +139,7 @@ func (c *routerCheck) checkReimport(killedAt fabric.Instant, own fabric.RackID, 
 	for _, process := range c.router.incarnations {
 		if at := process.getServingStart(); process.start >= killedAt && at < c.table.end {
 			if c.entries[findEntry(c.entries, at)].period == nil && c.vm.findStay(at) == known.stay && c.vm.getRackAt(at) == own {
-				c.checkAbsence(at, known)
+				c.checkAbsence(at, known, own)
 			}
 			return
 		}

@@ -69,6 +69,10 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	if record.Flag != 0 {
 		location = fabric.NoRack
 	}
+	if c.getHeldEntry(c.router, c.vmIndex, record.Time).rack == record.Rack && location != fabric.NoRack {
+		// The switch had this location from a reflector, so its appearance shows nothing new.
+		return fabric.Never
+	}
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)

@@ -95,7 +95,7 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 // findMoveExemption returns why the switch need not know the given stay at at, or "".
 func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant) string {
 	move := &c.vm.stays[index]
-	if !state.isReachable(c.router, &c.racks[move.rack]) {
+	if !state.isReachable(c.router, &c.racks[move.rack]) || !c.truth.VMs[c.vmIndex].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack]) {
 		return exemptMoveUnreachable
 	}
 	if move.acknowledgedAt <= at {
@@ -110,6 +110,18 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 		}
 	}
 	return ""
+}
+
+// mayMissAnnouncement reports whether the LAG may hash an unmanaged VM's announcement to a switch that
+// has reflectors, but neither a control path to the checked switch nor a tunnel to a sibling with one.
+func (c *routerCheck) mayMissAnnouncement(state *network, origin *rack) bool {
+	return slices.ContainsFunc(origin.links, func(chosen *link) bool {
+		return state.isLinkWorking(chosen, flagUnsynchronized) && state.hasSession(chosen.owner) && !state.areJoined(chosen.owner, c.router) &&
+			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
+				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, c.router) &&
+					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner))
+			})
+	})
 }
 
 // checkJoin verifies that a switch has all of a tenant segment within the deadline of the move that
