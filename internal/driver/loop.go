@@ -144,6 +144,8 @@ func (driver *Driver) pollInput() error {
 		if now := Now(); index == 0 {
 			startedAt = now
 		} else if now.Sub(startedAt) > maxInputTime {
+			driver.collectWrites()
+			driver.runTasks()
 			driver.advanceMachine(driver.drainLiveness())
 			driver.loop.hasPendingWork, startedAt = true, Now()
 		}

@@ -208,7 +208,7 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric
 		tenant.bind(record.MAC, record.IP)
 	}
 	s.recordLocation(now, tenant, record.Key, previous, record.Location(), ip)
-	if tenant.taskCount > 0 {
+	if tenant.taskCount > 0 && *s.learner.getFilterSlot(record.Key) > 0 {
 		s.reviewTasks(now, record)
 	}
 	return true

@@ -26,6 +26,9 @@ type advertiser struct {
 	batches       []batch
 	lastBarrierID uint64
 	nextBarrierAt fabric.Instant
+	// acknowledgedAt is when a batch was last acknowledged with none left behind. Nothing is resent
+	// while the reflector works through them in order.
+	acknowledgedAt fabric.Instant
 }
 
 type batch struct {
@@ -81,7 +84,7 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 		}
 	}
 	for index := range a.batches {
-		if b := &a.batches[index]; now >= b.resendAt && (now.Sub(b.resendAt) > maxResendDelay || !node.IsSaturated(s.stall.Host, now)) {
+		if b := &a.batches[index]; now >= b.resendAt && now.Sub(a.acknowledgedAt) >= firstResendDelay && (now.Sub(b.resendAt) > maxResendDelay || !node.IsSaturated(s.stall.Host, now)) {
 			b.delay = min(2*b.delay, maxResendDelay)
 			b.resendAt = now.Add(b.delay)
 			b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) })
@@ -146,6 +149,9 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
 	index := slices.IndexFunc(a.batches, func(b batch) bool { return b.id == id })
 	if index < 0 {
 		return
+	}
+	if index == 0 {
+		a.acknowledgedAt = now
 	}
 	tasks := a.batches[index].tasks
 	a.batches = slices.Delete(a.batches, index, index+1)

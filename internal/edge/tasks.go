@@ -62,12 +62,18 @@ type task struct {
 
 // learner holds the tasks.
 type learner struct {
-	tasks     map[localKey]*task
-	timers    taskHeap
+	tasks  map[localKey]*task
+	timers taskHeap
+	// filter counts the tasks by hash of their key, so most records skip the lookups in tasks.
+	filter    [256]uint32
 	conflicts map[localKey]conflict
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt  fabric.Instant
 	peakCount int
+}
+
+func (l *learner) getFilterSlot(key fabric.Key) *uint32 {
+	return &l.filter[(uint64(key.MAC)^uint64(key.VNI)<<40)*0x9e3779b97f4a7c15>>56]
 }
 
 type taskHeap []*task
@@ -107,6 +113,7 @@ func (s *Switch) startTask(l *link, tenant *segment, key fabric.Key, purpose pur
 	s.learner.tasks[local] = t
 	s.learner.peakCount = max(s.learner.peakCount, len(s.learner.tasks))
 	tenant.taskCount++
+	*s.learner.getFilterSlot(key)++
 	return t
 }
 
@@ -116,6 +123,7 @@ func (s *Switch) endTask(t *task) {
 	}
 	delete(s.learner.tasks, t.localKey)
 	t.segment.taskCount--
+	*s.learner.getFilterSlot(t.Key)--
 	if len(s.learner.tasks) == 0 && s.learner.peakCount > taskBudget {
 		// A map keeps its largest size.
 		s.learner.tasks, s.learner.timers, s.learner.peakCount = map[localKey]*task{}, nil, 0

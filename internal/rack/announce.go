@@ -12,8 +12,10 @@ import (
 // Bulk announcing runs in steps. Its budgets are in units of one batched announcement on one link.
 const (
 	bulkStepInterval = 5 * time.Millisecond
-	// maxBulkPause is how long the steps wait for a saturated host.
-	maxBulkPause   = 100 * time.Millisecond
+	// maxBulkPause is how long the steps wait for a saturated host, or for more than maxInFlight
+	// verdicts. Verdicts follow the reflectors' disks, so they pace the host to the whole fabric.
+	maxInFlight    = 4096
+	maxBulkPause   = 250 * time.Millisecond
 	datagramCost   = 8
 	hostStepBudget = 500 * datagramCost
 	// rackStepBudget keeps one step's burst well inside the socket buffer of a single switch.
@@ -105,7 +107,7 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 		return
 	}
 	hasWork := slices.ContainsFunc(host.racks, func(rack rack) bool { return rack.bulk.getDeadline() <= now })
-	if hasWork && now.Sub(host.lastBulkStepAt) < maxBulkPause && node.IsSaturated(host.environment.Host, now) {
+	if hasWork && now.Sub(host.lastBulkStepAt) < maxBulkPause && (host.countInFlight() > maxInFlight || node.IsSaturated(host.environment.Host, now)) {
 		host.nextBulkStepAt = now.Add(bulkStepInterval)
 		return
 	}
@@ -124,6 +126,15 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 	}
 }
 
+func (host *Host) countInFlight() (count int) {
+	for index := range host.racks {
+		if rack := &host.racks[index]; rack.bestPreference == preferenceActive {
+			count += rack.vms.inFlightCount
+		}
+	}
+	return count
+}
+
 // runTimer sends one round of a VM's announcement, schedules the next, and returns its cost.
 func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 	entry := &rack.vms.entries[due.slot]
@@ -131,6 +142,7 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		return 1
 	}
 	if entry.isManaged {
+		rack.vms.setInFlight(entry, true)
 		for index := range rack.links {
 			if link := &rack.links[index]; link.session.IsUp() {
 				host.queueAnnouncement(rack, link, entry)

@@ -45,6 +45,8 @@ type vm struct {
 	isMigration bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM has rounds left.
 	isPending bool
+	// isInFlight is set while a pending managed VM has been announced.
+	isInFlight bool
 	// isUrgent tells which queue holds the timer of a pending VM.
 	isUrgent bool
 }
@@ -57,8 +59,9 @@ type ipKey struct {
 // vmTable holds the VMs of one rack. It contains no pointer per VM, so it costs the garbage
 // collector nothing.
 type vmTable struct {
-	entries   []vm
-	freeSlots []slot
+	inFlightCount int
+	entries       []vm
+	freeSlots     []slot
 	// byKey includes deleted VMs. byIP and segmentSizes cover only hosted VMs.
 	byKey        map[fabric.Key]slot
 	byIP         map[ipKey]slot
@@ -125,6 +128,7 @@ func (table *vmTable) release(index slot) {
 
 // setPending cancels the timer of entry, and sets whether it has more to announce.
 func (table *vmTable) setPending(entry *vm, isPending bool) {
+	table.setInFlight(entry, false)
 	entry.generation++
 	if entry.isPending == isPending {
 		return
@@ -238,4 +242,13 @@ func incrementSequence(sequence fabric.Sequence) fabric.Sequence {
 
 func wrapVMError(id fabric.RackID, key fabric.Key, err error) error {
 	return fmt.Errorf("VM %s of VNI %d in rack %d: %w", key.MAC, key.VNI, id, err)
+}
+
+func (table *vmTable) setInFlight(entry *vm, isInFlight bool) {
+	if entry.isInFlight {
+		table.inFlightCount--
+	}
+	if entry.isInFlight = isInFlight; isInFlight {
+		table.inFlightCount++
+	}
 }

@@ -65,7 +65,8 @@ func (r *Reflector) receiveBarrier(p *peer, id uint64) {
 	}
 }
 
-func (b *barriers) confirmReplica(p *peer, id uint64) {
+func (b *barriers) confirmReplica(now fabric.Instant, p *peer, id uint64) {
+	p.confirmedAt = now
 	for index := range b.groups {
 		if g := &b.groups[index]; g.replica == p && g.replicaID == id {
 			g.isReplicated = true
@@ -115,10 +116,10 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 	w.peer.Send(&wire.BarrierAck{ID: w.id})
 }
 
-// replicate asks a reflector to store g's routes, unless one has been asked recently. It tries the
-// other sites first.
+// replicate asks a reflector to store g's routes, unless one has been asked recently or is working
+// through earlier groups. It tries the other sites first.
 func (r *Reflector) replicate(now fabric.Instant, g *group) {
-	if g.replica != nil && !g.replica.isClosed && now.Sub(g.askedAt) < replicaTimeout {
+	if g.replica != nil && !g.replica.isClosed && now.Sub(max(g.askedAt, g.replica.confirmedAt)) < replicaTimeout<<min(g.attemptCount-1, 4) {
 		return
 	}
 	var remote, local []*peer

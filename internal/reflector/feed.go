@@ -35,12 +35,12 @@ const (
 	changeWindow = 1 << 20
 	// A resynchronization waits until the table changes slowly enough to be followed, or until
 	// maxResyncDelay has passed.
-	maxResyncDelay = 20 * time.Second
+	maxResyncDelay = 30 * time.Second
 
 	// New addresses beyond a burst of stormBurst, or one per stormSpacing, are a storm, as in a cold
 	// start. A switch merges a sorted copy five times faster than single changes, so it gets them by
 	// resynchronization afterwards. Moves flow as usual.
-	stormBurst   = 1 << 15
+	stormBurst   = 1 << 14
 	stormSpacing = 200 * time.Microsecond
 	stormLinger  = 400 * time.Millisecond
 )
@@ -97,7 +97,7 @@ func (p *pacing) getUrgentAt() fabric.Instant {
 func (f *feed) admitCreation(now fabric.Instant) bool {
 	if f.creationsUntil.Sub(now) < stormBurst*stormSpacing {
 		f.creationsUntil = max(f.creationsUntil, now).Add(stormSpacing)
-		return true
+		return now >= f.stormEnd
 	}
 	if now >= f.stormEnd {
 		f.stormStart = now

@@ -50,7 +50,9 @@ type peer struct {
 	neighbor  *neighbor
 	status    wire.Status
 	hasStatus bool
-	pull      pull
+	// confirmedAt is the reflector's last BarrierAck.
+	confirmedAt fabric.Instant
+	pull        pull
 
 	// The remaining fields belong to a switch.
 	racks    table.RackSet
@@ -213,7 +215,7 @@ func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.
 			p.RestartClockPolling()
 		}
 	case *wire.BarrierAck:
-		r.barriers.confirmReplica(p, message.ID)
+		r.barriers.confirmReplica(now, p, message.ID)
 	case *wire.Signal:
 		r.continuePull(p, message.Kind)
 	}

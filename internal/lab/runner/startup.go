@@ -65,8 +65,18 @@ func (instance *lab) converge(ctx context.Context) error {
 	isComplete := func(id topology.NodeID, status *admin.Status) bool {
 		return status.IsSettled && status.AddressCount == instance.members[id].addressCount
 	}
+	// One reflector's table shows the progress of the announcing. It is ready once it stops changing.
+	lastCount := -1
+	isAnnounced := func(id topology.NodeID, status *admin.Status) bool {
+		if id != reflectors[0] {
+			return status.IsSettled
+		}
+		isConstant := status.AddressCount == lastCount
+		lastCount = status.AddressCount
+		return isConstant && status.IsSettled
+	}
 	for _, next := range []stage{
-		{description: "rack processes have announced their VMs", nodes: hosts, isReady: isSettled},
+		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:1], hosts), isReady: isAnnounced},
 		{description: "reflectors hold every address", nodes: reflectors, isReady: isComplete, retry: announce},
 		{description: "nodes are settled", nodes: slices.Concat(switches, hosts), isReady: isComplete},
 	} {
