@@ -14,7 +14,7 @@ const (
 	bulkStepInterval = 5 * time.Millisecond
 	// maxBulkPause is how long the steps wait for a saturated host, or for more than maxInFlight
 	// verdicts. Verdicts follow the reflectors' disks, so they pace the host to the whole fabric.
-	maxInFlight    = 4096
+	maxInFlight    = 8192
 	maxBulkPause   = 250 * time.Millisecond
 	datagramCost   = 8
 	hostStepBudget = 500 * datagramCost

@@ -21,7 +21,10 @@ const (
 	segmentCost = 8
 	// maxQueuedSegments bounds the subscriptions that one peer has outstanding.
 	maxQueuedSegments = 1 << 20
-	maxJoinCount      = 16
+	// A switch that has not read for slotTimeout gives up its slot among the maxSynchronizations.
+	maxSynchronizations = 3
+	slotTimeout         = 50 * time.Millisecond
+	maxJoinCount        = 16
 	// On a saturated host one budget is spent per maxBulkPause.
 	maxBulkPause      = 50 * time.Millisecond
 	bulkRetryInterval = 3 * time.Millisecond
@@ -35,6 +38,7 @@ type transfers struct {
 	listed map[fabric.VNI]struct{}
 	// isSyncRequested means that SyncComplete follows the last of segments.
 	isSyncRequested bool
+	servedAt        fabric.Instant
 }
 
 type segmentTransfer struct {
@@ -91,35 +95,58 @@ func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
 	}
 }
 
-// canSendBulk holds back a switch's subscriptions until the table is complete and no storm
+// hasBulk holds back a switch's subscriptions until the table is complete and no storm
 // would make the answers obsolete.
-func (r *Reflector) canSendBulk(now fabric.Instant, p *peer) bool {
+func (r *Reflector) hasBulk(now fabric.Instant, p *peer) bool {
 	t := &p.transfers
 	return (t.replay.isRunning || len(t.segments) > 0 || t.isSyncRequested) && !p.isClosed &&
-		(p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now)) && p.GetBacklog() < bulkWindow
+		(p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now))
 }
 
 // isLong tells a synchronization from the joins that moves cause.
 func (t *transfers) isLong() bool { return len(t.segments) > maxJoinCount }
 
-// sendBulk serves the peers in turn, and returns now if the budget ended before the work did.
-// Each chunk makes a switch runnable, so on a saturated host synchronizations slow down.
+// sendBulk serves joins and reflectors in turn, then a few switches' synchronizations. It returns
+// now if the budget ended before the work did.
 func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
-	budget, deadline := bulkBudget, fabric.Never
-	for idleCount := 0; idleCount < len(r.connections); {
+	budget := bulkBudget
+	for idleCount := 0; idleCount < len(r.connections); idleCount++ {
 		r.feed.bulkTurn = (r.feed.bulkTurn + 1) % len(r.connections)
 		p := r.connections[r.feed.bulkTurn]
-		if idleCount++; !r.canSendBulk(now, p) {
+		if !r.hasBulk(now, p) || p.neighbor == nil && p.transfers.isLong() || p.GetBacklog() >= bulkWindow {
 			continue
 		}
-		if p.neighbor == nil && p.transfers.isLong() && now.Sub(r.feed.bulkAt) < maxBulkPause && node.IsSaturated(r.stall.Host, now) {
-			deadline = now.Add(bulkRetryInterval)
+		idleCount = -1
+		if budget -= r.sendChunk(p); budget <= bulkBudget/4 {
+			return min(now, r.sendSynchronizations(now, bulkBudget/4))
+		}
+	}
+	return r.sendSynchronizations(now, budget)
+}
+
+// sendSynchronizations finishes a few switches before it starts on the next. A switch merges three
+// times faster with warm caches, and each one being served is a runnable process.
+func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.Instant {
+	freeSlots, deadline := maxSynchronizations, fabric.Never
+	for _, p := range r.clients {
+		t := &p.transfers
+		if !t.isLong() || !r.hasBulk(now, p) {
 			continue
 		}
-		idleCount = 0
-		if budget -= r.sendChunk(p); budget <= 0 {
-			r.feed.bulkAt = now
-			return now
+		if freeSlots == 0 || now.Sub(r.feed.bulkAt) < maxBulkPause && node.IsSaturated(r.stall.Host, now) {
+			return now.Add(bulkRetryInterval)
+		}
+		for t.isLong() && p.GetBacklog() < bulkWindow {
+			t.servedAt = now
+			if budget -= r.sendChunk(p); budget <= 0 {
+				r.feed.bulkAt = now
+				return now
+			}
+		}
+		if !t.isLong() {
+			deadline = now
+		} else if now.Sub(t.servedAt) < slotTimeout {
+			freeSlots--
 		}
 	}
 	return deadline

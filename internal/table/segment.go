@@ -15,8 +15,9 @@ const (
 	maxMeanBucketSize = 96
 	// A copy that arrives in hash order fills one bucket at a time, so a full bucket also splits the
 	// directory. maxEagerBits bounds the memory that colliding MACs can force that way.
-	maxBucketSize = 160
-	maxEagerBits  = 12
+	maxBucketSize   = 160
+	maxReservedSize = 120
+	maxEagerBits    = 12
 )
 
 type bucket struct {
@@ -151,7 +152,7 @@ func (s *Segment) split() {
 	}
 }
 
-// Reserve sizes the empty buckets that the leading records of this tenant segment will fill, and
+// Reserve sizes the buckets that the leading records of this tenant segment will at least double, and
 // returns how many records that is. It saves the reallocations of a copy that arrives in hash order.
 func (s *Segment) Reserve(records []fabric.Address) (count int) {
 	for count < len(records) && records[count].VNI == s.vni {
@@ -160,12 +161,12 @@ func (s *Segment) Reserve(records []fabric.Address) (count int) {
 		for end < len(records) && records[end].VNI == s.vni && s.getBucketIndex(hashMAC(records[end].MAC)) == index {
 			end++
 		}
-		if b := &s.buckets[index]; len(b.entries) == 0 {
-			if end-count > maxMeanBucketSize && s.bits < maxEagerBits {
+		if b := &s.buckets[index]; end-count > len(b.entries) && end-count > cap(b.entries)-len(b.entries) {
+			if end-count > maxReservedSize && s.bits < maxEagerBits {
 				s.split()
 				continue
 			}
-			b.entries = copyEntries(nil, end-count)
+			b.entries = copyEntries(b.entries, len(b.entries)+end-count)
 		}
 		count = end
 	}

@@ -62,8 +62,11 @@ func (instance *lab) converge(ctx context.Context) error {
 	if err := announce(ctx); err != nil {
 		return err
 	}
+	hasAddresses := func(id topology.NodeID, status *admin.Status) bool {
+		return status.AddressCount == instance.members[id].addressCount
+	}
 	isComplete := func(id topology.NodeID, status *admin.Status) bool {
-		return status.IsSettled && status.AddressCount == instance.members[id].addressCount
+		return status.IsSettled && hasAddresses(id, status)
 	}
 	// One reflector's table shows the progress of the announcing. It is ready once it stops changing.
 	lastCount := -1
@@ -73,12 +76,12 @@ func (instance *lab) converge(ctx context.Context) error {
 		}
 		isConstant := status.AddressCount == lastCount
 		lastCount = status.AddressCount
-		return isConstant && status.IsSettled
+		return isConstant && lastCount > 0
 	}
 	for _, next := range []stage{
 		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:1], hosts), isReady: isAnnounced},
-		{description: "reflectors hold every address", nodes: reflectors, isReady: isComplete, retry: announce},
-		{description: "nodes are settled", nodes: slices.Concat(switches, hosts), isReady: isComplete},
+		{description: "reflectors hold every address", nodes: reflectors, isReady: hasAddresses, retry: announce},
+		{description: "nodes are settled", nodes: slices.Concat(switches, hosts, reflectors), isReady: isComplete},
 	} {
 		if err := instance.waitForStage(ctx, next); err != nil {
 			return err
