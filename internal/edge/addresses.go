@@ -177,13 +177,13 @@ func (f *feed) correctRecord(tenant *segment, record *fabric.Address) {
 
 // admitRecord returns the table that record goes into, or nil. A record in one of this switch's
 // racks joins its tenant segment. A tenant segment that is still filling takes records only from the
-// feeds that fill it: a lagging feed could hold a location older than one held before a leave.
+// feeds that fill it: a lagging feed or a replay could hold a location older than one held before a leave.
 func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address) *segment {
 	tenant := s.addresses.segments[record.VNI]
 	if tenant == nil && (s.config.Import == config.ImportAll || s.localRacks.Contains(record.Location())) {
 		tenant = s.join(now, record.VNI)
 	}
-	if tenant == nil || tenant.state != node.SegmentComplete && tenant.subscribed&f.bit == 0 && (!f.isActive || !f.status.IsServing) {
+	if tenant == nil || tenant.state != node.SegmentComplete && tenant.subscribed&f.bit == 0 && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying) {
 		return nil
 	}
 	return tenant

@@ -206,6 +206,10 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 			if isActive {
 				s.resendAdvertisements(now, f)
 			}
+			if isActive && f.isSynced && f.connection.Peer().Capability.Site != s.config.Site {
+				// The site's reflectors may have failed before they passed on a sibling's last routes.
+				s.uploadAddresses(f)
+			}
 		}
 		if isActive && f.status.IsServing {
 			viewMask |= f.bit

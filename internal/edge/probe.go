@@ -51,6 +51,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	case !s.isOnline || !t.link.isWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.isNumbered, t.sequences = 0, false, [nonceRounds]fabric.Sequence{}
+		t.nonce = s.random.Uint32() & nonceBaseMask
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))

@@ -31,10 +31,10 @@ func newNoise(seed uint64) *noise {
 	random := rand.New(rand.NewPCG(seed, noiseStream))
 	return &noise{
 		Rand:               random,
-		maxNetworkDelay:    drawChoice[time.Duration](random, 20, 100, 400) * time.Microsecond,
-		maxSchedulingDelay: drawChoice[time.Duration](random, 20, 100, 400) * time.Microsecond,
-		maxOutlierDelay:    drawChoice[time.Duration](random, 1, 3, 10) * time.Millisecond,
-		maxCommitDelay:     drawChoice[time.Duration](random, 1, 10, 50) * time.Millisecond,
+		maxNetworkDelay:    time.Duration(drawChoice(random, 20, 100, 400)) * time.Microsecond,
+		maxSchedulingDelay: time.Duration(drawChoice(random, 20, 100, 400)) * time.Microsecond,
+		maxOutlierDelay:    time.Duration(drawChoice(random, 1, 3, 10)) * time.Millisecond,
+		maxCommitDelay:     time.Duration(drawChoice(random, 1, 10, 50)) * time.Millisecond,
 		lossPeriod:         drawChoice(random, 0, 0, 1000),
 		streamBufferSize:   drawChoice(random, 1<<10, 16<<10, 384<<10),
 		socketCapacity:     drawChoice(random, 1<<10, 1<<13),

@@ -86,7 +86,7 @@ func (source *generator) drawTopology(switchCount int) scenario.Topology {
 		SegmentSizeZipf:   drawChoice(source, 0, 0.8, 0.8, 1),
 		SiteAffinity:      drawChoice(source, 0, 0.5, 0.8, 1),
 		UnmanagedVMs:      drawChoice(source, 0, 0.5, 0.5, 0.5, 1),
-		SiteRTT:           drawChoice[time.Duration](source, 0, 2, 20, 20, 40, 80) * time.Millisecond,
+		SiteRTT:           time.Duration(drawChoice(source, 0, 2, 20, 20, 40, 80)) * time.Millisecond,
 	}
 	size.Segments = max(1, min(source.drawInt(switchCount/2, 6*switchCount), size.VMs/4))
 	if size.VMs*switchCount > maxImportedEntries {

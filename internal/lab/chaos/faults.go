@@ -81,7 +81,7 @@ func (source *generator) drawAction(focusRack int) scenario.Fault {
 		source.drawImpairment(&fault)
 	case scenario.ActionClockSkew:
 		roles = append(roles, scenario.RoleRack)
-		fault.Offset = drawChoice[time.Duration](source, -1, 1) * source.drawDuration(10*time.Millisecond, 24*time.Hour)
+		fault.Offset = time.Duration(drawChoice(source, -1, 1)) * source.drawDuration(10*time.Millisecond, 24*time.Hour)
 	case scenario.ActionDrain:
 		roles = []scenario.Role{scenario.RoleSwitch}
 	case scenario.ActionEvacuate:
