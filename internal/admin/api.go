@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
+	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -39,6 +40,8 @@ type Status struct {
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
 	AddressCount int             `json:"addresses"`
 	Sockets      driver.Counters `json:"sockets"`
+	// TLS is nil without TLS.
+	TLS *mtls.Counters `json:"tls,omitempty"`
 	// Detail is the status of the role's state machine, with its counters.
 	Detail json.RawMessage `json:"detail"`
 }

@@ -52,11 +52,12 @@ func newRackCommand() *cobra.Command {
 func newReflectorCommand() *cobra.Command {
 	var settings config.Reflector
 	var allowed []string
+	var md5KeyFile string
 	command := newNodeCommand(admin.RoleReflector, func(path string) (config.Reflector, error) {
 		if path != "" {
 			return config.LoadReflector(path)
 		}
-		return completeReflectorFlags(settings, allowed)
+		return completeReflectorFlags(settings, allowed, md5KeyFile)
 	}, daemon.RunReflector)
 	command.Short = "Run a route reflector"
 	command.Example += "\n  evpn reflector --listen 127.0.0.1:1790 --asn 65000 --router-id 10.255.0.1 --allow 127.0.0.0/8 --data-dir data"
@@ -69,20 +70,25 @@ func newReflectorCommand() *cobra.Command {
 	flags.StringSliceVar(&allowed, "allow", nil, "accept any BGP speaker in this `CIDR` prefix; may be repeated")
 	flags.StringVar(&settings.DataDir, "data-dir", "", "`directory` of the store")
 	flags.StringVar(&settings.Admin, "admin", "", "`path` of a Unix socket to create for evpn show")
-	for _, name := range []string{"listen", "asn", "router-id", "allow", "data-dir", "admin"} {
+	flags.StringVar(&md5KeyFile, "md5-key-file", "", "require TCP-MD5 of the allowed speakers, with the key in this `file`")
+	flags.BoolVar(&settings.IsInsecure, "insecure", false, "accept unauthenticated speakers although --listen is not a loopback address")
+	for _, name := range []string{"listen", "asn", "router-id", "allow", "data-dir", "admin", "md5-key-file", "insecure"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	return command
 }
 
 // completeReflectorFlags validates settings as a file would be, with errors that name the flags.
-func completeReflectorFlags(settings config.Reflector, allowed []string) (config.Reflector, error) {
+func completeReflectorFlags(settings config.Reflector, allowed []string, md5KeyFile string) (config.Reflector, error) {
 	for _, text := range allowed {
 		prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
 		if err != nil {
 			return settings, fmt.Errorf("--allow: invalid prefix %q: expected address/length, such as 10.0.0.0/8 or 10.0.0.1/32", text)
 		}
 		settings.Allow = append(settings.Allow, prefix)
+		if md5KeyFile != "" {
+			settings.MD5Keys = append(settings.MD5Keys, config.MD5Key{Prefix: prefix, KeyFile: md5KeyFile})
+		}
 	}
 	if settings.RouterID == 0 && settings.ASN == 0 {
 		return settings, errors.New("expected --config, or --asn, --router-id, --allow and --data-dir; see 'evpn reflector --help'")

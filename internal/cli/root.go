@@ -75,6 +75,6 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newLabCommand(), newShowCommand())
+	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newLabCommand(), newShowCommand())
 	return root
 }

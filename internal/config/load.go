@@ -25,12 +25,14 @@ func (process *Process) ApplyDefaults() {
 // ApplyDefaults fills in the omitted settings.
 func (reflector *Reflector) ApplyDefaults() {
 	reflector.Process.ApplyDefaults()
+	reflector.Limits.applyDefaults()
 	reflector.TombstoneRetention = cmp.Or(reflector.TombstoneRetention, DefaultTombstoneRetention)
 }
 
 // ApplyDefaults fills in the omitted settings.
 func (edge *Switch) ApplyDefaults() {
 	edge.Process.ApplyDefaults()
+	edge.Limits.applyDefaults()
 	edge.Import = cmp.Or(edge.Import, ImportLocal)
 	edge.AddressTimeout = cmp.Or(edge.AddressTimeout, DefaultAddressTimeout)
 	edge.SegmentHoldDown = cmp.Or(edge.SegmentHoldDown, DefaultSegmentHoldDown)
@@ -39,14 +41,17 @@ func (edge *Switch) ApplyDefaults() {
 // LoadReflector reads and validates a reflector's configuration file.
 func LoadReflector(path string) (Reflector, error) {
 	var reflector Reflector
-	err := loadFile(path, &reflector, &reflector.Admin, &reflector.DataDir)
+	err := loadFile(path, &reflector, &reflector.Admin, &reflector.DataDir, &reflector.TLS.CA, &reflector.TLS.Certificate)
+	for index := range reflector.MD5Keys {
+		resolvePath(path, &reflector.MD5Keys[index].KeyFile)
+	}
 	return reflector, err
 }
 
 // LoadSwitch reads and validates a switch's configuration file.
 func LoadSwitch(path string) (Switch, error) {
 	var edge Switch
-	err := loadFile(path, &edge, &edge.Admin)
+	err := loadFile(path, &edge, &edge.Admin, &edge.TLS.CA, &edge.TLS.Certificate)
 	return edge, err
 }
 
@@ -72,9 +77,13 @@ func loadFile(path string, target nodeConfig, pathFields ...*string) error {
 		return err
 	}
 	for _, field := range pathFields {
-		if *field != "" && !filepath.IsAbs(*field) {
-			*field = filepath.Join(filepath.Dir(path), *field)
-		}
+		resolvePath(path, field)
 	}
 	return target.Validate(document.Errorf)
+}
+
+func resolvePath(configPath string, field *string) {
+	if *field != "" && !filepath.IsAbs(*field) {
+		*field = filepath.Join(filepath.Dir(configPath), *field)
+	}
 }

@@ -34,6 +34,9 @@ type Router struct {
 	RouterID fabric.RouterID `yaml:"router_id"`
 	ASN      uint32          `yaml:"asn"`
 	Site     fabric.SiteID   `yaml:"site"`
+	TLS      TLS             `yaml:"tls,omitempty"`
+	// IsInsecure permits unauthenticated peers although Listen is not a loopback address.
+	IsInsecure bool `yaml:"insecure,omitempty"`
 }
 
 // Peer names another switch or reflector.
@@ -52,7 +55,9 @@ type Reflector struct {
 	// Switches lists the switches that may connect.
 	Switches []Client `yaml:"switches,omitempty"`
 	// Allow admits any BGP speaker whose source address is in one of these prefixes.
-	Allow []netip.Prefix `yaml:"allow,omitempty"`
+	Allow   []netip.Prefix  `yaml:"allow,omitempty"`
+	MD5Keys []MD5Key        `yaml:"tcp_md5,omitempty"`
+	Limits  ReflectorLimits `yaml:"limits,omitempty"`
 	// Filters limits what individual standard speakers are sent.
 	Filters []Filter `yaml:"filters,omitempty"`
 	// TombstoneRetention is the minimum time for which a withdrawal is remembered.
@@ -93,6 +98,7 @@ type Switch struct {
 	AddressTimeout time.Duration `yaml:"address_timeout,omitempty"`
 	// SegmentHoldDown is how long a tenant segment stays imported after its last local address.
 	SegmentHoldDown time.Duration `yaml:"segment_hold_down,omitempty"`
+	Limits          SwitchLimits  `yaml:"limits,omitempty"`
 }
 
 // Link is a switch's end of the cable to one rack.
@@ -100,6 +106,8 @@ type Link struct {
 	Rack fabric.RackID `yaml:"rack"`
 	// Address is the endpoint of the process that hosts the rack.
 	Address fabric.Endpoint `yaml:"address"`
+	// Segments lists, in ascending order, the tenant segments that the rack may use. Nil permits all.
+	Segments []VNIRange `yaml:"segments,omitempty"`
 }
 
 // RackHost configures a process that hosts racks.

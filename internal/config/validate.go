@@ -129,6 +129,7 @@ func (reflector *Reflector) Validate(newError ErrorFunc) error {
 	}
 	check.require(len(reflector.Mesh)+len(reflector.Switches)+len(reflector.Allow) > 0, "allow",
 		"required when no peer is configured: expected a prefix such as 127.0.0.0/8")
+	check.requireReflectorSecurity(reflector)
 	return check.err
 }
 
@@ -148,6 +149,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 		check.requireUnique("", path+".rack", link.Rack)
 		check.requirePeerEndpoint(path+".address", link.Address)
 	}
+	check.requireSwitchSecurity(edge)
 	return check.err
 }
 

@@ -41,7 +41,11 @@ func handleCommand[Request any](process *process, operation admin.Operation[Requ
 func (process *process) handleStatus(getStatus func(now fabric.Instant) (status admin.Status, detail any)) {
 	admin.GetStatus.Handle(process.admin, func(context.Context, admin.Empty) (status admin.Status, err error) {
 		var detail any
-		if err := process.driver.Do(func(now fabric.Instant) { status, detail = getStatus(now) }); err != nil {
+		if err := process.driver.Do(func(now fabric.Instant) {
+			if status, detail = getStatus(now); process.tls != nil {
+				status.TLS = new(process.tls.GetCounters())
+			}
+		}); err != nil {
 			return status, err
 		}
 		status.Role, status.Name, status.PID = process.role, process.name, os.Getpid()

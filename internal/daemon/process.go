@@ -15,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -29,10 +30,12 @@ type process struct {
 	environment node.Environment
 	// lab is nil outside a lab.
 	lab *labHooks
+	// tls is nil without TLS.
+	tls *mtls.Layer
 }
 
 // openProcess binds the node's sockets. routerID is zero for a rack process.
-func openProcess(settings config.Process, role admin.Role, routerID fabric.RouterID, logger *slog.Logger) (*process, error) {
+func openProcess(settings config.Process, role admin.Role, routerID fabric.RouterID, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
 	name := routerID.String()
 	if settings.Lab != nil {
 		name = settings.Lab.Name
@@ -40,7 +43,7 @@ func openProcess(settings config.Process, role admin.Role, routerID fabric.Route
 		name = settings.Listen.String()
 	}
 	logger = logger.With("node", name)
-	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == admin.RoleReflector})
+	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == admin.RoleReflector, MD5Keys: md5Keys})
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +73,10 @@ func (process *process) getEnvironment() node.Environment {
 
 // runMachine serves the admin API and drives machine until ctx is canceled.
 func (process *process) runMachine(ctx context.Context, machine node.Machine, callbacks conditions.Callbacks) (err error) {
+	if process.tls != nil {
+		defer process.tls.Release()
+		process.tls.Machine, machine = machine, process.tls
+	}
 	if process.lab != nil {
 		process.lab.emulator.Attach(machine, callbacks)
 		machine = process.lab.emulator

@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/store"
 )
@@ -18,11 +19,18 @@ import (
 // RunReflector runs a route reflector until ctx is canceled, or until its store has lost committed
 // data, which only a restart and a catch-up from its peers can repair.
 func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.Logger) (err error) {
-	process, err := openProcess(settings.Process, admin.RoleReflector, settings.RouterID, logger)
+	md5Keys, err := readMD5Keys(settings.MD5Keys)
+	if err != nil {
+		return err
+	}
+	process, err := openProcess(settings.Process, admin.RoleReflector, settings.RouterID, logger, md5Keys...)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, process.close()) }()
+	if err := process.enableTLS(settings.Router, node.CertifiedReflector); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 

@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/node"
 )
 
 // RunSwitch runs an edge switch until ctx is canceled.
@@ -19,6 +20,9 @@ func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger)
 		return err
 	}
 	defer func() { err = errors.Join(err, process.close()) }()
+	if err := process.enableTLS(settings.Router, node.CertifiedSwitch); err != nil {
+		return err
+	}
 	machine := edge.New(settings, process.getEnvironment())
 
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {

@@ -28,6 +28,7 @@ type Options struct {
 	// Listen is the node's endpoint: UDP Port and Port+1, and TCP Port if HasListener is set.
 	Listen      fabric.Endpoint
 	HasListener bool
+	MD5Keys     []MD5Key
 }
 
 // The epoll tokens of the fixed descriptors. A connection's token is its ID.
@@ -132,7 +133,7 @@ func (driver *Driver) openSockets(options Options) (err error) {
 		return err
 	}
 	if options.HasListener {
-		if driver.listenerFD, err = openListener(driver.local); err != nil {
+		if driver.listenerFD, err = openListener(driver.local, options.MD5Keys); err != nil {
 			return err
 		}
 		if err = driver.controlPoller(unix.EPOLL_CTL_ADD, driver.listenerFD, listenerEvents, listenerToken); err != nil {

@@ -85,10 +85,17 @@ func openDatagramSocket(local fabric.Endpoint) (int, error) {
 	return socket, nil
 }
 
-func openListener(local fabric.Endpoint) (int, error) {
+func openListener(local fabric.Endpoint, keys []MD5Key) (int, error) {
 	socket, err := openBoundSocket(unix.SOCK_STREAM, streamOptions, local)
 	if err != nil {
 		return noDescriptor, fmt.Errorf("bind TCP %s: %w", local, err)
+	}
+	// The keys precede listen, so that no connection is accepted without one.
+	for _, key := range keys {
+		if err := setMD5Key(socket, key); err != nil {
+			closeDescriptor(socket)
+			return noDescriptor, err
+		}
 	}
 	if err := unix.Listen(socket, unix.SOMAXCONN); err != nil {
 		closeDescriptor(socket)

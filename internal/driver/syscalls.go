@@ -65,8 +65,6 @@ func transferMessages(trap uintptr, socket int, messages []messageHeader) (int, 
 	return int(count), errno
 }
 
-// readStream and writeStream are the only calls that move stream bytes, and so the two points at
-// which a record layer such as TLS would be inserted.
 func readStream(socket int, buffer []byte) (int, unix.Errno) {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(socket),
 		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)

@@ -32,6 +32,7 @@ type segment struct {
 	// hostingRacks and bindings are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
 	bindings     map[fabric.IPv4]fabric.MAC
+	buckets      rateBuckets
 }
 
 // addressTable changes only by what reflectors send, also for this switch's own racks.
@@ -227,10 +228,12 @@ func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.
 	} else if current == fabric.NoRack {
 		s.addresses.liveCount--
 	}
-	if s.localRacks.Contains(current) {
+	if l := s.findLink(current); l != nil {
+		l.limits.addressCount++
 		tenant.localCount++
 	}
 	if l := s.findLink(previous); l != nil {
+		l.limits.addressCount--
 		if tenant.localCount--; tenant.localCount == 0 {
 			tenant.usedAt = now
 			s.queueIdle(now, tenant)

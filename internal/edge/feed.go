@@ -65,7 +65,7 @@ func (f *feed) admit(open session.Peer) error {
 	if open.RouterID != f.RouterID || open.Capability == nil || open.Capability.Role != wire.RoleReflector {
 		return fmt.Errorf("expected reflector %v at %v, found router ID %v", f.RouterID, f.Address, open.RouterID)
 	}
-	return nil
+	return node.CheckIdentity(f.edge.authenticator, f.connection.Connection, node.Identity{Role: node.CertifiedReflector, RouterID: f.RouterID})
 }
 
 func (s *Switch) checkError(now fabric.Instant, f *feed, err error) {

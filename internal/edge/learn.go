@@ -78,6 +78,8 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		if ip = cmp.Or(ip, current.ip); ip == 0 && current.purpose == purposeLearn {
 			return tenant
 		}
+	} else if !s.admitAddress(now, l, tenant, record.Location()) {
+		return tenant
 	}
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
 		s.startProbing(now, t)
@@ -166,6 +168,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 	record, isKnown := tenant.Get(local.MAC)
 	claim.Mobility = record.Mobility
 	switch {
+	case current == nil && !claim.IsWithdrawn() && !s.admitAddress(now, l, tenant, record.Location()):
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
 	case isKnown && record.Supersedes(&claim):
 		s.rejectAnnouncement(now, l, current, &claim, &record)
@@ -187,7 +190,7 @@ func (s *Switch) deferAnnouncement(now fabric.Instant, l *link, announcement *pa
 		return
 	}
 	tenant := s.join(now, announcement.VNI)
-	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence {
+	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && s.admitAddress(now, l, tenant, record.Location()) {
 		if t := s.startTask(l, tenant, announcement.Key, purposeLearn, announcement.IP); t != nil {
 			s.schedule(t, now)
 		}

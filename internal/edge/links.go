@@ -23,6 +23,7 @@ type link struct {
 	verdicts    []packet.Verdict
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
+	limits       linkLimits
 }
 
 func (l *link) isWorking() bool { return l.attachment.State != fabric.LinkDown }
@@ -145,6 +146,10 @@ func (s *Switch) signalLinks(now fabric.Instant) fabric.Instant {
 
 // deliver sends a frame into the rack.
 func (s *Switch) deliver(l *link, vni fabric.VNI, frame []byte) {
+	if !l.isPermitted(vni) {
+		s.drops[node.DropSegmentDenied]++
+		return
+	}
 	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkFrame, Rack: l.Rack, VNI: vni, Frame: frame})
 }
 

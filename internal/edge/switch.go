@@ -21,18 +21,19 @@ var errConnectionLost = errors.New("connection lost")
 
 // Switch implements node.Machine and node.TableReader.
 type Switch struct {
-	config   config.Switch
-	network  node.Network
-	observer node.Observer
-	logger   *slog.Logger
-	seed     uint64
-	random   *rand.Rand
-	clock    clock.Clock
-	estimate clock.Estimate
-	stall    bfd.StallDetector
-	buffers  session.Buffers
-	counters Counters
-	drops    [node.DropReasonCount]uint64
+	config        config.Switch
+	network       node.Network
+	observer      node.Observer
+	logger        *slog.Logger
+	authenticator node.Authenticator
+	seed          uint64
+	random        *rand.Rand
+	clock         clock.Clock
+	estimate      clock.Estimate
+	stall         bfd.StallDetector
+	buffers       session.Buffers
+	counters      Counters
+	drops         [node.DropReasonCount]uint64
 
 	// hasTable is set by the first complete synchronization. Until then the links are out.
 	hasTable bool
@@ -65,17 +66,18 @@ type Switch struct {
 // New returns a switch without a table.
 func New(settings config.Switch, environment node.Environment) *Switch {
 	s := &Switch{
-		config:    settings,
-		network:   environment.Network,
-		observer:  environment.Observer,
-		logger:    environment.Logger,
-		seed:      environment.Seed,
-		stall:     bfd.StallDetector{Host: environment.Host},
-		random:    rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
-		clock:     clock.New(environment.Now, environment.WallClock),
-		addresses: addressTable{segments: map[fabric.VNI]*segment{}},
-		topology:  newTopology(settings.RouterID, settings.Listen),
-		learner:   learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
+		config:        settings,
+		network:       environment.Network,
+		observer:      environment.Observer,
+		logger:        environment.Logger,
+		authenticator: environment.Authenticator,
+		seed:          environment.Seed,
+		stall:         bfd.StallDetector{Host: environment.Host},
+		random:        rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
+		clock:         clock.New(environment.Now, environment.WallClock),
+		addresses:     addressTable{segments: map[fabric.VNI]*segment{}},
+		topology:      newTopology(settings.RouterID, settings.Listen),
+		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured)
@@ -134,9 +136,11 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindAnnouncements:
 		for index := range p.Announcements {
-			s.receiveAnnouncement(now, l, &p.Announcements[index])
+			if announcement := &p.Announcements[index]; s.admitSegment(now, l, announcement.VNI) {
+				s.receiveAnnouncement(now, l, announcement)
+			}
 		}
-	default:
+	case s.admitSegment(now, l, p.VNI):
 		s.receiveFrame(now, l, p)
 	}
 }
@@ -160,7 +164,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, p)
 	case packet.KindProbeRelay:
-		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil {
+		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil && s.admitSegment(now, l, p.VNI) {
 			s.receiveRelayedFrame(now, l, p)
 		}
 	default:

@@ -41,7 +41,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	case isARP && arp.IsGratuitous():
 		s.relayAnnouncement(l, p)
 	case destination.IsMulticast():
-		if !isARP || !s.answerARP(l, tenant, &arp) {
+		if (!isARP || !s.answerARP(l, tenant, &arp)) && s.admitBroadcast(now, l, tenant) {
 			s.floodFrame(now, tenant, p)
 		}
 	default:

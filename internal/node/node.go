@@ -79,6 +79,8 @@ type Environment struct {
 	Seed uint64
 	// Host may be nil.
 	Host Host
+	// Authenticator is nil without TLS.
+	Authenticator Authenticator
 }
 
 // Host tells a machine about the computer that it shares with other nodes.

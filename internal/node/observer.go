@@ -84,13 +84,14 @@ const (
 	DropNoNextHop
 	DropAlreadyRedirected
 	DropOversize
+	DropAddressLimit
 	DropReasonCount
 )
 
 func (reason DropReason) String() string {
 	return [...]string{
 		"malformed", "unknown_source", "segment_denied", "rate_limit", "no_table",
-		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize",
+		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit",
 	}[reason]
 }
 

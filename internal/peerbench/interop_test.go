@@ -2,12 +2,15 @@ package peerbench
 
 import (
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/config"
 )
@@ -60,7 +63,7 @@ func (daemon *speaker) waitForOutput(t *testing.T, command string, present []str
 	})
 }
 
-func startFRRClient(t *testing.T, reflector *Reflector) *speaker {
+func startFRRClient(t *testing.T, reflector *Reflector, neighborSettings string) *speaker {
 	directory := t.TempDir()
 	configText := fmt.Sprintf(`router bgp 65000
  bgp router-id 10.2.0.1
@@ -71,11 +74,12 @@ func startFRRClient(t *testing.T, reflector *Reflector) *speaker {
  neighbor 127.0.0.1 port %d
  neighbor 127.0.0.1 update-source 127.2.0.1
  neighbor 127.0.0.1 timers connect 1
+ %s
  address-family l2vpn evpn
   neighbor 127.0.0.1 activate
   network 10.77.0.0/24 rd 10.2.0.1:1 ethtag 0 label 100 esi 00:00:00:00:00:00:00:00:00:00 gwip 10.77.0.1 routermac 02:00:00:00:00:77
  exit-address-family
-`, reflector.Address.Port())
+`, reflector.Address.Port(), neighborSettings)
 	return startSpeaker(t, directory, configText, bgpdPath, listFRRArguments(directory, "127.2.0.1", 0),
 		[]string{"vtysh", "--vty_socket", directory, "--config_dir", directory, "--daemon", "bgpd", "--command"})
 }
@@ -99,6 +103,22 @@ neighbors:
 		[]string{"gobgp", "--target", "unix://" + filepath.Join(directory, "api")})
 }
 
+func TestFRRWithTCPMD5(t *testing.T) {
+	requirePrograms(t, bgpdPath, "vtysh")
+	keyPath := filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(keyPath, []byte("test-key\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	reflector := startOwnReflector(t, config.Reflector{MD5Keys: []config.MD5Key{{Prefix: netip.MustParsePrefix("127.2.0.0/24"), KeyFile: keyPath}}})
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 2, 0, 9)}, Timeout: 500 * time.Millisecond}
+	if connection, err := dialer.Dial("tcp4", reflector.Address.String()); err == nil {
+		connection.Close()
+		t.Error("a connection without a signature was accepted")
+	}
+	frr := startFRRClient(t, reflector, "neighbor 127.0.0.1 password test-key")
+	frr.waitForOutput(t, "show bgp neighbors 127.0.0.1", []string{"BGP state = Established"})
+}
+
 func TestFRRAndGoBGPAsClients(t *testing.T) {
 	requirePrograms(t, bgpdPath, "vtysh", "gobgpd", "gobgp")
 	const (
@@ -107,7 +127,7 @@ func TestFRRAndGoBGPAsClients(t *testing.T) {
 		firstMAC, otherMAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 	)
 	reflector := startOwnReflector(t, config.Reflector{})
-	frr, origin, constrained := startFRRClient(t, reflector), startGoBGPClient(t, reflector, 2, false), startGoBGPClient(t, reflector, 3, true)
+	frr, origin, constrained := startFRRClient(t, reflector, ""), startGoBGPClient(t, reflector, 2, false), startGoBGPClient(t, reflector, 3, true)
 	routes := []string{
 		"a-d" + esi + "etag 4294967295 label 0" + suffix + "1",
 		"macadv " + firstMAC + " 10.5.0.1 etag 0 label 1" + suffix + "1",

@@ -23,13 +23,14 @@ type addressTable struct {
 	segments map[fabric.VNI]*segment
 	// byRack counts the live addresses of each rack per tenant segment.
 	byRack    map[fabric.RackID]map[fabric.VNI]int32
+	rackSizes map[fabric.RackID]int
 	liveCount int
 	// sortedVNIs caches the keys of segments, which are never deleted.
 	sortedVNIs []fabric.VNI
 }
 
 func newAddressTable() addressTable {
-	return addressTable{segments: map[fabric.VNI]*segment{}, byRack: map[fabric.RackID]map[fabric.VNI]int32{}}
+	return addressTable{segments: map[fabric.VNI]*segment{}, byRack: map[fabric.RackID]map[fabric.VNI]int32{}, rackSizes: map[fabric.RackID]int{}}
 }
 
 func (t *addressTable) getOrCreate(vni fabric.VNI) *segment {
@@ -74,6 +75,7 @@ func (t *addressTable) addToCount(rack fabric.RackID, vni fabric.VNI, delta int3
 		t.byRack[rack] = counts
 	}
 	t.liveCount += int(delta)
+	t.rackSizes[rack] += int(delta)
 	if counts[vni] += delta; delta < 0 && counts[vni] == 0 {
 		delete(counts, vni)
 	}
@@ -120,6 +122,9 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(message, record) {
 			r.counters.RefusedRoutes++
 			continue
+		}
+		if p.neighbor == nil && r.enforceRackLimit(now, p, record) {
+			return
 		}
 		if s == nil || s.VNI() != record.VNI {
 			if s = r.addresses.getOrCreate(record.VNI); message.IsBulk && p.neighbor != nil {

@@ -37,6 +37,7 @@ type peer struct {
 	remote    fabric.Endpoint
 	id        fabric.RouterID
 	isClosed  bool
+	refusal   error
 	queue     queue
 	transfers transfers
 	// sentStatus is the last Status sent, once hasSentStatus is set.
@@ -137,11 +138,18 @@ func (p *peer) admit(open session.Peer) error {
 	} else {
 		isAdmitted = r.isAllowed(p.remote.IP) && (capability == nil || isAt(wire.RoleSwitch, capability.Endpoint))
 	}
-	if !isAdmitted {
-		r.counters.RefusedConnections++
-		return fmt.Errorf("router ID %v from %v matches no entry of mesh, switches or allow", open.RouterID, p.remote.IP)
+	switch {
+	case !isAdmitted:
+		p.refusal = fmt.Errorf("router ID %v from %v matches no entry of mesh, switches or allow", open.RouterID, p.remote.IP)
+	case capability != nil && len(r.byEndpoint) >= wire.MaxListLength && r.byEndpoint[capability.Endpoint] == nil:
+		p.refusal = fmt.Errorf("the limit of %d sessions with switches and reflectors is reached", wire.MaxListLength)
+	default:
+		p.refusal = p.authenticate(open.RouterID, capability)
 	}
-	return nil
+	if p.refusal != nil {
+		r.counters.RefusedConnections++
+	}
+	return p.refusal
 }
 
 // HandleEstablished implements session.Handler.
@@ -312,6 +320,10 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	}
 	if p.isStandard() {
 		r.removeStandardPeer(now, p, cause)
+		return
+	}
+	if p.refusal != nil {
+		r.logRefusal(now, p)
 		return
 	}
 	if !p.IsStarted() {

@@ -31,6 +31,9 @@ type Reflector struct {
 	buffers  session.Buffers
 	counters Counters
 
+	authenticator    node.Authenticator
+	nextRefusalLogAt fabric.Instant
+
 	// connections holds every connection in the order of its arrival. clients and mesh hold the
 	// established ones with switches and reflectors. A closed peer stays in all three until the
 	// next Advance, so that closing one never disturbs a loop over them.
@@ -87,6 +90,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		disk:         disk{store: store},
 		topology:     newTopology(settings.RouterID),
 	}
+	r.authenticator = environment.Authenticator
 	r.standard = r.newStandardRIB()
 	for _, configured := range settings.Mesh {
 		r.neighbors = append(r.neighbors, &neighbor{Peer: configured})

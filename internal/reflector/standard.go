@@ -15,7 +15,7 @@ import (
 
 func (r *Reflector) newStandardRIB() *rib.RIB {
 	return rib.New(rib.Config{
-		RouterID: r.config.RouterID,
+		RouterID: r.config.RouterID, MaxPathsPerPeer: r.config.Limits.PathsPerSpeaker,
 		ClosePeer: func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
 			p := r.byConnection[connection]
 			p.Close(notification)

@@ -33,7 +33,7 @@ const (
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
-// never split, so a node must not have more racks or peers: the excess is not sent.
+// never split, so the configuration limits a node's racks and peers, and a reflector its sessions.
 const MaxListLength = maxPayloadLength / 4
 
 const keyLength = 9

@@ -22,6 +22,7 @@ import (
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/node"
 )
 
 const logTailLineCount = 40
@@ -172,9 +173,15 @@ func (instance *lab) writeConfig(id topology.NodeID) error {
 	case scenario.RoleReflector:
 		reflector := layout.BuildReflectorConfig(id)
 		reflector.DataDir = instance.getDataPath(id)
+		if err := instance.issueCertificate(&reflector.Router, node.CertifiedReflector); err != nil {
+			return err
+		}
 		settings, process = &reflector, &reflector.Process
 	case scenario.RoleSwitch:
 		edge := layout.BuildSwitchConfig(id)
+		if err := instance.issueCertificate(&edge.Router, node.CertifiedSwitch); err != nil {
+			return err
+		}
 		settings, process = &edge, &edge.Process
 	default:
 		host := layout.BuildRackHostConfig(id)

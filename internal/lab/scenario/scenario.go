@@ -36,6 +36,8 @@ type Topology struct {
 	AddressTimeout     time.Duration `yaml:"address_timeout"`
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
 	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
+	// HasTLS puts mutual TLS on every BGP session.
+	HasTLS bool `yaml:"tls,omitempty"`
 }
 
 // LargeRacks gives each of the first Count racks exactly VMs virtual machines.

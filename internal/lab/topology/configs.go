@@ -14,6 +14,9 @@ func (topology *Topology) BuildReflectorConfig(id NodeID) config.Reflector {
 		Process:            topology.buildProcess(id),
 		Router:             topology.buildRouter(id),
 		TombstoneRetention: topology.Scenario.Topology.TombstoneRetention,
+		Limits: config.ReflectorLimits{
+			AddressesPerRack: topology.scaleLimit(config.DefaultReflectorAddressesPerRack), PathsPerSpeaker: config.DefaultPathsPerSpeaker,
+		},
 	}
 	for index := range topology.Reflectors {
 		if other := topology.Reflectors[index].ID; other != id {
@@ -37,6 +40,10 @@ func (topology *Topology) BuildSwitchConfig(id NodeID) config.Switch {
 		Import:          settings.Import,
 		AddressTimeout:  settings.AddressTimeout,
 		SegmentHoldDown: settings.SegmentHoldDown,
+		Limits: config.SwitchLimits{
+			AddressesPerRack: topology.scaleLimit(config.DefaultAddressesPerRack), LearningRate: config.DefaultLearningRate,
+			BroadcastRate: max(config.DefaultBroadcastRate, int(min(2*topology.Scenario.Load.BroadcastPPS, config.MaxLimit))),
+		},
 	}
 	for _, reflector := range topology.Nodes[id].Reflectors {
 		result.Reflectors = append(result.Reflectors, topology.buildPeer(reflector))
@@ -61,12 +68,21 @@ func (topology *Topology) BuildRackHostConfig(id NodeID) config.RackHost {
 	return result
 }
 
+// scaleLimit raises a limit on addresses so that no placement or evacuation of the scenario reaches it.
+func (topology *Topology) scaleLimit(limit int) int {
+	return max(limit, min(2*topology.Scenario.Topology.VMs, config.MaxLimit))
+}
+
 func (topology *Topology) buildProcess(id NodeID) config.Process {
 	return config.Process{Listen: topology.Nodes[id].Endpoint, BFDInterval: config.DefaultBFDInterval}
 }
 
 func (topology *Topology) buildRouter(id NodeID) config.Router {
-	return config.Router{RouterID: topology.Nodes[id].RouterID, ASN: asn, Site: topology.Nodes[id].Site}
+	member := &topology.Nodes[id]
+	return config.Router{
+		RouterID: member.RouterID, ASN: asn, Site: member.Site,
+		IsInsecure: !topology.Scenario.Topology.HasTLS && !member.Endpoint.IP.Addr().IsLoopback(),
+	}
 }
 
 func (topology *Topology) buildPeer(id NodeID) config.Peer {

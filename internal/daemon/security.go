@@ -1,0 +1,40 @@
+package daemon
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/mtls"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pki"
+)
+
+// enableTLS puts TLS, if router configures it, directly below the state machine. So a lab's delays
+// and faults apply to the handshake too.
+func (process *process) enableTLS(router config.Router, role string) error {
+	environment := &process.environment
+	if !router.TLS.IsEnabled() {
+		return nil
+	}
+	settings, err := pki.LoadConfig(router.TLS.CA, router.TLS.Certificate, node.Identity{Role: role, RouterID: router.RouterID})
+	if err != nil {
+		return err
+	}
+	process.tls = mtls.New(settings, environment.Network, environment.Logger)
+	environment.Network, environment.Authenticator = process.tls, process.tls
+	return nil
+}
+
+func readMD5Keys(configured []config.MD5Key) (keys []driver.MD5Key, err error) {
+	for _, entry := range configured {
+		text, err := os.ReadFile(entry.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("read TCP-MD5 key of %v: %w", entry.Prefix, err)
+		}
+		keys = append(keys, driver.MD5Key{Prefix: entry.Prefix, Key: bytes.TrimRight(text, "\r\n")})
+	}
+	return keys, nil
+}

@@ -1,0 +1,112 @@
+package edge
+
+import (
+	"sort"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// rackShare is a rack's rate and burst as a multiple of a tenant segment's.
+	rackShare = 2
+	// refusalLogInterval bounds the log per link and reason.
+	refusalLogInterval = 10 * time.Second
+)
+
+// tokenBucket is the instant at which the bucket is full again. The zero value is full.
+type tokenBucket fabric.Instant
+
+// take returns the bucket without one token, and whether it had one.
+func (bucket tokenBucket) take(now fabric.Instant, rate, burst int) (tokenBucket, bool) {
+	interval := time.Second / time.Duration(rate)
+	fullAt := max(fabric.Instant(bucket), now).Add(interval)
+	return tokenBucket(fullAt), fullAt.Sub(now) <= time.Duration(burst)*interval
+}
+
+// takeTokens charges both buckets or neither, so that refused input of one tenant segment costs the
+// others of its rack nothing.
+func takeTokens(now fabric.Instant, tenant, rack *tokenBucket, rate, burst int) bool {
+	tenantAfter, hasTenantToken := tenant.take(now, rate, burst)
+	rackAfter, hasRackToken := rack.take(now, rackShare*rate, rackShare*burst)
+	if !hasTenantToken || !hasRackToken {
+		return false
+	}
+	*tenant, *rack = tenantAfter, rackAfter
+	return true
+}
+
+type refusal uint8
+
+const (
+	refusedSegment refusal = iota
+	refusedAddress
+	refusedLearning
+	refusedBroadcast
+	refusalCount
+)
+
+// rateBuckets belongs to a link or a tenant segment.
+type rateBuckets struct{ learning, broadcast tokenBucket }
+
+// linkLimits is what a rack has used of its limits.
+type linkLimits struct {
+	rateBuckets
+	addressCount int
+	nextLogAt    [refusalCount]fabric.Instant
+}
+
+func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refusal) {
+	s.drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit}[reason]]++
+	if now >= l.limits.nextLogAt[reason] {
+		l.limits.nextLogAt[reason] = now.Add(refusalLogInterval)
+		s.logger.Warn([...]string{
+			"refused a tenant segment that is not in the link's segments",
+			"refused an address: the rack is at limits.addresses_per_rack",
+			"refused an address: limits.learning_rate is exceeded",
+			"refused a broadcast: limits.broadcast_rate is exceeded",
+		}[reason], "rack", l.Rack, "vni", vni)
+	}
+}
+
+// admitSegment reports whether the rack of l may send and receive in vni.
+func (s *Switch) admitSegment(now fabric.Instant, l *link, vni fabric.VNI) bool {
+	if l.isPermitted(vni) {
+		return true
+	}
+	s.refuse(now, l, vni, refusedSegment)
+	return false
+}
+
+func (l *link) isPermitted(vni fabric.VNI) bool {
+	if l.Segments == nil {
+		return true
+	}
+	index := sort.Search(len(l.Segments), func(index int) bool { return l.Segments[index].Last >= vni })
+	return index < len(l.Segments) && l.Segments[index].First <= vni
+}
+
+// admitAddress reports whether the switch may start work on an address that the table has at
+// location. One that is in the rack already is never refused.
+func (s *Switch) admitAddress(now fabric.Instant, l *link, tenant *segment, location fabric.RackID) bool {
+	switch limits := &s.config.Limits; {
+	case location == l.Rack:
+	case l.limits.addressCount >= limits.AddressesPerRack:
+		s.refuse(now, l, tenant.VNI(), refusedAddress)
+		return false
+	case !takeTokens(now, &tenant.buckets.learning, &l.limits.learning, limits.LearningRate, limits.AddressesPerRack):
+		s.refuse(now, l, tenant.VNI(), refusedLearning)
+		return false
+	}
+	return true
+}
+
+func (s *Switch) admitBroadcast(now fabric.Instant, l *link, tenant *segment) bool {
+	rate := s.config.Limits.BroadcastRate
+	if takeTokens(now, &tenant.buckets.broadcast, &l.limits.broadcast, rate, rate) {
+		return true
+	}
+	s.refuse(now, l, tenant.VNI(), refusedBroadcast)
+	return false
+}

@@ -1,0 +1,137 @@
+package edge
+
+import (
+	"bytes"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+type discardNetwork struct{ node.Network }
+
+func (discardNetwork) Send(node.Channel, fabric.Endpoint, []byte) {}
+
+// limitFixture is an online switch with one rack, whose time stands still unless a test moves it.
+type limitFixture struct {
+	*Switch
+	t   *testing.T
+	now fabric.Instant
+	log bytes.Buffer
+}
+
+func newLimitFixture(t *testing.T, limits config.SwitchLimits, segments ...config.VNIRange) *limitFixture {
+	fixture := &limitFixture{t: t, now: fabric.Instant(time.Hour)}
+	settings := config.Switch{Router: config.Router{RouterID: 1}, Limits: limits, Links: []config.Link{{Rack: 1, Segments: segments}}}
+	settings.ApplyDefaults()
+	fixture.Switch = New(settings, node.Environment{
+		Network: discardNetwork{}, Observer: node.NopObserver{}, Logger: slog.New(slog.NewTextHandler(&fixture.log, nil)), Now: fixture.now,
+	})
+	fixture.hasTable, fixture.isOnline = true, true
+	return fixture
+}
+
+func makeKey(vni fabric.VNI, index int) fabric.Key {
+	return fabric.Key{VNI: vni, MAC: 2<<40 | fabric.MAC(index)}
+}
+
+func (fixture *limitFixture) receivePacket(input packet.Packet) {
+	input.Rack = 1
+	fixture.HandleDatagram(fixture.now, node.DataChannel, fabric.Endpoint{}, packet.Append(nil, &input))
+}
+
+// announceVMs announces the odd indexes as managed VMs, and the even ones by gratuitous ARP.
+func (fixture *limitFixture) announceVMs(vni fabric.VNI, first, count int) {
+	for index := first; index < first+count; index++ {
+		if key := makeKey(vni, index); index%2 == 1 {
+			fixture.receivePacket(packet.Packet{Kind: packet.KindAnnouncements, Announcements: []packet.Announcement{{Key: key, Sequence: 5}}})
+		} else {
+			fixture.receivePacket(packet.Packet{Kind: packet.KindLinkFrame, VNI: vni, Frame: packet.AppendGratuitousARP(nil, key.MAC, 1)})
+		}
+	}
+}
+
+func (fixture *limitFixture) sendBroadcasts(vni fabric.VNI, count int) {
+	frame := append(makeKey(vni, 1).MAC.AppendTo(bytes.Repeat([]byte{0xff}, 6)), make([]byte, 48)...)
+	for range count {
+		fixture.receivePacket(packet.Packet{Kind: packet.KindLinkFrame, VNI: vni, Frame: frame})
+	}
+}
+
+func (fixture *limitFixture) expectState(taskCount int, reason node.DropReason, dropCount uint64) {
+	fixture.t.Helper()
+	if len(fixture.learner.tasks) != taskCount || fixture.drops[reason] != dropCount {
+		fixture.t.Fatalf("%d tasks and %d drops for %v, expected %d and %d", len(fixture.learner.tasks), fixture.drops[reason], reason, taskCount, dropCount)
+	}
+}
+
+func (fixture *limitFixture) expectOneLogLine(text string) {
+	fixture.t.Helper()
+	if log := fixture.log.String(); strings.Count(log, text) != 1 {
+		fixture.t.Errorf("expected %q once in the log:\n%s", text, log)
+	}
+}
+
+func TestRackUsesOnlyPermittedSegments(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{}, config.VNIRange{First: 10, Last: 11}, config.VNIRange{First: 20, Last: 20})
+	for _, vni := range []fabric.VNI{9, 10, 11, 12, 19, 20, 21} {
+		fixture.announceVMs(vni, 1, 2)
+	}
+	fixture.expectState(6, node.DropSegmentDenied, 8)
+	fixture.deliver(fixture.links[0], 12, make([]byte, 60))
+	fixture.expectState(6, node.DropSegmentDenied, 9)
+	if count := len(fixture.addresses.segments); count != 3 {
+		t.Errorf("imported %d tenant segments, expected 3", count)
+	}
+	fixture.expectOneLogLine("not in the link's segments")
+}
+
+func TestDefaultLimitsPassColdStartOfFullRack(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{})
+	fixture.announceVMs(10, 1, config.DefaultAddressesPerRack)
+	fixture.announceVMs(10, 1, config.DefaultAddressesPerRack)
+	fixture.expectState(config.DefaultAddressesPerRack, node.DropRateLimit, 0)
+}
+
+func TestLearningRateSparesOtherTenants(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 10, LearningRate: 4})
+	fixture.announceVMs(10, 1, 100)
+	fixture.expectState(10, node.DropRateLimit, 90)
+	fixture.announceVMs(11, 1, 10)
+	fixture.expectState(20, node.DropRateLimit, 90)
+	fixture.announceVMs(12, 1, 1)
+	fixture.expectState(20, node.DropRateLimit, 91)
+	fixture.now = fixture.now.Add(time.Second)
+	fixture.announceVMs(10, 200, 5)
+	fixture.expectState(24, node.DropRateLimit, 92)
+	fixture.expectOneLogLine("limits.learning_rate")
+}
+
+func TestFullRackRefusesOnlyNewAddresses(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 2})
+	tenant := fixture.join(fixture.now, 10)
+	for index := 1; index <= 2; index++ {
+		fixture.mergeRecord(fixture.now, tenant, &fabric.Address{Key: makeKey(10, index), Sequence: 1, Rack: 1, IP: 1})
+	}
+	fixture.announceVMs(10, 1, 4)
+	fixture.expectState(1, node.DropAddressLimit, 2)
+	fixture.mergeRecord(fixture.now, tenant, &fabric.Address{Key: makeKey(10, 2), Sequence: 2, Rack: 2, IP: 1})
+	fixture.announceVMs(10, 3, 1)
+	fixture.expectState(2, node.DropAddressLimit, 2)
+	fixture.expectOneLogLine("limits.addresses_per_rack")
+}
+
+func TestBroadcastRateSparesOtherTenants(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{BroadcastRate: 10})
+	fixture.sendBroadcasts(10, 100)
+	fixture.sendBroadcasts(11, 10)
+	if fixture.expectState(2, node.DropRateLimit, 90); fixture.counters.Flooded != 20 {
+		t.Errorf("flooded %d frames, expected 20", fixture.counters.Flooded)
+	}
+	fixture.expectOneLogLine("limits.broadcast_rate")
+}

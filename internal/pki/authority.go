@@ -1,0 +1,113 @@
+// Package pki creates and loads the certificates of a fabric. A node's certificate has its router ID
+// as the common name, its role as the organizational unit, and ServerName as a DNS name.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// ServerName is the same in every certificate, so that crypto/tls does its standard verification.
+	// Which node the peer is gets checked against its OPEN.
+	ServerName = "node.evpn.invalid"
+	// DefaultValidity is the lifetime of a node's certificate.
+	DefaultValidity = 365 * 24 * time.Hour
+
+	authorityValidity = 20 * DefaultValidity
+	// backdating lets a host whose clock is behind accept a new certificate.
+	backdating = 24 * time.Hour
+)
+
+// Authority is a certificate authority whose files are in one directory.
+type Authority struct {
+	directory string
+	keyPair   tls.Certificate
+}
+
+// OpenAuthority loads the authority in directory, and creates one if directory has neither of its files.
+func OpenAuthority(directory string) (*Authority, error) {
+	authority := &Authority{directory: directory}
+	certificatePath, keyPath := authority.GetCertificatePath(), filepath.Join(directory, "ca.key")
+	if isMissing(certificatePath) && isMissing(keyPath) {
+		if err := createAuthority(certificatePath, keyPath); err != nil {
+			return nil, fmt.Errorf("create certificate authority in %s: %w", directory, err)
+		}
+	}
+	var err error
+	if authority.keyPair, err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
+		return nil, fmt.Errorf("load certificate authority in %s: %w", directory, err)
+	}
+	return authority, nil
+}
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func createAuthority(certificatePath, keyPath string) error {
+	certificate, key, err := createKeyPair(&x509.Certificate{
+		Subject: pkix.Name{CommonName: "evpn fabric CA"}, KeyUsage: x509.KeyUsageCertSign,
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, authorityValidity, nil)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(keyPath, key, 0o600), os.WriteFile(certificatePath, certificate, 0o644))
+}
+
+// GetCertificatePath returns the file that every node needs as tls.ca.
+func (authority *Authority) GetCertificatePath() string {
+	return filepath.Join(authority.directory, "ca.crt")
+}
+
+// Issue writes a new key and its certificate to one file, replacing an earlier one, and returns its path.
+func (authority *Authority) Issue(identity node.Identity, validity time.Duration) (string, error) {
+	certificate, key, err := createKeyPair(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: identity.RouterID.String(), OrganizationalUnit: []string{identity.Role}},
+		DNSNames: []string{ServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}, validity, &authority.keyPair)
+	if err != nil {
+		return "", fmt.Errorf("issue certificate of %v: %w", identity, err)
+	}
+	path := filepath.Join(authority.directory, fmt.Sprintf("%s-%v.pem", identity.Role, identity.RouterID))
+	return path, os.WriteFile(path, slices.Concat(certificate, key), 0o600)
+}
+
+// createKeyPair returns both in PEM. A nil issuer makes the certificate self-signed.
+func createKeyPair(template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) (certificate, key []byte, err error) {
+	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(validity)
+	if certificate, err = x509.CreateCertificate(rand.Reader, template, issuer.Leaf, privateKey.Public(), issuer.PrivateKey); err != nil {
+		return nil, nil, err
+	}
+	if key, err = x509.MarshalPKCS8PrivateKey(privateKey); err != nil {
+		return nil, nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), nil
+}

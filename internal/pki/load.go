@@ -1,0 +1,56 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+
+	"bilvane.example/evpn/internal/node"
+)
+
+// LoadConfig returns the TLS settings of node self, for both ends of a connection. It fails unless
+// the certificate is valid now, issued by an authority in authorityPath, and of self.
+func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls.Config, error) {
+	text, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, fmt.Errorf("tls.ca: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("tls.ca: %s holds no PEM certificate", authorityPath)
+	}
+	keyPair, err := tls.LoadX509KeyPair(certificatePath, certificatePath)
+	if err == nil {
+		err = checkOwnCertificate(keyPair.Leaf, roots, self)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("tls.certificate: %s: %w", certificatePath, err)
+	}
+	return &tls.Config{
+		Certificates: []tls.Certificate{keyPair}, RootCAs: roots, ClientCAs: roots,
+		ClientAuth: tls.RequireAndVerifyClientCert, ServerName: ServerName, MinVersion: tls.VersionTLS13,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	}, nil
+}
+
+func checkOwnCertificate(certificate *x509.Certificate, roots *x509.CertPool, self node.Identity) error {
+	if _, err := certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: ServerName}); err != nil {
+		return err
+	}
+	identity, err := ParseIdentity(certificate)
+	if err == nil && identity != self {
+		return fmt.Errorf("it is of %v, expected %v", identity, self)
+	}
+	return err
+}
+
+// ParseIdentity returns the node that certificate names.
+func ParseIdentity(certificate *x509.Certificate) (identity node.Identity, err error) {
+	units := certificate.Subject.OrganizationalUnit
+	if len(units) != 1 || identity.RouterID.UnmarshalText([]byte(certificate.Subject.CommonName)) != nil {
+		return identity, fmt.Errorf("invalid certificate subject %q: expected CN=ROUTER_ID,OU=ROLE", certificate.Subject)
+	}
+	identity.Role = units[0]
+	return identity, nil
+}

@@ -1,0 +1,53 @@
+package reflector
+
+import (
+	"fmt"
+	"time"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// refusalLogInterval bounds the log of peers that keep redialing.
+const refusalLogInterval = time.Second
+
+// authenticate checks the OPEN of a switch or reflector against its certificate. The kernel has
+// checked the TCP-MD5 of a standard speaker, whose key does not entitle it to be a switch.
+func (p *peer) authenticate(id fabric.RouterID, capability *wire.Capability) error {
+	r := p.reflector
+	if capability == nil {
+		return nil
+	}
+	claimed := node.Identity{Role: node.CertifiedSwitch, RouterID: id}
+	if capability.Role == wire.RoleReflector {
+		claimed.Role = node.CertifiedReflector
+	}
+	if r.authenticator == nil && len(r.config.MD5Keys) > 0 && r.config.RequiresAuthentication(r.config.Listen) {
+		return fmt.Errorf("%v needs TLS, which is not configured", claimed)
+	}
+	return node.CheckIdentity(r.authenticator, p.Connection, claimed)
+}
+
+func (r *Reflector) logRefusal(now fabric.Instant, p *peer) {
+	if now >= r.nextRefusalLogAt {
+		r.nextRefusalLogAt = now.Add(refusalLogInterval)
+		r.logger.Warn("peer refused", "remote", p.remote, "cause", p.refusal)
+	}
+}
+
+// enforceRackLimit closes the session of a switch whose record would add to a full rack, and reports
+// whether it did. Skipping the record would let the next barrier acknowledge it.
+func (r *Reflector) enforceRackLimit(now fabric.Instant, p *peer, record *fabric.Address) bool {
+	limit := r.config.Limits.AddressesPerRack
+	if r.addresses.rackSizes[record.Location()] < limit {
+		return false
+	}
+	if current, isKnown := r.addresses.get(record.Key); isKnown && (current.Location() == record.Rack || !record.Supersedes(&current)) {
+		return false
+	}
+	r.counters.RefusedRoutes++
+	r.closePeer(now, p, p.Fail(bgp.CeaseMaxPrefixes, "rack %d is at limits.addresses_per_rack (%d)", record.Rack, limit))
+	return true
+}
