@@ -1,0 +1,93 @@
+# What the simulator found
+
+## Design
+
+The only events are process wake-ups. A sender inserts its output into the receiver's queue with an
+arrival time, so a polled BFD packet costs no event. A linear scan of the wake-up times replaces a heap.
+
+The target was 20 ms of CPU per seed. The measured cost is 106 ms (`BenchmarkSeed`, 60 seeds), and the
+profile is flat: checker 13%, garbage collection 12%, workload 12%, startup 10%. A run is mostly BFD
+and 5 ms probe flows over 10 s to 20 s, including the settle time. Thinning the probes would make the
+check weaker than the lab's, so the cost stays.
+
+## Failure rate
+
+| state | failing seeds |
+|---|---|
+| first run | 41 of 600 |
+| after round 1 | 27 of 1,500 |
+| after round 2 | 33 of 3,000 |
+| after round 3 | 9 of 3,000, and 21 of 4,000 new ones |
+| after round 4 | 17 of 4,000 new ones |
+| after round 5 | 13 of 4,000 new ones (seeds 20,001 to 24,000) |
+
+Each round changed several things at once, the checker included, so the table does not give the gain of one fix. The name in
+each row below is the scenario in `internal/sim/testdata`.
+
+## Defects of the system
+
+| round | scenario | cause | fix |
+|---|---|---|---|
+| 1 | `clock-step-after-start` | Without any fault, an older move won. The 8 fast clock requests were spent before the peer's clock was established, so reflectors differed by half a round trip for 16 s. | Count replies, not requests. A reflector is settled only with 8 samples. |
+| 1 | `clock-step-unannounced` | A step below the round trip still intersects the old bounds, and gives a narrow, wrong estimate. | The `ClockStep` message. |
+| 1 | `rejoin-from-stale-reflector` | Leaving a tenant segment forgets its versions, and a healed reflector answered the next join. | No leave while the mesh is incomplete. |
+| 1 | `return-before-acknowledgement` | With a slow disk, a pending advertisement hid A→B→A. | A superseding record ends it and starts a probe. |
+| 1 | `catch-up-after-pause`, `repeated-catch-up` | A resumed reflector waited 0.7 s to 1.4 s for absent peers. | 200 ms for a process that has served. |
+| 1 | `drained-and-isolated-links` | All standby links were equal, so flows hashed to an isolated switch. | The BFD diagnostic gives the reason, and the rack ranks it. |
+| 1 | `isolated-with-reflector`, `isolated-pair` | One answering witness, or having none, meant "not isolated". | A survey of 8 switches needs half of them. |
+| 1 | `cut-off-ingress-broadcast` | The forwarder cannot redirect to the ingress, which had the only link. | A cut-off ingress delivers on its own link. |
+| 1 | `retransmission-backoff` | Three TCP losses cost 1.4 s. | `TCP_THIN_LINEAR_TIMEOUTS`. The emulator follows it, and stops losing retransmissions when the fault ends. Not measured on a real lossy network. |
+| 2 | `session-without-bfd`, `catch-up-waits-for-paused-switch` | Until BFD was up, a failed session lasted 2 s. | 300 ms of silence ends it. |
+| 2 | `isolated-and-minority` | Wrong guess in round 1: when most switches fail, a healthy one looked as bad as an isolated one. | Separate ranks. |
+| 2 | `sibling-in-other-component` | An announcement reaches one link only. | Relay it to siblings while the mesh is incomplete. |
+| 2 | `return-to-old-record` | Old disks named the VM's present rack, so nothing outranked its interim rack. | A migration is announced as one until a link has a reflector. A first table waits 300 ms after a cold start. |
+| 2 | `echo-reply-after-pause` | A reply that waited in a socket counted as proof and as round trip. | Discard replies older than 450 ms. |
+| 2 | none (found by reading) | A switch that left a tenant segment dropped the only tombstones that could correct old disks. | No leave with a tombstone of its own racks. |
+| 3 | `aging-counts-lost-probe` | The timeout counted from a probe whose reply was lost. | The first 500 ms or more do not count. |
+| 3 | `learning-on-lossy-link` | A link flap ended learning for good. | The task waits for the link. The first version never resumed it: 353 of 3,500 seeds failed. |
+| 3 | `tombstone-newer-than-old-disks` | A switch held a newer record than every reflector, for ever. | It returns the record, and a reflector accepts that for a known address. |
+| 3 | `minority-without-reflector` | In an even split, both halves had one rank. | One more rank. |
+| 3 | `bridge-between-components` | A move just before a partition was detected reached one side only. | A switch with reflectors on both sides passes on its racks' addresses. |
+| 3 | `announcement-to-offline-switch` | A sibling's verdict ended the announcements. | The switch probes once it has a reflector. |
+| 3 | `proof-outlives-switch` | An echo from before a kill kept the switch in use for 500 ms. | Becoming unreachable clears the proof. |
+| 3 | `leave-before-partition-is-detected` | The round 1 rule had a window of one detection time. | A leave needs 300 ms without a change. |
+| 3 | `first-table-from-stale-reflector` | A stale reflector served while a current one was catching up. | A switch without a table waits up to 2 s for it. |
+| 4 | `resume-waits-for-restarted-peers` | A resumed reflector waited for the 1.4 s of restarted ones. | It waits only for peers that have their uploads. |
+| 4 | `aging-waits-for-slow-disk` | A pending acknowledgement postponed aging. | Aging replaces the task. |
+| 4 | `tombstone-of-unknown-address` | The round 3 correction ran only during a synchronization. | A tombstone is returned at any time. |
+| 4 | `migration-announced-briefly`, `arrival-while-link-down` | One side of a partition missed the announcements. | All five rounds for a migration. A returning link repeats the arrivals that it missed. |
+| 5 | `replay-into-joining-segment` | A replay's newer record was skipped as not imported. Its older one named a local rack, started a join and was applied. | A joining tenant segment takes nothing from a replay. |
+| 5 | `nonce-reused-after-reconnection` | Probing restarted at round 0 with the same nonce, so a reply from a resumed sibling's socket took the new number. | A new nonce. |
+| 5 | `site-reflectors-die-with-route` | A site's reflectors died with a route in flight to the others. | A switch that fails over to another site uploads its racks' addresses. |
+
+## Defects of the checker
+
+Each of these makes the checker accept more.
+
+| seeds | false violation | rule now |
+|---|---|---|
+| 99, 437, 1723 | A flow had a path only through a link that the LAG has no way to prefer. | A working link that leads nowhere exempts the flow, unless its switch is clearly worse connected than a sibling. |
+| 4070 | The same for an unmanaged VM's announcement. | See `mayMissAnnouncement`. |
+| 575, 842, 227 | A dead reflector's lack of an address counted as knowledge of a deletion, and a copy counted the instant it arrived. | A source must have held its table for `site_rtt` + 50 ms. |
+| 2838 | A switch had to import a tenant segment for a location that no copy named. | The copy must name its rack. |
+| 1303 | A deletion had to survive the loss of every disk and of its rack's switches. | The address may age out. |
+| 1365 | Withdrawal by aging needed a confirmation. | A whole timeout after reconnection is the check. |
+| 1043 | A route waited for a reflector that was paused a moment later. | The pause may start within the detection allowance. |
+| 1223, 5254 | An empty or old disk counted as the appearance of a cut-off switch's route. | It must be a change, and new to the switch. |
+| 1471 | A switch had to use a link that it last knew to be down. | The rule of flows applies. |
+
+## Open
+
+Seeds are those of `evpn lab sim --seed N`. Any change of a node's timing can change which seeds fail.
+A cause marked "probably" was read from the shrunk faults and the timeline, not traced.
+
+| seeds | violation | cause |
+|---|---|---|
+| 20173, 23687 | `late_withdrawals` by up to 130 ms | Probably: a reflector with 50% loss keeps its sessions, and its late link-state record keeps a dead switch reachable. |
+| 10166, 20779, 22771 | `late_failovers`, `late_moves` | BFD comes up on a link with a delay of 260 ms or more, and the LAG uses it beside fast ones. |
+| 23228 | `final_mismatches`, `late_moves` | Probably: 20% to 36% loss on a rack's links loses every announcement or probe of a silent unmanaged VM. |
+| 23171, 1693, 2799, 5046 | `stale_overrides`, `lost_addresses`, `final_mismatches` | Every reflector restarts with an old disk, and also serves before the switches return, or had collected tombstones. |
+| 5247, 22882, 11395, 12458 | `lost_addresses` | Most or all reflectors restart empty, and one serves before every surviving copy has reached it. Traced only in 5247's timeline: it pulls only from a serving peer that was alone. |
+| 20375, 21311, 23441, 11408 | `late_moves` | Probably: a partition splits a rack's switches, and an unmanaged VM is announced to one side only. |
+| 12548, 12866 | `late_failovers` | Without any reflector, an ingress does not learn that a working switch has lost its link, and the one redirection finds another dead link. |
+| 20379, 20749, 22286, 12362, 12602, 11535, 13086 | various | Not analyzed. |
