@@ -36,13 +36,16 @@ type Estimate struct {
 	minWidth    time.Duration
 	updatedAt   fabric.Instant
 	sampleCount int
+	// floorCount counts the samples as fast as the fastest. Queueing delay varies, so only a round
+	// trip that recurs is the path's own.
+	floorCount int
 }
 
 // Add narrows the estimate by sample, or restarts it if the peer's clock has stepped.
 func (e *Estimate) Add(sample Sample) {
 	low := time.Duration(sample.PeerTime) - time.Duration(sample.ReceivedAt)
 	high := time.Duration(sample.PeerTime) - time.Duration(sample.SentAt)
-	drift, previousWidth := sample.ReceivedAt.Sub(e.updatedAt)/driftDivisor, e.high-e.low
+	drift := sample.ReceivedAt.Sub(e.updatedAt) / driftDivisor
 	e.low, e.high, e.updatedAt = e.low-drift, e.high+drift, sample.ReceivedAt
 	switch {
 	case e.sampleCount == 0 || low > e.high+Tolerance || high < e.low-Tolerance:
@@ -54,11 +57,14 @@ func (e *Estimate) Add(sample Sample) {
 	default:
 		e.low, e.high = max(e.low, low), min(e.high, high)
 	}
-	e.minWidth = min(cmp.Or(e.minWidth, high-low), high-low)
-	if e.sampleCount++; e.high-e.low < previousWidth-Tolerance {
-		// The earlier samples were mostly queueing delay, and these may still be.
-		e.sampleCount = 1
+	if high-low < e.minWidth-Tolerance/2 {
+		// The earlier samples included queueing delay.
+		e.floorCount = 0
 	}
+	if e.minWidth = min(cmp.Or(e.minWidth, high-low), high-low); high-low <= e.minWidth+Tolerance {
+		e.floorCount++
+	}
+	e.sampleCount++
 }
 
 // Shift accounts for a step of the peer's clock.
@@ -126,7 +132,7 @@ func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
 	}
 	// The midpoint assumes a symmetric path. One that has become slower need not be, and this host's
 	// own delay may all be outbound.
-	isSymmetric := isQuiet && estimate.sampleCount >= initialSampleCount && width <= estimate.minWidth+Tolerance/2
+	isSymmetric := isQuiet && estimate.sampleCount >= initialSampleCount && estimate.floorCount >= initialSampleCount*3/4 && width <= estimate.minWidth+Tolerance/2
 	if midpoint := estimate.getMidpoint() - c.localRoundTrip/2; isSymmetric && midpoint > c.offset+Tolerance {
 		c.offset = midpoint
 	}

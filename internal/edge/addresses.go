@@ -143,7 +143,7 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			if tenant = s.admitRecord(now, f, record); tenant == nil {
 				continue
 			}
-			if message.IsBulk && tenant.state != node.SegmentComplete {
+			if message.IsBulk {
 				tenant.Reserve(message.Records[index:])
 			}
 		}

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -14,8 +16,20 @@ import (
 // floodScratch collects the tunnel copies of the broadcast being forwarded.
 type floodScratch struct {
 	copies []broadcastCopy
+	queue  []flood
 	// seenRacks has one bit per rack ID, and is all zero between uses.
 	seenRacks []uint64
+}
+
+const (
+	copyBudget      = 64
+	maxQueuedFloods = 256
+)
+
+// flood is a broadcast with copies left to send.
+type flood struct {
+	header packet.Packet
+	copies []broadcastCopy
 }
 
 type broadcastCopy struct {
@@ -101,15 +115,47 @@ func (s *Switch) nameRack(p *packet.Packet, rack *ethernetSegment, forwarder *re
 	}
 }
 
+// sendCopies tunnels the copies that nameRack has collected. Each wakes a process, so more than
+// copyBudget of them would hold up BFD and unicast, and wait for Advance instead.
 func (s *Switch) sendCopies(now fabric.Instant, p *packet.Packet) {
-	output := packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, Frame: p.Frame}
-	for index := range s.flood.copies {
-		current := &s.flood.copies[index]
-		current.to.copyIndex = 0
-		output.Racks, output.IsForced = current.racks[:current.rackCount], current.isForced
-		s.tunnelFrame(now, current.to, &output, broadcastEchoIntervals*s.config.BFDInterval)
+	f := &s.flood
+	for index := range f.copies {
+		f.copies[index].to.copyIndex = 0
 	}
-	s.flood.copies = s.flood.copies[:0]
+	current := flood{header: packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, Frame: p.Frame}, copies: f.copies}
+	switch {
+	case len(f.copies) <= copyBudget:
+		s.tunnelCopies(now, &current)
+		f.copies = f.copies[:0]
+		return
+	case len(f.queue) == maxQueuedFloods:
+		s.drops[node.DropRateLimit]++
+	default:
+		current.header.Frame = slices.Clone(p.Frame)
+		f.queue = append(f.queue, current)
+	}
+	f.copies = nil
+}
+
+func (s *Switch) tunnelCopies(now fabric.Instant, current *flood) {
+	count := min(len(current.copies), copyBudget)
+	for index := range current.copies[:count] {
+		next := &current.copies[index]
+		current.header.Racks, current.header.IsForced = next.racks[:next.rackCount], next.isForced
+		s.tunnelFrame(now, next.to, &current.header, broadcastEchoIntervals*s.config.BFDInterval)
+	}
+	current.copies = current.copies[count:]
+}
+
+func (s *Switch) continueFloods(now fabric.Instant) fabric.Instant {
+	f := &s.flood
+	if len(f.queue) == 0 {
+		return fabric.Never
+	}
+	if s.tunnelCopies(now, &f.queue[0]); len(f.queue[0].copies) == 0 {
+		f.queue = slices.Delete(f.queue, 0, 1)
+	}
+	return now
 }
 
 // listHostingRacks returns each rack that has a live address in tenant, once.

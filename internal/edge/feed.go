@@ -197,7 +197,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 	for _, f := range s.feeds {
 		isActive := f.hasStatus
 		for _, other := range s.feeds {
-			isRival := other.hasStatus && (other.status.Component == f.status.Component || other.status.IsServing && !f.status.IsServing)
+			isRival := other.hasStatus && (other.sharesComponent(f) || other.status.IsServing && !f.status.IsServing)
 			isActive = isActive && (!isRival || !other.isPreferredTo(f))
 		}
 		if isActive != f.isActive {
@@ -233,6 +233,12 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 // isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
 func (s *Switch) isMeshComplete() bool {
 	return s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isSynced && f.status.IsMeshComplete })
+}
+
+// sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long
+// as one of the two has not heard of it.
+func (f *feed) sharesComponent(other *feed) bool {
+	return slices.Contains(f.status.Component, other.RouterID) && slices.Contains(other.status.Component, f.RouterID)
 }
 
 func (f *feed) getProgress() int {

@@ -212,7 +212,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	isInPhase := s.expireLinks(now, allowance)
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
 	s.advanceSync(now)
-	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now))
+	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now))
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))

@@ -47,7 +47,7 @@ type syncState struct {
 func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 	isFirst := !f.hasStatus
 	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
-	f.status, f.hasStatus = *status, true
+	f.status, f.hasStatus = status.Clone(), true
 	s.sync.hasSeenCatchUp = s.sync.hasSeenCatchUp || !status.IsServing && s.sync.firstServingAt == 0
 	if status.IsServing && s.sync.firstServingAt == 0 {
 		s.sync.firstServingAt = now
@@ -145,7 +145,7 @@ func (s *Switch) startSync(now fabric.Instant, f *feed) {
 	s.counters.Resyncs++
 	since := f.syncedUntil
 	for _, other := range s.feeds {
-		if other.isSynced && other.status.Component == f.status.Component {
+		if other.isSynced && other.sharesComponent(f) {
 			since = 0
 		}
 	}

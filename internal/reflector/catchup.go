@@ -67,7 +67,7 @@ type pull struct {
 
 func (r *Reflector) receiveStatus(now fabric.Instant, p *peer, status *wire.Status) {
 	previous, wasObsolete := p.status, r.isObsolete(p)
-	p.status, p.hasStatus = *status, true
+	p.status, p.hasStatus = status.Clone(), true
 	if status.IsServing && !previous.IsServing || status.HasUploads && !previous.HasUploads || wasObsolete && !r.isObsolete(p) {
 		p.pull.isNeeded = true
 	}

@@ -336,14 +336,14 @@ func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention,
 		IsMeshComplete: len(r.topology.component) > len(r.neighbors),
-		Component:      r.topology.component[0], ComponentSize: uint16(len(r.topology.component)),
+		Component:      r.topology.component,
 	}
 	if p.queue.overflowedAt != 0 && p.hasSentStatus {
 		// The peer has missed changes, so it must not conclude that it holds the newer tombstones.
 		status.Retention.VerifiedAt = p.sentStatus.Retention.VerifiedAt
 		status.Retention.Horizon = p.sentStatus.Retention.Horizon
 	}
-	if p.hasSentStatus && status == p.sentStatus {
+	if p.hasSentStatus && status.Equal(&p.sentStatus) {
 		return
 	}
 	if !p.sentStatus.IsServing {

@@ -85,8 +85,8 @@ func appendControl(buffer []byte, message Message) []byte {
 		output = output.putInteger(uint64(message.Horizon), 8)
 	case *Status:
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).
-			putInteger(uint64(message.Component), 4).putInteger(uint64(message.ComponentSize), 2).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
+		output, _ = putList(output, message.Component, MaxListLength)
 	case *FeedMode:
 		output = output.begin(subtypeFeedMode).putBool(message.IsActive)
 	case *Replay:
@@ -230,8 +230,8 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		status := &storage.status
 		status.IsServing = input.readBool()
 		status.HasUploads, status.IsMeshComplete = input.readBool(), input.readBool()
-		status.Component, status.ComponentSize = fabric.RouterID(input.readInteger(4)), uint16(input.readInteger(2))
 		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
+		status.Component = readList(input, status.Component, isValidRouterID)
 		return status
 	case subtypeFeedMode:
 		storage.feedMode.IsActive = input.readBool()

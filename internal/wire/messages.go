@@ -5,6 +5,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -84,11 +85,23 @@ type Status struct {
 	HasUploads bool
 	// IsMeshComplete means that the sender's component holds every configured reflector.
 	IsMeshComplete bool
-	// Component is the lowest router ID, and ComponentSize the number, of the reflectors that the
-	// sender exchanges changes with, directly or through others.
-	Component     fabric.RouterID
-	ComponentSize uint16
-	Retention     node.Retention
+	// Component lists, in ascending order, the sender and the reflectors that it exchanges changes
+	// with, directly or through others.
+	Component []fabric.RouterID
+	Retention node.Retention
+}
+
+// Clone returns a copy that outlives the decoder's storage.
+func (status *Status) Clone() Status {
+	clone := *status
+	clone.Component = slices.Clone(status.Component)
+	return clone
+}
+
+// Equal reports whether every field is equal.
+func (status *Status) Equal(other *Status) bool {
+	return status.IsServing == other.IsServing && status.HasUploads == other.HasUploads && status.IsMeshComplete == other.IsMeshComplete &&
+		status.Retention == other.Retention && slices.Equal(status.Component, other.Component)
 }
 
 // FeedMode tells a reflector to send changes at once, or in infrequent batches.

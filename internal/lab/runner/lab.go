@@ -204,16 +204,13 @@ func (instance *lab) startNode(id topology.NodeID) error {
 		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
 		environment = []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/len(instance.Topology.Reflectors)))}
 	}
-	child, err := instance.launcher.start(arguments, environment, logPath, func(child *process) {
+	child, err := instance.launcher.start(arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *process) {
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))
 	})
 	if err != nil {
 		return err
 	}
 	instance.members[id].current.Store(child)
-	if node.Role == scenario.RoleSwitch {
-		child.lowerPriority()
-	}
 	return nil
 }
 
