@@ -90,4 +90,5 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 | 5247, 22882, 11395, 12458 | `lost_addresses` | Most or all reflectors restart empty, and one serves before every surviving copy has reached it. Traced only in 5247's timeline: it pulls only from a serving peer that was alone. |
 | 20375, 21311, 23441, 11408 | `late_moves` | Probably: a partition splits a rack's switches, and an unmanaged VM is announced to one side only. |
 | 12548, 12866 | `late_failovers` | Without any reflector, an ingress does not learn that a working switch has lost its link, and the one redirection finds another dead link. |
-| 20379, 20749, 22286, 12362, 12602, 11535, 13086 | various | Not analyzed. |
+| 20749 | `lost_addresses` for 1 ms | A VM returned to a cut-off switch. The timeout of its interim rack reached that switch before its own new route did. |
+| 20379, 22286, 12362, 12602, 11535, 13086 | various | Not analyzed. |
