@@ -1,6 +1,7 @@
 package bfd
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -42,7 +43,8 @@ type Session struct {
 	extraInterval  time.Duration
 	remoteMinRX    time.Duration
 	periodicSentAt fabric.Instant
-	receivedAt     fabric.Instant
+	// deferredAt is when detection was first put off since the last packet, or zero.
+	deferredAt fabric.Instant
 	// expiresAt is zero while the peer is not heard.
 	expiresAt fabric.Instant
 
@@ -108,8 +110,8 @@ func (session *Session) Reset() Transition {
 func (session *Session) Allow(now fabric.Instant, allowance Allowance) {
 	session.extraInterval = allowance.Slack / DetectMultiplier
 	session.Extend(allowance.Until)
-	if session.expiresAt != 0 && now >= session.expiresAt && allowance.ShouldDefer(now, session.receivedAt) {
-		session.expiresAt = now.Add(DeferralStep)
+	if session.expiresAt != 0 && now >= session.expiresAt && allowance.ShouldDefer(now, cmp.Or(session.deferredAt, now)) {
+		session.deferredAt, session.expiresAt = cmp.Or(session.deferredAt, now), now.Add(DeferralStep)
 	}
 }
 
@@ -126,7 +128,7 @@ func (session *Session) Receive(now fabric.Instant, packet *Packet) Transition {
 	if packet.YourDiscriminator != 0 && packet.YourDiscriminator != session.discriminator {
 		return Unchanged
 	}
-	session.remoteDiscriminator, session.receivedAt = packet.MyDiscriminator, now
+	session.remoteDiscriminator, session.deferredAt = packet.MyDiscriminator, 0
 	session.remoteState = packet.State
 	session.remoteDiagnostic = packet.Diagnostic
 	session.remoteMinRX = packet.RequiredMinRX

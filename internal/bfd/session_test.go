@@ -175,26 +175,25 @@ func TestStallPostponesDetectionOnce(t *testing.T) {
 	}
 }
 
-type fakeHost struct{ isSaturated bool }
+type fakeHost struct{ depth int }
 
-func (host *fakeHost) IsHostSaturated(fabric.Instant) bool { return host.isSaturated }
+func (host fakeHost) GetRunQueueDepth(fabric.Instant) int { return host.depth }
 
-func TestSaturationDefersDetectionWithinALimit(t *testing.T) {
-	for saturation, expected := range map[time.Duration]time.Duration{0: 3 * interval, time.Second: time.Second, time.Hour: maxDeferral} {
-		session, host, now := newUpPair(t).sessions[0], &fakeHost{}, start
+func TestRunQueueDefersDetectionInProportion(t *testing.T) {
+	for depth, expected := range map[int]time.Duration{0: 3 * interval, 1: 3 * interval, 11: 3*interval + 10*deferralPerThread} {
+		session, now := newUpPair(t).sessions[0], start
 		for ; session.IsUp(); now = now.Add(time.Millisecond) {
-			host.isSaturated = now.Sub(start) < saturation
-			session.Allow(now, Allowance{host: host})
+			session.Allow(now, Allowance{host: fakeHost{depth}})
 			session.Expire(now)
 		}
-		if actual := now.Sub(start); actual < expected || actual > expected+2*DeferralStep {
-			t.Errorf("saturation of %v: detection after %v, expected %v", saturation, actual, expected)
+		if actual := now.Sub(start); actual < expected || actual > expected+DeferralStep {
+			t.Errorf("run queue depth %d: detection after %v, expected %v", depth, actual, expected)
 		}
 	}
 }
 
 func TestOnlyRecurringLatenessGivesSlack(t *testing.T) {
-	detector := StallDetector{Host: &fakeHost{isSaturated: true}}
+	detector := StallDetector{Host: fakeHost{depth: 10}}
 	now := start
 	runLate := func(count int, lateness time.Duration) (allowance Allowance) {
 		for range count {

@@ -12,9 +12,10 @@ const (
 	smoothingWindows = 8
 	// slackFactor converts the mean lateness in excess of what is tolerated into detection time.
 	slackFactor = 12
-	// A detection that is due on a saturated host is put off by DeferralStep, up to maxDeferral in all.
-	DeferralStep = 10 * time.Millisecond
-	maxDeferral  = 3 * time.Second
+	// A detection that is due is put off in steps of DeferralStep, by deferralPerThread in all for each
+	// runnable thread per core beyond the first.
+	DeferralStep      = 10 * time.Millisecond
+	deferralPerThread = 20 * time.Millisecond
 )
 
 // Allowance is the extra time that peers get because the local host is slow.
@@ -27,10 +28,10 @@ type Allowance struct {
 	host  node.Host
 }
 
-// ShouldDefer reports whether to wait longer for a peer that was due at dueAt. While the host is
-// saturated, a peer on the same host may only be waiting for a core. Once it is not, that peer has run.
+// ShouldDefer reports whether to wait longer for a peer that was due at dueAt. A peer on the same host
+// may only be waiting for a core, and the run queue tells for how long that is plausible.
 func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
-	return now.Sub(dueAt) < maxDeferral && node.IsSaturated(allowance.host, now)
+	return allowance.host != nil && now.Sub(dueAt) < time.Duration(allowance.host.GetRunQueueDepth(now)-1)*deferralPerThread
 }
 
 // StallDetector measures how long a process ran past its own deadline, because it was paused or

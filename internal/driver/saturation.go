@@ -13,32 +13,31 @@ import (
 )
 
 const (
-	// saturationDepth is the number of runnable threads per core beyond which a host is saturated.
-	saturationDepth = 3
-	// minSaturationCount keeps a few busy threads on a small host from counting as saturation.
-	minSaturationCount  = 16
+	// minCoreCount keeps a few busy threads on a small host from counting as a deep queue.
+	minCoreCount        = 4
 	saturationCacheTime = 2 * time.Millisecond
 )
 
 // saturationProbe reads the length of the host's run queue.
 type saturationProbe struct {
-	descriptor  int
-	readAt      fabric.Instant
-	isSaturated bool
-	buffer      [96]byte
+	descriptor int
+	readAt     fabric.Instant
+	depth      int
+	buffer     [96]byte
 }
 
-// IsHostSaturated reports whether many more threads are runnable on this host than it has cores.
-// It is false if /proc is not mounted. Call it only from the loop.
-func (driver *Driver) IsHostSaturated(now fabric.Instant) bool {
+// GetRunQueueDepth implements node.Host.
+// It is zero if /proc is not mounted. Call it only from the loop.
+func (driver *Driver) GetRunQueueDepth(now fabric.Instant) int {
 	probe := &driver.saturation
 	if now.Sub(probe.readAt) < saturationCacheTime || probe.descriptor == noDescriptor {
-		return probe.isSaturated
+		return probe.depth
 	}
 	length, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(probe.descriptor), uintptr(unsafe.Pointer(&probe.buffer)), uintptr(len(probe.buffer)), 0, 0, 0)
-	probe.readAt = now
-	probe.isSaturated = errno == 0 && parseRunnableCount(probe.buffer[:length]) > max(minSaturationCount, saturationDepth*runtime.NumCPU())
-	return probe.isSaturated
+	if probe.readAt, probe.depth = now, 0; errno == 0 {
+		probe.depth = parseRunnableCount(probe.buffer[:length]) / max(minCoreCount, runtime.NumCPU())
+	}
+	return probe.depth
 }
 
 func (probe *saturationProbe) open() {

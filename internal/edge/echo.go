@@ -136,11 +136,11 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 	if now < overdueAt {
 		return fabric.Never
 	}
-	if allowance.ShouldDefer(now, overdueAt) {
-		return now.Add(interval / 2)
-	}
 	failsAt := max(overdueAt.Add(interval*3/2), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
+		if allowance.ShouldDefer(now, failsAt) {
+			return now.Add(bfd.DeferralStep)
+		}
 		t.isFailed, t.isVerified = true, false
 		s.counters.TunnelFailures++
 		s.startSurvey(now)
@@ -149,6 +149,10 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	s.requestEcho(now, r)
+	if allowance.ShouldDefer(now, overdueAt) {
+		// Testing other switches now would only lengthen the run queue.
+		return t.requestedAt.Add(interval * 3 / 4)
+	}
 	if now.Sub(s.survey.startedAt) >= surveyIntervals*interval {
 		s.startSurvey(now)
 	}

@@ -126,7 +126,11 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 func (f *feed) HandleEstablished(now fabric.Instant) {
 	s := f.edge
 	f.connection.Start(now, f.Address, s.config.BFDInterval, s.seed)
-	f.connection.Send(&wire.Hello{Racks: s.localRacks.List(), Horizon: s.sync.heardHorizon})
+	s.sendHello(f)
+}
+
+func (s *Switch) sendHello(f *feed) {
+	f.connection.Send(&wire.Hello{Racks: s.localRacks.List(), Horizon: s.sync.heardHorizon, Attachments: s.topology.digest})
 }
 
 // HandleMessage implements session.Handler.

@@ -85,8 +85,8 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 	case v.missingCount <= 0:
 		return fabric.Never
 	case now < v.dueAt:
-	case allowance.ShouldDefer(now, v.startedAt):
-		v.dueAt = now.Add(interval)
+	case allowance.ShouldDefer(now, v.dueAt):
+		return now.Add(bfd.DeferralStep)
 	case v.round < bfd.DetectMultiplier:
 		for _, witness := range v.silent {
 			s.sendEchoRequest(node.DataChannel, witness, uint64(now))

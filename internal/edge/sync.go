@@ -47,6 +47,9 @@ type syncState struct {
 func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 	isFirst := !f.hasStatus
 	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
+	if !isFirst && status.IsServing && !f.status.IsServing {
+		s.sendHello(f)
+	}
 	f.status, f.hasStatus = status.Clone(), true
 	s.sync.hasSeenCatchUp = s.sync.hasSeenCatchUp || !status.IsServing && s.sync.firstServingAt == 0
 	if status.IsServing && s.sync.firstServingAt == 0 {

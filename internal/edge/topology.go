@@ -18,6 +18,7 @@ type topology struct {
 	// viewMask has the bits of the feeds whose reachable sets count. While it is zero the last
 	// known reachability stays.
 	viewMask uint64
+	digest   fabric.AttachmentDigest
 }
 
 // ethernetSegment is one rack.
@@ -159,6 +160,7 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 		return
 	}
 	r := m.remote
+	s.topology.digest.Replace(rack.id, m.id, m.sequence, record.Sequence)
 	m.sequence, m.state = record.Sequence, record.State
 	if record.Sequence >= r.endpointSequence {
 		r.endpoint, r.endpointSequence = record.Endpoint, record.Sequence

@@ -1,6 +1,9 @@
 package fabric
 
-import "cmp"
+import (
+	"cmp"
+	"math/bits"
+)
 
 // Sequence orders the versions of a record. It is a hybrid logical clock on the scale of Timestamp.
 type Sequence uint64
@@ -95,6 +98,19 @@ type Attachment struct {
 	// Endpoint is where Switch receives tunnel packets.
 	Endpoint Endpoint
 	State    LinkState
+}
+
+// AttachmentDigest is an order-independent digest of a set of attachment records. Zero is the empty set.
+type AttachmentDigest uint64
+
+// Replace accounts for a new version of the record of one link. A previous of zero means none.
+func (digest *AttachmentDigest) Replace(rack RackID, id RouterID, previous, current Sequence) {
+	multiplier := (uint64(rack)<<32|uint64(id))*0x9e3779b97f4a7c15 | 1
+	hash := func(sequence Sequence) AttachmentDigest {
+		high, low := bits.Mul64(multiplier, uint64(sequence))
+		return AttachmentDigest(high ^ low)
+	}
+	*digest += hash(current) - hash(previous)
 }
 
 // Supersedes reports whether attachment replaces other, a record of the same link.

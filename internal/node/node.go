@@ -85,13 +85,18 @@ type Environment struct {
 
 // Host tells a machine about the computer that it shares with other nodes.
 type Host interface {
-	// IsHostSaturated reports whether runnable processes are waiting long for a core. It costs a
-	// system call, so a machine asks only before a decision that depends on it.
-	IsHostSaturated(now fabric.Instant) bool
+	// GetRunQueueDepth returns the number of runnable threads per core. It costs a system call, so a
+	// machine asks only before a decision that depends on it.
+	GetRunQueueDepth(now fabric.Instant) int
 }
 
-// IsSaturated is Host.IsHostSaturated for a host that may be nil.
-func IsSaturated(host Host, now fabric.Instant) bool { return host != nil && host.IsHostSaturated(now) }
+// saturationDepth is the run queue depth from which a host counts as saturated.
+const saturationDepth = 4
+
+// IsSaturated reports whether processes wait long for a core of host, which may be nil.
+func IsSaturated(host Host, now fabric.Instant) bool {
+	return host != nil && host.GetRunQueueDepth(now) >= saturationDepth
+}
 
 // StoreMetadata is the part of a reflector's durable state that is not an address.
 type StoreMetadata struct {

@@ -105,7 +105,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 		return deadline, err
 	}
 	timeout := handshakeIntervals*p.interval + allowance.Slack
-	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now && !allowance.ShouldDefer(now, p.EstablishedAt) {
+	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now && !allowance.ShouldDefer(now, p.heardAt.Add(timeout)) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", timeout)
 	}
 	if p.bfd.ShouldSend(now) {

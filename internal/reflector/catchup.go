@@ -152,7 +152,8 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.clock.AdvanceTo(now, r.disk.metadata.SavedAt)
 	}
 	isAlone := len(r.byEndpoint) == 0 && len(r.neighbors) > 0
-	wasDropped := c.stalledAt != 0 && c.meshLossAt >= c.stalledAt.Add(-r.config.BFDInterval) && c.meshLossAt.Sub(c.stalledAt) < resumeGrace
+	wasDropped := c.stalledAt != 0 && c.meshLossAt >= c.stalledAt.Add(-r.config.BFDInterval) && c.meshLossAt.Sub(c.stalledAt) < resumeGrace &&
+		!slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isClosed && p.pull.hasCompleted && p.status.IsServing })
 	if c.isServing && (isAlone || wasDropped) {
 		r.restartCatchUp(now, "lost contact with the mesh")
 	}

@@ -59,11 +59,12 @@ type peer struct {
 	racks    table.RackSet
 	estimate clock.Estimate
 	// slot is the switch's bit in each segment's subscriber set.
-	slot         int
-	hasSentHello bool
-	hasUploaded  bool
-	isReady      bool
-	isActive     bool
+	slot             int
+	hasSentHello     bool
+	needsAttachments bool
+	hasUploaded      bool
+	isReady          bool
+	isActive         bool
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID
 	reachableVersion uint64
@@ -249,7 +250,11 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 }
 
 func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello) {
-	if r.checkHorizon(now, hello.Horizon); p.isClosed || p.hasSentHello {
+	if r.checkHorizon(now, hello.Horizon); p.isClosed {
+		return
+	}
+	if p.hasSentHello {
+		r.sendAttachments(p, hello.Attachments)
 		return
 	}
 	client := r.findSwitch(p.id)
@@ -262,7 +267,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	}
 	p.hasSentHello = true
 	r.feed.addRacks(p)
-	p.Send(&wire.Attachments{Records: r.listAttachments()})
+	r.sendAttachments(p, hello.Attachments)
 	r.flushPeer(now, p)
 }
 

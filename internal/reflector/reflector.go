@@ -44,8 +44,9 @@ type Reflector struct {
 	byEndpoint   map[fabric.Endpoint]*peer
 	neighbors    []*neighbor
 
-	addresses   addressTable
-	attachments map[fabric.RackID][]fabric.Attachment
+	addresses        addressTable
+	attachments      map[fabric.RackID][]fabric.Attachment
+	attachmentDigest fabric.AttachmentDigest
 	// attachmentList caches the contents of attachments.
 	attachmentList []fabric.Attachment
 	feed           feed

@@ -185,13 +185,34 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	t.isLocalStale, t.isSuperseded = false, false
 }
 
+// maxAttachmentChanges is the length up to which a list of attachments is taken to be changes.
+const maxAttachmentChanges = 64
+
+// sendAttachments sends a switch every record unless it has them. While this table may be incomplete
+// a switch that has any gets only its own, and asks again after the catch-up.
+func (r *Reflector) sendAttachments(p *peer, digest fabric.AttachmentDigest) {
+	switch p.needsAttachments = digest == 0; {
+	case digest == r.attachmentDigest:
+	case r.catchUp.isServing || p.needsAttachments:
+		p.Send(&wire.Attachments{Records: r.listAttachments()})
+	default:
+		var own wire.Attachments
+		for _, rack := range p.racks.List() {
+			own.Records = append(own.Records, r.attachments[rack]...)
+		}
+		p.Send(&own)
+	}
+}
+
 func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment) {
+	// What a starting reflector copies from the mesh is no news to the peers that have a table.
+	isCopy := source.neighbor != nil && !r.catchUp.isServing && len(records) > maxAttachmentChanges
 	for _, record := range records {
 		if source.neighbor == nil && (record.Switch != source.id || !source.racks.Contains(record.Rack)) || !r.mergeAttachment(&record) {
 			continue
 		}
 		for _, p := range r.connections {
-			if p != source && p.IsStarted() {
+			if p != source && p.IsStarted() && (!isCopy || p.needsAttachments || p.neighbor != nil && !p.status.IsServing) {
 				p.queue.attachments = append(p.queue.attachments, record)
 				p.queue.isUrgent = p.queue.isUrgent || p.neighbor == nil || r.topology.needsRelay(source, p)
 			}
@@ -206,8 +227,10 @@ func (r *Reflector) mergeAttachment(record *fabric.Attachment) bool {
 	})
 	switch {
 	case !isFound:
+		r.attachmentDigest.Replace(record.Rack, record.Switch, 0, record.Sequence)
 		r.attachments[record.Rack] = slices.Insert(members, index, *record)
 	case record.Supersedes(&members[index]):
+		r.attachmentDigest.Replace(record.Rack, record.Switch, members[index].Sequence, record.Sequence)
 		members[index] = *record
 	default:
 		return false

@@ -82,7 +82,7 @@ func appendControl(buffer []byte, message Message) []byte {
 	switch message := message.(type) {
 	case *Hello:
 		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
-		output = output.putInteger(uint64(message.Horizon), 8)
+		output = output.putInteger(uint64(message.Horizon), 8).putInteger(uint64(message.Attachments), 8)
 	case *Status:
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
@@ -270,6 +270,7 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 	case subtypeHello:
 		hello := &storage.hello
 		hello.Racks, hello.Horizon = readList(input, hello.Racks, isValidRack), input.readTimestamp()
+		hello.Attachments = fabric.AttachmentDigest(input.readInteger(8))
 		return hello
 	case subtypeRackSegments:
 		segments := &storage.rackSegments

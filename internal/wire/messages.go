@@ -69,11 +69,13 @@ type SubscribeAll struct{}
 // Unsubscribe withdraws RT constraint routes. A long list is encoded as several UPDATEs.
 type Unsubscribe struct{ VNIs []fabric.VNI }
 
-// Hello is a switch's first message.
+// Hello is a switch's first message, sent again when the reflector has caught up.
 type Hello struct {
 	Racks []fabric.RackID
 	// Horizon is the latest collection horizon that the switch has heard of.
 	Horizon fabric.Timestamp
+	// Attachments covers the switch's records. The reflector sends all of its own if they differ.
+	Attachments fabric.AttachmentDigest
 }
 
 // Status is a reflector's first message to a reflector, and its answer to Hello. It is sent again

@@ -202,7 +202,7 @@ func (instance *lab) startNode(id topology.NodeID) error {
 	var environment []string
 	if node.Role == scenario.RoleReflector && os.Getenv("GOMAXPROCS") == "" {
 		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
-		environment = []string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.NumCPU()/len(instance.Topology.Reflectors)))}
+		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.Topology.Reflectors)))}
 	}
 	child, err := instance.launcher.start(arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *process) {
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))

@@ -37,6 +37,16 @@ func (child *process) hasExited() bool {
 	}
 }
 
+// lowerPriority is for switches: a reflector or a rack process serves a hundred of them, and needs
+// more than an equal share of a busy core. A failure costs only latency.
+func (child *process) lowerPriority() {
+	const niceIncrement = 8
+	// The system call returns 20 - nice.
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, child.pid, 20-priority+niceIncrement)
+	}
+}
+
 func (child *process) describeExit() string {
 	if child.status.Signaled() {
 		return "signal: " + child.status.Signal().String()
@@ -113,6 +123,9 @@ func (starter *launcher) start(arguments, environment []string, isBatch bool, lo
 	}
 	if err := <-result; err != nil {
 		return nil, fmt.Errorf("start %v: %w", arguments, err)
+	}
+	if isBatch {
+		child.lowerPriority()
 	}
 	starter.mutex.Lock()
 	defer starter.mutex.Unlock()
