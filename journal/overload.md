@@ -1,0 +1,54 @@
+# Starting 1,500 switches without collapse
+
+Every figure is from single runs on one 32-core AMD EPYC VM. Changes are listed in order. Where a run had several, it says so.
+
+## Problem
+
+The first small lab passed at once. The first full-size one never started: after 60 s no node had its sessions up. A burst of
+work delayed BFD, a false detection closed a session, and each reconnection cost a 700 KB attachment table, a link-state flood
+and a wake-up of every switch.
+
+This VM makes it worse than the floor program suggests. A cold wake-up costs 100 to 150 µs, a loopback TCP write about 26 µs, and the
+first touch of a page about 25 µs, because the host supplies it on demand.
+
+## What was tried
+
+| change | result |
+|---|---|
+| Longer detection when a node's own timers are late; a token bucket for urgent flushes | Sessions came up in 16 s, after 7,700 closures. Lateness arrives too late: the first false detections precede it. |
+| Announcing every clock step to switches (for the simulator) | An idle fabric used 29 cores for ever. See `fabric-time.md`. |
+| `nice 8` for switches, alone | Worse: 29,000 closures. A switch with a burst of work waited hundreds of milliseconds. |
+| Reading the host's run queue before declaring a peer dead, and deferring up to 3 s | 6 closures instead of 7,400 before announcing. |
+| No probe retries on a saturated host; grouped barriers | No effect by themselves: one pass over 64 ready sockets took seconds, with no timer run. |
+| Running timers after 3 ms of input | Sessions stayed up, but replica retries still stopped progress. |
+| Replica retries only without progress, racks paced by verdicts, commits collected during a long pass | 1.8M addresses reached the reflectors in 25 s with no closure. |
+| Serving three switches at a time instead of all in turn; reserving buckets | The tables reached the switches in 45 s instead of over 65 s. |
+| Deferral in proportion to the run queue instead of up to 3 s | Needed because the median queue at peak load is 2 per core and 7 during a resync: a dead switch had kept its traffic for 3.0 s. |
+
+A node's own lateness was rejected as the only signal for a second reason: a switch that is paused repeatedly would
+talk its peers into waiting longer for it. Lateness counts only while the run queue is long.
+
+## New addresses as a storm
+
+Streaming a cold start as changes would merge 1.08 billion records in random order, at 5 times the cost of a sorted copy, three times over
+for three feeds. A reflector therefore stops feeding *new* addresses past a burst, and has switches resynchronize afterwards.
+
+## Steady state
+
+60,000 VMs on 1,500 switches at the reference load, 8 s, one run each:
+
+| configuration | move p50 | p99 | cores |
+|---|---|---|---|
+| 22 ms batches, `nice`, before the two changes below (five runs) | 68 to 98 ms | 212 to 276 ms | 24.5 to 24.8 |
+| coalesced datagrams and BFD only when due; 22 ms, no priority | 54 ms | 143 ms | 23.2 |
+| the same with `SCHED_BATCH` | 62 ms | 136 ms | 22.6 |
+| the same with `nice` and 44 ms | 58 ms | 75 ms | 20.7 |
+
+The five runs of the first row were meant to compare five configurations. The build had failed and all ran the old binary, so they
+show the noise instead.
+
+Waiting longer made moves faster: at 44 ms a switch's feed and its BFD share one wake-up. Coalescing (UDP segmentation offload) and the BFD schedule
+together halved the racks' idle cost, from 1.6 to 0.9 cores.
+
+A broadcast's ingress sent up to 1,500 copies without running its timers, and each woken switch preempted it. Racks declared it dead after
+300 ms. It now sends 64 copies per pass, and lab switches run under `SCHED_BATCH`.
