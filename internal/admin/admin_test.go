@@ -58,7 +58,7 @@ func TestClientReportsErrors(t *testing.T) {
 	if err := client.SetDrained(t.Context(), true); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
 		t.Errorf("SetDrained(true) = %v, expected the handler's error", err)
 	}
-	if err := client.StartLoad(t.Context(), 1, 1); !errors.Is(err, ErrUnsupported) {
+	if err := client.StartLoad(t.Context(), LoadRequest{At: 1, WallClock: 1}); !errors.Is(err, ErrUnsupported) {
 		t.Errorf("StartLoad = %v, expected ErrUnsupported", err)
 	}
 	for _, body := range []any{"text", map[string]bool{"drain": true}, strings.Repeat("a", 2*maxRequestSize)} {

@@ -69,6 +69,8 @@ type LoadRequest struct {
 	At fabric.Instant `json:"at"`
 	// WallClock is the wall-clock time of At. It must be equal for every rack process.
 	WallClock fabric.Timestamp `json:"wall_clock"`
+	// ClockError bounds the error of At on any host of a lab that spans several.
+	ClockError time.Duration `json:"clock_error_ns,omitempty"`
 }
 
 // Placement is a VM and a rack.

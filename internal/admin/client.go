@@ -83,8 +83,8 @@ func (client *Client) StartAnnouncing(ctx context.Context) error {
 
 // StartLoad makes a lab's rack process run the plan, with its times counted from at.
 // Every rack process must get the same wallClock, the wall-clock time of at.
-func (client *Client) StartLoad(ctx context.Context, at fabric.Instant, wallClock fabric.Timestamp) error {
-	_, err := StartLoad.call(ctx, client, LoadRequest{At: at, WallClock: wallClock})
+func (client *Client) StartLoad(ctx context.Context, request LoadRequest) error {
+	_, err := StartLoad.call(ctx, client, request)
 	return err
 }
 

@@ -90,28 +90,39 @@ func printVerdict(command *cobra.Command, result *report.Report, reportPath stri
 	if result.CountViolations() > 0 {
 		return &exitError{code: exitFailure}
 	}
+	if result.MissingHistories > 0 {
+		return &exitError{code: exitCouldNotRun}
+	}
 	return nil
 }
 
 func newLabRunCommand() *cobra.Command {
 	var flags labRunFlags
+	var hostFlags labHostFlags
 	command := &cobra.Command{
 		Use:   "run [SCENARIO]",
 		Short: "Start a fabric, run its load and faults, check every promise, and stop",
 		Long: `Start a fabric, run its load and faults, check every promise, and stop.
 Without SCENARIO a small built-in one runs.
 
-The exit code is 0 if every promise was kept, 1 after a violation, and 2 if the run failed.`,
+The exit code is 0 if every promise was kept, 1 after a violation, and 2 if the run failed.
+
+With --hosts, the same command on each machine runs that machine's share of the fabric, and saves
+its history in --history. 'evpn lab check' then merges the histories and gives the verdict.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := loadScenario(arguments)
 			if err != nil {
 				return err
 			}
+			if hostFlags.isSet(command) {
+				return hostFlags.runHost(command, source, &flags)
+			}
 			return flags.runScenario(command, source)
 		},
 	}
 	flags.register(command)
+	hostFlags.register(command)
 	return command
 }
 
@@ -149,13 +160,17 @@ as 'evpn lab run' does. Equal flags give equal scenarios.`,
 }
 
 func newLabCheckCommand() *cobra.Command {
-	var reportPath string
+	var reportPath, faultsPath string
 	command := &cobra.Command{
-		Use:   "check DIR",
+		Use:   "check DIR...",
 		Short: "Check a history that 'evpn lab run --history DIR' recorded",
-		Args:  cobra.ExactArgs(1),
+		Long: `Check a history that 'evpn lab run --history DIR' recorded.
+For a run with --hosts, merge the histories of all hosts, which may be anywhere below the DIRs.
+
+The exit code is 0 if every promise was kept, 1 after a violation, and 2 if a history is missing.`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			result, err := runner.CheckHistory(arguments[0])
+			result, err := runner.CheckHistory(arguments, faultsPath)
 			if err != nil {
 				return err
 			}
@@ -163,6 +178,7 @@ func newLabCheckCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
+	command.Flags().StringVar(&faultsPath, "faults", "", "read the faults that were injected into whole machines from `FILE`")
 	return command
 }
 

@@ -71,6 +71,7 @@ func (process *process) handleWorkload(load *workload.Workload) {
 		if request.At <= 0 || request.WallClock <= 0 {
 			return fmt.Errorf("at (%d) and wall_clock (%d) must be positive", request.At, request.WallClock)
 		}
+		load.SetClockError(request.ClockError)
 		load.StartLoad(request.At, request.WallClock)
 		return nil
 	})

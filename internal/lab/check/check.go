@@ -32,6 +32,7 @@ type checker struct {
 	*model
 	timelines
 	run                      *history.Run
+	missing                  Missing
 	faults                   []*fault
 	failures                 []*failure
 	processes, rackProcesses []*incarnation
@@ -83,11 +84,12 @@ func Check(input *Input) (*report.Report, error) {
 	c.reportFailures(results, output)
 	c.reportGaps(results, output)
 	c.reportFindings(results, output)
+	c.reportMissing(output)
 	return output, nil
 }
 
 func newChecker(input *Input) (*checker, error) {
-	c := &checker{model: newModel(input.Truth, input.Run.LoadStart), run: input.Run}
+	c := &checker{model: newModel(input.Truth, input.Run.LoadStart), run: input.Run, missing: input.Missing}
 	for index := range input.Run.Faults {
 		resolved, err := c.resolveFault(index, &input.Run.Faults[index])
 		if err != nil {
@@ -106,6 +108,7 @@ func newChecker(input *Input) (*checker, error) {
 	for range min(runtime.GOMAXPROCS(0), 1+size/bytesPerWorker) {
 		c.workers = append(c.workers, &worker{checker: c, findings: c.newFindings()})
 	}
+	c.markMissing()
 	return c, c.assignLogs(input.Logs)
 }
 

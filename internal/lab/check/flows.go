@@ -134,7 +134,7 @@ func (w *worker) checkUnicastFlow(probes *flow) {
 	rule := gapRule{report.LateFailovers, failoverDeadline, w.failover, exemptUnicastGap, w.unicastGaps}
 	for position, current := range vm.stays {
 		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
-		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source {
+		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
 			w.checkGaps(probes, span, path{probes.first.source, current.rack, current.start, vm.getStayEnd(0)}, rule)
 		}
 	}

@@ -16,6 +16,8 @@ type Input struct {
 	Run   *history.Run
 	// Logs holds every incarnation of every process, in any order.
 	Logs []history.Log
+	// Missing is empty unless a machine was lost.
+	Missing Missing
 }
 
 // Truth is the fabric as the lab built it, and where its VMs really were.

@@ -50,7 +50,7 @@ func (c *checker) assignLogs(logs []history.Log) error {
 			owner.incarnations = append(owner.incarnations, process)
 		}
 	}
-	if len(c.rackProcesses) != c.run.Processes.Rack {
+	if len(c.rackProcesses)+c.missing.RackProcessCount != c.run.Processes.Rack {
 		return fmt.Errorf("history has %d rack process logs, expected %d", len(c.rackProcesses), c.run.Processes.Rack)
 	}
 	for _, current := range c.routers {
@@ -73,7 +73,7 @@ func (c *checker) scanLogs() error {
 	}
 	c.end = c.run.SettledAt
 	for _, current := range c.routers {
-		if first := current.incarnations[0]; first.checkpointCount == 0 || first.firstCheckpoint > c.run.LoadStart {
+		if first := current.incarnations[0]; !current.isMissing && (first.checkpointCount == 0 || first.firstCheckpoint > c.run.LoadStart) {
 			return fmt.Errorf("history log %s has no checkpoint before the load", first.log.Name)
 		}
 		if err := c.matchKills(current); err != nil {

@@ -31,6 +31,7 @@ type router struct {
 	Node
 	index       int
 	isReflector bool
+	isMissing   bool
 	// reflectors lists a switch's configured sessions. For a reflector it is the reflector itself.
 	reflectors []*router
 	links      []*link
@@ -58,6 +59,7 @@ type rack struct {
 	// getDetachments returns the intervals in which the rack had no working attachment.
 	getDetachments func() []interval
 	receiptMutex   sync.Mutex
+	isMissing      bool
 }
 
 // hosting is an interval in which a rack hosts at least one VM of a tenant segment.

@@ -101,7 +101,7 @@ func (w *worker) collectReceipts(process *incarnation) (err error) {
 		}
 		index := w.findPacket(record.Packet)
 		if index < 0 || int(record.Rack) >= len(w.racks) {
-			if record.Time <= w.end && err == nil {
+			if record.Time <= w.end && err == nil && !w.isRackMissing(record.SourceRack) {
 				err = fmt.Errorf("history log %s: rack %d received %s, which no log shows as sent",
 					process.log.Name, record.Rack, formatPacket(record.Packet, record.Key, record.SourceRack))
 			}
@@ -141,6 +141,9 @@ func (r *rack) formatReceiptLink(arrival receipt) string {
 // checkRack finds a rack's duplicates and missing broadcasts.
 func (w *worker) checkRack(id fabric.RackID) {
 	target := &w.racks[id]
+	if target.isMissing {
+		return
+	}
 	slices.SortFunc(target.receipts, func(a, b receipt) int { return cmp.Or(cmp.Compare(a.packet, b.packet), cmp.Compare(a.at, b.at)) })
 	var broadcastArrivals []fabric.Instant
 	for index, current := range target.receipts {

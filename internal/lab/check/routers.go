@@ -19,6 +19,9 @@ type routerCheck struct {
 }
 
 func (w *worker) checkRouter(r *router) {
+	if r.isMissing {
+		return
+	}
 	c := &routerCheck{worker: w, router: r, table: w.parseTable(r)}
 	isHosted := make([]bool, len(w.segments))
 	for _, l := range r.links {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,8 @@ type Publisher struct {
 	*Subscriber
 	// mutex excludes other goroutines, which a file lock on a shared descriptor does not.
 	mutex sync.Mutex
+	// LocalIP, if set, limits wake-ups to the nodes at that address. Other hosts wake their own.
+	LocalIP fabric.IPv4
 }
 
 // CreatePublisher writes directory and an empty list of faults to labDirectory, before nodes start.
@@ -161,7 +164,9 @@ func (publisher *Publisher) updateFaults(update func(list *FaultList) (changed F
 	if err := writeDocument(filepath.Join(publisher.labDirectory, faultsFile), list); err != nil {
 		return fmt.Errorf("publish faults: %w", err)
 	}
-	endpoints := publisher.directory.GetNodesToWake(changed)
+	endpoints := slices.DeleteFunc(publisher.directory.GetNodesToWake(changed), func(endpoint fabric.Endpoint) bool {
+		return publisher.LocalIP != 0 && endpoint.IP != publisher.LocalIP
+	})
 	publisher.getCounter().Store(list.Generation)
 	return wakeNodes(endpoints)
 }

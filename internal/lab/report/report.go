@@ -32,6 +32,10 @@ type Report struct {
 	FalseDetections  int                   `json:"false_detections"`
 	Violations       map[Violation]int     `json:"violations"`
 
+	// MissingHistories counts the processes whose logs were lost. With any, the run has not passed.
+	MissingHistories int    `json:"missing_histories,omitempty"`
+	Hosts            *Hosts `json:"hosts,omitempty"`
+
 	// Examples holds the earliest few instances of each violation and of FalseDetection.
 	Examples map[Violation][]Example `json:"examples"`
 	// Slowest holds the worst few samples of a distribution, by its key.

@@ -26,9 +26,12 @@ var promises = []struct {
 // FormatVerdict returns examples of each violation, the figures, and one line per promise.
 func (report *Report) FormatVerdict() string {
 	lines := append(report.formatExamples(), report.formatFigures()...)
-	lines = append(lines, "")
+	lines = append(append(lines, report.Hosts.formatFigures()...), "")
 	for _, promise := range promises {
 		verdict := "kept"
+		if report.MissingHistories > 0 {
+			verdict = "unknown"
+		}
 		var counters []string
 		for _, violation := range promise.violations {
 			counters = append(counters, fmt.Sprintf("%s %d", violation, report.Violations[violation]))
@@ -41,6 +44,8 @@ func (report *Report) FormatVerdict() string {
 	conclusion := "PASS: every promise was kept."
 	if count := report.CountViolations(); count > 0 {
 		conclusion = fmt.Sprintf("FAIL: violation count is %d.", count)
+	} else if report.MissingHistories > 0 {
+		conclusion = fmt.Sprintf("INCOMPLETE: no violation was found, but the history of %d processes is missing.", report.MissingHistories)
 	}
 	return strings.Join(append(lines, "", conclusion, ""), "\n")
 }

@@ -36,11 +36,11 @@ func (instance *lab) injectFault(fault *plan.Fault) (*injection, error) {
 	case isCondition:
 		applied.condition, err = instance.publisher.Add(condition)
 	case fault.Action == scenario.ActionKill:
-		for _, id := range fault.Nodes {
+		for _, id := range instance.filterLocal(fault.Nodes) {
 			instance.killNode(id, fault.Disk)
 		}
 	case fault.Action == scenario.ActionPause:
-		for _, id := range fault.Nodes {
+		for _, id := range instance.filterLocal(fault.Nodes) {
 			instance.members[id].pauseCount++
 			instance.launcher.sendSignal(instance.members[id].current.Load(), syscall.SIGSTOP)
 		}
@@ -58,9 +58,9 @@ func (instance *lab) undoFault(ctx context.Context, applied *injection) error {
 	case applied.condition != 0:
 		err = instance.publisher.Remove(applied.condition)
 	case fault.Action == scenario.ActionKill:
-		err = instance.forEachNode(ctx, fault.Nodes, forkThreadCount, instance.restartNode)
+		err = instance.forEachNode(ctx, instance.filterLocal(fault.Nodes), forkThreadCount, instance.restartNode)
 	case fault.Action == scenario.ActionPause:
-		for _, id := range fault.Nodes {
+		for _, id := range instance.filterLocal(fault.Nodes) {
 			if instance.members[id].pauseCount--; instance.members[id].pauseCount == 0 {
 				instance.launcher.sendSignal(instance.members[id].current.Load(), syscall.SIGCONT)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"bilvane.example/evpn/internal/lab/check"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/multihost"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -19,8 +20,19 @@ import (
 // historyScenarioName differs from scenarioFileName, so that an export never replaces a user's file.
 const historyScenarioName = "run-scenario.yaml"
 
-// CheckHistory checks the history that Run saved in path.
-func CheckHistory(path string) (*report.Report, error) {
+// CheckHistory checks the history that Run saved in one directory, or those that RunHost saved in
+// and below paths. externalFaultsPath may be empty.
+func CheckHistory(paths []string, externalFaultsPath string) (*report.Report, error) {
+	records, err := multihost.ReadRecords(paths)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(records) > 0:
+		return multihost.Check(records, externalFaultsPath)
+	case len(paths) > 1 || externalFaultsPath != "":
+		return nil, fmt.Errorf("no *%s file of 'evpn lab run --hosts' is in %v", multihost.RecordExtension, paths)
+	}
+	path := paths[0]
 	source, err := scenario.LoadFile(filepath.Join(path, historyScenarioName))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a history of 'evpn lab run --history': %w", path, err)

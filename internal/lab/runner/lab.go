@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -44,6 +46,8 @@ type lab struct {
 	*Directory
 	options   Options
 	createdAt time.Time
+	// share is nil if the whole fabric runs on this machine.
+	share *share
 	// fail cancels the context of everything that runs in the lab.
 	fail      context.CancelCauseFunc
 	launcher  *launcher
@@ -75,8 +79,8 @@ type member struct {
 
 // newLab prepares the fabric of source without starting it. The context that it returns is
 // canceled when a node exits by itself. The caller calls close.
-func newLab(ctx context.Context, source *scenario.Scenario, options Options) (*lab, context.Context, error) {
-	instance := &lab{Directory: &Directory{}, options: options, createdAt: time.Now()}
+func newLab(ctx context.Context, source *scenario.Scenario, options Options, host *share) (*lab, context.Context, error) {
+	instance := &lab{Directory: &Directory{}, options: options, share: host, createdAt: time.Now()}
 	ctx, instance.fail = context.WithCancelCause(ctx)
 	if err := instance.prepare(source); err != nil {
 		return nil, nil, errors.Join(err, instance.close())
@@ -84,14 +88,14 @@ func newLab(ctx context.Context, source *scenario.Scenario, options Options) (*l
 	return instance, ctx, nil
 }
 
-func (instance *lab) prepare(source *scenario.Scenario) error {
+// buildFabric sets instance.Topology, with every node on a free loopback port.
+func (instance *lab) buildFabric(source *scenario.Scenario) error {
 	// The first check needs no topology, whose construction is slow at absurd sizes.
 	available := measureCapacity()
 	if err := checkCapacity(estimateDemand(source, 0), available); err != nil {
 		return err
 	}
-	nodeCount := topology.CountNodes(&source.Topology)
-	ports, err := reservePorts(nodeCount * topology.PortsPerNode)
+	ports, err := reservePorts(topology.CountNodes(&source.Topology) * topology.PortsPerNode)
 	if err != nil {
 		return err
 	}
@@ -101,20 +105,45 @@ func (instance *lab) prepare(source *scenario.Scenario) error {
 	for index := range instance.Topology.Switches {
 		switchAddresses += addressCounts[instance.Topology.Switches[index].ID]
 	}
-	if err := checkCapacity(estimateDemand(source, switchAddresses), available); err != nil {
+	return checkCapacity(estimateDemand(source, switchAddresses), available)
+}
+
+func (instance *lab) createDirectories() (err error) {
+	host := instance.share
+	if host != nil && host.StateDirectory != "" {
+		instance.Path, err = instance.openOwnDirectory(host.StateDirectory, runDirectoryPrefix)
+	} else {
+		instance.Path, err = instance.createDirectory(selectRunParent(len(instance.listLocalIDs(instance.Topology.Nodes))), "run directory")
+	}
+	switch {
+	case err != nil:
+	case host != nil && cmp.Or(host.DataDirectory, host.StateDirectory) != "":
+		instance.storePath, err = instance.openOwnDirectory(cmp.Or(host.DataDirectory, host.StateDirectory), storeDirectoryPrefix)
+	default:
+		instance.storePath, err = instance.createDirectory(os.TempDir(), "reflector stores")
+	}
+	return err
+}
+
+func (instance *lab) prepare(source *scenario.Scenario) (err error) {
+	build := instance.buildFabric
+	if instance.share != nil {
+		build = instance.buildShare
+	}
+	if err := build(source); err != nil {
 		return err
 	}
-	if instance.Path, err = instance.createDirectory(selectRunParent(nodeCount), "run directory"); err != nil {
+	if err := instance.createDirectories(); err != nil {
 		return err
 	}
-	if instance.storePath, err = instance.createDirectory(os.TempDir(), "reflector stores"); err != nil {
-		return err
-	}
-	if err := errors.Join(instance.writeDescription(), os.Mkdir(instance.getHistoryPath(), 0o700)); err != nil {
+	if err := errors.Join(instance.writeDescription(), os.MkdirAll(instance.getHistoryPath(), 0o700)); err != nil {
 		return err
 	}
 	if instance.publisher, err = conditions.CreatePublisher(instance.Path, plan.NewDirectory(instance.Topology)); err != nil {
 		return err
+	}
+	if host := instance.share; host != nil {
+		instance.publisher.LocalIP = fabric.ConvertAddr(host.addresses[host.self])
 	}
 	instance.launcher = newLauncher()
 	instance.stopNodes = sync.OnceFunc(func() {
@@ -122,9 +151,9 @@ func (instance *lab) prepare(source *scenario.Scenario) error {
 		instance.diskWork.Wait()
 	})
 	instance.cleanups = append(instance.cleanups, instance.publisher.Close, func() error { instance.stopNodes(); return nil })
-	instance.members = make([]member, nodeCount)
-	for index := range instance.members {
-		id := topology.NodeID(index)
+	instance.members = make([]member, len(instance.Topology.Nodes))
+	addressCounts := instance.Topology.CountAddresses()
+	for _, id := range instance.listLocalIDs(instance.Topology.Nodes) {
 		instance.members[id].client, instance.members[id].addressCount = instance.NewClient(id), addressCounts[id]
 		if err := instance.writeConfig(id); err != nil {
 			return err
@@ -202,7 +231,7 @@ func (instance *lab) startNode(id topology.NodeID) error {
 	var environment []string
 	if node.Role == scenario.RoleReflector && os.Getenv("GOMAXPROCS") == "" {
 		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
-		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.Topology.Reflectors)))}
+		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.listLocalIDs(instance.Topology.Reflectors))))}
 	}
 	child, err := instance.launcher.start(arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *process) {
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"strconv"
 	"time"
 
@@ -113,7 +112,7 @@ func sleepUntil(ctx context.Context, deadline fabric.Instant) error {
 
 func (meter *sampler) readProcesses() history.ResourceSample {
 	var sample history.ResourceSample
-	for id := range meter.lab.members {
+	for _, id := range meter.lab.listLocalIDs(meter.lab.Topology.Nodes) {
 		child := meter.lab.members[id].current.Load()
 		current, isRead := readUsage(child)
 		if !isRead {
@@ -137,7 +136,8 @@ func (meter *sampler) readProcesses() history.ResourceSample {
 func (meter *sampler) estimateGoroutines(ctx context.Context) int {
 	layout, total := meter.lab.Topology, 0
 	for _, nodes := range [][]topology.Node{layout.Reflectors, layout.Switches, layout.RackHosts} {
-		sampled, sum := listIDs(nodes[:min(len(nodes), goroutineSampleSize)]), 0
+		local := meter.lab.listLocalIDs(nodes)
+		sampled, sum := local[:min(len(local), goroutineSampleSize)], 0
 		for _, id := range sampled {
 			callContext, cancel := context.WithTimeout(ctx, goroutineSampleTimeout)
 			if status, err := meter.lab.members[id].client.GetStatus(callContext); err == nil {
@@ -146,7 +146,7 @@ func (meter *sampler) estimateGoroutines(ctx context.Context) int {
 			cancel()
 			sum += meter.goroutineCounts[id]
 		}
-		total += sum * len(nodes) / len(sampled)
+		total += sum * len(local) / max(1, len(sampled))
 	}
 	return total
 }
@@ -154,7 +154,7 @@ func (meter *sampler) estimateGoroutines(ctx context.Context) int {
 // measureStores returns the size of all reflectors' stores in MiB, without those that it cannot read.
 func (meter *sampler) measureStores() float64 {
 	var total int64
-	for _, id := range listIDs(meter.lab.Topology.Reflectors) {
+	for _, id := range meter.lab.listLocalIDs(meter.lab.Topology.Reflectors) {
 		_ = visitFiles(meter.lab.getDataPath(id), func(_ string, size int64) error {
 			total += size
 			return nil
@@ -165,13 +165,16 @@ func (meter *sampler) measureStores() float64 {
 
 // recordPeakRSS combines the samples with the high-water mark of each node's current process.
 func (meter *sampler) recordPeakRSS(run *history.Run) {
-	for id := range meter.peakRSS {
+	layout := meter.lab.Topology
+	for _, id := range meter.lab.listLocalIDs(layout.Reflectors, layout.Switches) {
 		path := fmt.Sprintf("/proc/%d/status", meter.lab.members[id].current.Load().pid)
 		if kibibytes := readNumber(path, "VmHWM:"); !math.IsInf(kibibytes, 1) {
 			meter.peakRSS[id] = max(meter.peakRSS[id], kibibytes/1024)
 		}
+		if layout.Nodes[id].Role == scenario.RoleReflector {
+			run.ReflectorRSS = append(run.ReflectorRSS, meter.peakRSS[id])
+		} else {
+			run.SwitchRSS = append(run.SwitchRSS, meter.peakRSS[id])
+		}
 	}
-	reflectorCount := len(meter.lab.Topology.Reflectors)
-	run.ReflectorRSS = slices.Clone(meter.peakRSS[:reflectorCount])
-	run.SwitchRSS = slices.Clone(meter.peakRSS[reflectorCount:][:len(meter.lab.Topology.Switches)])
 }

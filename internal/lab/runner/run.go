@@ -29,24 +29,16 @@ const (
 // Run starts the fabric of source, runs its load and faults, stops it and checks its history.
 // It returns an error only if the run could not be completed.
 func Run(ctx context.Context, source *scenario.Scenario, options Options) (result *report.Report, err error) {
-	for _, path := range []string{options.HistoryDirectory, options.ProfileDirectory} {
-		if path != "" {
-			if err := os.MkdirAll(path, 0o750); err != nil {
-				return nil, err
-			}
-		}
+	if err := options.createOutputDirectories(); err != nil {
+		return nil, err
 	}
-	instance, ctx, err := newLab(ctx, source, options)
+	instance, ctx, err := newLab(ctx, source, options, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, instance.close()) }()
-	schedule := plan.Build(instance.Topology)
-	for _, description := range schedule.SkippedFaults {
-		instance.printProgress("skipping %s", description)
-	}
-	run, err := instance.executePlan(ctx, schedule)
-	err = explainFailure(ctx, err)
+	schedule, run := instance.buildPlan(), &history.Run{}
+	err = explainFailure(ctx, instance.executePlan(ctx, schedule, run))
 	instance.stopNodes()
 	if err == nil {
 		err = errors.Join(context.Cause(ctx), history.WriteRun(instance.getHistoryPath(), run))
@@ -61,33 +53,64 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 	return checkHistory(instance.getHistoryPath(), schedule)
 }
 
-func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan) (*history.Run, error) {
-	layout := instance.Topology
-	run := &history.Run{
-		StartedAt: driver.Now(),
-		Processes: history.ProcessCounts{Switch: len(layout.Switches), Reflector: len(layout.Reflectors), Rack: len(layout.RackHosts)},
+func (options *Options) createOutputDirectories() (err error) {
+	for _, path := range []string{options.HistoryDirectory, options.ProfileDirectory} {
+		if path != "" {
+			err = errors.Join(err, os.MkdirAll(path, 0o750))
+		}
 	}
+	return err
+}
+
+func (instance *lab) buildPlan() *plan.Plan {
+	schedule := plan.Build(instance.Topology)
+	for _, description := range schedule.SkippedFaults {
+		instance.printProgress("skipping %s", description)
+	}
+	return schedule
+}
+
+// executePlan runs this machine's nodes from their start to their final checkpoints, and fills in run.
+func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan, run *history.Run) (err error) {
+	layout := instance.Topology
+	run.StartedAt = driver.Now()
+	run.Processes = history.ProcessCounts{Switch: len(layout.Switches), Reflector: len(layout.Reflectors), Rack: len(layout.RackHosts)}
 	if err := instance.converge(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	run.ConvergedAt = driver.Now()
-	routers := listIDs(layout.Reflectors, layout.Switches)
-	if err := instance.snapshotStores(ctx, listOldDisks(schedule)); err != nil {
-		return nil, err
+	if err := instance.snapshotStores(ctx, instance.filterLocal(listOldDisks(schedule))); err != nil {
+		return err
 	}
-	if err := instance.callNodes(ctx, routers, (*admin.Client).WriteCheckpoint); err != nil {
-		return nil, err
+	if err := instance.writeCheckpoints(ctx); err != nil {
+		return err
 	}
 
-	run.LoadStart = driver.Now().Add(loadLead)
-	run.LoadEnd, run.SettledAt = run.LoadStart.Add(schedule.LoadEnd), run.LoadStart.Add(schedule.SettledAt)
-	wallClock := fabric.Timestamp(time.Now().Add(run.LoadStart.Sub(driver.Now())).UnixNano())
-	err := instance.callNodes(ctx, listIDs(layout.RackHosts), func(client *admin.Client, ctx context.Context) error {
-		return client.StartLoad(ctx, run.LoadStart, wallClock)
-	})
-	if err != nil {
-		return nil, err
+	request := admin.LoadRequest{At: driver.Now().Add(loadLead), WallClock: fabric.Timestamp(time.Now().Add(loadLead).UnixNano())}
+	if instance.share != nil {
+		if request, err = instance.agreeOnStart(ctx); err != nil {
+			return err
+		}
 	}
+	run.LoadStart, run.LoadEnd, run.SettledAt = request.At, request.At.Add(schedule.LoadEnd), request.At.Add(schedule.SettledAt)
+	err = instance.callNodes(ctx, instance.listLocalIDs(layout.RackHosts), func(client *admin.Client, ctx context.Context) error {
+		return client.StartLoad(ctx, request)
+	})
+	if err == nil && instance.share != nil {
+		err = instance.share.saveState()
+	}
+	if err != nil {
+		return err
+	}
+	return instance.executeLoad(ctx, schedule, run)
+}
+
+func (instance *lab) writeCheckpoints(ctx context.Context) error {
+	return instance.callNodes(ctx, instance.listLocalIDs(instance.Topology.Reflectors, instance.Topology.Switches), (*admin.Client).WriteCheckpoint)
+}
+
+// executeLoad injects the faults of schedule, samples the resources, and ends with the final checkpoints.
+func (instance *lab) executeLoad(ctx context.Context, schedule *plan.Plan, run *history.Run) error {
 	instance.printProgress("load: %v, %d VM events, %d faults, %d probe flows", schedule.LoadEnd, len(schedule.Events), len(schedule.Faults), len(schedule.Flows))
 	meter := newSampler(instance)
 	group, groupContext := errgroup.WithContext(ctx)
@@ -100,15 +123,15 @@ func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan) (*his
 		return sleepUntil(groupContext, run.LoadStart.Add(schedule.End))
 	})
 	if instance.options.ProfileDirectory != "" {
-		for _, id := range listProfiledNodes(layout) {
+		for _, id := range instance.filterLocal(listProfiledNodes(instance.Topology)) {
 			group.Go(func() error { return instance.writeProfile(groupContext, id, run) })
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
 	meter.recordPeakRSS(run)
-	return run, instance.callNodes(ctx, routers, (*admin.Client).WriteCheckpoint)
+	return instance.writeCheckpoints(ctx)
 }
 
 // listOldDisks returns the reflectors that restart with disk: old.
@@ -136,8 +159,12 @@ func (instance *lab) executeFaults(ctx context.Context, schedule *plan.Plan, run
 			return err
 		}
 	}
-	for _, applied := range injections {
-		run.Faults = append(run.Faults, applied.record)
+	run.Faults = make([]history.Fault, len(injections))
+	for index, applied := range injections {
+		// A resumed host has no steps for the faults that have ended.
+		if applied != nil {
+			run.Faults[index] = applied.record
+		}
 	}
 	return nil
 }

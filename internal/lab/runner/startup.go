@@ -39,7 +39,7 @@ type stage struct {
 // converge starts every node and returns once each holds its complete table.
 func (instance *lab) converge(ctx context.Context) error {
 	layout := instance.Topology
-	reflectors, switches, hosts := listIDs(layout.Reflectors), listIDs(layout.Switches), listIDs(layout.RackHosts)
+	reflectors, switches, hosts := instance.listLocalIDs(layout.Reflectors), instance.listLocalIDs(layout.Switches), instance.listLocalIDs(layout.RackHosts)
 	instance.printProgress("starting %d reflectors, %d switches and %d rack processes (%d racks, %d VMs)",
 		len(reflectors), len(switches), len(hosts), len(layout.Racks), len(layout.VMs))
 	for _, nodes := range [][]topology.NodeID{reflectors, switches, hosts} {
@@ -52,7 +52,7 @@ func (instance *lab) converge(ctx context.Context) error {
 		}
 	}
 	isSettled := func(_ topology.NodeID, status *admin.Status) bool { return status.IsSettled }
-	if err := instance.waitForStage(ctx, stage{description: "nodes have their sessions and links up", nodes: listIDs(layout.Nodes), isReady: isSettled}); err != nil {
+	if err := instance.waitForStage(ctx, stage{description: "nodes have their sessions and links up", nodes: instance.listLocalIDs(layout.Nodes), isReady: isSettled}); err != nil {
 		return err
 	}
 	announce := func(ctx context.Context) error {
@@ -71,7 +71,7 @@ func (instance *lab) converge(ctx context.Context) error {
 	// One reflector's table shows the progress of the announcing. It is ready once it stops changing.
 	lastCount := -1
 	isAnnounced := func(id topology.NodeID, status *admin.Status) bool {
-		if id != reflectors[0] {
+		if !slices.Contains(reflectors, id) {
 			return status.IsSettled
 		}
 		isConstant := status.AddressCount == lastCount
@@ -79,7 +79,7 @@ func (instance *lab) converge(ctx context.Context) error {
 		return isConstant && lastCount > 0
 	}
 	for _, next := range []stage{
-		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:1], hosts), isReady: isAnnounced},
+		{description: "rack processes have announced their VMs", nodes: slices.Concat(reflectors[:min(1, len(reflectors))], hosts), isReady: isAnnounced},
 		{description: "reflectors hold every address", nodes: reflectors, isReady: hasAddresses, retry: announce},
 		{description: "nodes are settled", nodes: slices.Concat(switches, hosts, reflectors), isReady: isComplete},
 	} {
@@ -91,7 +91,7 @@ func (instance *lab) converge(ctx context.Context) error {
 	return nil
 }
 
-// waitForStage polls each node of current until it has been ready once.
+// waitForStage polls each node of current until it has been ready once, and then waits for the other hosts.
 func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 	pending := slices.Clone(current.nodes)
 	statuses, failures := make([]admin.Status, len(instance.members)), make([]error, len(instance.members))
@@ -108,7 +108,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 		}
 		pending = slices.DeleteFunc(pending, func(id topology.NodeID) bool { return failures[id] == nil && current.isReady(id, &statuses[id]) })
 		if len(pending) == 0 {
-			return nil
+			return instance.waitForHosts(ctx, current.retry)
 		}
 		missingCount := len(pending)
 		for _, id := range pending {
@@ -128,6 +128,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 			}
 			return fmt.Errorf("startup made no progress for %v: %s. Its status: %s\nIts log:\n%s", stallTimeout, summary, detail, readLogTail(instance.getNodePath(first, ".log")))
 		case current.retry != nil && statuses[first].AddressCount < instance.members[first].addressCount && time.Since(retriedAt) > reannounceDelay:
+			instance.reportStall()
 			if err := current.retry(ctx); err != nil {
 				return err
 			}

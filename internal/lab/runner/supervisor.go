@@ -54,7 +54,7 @@ func supervise(ctx context.Context, source *scenario.Scenario, options Options, 
 	if syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		return errAlreadyRunning
 	}
-	instance, ctx, err := newLab(ctx, source, options)
+	instance, ctx, err := newLab(ctx, source, options, nil)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ type Workload struct {
 	// elsewhere.
 	locations map[topology.VMID]fabric.RackID
 	// events holds the events that involve a local rack and have not run yet.
-	events []plan.Event
+	events []plan.Handover
 
 	// loadStart is zero until StartLoad.
 	loadStart     fabric.Instant
@@ -73,12 +73,10 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 			workload.locations[id] = vm.Rack
 		}
 	}
-	for _, event := range schedule.Events {
-		if workload.localRacks[event.From] || workload.localRacks[event.To] {
-			workload.events = append(workload.events, event)
-			if _, isKnown := workload.locations[event.VM]; !isKnown {
-				workload.locations[event.VM] = fabric.NoRack
-			}
+	workload.SetClockError(0)
+	for _, event := range workload.events {
+		if _, isKnown := workload.locations[event.VM]; !isKnown {
+			workload.locations[event.VM] = fabric.NoRack
 		}
 	}
 	workload.Host = rack.New(settings, environment)
@@ -90,6 +88,16 @@ func New(settings config.RackHost, environment node.Environment, schedule *plan.
 func (workload *Workload) describeVM(id topology.VMID) config.VM {
 	vm := workload.plan.GetVM(id)
 	return config.VM{VNI: vm.VNI, MAC: id.MAC(), IP: id.IP(), IsManaged: vm.IsManaged}
+}
+
+// SetClockError schedules the events for rack processes whose clocks are each wrong by up to
+// clockError. All must get the same value, before StartLoad.
+func (workload *Workload) SetClockError(clockError time.Duration) {
+	if workload.loadStart == 0 {
+		workload.events = slices.Clone(slices.DeleteFunc(workload.plan.ScheduleHandovers(clockError), func(event plan.Handover) bool {
+			return !workload.localRacks[event.From] && !workload.localRacks[event.To]
+		}))
+	}
 }
 
 // StartLoad starts the plan at start, which may be in the future. A managed VM's sequence number
@@ -120,7 +128,7 @@ func (workload *Workload) Advance(now fabric.Instant) fabric.Instant {
 	workload.sendPackets(now, now.Sub(workload.loadStart))
 	deadline := workload.Host.Advance(now)
 	if len(workload.events) > 0 {
-		deadline = min(deadline, workload.loadStart.Add(workload.events[0].At))
+		deadline = min(deadline, workload.loadStart.Add(workload.events[0].Due))
 	}
 	if workload.hasNextPacket {
 		deadline = min(deadline, workload.loadStart.Add((workload.nextPacket.At + sendTick - 1).Truncate(sendTick)))
@@ -131,22 +139,25 @@ func (workload *Workload) Advance(now fabric.Instant) fabric.Instant {
 // runEvents applies every event that is due. The packets scheduled before an event go first, so
 // exactly one process sends each packet: the one that hosted its source at the scheduled time.
 func (workload *Workload) runEvents(now fabric.Instant) {
-	for workload.loadStart != 0 && len(workload.events) > 0 && workload.loadStart.Add(workload.events[0].At) <= now {
+	for workload.loadStart != 0 && len(workload.events) > 0 && workload.loadStart.Add(workload.events[0].Due) <= now {
 		event := workload.events[0]
 		workload.events = workload.events[1:]
-		workload.sendPackets(now, event.At-1)
+		workload.sendPackets(now, event.Due-1)
 		if err := workload.applyEvent(now, event); err != nil {
 			workload.environment.Logger.Error("cannot apply a plan event", "at", event.At, "vm", event.VM, "error", err)
 		}
 	}
 }
 
-func (workload *Workload) applyEvent(now fabric.Instant, event plan.Event) error {
+func (workload *Workload) applyEvent(now fabric.Instant, event plan.Handover) error {
+	if event.IsDeparture {
+		return workload.relocateVM(now, plan.Event{VM: event.VM}, 0)
+	}
 	if from := workload.locations[event.VM]; from != fabric.NoRack && event.To == fabric.NoRack {
 		workload.locations[event.VM] = fabric.NoRack
 		return workload.DeleteVM(now, from, workload.plan.GetKey(event.VM))
 	}
-	return workload.relocateVM(now, event, fabric.Sequence(workload.loadWallClock.Add(event.At)))
+	return workload.relocateVM(now, event.Event, fabric.Sequence(workload.loadWallClock.Add(event.At)))
 }
 
 // relocateVM removes event.VM from its local rack, if any, and adds it to event.To if that is local.

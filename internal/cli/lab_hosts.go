@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/scenario"
+)
+
+// labHostFlags holds the flags of a run that spans several machines.
+type labHostFlags struct{ options runner.HostOptions }
+
+func (flags *labHostFlags) register(command *cobra.Command) {
+	command.Flags().StringVar(&flags.options.HostsPath, "hosts", "", "spread the fabric over the machines in `FILE`")
+	command.Flags().StringVar(&flags.options.Name, "host", "", "this machine's `NAME` in the hosts file")
+	command.Flags().DurationVar(&flags.options.JoinTimeout, "join-timeout", 10*time.Minute, "how long to wait for the other hosts to start")
+	command.Flags().StringVar(&flags.options.StateDirectory, "state-dir", "", "keep the host's run directory in `DIR`, so that the same command resumes after a power loss")
+	command.Flags().StringVar(&flags.options.DataDirectory, "data-dir", "", "keep the host's reflector stores in `DIR` (default --state-dir, or a temporary directory)")
+}
+
+func (flags *labHostFlags) isSet(command *cobra.Command) bool {
+	return slices.ContainsFunc([]string{"hosts", "host", "join-timeout", "state-dir", "data-dir"}, command.Flags().Changed)
+}
+
+func (flags *labHostFlags) runHost(command *cobra.Command, source *scenario.Scenario, runFlags *labRunFlags) error {
+	switch {
+	case flags.options.HostsPath == "" || flags.options.Name == "" || runFlags.options.HistoryDirectory == "":
+		return errors.New("a run on several machines requires --hosts, --host and --history")
+	case runFlags.reportPath != "":
+		return errors.New("--report: one host has only a part of the history; use 'evpn lab check --report' on those of all hosts")
+	}
+	runFlags.options.Progress = command.ErrOrStderr()
+	return runner.RunHost(command.Context(), source, runFlags.options, flags.options)
+}

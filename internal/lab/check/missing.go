@@ -1,0 +1,54 @@
+package check
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// Missing names the processes whose logs were lost with their machines. The checker applies every
+// rule that does not need those logs, so its report can show a violation but cannot be a pass.
+type Missing struct {
+	Routers []fabric.RouterID
+	// Racks lists the racks of RackProcessCount processes.
+	Racks            []fabric.RackID
+	RackProcessCount int
+}
+
+const (
+	exemptHistoryMissing = "process_history_missing"
+	exemptFaultPermanent = "final_mismatch_with_lost_machine"
+)
+
+// markMissing gives each missing router one empty log.
+func (c *checker) markMissing() {
+	for _, id := range c.missing.Routers {
+		if current := c.routersByID[id]; current != nil {
+			log := history.NewMemoryRecorder(history.Header{Node: id}).GetLog()
+			current.isMissing, current.incarnations = true, []*incarnation{{interval: interval{0, fabric.Never}, log: &log}}
+		}
+	}
+	for _, id := range c.missing.Racks {
+		c.racks[id].isMissing = true
+	}
+}
+
+func (c *checker) isRackMissing(id fabric.RackID) bool {
+	return int(id) < len(c.racks) && c.racks[id].isMissing
+}
+
+// reportMissing also sets the final mismatches aside if a lost machine never returned: convergence
+// is promised only once every fault is undone.
+func (c *checker) reportMissing(output *report.Report) {
+	count := len(c.missing.Routers) + c.missing.RackProcessCount
+	if count == 0 {
+		return
+	}
+	output.MissingHistories, output.Exempted[exemptHistoryMissing] = count, count
+	if slices.ContainsFunc(c.faults, func(f *fault) bool { return f.UndoneAt == 0 }) {
+		output.Exempted[exemptFaultPermanent], output.Violations[report.FinalMismatches] = output.Violations[report.FinalMismatches], 0
+		delete(output.Examples, report.FinalMismatches)
+	}
+}
