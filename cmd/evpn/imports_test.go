@@ -26,7 +26,8 @@ var layers = [][]string{
 	{"lab"},
 	{"admin", "sim"},
 	{"lab/runner", "peerbench"},
-	{"daemon"},
+	{"daemon", "operator"},
+	{"web"},
 	{"cli"},
 }
 

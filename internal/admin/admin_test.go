@@ -52,10 +52,10 @@ func TestSocketIsPrivateAtAnyPathLength(t *testing.T) {
 
 func TestClientReportsErrors(t *testing.T) {
 	client := startTestServer(t, filepath.Join(t.TempDir(), "node.sock"))
-	if err := client.SetDrained(t.Context(), false); err != nil {
+	if _, err := SetDrain.Bind(DrainRequest{})(client, t.Context()); err != nil {
 		t.Errorf("SetDrained(false) = %v", err)
 	}
-	if err := client.SetDrained(t.Context(), true); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
+	if _, err := SetDrain.Bind(DrainRequest{IsDrained: true})(client, t.Context()); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
 		t.Errorf("SetDrained(true) = %v, expected the handler's error", err)
 	}
 	if err := client.StartLoad(t.Context(), LoadRequest{At: 1, WallClock: 1}); !errors.Is(err, ErrUnsupported) {

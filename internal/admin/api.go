@@ -58,10 +58,16 @@ type Link struct {
 // Empty is the request or response of an operation that has none.
 type Empty struct{}
 
-// DrainRequest starts or ends planned maintenance of a switch.
+// DrainRequest starts or ends planned maintenance of a switch, or of its link to Rack.
 type DrainRequest struct {
-	IsDrained bool `json:"drained"`
+	IsDrained bool          `json:"drained"`
+	Rack      fabric.RackID `json:"rack,omitempty"`
+	// IsForced also drains the last link of a rack.
+	IsForced bool `json:"force,omitempty"`
 }
+
+// LastLinkMessage is in the error of a DrainRequest that needs IsForced.
+const LastLinkMessage = "refusing to drain the last active link"
 
 // LoadRequest starts the lab's load.
 type LoadRequest struct {

@@ -62,12 +62,6 @@ func (client *Client) GetLinks(ctx context.Context) ([]Link, error) {
 	return GetLinks.call(ctx, client, Empty{})
 }
 
-// SetDrained starts or ends planned maintenance of a switch.
-func (client *Client) SetDrained(ctx context.Context, isDrained bool) error {
-	_, err := SetDrain.call(ctx, client, DrainRequest{IsDrained: isDrained})
-	return err
-}
-
 // WriteCheckpoint makes a lab node write a checkpoint of its tables to its history, and log every
 // later change.
 func (client *Client) WriteCheckpoint(ctx context.Context) error {

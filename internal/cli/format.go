@@ -40,7 +40,7 @@ func writeTable(output io.Writer, rows [][]field) error {
 
 func formatValue(value any) string {
 	switch value {
-	case "", fabric.IPv4(0), fabric.RouterID(0):
+	case "", fabric.IPv4(0), fabric.RouterID(0), fabric.NoRack, fabric.VNI(0):
 		return "-"
 	default:
 		return fmt.Sprint(value)
@@ -96,13 +96,16 @@ func formatMembers(members []node.MemberInfo) string {
 
 func formatEthernetSegment(segment node.EthernetSegmentInfo) []field {
 	var nextHops []string
+	var latest fabric.Sequence
 	for _, member := range segment.Members {
+		latest = max(latest, member.Sequence)
 		if member.IsNextHop {
 			nextHops = append(nextHops, member.Switch.String())
 		}
 	}
 	return []field{
-		{"rack", segment.Rack}, {"esi", segment.ESI}, {"attachments", formatMembers(segment.Members)}, {"next_hops", strings.Join(nextHops, ", ")},
+		{"rack", segment.Rack}, {"esi", segment.ESI}, {"type", formatLocality(segment.IsLocal)}, {"vteps", formatMembers(segment.Members)},
+		{"next_hops", strings.Join(nextHops, ", ")}, {"last_change", formatTime(fabric.Timestamp(latest))},
 	}
 }
 
@@ -148,4 +151,44 @@ func clearStyle(tree *yaml.Node) {
 	for _, child := range tree.Content {
 		clearStyle(child)
 	}
+}
+
+// formatLine returns a function that prints one line.
+func formatLine(format string, arguments ...any) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := fmt.Fprintln(output, fmt.Sprintf(format, arguments...))
+		return err
+	}
+}
+
+func joinValues[Value any](values []Value) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(values), "[]"), " ", ",")
+}
+
+func formatTime(at fabric.Timestamp) string {
+	if at == 0 {
+		return ""
+	}
+	return time.Unix(0, int64(at)).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+func formatLocality(isLocal bool) string {
+	if isLocal {
+		return "local"
+	}
+	return "remote"
+}
+
+func formatBFDSession(session node.BFDSessionInfo) []field {
+	return []field{
+		{"peer", session.Peer}, {"peer_address", session.Address}, {"status", session.State}, {"attachment", session.Attachment}, {"drained", session.IsDrained},
+	}
+}
+
+func formatElection(election node.Election) []field {
+	texts := make([]string, len(election.Candidates))
+	for index, candidate := range election.Candidates {
+		texts[index] = fmt.Sprintf("%v %s %d", candidate.Switch, candidate.Rank, candidate.Weight)
+	}
+	return []field{{"vni", election.VNI}, {"df", election.Forwarder}, {"reason", election.Reason}, {"candidates", strings.Join(texts, ", ")}}
 }

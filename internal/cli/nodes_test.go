@@ -104,9 +104,8 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 	if err := client.WriteCheckpoint(t.Context()); err == nil {
 		t.Error("a node outside a lab served a lab operation")
 	}
-	if err := client.SetDrained(t.Context(), true); err != nil {
-		t.Fatal(err)
-	}
+	waitForOutput(t, "drain 10.0.0.1 --admin switch.sock", exitFailure, "last active link")
+	waitForOutput(t, "drain switch.sock --force --admin switch.sock,reflector.sock", exitSuccess, "is drained")
 	waitForOutput(t, "show links --admin rack.sock", exitSuccess, "standby")
 
 	stopSwitch()
@@ -127,11 +126,11 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 		reflector + "--router-id 127.0.0.1": "--router-id: 127.0.0.1 is not a valid router ID",
 		reflector + "--router-id 10.0.0.1":  "--allow: required",
 		reflector + "--allow 10.0.0.1":      "--allow: invalid prefix",
-		"show routes":                       `unknown command "routes"`,
+		"show ports":                        `unknown command "ports"`,
 		"show status":                       "no lab is running",
 		"show status --admin missing.sock":  "missing.sock",
 		"show mac 02:00":                    "invalid MAC address",
-		"show mac 020000000001 --admin a":   "--vni: expected",
+		"show mac 020000000001 --timeout 0": "--timeout must be positive",
 	} {
 		if exitCode, output := runCommandLine(line); exitCode != exitCouldNotRun || !strings.Contains(output, expected) {
 			t.Errorf("evpn %s: exit code %d and %q, expected %d and %q", line, exitCode, output, exitCouldNotRun, expected)

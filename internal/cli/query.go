@@ -5,110 +5,141 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/lab/runner"
-	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/operator"
 )
 
-const maxConcurrentQueries = 64
+const defaultQueryTimeout = 3 * time.Second
 
 // queryOptions holds the flags that select nodes and the output format.
 type queryOptions struct {
-	socketPath string
-	nodeNames  []string
-	timeout    time.Duration
-	isJSON     bool
+	socketPaths []string
+	nodeNames   []string
+	timeout     time.Duration
+	isJSON      bool
 }
 
-// queryTarget is one node to ask.
-type queryTarget struct {
-	name   string
-	client *admin.Client
+// nodeAnswer is one element of the JSON output of 'evpn show'.
+type nodeAnswer[Result any] = operator.Answer[Result]
+
+func (options *queryOptions) register(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, instead of the running lab; may be repeated")
+	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 }
 
-// nodeAnswer is one element of the JSON output.
-type nodeAnswer[Result any] struct {
-	Node   string `json:"node"`
-	Result Result `json:"result,omitzero"`
-	Error  string `json:"error,omitempty"`
-}
-
-// selectTargets returns the nodes that the flags name, or else the running lab's nodes of
-// defaultRoles. The topology is nil with --admin.
-func (options *queryOptions) selectTargets(defaultRoles ...scenario.Role) ([]queryTarget, *topology.Topology, error) {
+// openFabric returns the nodes behind --admin, or else those of the running lab.
+func (options *queryOptions) openFabric(ctx context.Context) (*operator.Fabric, error) {
 	if options.timeout <= 0 {
-		return nil, nil, fmt.Errorf("--timeout must be positive, got %v", options.timeout)
+		return nil, fmt.Errorf("--timeout must be positive, got %v", options.timeout)
 	}
-	if options.socketPath != "" {
-		return []queryTarget{{options.socketPath, admin.NewClient(options.socketPath)}}, nil, nil
+	if len(options.socketPaths) > 0 {
+		return operator.OpenSockets(ctx, options.socketPaths, options.timeout)
 	}
-	directory, err := runner.OpenCurrent()
+	opened, err := operator.OpenLab(options.timeout)
 	if errors.Is(err, runner.ErrNotRunning) {
-		return nil, nil, fmt.Errorf("%w, or name a node's socket with --admin", err)
-	} else if err != nil {
-		return nil, nil, err
+		err = fmt.Errorf("%w, or name a node's socket with --admin", err)
 	}
-	layout := directory.Topology
+	return opened, err
+}
+
+// fabricAction is the body of a command that works on a fabric.
+type fabricAction func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error
+
+// withFabric completes command with action. A lookup that matches nothing and a refused change exit with exitFailure.
+func (options *queryOptions) withFabric(command *cobra.Command, action fabricAction) *cobra.Command {
+	if command.ValidArgsFunction == nil {
+		command.ValidArgsFunction = cobra.NoFileCompletions
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		nodes, err := options.openFabric(command.Context())
+		if err == nil {
+			err = action(command, nodes, arguments)
+		}
+		if errors.Is(err, operator.ErrNotFound) || errors.Is(err, operator.ErrRefused) {
+			return &exitError{code: exitFailure, err: err}
+		}
+		return err
+	}
+	return command
+}
+
+// completeNodes completes the names of the nodes that have one of roles.
+func (options *queryOptions) completeNodes(roles ...admin.Role) cobra.CompletionFunc {
+	return func(command *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+		if nodes, err := options.openFabric(command.Context()); err == nil {
+			for _, member := range nodes.ListNodes(roles...) {
+				names = append(names, member.Name)
+			}
+		}
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+// selectTargets returns the nodes that --node names, or else those that have one of defaultRoles.
+// A socket that did not answer, or the only one, is always included, so that its error is reported.
+func (options *queryOptions) selectTargets(nodes *operator.Fabric, defaultRoles ...admin.Role) (targets []*operator.Node, err error) {
 	for _, name := range options.nodeNames {
-		if layout.FindName(name) == topology.NoNode {
-			return nil, nil, fmt.Errorf("--node: unknown node %q: expected reflector-0 to reflector-%d, switch-0 to switch-%d or rackhost-0 to rackhost-%d",
-				name, len(layout.Reflectors)-1, len(layout.Switches)-1, len(layout.RackHosts)-1)
+		target, err := nodes.FindNode(name)
+		if err != nil {
+			return nil, fmt.Errorf("--node: %w", err)
 		}
+		targets = append(targets, target)
 	}
-	var targets []queryTarget
-	for _, node := range layout.Nodes {
-		if slices.Contains(options.nodeNames, node.Name) || len(options.nodeNames) == 0 && slices.Contains(defaultRoles, node.Role) {
-			targets = append(targets, queryTarget{node.Name, directory.NewClient(node.ID)})
-		}
+	if len(targets) == 0 {
+		targets = nodes.ListNodes(append(defaultRoles, "")...)
 	}
-	return targets, layout, nil
+	if len(targets) == 0 {
+		targets = nodes.Nodes
+	}
+	return targets, nil
+}
+
+// selectTable returns the nodes that --node names, or else one serving reflector.
+func (options *queryOptions) selectTable(ctx context.Context, nodes *operator.Fabric) ([]*operator.Node, error) {
+	if len(options.nodeNames) > 0 || len(nodes.Nodes) == 1 {
+		return options.selectTargets(nodes)
+	}
+	source, err := nodes.SelectSource(ctx)
+	return []*operator.Node{source}, err
+}
+
+// writeResult prints result as JSON, or else calls writeText.
+func (options *queryOptions) writeResult(command *cobra.Command, result any, writeText func(io.Writer) error) error {
+	if options.isJSON {
+		return writeJSON(command.OutOrStdout(), result)
+	}
+	return writeText(command.OutOrStdout())
+}
+
+func writeJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
 }
 
 // runQuery asks every target, and prints the answers as JSON or else passes those without an error
 // to writeText. The exit code is exitCouldNotRun if no node answers, and exitFailure if only some
 // do or judge returns an error.
 func runQuery[Result any](
-	command *cobra.Command, options *queryOptions, targets []queryTarget,
-	query func(*admin.Client, context.Context) (Result, error),
+	command *cobra.Command, options *queryOptions, nodes *operator.Fabric, targets []*operator.Node, query operator.Query[Result],
 	writeText func([]nodeAnswer[Result]) error,
 	judge func([]nodeAnswer[Result]) error,
 ) error {
-	answers := make([]nodeAnswer[Result], len(targets))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentQueries)
-	for index, target := range targets {
-		group.Go(func() (err error) {
-			ctx, cancel := context.WithTimeout(command.Context(), options.timeout)
-			defer cancel()
-			answers[index].Node = target.name
-			if answers[index].Result, err = query(target.client, ctx); err != nil {
-				answers[index].Error = err.Error()
-				return fmt.Errorf("%s: %w", target.name, err)
-			}
-			return nil
-		})
-	}
-	firstError := group.Wait()
+	answers, firstError := operator.AskNodes(command.Context(), nodes, targets, query)
 	answered := slices.DeleteFunc(slices.Clone(answers), func(answer nodeAnswer[Result]) bool { return answer.Error != "" })
 	if len(answered) == 0 && firstError != nil {
 		return firstError
 	}
-
-	var err error
-	if options.isJSON {
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(answers)
-	} else {
-		err = writeText(answered)
-	}
+	err := options.writeResult(command, answers, func(io.Writer) error { return writeText(answered) })
 	if err != nil {
 		return err
 	}
@@ -125,6 +156,21 @@ func runQuery[Result any](
 		return &exitError{code: exitFailure, err: err}
 	}
 	return nil
+}
+
+// showRows runs query, and fails with errNoRows if no node returns a row.
+func showRows[Row any](
+	command *cobra.Command, options *queryOptions, nodes *operator.Fabric, targets []*operator.Node,
+	query operator.Query[[]Row], format func(Row) []field, errNoRows error,
+) error {
+	return runQuery(command, options, nodes, targets, query, func(answers []nodeAnswer[[]Row]) error {
+		return writeTable(command.OutOrStdout(), groupRows(answers, format, len(nodes.Nodes) > 1))
+	}, func(answers []nodeAnswer[[]Row]) error {
+		if slices.ContainsFunc(answers, func(answer nodeAnswer[[]Row]) bool { return len(answer.Result) > 0 }) {
+			return nil
+		}
+		return errNoRows
+	})
 }
 
 func abbreviateNames(names []string) string {

@@ -76,5 +76,9 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newLabCommand(), newShowCommand())
+	root.AddCommand(
+		newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
+		newDuplicatesCommand(), newVersionCommand(),
+	)
 	return root
 }

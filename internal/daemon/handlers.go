@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"runtime"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 // callOnLoop runs function on the event loop, which owns the state machine.
@@ -39,6 +41,16 @@ func handleCommand[Request any](process *process, operation admin.Operation[Requ
 // handleStatus serves admin.GetStatus. getStatus fills in the fields that depend on the role, and
 // returns the state machine's own status as detail.
 func (process *process) handleStatus(getStatus func(now fabric.Instant) (status admin.Status, detail any)) {
+	process.admin.HandleHealth("/healthz", func() error { return process.driver.Do(func(fabric.Instant) {}) })
+	process.admin.HandleHealth("/readyz", func() error {
+		_, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) {
+			if status, _ := getStatus(now); !status.IsServing {
+				return admin.Empty{}, errors.New("not serving")
+			}
+			return admin.Empty{}, nil
+		})
+		return err
+	})
 	admin.GetStatus.Handle(process.admin, func(context.Context, admin.Empty) (status admin.Status, err error) {
 		var detail any
 		if err := process.driver.Do(func(now fabric.Instant) {
@@ -63,9 +75,11 @@ type router interface {
 	GetPeers(now fabric.Instant) []node.PeerInfo
 	GetEthernetSegments() []node.EthernetSegmentInfo
 	GetAddress(key fabric.Key) (node.AddressInfo, bool)
+	GetTable(vni fabric.VNI) *table.Segment
 }
 
 func (process *process) handleInspection(machine router) {
+	process.handleTableQueries(machine)
 	handleQuery(process, admin.GetPeers, func(now fabric.Instant, _ admin.Empty) []node.PeerInfo { return machine.GetPeers(now) })
 	handleQuery(process, admin.GetEthernetSegments, func(fabric.Instant, admin.Empty) []node.EthernetSegmentInfo {
 		return machine.GetEthernetSegments()

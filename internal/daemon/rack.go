@@ -14,6 +14,7 @@ import (
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/runner"
 	"bilvane.example/evpn/internal/lab/workload"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
 )
 
@@ -50,6 +51,15 @@ func (process *process) handleRackQueries(host *rack.Host) {
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := host.GetStatus(now)
 		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.VMCount}, detail
+	})
+	admin.SelectIngress.Handle(process.admin, func(_ context.Context, request admin.TraceRequest) (fabric.RouterID, error) {
+		var decoded packet.Packet
+		if packet.Decode(request.Datagram, &decoded) != nil || decoded.Kind != packet.KindLinkFrame {
+			return 0, errors.New("datagram: expected a link frame")
+		}
+		return callOnLoop(process, func(fabric.Instant) (fabric.RouterID, error) {
+			return host.SelectSwitch(decoded.Rack, decoded.Frame), nil
+		})
 	})
 	handleQuery(process, admin.GetLinks, func(fabric.Instant, admin.Empty) (links []admin.Link) {
 		for _, link := range host.GetLinks() {

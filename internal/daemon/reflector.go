@@ -62,6 +62,10 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
+	handleQuery(process, admin.ListChanges, func(_ fabric.Instant, key fabric.Key) []node.AddressChange { return machine.GetChanges(key) })
+	handleQuery(process, admin.ListBFDSessions, func(now fabric.Instant, _ admin.Empty) []node.BFDSessionInfo {
+		return listPeerSessions(machine.GetPeers(now))
+	})
 	if process.lab != nil {
 		admin.SnapshotStore.Handle(process.admin, func(_ context.Context, request admin.SnapshotRequest) (admin.Empty, error) {
 			return admin.Empty{}, disk.Snapshot(request.Directory)

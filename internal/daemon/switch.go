@@ -30,10 +30,18 @@ func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger)
 		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
+	process.handleSwitchOperations(machine)
 
 	// The switch is drained while either the operator or a lab's fault asks for it.
 	var isDrainedByOperator, isDrainedByFault bool
 	handleCommand(process, admin.SetDrain, func(now fabric.Instant, request admin.DrainRequest) error {
+		if err := checkDrain(machine, request); err != nil {
+			return err
+		}
+		process.environment.Logger.Info("drain request", "drained", request.IsDrained, "rack", request.Rack)
+		if request.Rack != fabric.NoRack {
+			return machine.SetLinkDrained(request.Rack, request.IsDrained)
+		}
 		isDrainedByOperator = request.IsDrained
 		machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)
 		return nil

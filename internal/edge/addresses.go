@@ -149,6 +149,9 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 		}
 		if s.mergeRecord(now, tenant, record) {
 			s.bridgeRecord(f, record)
+			if !message.IsBulk && tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
+				s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
+			}
 		} else if f.phase == phaseComparing || tenant.CountTombstones() > 0 {
 			f.correctRecord(tenant, record)
 		}

@@ -39,6 +39,9 @@ type batch struct {
 }
 
 func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, isManaged bool) {
+	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; isFrozen && !record.IsWithdrawn() {
+		return
+	}
 	t := s.startTask(l, tenant, record.Key, purposeAdvertise, record.IP)
 	if t == nil {
 		return

@@ -45,6 +45,11 @@ type Status struct {
 	DuplicateCount int               `json:"duplicate_addresses"`
 	Counters       Counters          `json:"counters"`
 	Drops          map[string]uint64 `json:"drops"`
+	FrozenCount    int               `json:"frozen_addresses"`
+	HeldCount      int               `json:"held_packets"`
+	// The latencies run from the time in a record's sequence number to its arrival at this switch.
+	AddressLatency    node.LatencyHistogram `json:"address_latency"`
+	WithdrawalLatency node.LatencyHistogram `json:"withdrawal_latency"`
 }
 
 // GetStatus returns the summary. Its cost does not depend on the size of the table.
@@ -53,6 +58,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated,
 		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: len(s.addresses.segments),
 		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
+		FrozenCount: len(s.frozen), HeldCount: len(s.held), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
 		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0,
 	}
 	for reason, count := range s.drops {

@@ -23,8 +23,9 @@ const (
 // conflict counts how often a VM answered here although another rack had claimed its address. A
 // migration resets it, so it backs off only a MAC that is alive in two racks.
 type conflict struct {
-	count  int
-	lastAt fabric.Instant
+	count     int
+	lastAt    fabric.Instant
+	otherRack fabric.RackID
 }
 
 func (c conflict) isDuplicate() bool { return c.count >= freeReclaimCount }
@@ -42,7 +43,7 @@ func (s *Switch) countConflict(now fabric.Instant, key localKey, rival *fabric.A
 	if rival.Location() == fabric.NoRack || rival.Rack == key.rack || c.count == 0 && len(s.learner.conflicts) >= maxTasks {
 		return
 	}
-	c.count, c.lastAt = c.count+1, now
+	c.count, c.lastAt, c.otherRack = c.count+1, now, rival.Rack
 	if s.learner.conflicts[key] = c; c.count == freeReclaimCount {
 		s.logger.Warn("duplicate address", "vni", key.VNI, "mac", key.MAC, "rack", key.rack, "other_rack", rival.Rack)
 	}

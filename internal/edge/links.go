@@ -24,6 +24,9 @@ type link struct {
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
 	limits       linkLimits
+	isDrained    bool
+	// capture is nil unless an operator is capturing the link.
+	capture *capture
 }
 
 func (l *link) isWorking() bool { return l.attachment.State != fabric.LinkDown }
@@ -92,7 +95,7 @@ func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 	state := fabric.LinkUp
 	if !l.bfd.IsUp() {
 		state = fabric.LinkDown
-	} else if s.isStandby() {
+	} else if l.isDrained || s.isStandby() {
 		state = fabric.LinkStandby
 	}
 	if state != l.attachment.State {
@@ -124,7 +127,11 @@ func (s *Switch) signalLinks(now fabric.Instant) fabric.Instant {
 	var changed []fabric.Attachment
 	for _, l := range s.links {
 		l.bfd.SetAdminDown(!s.hasTable)
-		l.bfd.SetDiagnostic(diagnostic)
+		if l.isDrained && diagnostic == bfd.NoDiagnostic {
+			l.bfd.SetDiagnostic(bfd.AdministrativelyDown)
+		} else {
+			l.bfd.SetDiagnostic(diagnostic)
+		}
 		if s.updateLinkState(now, l); l.isUnsent {
 			changed, l.isUnsent = append(changed, l.attachment), false
 		}
@@ -149,6 +156,9 @@ func (s *Switch) deliver(l *link, vni fabric.VNI, frame []byte) {
 	if !l.isPermitted(vni) {
 		s.drops[node.DropSegmentDenied]++
 		return
+	}
+	if l.capture != nil {
+		s.captureFrame(l, vni, frame)
 	}
 	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkFrame, Rack: l.Rack, VNI: vni, Frame: frame})
 }

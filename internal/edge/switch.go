@@ -56,6 +56,9 @@ type Switch struct {
 	aging      aging
 	held       []heldPacket
 	flood      floodScratch
+	frozen     map[localKey]frozenAddress
+
+	addressLatency, withdrawalLatency node.LatencyHistogram
 
 	// Reused for the packet being handled and the datagram being sent.
 	received packet.Packet

@@ -161,6 +161,9 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 	}
 	r := m.remote
 	s.topology.digest.Replace(rack.id, m.id, m.sequence, record.Sequence)
+	if record.State < m.state && r != s.topology.self {
+		s.withdrawalLatency.AddSample(s.clock.Read(now), record.Sequence)
+	}
 	m.sequence, m.state = record.Sequence, record.State
 	if record.Sequence >= r.endpointSequence {
 		r.endpoint, r.endpointSequence = record.Endpoint, record.Sequence

@@ -24,6 +24,9 @@ type heldPacket struct {
 
 // receiveFrame handles a frame from a rack.
 func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
+	if l.capture != nil {
+		s.captureFrame(l, p.VNI, p.Frame)
+	}
 	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
 	if !packet.IsValidKey(source) {
 		s.drops[node.DropMalformed]++
@@ -45,13 +48,18 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 			s.floodFrame(now, tenant, p)
 		}
 	default:
-		record, _ := tenant.Get(destination)
-		if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, record.Location(), record.Sequence; p.Rack == fabric.NoRack {
-			s.dropUnicast(now, p, node.DropUnknownAddress)
-			return
-		}
-		s.forwardUnicast(now, p, now)
+		s.routeUnicast(now, tenant, p)
 	}
+}
+
+// routeUnicast is the ingress's lookup of the destination rack.
+func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Packet) {
+	record, _ := tenant.Get(packet.GetDestination(p.Frame))
+	if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, record.Location(), record.Sequence; p.Rack == fabric.NoRack {
+		s.dropUnicast(now, p, node.DropUnknownAddress)
+		return
+	}
+	s.forwardUnicast(now, p, now)
 }
 
 // receiveUnicast handles a tunnelled frame. A newer record than the sender's overrides its rack.

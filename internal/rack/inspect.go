@@ -90,3 +90,13 @@ func (host *Host) GetLinks() []LinkStatus {
 	}
 	return links
 }
+
+// SelectSwitch returns the switch to which the LAG of rack id sends frame, or zero if no link is up.
+func (host *Host) SelectSwitch(id fabric.RackID, frame []byte) fabric.RouterID {
+	if rack := host.racksByID[id]; rack != nil {
+		if link := rack.selectLink(frame); link != nil {
+			return link.peer.RouterID
+		}
+	}
+	return 0
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
+)
+
+func newLocateCommand() *cobra.Command {
+	var options queryOptions
+	var vni fabric.VNI
+	var isExhaustive bool
+	command := options.withFabric(&cobra.Command{
+		Use:   "locate ADDRESS",
+		Short: "Find a VM by MAC or IP: its rack, its recent moves, and the nodes that disagree",
+		Long: `Find a VM by MAC or IPv4 address: its rack, its recent moves, and the nodes that disagree.
+
+Exit codes: 0 if it is live and every node that was asked agrees; 1 if it is unknown or withdrawn,
+or a node disagrees or does not answer; 2 if no reflector answers.`,
+		Example: "  evpn locate 10.0.0.1\n  evpn locate 0200.0000.0001 --all --json",
+		Args:    cobra.ExactArgs(1),
+	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		locations, err := nodes.Locate(command.Context(), arguments[0], vni, isExhaustive)
+		if err != nil {
+			return err
+		}
+		err = options.writeResult(command, locations, func(output io.Writer) (err error) {
+			for index := range locations {
+				err = errors.Join(err, writeLocation(output, nodes, &locations[index]))
+			}
+			return err
+		})
+		isLive := slices.ContainsFunc(locations, func(location operator.Location) bool { return !location.IsWithdrawn() })
+		if err == nil && (!isLive || slices.ContainsFunc(locations, func(location operator.Location) bool { return len(location.Disagreements) > 0 })) {
+			return &exitError{code: exitFailure}
+		}
+		return err
+	})
+	options.register(command)
+	addVNIFlag(command, &vni)
+	command.Flags().BoolVar(&isExhaustive, "all", false, fmt.Sprintf("ask every switch that imports the tenant segment, not only %d", operator.SampleSize))
+	return command
+}
+
+func describeLocation(record *fabric.Address) string {
+	if record.IsWithdrawn() {
+		return fmt.Sprintf("withdrawn from rack %d", record.Rack)
+	}
+	return fmt.Sprintf("in rack %d", record.Rack)
+}
+
+func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.Location) error {
+	lines := []string{
+		fmt.Sprintf("%v (IP %s, VNI %d) is %s", location.MAC, formatValue(location.IP), location.VNI, describeLocation(&location.Address)),
+		fmt.Sprintf("  ESI       %v", location.Rack.ESI()),
+		fmt.Sprintf("  sequence  %d (MAC mobility %d)", location.Sequence, location.Mobility),
+	}
+	for _, member := range location.Members {
+		line := "  switch    " + nodes.GetName(member.Switch) + ": " + formatMembers([]node.MemberInfo{member})
+		if member.Switch == location.DesignatedForwarder {
+			line += ", designated forwarder"
+		}
+		lines = append(lines, line)
+	}
+	for _, change := range location.Changes {
+		lines = append(lines, fmt.Sprintf("  change    %s  %s", formatTime(change.AppliedAt), describeLocation(&change.Address)))
+	}
+	for _, answer := range location.Disagreements {
+		text := cmp.Or(answer.Error, answer.Node+" has no record")
+		if answer.Result != nil {
+			text = fmt.Sprintf("%s has it %s, sequence %d", answer.Node, describeLocation(&answer.Result.Address), answer.Result.Sequence)
+		}
+		lines = append(lines, "  DISAGREES "+text)
+	}
+	lines = append(lines, fmt.Sprintf("  %d of %d nodes asked agree; %d hold the tenant segment",
+		location.AskedCount-len(location.Disagreements), location.AskedCount, location.HolderCount))
+	_, err := fmt.Fprintln(output, strings.Join(lines, "\n"))
+	return err
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/operator"
+)
+
+func newDrainCommand(isDrained bool) *cobra.Command {
+	var options queryOptions
+	request := admin.DrainRequest{IsDrained: isDrained}
+	command, outcome := &cobra.Command{
+		Use:     "undrain NODE",
+		Short:   "Return a drained node or link to service",
+		Example: "  evpn undrain switch-0\n  evpn undrain switch-0 --rack 1",
+	}, "is no longer drained"
+	if isDrained {
+		command, outcome = &cobra.Command{
+			Use:   "drain NODE",
+			Short: "Move traffic off a node or a link for maintenance",
+			Long: `Move traffic off a switch, or off its link to one rack. It keeps forwarding what still reaches it,
+so no packet is lost. The command returns once the fabric has followed.
+
+Exit codes: 0 once drained; 1 if that would take a rack's last active link; 2 after any other error.`,
+			Example: "  evpn drain switch-0\n  evpn drain switch-0 --rack 1",
+		}, "is drained"
+		command.Flags().BoolVar(&request.IsForced, "force", false, "drain even a rack's last active link")
+	}
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), options.completeNodes(admin.RoleSwitch)
+	options.register(command)
+	command.Flags().Uint32Var((*uint32)(&request.Rack), "rack", 0, "only the link to this "+rackFlagUsage)
+	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		target, err := nodes.FindNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		subject := target.Name
+		if command.Flags().Changed("rack") {
+			if subject = fmt.Sprintf("The link of %s to rack %d", target.Name, request.Rack); request.Rack == fabric.NoRack {
+				return errors.New("--rack: rack IDs count from 1")
+			}
+		}
+		if err := nodes.Drain(command.Context(), target, request); err != nil {
+			return err
+		}
+		return options.writeResult(command, nodeAnswer[admin.DrainRequest]{Node: target.Name, Result: request}, formatLine("%s %s.", subject, outcome))
+	})
+}
+
+func newDuplicatesCommand() *cobra.Command {
+	var options queryOptions
+	command := options.withFabric(&cobra.Command{
+		Use:   "duplicates",
+		Short: "List, freeze and clear MAC addresses that are alive in two racks",
+		Long: `List the MAC addresses that are alive in two racks, and those that are frozen.
+
+Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2 after any other error.`,
+		Example: "  evpn duplicates\n  evpn duplicates freeze 02:00:00:00:00:01 --rack 3\n  evpn duplicates clear 02:00:00:00:00:01",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
+		if len(nodes.ListNodes(admin.RoleSwitch)) == 0 {
+			return errors.New("--admin names no switch, and only switches detect duplicates")
+		}
+		duplicates, queryErr := nodes.ListDuplicates(command.Context())
+		err := options.writeResult(command, duplicates, func(output io.Writer) error {
+			if len(duplicates) == 0 {
+				return formatLine("No duplicate address.")(output)
+			}
+			var rows [][]field
+			for _, duplicate := range duplicates {
+				rows = append(rows, []field{
+					{"vni", duplicate.VNI}, {"mac", duplicate.MAC}, {"racks", joinValues(duplicate.Racks)}, {"reclaims", duplicate.ReclaimCount},
+					{"frozen_at_rack", duplicate.KeptRack}, {"reported_by", abbreviateNames(duplicate.Switches)},
+				})
+			}
+			return writeTable(output, rows)
+		})
+		if err == nil && (queryErr != nil || len(duplicates) > 0) {
+			return &exitError{code: exitFailure, err: queryErr}
+		}
+		return err
+	})
+	options.register(command)
+
+	var keptRack fabric.RackID
+	freeze := newFreezeCommand(&options, &keptRack, &cobra.Command{
+		Use:     "freeze MAC --rack ID",
+		Short:   "Keep a duplicate in one rack, and stop the other racks from claiming it",
+		Example: "  evpn duplicates freeze 02:00:00:00:00:01 --rack 3",
+	})
+	freeze.Flags().Uint32Var((*uint32)(&keptRack), "rack", 0, "keep the address in this "+rackFlagUsage)
+	cobra.CheckErr(freeze.MarkFlagRequired("rack"))
+	command.AddCommand(freeze, newFreezeCommand(&options, &keptRack, &cobra.Command{
+		Use:     "clear MAC",
+		Short:   "Unfreeze a duplicate, and restart its detection",
+		Example: "  evpn duplicates clear 02:00:00:00:00:01",
+	}))
+	return command
+}
+
+func newFreezeCommand(options *queryOptions, keptRack *fabric.RackID, command *cobra.Command) *cobra.Command {
+	var key fabric.Key
+	command.Args = cobra.ExactArgs(1)
+	addVNIFlag(command, &key.VNI)
+	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) (err error) {
+		if key.MAC, err = fabric.ParseMAC(arguments[0]); err != nil {
+			return err
+		}
+		outcome := "cleared"
+		if command.Flags().Changed("rack") {
+			if outcome = fmt.Sprint("frozen at rack ", *keptRack); *keptRack == fabric.NoRack {
+				return errors.New("--rack: rack IDs count from 1")
+			}
+		}
+		duplicate, err := nodes.FreezeDuplicate(command.Context(), key, *keptRack)
+		if err != nil {
+			return err
+		}
+		return options.writeResult(command, duplicate, formatLine("%v (VNI %d) is %s.", duplicate.MAC, duplicate.VNI, outcome))
+	})
+}

@@ -1,0 +1,226 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
+)
+
+// The EVPN route types of RFC 7432 that a node stores.
+const (
+	routeTypeAutoDiscovery   = 1
+	routeTypeMACIP           = 2
+	routeTypeEthernetSegment = 4
+)
+
+// macEntry is an address with the attachments that carry its traffic.
+type macEntry struct {
+	fabric.Address
+	IsLocal bool              `json:"local"`
+	VTEPs   []fabric.RouterID `json:"vteps"`
+}
+
+// routeEntry is a record in the notation of FRR's "show bgp l2vpn evpn route".
+type routeEntry struct {
+	Type     int               `json:"type"`
+	Network  string            `json:"network"`
+	VNI      fabric.VNI        `json:"vni,omitempty"`
+	NextHops []fabric.RouterID `json:"next_hops"`
+	ESI      string            `json:"esi"`
+	Sequence fabric.Sequence   `json:"sequence"`
+}
+
+func addAddressFlags(command *cobra.Command, filter *admin.AddressFilter) {
+	addVNIFlag(command, &filter.VNI)
+	command.Flags().Uint32Var((*uint32)(&filter.Rack), "rack", 0, "only this "+rackFlagUsage)
+	command.Flags().IntVar(&filter.Limit, "limit", 1000, "list at most `N` addresses per node")
+}
+
+// listMACEntries also returns the node's racks, and reports on stderr if filter.Limit may have cut the list.
+func listMACEntries(
+	ctx context.Context, command *cobra.Command, client *admin.Client, filter admin.AddressFilter,
+) (entries []macEntry, segments []node.EthernetSegmentInfo, err error) {
+	if segments, err = client.GetEthernetSegments(ctx); err != nil {
+		return nil, nil, err
+	}
+	records, err := admin.ListAddresses.Bind(filter)(client, ctx)
+	if err == nil && len(records) == filter.Limit {
+		command.PrintErrf("evpn: stopped at --limit %d\n", filter.Limit)
+	}
+	byRack := map[fabric.RackID]macEntry{}
+	for _, segment := range segments {
+		byRack[segment.Rack] = macEntry{IsLocal: segment.IsLocal, VTEPs: listVTEPs(segment.Members)}
+	}
+	for _, record := range records {
+		if entry := byRack[record.Rack]; !record.IsWithdrawn() {
+			entry.Address = record
+			entries = append(entries, entry)
+		}
+	}
+	return entries, segments, err
+}
+
+func listVTEPs(members []node.MemberInfo) (vteps []fabric.RouterID) {
+	for _, member := range members {
+		if member.State != fabric.LinkDown.String() && member.IsReachable {
+			vteps = append(vteps, member.Switch)
+		}
+	}
+	return vteps
+}
+
+func newShowMACCommand(options *queryOptions) *cobra.Command {
+	var filter admin.AddressFilter
+	command := options.withFabric(&cobra.Command{
+		Use:     "mac [ADDRESS]",
+		Short:   "Show a node's MAC table, or where each node has one address",
+		Example: "  evpn show mac --vni 1 --node switch-0\n  evpn show mac 02:00:00:00:00:01\n  evpn show mac 0200.0000.000a --vni 100 --admin switch.sock",
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) (err error) {
+			if len(arguments) > 0 {
+				filter.MAC, err = fabric.ParseMAC(arguments[0])
+			}
+			return err
+		}),
+	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		if len(arguments) > 0 {
+			return showAddress(command, options, nodes, fabric.Key{VNI: filter.VNI, MAC: filter.MAC})
+		}
+		targets, err := options.selectTable(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]macEntry, error) {
+			entries, _, err := listMACEntries(ctx, command, client, filter)
+			return entries, err
+		}, formatMACEntry, errors.New("no address matches"))
+	})
+	addAddressFlags(command, &filter)
+	return command
+}
+
+func showAddress(command *cobra.Command, options *queryOptions, nodes *operator.Fabric, key fabric.Key) error {
+	targets, err := options.selectTargets(nodes, admin.RoleReflector, admin.RoleSwitch)
+	if err != nil {
+		return err
+	}
+	if key.VNI == 0 {
+		record, err := nodes.FindAddress(command.Context(), key.MAC.String())
+		if err != nil {
+			return err
+		}
+		key = record.Key
+	}
+	return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.AddressInfo, error) {
+		info, err := client.GetAddress(ctx, key)
+		if info == nil {
+			return nil, err
+		}
+		return []node.AddressInfo{*info}, err
+	}, formatAddress, fmt.Errorf("no node has %v in tenant segment %d", key.MAC, key.VNI))
+}
+
+func newShowVNICommand(options *queryOptions) *cobra.Command {
+	var filter admin.TenantSegmentFilter
+	command := options.withFabric(&cobra.Command{
+		Use:     "vni",
+		Short:   "Show tenant segments: all of them, or those that a switch imports",
+		Example: "  evpn show vni\n  evpn show vni --node switch-0",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
+		targets, err := options.selectTable(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		return showRows(command, options, nodes, targets, admin.ListTenantSegments.Bind(filter), formatTenantSegment, errors.New("no tenant segment matches"))
+	})
+	addVNIFlag(command, &filter.VNI)
+	return command
+}
+
+func newShowRoutesCommand(options *queryOptions) *cobra.Command {
+	var filter admin.AddressFilter
+	var routeTypes []int
+	command := options.withFabric(&cobra.Command{
+		Use:     "routes",
+		Short:   "Show EVPN routes of types 1, 2 and 4",
+		Example: "  evpn show routes --rack 1\n  evpn show routes --vni 3 --node switch-0\n  evpn show routes --type 1,4",
+		Args:    cobra.NoArgs,
+	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
+		for _, routeType := range routeTypes {
+			if routeType != routeTypeAutoDiscovery && routeType != routeTypeMACIP && routeType != routeTypeEthernetSegment {
+				return fmt.Errorf("--type: %d is not stored: expected 1, 2 or 4", routeType)
+			}
+		}
+		targets, err := options.selectTable(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) (routes []routeEntry, err error) {
+			var entries []macEntry
+			var segments []node.EthernetSegmentInfo
+			if slices.Contains(routeTypes, routeTypeMACIP) {
+				entries, segments, err = listMACEntries(ctx, command, client, filter)
+			} else {
+				segments, err = client.GetEthernetSegments(ctx)
+			}
+			segments = slices.DeleteFunc(segments, func(segment node.EthernetSegmentInfo) bool {
+				return filter.VNI != 0 || filter.Rack != fabric.NoRack && segment.Rack != filter.Rack
+			})
+			return slices.DeleteFunc(listRoutes(entries, segments), func(route routeEntry) bool { return !slices.Contains(routeTypes, route.Type) }), err
+		}, formatRoute, errors.New("no route matches"))
+	})
+	addAddressFlags(command, &filter)
+	command.Flags().IntSliceVar(&routeTypes, "type", []int{routeTypeAutoDiscovery, routeTypeMACIP, routeTypeEthernetSegment}, "route `types` to list")
+	return command
+}
+
+func listRoutes(entries []macEntry, segments []node.EthernetSegmentInfo) (routes []routeEntry) {
+	for _, segment := range segments {
+		for _, member := range segment.Members {
+			if member.State == fabric.LinkDown.String() {
+				continue
+			}
+			route := routeEntry{NextHops: []fabric.RouterID{member.Switch}, ESI: segment.ESI, Sequence: member.Sequence}
+			route.Type, route.Network = routeTypeAutoDiscovery, fmt.Sprintf("[1]:[4294967295]:[%s]:[32]:[%v]", segment.ESI, member.Switch)
+			routes = append(routes, route)
+			route.Type, route.Network = routeTypeEthernetSegment, fmt.Sprintf("[4]:[%s]:[32]:[%v]", segment.ESI, member.Switch)
+			routes = append(routes, route)
+		}
+	}
+	for _, entry := range entries {
+		network := fmt.Sprintf("[2]:[0]:[48]:[%v]", entry.MAC)
+		if entry.IP != 0 {
+			network += fmt.Sprintf(":[32]:[%v]", entry.IP)
+		}
+		routes = append(routes, routeEntry{
+			Type: routeTypeMACIP, Network: network, VNI: entry.VNI, NextHops: entry.VTEPs, ESI: entry.Rack.ESI().String(), Sequence: entry.Sequence,
+		})
+	}
+	return routes
+}
+
+func formatMACEntry(entry macEntry) []field {
+	return []field{
+		{"vni", entry.VNI}, {"mac", entry.MAC}, {"ip", entry.IP}, {"type", formatLocality(entry.IsLocal)},
+		{"rack", entry.Rack}, {"es", entry.Rack.ESI()}, {"vteps", joinValues(entry.VTEPs)}, {"seq", entry.Mobility},
+	}
+}
+
+func formatRoute(route routeEntry) []field {
+	return []field{{"network", route.Network}, {"vni", route.VNI}, {"next_hop", joinValues(route.NextHops)}, {"esi", route.ESI}, {"sequence", route.Sequence}}
+}
+
+func formatTenantSegment(segment admin.TenantSegment) []field {
+	return []field{
+		{"vni", segment.VNI}, {"type", "L2"}, {"macs", segment.MACCount}, {"arps", segment.IPCount},
+		{"racks", segment.RackCount}, {"withdrawn", segment.TombstoneCount},
+	}
+}

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/operator"
+)
+
+func newTraceCommand() *cobra.Command {
+	var options queryOptions
+	var flow operator.Flow
+	var ingressName string
+	command := options.withFabric(&cobra.Command{
+		Use:   "trace SOURCE [DESTINATION]",
+		Short: "Follow a unicast or a broadcast through the switches' live tables",
+		Long: `Follow a UDP datagram between two VMs, given by MAC or IPv4 address, through the forwarding code
+and the live tables of each switch. Without DESTINATION it is a broadcast. No frame is sent.
+
+Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if no reflector answers.`,
+		Example: "  evpn trace 10.0.0.1 10.0.0.7 --source-port 40000\n  evpn trace 10.0.0.1",
+		Args:    cobra.RangeArgs(1, 2),
+	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) (err error) {
+		if flow.Source = arguments[0]; len(arguments) > 1 {
+			flow.Destination = arguments[1]
+		}
+		if ingressName != "" {
+			if flow.Ingress, err = nodes.FindNode(ingressName); err != nil {
+				return fmt.Errorf("--ingress: %w", err)
+			}
+		}
+		trace, err := nodes.TraceFlow(command.Context(), flow)
+		if err != nil {
+			return err
+		}
+		err = options.writeResult(command, trace, func(output io.Writer) error { return writeTrace(output, nodes, trace) })
+		if err == nil && !trace.IsComplete {
+			return &exitError{code: exitFailure}
+		}
+		return err
+	})
+	options.register(command)
+	addVNIFlag(command, &flow.VNI)
+	command.Flags().Uint16Var(&flow.SourcePort, "source-port", 49152, "UDP source `port`, which selects among equal paths")
+	command.Flags().Uint16Var(&flow.DestinationPort, "destination-port", 7, "UDP destination `port`")
+	command.Flags().StringVar(&ingressName, "ingress", "", "start at this `switch` instead of the one that the source rack selects")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("ingress", options.completeNodes(admin.RoleSwitch)))
+	return command
+}
+
+func explainDrop(reason string) string {
+	switch reason {
+	case "unknown_address":
+		return "the destination is not in the table, and unknown unicast is not flooded"
+	case "split_horizon":
+		return "the destination is in the source rack, which switches the frame itself"
+	case "no_next_hop":
+		return "no attachment of the destination rack is usable"
+	case "already_redirected":
+		return "the link is down, and a packet is redirected only once"
+	case "no_table":
+		return "the switch has not synchronized with a reflector yet"
+	case "no_forwarder":
+		return "a destination rack has no usable attachment"
+	case "segment_denied":
+		return "the tenant segment is not in the link's segments"
+	case "unknown_source":
+		return "the switch does not know the sender of the tunnel packet"
+	}
+	return "see the drop reasons in docs/operations.md"
+}
+
+func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace) error {
+	lines := []string{fmt.Sprintf("%v in rack %d -> %v, VNI %d", trace.Source.MAC, trace.Source.Rack, trace.Destination, trace.Source.VNI)}
+	if len(trace.Hops) == 0 {
+		lines = append(lines, fmt.Sprintf("DROP: rack %d has no link that is up", trace.Source.Rack))
+	}
+	for _, hop := range trace.Hops {
+		addLine := func(format string, arguments ...any) {
+			lines = append(lines, fmt.Sprintf("%d  %-12s ", hop.Depth, hop.Switch)+fmt.Sprintf(format, arguments...))
+		}
+		if len(hop.Delivered) > 0 {
+			addLine("delivers into rack %s", joinValues(hop.Delivered))
+		}
+		for _, traced := range hop.Tunneled {
+			addLine("tunnels to %s for rack %s", nodes.GetName(traced.To), joinValues(traced.Racks))
+		}
+		for _, reason := range hop.Drops {
+			addLine("DROP %s: %s", reason, explainDrop(reason))
+		}
+		if hop.IsHeld {
+			addLine("HOLD: no reflector hears the rack's switches, so the packet waits for an echo")
+		}
+		if hop.Error != "" {
+			addLine("ERROR %s", hop.Error)
+		}
+	}
+	_, err := fmt.Fprintf(output, "%s\nracks reached: %d\n", strings.Join(lines, "\n"), trace.DeliveryCount)
+	return err
+}
+
+func newCaptureCommand() *cobra.Command {
+	var options queryOptions
+	var rack fabric.RackID
+	var vni fabric.VNI
+	var path string
+	var maxFrames int
+	var duration time.Duration
+	command := options.withFabric(&cobra.Command{
+		Use:   "capture SWITCH --rack ID --output FILE",
+		Short: "Capture the frames of a switch's link to a rack as pcap",
+		Long: `Capture the Ethernet frames of a switch's link to a rack, in both directions, as pcap.
+It runs until --count, --duration or Ctrl-C. The summary goes to stderr if FILE is "-".`,
+		Example:           "  evpn capture switch-0 --rack 1 --output link.pcap --duration 10s\n  evpn capture switch-0 --rack 1 --output - | tshark -r -",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: options.completeNodes(admin.RoleSwitch),
+	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		target, err := nodes.FindNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		if maxFrames < 0 || duration < 0 {
+			return fmt.Errorf("--count (%d) and --duration (%v) must not be negative", maxFrames, duration)
+		}
+		ctx := command.Context()
+		if duration > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, duration)
+			defer cancel()
+		}
+		var file *os.File
+		summary, err := nodes.CaptureLink(ctx, target, rack, vni, maxFrames, func() (output io.Writer, err error) {
+			if path == "-" {
+				output = command.OutOrStdout()
+				command.SetOut(command.ErrOrStderr())
+				return output, nil
+			}
+			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+			return file, err
+		})
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
+		if err != nil {
+			return err
+		}
+		return options.writeResult(command, summary, formatLine("%d frames captured, %d missed", summary.FrameCount, summary.DropCount))
+	})
+	options.register(command)
+	addVNIFlag(command, &vni)
+	command.Flags().Uint32Var((*uint32)(&rack), "rack", 0, rackFlagUsage)
+	command.Flags().StringVarP(&path, "output", "w", "", "pcap `FILE`, or - for stdout")
+	command.Flags().IntVarP(&maxFrames, "count", "c", 0, "stop after `N` frames")
+	command.Flags().DurationVar(&duration, "duration", 0, "stop after this long")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("rack"), command.MarkFlagRequired("output")))
+	return command
+}

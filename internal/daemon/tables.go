@@ -1,0 +1,97 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
+)
+
+// scanBudget is the number of records after which a scan returns to the event loop, so that it
+// delays BFD and forwarding by at most that many records and one tenant segment.
+const scanBudget = 32 << 10
+
+// scanTables calls visit on the event loop for tenant segment vni, or for each one if vni is zero,
+// until visit returns false.
+func (process *process) scanTables(ctx context.Context, machine router, vni fabric.VNI, visit func(*table.Segment) bool) (err error) {
+	remaining := []fabric.VNI{vni}
+	if vni == 0 {
+		remaining = nil
+		err = process.driver.Do(func(fabric.Instant) {
+			machine.VisitSegments(func(vni fabric.VNI, _ node.SegmentState) { remaining = append(remaining, vni) })
+		})
+	}
+	for err == nil && len(remaining) > 0 {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		err = process.driver.Do(func(fabric.Instant) {
+			for budget := scanBudget; budget > 0 && len(remaining) > 0; budget-- {
+				segment := machine.GetTable(remaining[0])
+				if remaining = remaining[1:]; segment == nil {
+					continue
+				}
+				if budget -= segment.CountLive() + segment.CountTombstones(); !visit(segment) {
+					remaining = nil
+				}
+			}
+		})
+	}
+	return err
+}
+
+func (process *process) handleTableQueries(machine router) {
+	admin.ListAddresses.Handle(process.admin, func(ctx context.Context, filter admin.AddressFilter) (records []fabric.Address, err error) {
+		if filter.Limit < 1 || filter.Limit > admin.MaxListedAddresses {
+			return nil, fmt.Errorf("limit is %d: expected 1 to %d", filter.Limit, admin.MaxListedAddresses)
+		}
+		collect := func(record *fabric.Address) (isFull bool) {
+			if (filter.IP == 0 || record.IP == filter.IP) && (filter.Rack == fabric.NoRack || record.Location() == filter.Rack) {
+				records = append(records, *record)
+			}
+			return len(records) == filter.Limit
+		}
+		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
+			if filter.MAC == 0 {
+				return !segment.ContainsFunc(collect)
+			}
+			record, isKnown := segment.Get(filter.MAC)
+			return !isKnown || !collect(&record)
+		})
+		slices.SortFunc(records, func(left, right fabric.Address) int { return left.Compare(right.Key) })
+		return records, err
+	})
+	admin.ListTenantSegments.Handle(process.admin, func(ctx context.Context, filter admin.TenantSegmentFilter) (summaries []admin.TenantSegment, err error) {
+		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
+			summary := admin.TenantSegment{VNI: segment.VNI(), MACCount: segment.CountLive(), TombstoneCount: segment.CountTombstones()}
+			racks := map[fabric.RackID]bool{}
+			segment.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { racks[rack] = true })
+			segment.VisitBindings(func(fabric.MAC, fabric.IPv4) { summary.IPCount++ })
+			if summary.RackCount = len(racks); filter.VNI != 0 {
+				summary.Racks = slices.Sorted(maps.Keys(racks))
+			}
+			summaries = append(summaries, summary)
+			return true
+		})
+		return summaries, err
+	})
+}
+
+// listPeerSessions returns the BFD session of each BGP peer that has one.
+func listPeerSessions(peers []node.PeerInfo) (sessions []node.BFDSessionInfo) {
+	for _, peer := range peers {
+		session := node.BFDSessionInfo{Peer: peer.RouterID.String(), Address: peer.Address, State: peer.BFD}
+		if peer.BFD == "" {
+			session.State = "down"
+		}
+		if peer.Role != "standard" {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}

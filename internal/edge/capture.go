@@ -1,0 +1,61 @@
+package edge
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	maxCapturedFrames = 2048
+	// captureLease is how long a capture outlives its last read.
+	captureLease = 2 * time.Second
+)
+
+// capture buffers the frames of one link for one reader.
+type capture struct {
+	node.Capture
+	readerID  uint64
+	vni       fabric.VNI
+	expiresAt fabric.Instant
+	// readClock is needed because Switch.deliver is not given the time.
+	readClock func() fabric.Instant
+}
+
+// ReadCapture starts or renews the capture of readerID on the link to rack, and returns the frames
+// since the previous call. A vni of zero captures every tenant segment.
+func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
+	l, err := s.getLink(rack)
+	if err != nil {
+		return node.Capture{}, err
+	}
+	var frames node.Capture
+	if previous := l.capture; previous != nil && previous.readerID == readerID {
+		frames = previous.Capture
+	} else if previous != nil && readClock() < previous.expiresAt {
+		return frames, fmt.Errorf("the link to rack %d has another capture, which ends %v after its last read", rack, captureLease)
+	}
+	l.capture = &capture{readerID: readerID, vni: vni, expiresAt: readClock().Add(captureLease), readClock: readClock}
+	return frames, nil
+}
+
+// captureFrame requires that l.capture is not nil.
+func (s *Switch) captureFrame(l *link, vni fabric.VNI, frame []byte) {
+	switch c, now := l.capture, l.capture.readClock(); {
+	case isTracing(s.network) || c.vni != 0 && c.vni != vni:
+	case now >= c.expiresAt:
+		l.capture = nil
+	case len(c.Frames) == maxCapturedFrames:
+		c.DropCount++
+	default:
+		c.Frames = append(c.Frames, node.CapturedFrame{At: s.clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
+	}
+}
+
+func isTracing(network node.Network) bool {
+	_, isTrace := network.(*traceNetwork)
+	return isTrace
+}

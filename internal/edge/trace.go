@@ -1,0 +1,103 @@
+package edge
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// traceNetwork records the frames that the forwarding code sends, instead of sending them. Echo
+// requests do leave, because the switch now awaits their replies.
+type traceNetwork struct {
+	node.Network
+	edge *Switch
+	step node.TraceStep
+}
+
+func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
+	var p packet.Packet
+	switch err := packet.Decode(payload, &p); {
+	case err != nil || !p.Kind.HasFrame():
+		network.Network.Send(channel, to, payload)
+	case p.Kind == packet.KindLinkFrame:
+		network.step.Delivered = append(network.step.Delivered, p.Rack)
+	default:
+		traced := node.TracedCopy{Racks: p.Racks, Datagram: slices.Clone(payload)}
+		if p.Kind == packet.KindUnicast {
+			traced.Racks = []fabric.RackID{p.Rack}
+		}
+		for _, r := range network.edge.topology.remoteList {
+			if r.endpoint == to {
+				traced.To = r.id
+			}
+		}
+		network.step.Tunneled = append(network.step.Tunneled, traced)
+		if p.EchoToken != 0 {
+			network.Network.Send(channel, to, packet.Append(nil, &packet.Packet{Kind: packet.KindEchoRequest, Sender: p.Sender, EchoToken: p.EchoToken}))
+		}
+	}
+}
+
+// Trace runs the forwarding code on datagram, a link frame or a tunnel packet, and returns its
+// decisions. No frame is sent, no address is learned and no counter changes. Rate limits do not apply.
+func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, error) {
+	var p packet.Packet
+	if err := packet.Decode(datagram, &p); err != nil {
+		return node.TraceStep{}, fmt.Errorf("datagram: %w", err)
+	}
+	recorder := &traceNetwork{Network: s.network, edge: s}
+	observer, counters, drops, heldCount := s.observer, s.counters, s.drops, len(s.held)
+	s.network, s.observer = recorder, node.NopObserver{}
+	err := s.forwardTraced(now, &p)
+
+	step := recorder.step
+	for reason := range drops {
+		if s.drops[reason] != drops[reason] {
+			step.Drops = append(step.Drops, node.DropReason(reason).String())
+		}
+	}
+	if s.counters.BroadcastsLost != counters.BroadcastsLost {
+		step.Drops = append(step.Drops, "no_forwarder")
+	}
+	step.IsHeld = len(s.held) > heldCount
+	s.network, s.observer, s.counters, s.drops, s.held = recorder.Network, observer, counters, drops, s.held[:heldCount]
+	return step, err
+}
+
+func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
+	switch p.Kind {
+	case packet.KindUnicast, packet.KindBroadcast:
+		var from fabric.Endpoint
+		if sender := s.topology.remotes[p.Sender]; sender != nil {
+			from = sender.endpoint
+		}
+		p.EchoToken = 0
+		s.receiveFromTunnel(now, from, p)
+		return nil
+	case packet.KindLinkFrame:
+	default:
+		return errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
+	}
+	l, err := s.getLink(p.Rack)
+	if err != nil {
+		return err
+	}
+	p.Ingress, p.SourceRack = s.config.RouterID, p.Rack
+	switch tenant := s.addresses.segments[p.VNI]; {
+	case !s.hasTable:
+		s.drops[node.DropNoTable]++
+	case !l.isPermitted(p.VNI):
+		s.drops[node.DropSegmentDenied]++
+	case tenant == nil:
+		s.drops[node.DropUnknownAddress]++
+	case packet.GetDestination(p.Frame).IsMulticast():
+		s.floodFrame(now, tenant, p)
+	default:
+		s.routeUnicast(now, tenant, p)
+	}
+	return nil
+}

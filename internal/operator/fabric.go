@@ -1,0 +1,207 @@
+// Package operator answers questions about a whole fabric, and changes it, through the admin APIs of
+// as few nodes as possible.
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/scenario"
+)
+
+const maxConcurrentQueries = 64
+
+// ErrNotFound is in the error of a lookup that ran and matched nothing.
+var ErrNotFound = errors.New("not found")
+
+// Node is one process of a fabric.
+type Node struct {
+	Name string `json:"name"`
+	// Role is empty for a socket that did not answer OpenSockets.
+	Role     admin.Role      `json:"role"`
+	RouterID fabric.RouterID `json:"router_id"`
+	// Site is zero outside a lab.
+	Site   fabric.SiteID `json:"site"`
+	Client *admin.Client `json:"-"`
+}
+
+// Fabric is the set of nodes that the operator can reach. It is immutable.
+type Fabric struct {
+	Nodes []*Node
+	// Lab is nil unless the nodes are those of a lab.
+	Lab *runner.Directory
+	// Timeout limits each request to a node.
+	Timeout time.Duration
+}
+
+// OpenLab returns the nodes of the running lab, without asking any.
+func OpenLab(timeout time.Duration) (*Fabric, error) {
+	directory, err := runner.OpenCurrent()
+	if err != nil {
+		return nil, err
+	}
+	roles := map[scenario.Role]admin.Role{
+		scenario.RoleReflector: admin.RoleReflector, scenario.RoleSwitch: admin.RoleSwitch, scenario.RoleRack: admin.RoleRack,
+	}
+	opened := &Fabric{Lab: directory, Timeout: timeout}
+	for _, member := range directory.Topology.Nodes {
+		opened.Nodes = append(opened.Nodes, &Node{
+			Name: member.Name, Role: roles[member.Role], RouterID: member.RouterID, Site: member.Site, Client: directory.NewClient(member.ID),
+		})
+	}
+	return opened, nil
+}
+
+// OpenSockets asks the node at each of paths for its identity. It fails if none answers.
+func OpenSockets(ctx context.Context, paths []string, timeout time.Duration) (*Fabric, error) {
+	opened := &Fabric{Timeout: timeout}
+	for _, path := range paths {
+		opened.Nodes = append(opened.Nodes, &Node{Name: path, Client: admin.NewClient(path)})
+	}
+	answers, err := AskNodes(ctx, opened, opened.Nodes, func(client *admin.Client, ctx context.Context) (Node, error) {
+		var identity Node
+		status, err := client.GetStatus(ctx)
+		if err == nil {
+			err = json.Unmarshal(status.Detail, &identity)
+		}
+		identity.Role = status.Role
+		return identity, err
+	})
+	for index, answer := range answers {
+		opened.Nodes[index].Role, opened.Nodes[index].RouterID = answer.Result.Role, answer.Result.RouterID
+		if answer.Error == "" {
+			err = nil
+		}
+	}
+	return opened, err
+}
+
+// ListNodes returns the nodes that have one of roles.
+func (f *Fabric) ListNodes(roles ...admin.Role) []*Node {
+	return slices.DeleteFunc(slices.Clone(f.Nodes), func(member *Node) bool { return !slices.Contains(roles, member.Role) })
+}
+
+// FindNode returns the node with the name or the router ID in text.
+func (f *Fabric) FindNode(text string) (*Node, error) {
+	for _, member := range f.Nodes {
+		if member.Name == text || member.RouterID != 0 && member.RouterID.String() == text {
+			return member, nil
+		}
+	}
+	return nil, fmt.Errorf("unknown node %q: expected a router ID or a name from 'evpn show status', such as %s", text, f.Nodes[0].Name)
+}
+
+// FindRouter returns the switch or reflector with id, or nil.
+func (f *Fabric) FindRouter(id fabric.RouterID) *Node {
+	if index := slices.IndexFunc(f.Nodes, func(member *Node) bool { return member.RouterID == id }); index >= 0 && id != 0 {
+		return f.Nodes[index]
+	}
+	return nil
+}
+
+// GetName returns the lab's name of router id, or else id as text.
+func (f *Fabric) GetName(id fabric.RouterID) string {
+	if member := f.FindRouter(id); member != nil && f.Lab != nil {
+		return member.Name
+	}
+	return id.String()
+}
+
+// Query is one request to a node.
+type Query[Result any] = func(*admin.Client, context.Context) (Result, error)
+
+// Answer is one node's result or error.
+type Answer[Result any] struct {
+	Node   string `json:"node"`
+	Result Result `json:"result,omitzero"`
+	Error  string `json:"error,omitempty"`
+}
+
+// AskNode runs query on target within the fabric's timeout.
+func AskNode[Result any](ctx context.Context, f *Fabric, target *Node, query Query[Result]) (Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	result, err := query(target.Client, ctx)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", target.Name, err)
+	}
+	return result, err
+}
+
+// AskNodes returns one answer per target, in order, and the first error.
+func AskNodes[Result any](ctx context.Context, f *Fabric, targets []*Node, query Query[Result]) ([]Answer[Result], error) {
+	answers := make([]Answer[Result], len(targets))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentQueries)
+	for index, target := range targets {
+		group.Go(func() (err error) {
+			answers[index].Node = target.Name
+			if answers[index].Result, err = AskNode(ctx, f, target, query); err != nil {
+				answers[index].Error = err.Error()
+			}
+			return err
+		})
+	}
+	return answers, group.Wait()
+}
+
+// SelectSource returns the serving reflector that answers first, so a paused one costs no timeout.
+// A fabric that lists no reflector uses its switches, whose tables may be partial.
+func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
+	candidates := f.ListNodes(admin.RoleReflector)
+	if len(candidates) == 0 {
+		candidates = f.ListNodes(admin.RoleSwitch)
+	}
+	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan *Node, len(candidates))
+	for _, candidate := range candidates {
+		go func() {
+			if status, err := AskNode(ctx, f, candidate, (*admin.Client).GetStatus); err != nil || !status.IsServing {
+				candidate = nil
+			}
+			results <- candidate
+		}()
+	}
+	for range candidates {
+		if source := <-results; source != nil {
+			return source, nil
+		}
+	}
+	return nil, errors.New("no reflector is serving; see 'evpn show status'")
+}
+
+// ListRackSwitches returns the nodes that source knows as attached to any of racks, those
+// of earlier racks first.
+func (f *Fabric) ListRackSwitches(ctx context.Context, source *Node, racks ...fabric.RackID) ([]*Node, error) {
+	segments, err := AskNode(ctx, f, source, (*admin.Client).GetEthernetSegments)
+	indexes, unlisted := map[fabric.RackID]int{}, map[fabric.RouterID]*Node{}
+	for index, segment := range segments {
+		indexes[segment.Rack] = index
+	}
+	for _, member := range f.Nodes {
+		unlisted[member.RouterID] = member
+	}
+	var switches []*Node
+	for _, rack := range racks {
+		if index, isKnown := indexes[rack]; isKnown {
+			for _, member := range segments[index].Members {
+				if found := unlisted[member.Switch]; found != nil {
+					switches = append(switches, found)
+					delete(unlisted, member.Switch)
+				}
+			}
+		}
+	}
+	return switches, err
+}

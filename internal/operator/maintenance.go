@@ -1,0 +1,121 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// propagationTime is the promised limit for an attachment change to reach every switch.
+const propagationTime = 500 * time.Millisecond
+
+// ErrRefused is in the error of a change that would harm the fabric.
+var ErrRefused = errors.New("refused")
+
+// Drain applies request to the switch target, and returns once a reflector has the new state and the
+// other switches have had propagationTime to follow.
+func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest) error {
+	if target.Role != admin.RoleSwitch {
+		return fmt.Errorf("%s is not a switch", target.Name)
+	}
+	if _, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request)); err != nil {
+		if _, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage); isLastLink {
+			return fmt.Errorf("%w: %s has the last active link%s; --force drains it anyway", ErrRefused, target.Name, racks)
+		}
+		return err
+	}
+	if !request.IsDrained {
+		return sleepFor(ctx, propagationTime)
+	}
+	source, err := f.SelectSource(ctx)
+	for deadline := time.Now().Add(f.Timeout); err == nil; {
+		var segments []node.EthernetSegmentInfo
+		if segments, err = AskNode(ctx, f, source, (*admin.Client).GetEthernetSegments); err != nil {
+			break
+		}
+		if !slices.ContainsFunc(segments, func(segment node.EthernetSegmentInfo) bool {
+			return segment.Rack == cmp.Or(request.Rack, segment.Rack) && slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool {
+				return member.Switch == target.RouterID && member.State == fabric.LinkUp.String()
+			})
+		}) {
+			return sleepFor(ctx, propagationTime)
+		}
+		if err = sleepFor(ctx, 2*pollInterval); time.Now().After(deadline) {
+			err = fmt.Errorf("%s still has the link up after %v", source.Name, f.Timeout)
+		}
+	}
+	return fmt.Errorf("%s is drained, but other switches may still use it: %w", target.Name, err)
+}
+
+// Duplicate is an address that is alive in several racks.
+type Duplicate struct {
+	fabric.Key
+	Racks []fabric.RackID `json:"racks"`
+	// ReclaimCount is the highest count on any switch.
+	ReclaimCount int `json:"reclaims"`
+	// KeptRack is zero unless the address is frozen.
+	KeptRack fabric.RackID `json:"frozen_at_rack"`
+	// Switches lists the switches that report it.
+	Switches []string `json:"switches"`
+}
+
+// ListDuplicates asks every switch, since no other node detects duplicates. With an error the list
+// holds what the other switches answered.
+func (f *Fabric) ListDuplicates(ctx context.Context) ([]Duplicate, error) {
+	answers, err := AskNodes(ctx, f, f.ListNodes(admin.RoleSwitch, ""), admin.ListDuplicates.Bind(admin.Empty{}))
+	duplicates, indexes := []Duplicate{}, map[fabric.Key]int{}
+	for _, answer := range answers {
+		for _, reported := range answer.Result {
+			if _, isListed := indexes[reported.Key]; !isListed {
+				indexes[reported.Key], duplicates = len(duplicates), append(duplicates, Duplicate{Key: reported.Key})
+			}
+			merged := &duplicates[indexes[reported.Key]]
+			merged.Racks = slices.Compact(slices.Sorted(slices.Values(append(merged.Racks, reported.Rack, reported.OtherRack))))
+			merged.ReclaimCount, merged.Switches = max(merged.ReclaimCount, reported.ReclaimCount), slices.Compact(append(merged.Switches, answer.Node))
+			if reported.IsFrozen {
+				merged.KeptRack = reported.OtherRack
+			}
+		}
+	}
+	slices.SortFunc(duplicates, func(left, right Duplicate) int { return left.Compare(right.Key) })
+	return duplicates, err
+}
+
+// FreezeDuplicate makes keptRack the only rack that advertises the duplicate key, or clears it if
+// keptRack is fabric.NoRack. A key.VNI of zero matches any tenant segment.
+func (f *Fabric) FreezeDuplicate(ctx context.Context, key fabric.Key, keptRack fabric.RackID) (*Duplicate, error) {
+	duplicates, err := f.ListDuplicates(ctx)
+	duplicates = slices.DeleteFunc(duplicates, func(other Duplicate) bool { return other.MAC != key.MAC || other.VNI != cmp.Or(key.VNI, other.VNI) })
+	if len(duplicates) == 0 {
+		return nil, errors.Join(fmt.Errorf("duplicate %v %w", key.MAC, ErrNotFound), err)
+	}
+	duplicate := &duplicates[0]
+	if len(duplicates) > 1 {
+		return nil, fmt.Errorf("%v is a duplicate in %d tenant segments: give --vni", key.MAC, len(duplicates))
+	}
+	if keptRack != fabric.NoRack && !slices.Contains(duplicate.Racks, keptRack) {
+		return nil, fmt.Errorf("%v is not in rack %d: expected one of %v", key.MAC, keptRack, duplicate.Racks)
+	}
+	source, err := f.SelectSource(ctx)
+	if err != nil {
+		return nil, err
+	}
+	switches, err := f.ListRackSwitches(ctx, source, duplicate.Racks...)
+	if err != nil {
+		return nil, err
+	}
+	request := admin.FreezeRequest{Key: duplicate.Key, Racks: duplicate.Racks, KeptRack: keptRack}
+	if _, err := AskNodes(ctx, f, switches, admin.FreezeAddress.Bind(request)); err != nil {
+		return nil, fmt.Errorf("not every switch of the racks %v applied the change: %w", duplicate.Racks, err)
+	}
+	duplicate.KeptRack = keptRack
+	return duplicate, nil
+}
