@@ -3,6 +3,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -52,6 +53,8 @@ func buildAndRun(m *testing.M) error {
 type workspace struct {
 	t         *testing.T
 	directory string
+	// binary replaces binaryPath unless it is empty.
+	binary string
 }
 
 func newWorkspace(t *testing.T) *workspace { return &workspace{t: t, directory: t.TempDir()} }
@@ -61,7 +64,7 @@ func (space *workspace) getLabVariable() string {
 }
 
 func (space *workspace) newCommand(ctx context.Context, commandLine string) *exec.Cmd {
-	command := exec.CommandContext(ctx, binaryPath, strings.Fields(commandLine)...)
+	command := exec.CommandContext(ctx, cmp.Or(space.binary, binaryPath), strings.Fields(commandLine)...)
 	command.Dir = space.directory
 	// A data race ends its node, which fails the run.
 	command.Env = append(os.Environ(), space.getLabVariable(), "TMPDIR="+space.directory, "GORACE=halt_on_error=1 atexit_sleep_ms=0")

@@ -46,7 +46,7 @@ func TestOperations(t *testing.T) {
 		run  func(operatedLab)
 	}{
 		{"locate", testLocate}, {"show", testShow}, {"trace", testTrace}, {"capture", testCapture},
-		{"drain", testDrain}, {"duplicates", testDuplicates},
+		{"drain", testDrain}, {"duplicates", testDuplicates}, {"monitoring", testMonitoring}, {"page", testLivePage},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			lab := operatedLab{&workspace{t: t, directory: space.directory}, run}

@@ -53,6 +53,7 @@ faults:
 	if processes := space.listProcesses(); len(processes) > 0 {
 		t.Errorf("processes remain: %v", processes)
 	}
+	t.Run("page", func(t *testing.T) { testReportPage(t, space.directory, "3") })
 	space.expectCommand("lab check history --report check.json", 0, "PASS")
 	if !bytes.Equal(space.readFile("run.json"), space.readFile("check.json")) {
 		t.Error("lab check gave another report than lab run")

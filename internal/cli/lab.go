@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/runner"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/web"
 )
 
 func newLabCommand() *cobra.Command {
@@ -45,7 +47,7 @@ type labRunFlags struct {
 }
 
 func (flags *labRunFlags) register(command *cobra.Command) {
-	command.Flags().StringVar(&flags.reportPath, "report", "", "write the JSON report to `FILE`")
+	command.Flags().StringVar(&flags.reportPath, "report", "", "write the JSON report to `FILE`, and for NAME.json also NAME.html")
 	command.Flags().StringVar(&flags.options.HistoryDirectory, "history", "", "save the history and the nodes' logs in `DIR`, for 'evpn lab check'")
 	command.Flags().StringVar(&flags.options.ProfileDirectory, "profile", "", "write CPU profiles of a few nodes during the load to `DIR`")
 	command.Flags().BoolVar(&flags.options.KeepDirectories, "keep", false, "keep the run directory and the reflectors' stores")
@@ -85,6 +87,11 @@ func printVerdict(command *cobra.Command, result *report.Report, reportPath stri
 	if reportPath != "" {
 		if err := result.WriteFile(reportPath); err != nil {
 			return err
+		}
+		if stem, isJSONFile := strings.CutSuffix(reportPath, ".json"); isJSONFile {
+			if err := web.WriteReport(stem+".html", result); err != nil {
+				return err
+			}
 		}
 	}
 	if result.CountViolations() > 0 {
@@ -177,8 +184,8 @@ The exit code is 0 if every promise was kept, 1 after a violation, and 2 if a hi
 			return printVerdict(command, result, reportPath)
 		},
 	}
-	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`")
 	command.Flags().StringVar(&faultsPath, "faults", "", "read the faults that were injected into whole machines from `FILE`")
+	command.Flags().StringVar(&reportPath, "report", "", "write the JSON report to `FILE`, and for NAME.json also NAME.html")
 	return command
 }
 

@@ -78,7 +78,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newLabCommand(), newShowCommand())
 	root.AddCommand(
 		newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
-		newDuplicatesCommand(), newVersionCommand(),
+		newDuplicatesCommand(), newWebCommand(), newVersionCommand(),
 	)
 	return root
 }

@@ -157,6 +157,7 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		}
 	}
 	var all, duringResync, withJoin []float64
+	bySecond := map[int][]float64{}
 	for index, result := range results.moveOutcomes {
 		vm, position := c.findEventStay(index)
 		move, location := &vm.stays[position], finding{vm: int32(c.truth.Events[index].VM)}
@@ -176,6 +177,8 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		location.at, location.router = result.lastAt, result.last
 		results.addSlowSample("move_ms", latency, location, "was last to point to rack %d, %v after the move (join: %t)", move.rack, latency, move.isJoin)
 		all = append(all, convertToMilliseconds(latency))
+		second := int(c.convertToSeconds(move.start))
+		bySecond[second] = append(bySecond[second], convertToMilliseconds(latency))
 		if move.isJoin {
 			withJoin = append(withJoin, convertToMilliseconds(latency))
 		}
@@ -183,5 +186,6 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 			duringResync = append(duringResync, convertToMilliseconds(latency))
 		}
 	}
+	output.MoveTimeline = report.NewTimeline(bySecond)
 	output.Move, output.MoveDuringResync, output.MoveWithJoin = report.NewDistribution(all), report.NewDistribution(duringResync), report.NewDistribution(withJoin)
 }

@@ -4,6 +4,7 @@ package report
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -41,6 +42,22 @@ type Report struct {
 	// Slowest holds the worst few samples of a distribution, by its key.
 	Slowest   map[string][]Example     `json:"slowest"`
 	Resources []history.ResourceSample `json:"resources,omitempty"`
+	// MoveTimeline splits Move by the second in which each move began.
+	MoveTimeline []TimedDistribution `json:"move_timeline,omitempty"`
+}
+
+// TimedDistribution summarizes the samples of one second of the load.
+type TimedDistribution struct {
+	Seconds int `json:"time_s"`
+	Distribution
+}
+
+// NewTimeline summarizes samples by second, in ascending order.
+func NewTimeline(samples map[int][]float64) (timeline []TimedDistribution) {
+	for _, second := range slices.Sorted(maps.Keys(samples)) {
+		timeline = append(timeline, TimedDistribution{second, NewDistribution(samples[second])})
+	}
+	return timeline
 }
 
 // Violation is the name of a violation counter.
@@ -124,7 +141,7 @@ func New() *Report {
 		Examples: map[Violation][]Example{}, Slowest: map[string][]Example{},
 	}
 	for _, promise := range promises {
-		for _, violation := range promise.violations {
+		for _, violation := range promise.Violations {
 			report.Violations[violation] = 0
 		}
 	}

@@ -10,10 +10,16 @@ import (
 // printedExampleCount limits the examples per counter in the verdict. The JSON has more.
 const printedExampleCount = 3
 
-var promises = []struct {
-	title      string
-	violations []Violation
-}{
+// Promise is one line of the verdict, with the counters that break it.
+type Promise struct {
+	Title      string      `json:"title"`
+	Violations []Violation `json:"violations"`
+}
+
+// ListPromises returns the promises in the order of the verdict.
+func ListPromises() []Promise { return slices.Clone(promises) }
+
+var promises = []Promise{
 	{"1. No loop, no duplicate", []Violation{Loops, Duplicates, Echoes, LateBroadcasts}},
 	{"2. Failover in 500 ms", []Violation{LateWithdrawals, LateFailovers}},
 	{"3. Moves in 1 s, in order", []Violation{LateMoves, StaleOverrides}},
@@ -33,13 +39,13 @@ func (report *Report) FormatVerdict() string {
 			verdict = "unknown"
 		}
 		var counters []string
-		for _, violation := range promise.violations {
+		for _, violation := range promise.Violations {
 			counters = append(counters, fmt.Sprintf("%s %d", violation, report.Violations[violation]))
 			if report.Violations[violation] > 0 {
 				verdict = "VIOLATED"
 			}
 		}
-		lines = append(lines, fmt.Sprintf("%-26s %-9s %s", promise.title, verdict, strings.Join(counters, ", ")))
+		lines = append(lines, fmt.Sprintf("%-26s %-9s %s", promise.Title, verdict, strings.Join(counters, ", ")))
 	}
 	conclusion := "PASS: every promise was kept."
 	if count := report.CountViolations(); count > 0 {
@@ -52,7 +58,7 @@ func (report *Report) FormatVerdict() string {
 
 func (report *Report) formatExamples() (lines []string) {
 	for _, promise := range promises {
-		for _, violation := range promise.violations {
+		for _, violation := range promise.Violations {
 			examples := report.Examples[violation]
 			for _, example := range examples[:min(len(examples), printedExampleCount)] {
 				lines = append(lines, fmt.Sprintf("%s at %.4f s: %s", violation, example.Seconds, example.Summary))

@@ -1,0 +1,58 @@
+const { report, promises } = JSON.parse(getElement("data").textContent);
+const moves = report.move_timeline ?? [];
+const examples = Object.entries(report.examples).flatMap(([name, list]) => list.map((example) => ({ name, ...example })));
+const endSeconds = 1 + Math.ceil([...moves, ...report.faults, ...examples].reduce((end, entry) => Math.max(end, entry.undone_s ?? entry.time_s), 1));
+const createVerdict = (isKept, text) => createElement("span", { class: isKept ? "kept" : "violated" }, text);
+const describeTargets = ({ targets }) => {
+  const names = targets ?? [];
+  return names.length > 2 ? `${names[0]} and ${names.length - 1} others` : names.join(", ");
+};
+
+function createTimeline() {
+  const [width, left, right, rowHeight] = [1200, 330, 20, 20];
+  const height = (report.faults.length + 1) * rowHeight + 4;
+  const getX = (seconds) => left + (seconds / endSeconds) * (width - left - right);
+  const plot = createShape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Fault timeline" });
+  for (const seconds of listTicks(endSeconds)) {
+    plot.append(createShape("line", { x1: getX(seconds), x2: getX(seconds), y1: 0, y2: height - rowHeight, stroke: colors.grid }));
+    plot.append(createShape("text", { x: getX(seconds), y: height - 5, "text-anchor": "middle" }, `${seconds} s`));
+  }
+  report.faults.forEach((fault, index) => {
+    const label = `${fault.action} ${describeTargets(fault)}`;
+    const barWidth = Math.max(3, getX(fault.undone_s ?? endSeconds) - getX(fault.time_s));
+    plot.append(createShape("text", { x: 0, y: index * rowHeight + 14 }, label.slice(0, 52)));
+    plot.append(createShape("rect", { x: getX(fault.time_s), y: index * rowHeight + 4, width: barWidth, height: 12, rx: 2, fill: colors.orange }, createShape("title", {}, label)));
+  });
+  for (const { name, time_s: seconds } of examples) {
+    const x = getX(Math.max(seconds, 0));
+    plot.append(createShape("line", { x1: x, x2: x, y1: 0, y2: height - rowHeight, stroke: colors.red, "stroke-width": 2 }, createShape("title", {}, name)));
+  }
+  return plot;
+}
+
+function listSeries(entries, definitions) {
+  return definitions.map(([key, name, color]) => ({ name, color, points: entries.filter((entry) => key in entry).map((entry) => [entry.time_s, entry[key]]) }));
+}
+
+const violationCount = Object.values(report.violations).reduce((sum, count) => sum + count, 0);
+const { processes, packets } = report;
+getElement("verdict").append(createVerdict(violationCount === 0, violationCount === 0 ? "PASS: every promise was kept" : `FAIL: violation count is ${violationCount}`));
+getElement("summary").append(`${processes.switch} switches, ${processes.reflector} reflectors, ${report.addresses} addresses; startup ${report.startup_s.toFixed(1)} s`);
+getElement("promises").append(createTable(["promise", "verdict", "violations"], promises.map(({ title, violations }) => {
+  const counts = violations.filter((name) => report.violations[name] > 0).map((name) => `${name} ${report.violations[name]}`);
+  return [title, createVerdict(counts.length === 0, counts.length === 0 ? "kept" : "VIOLATED"), counts.join(", ") || 0];
+})), createElement("p", { class: "muted" },
+  `Unicast delivered: ${packets.unicast_delivered} of ${packets.unicast_sent}. Broadcast copies: ${packets.broadcast_delivered} of ${packets.broadcast_expected}. ` +
+  `False detections: ${report.false_detections}. Exempted samples: ${Object.entries(report.exempted).map((entry) => entry.join(" ")).join(", ") || "none"}.`));
+getElement("figures").append(createTable(["", "count", "p50", "p99", "max"],
+  Object.entries(report).filter(([, value]) => value?.count > 0).map(([key, { count, p50, p99, max }]) => [key, count, ...[p50, p99, max].map((value) => value.toFixed(2))])));
+getElement("timeline").append(report.faults.length > 0 ? createTimeline() : "No fault was injected.");
+getElement("failover").append(createLatencyPlot({ endSeconds, limits: [500, 1000], series: listSeries(report.faults, [
+  ["outage_ms", "unicast outage (500 ms)", colors.blue], ["withdrawal_ms", "withdrawal (500 ms)", colors.green], ["broadcast_gap_ms", "broadcast gap (1 s)", colors.purple]]) }));
+getElement("moves").append(createLatencyPlot({ endSeconds, limits: [1000], series: listSeries(moves, [["p50", "median of each second", colors.blue], ["max", "maximum of each second", colors.purple]]) }));
+const faultKeys = ["time_s", "undone_s", "detection_ms", "withdrawal_ms", "outage_ms", "broadcast_gap_ms", "resync_s"];
+getElement("faults").append(createTable(["action", "targets", ...faultKeys], report.faults.map((fault) => [fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(2))])));
+for (const { name, time_s: seconds, summary, timeline } of examples) {
+  getElement("examples").hidden = false;
+  getElement("examples").append(createElement("details", {}, createElement("summary", {}, `${name} at ${seconds} s: ${summary}`), createElement("pre", {}, (timeline ?? []).join("\n"))));
+}

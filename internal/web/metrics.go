@@ -1,0 +1,122 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
+)
+
+// snapshot is the result of one scrape. The nodes keep plain counters and know nothing of Prometheus.
+type snapshot struct {
+	metrics      []prometheus.Metric
+	descriptions map[string]*prometheus.Desc
+}
+
+// Describe implements prometheus.Collector. It describes nothing, because the names depend on the nodes.
+func (*snapshot) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (s *snapshot) Collect(metrics chan<- prometheus.Metric) {
+	for _, metric := range s.metrics {
+		metrics <- metric
+	}
+}
+
+// addMetric ignores a value that is neither a number nor a boolean. A name that ends in _total is a counter.
+func (s *snapshot) addMetric(name, help string, value any, labels prometheus.Labels) {
+	number, isNumber := value.(float64)
+	if isTrue, isBoolean := value.(bool); !isNumber && !isBoolean {
+		return
+	} else if isTrue {
+		number = 1
+	}
+	labelNames := slices.Sorted(maps.Keys(labels))
+	if s.descriptions[name] == nil {
+		s.descriptions[name] = prometheus.NewDesc("evpn_"+name, help, labelNames, nil)
+	}
+	labelValues := make([]string, len(labelNames))
+	for index, labelName := range labelNames {
+		labelValues[index] = labels[labelName]
+	}
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	metric, err := prometheus.NewConstMetric(s.descriptions[name], kind, number, labelValues...)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(s.descriptions[name], err)
+	}
+	s.metrics = append(s.metrics, metric)
+}
+
+func (s *snapshot) addHistogram(name, help string, histogram node.LatencyHistogram) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for index, bucketCount := range histogram.Counts {
+		if count += bucketCount; index < len(node.LatencyBounds) {
+			buckets[node.LatencyBounds[index].Seconds()] = count
+		}
+	}
+	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(prometheus.NewDesc("evpn_"+name, help, nil, nil), count, histogram.SumSeconds, buckets))
+}
+
+// addStatus exports each number of the status, so that a new counter of a node needs no code here.
+func (s *snapshot) addStatus(name string, status admin.Status) {
+	labels, prefix := prometheus.Labels{"node": name}, string(status.Role)+"_"
+	s.addMetric("serving", "1 if the node is serving.", status.IsServing, labels)
+	s.addMetric("settled", "1 if every session and link is up and no resynchronization is in progress.", status.IsSettled, labels)
+	s.addMetric("uptime_seconds", "Time since the process started.", status.UptimeSeconds, labels)
+	s.addMetric("socket_overflows_total", "Datagrams dropped at a full socket buffer.", float64(status.Sockets.DataOverflows+status.Sockets.LivenessOverflows), labels)
+	var detail map[string]any
+	if json.Unmarshal(status.Detail, &detail) != nil {
+		return
+	}
+	for key, value := range detail {
+		group, _ := value.(map[string]any)
+		switch key {
+		case "serving", "settled", "fabric_time", "collection_horizon":
+		case "counters":
+			for counter, count := range group {
+				s.addMetric(prefix+counter+"_total", "The counter "+counter+" of the node's status.", count, labels)
+			}
+		case "drops":
+			for reason, count := range group {
+				s.addMetric(prefix+"drops_total", "Dropped packets.", count, prometheus.Labels{"node": name, "reason": reason})
+			}
+		default:
+			s.addMetric(prefix+key, "The value "+key+" of the node's status.", value, labels)
+		}
+	}
+}
+
+// collectMetrics asks every node for its status, and one reflector for the racks.
+func (server *Server) collectMetrics(ctx context.Context) *snapshot {
+	s := &snapshot{descriptions: map[string]*prometheus.Desc{}}
+	answers, _ := operator.AskNodes(ctx, server.nodes, server.nodes.Nodes, (*admin.Client).GetStatus)
+	for _, answer := range answers {
+		s.addMetric("up", "1 if the node answers on its admin socket.", answer.Error == "", prometheus.Labels{"node": answer.Node})
+		if answer.Error == "" {
+			s.addStatus(answer.Node, answer.Result)
+		}
+	}
+	server.allLatencies.addStatuses(answers)
+	s.addHistogram("address_convergence_seconds", "Time from the creation or move of an address to its arrival, per switch.", server.allLatencies.Address)
+	s.addHistogram("withdrawal_convergence_seconds", "Time from a link going down or standby to the arrival of that record, per switch.", server.allLatencies.Withdrawal)
+	if segments, err := getEthernetSegments(ctx, server.nodes); err == nil {
+		counts := map[string]float64{stateUp: 0, stateDegraded: 0, stateDown: 0}
+		for _, rack := range describeAttachments(nil, segments) {
+			counts[rack.State]++
+		}
+		for state, count := range counts {
+			s.addMetric("racks", "Racks by the state of their links.", count, prometheus.Labels{"state": state})
+		}
+	}
+	return s
+}

@@ -1,0 +1,147 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// startWeb returns the URL of 'evpn web' on a free port.
+func (lab operatedLab) startWeb() string {
+	command := lab.newCommand(context.Background(), "web --listen 127.0.0.1:0")
+	output, err := command.StdoutPipe()
+	requireNoError(lab.t, err)
+	requireNoError(lab.t, command.Start())
+	lab.t.Cleanup(func() {
+		requireNoError(lab.t, command.Process.Signal(os.Interrupt))
+		requireNoError(lab.t, command.Wait())
+	})
+	line, err := bufio.NewReader(output).ReadString('\n')
+	requireNoError(lab.t, err)
+	return strings.TrimSpace(strings.TrimPrefix(line, "Serving "))
+}
+
+// sendRequest returns the status code and the body. headers alternates names and values.
+func sendRequest(t *testing.T, client *http.Client, method, url string, headers ...string) (int, string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, url, nil)
+	requireNoError(t, err)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := client.Do(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, string(body)
+}
+
+func runPromtool(t *testing.T, input string, arguments ...string) {
+	t.Helper()
+	command := exec.Command(findProgram(t, "promtool"), arguments...)
+	command.Stdin = strings.NewReader(input)
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("promtool %v: %v\n%s", arguments, err, output)
+	}
+}
+
+func testMonitoring(lab operatedLab) {
+	t, url := lab.t, lab.startWeb()
+	switchClient := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", lab.run.GetSocketPath(lab.run.Topology.Switches[0].ID))
+	}}}
+	expectStatus := func(expected int, client *http.Client, method, url string, headers ...string) {
+		t.Helper()
+		if code, body := sendRequest(t, client, method, url, headers...); code != expected {
+			t.Errorf("%s %s %v: status %d, expected %d: %s", method, url, headers, code, expected, body)
+		}
+	}
+	expectStatus(http.StatusOK, switchClient, http.MethodGet, "http://localhost/readyz")
+	expectStatus(http.StatusOK, http.DefaultClient, http.MethodGet, url+"readyz")
+	expectStatus(http.StatusForbidden, http.DefaultClient, http.MethodGet, url+"metrics", "Host", "other.example")
+	expectStatus(http.StatusForbidden, http.DefaultClient, http.MethodPost, url+"api/faults/undo", "Sec-Fetch-Site", "cross-site")
+	expectStatus(http.StatusUnprocessableEntity, http.DefaultClient, http.MethodPost, url+"api/faults")
+
+	lab.expectCommand("lab move 5 2", 0, "")
+	lab.expectCommand("lab move 5 3", 0, "")
+	lab.expectCommand("lab fault partition --role switch --index 0 --plane control", 0, "")
+	lab.expectCommand("lab fault kill --role switch --index 1", 0, "")
+	lab.expectCommand("lab fault link_down --role link --rack 1 --index 1", 0, "")
+	var metrics string
+	for _, pattern := range []string{
+		`evpn_up{node="switch-1"} 0`, `evpn_serving{node="switch-0"} 0`, `evpn_racks{state="down"} 1`,
+		`evpn_address_convergence_seconds_count [1-9]`, `evpn_withdrawal_convergence_seconds_count [1-9]`,
+	} {
+		waitUntil(t, "the metrics match "+pattern, func() bool {
+			_, metrics = sendRequest(t, http.DefaultClient, http.MethodGet, url+"metrics")
+			return regexp.MustCompile(pattern).MatchString(metrics)
+		})
+	}
+	expectStatus(http.StatusOK, switchClient, http.MethodGet, "http://localhost/healthz")
+	expectStatus(http.StatusServiceUnavailable, switchClient, http.MethodGet, "http://localhost/readyz")
+	rules, err := os.ReadFile("../deploy/alerts.yaml")
+	requireNoError(t, err)
+	for _, name := range regexp.MustCompile(`evpn_\w+`).FindAllString(string(rules), -1) {
+		if !strings.Contains(metrics, "\n"+name+"{") {
+			t.Errorf("an alert uses %s, which is not exported", name)
+		}
+	}
+	runPromtool(t, metrics, "check", "metrics")
+	runPromtool(t, "", "check", "rules", "../deploy/alerts.yaml")
+	runPromtool(t, "", "test", "rules", "../deploy/alerts_test.yaml")
+}
+
+func testLivePage(lab operatedLab) {
+	page := openBrowser(lab.t, lab.startWeb())
+	page.waitForScript(`getElement("summary").textContent.includes("10 up, 0 degraded, 0 down")`)
+	page.waitForScript(`getElement("query").value = "<b id=markup>", getElement("search").requestSubmit()`)
+	page.waitForScript(`getElement("location").textContent.includes("<b id=markup>") && !getElement("markup")`)
+	lab.expectCommand("lab move 6 2", 0, "")
+	lab.expectCommand("lab move 6 3", 0, "")
+	page.waitForScript(`document.querySelectorAll("#address circle").length > 0`)
+	page.waitForScript(`getElement("query").value = "10.0.0.7", getElement("search").requestSubmit()`)
+	page.waitForScript(`getElement("location").textContent.includes("is in rack 4")`)
+	for _, click := range [][2]string{{"rack ID 1", "link_down"}, {"switch-1", "kill"}} {
+		page.waitForScript(`document.querySelector("[data-name='` + click[0] + `']").click(), document.querySelector("[data-action=` + click[1] + `]").click()`)
+		page.waitForScript(`getElement("faults").textContent.includes("` + click[1] + `")`)
+	}
+	page.waitForScript(`cells.get("switch-1").dataset.state === "down" && cells.get("rack ID 1").dataset.state === "degraded"`)
+	page.saveScreenshot("live.png")
+	page.waitForScript(`document.querySelector("[data-action='undo all faults']").click()`)
+	page.waitForScript(`getElement("summary").textContent.includes("10 up")`)
+}
+
+// testReportPage opens the HTML report of a run that had faultCount faults and no violation.
+func testReportPage(t *testing.T, directory, faultCount string) {
+	page := openBrowser(t, "file://"+filepath.Join(directory, "run.html"))
+	page.waitForScript(`getElement("verdict").textContent.startsWith("PASS")`)
+	page.waitForScript(`document.querySelectorAll("#timeline rect").length === ` + faultCount)
+	page.waitForScript(`["failover", "moves"].every((id) => getElement(id).querySelector("circle") && getElement(id).textContent.includes("limit 1000 ms"))`)
+	page.saveScreenshot("report.png")
+}
+
+func TestReleaseArchiveRunsALab(t *testing.T) {
+	space := newWorkspace(t)
+	archive, err := exec.Command("../scripts/release", "v0.0.0-test", space.directory).Output()
+	requireNoError(t, err)
+	requireNoError(t, exec.Command("tar", "-C", space.directory, "--strip-components=1", "-xzf", strings.TrimSpace(string(archive))).Run())
+	space.binary = filepath.Join(space.directory, "evpn")
+	space.expectCommand("version", 0, "evpn v0.0.0-test")
+	if !strings.Contains(string(space.readFile("LICENSE")), "Apache License") {
+		t.Error("the archive has no license")
+	}
+	space.writeFile("scenario.yaml", smallTopology)
+	t.Cleanup(func() { space.runCommand("lab down") })
+	space.expectCommand("lab up scenario.yaml", 0, "The lab is up")
+	space.expectCommand("locate 10.0.0.1", 0, "is in rack")
+}
