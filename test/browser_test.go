@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,7 +56,7 @@ func openBrowser(t *testing.T, url string) *browser {
 	defer responseWriter.Close()
 	command.ExtraFiles = []*os.File{requestReader, responseWriter}
 	// With a pipe as stderr, Wait also waits for the child processes that write to the profile directory.
-	command.Stderr = bufio.NewWriter(t.Output())
+	command.Stderr = io.Discard
 	requireNoError(t, command.Start())
 	t.Cleanup(func() {
 		// Chromium exits once its request pipe is closed.

@@ -91,7 +91,8 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 				s.addMetric(prefix+"drops_total", "Dropped packets.", count, prometheus.Labels{"node": name, "reason": reason})
 			}
 		default:
-			s.addMetric(prefix+key, "The value "+key+" of the node's status.", value, labels)
+			// Prometheus reserves the suffix _count for histograms.
+			s.addMetric(prefix+strings.Replace(key, "_count", "s", 1), "The value "+key+" of the node's status.", value, labels)
 		}
 	}
 }
