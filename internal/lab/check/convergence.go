@@ -51,18 +51,28 @@ func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
 		}) != fabric.Never
 }
 
-// isDeletionLost reports whether faults destroyed every copy of a VM's deletion:
-// the disk of every reflector, and the memory of each switch of the rack that the VM was deleted in.
+// isDeletionLost reports whether faults destroyed every copy of a VM's deletion: the memory of each
+// switch that applied it or is attached to its rack, and the disks of all reflectors together, before
+// any of them had restartDeadline to catch up.
 func (c *routerCheck) isDeletionLost() bool {
 	last := len(c.vm.stays) - 1
+	deletedAt := c.vm.stays[last].start
+	isErasure := func(f *fault, r *router) bool {
+		return f.Action == history.ActionKill && f.isTarget[r.index] && f.possible.end > deletedAt && (!r.isReflector || f.Disk != "" && f.Disk != "keep")
+	}
 	hasCopy := func(r *router) bool {
-		return !slices.ContainsFunc(c.faults, func(f *fault) bool {
-			return f.Action == history.ActionKill && f.isTarget[r.index] && f.possible.end > c.vm.stays[last].start &&
-				(!r.isReflector || f.Disk != "" && f.Disk != "keep")
+		held := c.getHeldEntry(r, c.vmIndex, c.run.SettledAt)
+		return held.rack == fabric.NoRack && held.cause == causeChange && held.start >= deletedAt ||
+			r.hasRack(c.vm.stays[last-1].rack) && !slices.ContainsFunc(c.faults, func(f *fault) bool { return isErasure(f, r) })
+	}
+	areAllDisksLost := func(latest *fault) bool {
+		return !slices.ContainsFunc(c.reflectors, func(r *router) bool {
+			return !slices.ContainsFunc(c.faults, func(f *fault) bool {
+				return isErasure(f, r) && f.possible.extend(restartDeadline).contains(latest.possible.start)
+			})
 		})
 	}
-	return !slices.ContainsFunc(c.reflectors, hasCopy) &&
-		!slices.ContainsFunc(c.racks[c.vm.stays[last-1].rack].links, func(l *link) bool { return hasCopy(l.owner) })
+	return slices.ContainsFunc(c.faults, areAllDisksLost) && !slices.ContainsFunc(c.switches, hasCopy)
 }
 
 // checkCheckpoints proves that the real table equals the ground truth at the start, and the table

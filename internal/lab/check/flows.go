@@ -75,11 +75,11 @@ func (c *checker) hasDeadEnd(state *network, route path) bool {
 }
 
 // isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
-// destination. A LAG knows no destinations: it can only avoid a switch that is clearly worse connected
-// than another of its switches.
+// destination, directly or through one other switch. A LAG knows no destinations: it can only avoid a
+// switch that is clearly worse connected than another of its switches.
 func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
 	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(c.racks[destination].links, func(egress *link) bool {
-		return state.isLinkWorking(egress, flagUnsynchronized) && state.canExchange(ingress.owner, egress.owner)
+		return state.isLinkWorking(egress, flagUnsynchronized) && (state.canExchange(ingress.owner, egress.owner) || c.hasRelay(state, ingress.owner, egress.owner))
 	}) {
 		return false
 	}
@@ -87,6 +87,13 @@ func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.Ra
 	return !slices.ContainsFunc(c.racks[ingress.rack].links, func(other *link) bool {
 		otherReach := c.measureReach(state, other.owner)
 		return state.isLinkWorking(other, flagCatchingUp) && (reach == 0 && otherReach > 0 || reach < 1.0/3 && otherReach >= 2.0/3)
+	})
+}
+
+// hasRelay reports whether a caught-up switch has tunnels to both ingress and egress.
+func (c *checker) hasRelay(state *network, ingress, egress *router) bool {
+	return slices.ContainsFunc(c.switches, func(relay *router) bool {
+		return !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
 	})
 }
 

@@ -69,16 +69,19 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	if record.Flag != 0 {
 		location = fabric.NoRack
 	}
-	if c.getHeldEntry(c.router, c.vmIndex, record.Time).rack == record.Rack && location != fabric.NoRack {
-		// The switch had this location from a reflector, so its appearance shows nothing new.
+	isHeld := c.getHeldEntry(c.router, c.vmIndex, record.Time).rack == location
+	if current := c.vm.stays[c.vm.findStay(record.Time)]; isHeld && location != fabric.NoRack && current.rack == location && current.start < isolation.start {
+		// The switch had this very stay from a reflector, so its appearance shows nothing new.
 		return fabric.Never
 	}
+	// An empty disk lacks every address, and an old disk may hold the location that the switch holds.
+	needsChange := isHeld || location == fabric.NoRack
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
 		for _, current := range entries[first:] {
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
-				(location != fabric.NoRack || current.cause == causeChange || current.start <= record.Time) {
+				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
 				at = min(at, current.start)
 				break
 			}
@@ -88,16 +91,23 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 		return fabric.Never
 	}
 	// Before it can detect the isolation, a switch's message may still pass a one-way partition, or
-	// wait in the socket of a paused reflector.
+	// wait in the socket of a paused reflector that it could reach.
 	isBuffered := slices.ContainsFunc(c.faults, func(f *fault) bool {
 		return f.Action == history.ActionPause && f.possible.overlaps(interval{record.Time, isolation.start.Add(detectionAllowance)}) &&
-			slices.ContainsFunc(c.router.reflectors, func(r *router) bool { return f.isTarget[r.index] })
+			slices.ContainsFunc(c.router.reflectors, func(r *router) bool { return f.isTarget[r.index] && !c.isSendBlocked(r, record.Time) })
 	})
 	if record.Time < isolation.start.Add(detectionAllowance) && (at < isolation.end || isBuffered) {
 		c.exempted[exemptIsolationUndetected]++
 		return fabric.Never
 	}
 	return at
+}
+
+// isSendBlocked reports whether a partition certainly dropped what the switch sent to reflector at at.
+func (c *routerCheck) isSendBlocked(reflector *router, at fabric.Instant) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool {
+		return f.Action == history.ActionPartition && f.certain.contains(at) && f.separates(c.router, reflector) && (!f.IsOneWay || f.isTarget[c.router.index])
+	})
 }
 
 // hasConnectedAdvertisement reports whether a switch that was not cut off advertised the same route
@@ -151,7 +161,8 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 		// Promise 1 outranks: a packet is redirected at most once, and never back to its ingress.
 		isLoopFree := l.owner == c.router || reason != node.DropAlreadyRedirected && l.owner.ID != ingress
 		if isLoopFree && c.table.isNextHopUsed(l, isolation.start) && state.isLinkWorking(l, flagCatchingUp) && state.canExchange(c.router, l.owner) &&
-			isLastKnownPath(c.failover[:c.failover.findIndex(record.Time)+1], c.router, l) {
+			// Only the failure of a remote link, which the switch has learned, ends a last known path.
+			(l.owner == c.router || c.table.isNextHopUsed(l, record.Time) || isLastKnownPath(c.failover[:c.failover.findIndex(record.Time)+1], c.router, l)) {
 			location := c.newAddressFinding(record.Time)
 			location.links = c.racks[held].links
 			c.addViolation(report.IsolatedDrops, location, "dropped %s (%v) while cut off, although %s works",

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 )
 
@@ -75,7 +76,7 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 			}
 		}
 		overdue := interval{max(wrong.start, concernedAt.Add(moveDeadline)), min(wrong.end, nextDeadline)}
-		lateAt = min(lateAt, c.move.findFirst(overdue, isDue))
+		lateAt = min(lateAt, c.findFirstDue(overdue, move, isDue))
 	}
 	result := &c.moveOutcomes[move.event]
 	if lateAt != fabric.Never {
@@ -95,7 +96,7 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 // findMoveExemption returns why the switch need not know the given stay at at, or "".
 func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant) string {
 	move := &c.vm.stays[index]
-	if !state.isReachable(c.router, &c.racks[move.rack]) || !c.truth.VMs[c.vmIndex].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack]) {
+	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, at) {
 		return exemptMoveUnreachable
 	}
 	if move.acknowledgedAt <= at {
@@ -105,11 +106,34 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 		if later.start > at {
 			break
 		}
-		if !state.isReachable(c.router, &c.racks[later.rack]) {
+		if !state.isReachable(c.router, &c.racks[later.rack]) || c.isAnnouncementMissed(state, &later, at) {
 			return exemptMoveSuperseded
 		}
 	}
 	return ""
+}
+
+// findFirstDue returns the first instant of overdue at which isDue holds, or Never. The deadline of
+// move starts again when its announcement can no longer be missed, as it does when a path returns.
+func (c *routerCheck) findFirstDue(overdue interval, move *stay, isDue func(*network, fabric.Instant) bool) fabric.Instant {
+	for {
+		at := c.move.findFirst(overdue, isDue)
+		if at == fabric.Never {
+			return at
+		}
+		missedAt := c.current.findFirst(interval{max(move.start, at.Add(-moveDeadline)), at}, func(state *network, _ fabric.Instant) bool {
+			return c.isAnnouncementMissed(state, move, at)
+		})
+		if missedAt == fabric.Never {
+			return at
+		}
+		overdue.start = addSaturating(c.current.getNetwork(missedAt).end, moveDeadline)
+	}
+}
+
+// isAnnouncementMissed reports whether an unmanaged move may be known only beyond a partition at at.
+func (c *routerCheck) isAnnouncementMissed(state *network, move *stay, at fabric.Instant) bool {
+	return !c.truth.VMs[c.vmIndex].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack]) && !c.hasJoinedConfirmation(state, move, at)
 }
 
 // mayMissAnnouncement reports whether the LAG may hash an unmanaged VM's announcement to a switch that
@@ -120,6 +144,21 @@ func (c *routerCheck) mayMissAnnouncement(state *network, origin *rack) bool {
 			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
 				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, c.router) &&
 					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner))
+			})
+	})
+}
+
+// hasJoinedConfirmation reports whether a switch of the move's rack that is joined to the checked one
+// had confirmed the move half a deadline before at, and has not restarted since.
+func (c *routerCheck) hasJoinedConfirmation(state *network, move *stay, at fabric.Instant) bool {
+	window, key := interval{move.start, at.Add(-moveDeadline / 2)}, c.truth.VMs[c.vmIndex].Key
+	isConfirmation := func(record history.Record) bool {
+		return record.Kind == history.KindConfirmation && record.Key == key && record.Rack == move.rack && window.contains(record.Time)
+	}
+	return slices.ContainsFunc(c.racks[move.rack].links, func(l *link) bool {
+		return state.isLinkWorking(l, flagCatchingUp) && state.areJoined(l.owner, c.router) &&
+			slices.ContainsFunc(l.owner.incarnations, func(process *incarnation) bool {
+				return process.end > at && slices.ContainsFunc(process.routes, isConfirmation)
 			})
 	})
 }

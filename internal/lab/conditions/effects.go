@@ -11,10 +11,12 @@ import (
 
 const (
 	reorderDelay = 10 * time.Millisecond
-	// retransmissionTimeout is Linux's minimum. The driver sets TCP_THIN_LINEAR_TIMEOUTS, so it does
-	// not double during the first maxRetransmissions.
+	// retransmissionTimeout is Linux's minimum. The driver sets TCP_THIN_LINEAR_TIMEOUTS, so it
+	// doubles only with thinStreamSegments or more segments in flight.
 	retransmissionTimeout = 200 * time.Millisecond
 	maxRetransmissions    = 6
+	thinStreamSegments    = 4
+	maxSegmentSize        = 1448
 )
 
 // StorageFault is the state of a reflector's disk.

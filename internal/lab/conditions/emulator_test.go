@@ -216,3 +216,30 @@ func TestImpairmentIsSeededAndKeepsStreamOrder(t *testing.T) {
 		t.Error("the same seed gave different datagrams")
 	}
 }
+
+func TestOnlyThinStreamsRetransmitWithoutBackoff(t *testing.T) {
+	for name, test := range map[string]struct {
+		size                        int
+		lossDuration, expectedDelay time.Duration
+	}{
+		"thin":                {1, time.Minute, 1200 * time.Millisecond},
+		"thick":               {4 * maxSegmentSize, time.Minute, 12600 * time.Millisecond},
+		"thin, fault undone":  {1, 700 * time.Millisecond, 800 * time.Millisecond},
+		"thick, fault undone": {4 * maxSegmentSize, 700 * time.Millisecond, 1400 * time.Millisecond},
+	} {
+		edge := newFixture(t, nearSwitch)
+		id := edge.establishStream(nearReflector)
+		fault := edge.faults.Add(Fault{Kind: Impair, Nodes: firstSwitch, Impairment: Impairment{Loss: 0.999999}})
+		edge.Write(id, make([]byte, test.size))
+		delay := time.Duration(0)
+		for events := edge.advanceBy(0); len(events) == 0 && delay < time.Minute; events = edge.advanceBy(100 * time.Millisecond) {
+			if delay == test.lossDuration {
+				edge.faults.Remove(fault)
+			}
+			delay += 100 * time.Millisecond
+		}
+		if delay != test.expectedDelay {
+			t.Errorf("%s: delay is %v, expected %v", name, delay, test.expectedDelay)
+		}
+	}
+}

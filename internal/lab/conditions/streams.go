@@ -28,6 +28,8 @@ type streamEvent struct {
 	data []byte
 	// lossCount is the number of retransmission timeouts that due includes.
 	lossCount int
+	// hasBackoff means that each of those timeouts is twice the previous one.
+	hasBackoff bool
 }
 
 // stream is one connection. Events leave its queues strictly in order, so a late one delays the rest.
@@ -205,10 +207,35 @@ func (emulator *Emulator) scheduleOutbound(now fabric.Instant, connection *strea
 		return
 	}
 	delay, lossCount := drawStreamDelay(emulator.random, emulator.current.impairments)
-	due := now.Add(emulator.getStreamDelay(connection, events[0].kind) + delay + time.Duration(lossCount)*retransmissionTimeout)
-	for index := range events {
-		events[index].due, events[index].lossCount = due, lossCount
+	due := now.Add(emulator.getStreamDelay(connection, events[0].kind) + delay)
+	hasBackoff := lossCount > 1 && !isThinStream(connection.outbound)
+	for attempt := 1; attempt <= lossCount; attempt++ {
+		due = due.Add(getRetransmissionTimeout(attempt, hasBackoff))
 	}
+	for index := range events {
+		events[index].due, events[index].lossCount, events[index].hasBackoff = due, lossCount, hasBackoff
+	}
+}
+
+// isThinStream is Linux's condition for TCP_THIN_LINEAR_TIMEOUTS: fewer than thinStreamSegments
+// segments in flight. Events with one due time share segments.
+func isThinStream(events []streamEvent) bool {
+	segmentCount, size := 0, 0
+	for index, event := range events {
+		if index == 0 || event.due != events[index-1].due {
+			segmentCount++
+		}
+		size += len(event.data)
+	}
+	return segmentCount < thinStreamSegments && size <= (thinStreamSegments-1)*maxSegmentSize
+}
+
+// getRetransmissionTimeout returns the timeout after the given lost attempt, counted from 1.
+func getRetransmissionTimeout(attempt int, hasBackoff bool) time.Duration {
+	if hasBackoff {
+		return retransmissionTimeout << (attempt - 1)
+	}
+	return retransmissionTimeout
 }
 
 // releaseOutbound transmits the due events, and returns the stream's next deadline. Held events set
@@ -222,8 +249,12 @@ func (emulator *Emulator) releaseOutbound(now fabric.Instant, connection *stream
 			break
 		}
 		// Once the loss has ended, the next retransmission succeeds.
-		for event.lossCount > 0 && event.due.Add(-retransmissionTimeout) > now && !emulator.current.hasLoss() {
-			event.due, event.lossCount = event.due.Add(-retransmissionTimeout), event.lossCount-1
+		for event.lossCount > 0 && !emulator.current.hasLoss() {
+			previousAttempt := event.due.Add(-getRetransmissionTimeout(event.lossCount, event.hasBackoff))
+			if previousAttempt <= now {
+				break
+			}
+			event.due, event.lossCount = previousAttempt, event.lossCount-1
 		}
 		if event.due > now {
 			deadline = roundDeadline(event.due, streamGranularity)

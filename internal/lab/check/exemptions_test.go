@@ -1,0 +1,167 @@
+package check
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/node"
+)
+
+// The cases in this file fix the boundary of each outcome that no design can avoid.
+
+func (s *script) partition(start, end milliseconds, plane string, targets, from []fabric.RouterID) {
+	s.addFault(start, end, history.Fault{Action: history.ActionPartition, Plane: plane, Nodes: targets, From: from})
+}
+
+func (s *script) advertise(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID, isWithdrawal bool) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
+		n.ObserveAdvertisement(now, s.truth.VMs[vm].Key, rack, isWithdrawal)
+	})
+}
+
+// restartWithOldDisk is restart for a reflector, whose table then has the initial locations.
+func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
+	s.restart(at, target, nil)
+	s.run.Faults[len(s.run.Faults)-1].Disk = "old"
+}
+
+// splitRack2 leaves switch 3 alone with reflector 1 from 0 to 5 s.
+func (s *script) splitRack2() { s.partition(0, 5000, "all", list(switch3, reflector1), nil) }
+
+var reachabilityCases = []violationCase{
+	{"ingress has a relay to the destination", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), choose(isBroken, importers[2:], importers[1:]))
+		s.addFlow(2, 1000, 3000)
+	}},
+	{"rack keeps using a switch without tunnels", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), nil)
+		s.addFlow(2, 1000, 3000)
+	}},
+	{"flow stays down after a dead end", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.partition(1000, 3000, "data", list(switch1, switch5), nil)
+		s.addFlow(2, 1000, choose[milliseconds](isBroken, 3600, 3400))
+	}},
+	{"managed move into a split rack is late", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		vm := choose(isBroken, managedVM, unmanagedVM)
+		s.splitRack2()
+		s.moveVM(1000, vm, 2)
+		s.setAddress(5100, holders, vm, 2)
+	}},
+	{"confirmed unmanaged move into a split rack is late", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.splitRack2()
+		s.moveVM(1000, unmanagedVM, 2)
+		s.addStep(1010, list(choose(isBroken, switch4, switch3)), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveConfirmation(now, s.truth.VMs[unmanagedVM].Key, 2)
+		})
+		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
+	{"move stays unknown after the far link of a split rack fails", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.splitRack2()
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
+		s.failLink(3000, 8000, rack2Link3)
+		s.setNextHop(3020, allSwitches, rack2Link3, false)
+		s.setAddress(choose[milliseconds](isBroken, 4100, 3900), holders, unmanagedVM, 2)
+	}},
+	{"acknowledged move precedes a move into a split rack", report.LateMoves, exemptMoveSuperseded, func(s *script, isBroken bool) {
+		s.splitRack2()
+		s.moveVM(1000, unmanagedVM, 3)
+		s.moveVM(1012, unmanagedVM, 2)
+		s.addStep(1010, choose(isBroken, list(switch5), nil), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveAcknowledgement(now, s.truth.VMs[unmanagedVM].Key, 3)
+		})
+		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
+}
+
+var copyCases = []violationCase{
+	{"restarted switch misses a copy that had time to arrive", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.moveVM(2000, managedVM, 2)
+		s.setAddress(2001, list(switch1), managedVM, 2)
+		s.restart(2010, switch1, nil)
+		s.setAddress(choose[milliseconds](isBroken, 2250, 2270), list(reflector2), managedVM, 2)
+		s.setAddress(2400, holders, managedVM, 2)
+	}},
+	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, exemptNoCopy, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, 3)
+		s.joinSegment(1005, switch5, map[int]fabric.RackID{managedVM: 3})
+		s.setAddress(choose[milliseconds](isBroken, 1010, 1400), holders, managedVM, 3)
+		s.addFault(1020, 1100, history.Fault{Action: history.ActionKill, Nodes: list(switch5)})
+		s.addStep(1100, list(switch5), func(n *fakeNode, now fabric.Instant) {
+			*n = *s.startNode(switch5, 1, now)
+			n.setAddress(now, s.truth.VMs[otherTenantVM].Key, 3)
+			n.ObserveSegment(now, otherVNI, node.SegmentComplete)
+		})
+		s.addStep(1300, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
+		s.joinSegment(1410, switch5, map[int]fabric.RackID{managedVM: 3})
+	}},
+	{"deletion survives on a remote switch", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
+		s.loseDeletion(2000)
+		s.setAddress(1010, choose(isBroken, list(switch3), nil), managedVM, fabric.NoRack)
+	}},
+	{"deletion survives a rolling loss of disks", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
+		s.loseDeletion(choose[milliseconds](isBroken, 13_000, 11_000))
+	}},
+}
+
+// loseDeletion deletes managedVM, and restarts the switches of its rack and both reflectors without it.
+func (s *script) loseDeletion(secondDiskLoss milliseconds) {
+	s.moveVM(1000, managedVM, fabric.NoRack)
+	s.restart(2000, switch1, nil)
+	s.restart(2000, switch2, nil)
+	s.restartWithOldDisk(2000, reflector1)
+	s.restartWithOldDisk(secondDiskLoss, reflector2)
+}
+
+var isolationCases = []violationCase{
+	{"aging continues a timeout from the isolation", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 3 * time.Second
+		s.isolate(1000, 4000, switch1)
+		s.addStep(2000, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveConfirmation(now, s.truth.VMs[unmanagedVM].Key, 1) })
+		s.moveVM(2100, unmanagedVM, fabric.NoRack)
+		s.advertise(choose[milliseconds](isBroken, 6900, 7100), switch1, unmanagedVM, 1, true)
+		s.setAddress(7110, holders, unmanagedVM, fabric.NoRack)
+	}},
+	{"route did not reach the paused reflector's socket", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
+		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+		s.moveVM(1090, managedVM, 2)
+		s.advertise(1100, switch3, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"withdrawal from the isolation changes a reflector", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1, switch2)
+		s.moveVM(1900, managedVM, fabric.NoRack)
+		s.advertise(2000, switch1, managedVM, 1, true)
+		s.restart(2500, reflector1, choose(isBroken, nil, map[int]fabric.RackID{managedVM: fabric.NoRack}))
+		s.setAddress(3000, choose(isBroken, list(reflector1), nil), managedVM, fabric.NoRack)
+		s.advertise(4100, switch2, managedVM, 1, true)
+		s.setAddress(4110, holders, managedVM, fabric.NoRack)
+	}},
+	{"cut-off switch advertises a return to the rack that it holds", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1, switch2)
+		if isBroken {
+			s.moveVM(1500, managedVM, 2)
+			s.moveVM(1900, managedVM, 1)
+			s.setAddress(1510, exclude(holders, switch1, switch2), managedVM, 2)
+		} else {
+			s.restart(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
+		}
+		s.advertise(2000, switch1, managedVM, 1, false)
+		s.setAddress(4010, holders, managedVM, 1)
+	}},
+	{"cut-off switch drops a packet for a next hop that it uses", report.IsolatedDrops, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1)
+		for _, l := range []history.Link{rack2Link3, rack2Link4} {
+			s.addFault(1010, 1200, history.Fault{Action: history.ActionLinkDown, Links: []history.Link{l}})
+			s.setNextHop(1020, choose(isBroken, nil, list(switch1)), l, false)
+			s.setNextHop(4010, list(switch1), l, true)
+		}
+		frame := s.send(2000, 2)
+		s.addStep(2001, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropNoNextHop) })
+	}},
+}
