@@ -2,7 +2,7 @@ package driver
 
 import (
 	"bytes"
-	"runtime"
+	"os"
 	"strconv"
 	"time"
 	"unsafe"
@@ -21,6 +21,7 @@ const (
 // saturationProbe reads the length of the host's run queue.
 type saturationProbe struct {
 	descriptor int
+	coreCount  int
 	readAt     fabric.Instant
 	depth      int
 	buffer     [96]byte
@@ -35,12 +36,16 @@ func (driver *Driver) GetRunQueueDepth(now fabric.Instant) int {
 	}
 	length, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(probe.descriptor), uintptr(unsafe.Pointer(&probe.buffer)), uintptr(len(probe.buffer)), 0, 0, 0)
 	if probe.readAt, probe.depth = now, 0; errno == 0 {
-		probe.depth = parseRunnableCount(probe.buffer[:length]) / max(minCoreCount, runtime.NumCPU())
+		probe.depth = parseRunnableCount(probe.buffer[:length]) / probe.coreCount
 	}
 	return probe.depth
 }
 
 func (probe *saturationProbe) open() {
+	// The queue is the whole host's, also if this process is bound to one core. Without /proc the
+	// count is never used.
+	statistics, _ := os.ReadFile("/proc/stat")
+	probe.coreCount = max(minCoreCount, bytes.Count(statistics, []byte("\ncpu")))
 	if descriptor, err := unix.Open("/proc/loadavg", unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
 		probe.descriptor = descriptor
 	}

@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -41,6 +42,17 @@ type addressTable struct {
 	liveCount int
 	// idle holds the tenant segments that may have no local address, in the order of checkAt.
 	idle []idleSegment
+	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
+	// replaces the five cache misses of finding that out in the table. Leaving a tenant segment clears it.
+	recent [512]uint64
+}
+
+func (t *addressTable) findRecent(record *fabric.Address) (slot *uint64, fingerprint uint64) {
+	fingerprint = packet.Mix(uint64(record.MAC) ^ uint64(record.VNI)<<40)
+	for _, word := range [...]uint64{uint64(record.Sequence), uint64(record.Rack)<<32 | uint64(record.IP), uint64(record.Mobility)<<32 | uint64(record.WithdrawnAt)} {
+		fingerprint = packet.Mix(fingerprint + word)
+	}
+	return &t.recent[fingerprint%uint64(len(t.recent))], fingerprint
 }
 
 type idleSegment struct {
@@ -123,6 +135,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 			}
 		}
 		delete(t.segments, tenant.VNI())
+		clear(t.recent[:])
 		t.liveCount -= tenant.CountLive()
 		tenant.state = node.SegmentLeft
 		s.observer.ObserveSegment(now, tenant.VNI(), tenant.state)
@@ -139,6 +152,13 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 	var tenant *segment
 	for index := range message.Records {
 		record := &message.Records[index]
+		var slot *uint64
+		var fingerprint uint64
+		if !message.IsBulk {
+			if slot, fingerprint = s.addresses.findRecent(record); *slot == fingerprint && s.sync.sweeper == nil {
+				continue
+			}
+		}
 		if tenant == nil || tenant.VNI() != record.VNI {
 			if tenant = s.admitRecord(now, f, record); tenant == nil {
 				continue
@@ -148,7 +168,9 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			}
 		}
 		if s.mergeRecord(now, tenant, record) {
-			s.bridgeRecord(f, record)
+			if s.bridgeRecord(f, record); slot != nil {
+				*slot = fingerprint
+			}
 			if !message.IsBulk && tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
 				s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
 			}

@@ -20,17 +20,15 @@ type segment struct {
 
 // addressTable is the whole table.
 type addressTable struct {
-	segments map[fabric.VNI]*segment
-	// byRack counts the live addresses of each rack per tenant segment.
-	byRack    map[fabric.RackID]map[fabric.VNI]int32
-	rackSizes map[fabric.RackID]int
+	segments  map[fabric.VNI]*segment
+	byRack    map[fabric.RackID]*rackIndex
 	liveCount int
 	// sortedVNIs caches the keys of segments, which are never deleted.
 	sortedVNIs []fabric.VNI
 }
 
 func newAddressTable() addressTable {
-	return addressTable{segments: map[fabric.VNI]*segment{}, byRack: map[fabric.RackID]map[fabric.VNI]int32{}, rackSizes: map[fabric.RackID]int{}}
+	return addressTable{segments: map[fabric.VNI]*segment{}, byRack: map[fabric.RackID]*rackIndex{}}
 }
 
 func (t *addressTable) getOrCreate(vni fabric.VNI) *segment {
@@ -59,25 +57,27 @@ func (t *addressTable) listVNIs() []fabric.VNI {
 
 func (t *addressTable) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {
 	for _, rack := range racks {
-		vnis = slices.AppendSeq(vnis, maps.Keys(t.byRack[rack]))
+		for _, total := range t.getRack(rack).compact() {
+			vnis = append(vnis, total.vni)
+		}
 	}
 	slices.Sort(vnis)
 	return slices.Compact(vnis)
 }
 
+func (t *addressTable) getRack(rack fabric.RackID) *rackIndex {
+	index := t.byRack[rack]
+	if index == nil {
+		index = &rackIndex{}
+		t.byRack[rack] = index
+	}
+	return index
+}
+
 func (t *addressTable) addToCount(rack fabric.RackID, vni fabric.VNI, delta int32) {
-	if rack == fabric.NoRack {
-		return
-	}
-	counts := t.byRack[rack]
-	if counts == nil {
-		counts = map[fabric.VNI]int32{}
-		t.byRack[rack] = counts
-	}
-	t.liveCount += int(delta)
-	t.rackSizes[rack] += int(delta)
-	if counts[vni] += delta; delta < 0 && counts[vni] == 0 {
-		delete(counts, vni)
+	if rack != fabric.NoRack {
+		t.liveCount += int(delta)
+		t.getRack(rack).add(vni, delta)
 	}
 }
 

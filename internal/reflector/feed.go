@@ -19,9 +19,10 @@ const (
 	maxMoveInterval = 42 * time.Millisecond
 	// Attachment changes skip that pause, urgentBurst times in a row and then once per
 	// urgentInterval. Beyond that rate they go with the moves.
-	urgentBurst    = 2
-	urgentInterval = 100 * time.Millisecond
-	meshWakeUpCost = 50 * time.Microsecond
+	urgentBurst         = 2
+	urgentInterval      = 100 * time.Millisecond
+	meshWakeUpCost      = 50 * time.Microsecond
+	standbyMoveInterval = 500 * time.Millisecond
 	// relayInterval batches the changes that the mesh has most likely received from their origin.
 	relayInterval = 100 * time.Millisecond
 
@@ -57,6 +58,14 @@ type queue struct {
 	lazyAt   fabric.Instant
 	// overflowedAt is set from the discarding of changes until ResyncRequired is sent.
 	overflowedAt fabric.Instant
+}
+
+// getLazyAt lets a standby feed wait longer while it has only moves, whose deadline is longer.
+func (q *queue) getLazyAt(isEager bool) fabric.Instant {
+	if isEager || q.isUrgent || q.lazyAt == 0 || len(q.eager) >= wire.MaxAddressCount {
+		return q.lazyAt
+	}
+	return q.lazyAt.Add(standbyMoveInterval - peering.LazyInterval)
 }
 
 // feed is the state of the fan-out to switches and reflectors.
@@ -259,13 +268,13 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 		isEager := p.isActive || p.neighbor != nil
 		hasMoves, hasUrgent := isEager && len(q.eager) > 0, isEager && q.isUrgent
 		switch {
-		case !hasMoves && !hasUrgent && now < q.lazyAt:
+		case !hasMoves && !hasUrgent && now < q.getLazyAt(isEager):
+		case (hasUrgent && !isUrgentDue || !hasUrgent && hasMoves) && !isMoveDue && len(q.eager) < wire.MaxAddressCount:
+			hasWaitingMoves, hasWaitingUrgent = true, hasWaitingUrgent || hasUrgent
 		case !r.canAcceptChanges(now, p):
 		case hasUrgent && isUrgentDue || hasMoves && isMoveDue:
 			flushCount++
 			r.flushPeer(now, p)
-		case hasUrgent || hasMoves && len(q.eager) < wire.MaxAddressCount:
-			hasWaitingMoves, hasWaitingUrgent = true, hasWaitingUrgent || hasUrgent
 		default:
 			r.flushPeer(now, p)
 		}

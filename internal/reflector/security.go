@@ -41,7 +41,7 @@ func (r *Reflector) logRefusal(now fabric.Instant, p *peer) {
 // whether it did. Skipping the record would let the next barrier acknowledge it.
 func (r *Reflector) enforceRackLimit(now fabric.Instant, p *peer, record *fabric.Address) bool {
 	limit := r.config.Limits.AddressesPerRack
-	if r.addresses.rackSizes[record.Location()] < limit {
+	if r.addresses.getRack(record.Location()).addressCount < limit {
 		return false
 	}
 	if current, isKnown := r.addresses.get(record.Key); isKnown && (current.Location() == record.Rack || !record.Supersedes(&current)) {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // forkThreadCount bounds the parallel forks. A fork blocks its thread until the child's exec.
@@ -34,16 +32,6 @@ func (child *process) hasExited() bool {
 		return true
 	default:
 		return false
-	}
-}
-
-// lowerPriority is for switches: a reflector or a rack process serves a hundred of them, and needs
-// more than an equal share of a busy core. A failure costs only latency.
-func (child *process) lowerPriority() {
-	const niceIncrement = 8
-	// The system call returns 20 - nice.
-	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, child.pid, 20-priority+niceIncrement)
 	}
 }
 
@@ -84,21 +72,9 @@ func newLauncher() *launcher {
 	return starter
 }
 
-// setBatchScheduling sets the policy that the calling thread's next child inherits. Under SCHED_BATCH
-// a process that wakes up preempts nobody. Switches run that way, because a reflector, a rack process
-// or the ingress of a broadcast wakes hundreds of them in a row. A failure costs only latency.
-func setBatchScheduling(isBatch bool) {
-	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
-		if attributes.Policy = unix.SCHED_NORMAL; isBatch {
-			attributes.Policy = unix.SCHED_BATCH
-		}
-		_ = unix.SchedSetAttr(0, attributes, 0)
-	}
-}
-
 // start runs arguments with its output appended to logPath. The child gets its own process group,
 // so that Ctrl-C reaches only the lab.
-func (starter *launcher) start(arguments, environment []string, isBatch bool, logPath string, onCrash func(*process)) (*process, error) {
+func (starter *launcher) start(arguments, environment []string, placement placement, logPath string, onCrash func(*process)) (*process, error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -112,7 +88,7 @@ func (starter *launcher) start(arguments, environment []string, isBatch bool, lo
 	child := &process{exited: make(chan struct{}), onCrash: onCrash}
 	result := make(chan error)
 	starter.forks <- func() {
-		setBatchScheduling(isBatch)
+		placement.applyToThread()
 		var err error
 		// /proc/self/exe stays this binary even if a rebuild replaces the file during the run.
 		child.pid, err = syscall.ForkExec("/proc/self/exe", arguments, &syscall.ProcAttr{
@@ -124,7 +100,7 @@ func (starter *launcher) start(arguments, environment []string, isBatch bool, lo
 	if err := <-result; err != nil {
 		return nil, fmt.Errorf("start %v: %w", arguments, err)
 	}
-	if isBatch {
+	if placement.isBatch {
 		child.lowerPriority()
 	}
 	starter.mutex.Lock()
