@@ -29,7 +29,7 @@ type operatedLab struct {
 	run *runner.Directory
 }
 
-// TestOperations shares one lab between its subtests. Each leaves the lab as it found it.
+// TestOperations shares one lab between its subtests. Each leaves VMs 0 and 1 where it found them.
 func TestOperations(t *testing.T) {
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology)
@@ -47,6 +47,7 @@ func TestOperations(t *testing.T) {
 	}{
 		{"locate", testLocate}, {"show", testShow}, {"trace", testTrace}, {"capture", testCapture},
 		{"drain", testDrain}, {"duplicates", testDuplicates}, {"monitoring", testMonitoring}, {"page", testLivePage},
+		{"config", testConfig}, {"reflector_drain", testReflectorDrain}, {"restart", testRestart},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			lab := operatedLab{&workspace{t: t, directory: space.directory}, run}

@@ -58,7 +58,7 @@ type Link struct {
 // Empty is the request or response of an operation that has none.
 type Empty struct{}
 
-// DrainRequest starts or ends planned maintenance of a switch, or of its link to Rack.
+// DrainRequest starts or ends planned maintenance of a reflector, a switch, or a switch's link to Rack.
 type DrainRequest struct {
 	IsDrained bool          `json:"drained"`
 	Rack      fabric.RackID `json:"rack,omitempty"`

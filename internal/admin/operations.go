@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -63,6 +64,19 @@ type FreezeRequest struct {
 	KeptRack fabric.RackID   `json:"kept_rack"`
 }
 
+// ConfigRequest makes a node compare the file at the absolute Path with its running configuration.
+type ConfigRequest struct {
+	Path string `json:"path"`
+	// ShouldApply also applies the file, unless a change needs a restart.
+	ShouldApply bool `json:"apply"`
+}
+
+// ConfigResult answers a ConfigRequest.
+type ConfigResult struct {
+	Changes   []config.Change `json:"changes"`
+	IsApplied bool            `json:"applied"`
+}
+
 // The operations behind the operator's commands. docs/api.md describes them.
 const (
 	ListAddresses      Operation[AddressFilter, []fabric.Address]      = "/v1/addresses"
@@ -75,6 +89,7 @@ const (
 	TracePacket        Operation[TraceRequest, node.TraceStep]         = "/v1/trace"
 	SelectIngress      Operation[TraceRequest, fabric.RouterID]        = "/v1/ingress"
 	ReadCapture        Operation[CaptureRequest, node.Capture]         = "/v1/capture"
+	LoadConfig         Operation[ConfigRequest, ConfigResult]          = "/v1/config"
 )
 
 // Bind returns a function that calls operation with request on any node.

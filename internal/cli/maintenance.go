@@ -25,14 +25,16 @@ func newDrainCommand(isDrained bool) *cobra.Command {
 			Use:   "drain NODE",
 			Short: "Move traffic off a node or a link for maintenance",
 			Long: `Move traffic off a switch, or off its link to one rack. It keeps forwarding what still reaches it,
-so no packet is lost. The command returns once the fabric has followed.
+so no packet is lost. Draining a reflector moves its switches to their other reflectors.
+The command returns once the fabric has followed.
 
-Exit codes: 0 once drained; 1 if that would take a rack's last active link; 2 after any other error.`,
+Exit codes: 0 once drained; 1 if that would take a rack's last active link or a switch's last
+reflector; 2 after any other error.`,
 			Example: "  evpn drain switch-0\n  evpn drain switch-0 --rack 1",
 		}, "is drained"
-		command.Flags().BoolVar(&request.IsForced, "force", false, "drain even a rack's last active link")
+		command.Flags().BoolVar(&request.IsForced, "force", false, "drain even a rack's last active link or a switch's last reflector")
 	}
-	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), options.completeNodes(admin.RoleSwitch)
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), options.completeNodes(admin.RoleReflector, admin.RoleSwitch)
 	options.register(command)
 	command.Flags().Uint32Var((*uint32)(&request.Rack), "rack", 0, "only the link to this "+rackFlagUsage)
 	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {

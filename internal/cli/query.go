@@ -90,7 +90,7 @@ func (options *queryOptions) selectTargets(nodes *operator.Fabric, defaultRoles 
 	for _, name := range options.nodeNames {
 		target, err := nodes.FindNode(name)
 		if err != nil {
-			return nil, fmt.Errorf("--node: %w", err)
+			return nil, err
 		}
 		targets = append(targets, target)
 	}

@@ -78,7 +78,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newLabCommand(), newShowCommand())
 	root.AddCommand(
 		newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
-		newDuplicatesCommand(), newWebCommand(), newVersionCommand(),
+		newDuplicatesCommand(), newWebCommand(), newConfigCommand(), newRestartCommand(), newVersionCommand(),
 	)
 	return root
 }

@@ -62,6 +62,15 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
+	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)
+	handleCommand(process, admin.SetDrain, func(_ fabric.Instant, request admin.DrainRequest) error {
+		if request.Rack != fabric.NoRack {
+			return fmt.Errorf("rack is %d, but a reflector has no links", request.Rack)
+		}
+		process.environment.Logger.Info("drain request", "drained", request.IsDrained)
+		machine.SetDrained(request.IsDrained)
+		return nil
+	})
 	handleQuery(process, admin.ListChanges, func(_ fabric.Instant, key fabric.Key) []node.AddressChange { return machine.GetChanges(key) })
 	handleQuery(process, admin.ListBFDSessions, func(now fabric.Instant, _ admin.Empty) []node.BFDSessionInfo {
 		return listPeerSessions(machine.GetPeers(now))

@@ -31,6 +31,7 @@ func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger)
 	})
 	process.handleInspection(machine)
 	process.handleSwitchOperations(machine)
+	handleReload(process, settings, config.LoadSwitch, machine.Reconfigure)
 
 	// The switch is drained while either the operator or a lab's fault asks for it.
 	var isDrainedByOperator, isDrainedByFault bool

@@ -258,6 +258,9 @@ func (f *feed) getProgress() int {
 }
 
 func (f *feed) isPreferredTo(other *feed) bool {
+	if f.getProgress() == other.getProgress() && f.status.IsDrained != other.status.IsDrained {
+		return other.status.IsDrained
+	}
 	return f.getProgress() > other.getProgress() || f.getProgress() == other.getProgress() && f.bit < other.bit
 }
 

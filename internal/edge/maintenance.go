@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
@@ -138,4 +139,12 @@ func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabri
 		}
 	}
 	return nil
+}
+
+// Reconfigure replaces the settings by a result of config.Switch.MergeReloadable.
+func (s *Switch) Reconfigure(settings config.Switch) {
+	s.config = settings
+	for index, l := range s.links {
+		l.Link = settings.Links[index]
+	}
 }

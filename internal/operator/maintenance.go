@@ -20,12 +20,9 @@ const propagationTime = 500 * time.Millisecond
 // ErrRefused is in the error of a change that would harm the fabric.
 var ErrRefused = errors.New("refused")
 
-// Drain applies request to the switch target, and returns once a reflector has the new state and the
-// other switches have had propagationTime to follow.
+// Drain applies request to target. For a switch it returns once a reflector has the new state and
+// the other switches have had propagationTime to follow.
 func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest) error {
-	if target.Role != admin.RoleSwitch {
-		return fmt.Errorf("%s is not a switch", target.Name)
-	}
 	if _, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request)); err != nil {
 		if _, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage); isLastLink {
 			return fmt.Errorf("%w: %s has the last active link%s; --force drains it anyway", ErrRefused, target.Name, racks)
@@ -34,6 +31,9 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 	}
 	if !request.IsDrained {
 		return sleepFor(ctx, propagationTime)
+	}
+	if target.Role == admin.RoleReflector {
+		return f.finishReflectorDrain(ctx, target, request.IsForced)
 	}
 	source, err := f.SelectSource(ctx)
 	for deadline := time.Now().Add(f.Timeout); err == nil; {
@@ -53,6 +53,25 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 		}
 	}
 	return fmt.Errorf("%s is drained, but other switches may still use it: %w", target.Name, err)
+}
+
+// finishReflectorDrain waits until no switch has target as its active feed. Unless isForced, it undoes
+// the drain if a switch still does after the fabric's timeout.
+func (f *Fabric) finishReflectorDrain(ctx context.Context, target *Node, isForced bool) error {
+	for deadline := time.Now().Add(f.Timeout); ; {
+		if err := sleepFor(ctx, propagationTime); err != nil {
+			return err
+		}
+		peers, err := AskNode(ctx, f, target, (*admin.Client).GetPeers)
+		index := slices.IndexFunc(peers, func(peer node.PeerInfo) bool { return peer.Role == string(admin.RoleSwitch) && peer.IsActive })
+		switch isLate := time.Now().After(deadline); {
+		case index < 0 || isLate && isForced:
+			return err
+		case isLate:
+			_, err = AskNode(ctx, f, target, admin.SetDrain.Bind(admin.DrainRequest{}))
+			return errors.Join(fmt.Errorf("%w: %s has no other reflector to use; --force drains %s anyway", ErrRefused, f.GetName(peers[index].RouterID), target.Name), err)
+		}
+	}
 }
 
 // Duplicate is an address that is alive in several racks.

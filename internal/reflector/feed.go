@@ -344,6 +344,7 @@ func (r *Reflector) sendChanges(p *peer, records *[]fabric.Address, isBulk bool)
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention,
+		IsDrained:      r.isDrained && p.neighbor == nil,
 		IsMeshComplete: len(r.topology.component) > len(r.neighbors),
 		Component:      r.topology.component,
 	}

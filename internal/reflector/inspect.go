@@ -30,6 +30,7 @@ type Status struct {
 	IsServing bool            `json:"serving"`
 	// IsSettled means that every configured peer is connected and in sync, and the disk nearly so.
 	IsSettled           bool             `json:"settled"`
+	IsDrained           bool             `json:"drained"`
 	FabricTime          fabric.Timestamp `json:"fabric_time"`
 	Horizon             fabric.Timestamp `json:"collection_horizon"`
 	AddressCount        int              `json:"addresses"`
@@ -47,9 +48,9 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
 		UnsavedCount: int(r.disk.enqueuedCount - r.disk.storedCount), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
-		Standard: r.standard.GetStatus(),
+		IsDrained: r.isDrained, Standard: r.standard.GetStatus(),
 	}
-	status.IsSettled = status.IsServing && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)
+	status.IsSettled = status.IsServing && !r.isDrained && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)
 	for _, p := range r.byConnection {
 		status.Counters.MalformedMessages += p.Counters().Malformed
 		status.IsSettled = status.IsSettled && (!p.IsStarted() || p.describeState() == "synchronized")

@@ -31,6 +31,8 @@ type Reflector struct {
 	buffers  session.Buffers
 	counters Counters
 
+	isDrained bool
+
 	authenticator    node.Authenticator
 	nextRefusalLogAt fabric.Instant
 

@@ -59,7 +59,7 @@ func listMessages(count int) []Message {
 		&SubscribeAll{},
 		&Unsubscribe{VNIs: makeIDs[fabric.VNI](count)},
 		&Hello{Racks: makeIDs[fabric.RackID](3), Horizon: 9},
-		&Status{IsServing: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}},
+		&Status{IsServing: true, IsDrained: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}},
 		&FeedMode{IsActive: true},
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},
 		&SegmentsComplete{VNIs: makeIDs[fabric.VNI](count)},

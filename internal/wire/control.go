@@ -84,7 +84,7 @@ func appendControl(buffer []byte, message Message) []byte {
 		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
 		output = output.putInteger(uint64(message.Horizon), 8).putInteger(uint64(message.Attachments), 8)
 	case *Status:
-		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).
+		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
 		output, _ = putList(output, message.Component, MaxListLength)
 	case *FeedMode:
@@ -229,7 +229,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 	case subtypeStatus:
 		status := &storage.status
 		status.IsServing = input.readBool()
-		status.HasUploads, status.IsMeshComplete = input.readBool(), input.readBool()
+		status.HasUploads, status.IsMeshComplete, status.IsDrained = input.readBool(), input.readBool(), input.readBool()
 		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
 		status.Component = readList(input, status.Component, isValidRouterID)
 		return status

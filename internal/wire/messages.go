@@ -87,6 +87,8 @@ type Status struct {
 	HasUploads bool
 	// IsMeshComplete means that the sender's component holds every configured reflector.
 	IsMeshComplete bool
+	// IsDrained asks a switch to prefer any other reflector that is as far synchronized.
+	IsDrained bool
 	// Component lists, in ascending order, the sender and the reflectors that it exchanges changes
 	// with, directly or through others.
 	Component []fabric.RouterID
@@ -102,7 +104,8 @@ func (status *Status) Clone() Status {
 
 // Equal reports whether every field is equal.
 func (status *Status) Equal(other *Status) bool {
-	return status.IsServing == other.IsServing && status.HasUploads == other.HasUploads && status.IsMeshComplete == other.IsMeshComplete &&
+	return status.IsServing == other.IsServing && status.IsDrained == other.IsDrained &&
+		status.HasUploads == other.HasUploads && status.IsMeshComplete == other.IsMeshComplete &&
 		status.Retention == other.Retention && slices.Equal(status.Component, other.Component)
 }
 

@@ -50,9 +50,10 @@ function createLatencyPlot({ series, limits, endSeconds, formatSeconds = (second
     addLine(limit, { stroke: colors.red, "stroke-dasharray": "5 4" });
     plot.append(createShape("text", { x: width - right, y: getY(limit) - 4, "text-anchor": "end" }, `limit ${limit} ms`));
   }
-  for (const { name, color, points } of series) {
+  // Later series are smaller, so that equal values stay visible.
+  for (const [index, { name, color, points }] of series.entries()) {
     for (const [seconds, value] of points) {
-      plot.append(createShape("circle", { cx: getX(seconds), cy: getY(value), r: 3, fill: color, opacity: 0.8 }, createShape("title", {}, `${name}: ${value} ms`)));
+      plot.append(createShape("circle", { cx: getX(seconds), cy: getY(value), r: 1.5 + series.length - index, fill: color }, createShape("title", {}, `${name}: ${value} ms`)));
     }
   }
   return createElement("div", {}, plot, createLegend(series));

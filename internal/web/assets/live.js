@@ -26,7 +26,7 @@ function buildSites(elements) {
         cells.set(name, cell);
         row.append(cell);
       }
-      block.append(createElement("div", { class: "muted" }, `${row.childElementCount} ${label}`), row);
+      block.append(createElement("div", { class: "muted" }, `${label}: ${row.childElementCount}`), row);
     }
     sites.append(block);
   }

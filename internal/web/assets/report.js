@@ -49,7 +49,7 @@ getElement("figures").append(createTable(["", "count", "p50", "p99", "max"],
 getElement("timeline").append(report.faults.length > 0 ? createTimeline() : "No fault was injected.");
 getElement("failover").append(createLatencyPlot({ endSeconds, limits: [500, 1000], series: listSeries(report.faults, [
   ["outage_ms", "unicast outage (500 ms)", colors.blue], ["withdrawal_ms", "withdrawal (500 ms)", colors.green], ["broadcast_gap_ms", "broadcast gap (1 s)", colors.purple]]) }));
-getElement("moves").append(createLatencyPlot({ endSeconds, limits: [1000], series: listSeries(moves, [["p50", "median of each second", colors.blue], ["max", "maximum of each second", colors.purple]]) }));
+getElement("moves").append(createLatencyPlot({ endSeconds, limits: [1000], series: listSeries(moves, [["max", "maximum of each second", colors.purple], ["p50", "median of each second", colors.blue]]) }));
 const faultKeys = ["time_s", "undone_s", "detection_ms", "withdrawal_ms", "outage_ms", "broadcast_gap_ms", "resync_s"];
 getElement("faults").append(createTable(["action", "targets", ...faultKeys], report.faults.map((fault) => [fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(2))])));
 for (const { name, time_s: seconds, summary, timeline } of examples) {

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/operator"
+)
+
+func newConfigCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "config",
+		Short:   "Validate a configuration file, compare it with a running node, or apply it",
+		Example: "  evpn config validate switch switch.yaml\n  evpn config apply 10.0.0.1 switch.yaml --admin switch.sock",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newConfigValidateCommand(), newConfigLoadCommand(false, &cobra.Command{
+		Use:     "diff NODE FILE",
+		Short:   "Show how a file differs from a node's running configuration",
+		Long:    "Show how FILE differs from the running configuration of NODE.\n\nExit codes: 0 if they are equal; 1 if they differ; 2 if FILE is invalid.",
+		Example: "  evpn config diff switch-0 switch-0.yaml",
+	}), newConfigLoadCommand(true, &cobra.Command{
+		Use:   "apply NODE FILE",
+		Short: "Apply a file to a running node, without resetting a session",
+		Long: `Apply FILE to NODE, without resetting a session. Either every change applies or none does.
+
+Exit codes: 0 once applied; 1 if a change needs a restart; 2 if FILE is invalid.`,
+		Example: "  evpn config apply switch-0 switch-0.yaml",
+	}))
+	return command
+}
+
+// completeFirstArgument completes a file name after the first argument.
+func completeFirstArgument(complete cobra.CompletionFunc) cobra.CompletionFunc {
+	return func(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+		if len(arguments) > 0 {
+			return nil, cobra.ShellCompDirectiveDefault
+		}
+		return complete(command, arguments, prefix)
+	}
+}
+
+func newConfigValidateCommand() *cobra.Command {
+	var options queryOptions
+	command := &cobra.Command{
+		Use:               "validate ROLE FILE",
+		Short:             "Check the file of a switch, reflector or rack process",
+		Long:              "Check FILE as a node of ROLE (switch, reflector or rack) would at start.\n\nExit codes: 0 if it is valid; 1 if not; 2 if ROLE is unknown.",
+		Example:           "  evpn config validate switch switch.yaml",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completeFirstArgument(cobra.FixedCompletions([]string{"switch", "reflector", "rack"}, cobra.ShellCompDirectiveNoFileComp)),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			switch path := arguments[1]; admin.Role(arguments[0]) {
+			case admin.RoleSwitch:
+				_, err = config.LoadSwitch(path)
+			case admin.RoleReflector:
+				_, err = config.LoadReflector(path)
+			case admin.RoleRack:
+				_, err = config.LoadRackHost(path)
+			default:
+				return fmt.Errorf("unknown role %q: expected switch, reflector or rack", arguments[0])
+			}
+			if err == nil {
+				return options.writeResult(command, map[string]any{"valid": true}, formatLine("%s is valid.", arguments[1]))
+			}
+			if options.isJSON {
+				err = writeJSON(command.OutOrStdout(), map[string]any{"valid": false, "error": err.Error()})
+			}
+			return &exitError{code: exitFailure, err: err}
+		},
+	}
+	command.Flags().BoolVar(&options.isJSON, "json", false, "print JSON")
+	return command
+}
+
+func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Command {
+	var options queryOptions
+	options.register(command)
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(2), completeFirstArgument(options.completeNodes(admin.RoleReflector, admin.RoleSwitch))
+	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		target, findErr := nodes.FindNode(arguments[0])
+		path, pathErr := filepath.Abs(arguments[1])
+		if err := errors.Join(findErr, pathErr); err != nil {
+			return err
+		}
+		result, err := operator.AskNode(command.Context(), nodes, target, admin.LoadConfig.Bind(admin.ConfigRequest{Path: path, ShouldApply: shouldApply}))
+		if err != nil {
+			return err
+		}
+		err = options.writeResult(command, result, func(output io.Writer) error {
+			if len(result.Changes) == 0 {
+				return formatLine("No change.")(output)
+			}
+			var rows [][]field
+			for _, change := range result.Changes {
+				rows = append(rows, []field{
+					{"key", change.Key}, {"from", change.From}, {"to", change.To}, {"needs_restart", change.NeedsRestart}, {"applied", result.IsApplied},
+				})
+			}
+			return writeTable(output, rows)
+		})
+		switch {
+		case err != nil || result.IsApplied || len(result.Changes) == 0:
+			return err
+		case shouldApply:
+			return fmt.Errorf("%w: a change needs a restart, so nothing was applied", operator.ErrRefused)
+		}
+		return &exitError{code: exitFailure}
+	})
+}
