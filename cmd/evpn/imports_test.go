@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"lab"},
 	{"admin", "sim"},
 	{"lab/runner", "peerbench"},
-	{"daemon", "operator"},
+	{"deploy", "daemon", "operator"},
 	{"web"},
 	{"cli"},
 }

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/deploy"
+)
+
+const readinessPollInterval = 100 * time.Millisecond
+
+func newDeployCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "deploy",
+		Short: "Render the nodes' files from an inventory, and check their readiness",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newDeployRenderCommand(), newDeployReadyCommand())
+	return command
+}
+
+func newDeployRenderCommand() *cobra.Command {
+	var outputDirectory string
+	command := &cobra.Command{
+		Use:   "render INVENTORY --output DIR",
+		Short: "Write each node's configuration file and systemd unit",
+		Long: `Write each node's configuration file and systemd unit to DIR/ADDRESS, one directory per machine.
+It prints each file that it created, updated or removed since the previous run.`,
+		Example: "  evpn deploy render inventory.yaml --output rendered",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if outputDirectory == "" {
+				return errors.New("--output is required")
+			}
+			changes, err := deploy.Render(arguments[0], outputDirectory)
+			for _, change := range changes {
+				fmt.Fprintln(command.OutOrStdout(), change.Action, change.Path)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&outputDirectory, "output", "", "write the files to `DIR`")
+	return command
+}
+
+func newDeployReadyCommand() *cobra.Command {
+	var socketPath string
+	var timeout time.Duration
+	var mustSettle bool
+	command := &cobra.Command{
+		Use:   "ready --admin SOCKET",
+		Short: "Wait until a node is serving",
+		Long: `Wait until a node is serving: a reflector has caught up, a switch has its table, or each rack of
+a rack process has a link. The exit code is 0 once it is, and 1 after --timeout.`,
+		Example: "  evpn deploy ready --admin /run/evpn/leaf-1/admin.sock --settled",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if socketPath == "" || timeout <= 0 {
+				return errors.New("--admin is required, and --timeout must be positive")
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			if err := waitUntilReady(ctx, admin.NewClient(socketPath), mustSettle); err != nil {
+				return &exitError{code: exitFailure, err: fmt.Errorf("%s is not ready after %v: %w", socketPath, timeout, err)}
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&socketPath, "admin", "", "`path` of the node's admin socket")
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait")
+	command.Flags().BoolVar(&mustSettle, "settled", false, "also wait until every session and link is up, and nothing is pending")
+	return command
+}
+
+// waitUntilReady returns, once ctx has ended, the last reason for which the node was not ready.
+func waitUntilReady(ctx context.Context, client *admin.Client, mustSettle bool) (reason error) {
+	for {
+		switch status, err := client.GetStatus(ctx); {
+		case err != nil && ctx.Err() != nil && reason != nil:
+		case err != nil:
+			reason = err
+		case !status.IsServing:
+			reason = errors.New("the node is not serving")
+		case mustSettle && !status.IsSettled:
+			reason = errors.New("the node is serving, but not settled")
+		default:
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return reason
+		case <-time.After(readinessPollInterval):
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package deploy
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"bilvane.example/evpn/internal/config"
+)
+
+const testInventory = `asn: 65000
+tls_directory: /etc/evpn/pki
+reflectors:
+  - {name: rr-1, router_id: 10.255.0.1, listen: "192.0.2.1:179", site: 0}
+  - {name: rr-2, router_id: 10.255.0.2, listen: "192.0.2.2:179", site: 1}
+  - {name: rr-3, router_id: 10.255.0.3, listen: "192.0.2.3:179", site: 1}
+rack_processes:
+  - name: racks-1
+    listen: 192.0.2.11:4800
+    racks:
+      - {id: 1, switches: [leaf-1, leaf-2], segments: [100-199]}
+      - {id: 2, switches: [leaf-2], vms: [{vni: 100, mac: "02:00:00:00:00:0a", ip: 10.1.0.1}]}
+switches:
+  - {name: leaf-1, router_id: 10.0.0.1, listen: "192.0.2.11:4789", site: 1}
+  - {name: leaf-2, router_id: 10.0.0.2, listen: "192.0.2.12:4789", reflectors: [rr-3]}
+`
+
+func renderText(t *testing.T, directory, text string) (string, error) {
+	path := filepath.Join(t.TempDir(), "inventory.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	changes, err := Render(path, directory)
+	return strings.ReplaceAll(fmt.Sprint(changes), directory+"/", ""), err
+}
+
+func TestRenderedFilesLoadAndAgree(t *testing.T) {
+	directory := t.TempDir()
+	if _, err := renderText(t, directory, testInventory); err != nil {
+		t.Fatal(err)
+	}
+	edge, err := config.LoadSwitch(filepath.Join(directory, "192.0.2.11/leaf-1.yaml"))
+	if err != nil || len(edge.Reflectors) != 3 || edge.Reflectors[2].RouterID.String() != "10.255.0.1" ||
+		fmt.Sprint(edge.Links) != "[{1 192.0.2.11:4800 [{100 199}]}]" || edge.TLS.Certificate != "/etc/evpn/pki/switch-10.0.0.1.pem" {
+		t.Errorf("error %v, switch %+v", err, edge)
+	}
+	reflector, err := config.LoadReflector(filepath.Join(directory, "192.0.2.3/rr-3.yaml"))
+	if err != nil || len(reflector.Mesh) != 2 || len(reflector.Switches) != 2 || fmt.Sprint(reflector.Switches[1].Racks) != "[1 2]" {
+		t.Errorf("error %v, reflector %+v", err, reflector)
+	}
+	host, err := config.LoadRackHost(filepath.Join(directory, "192.0.2.11/racks-1.yaml"))
+	if err != nil || len(host.Racks[0].Switches) != 2 || len(host.Racks[1].VMs) != 1 {
+		t.Errorf("error %v, rack process %+v", err, host)
+	}
+	unit, _ := os.ReadFile(filepath.Join(directory, "192.0.2.11/evpn-leaf-1.service"))
+	if !strings.Contains(string(unit), "ExecStart=/usr/local/bin/evpn switch --config /etc/evpn/leaf-1.yaml\n") || !strings.Contains(string(unit), edge.Admin) {
+		t.Errorf("unexpected unit:\n%s", unit)
+	}
+}
+
+func TestRenderChangesOnlyAffectedAndGeneratedFiles(t *testing.T) {
+	directory := t.TempDir()
+	extended := testInventory + `  - {name: leaf-3, router_id: 10.0.0.3, listen: "192.0.2.13:4789", reflectors: [rr-2]}`
+	for index, step := range [][2]string{
+		{testInventory, ""}, {testInventory, "[]"},
+		{extended, "[{created 192.0.2.13/evpn-leaf-3.service} {created 192.0.2.13/leaf-3.yaml} {updated 192.0.2.2/rr-2.yaml}]"},
+		{testInventory, "[{updated 192.0.2.2/rr-2.yaml} {removed 192.0.2.13/evpn-leaf-3.service} {removed 192.0.2.13/leaf-3.yaml}]"},
+	} {
+		if changes, err := renderText(t, directory, step[0]); err != nil || index > 0 && changes != step[1] {
+			t.Errorf("step %d: error %v, changes %s, expected %s", index, err, changes, step[1])
+		}
+	}
+	if err := os.WriteFile(filepath.Join(directory, "192.0.2.13/leaf-3.yaml"), []byte("asn: 1"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if changes, err := renderText(t, directory, testInventory); err != nil || changes != "[]" {
+		t.Errorf("error %v, changes %s: expected the user's file to stay", err, changes)
+	}
+	if changes, err := renderText(t, directory, extended); err == nil || changes != "[]" {
+		t.Errorf("error %v, changes %s: expected a refusal to replace the user's file", err, changes)
+	}
+}
+
+func TestInvalidInventoryNamesLineAndKey(t *testing.T) {
+	for _, test := range [][3]string{
+		{"asn: 65000", "asn: 23456", ":1: asn: AS number 23456 is reserved"},
+		{"asn: 65000", "bfd_interval: 0s", ":1: bfd_interval:"},
+		{"tls_directory: /etc/evpn/pki", "user: evpn", "tls_directory: expected either"},
+		{"tls_directory", "binary: /opt/a b\ntls_directory", ":2: binary:"},
+		{"name: rr-2", "name: rr-1", ":5: reflectors[1].name: rr-1 is already used by reflectors[0].name"},
+		{"name: rr-2", "name: ../rr", ":5: reflectors[1].name:"},
+		{"10.255.0.3", "127.0.0.1", ":6: reflectors[2].router_id: 127.0.0.1 is not a valid router ID"},
+		{"11:4800", "11:4790", ":9: rack_processes[0].listen: 192.0.2.11:4790 is already used by switches[0].listen"},
+		{"[leaf-2]", "[leaf-9]", `:12: rack_processes[0].racks[1].switches[0]: no switch is named "leaf-9"`},
+		{"[leaf-2]", "[]", ":12: rack_processes[0].racks[1].switches: expected 1 to"},
+		{"id: 2", "id: 1", ":12: rack_processes[0].racks[1].id: 1 is already used"},
+		{"id: 2", "id: 0", ":12: rack_processes[0].racks[1].id: rack ID 0"},
+		{"100-199", "100-199, 5", ":11: rack_processes[0].racks[0].segments[1]: expected disjoint"},
+		{"vni: 100", "vni: 0", ":12: rack_processes[0].racks[1].vms[0].vni:"},
+		{"10.0.0.2,", "10.255.0.1,", ":15: switches[1].router_id: 10.255.0.1 is already used"},
+		{"site: 0", "zone: 0", ":4: reflectors[0].zone: unknown key"},
+	} {
+		if _, err := renderFiles("inventory.yaml", []byte(strings.Replace(testInventory, test[0], test[1], 1))); err == nil || !strings.Contains(err.Error(), test[2]) {
+			t.Errorf("%s: error is %v, expected %q", test[1], err, test[2])
+		}
+	}
+}
+
+func FuzzRender(f *testing.F) {
+	f.Add(testInventory)
+	f.Fuzz(func(t *testing.T, text string) {
+		files, _ := renderFiles("inventory.yaml", []byte(text))
+		for name := range files {
+			if parts := strings.Split(name, "/"); len(parts) != 2 || slices.Contains(parts, "..") {
+				t.Errorf("%q is not in the directory of a machine", name)
+			}
+		}
+	})
+}

@@ -1,0 +1,174 @@
+// Package deploy renders the configuration file and the systemd unit of every node from one
+// inventory of the fabric.
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// inventory describes a whole fabric. docs/deployment.md defines its keys.
+type inventory struct {
+	ASN uint32 `yaml:"asn"`
+	// TLSDirectory holds, on each machine, the files that 'evpn cert' writes.
+	TLSDirectory string `yaml:"tls_directory"`
+	IsInsecure   bool   `yaml:"insecure"`
+
+	Binary          string `yaml:"binary"`
+	ConfigDirectory string `yaml:"config_directory"`
+	User            string `yaml:"user"`
+
+	BFDInterval        time.Duration `yaml:"bfd_interval"`
+	Import             config.Import `yaml:"import"`
+	AddressTimeout     time.Duration `yaml:"address_timeout"`
+	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
+	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
+
+	Reflectors    []router      `yaml:"reflectors"`
+	Switches      []edgeSwitch  `yaml:"switches"`
+	RackProcesses []rackProcess `yaml:"rack_processes"`
+
+	document *config.Document
+	// reflectorIndexes and switchIndexes are keyed by name.
+	reflectorIndexes, switchIndexes map[string]int
+}
+
+type router struct {
+	Name     string          `yaml:"name"`
+	Listen   fabric.Endpoint `yaml:"listen"`
+	RouterID fabric.RouterID `yaml:"router_id"`
+	Site     fabric.SiteID   `yaml:"site"`
+}
+
+type edgeSwitch struct {
+	Router router `yaml:",inline"`
+	// Reflectors overrides the default choice, by name and in order of preference.
+	Reflectors []string `yaml:"reflectors"`
+}
+
+type rackProcess struct {
+	Name   string          `yaml:"name"`
+	Listen fabric.Endpoint `yaml:"listen"`
+	Racks  []rack          `yaml:"racks"`
+}
+
+type rack struct {
+	ID       fabric.RackID     `yaml:"id"`
+	Switches []string          `yaml:"switches"`
+	Segments []config.VNIRange `yaml:"segments"`
+	VMs      []config.VM       `yaml:"vms"`
+}
+
+// parseInventory checks what concerns several nodes. Each node's own settings are checked by the
+// validation of its configuration.
+func parseInventory(path string, data []byte) (*inventory, error) {
+	source := &inventory{
+		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn",
+		BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
+		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention,
+		reflectorIndexes: map[string]int{}, switchIndexes: map[string]int{},
+	}
+	document, err := config.Decode(path, data, source)
+	if err != nil {
+		return nil, err
+	}
+	source.document = document
+	check := validator{document: document, firstPaths: map[any]string{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
+	check.requireSettings(source)
+	for index, node := range source.Reflectors {
+		check.requireRouter(fmt.Sprintf("reflectors[%d]", index), node)
+		source.reflectorIndexes[node.Name] = index
+	}
+	for index, node := range source.Switches {
+		prefix := fmt.Sprintf("switches[%d]", index)
+		check.requireRouter(prefix, node.Router)
+		check.requireReferences(prefix+".reflectors", node.Reflectors, source.reflectorIndexes, "reflector")
+		source.switchIndexes[node.Router.Name] = index
+	}
+	for index, node := range source.RackProcesses {
+		prefix := fmt.Sprintf("rack_processes[%d]", index)
+		check.requireProcess(prefix, node.Name, node.Listen)
+		for rackIndex, current := range node.Racks {
+			rackPrefix := fmt.Sprintf("%s.racks[%d]", prefix, rackIndex)
+			check.requireUnique(rackPrefix+".id", current.ID)
+			check.requireReferences(rackPrefix+".switches", current.Switches, source.switchIndexes, "switch")
+		}
+	}
+	return source, check.err
+}
+
+// validator keeps the first error.
+type validator struct {
+	document  *config.Document
+	validName *regexp.Regexp
+	// firstPaths maps each value that must be unique, with its type, to its key path.
+	firstPaths map[any]string
+	err        error
+}
+
+func (check *validator) require(isValid bool, path, format string, arguments ...any) {
+	if !isValid && check.err == nil {
+		check.err = check.document.Errorf(path, format, arguments...)
+	}
+}
+
+func (check *validator) requireUnique(path string, value any) {
+	firstPath, isDuplicate := check.firstPaths[value]
+	check.require(!isDuplicate, path, "%v is already used by %s", value, firstPath)
+	check.firstPaths[value] = path
+}
+
+func (check *validator) requireName(path, name string) {
+	check.require(check.validName.MatchString(name), path, "expected up to 48 letters, digits, '.', '_' and '-', got %q", name)
+}
+
+func (check *validator) requireSettings(source *inventory) {
+	// These characters need no quoting in a unit file.
+	validPath := regexp.MustCompile(`^/[A-Za-z0-9/._+-]*$`)
+	for _, setting := range [][2]string{{"binary", source.Binary}, {"config_directory", source.ConfigDirectory}, {"tls_directory", filepath.Join("/", source.TLSDirectory)}} {
+		check.require(validPath.MatchString(setting[1]), setting[0], "expected an absolute path of letters, digits and '/._+-', got %q", setting[1])
+	}
+	for _, setting := range []struct {
+		key   string
+		value time.Duration
+	}{
+		{"bfd_interval", source.BFDInterval}, {"address_timeout", source.AddressTimeout},
+		{"segment_hold_down", source.SegmentHoldDown}, {"tombstone_retention", source.TombstoneRetention},
+	} {
+		// A node would replace zero by its default.
+		check.require(setting.value != 0, setting.key, "expected a positive duration")
+	}
+	check.requireName("user", source.User)
+	check.require((source.TLSDirectory != "") != source.IsInsecure, "tls_directory", "expected either tls_directory or insecure: true")
+	check.require(len(source.Reflectors) > 0, "reflectors", "required: expected at least one reflector")
+	check.require(len(source.Switches) > 0, "switches", "required: expected at least one switch")
+}
+
+func (check *validator) requireProcess(prefix, name string, listen fabric.Endpoint) {
+	check.requireName(prefix+".name", name)
+	check.requireUnique(prefix+".name", name)
+	check.require(listen.IP != 0 && !listen.IP.Addr().IsMulticast(), prefix+".listen", "required: expected the IPv4:port at which other nodes reach this one")
+	check.requireUnique(prefix+".listen", listen)
+	// The next port carries BFD.
+	check.requireUnique(prefix+".listen", fabric.Endpoint{IP: listen.IP, Port: listen.Port + 1})
+}
+
+func (check *validator) requireRouter(prefix string, node router) {
+	check.requireProcess(prefix, node.Name, node.Listen)
+	check.require(node.RouterID != 0, prefix+".router_id", "required: expected an IPv4 address such as 10.0.0.1")
+	check.requireUnique(prefix+".router_id", node.RouterID)
+}
+
+func (check *validator) requireReferences(path string, names []string, indexes map[string]int, role string) {
+	for index, name := range names {
+		_, isKnown := indexes[name]
+		check.require(isKnown, fmt.Sprintf("%s[%d]", path, index), "no %s is named %q", role, name)
+		check.require(slices.Index(names, name) == index, fmt.Sprintf("%s[%d]", path, index), "%s is listed twice", name)
+	}
+}
