@@ -25,6 +25,12 @@ stale override. If the new rack's clock is early, a switch logs the move before 
 the largest error, between departure and arrival, prevents both. Skipping a stay that is shorter than the delay was
 rejected: a managed VM that is deleted in a rack where it never arrived is never withdrawn. Such moves queue instead.
 
+Measured with a test build that set six hosts' offsets wrong by up to 35 ms in either direction, and declared an error of
+36 ms (24 switches, 200 moves a second, 12 s). Without the delay: 59,742 stale overrides, 784 lost addresses and 359 late
+moves. With it: none. Both runs also had one late withdrawal, from a wrong guess: the end of a kill had no margin, because
+it is compared with the restarted process's own clock, but other hosts logged the returning next hop 40 ms before it.
+`Fault.UndoMargin` now separates the two uses.
+
 The strict error is half the round trip, so 80 ms between sites adds 80 ms to every move. `path_asymmetry` lets the user
 assert a tighter bound. The default stays strict, so that a pass rests on no assumption about the path.
 

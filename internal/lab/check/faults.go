@@ -28,7 +28,7 @@ func (m *model) resolveFault(index int, source *history.Fault) (*fault, error) {
 	resolved := &fault{
 		Fault: source, index: index,
 		possible: interval{source.StartedAt, max(undoneAt, source.RestoredAt)},
-		certain:  interval{max(source.StartedAt, source.AppliedAt), undoneAt},
+		certain:  interval{max(source.StartedAt, source.AppliedAt), undoneAt.Add(-source.UndoMargin)},
 		isTarget: make([]bool, len(m.routers)), isFrom: make([]bool, len(m.routers)),
 	}
 	for position, id := range slices.Concat(source.Nodes, source.From) {

@@ -118,8 +118,8 @@ func (c *checker) matchKills(r *router) error {
 			if current.Action != history.ActionKill || !current.isTarget[r.index] {
 				continue
 			}
-			if current.certain.end <= process.log.StartedAt {
-				restartedAt = max(restartedAt, current.certain.end)
+			if current.UndoneAt != 0 && current.UndoneAt <= process.log.StartedAt {
+				restartedAt = max(restartedAt, current.UndoneAt)
 			} else {
 				process.end = min(process.end, max(current.StartedAt, process.lastRecordAt))
 			}

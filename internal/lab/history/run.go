@@ -100,6 +100,9 @@ type Fault struct {
 	AppliedAt  fabric.Instant `json:"applied_at,omitempty"`
 	UndoneAt   fabric.Instant `json:"undone_at,omitempty"`
 	RestoredAt fabric.Instant `json:"restored_at,omitempty"`
+	// UndoMargin is how much earlier than UndoneAt the logs of other hosts may show the end of the
+	// fault. UndoneAt itself stays exact on the clock of a restarted process.
+	UndoMargin time.Duration `json:"undo_margin,omitempty"`
 }
 
 // WriteRun saves run in a history directory.

@@ -137,7 +137,8 @@ func (m *merger) addPowerLoss(timing history.Fault, host int, action externalAct
 	if record := m.records[host]; record != nil {
 		if index := slices.IndexFunc(record.Restarts, func(at fabric.Instant) bool { return m.convertInstant(record, at) > timing.StartedAt }); index >= 0 {
 			timing.UndoneAt = m.convertInstant(record, record.Restarts[index])
-			timing.AppliedAt = min(timing.AppliedAt, timing.UndoneAt)
+			timing.AppliedAt, timing.UndoMargin = min(timing.AppliedAt, timing.UndoneAt), 2*m.clockError
+			timing.RestoredAt = timing.UndoneAt.Add(timing.UndoMargin)
 		}
 	}
 	m.addNodeFault(timing, history.ActionKill, func(id topology.NodeID) bool { return m.placement[id] == host })

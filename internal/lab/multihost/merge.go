@@ -188,10 +188,7 @@ func (m *merger) mergeFault(fault *plan.Fault) history.Fault {
 	}
 	merged, margin := fault.ConvertToRecord(layout), 2*m.clockError
 	merged.StartedAt, merged.RestoredAt = slices.Min(starts).Add(-margin), slices.Max(ends).Add(margin+archive.Resolution)
-	if merged.UndoneAt = slices.Min(ends); fault.Action != scenario.ActionKill {
-		// The end of a kill is compared with the log of the new process, which has the same clock.
-		merged.UndoneAt = max(merged.StartedAt, merged.UndoneAt.Add(-margin))
-	}
+	merged.UndoneAt, merged.UndoMargin = slices.Min(ends), margin
 	merged.AppliedAt = min(slices.Max(starts).Add(margin+archive.Resolution), merged.UndoneAt)
 	return merged
 }

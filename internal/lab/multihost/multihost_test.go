@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/rendezvous"
@@ -129,6 +130,20 @@ func newTestMerger(t testing.TB) *merger {
 	m := &merger{schedule: plan.Build(layout), file: file, placement: Placement{0, 0, 1, 1}, records: make([]*Record, 2)}
 	m.mergeRuns()
 	return m
+}
+
+func TestFaultSpansHostsAndClockError(t *testing.T) {
+	const second = fabric.Instant(time.Second)
+	m := newTestMerger(t)
+	m.clockError = 10 * time.Millisecond
+	for host, offset := range []fabric.Instant{second, 2 * second} {
+		m.records[host] = &Record{Run: history.Run{Faults: []history.Fault{{StartedAt: offset, AppliedAt: offset, UndoneAt: 5 * offset, RestoredAt: 5 * offset}}}}
+	}
+	merged := m.mergeFault(&plan.Fault{Nodes: []topology.NodeID{1, 2}})
+	actual := fmt.Sprint(merged.StartedAt.Sub(mergedLoadStart), merged.AppliedAt.Sub(mergedLoadStart), merged.UndoneAt.Sub(mergedLoadStart), merged.UndoMargin, merged.RestoredAt.Sub(mergedLoadStart))
+	if expected := "980ms 2.0201s 5s 20ms 10.0201s"; actual != expected {
+		t.Errorf("instants are %s, expected %s", actual, expected)
+	}
 }
 
 func TestExternalFaultsAffectNodesAndLinks(t *testing.T) {
