@@ -18,6 +18,21 @@ is one of a few recently due events, a bulk load is the ground truth in VM order
 values. An adaptive binary arithmetic coder spends a fraction of a bit on a correct prediction. No rule exists twice, and a
 wrong entry is kept whole. The cost: the size has no hard bound, and the merge needs the memory of a single-machine check.
 
+Measured on 240 switches, 24 reflectors and 288,000 VMs, at the reference rates for 30 s: 177 MiB became 4.74 MB.
+
+| part | records | bytes |
+|---|---|---|
+| switches: table changes that match a due event | 2,320,286 | 415,764 |
+| switches: other table changes | 1,015,045 | 116,288 |
+| switches: times | 979,681 | 871,446 |
+| switches: checkpoint digests | 241,518 | 94,596 |
+| racks: packets sent | 189,738 | 718,996 |
+| racks: packets received | 502,681 | 1,400,031 |
+
+Times cost twice as much as the changes that they date. Scaling each part by duration, and by switches or racks where it
+depends on them, suggests 30 to 40 MB at the reference size. That is an estimate. Predicting the background packets from
+the plan is the next gain, if one is needed.
+
 ## Handover under clock error
 
 If the old rack's clock is late, it answers probes after the new rack has announced the VM, and the lab itself causes a
@@ -27,9 +42,10 @@ rejected: a managed VM that is deleted in a rack where it never arrived is never
 
 Measured with a test build that set six hosts' offsets wrong by up to 35 ms in either direction, and declared an error of
 36 ms (24 switches, 200 moves a second, 12 s). Without the delay: 59,742 stale overrides, 784 lost addresses and 359 late
-moves. With it: none. Both runs also had one late withdrawal, from a wrong guess: the end of a kill had no margin, because
+moves. With it: none of these. Both runs also had one late withdrawal, from a wrong guess: the end of a kill had no margin, because
 it is compared with the restarted process's own clock, but other hosts logged the returning next hop 40 ms before it.
-`Fault.UndoMargin` now separates the two uses.
+`Fault.UndoMargin` now separates the two uses. A repeat on a busier machine had no late withdrawal, and one late move: an
+unmanaged VM that arrived just after one of its rack's switches was killed was never confirmed there.
 
 The strict error is half the round trip, so 80 ms between sites adds 80 ms to every move. `path_asymmetry` lets the user
 assert a tighter bound. The default stays strict, so that a pass rests on no assumption about the path.
