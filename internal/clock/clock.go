@@ -15,7 +15,8 @@ const (
 	// driftDivisor is the reciprocal of the assumed rate difference of two clocks (50 ppm).
 	driftDivisor = 20_000
 	// Tolerance is the offset error that is accepted without a correction.
-	Tolerance = time.Millisecond
+	Tolerance       = time.Millisecond
+	maxDisagreement = 5 * Tolerance
 	// minStep is the smallest correction of an established clock, because each one is announced.
 	minStep = 100 * time.Microsecond
 	// initialSampleCount samples are taken quickly at the start of a BGP session and after a step.
@@ -82,7 +83,7 @@ func (e *Estimate) getMidpoint() time.Duration { return e.low + (e.high-e.low)/2
 // Clock is a node's fabric time.
 type Clock struct {
 	offset time.Duration
-	// uncertainty is the possible error of offset in excess of half the tolerance.
+	// uncertainty is the possible error of offset against the node's own reflectors.
 	uncertainty time.Duration
 	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
 	localRoundTrip time.Duration
@@ -111,7 +112,7 @@ func (c *Clock) AdvanceTo(now fabric.Instant, timestamp fabric.Timestamp) {
 // Follow sets a switch's clock to its reflectors'.
 func (c *Clock) Follow(estimate *Estimate) {
 	c.offset, c.isEstablished = estimate.getMidpoint(), true
-	c.uncertainty = max(0, (estimate.high-estimate.low-Tolerance)/2)
+	c.uncertainty = (estimate.high - estimate.low) / 2
 }
 
 // AddLocalRoundTrip records the duration of an exchange with a peer of the same site.
@@ -141,8 +142,11 @@ func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
 
 // ReadLatest returns a time that true fabric time has not passed at now, and the instant at which
 // it certainly has. An event observed before now and again after passedAt held at that time.
-func (c *Clock) ReadLatest(now fabric.Instant) (latest fabric.Timestamp, passedAt fabric.Instant) {
-	return c.Read(now).Add(c.uncertainty), now.Add(2 * c.uncertainty)
+//
+// Two sites' reflectors differ by at most half of siteRoundTrip, and once aligned by well under
+// maxDisagreement. The wait covers that too.
+func (c *Clock) ReadLatest(now fabric.Instant, siteRoundTrip time.Duration) (latest fabric.Timestamp, passedAt fabric.Instant) {
+	return c.Read(now).Add(c.uncertainty), now.Add(2*c.uncertainty + min(siteRoundTrip/2, maxDisagreement))
 }
 
 // Poller schedules the requests of one BGP session. The zero value is due at once.

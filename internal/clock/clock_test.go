@@ -57,7 +57,7 @@ func TestReadLatestBracketsTrueTimeOnAsymmetricPath(t *testing.T) {
 	for _, delays := range [][2]time.Duration{{80 * time.Millisecond, 0}, {0, 80 * time.Millisecond}} {
 		local := New(start, 0)
 		addSamples(&Estimate{}, start, delays[0], delays[1], local.Follow)
-		latest, passedAt := local.ReadLatest(start)
+		latest, passedAt := local.ReadLatest(start, 0)
 		if latest < trueTime.Add(-Tolerance) || latest > trueTime.Add(passedAt.Sub(start)+Tolerance) {
 			t.Errorf("delays %v: latest is %v after true time, with a wait of %v", delays, time.Duration(latest-trueTime), passedAt.Sub(start))
 		}

@@ -49,10 +49,12 @@ type addressTable struct {
 
 func (t *addressTable) findRecent(record *fabric.Address) (slot *uint64, fingerprint uint64) {
 	fingerprint = packet.Mix(uint64(record.MAC) ^ uint64(record.VNI)<<40)
+	// The slot depends on the key alone, so a tombstone evicts the live record, which correctRecord must see.
+	slot = &t.recent[fingerprint%uint64(len(t.recent))]
 	for _, word := range [...]uint64{uint64(record.Sequence), uint64(record.Rack)<<32 | uint64(record.IP), uint64(record.Mobility)<<32 | uint64(record.WithdrawnAt)} {
 		fingerprint = packet.Mix(fingerprint + word)
 	}
-	return &t.recent[fingerprint%uint64(len(t.recent))], fingerprint
+	return slot, fingerprint
 }
 
 type idleSegment struct {
@@ -154,7 +156,7 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 		record := &message.Records[index]
 		var slot *uint64
 		var fingerprint uint64
-		if !message.IsBulk {
+		if !message.IsBulk || record.IsWithdrawn() {
 			if slot, fingerprint = s.addresses.findRecent(record); *slot == fingerprint && s.sync.sweeper == nil {
 				continue
 			}

@@ -70,7 +70,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 	if !t.isNumbered {
 		record, _ := t.segment.Get(t.MAC)
-		latest, passedAt := s.clock.ReadLatest(now)
+		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
 		t.sequences[t.round] = min(max(record.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
 		if t.isNumbered = passedAt > now; t.isNumbered {
 			s.schedule(t, passedAt)

@@ -8,8 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// crowdedSwitchCount is the number of switches per core from which each is bound to one core.
-const crowdedSwitchCount = 16
+// From crowdedSwitchCount switches per core, each is bound to coresPerGroup cores. With only one, a
+// busy switch could not leave a core that a reflector has taken.
+const crowdedSwitchCount, coresPerGroup = 16, 4
 
 // placement is how the kernel schedules a child. A failure to apply it costs only latency.
 type placement struct {
@@ -33,12 +34,15 @@ func placeSwitch(index, switchCount int) placement {
 		return result
 	}
 	result.cores.Zero()
-	for core, remaining := 0, index%allowed.Count(); remaining >= 0; core++ {
-		if allowed.IsSet(core) {
-			if remaining--; remaining < 0 {
-				result.cores.Set(core)
-			}
+	groupCount := max(1, allowed.Count()/coresPerGroup)
+	for core, position := 0, 0; position < allowed.Count(); core++ {
+		if !allowed.IsSet(core) {
+			continue
 		}
+		if position%groupCount == index%groupCount {
+			result.cores.Set(core)
+		}
+		position++
 	}
 	return result
 }
@@ -57,7 +61,7 @@ func (p *placement) applyToThread() {
 // lowerPriority is for switches: a reflector or a rack process serves a hundred of them, and needs
 // more than an equal share of a busy core. A failure costs only latency.
 func (child *process) lowerPriority() {
-	const niceIncrement = 8
+	const niceIncrement = 4
 	// The system call returns 20 - nice.
 	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, child.pid, 20-priority+niceIncrement)
