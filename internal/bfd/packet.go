@@ -33,14 +33,15 @@ func (state State) MarshalText() ([]byte, error) { return []byte(state.String())
 type Diagnostic uint8
 
 // The diagnostic codes in use. In state Up, some mark a rack link as standby. From worst to best,
-// its switch reaches no other switch (EchoFunctionFailed), only a minority and no reflector
-// (PathDown), only a minority (ReverseConcatenatedPathDown), no reflector (ConcatenatedPathDown),
-// or is drained (AdministrativelyDown).
+// its switch reaches no other switch (EchoFunctionFailed), has a slow link (ForwardingPlaneReset),
+// reaches only a minority and no reflector (PathDown), only a minority (ReverseConcatenatedPathDown),
+// no reflector (ConcatenatedPathDown), or is drained (AdministrativelyDown).
 const (
 	NoDiagnostic                Diagnostic = 0
 	DetectionTimeExpired        Diagnostic = 1
 	EchoFunctionFailed          Diagnostic = 2
 	NeighborSignaledDown        Diagnostic = 3
+	ForwardingPlaneReset        Diagnostic = 4
 	PathDown                    Diagnostic = 5
 	ConcatenatedPathDown        Diagnostic = 6
 	AdministrativelyDown        Diagnostic = 7

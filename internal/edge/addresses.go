@@ -42,6 +42,8 @@ type addressTable struct {
 	liveCount int
 	// idle holds the tenant segments that may have no local address, in the order of checkAt.
 	idle []idleSegment
+	// deferred is in the order of dueAt.
+	deferred []deferredTombstone
 	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
 	// replaces the five cache misses of finding that out in the table. Leaving a tenant segment clears it.
 	recent [512]uint64
@@ -168,6 +170,9 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			if message.IsBulk {
 				tenant.Reserve(message.Records[index:])
 			}
+		}
+		if s.deferTombstone(now, tenant, record) {
+			continue
 		}
 		if s.mergeRecord(now, tenant, record) {
 			if s.bridgeRecord(f, record); slot != nil {

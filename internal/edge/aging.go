@@ -2,6 +2,7 @@ package edge
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -67,6 +68,10 @@ func (rack *ethernetSegment) isKnownUnattached() bool {
 	return true
 }
 
+func (rack *ethernetSegment) hasUnreachableMember() bool {
+	return slices.ContainsFunc(rack.members, func(m member) bool { return !m.remote.isReachable })
+}
+
 func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.Address) {
 	l := s.findLink(record.Rack)
 	current := s.learner.tasks[localKey{record.Key, l.Rack}]
@@ -89,8 +94,8 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
 	switch {
-	case record != t.record || t.link.attachment.State != fabric.LinkUp && t.link.rack.elect(t.VNI, 0, false) != s.topology.self:
-		// The rack sends no replies on a standby link while it has another.
+	case record != t.record || t.link.attachment.State != fabric.LinkUp && (t.link.rack.elect(t.VNI, 0, false) != s.topology.self || t.link.rack.hasUnreachableMember()):
+		// The rack sends no replies on a standby link while it has another, possibly beyond a partition.
 		s.endTask(t)
 	case t.round >= agingRounds && now.Sub(t.startedAt) >= s.config.AddressTimeout:
 		s.withdraw(now, t.link, t.segment, &record)

@@ -14,6 +14,7 @@ type link struct {
 	config.Link
 	rack       *ethernetSegment
 	bfd        bfd.Session
+	delay      bfd.DelayMonitor
 	hasCarrier bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
@@ -66,6 +67,7 @@ func (s *Switch) SetDrained(_ fabric.Instant, isDrained bool) { s.isDrained = is
 
 func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Transition) {
 	if transition == bfd.Failed {
+		l.delay.Restart()
 		s.logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.config.RouterID, Rack: l.Rack})
 	}
@@ -95,7 +97,7 @@ func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 	state := fabric.LinkUp
 	if !l.bfd.IsUp() {
 		state = fabric.LinkDown
-	} else if l.isDrained || s.isStandby() {
+	} else if l.isDrained || s.isStandby() || l.delay.IsSlow() {
 		state = fabric.LinkStandby
 	}
 	if state != l.attachment.State {
@@ -122,14 +124,18 @@ func (s *Switch) expireLinks(now fabric.Instant, allowance bfd.Allowance) (isInP
 }
 
 // signalLinks tells the racks, by BFD, and the reflectors the state of each link.
-func (s *Switch) signalLinks(now fabric.Instant) fabric.Instant {
+func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	deadline, diagnostic := fabric.Never, s.getLinkDiagnostic()
 	var changed []fabric.Attachment
 	for _, l := range s.links {
 		l.bfd.SetAdminDown(!s.hasTable)
-		if l.isDrained && diagnostic == bfd.NoDiagnostic {
+		switch l.delay.Advance(now, &l.bfd, allowance); {
+		case l.delay.IsRunning() && !s.survey.isIsolated:
+			// The rack avoids the link until it is proven fast. Other switches hear only of a slow one.
+			l.bfd.SetDiagnostic(bfd.ForwardingPlaneReset)
+		case l.isDrained && diagnostic == bfd.NoDiagnostic:
 			l.bfd.SetDiagnostic(bfd.AdministrativelyDown)
-		} else {
+		default:
 			l.bfd.SetDiagnostic(diagnostic)
 		}
 		if s.updateLinkState(now, l); l.isUnsent {

@@ -100,6 +100,14 @@ func (s *Switch) sendProbes(t *task) {
 
 func getProbeTag(id fabric.RouterID) uint16 { return uint16(id ^ id>>16) }
 
+// learnFromSiblingProbe probes the sender of a reply whose relay to the sibling may be lost.
+func (s *Switch) learnFromSiblingProbe(now fabric.Instant, l *link, p *packet.Packet) {
+	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
+	if arp, isARP := packet.DecodeARP(p.Frame); isARP && s.learner.tasks[localKey{source, l.Rack}] == nil {
+		s.learnSource(now, l, source, p, &arp)
+	}
+}
+
 // receiveProbeReply handles an unmanaged VM's answer, and with mayRelay passes on a sibling's.
 func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet, mayRelay bool) {
 	probe, isProbe := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
@@ -110,6 +118,9 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
 			s.relayFrame(r, l, p)
+			if !r.isReachable || r.tunnel.isFailed || probe.Nonce/probesPerRound%nonceRounds > 0 {
+				s.learnFromSiblingProbe(now, l, p)
+			}
 		}
 	}
 	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]

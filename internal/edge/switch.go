@@ -56,7 +56,10 @@ type Switch struct {
 	aging      aging
 	held       []heldPacket
 	flood      floodScratch
-	frozen     map[localKey]frozenAddress
+	// avoidedUntil holds the link-down notices, of which the last expires at lastAvoidedUntil.
+	avoidedUntil     map[attachmentKey]fabric.Instant
+	lastAvoidedUntil fabric.Instant
+	frozen           map[localKey]frozenAddress
 
 	addressLatency, withdrawalLatency node.LatencyHistogram
 
@@ -163,7 +166,9 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	}
 	switch p.Kind {
 	case packet.KindUnicast:
-		s.receiveUnicast(now, p)
+		s.receiveUnicast(now, sender, p)
+	case packet.KindLinkDown:
+		s.receiveLinkDown(now, sender, p.Rack)
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, p)
 	case packet.KindProbeRelay:
@@ -216,7 +221,8 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
 	s.advanceSync(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now), s.continueFloods(now))
-	deadline = min(deadline, s.signalLinks(now))
+	deadline = min(deadline, s.signalLinks(now, allowance))
+	s.mergeDeferredTombstones(now)
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))
 	s.leaveIdleSegments(now)

@@ -80,6 +80,7 @@ func (s *Switch) introduce(f *feed) {
 	f.connection.Send(&attachments)
 	f.connection.SendSignal(wire.Ready)
 	s.uploadAddresses(f)
+	s.uploadCopies(f)
 	f.connection.SendSignal(wire.UploadComplete)
 }
 
@@ -272,6 +273,10 @@ func (s *Switch) completeSync(now fabric.Instant, f *feed) {
 // followRetention collects the tombstones that a synchronized reflector has collected.
 func (s *Switch) followRetention(f *feed) {
 	own, theirs := &s.sync.retention, f.status.Retention
+	if theirs.Horizon == 0 && own.Horizon != 0 {
+		// The reflector has discarded its table, and may lack tombstones that this switch has missed.
+		return
+	}
 	if own.VerifiedAt = max(own.VerifiedAt, theirs.VerifiedAt); theirs.Horizon <= own.Horizon {
 		return
 	}

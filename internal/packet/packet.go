@@ -14,6 +14,7 @@
 //	ProbeRelay      sender(4) rack(4)                                              frame
 //	Announcements   rack(4)                                                        entries
 //	Verdicts        rack(4)                                                        entries
+//	LinkDown        sender(4) rack(4)                                              none
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
@@ -47,6 +48,8 @@ const (
 	KindAnnouncements
 	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
 	KindVerdicts
+	// KindLinkDown answers a KindUnicast whose rack the sender has no working link to: Sender, Rack.
+	KindLinkDown
 )
 
 const (
@@ -93,6 +96,7 @@ var headerSizes = [...]int{
 	KindProbeRelay:    prefixSize + 8,
 	KindAnnouncements: linkHeaderSize,
 	KindVerdicts:      linkHeaderSize,
+	KindLinkDown:      prefixSize + 8,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -156,6 +160,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		}
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
+	case KindLinkDown:
+		return appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
 	case KindEchoRequest, KindEchoReply:
 		return appendEchoFields(buffer, packet)
 	case KindAnnouncements:
@@ -240,7 +246,7 @@ func Decode(payload []byte, packet *Packet) error {
 			packet.Racks = append(packet.Racks, fabric.NoRack)
 			isValid = decodeRack(racks, &packet.Racks[len(packet.Racks)-1])
 		}
-	case KindProbeRelay:
+	case KindProbeRelay, KindLinkDown:
 		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 		isValid = decodeRack(fields[4:], &packet.Rack)
 	case KindEchoRequest, KindEchoReply:
@@ -269,7 +275,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrVersion
 	}
 	kind := Kind(payload[10] ^ optionCritical)
-	if kind < KindLinkFrame || kind > KindVerdicts {
+	if kind < KindLinkFrame || kind > KindLinkDown {
 		return 0, ErrKind
 	}
 	if kind.HasFrame() != (binary.BigEndian.Uint16(payload[2:]) == protocolEthernet) {

@@ -34,6 +34,7 @@ func makeSamples() []Packet {
 		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Frame: sampleFrame},
 		{Kind: KindAnnouncements, Rack: 1, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
 		{Kind: KindVerdicts, Rack: 1, Verdicts: slices.Repeat([]Verdict{verdict}, MaxVerdicts)},
+		{Kind: KindLinkDown, Sender: 1, Rack: 2},
 	}
 }
 
@@ -93,7 +94,7 @@ func TestDecodeRejectsInvalidFields(t *testing.T) {
 		"protocol":             {KindLinkFrame, 2, []byte{0x08, 0}, ErrHeader},
 		"zero VNI":             {KindLinkFrame, 4, []byte{0, 0, 0}, ErrValue},
 		"option class":         {KindLinkFrame, 8, []byte{1}, ErrHeader},
-		"option type":          {KindLinkFrame, 10, []byte{0x89}, ErrKind},
+		"option type":          {KindLinkFrame, 10, []byte{0x8a}, ErrKind},
 		"size of another kind": {KindLinkFrame, 10, []byte{0x82}, ErrLength},
 		"option length":        {KindLinkFrame, 11, []byte{9}, ErrHeader},
 		"format version":       {KindLinkFrame, 12, []byte{2}, ErrVersion},

@@ -32,6 +32,9 @@ const (
 	firstBulkRetryRound = 2
 )
 
+// maxRepeatedArrivals bounds the VMs that a rack announces again when one of its links fails.
+const maxRepeatedArrivals = 64
+
 // roundDelays separates QEMU's announcement rounds, which are at 0, 50, 200, 450 and 800 ms.
 var roundDelays = [...]time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 350 * time.Millisecond}
 
@@ -65,9 +68,9 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 
 // announceArrivals announces again the VMs that arrived after lastArrivalOrder. A switch whose link
 // was down may have reflectors that no sibling reaches.
-func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) {
+func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32, includesManaged bool) {
 	for index := range rack.vms.entries {
-		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && entry.arrivalOrder > lastArrivalOrder {
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && entry.arrivalOrder > lastArrivalOrder && (includesManaged || !entry.isManaged) {
 			rack.startTimer(now, slot(index), false)
 		}
 	}

@@ -13,7 +13,7 @@ type link struct {
 	peer       config.Peer
 	session    bfd.Session
 	hasCarrier bool
-	// lastArrivalOrder is that of the rack's latest VM when the link went down.
+	// lastArrivalOrder is that of the rack's latest VM when the link last came up or went down.
 	lastArrivalOrder uint32
 	// batch holds fewer than packet.MaxAnnouncements entries, which the next Advance sends.
 	batch []packet.Announcement
@@ -25,6 +25,7 @@ type preference uint8
 const (
 	preferenceDown preference = iota
 	preferenceIsolated
+	preferenceSlow
 	preferenceMinorityWithoutReflector
 	preferenceMinority
 	preferenceWithoutReflector
@@ -39,6 +40,8 @@ func (link *link) getPreference() preference {
 	switch link.session.GetRemoteDiagnostic() {
 	case bfd.EchoFunctionFailed:
 		return preferenceIsolated
+	case bfd.ForwardingPlaneReset:
+		return preferenceSlow
 	case bfd.PathDown:
 		return preferenceMinorityWithoutReflector
 	case bfd.ReverseConcatenatedPathDown:
@@ -153,7 +156,8 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})
 		host.environment.Logger.Info("link failed", "rack", rack.id, "switch", changed.peer.RouterID, "has_carrier", changed.hasCarrier)
 	}
-	if transition == bfd.Failed || transition == bfd.Disabled {
+	lastArrivalOrder := changed.lastArrivalOrder
+	if transition != bfd.Unchanged {
 		changed.lastArrivalOrder = rack.vms.arrivalCount
 	}
 	previous := rack.bestPreference
@@ -168,6 +172,9 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	case rack.bestPreference > previous && !host.isHeld:
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
-		rack.announceArrivals(now, changed.lastArrivalOrder)
+		rack.announceArrivals(now, lastArrivalOrder, true)
+	case transition == bfd.Failed && !host.isHeld:
+		// The announcement of an unmanaged VM may have taken only this link.
+		rack.announceArrivals(now, max(lastArrivalOrder, rack.vms.arrivalCount-min(rack.vms.arrivalCount, maxRepeatedArrivals)), false)
 	}
 }

@@ -119,7 +119,7 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 	var s *segment
 	for index := range message.Records {
 		record := &message.Records[index]
-		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(message, record) {
+		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(now, message, record) {
 			r.counters.RefusedRoutes++
 			continue
 		}
@@ -145,13 +145,6 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 		r.disk.markDirty(s, record.Key)
 		r.distribute(now, s, record, p, message.IsBulk, previous == fabric.NoRack && !record.IsWithdrawn())
 	}
-}
-
-// isCorrection reports whether a switch's record of another rack is a copy of an address that is known
-// here. It restores a version that the reflectors have lost, and cannot revive a collected address.
-func (r *Reflector) isCorrection(message *wire.Addresses, record *fabric.Address) bool {
-	_, isKnown := r.addresses.get(record.Key)
-	return message.IsBulk && isKnown
 }
 
 // completeClaim fills in the fields of a switch's advertisement that the reflector owns, and reports

@@ -48,6 +48,16 @@ func (c *catchUp) noteLateness(now fabric.Instant, lateness, bfdInterval time.Du
 	}
 }
 
+// holdAfterStall withholds the topology from a new session until BFD has tested the sessions from
+// before a stall. Their peers may have failed meanwhile, and would appear reachable again.
+func (r *Reflector) holdAfterStall(now fabric.Instant, p *peer) {
+	c := &r.catchUp
+	c.noteLateness(now, r.stall.GetLateness(now)-r.feed.slack, r.config.BFDInterval)
+	if until := c.stalledAt.Add((bfd.DetectMultiplier + 1) * r.config.BFDInterval); c.isServing && c.stalledAt != 0 && now < until {
+		p.heldUntil = until
+	}
+}
+
 type pullState uint8
 
 const (

@@ -37,6 +37,8 @@ type peer struct {
 	remote    fabric.Endpoint
 	id        fabric.RouterID
 	isClosed  bool
+	// heldUntil is set while a session that began after a stall must not learn the reachable switches.
+	heldUntil fabric.Instant
 	refusal   error
 	queue     queue
 	transfers transfers
@@ -169,6 +171,7 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	p.Start(now, open.Capability.Endpoint, r.config.BFDInterval, r.seed)
 	r.byEndpoint[p.Endpoint] = p
 	r.catchUp.notePeer(now)
+	r.holdAfterStall(now, p)
 	r.logger.Debug("session established", "peer", p.id)
 	if open.Capability.Role == wire.RoleSwitch {
 		r.feed.addClient(p)
@@ -242,7 +245,9 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 	case *wire.Query:
 		r.sendCurrentRecords(p, message.Keys)
 	case *wire.Signal:
-		p.hasUploaded = p.hasUploaded || message.Kind == wire.UploadComplete
+		if message.Kind == wire.UploadComplete {
+			r.recordUpload(now, p)
+		}
 		if message.Kind == wire.Ready {
 			p.isReady, r.topology.isLocalStale = true, true
 		}

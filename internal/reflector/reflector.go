@@ -56,10 +56,14 @@ type Reflector struct {
 	disk           disk
 	barriers       barriers
 	catchUp        catchUp
+	recovery       recovery
 	topology       topology
 	retention      node.Retention
 	// inheritedHorizon is the latest horizon of a reflector whose whole table this one has merged.
 	inheritedHorizon fabric.Timestamp
+	// discardedHorizon is the last horizon that made the table obsolete. A lower one would tell a switch
+	// that the table has tombstones which are lost.
+	discardedHorizon fabric.Timestamp
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
 	timersDueAt fabric.Instant
 	saturatedAt fabric.Instant
@@ -90,6 +94,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		addresses:    newAddressTable(),
 		attachments:  map[fabric.RackID][]fabric.Attachment{},
 		feed:         feed{byRack: map[fabric.RackID][]*peer{}},
+		recovery:     recovery{uploaded: map[fabric.RouterID]struct{}{}},
 		disk:         disk{store: store},
 		topology:     newTopology(settings.RouterID),
 	}
@@ -137,6 +142,7 @@ func (r *Reflector) HandleDisconnect(now fabric.Instant, connection node.Connect
 func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	deadline := r.runPeerTimers(now)
 	r.advanceCatchUp(now)
+	r.advanceRecovery(now)
 	r.compactPeers()
 	r.advanceRetention(now)
 	r.startPulls(now)
@@ -157,6 +163,9 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	for _, p := range r.connections {
 		if p.isClosed {
 			continue
+		}
+		if p.heldUntil != 0 && now >= p.heldUntil {
+			p.heldUntil, r.topology.isLocalStale = 0, true
 		}
 		next, err := p.RunTimers(now, allowance, true)
 		if err != nil {

@@ -24,6 +24,7 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 		return
 	}
 	r.retention.VerifiedAt, r.retention.Horizon, r.inheritedHorizon = horizon, 0, 0
+	r.discardedHorizon = horizon
 	r.announceStatus()
 	isOld := func(record *fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) }
 	hasOld := false
@@ -68,7 +69,7 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		!slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isSynchronized() }) {
 		r.retention.VerifiedAt = verifiedAt
 	}
-	storedByAll := r.disk.metadata.Retention.VerifiedAt
+	storedByAll := r.getPublishedVerifiedAt()
 	for _, n := range r.neighbors {
 		adjacency := r.topology.adjacencies[n.RouterID]
 		if adjacency == nil {
@@ -78,7 +79,7 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		storedByAll = min(storedByAll, adjacency.VerifiedAt)
 	}
 	horizon := max(storedByAll.Add(-r.config.TombstoneRetention), r.inheritedHorizon)
-	if horizon <= r.retention.Horizon {
+	if horizon <= r.retention.Horizon || horizon < r.discardedHorizon {
 		return
 	}
 	r.retention.Horizon = horizon

@@ -164,12 +164,12 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	t := &r.topology
 	previous := t.adjacencies[t.self]
 	local := &wire.Adjacency{
-		Reflector: t.self, VerifiedAt: r.disk.metadata.Retention.VerifiedAt,
+		Reflector: t.self, VerifiedAt: r.getPublishedVerifiedAt(),
 		Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
 	}
 	for _, p := range r.connections {
 		switch {
-		case p.isClosed:
+		case p.isClosed || p.heldUntil != 0:
 		case p.pull.hasCompleted:
 			local.Reflectors = append(local.Reflectors, p.id)
 		case p.isReady:

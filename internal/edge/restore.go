@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// maxRestoredRecords bounds the records of other racks that a switch sends to one reflector.
+	maxRestoredRecords = 1 << 14
+	// tombstoneDeferral covers one probe and the round trip of the resulting route.
+	tombstoneDeferral = 400 * time.Millisecond
+)
+
+// uploadCopies sends other racks' addresses to a reflector that is catching up, if no reflector serves
+// this switch. All disks may have been lost together with those racks' switches. The smallest tenant
+// segments go first, because they have the fewest copies.
+func (s *Switch) uploadCopies(f *feed) {
+	if !s.hasTable || s.isServing || f.status.IsServing || s.sync.retention.VerifiedAt < max(f.status.Retention.VerifiedAt, s.sync.heardHorizon) {
+		return
+	}
+	segments := s.addresses.listSegments()
+	slices.SortStableFunc(segments, func(left, right *segment) int { return cmp.Compare(left.CountLive(), right.CountLive()) })
+	upload := wire.Addresses{IsBulk: true}
+	for _, tenant := range segments {
+		everything, isDone := table.NewDifference(nil), false
+		if upload.Records, isDone = everything.AppendNext(&tenant.Segment, upload.Records, maxRestoredRecords); !isDone {
+			break
+		}
+	}
+	upload.Records = slices.DeleteFunc(upload.Records, func(record fabric.Address) bool { return s.localRacks.Contains(record.Rack) })
+	if len(upload.Records) > 0 {
+		f.connection.Send(&upload)
+	}
+}
+
+type deferredTombstone struct {
+	record fabric.Address
+	dueAt  fabric.Instant
+}
+
+// deferTombstone postpones another rack's timeout of an address that the table has in a local rack,
+// while the VM is being learned there again. It reports whether it did.
+func (s *Switch) deferTombstone(now fabric.Instant, tenant *segment, record *fabric.Address) bool {
+	if tenant.taskCount == 0 || !record.IsWithdrawn() || len(s.addresses.deferred) >= maxTasks || s.sync.sweeper != nil {
+		return false
+	}
+	current, _ := tenant.Get(record.MAC)
+	t := s.learner.tasks[localKey{record.Key, current.Location()}]
+	if t == nil || current.Rack == record.Rack || !record.Supersedes(&current) || t.purpose == purposeAge || t.record.IsWithdrawn() {
+		return false
+	}
+	s.addresses.deferred = append(s.addresses.deferred, deferredTombstone{*record, now.Add(tombstoneDeferral)})
+	return true
+}
+
+func (s *Switch) mergeDeferredTombstones(now fabric.Instant) {
+	for t := &s.addresses; len(t.deferred) > 0 && t.deferred[0].dueAt <= now; t.deferred = t.deferred[1:] {
+		if record := &t.deferred[0].record; t.segments[record.VNI] != nil {
+			s.mergeRecord(now, t.segments[record.VNI], record)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package reflector
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// maxRecoveryTime bounds the wait for a configured switch that does not connect.
+	maxRecoveryTime = time.Hour
+	// uploadRelayTime lets a late upload reach every peer before its tombstones can be collected.
+	uploadRelayTime = time.Second
+	// correctionPeriod covers the synchronizations that follow the last upload.
+	correctionPeriod = time.Minute
+)
+
+// recovery is the period after the start of the process in which a switch that has not uploaded yet
+// may hold versions that every reflector has lost. No reflector collects tombstones during it.
+type recovery struct {
+	uploaded map[fabric.RouterID]struct{}
+	// endsAt is zero before the first Advance.
+	endsAt  fabric.Instant
+	isEnded bool
+}
+
+func (r *Reflector) recordUpload(now fabric.Instant, p *peer) {
+	p.hasUploaded = true
+	v := &r.recovery
+	if v.isEnded || r.findSwitch(p.id) == nil {
+		return
+	}
+	if _, isRepeat := v.uploaded[p.id]; !isRepeat {
+		if v.uploaded[p.id] = struct{}{}; len(v.uploaded) == len(r.config.Switches) {
+			if v.endsAt = now; r.catchUp.isServing {
+				v.endsAt = now.Add(uploadRelayTime)
+			}
+		}
+	}
+}
+
+func (r *Reflector) advanceRecovery(now fabric.Instant) {
+	v := &r.recovery
+	if v.endsAt == 0 {
+		if v.endsAt = now; len(r.config.Switches) > 0 {
+			v.endsAt = now.Add(maxRecoveryTime)
+		}
+	}
+	if !v.isEnded && now >= v.endsAt && r.catchUp.isServing {
+		v.uploaded, v.endsAt, v.isEnded, r.topology.isLocalStale = nil, now, true, true
+	}
+}
+
+// getPublishedVerifiedAt returns this reflector's limit for every reflector's collection horizon.
+func (r *Reflector) getPublishedVerifiedAt() fabric.Timestamp {
+	if !r.recovery.isEnded {
+		return 0
+	}
+	return r.disk.metadata.Retention.VerifiedAt
+}
+
+// isCorrection reports whether a switch's record of another rack may restore what the reflectors have
+// lost. Once any reflector serves, the address must be known, so that a collected one cannot return.
+func (r *Reflector) isCorrection(now fabric.Instant, message *wire.Addresses, record *fabric.Address) bool {
+	if !message.IsBulk || r.recovery.isEnded && now.Sub(r.recovery.endsAt) > correctionPeriod {
+		return false
+	}
+	_, isKnown := r.addresses.get(record.Key)
+	return isKnown || !r.catchUp.isServing && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.status.IsServing })
+}
