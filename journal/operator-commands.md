@@ -18,3 +18,8 @@ What went wrong:
 
 - `promtool check metrics` rejected the rack process's gauges, whose status keys end in `_count`. The exporter renames them.
 - In the first screenshot of the report, an outage and a broadcast gap of the same length hid each other. Each series now has its own point size.
+
+Single measurements on a shared host, none on the reference fabric:
+
+- 40 switches and 200,000 VMs: `locate` by IP 52 ms, a broadcast `trace` 42 ms, `duplicates` 73 ms, the slowest `show` 85 ms, a scrape 49 ms.
+- The live page with 4,524 mock elements in headless Chromium: 99 ms to build, 18 ms to refresh.

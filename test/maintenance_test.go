@@ -33,6 +33,7 @@ func testConfig(lab operatedLab) {
 	lab.writeFile("next.yaml", strings.Replace(original, "- rack: 1\n", "- rack: 1\n      segments: [2-6]\n", 1))
 	lab.expectCommand("config apply switch-0 next.yaml", 0, "links[0].segments[0]")
 	lab.expectCommand("trace 10.0.0.1 10.0.0.2 --ingress switch-0", 1, "DROP segment_denied")
+	lab.expectCommand("show es --rack 1", 1, "configuration mismatch on rack 1")
 	lab.expectCommand("config apply switch-0 current/switch-0.yaml --json", 0, `"applied": true`)
 	lab.expectCommand("trace 10.0.0.1 10.0.0.2 --ingress switch-0", 0, "delivers into rack 2")
 

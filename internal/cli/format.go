@@ -105,7 +105,7 @@ func formatEthernetSegment(segment node.EthernetSegmentInfo) []field {
 	}
 	return []field{
 		{"rack", segment.Rack}, {"esi", segment.ESI}, {"type", formatLocality(segment.IsLocal)}, {"vteps", formatMembers(segment.Members)},
-		{"next_hops", strings.Join(nextHops, ", ")}, {"last_change", formatTime(fabric.Timestamp(latest))},
+		{"next_hops", strings.Join(nextHops, ", ")}, {"last_change", formatTime(fabric.Timestamp(latest))}, {"settings", segment.Settings},
 	}
 }
 

@@ -158,14 +158,19 @@ func runQuery[Result any](
 	return nil
 }
 
-// showRows runs query, and fails with errNoRows if no node returns a row.
+// showRows runs query, and fails with errNoRows if no node returns a row, or with the error of a check.
 func showRows[Row any](
 	command *cobra.Command, options *queryOptions, nodes *operator.Fabric, targets []*operator.Node,
-	query operator.Query[[]Row], format func(Row) []field, errNoRows error,
+	query operator.Query[[]Row], format func(Row) []field, errNoRows error, checks ...func([]nodeAnswer[[]Row]) error,
 ) error {
 	return runQuery(command, options, nodes, targets, query, func(answers []nodeAnswer[[]Row]) error {
 		return writeTable(command.OutOrStdout(), groupRows(answers, format, len(nodes.Nodes) > 1))
 	}, func(answers []nodeAnswer[[]Row]) error {
+		for _, check := range checks {
+			if err := check(answers); err != nil {
+				return err
+			}
+		}
 		if slices.ContainsFunc(answers, func(answer nodeAnswer[[]Row]) bool { return len(answer.Result) > 0 }) {
 			return nil
 		}

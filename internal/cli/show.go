@@ -112,7 +112,7 @@ func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 	command := options.withFabric(&cobra.Command{
 		Use:     "es",
 		Short:   "Show Ethernet segments (racks) and the state of their attachments",
-		Long:    "Show Ethernet segments as one reflector has them, or one rack as each of its switches has it.",
+		Long:    "Show Ethernet segments as one reflector has them, or one rack as each of its switches has it.\nThe exit code is 1 if their settings for the rack differ.",
 		Example: "  evpn show es\n  evpn show es --rack 1",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
@@ -125,10 +125,26 @@ func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 			return slices.DeleteFunc(segments, func(segment node.EthernetSegmentInfo) bool {
 				return command.Flags().Changed("rack") && segment.Rack != rack
 			}), err
-		}, formatEthernetSegment, errors.New("no Ethernet segment matches"))
+		}, formatEthernetSegment, errors.New("no Ethernet segment matches"), requireEqualSettings)
 	})
 	command.Flags().Uint32Var((*uint32)(&rack), "rack", 0, "show only this "+rackFlagUsage)
 	return command
+}
+
+func requireEqualSettings(answers []nodeAnswer[[]node.EthernetSegmentInfo]) error {
+	firstByRack := map[fabric.RackID]nodeAnswer[string]{}
+	for _, answer := range answers {
+		for _, segment := range answer.Result {
+			switch first, isSeen := firstByRack[segment.Rack]; {
+			case !segment.IsLocal:
+			case !isSeen:
+				firstByRack[segment.Rack] = nodeAnswer[string]{Node: answer.Node, Result: segment.Settings}
+			case first.Result != segment.Settings:
+				return fmt.Errorf("configuration mismatch on rack %d: %s has %s; %s has %s", segment.Rack, first.Node, first.Result, answer.Node, segment.Settings)
+			}
+		}
+	}
+	return nil
 }
 
 func newShowForwardersCommand(options *queryOptions) *cobra.Command {

@@ -118,7 +118,9 @@ func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
 func (s *Switch) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
 	for _, id := range slices.Sorted(maps.Keys(s.topology.racks)) {
 		rack := s.topology.racks[id]
-		racks = append(racks, node.EthernetSegmentInfo{Rack: id, ESI: id.ESI().String(), IsLocal: rack.link != nil, Members: rack.describeMembers()})
+		racks = append(racks, node.EthernetSegmentInfo{
+			Rack: id, ESI: id.ESI().String(), IsLocal: rack.link != nil, Members: rack.describeMembers(), Settings: s.describeSettings(rack.link),
+		})
 	}
 	return racks
 }

@@ -148,3 +148,16 @@ func (s *Switch) Reconfigure(settings config.Switch) {
 		l.Link = settings.Links[index]
 	}
 }
+
+// describeSettings returns the settings that must be equal on every switch of the rack of l, or
+// nothing if l is nil.
+func (s *Switch) describeSettings(l *link) string {
+	if l == nil {
+		return ""
+	}
+	segments := ""
+	for _, span := range l.Segments {
+		segments += fmt.Sprintf(" %d-%d", span.First, span.Last)
+	}
+	return fmt.Sprintf("address_timeout %v, bfd_interval %v, segments%s", s.config.AddressTimeout, s.config.BFDInterval, cmp.Or(segments, " all"))
+}

@@ -26,6 +26,8 @@ type EthernetSegmentInfo struct {
 	// IsLocal marks a rack that the switch has a link to.
 	IsLocal bool         `json:"local"`
 	Members []MemberInfo `json:"members"`
+	// Settings describes, for a local rack, the configuration that its switches must agree on.
+	Settings string `json:"settings,omitempty"`
 }
 
 // MemberInfo describes one attachment.
