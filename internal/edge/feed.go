@@ -47,6 +47,7 @@ type feedSession struct {
 	left         []fabric.VNI
 	queries      []fabric.Key
 	copies       []fabric.Address
+	upload       upload
 	lazyAt       fabric.Instant
 }
 

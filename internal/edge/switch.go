@@ -229,6 +229,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.flushAdvertisements(now)
 	for _, f := range s.feeds {
 		s.flushFeed(now, f)
+		deadline = min(deadline, s.continueUpload(now, f))
 	}
 	return s.stall.RecordDeadline(now, deadline)
 }

@@ -81,7 +81,7 @@ func (s *Switch) introduce(f *feed) {
 	f.connection.SendSignal(wire.Ready)
 	s.uploadAddresses(f)
 	s.uploadCopies(f)
-	f.connection.SendSignal(wire.UploadComplete)
+	f.upload.isAwaited = true
 }
 
 // updateBridging uploads to each side of a new partition what the other may have received last.
@@ -92,21 +92,6 @@ func (s *Switch) updateBridging() {
 		for _, f := range sides {
 			s.uploadAddresses(f)
 		}
-	}
-}
-
-func (s *Switch) uploadAddresses(f *feed) {
-	upload := wire.Addresses{IsBulk: true}
-	for _, tenant := range s.addresses.listSegments() {
-		if tenant.localCount > 0 || tenant.CountTombstones() > 0 {
-			upload.Records = tenant.AppendAtRacks(upload.Records, &s.localRacks)
-		}
-	}
-	if horizon := max(f.status.Retention.Horizon, s.sync.heardHorizon); s.sync.retention.VerifiedAt < horizon {
-		upload.Records = slices.DeleteFunc(upload.Records, func(record fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) })
-	}
-	if len(upload.Records) > 0 {
-		f.connection.Send(&upload)
 	}
 }
 

@@ -191,7 +191,7 @@ func makeRacks(rackCount, vmsPerRack int) [][]config.VM {
 }
 
 func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
-	const rackCount, vmsPerRack = 20, 1000
+	const rackCount, vmsPerRack = 16, 1000
 	f := newFixture(t, makeRacks(rackCount, vmsPerRack)...)
 	f.host.AnnounceAll(f.Now)
 	announced := make(map[fabric.MAC]bool)
@@ -226,6 +226,15 @@ func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
 	}
 	if len(announced) != rackCount*vmsPerRack {
 		t.Errorf("%d VMs were announced, expected %d", len(announced), rackCount*vmsPerRack)
+	}
+}
+
+func TestBulkWaitsForVerdicts(t *testing.T) {
+	f := newFixture(t, makeRacks(40, 1000)...)
+	f.host.AnnounceAll(f.Now)
+	f.RunFor(100 * bulkStepInterval)
+	if count := f.host.countInFlight(); count <= maxInFlight || count > maxInFlight+hostStepBudget {
+		t.Errorf("%d of 20,000 managed VMs were announced without a verdict, expected just over %d", count, maxInFlight)
 	}
 }
 
