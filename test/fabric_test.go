@@ -15,10 +15,12 @@ import (
 type testFabric struct {
 	*workspace
 	address string
+	// underlay, if not nil, is the network namespace of the nodes.
+	underlay *namespace
 }
 
 func newTestFabric(t *testing.T) *testFabric {
-	return &testFabric{newWorkspace(t), fmt.Sprintf("127.%d.%d.%d", 3+rand.N(250), rand.N(256), 1+rand.N(254))}
+	return &testFabric{workspace: newWorkspace(t), address: fmt.Sprintf("127.%d.%d.%d", 3+rand.N(250), rand.N(256), 1+rand.N(254))}
 }
 
 // startNode replaces HOST in configText by the fabric's address. The node's files are name.yaml,
@@ -33,6 +35,9 @@ func (nodes *testFabric) startNode(role, name, configText string) *exec.Cmd {
 	}
 	defer log.Close()
 	command := nodes.newCommand(context.Background(), role+" --config "+name+".yaml")
+	if nodes.underlay != nil {
+		nodes.underlay.wrapCommand(command)
+	}
 	command.Stderr = log
 	startProcess(t, command)
 	t.Cleanup(func() {

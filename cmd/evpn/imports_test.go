@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"fabric", "bgp"},
 	{"node", "config"},
 	protocolPackages,
-	{"driver", "store"},
+	{"driver", "store", "mtls", "pki", "tap"},
 	{"lab"},
 	{"admin", "sim"},
 	{"lab/runner", "peerbench"},

@@ -75,7 +75,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newDeployCommand(), newLabCommand(), newShowCommand())
+	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newVMCommand(), newDeployCommand(), newLabCommand(), newShowCommand())
 	root.AddCommand(
 		newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
 		newDuplicatesCommand(), newWebCommand(), newConfigCommand(), newRestartCommand(), newVersionCommand(),

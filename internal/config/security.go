@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
 )
 
 // TLS names the files for mutual TLS between switches and reflectors. The zero value turns it off.
@@ -55,6 +54,8 @@ const (
 
 	// MaxLimit is the highest value of any limit.
 	MaxLimit = 1 << 28
+	// MaxListLength bounds the links of a switch and the fabric peers of a reflector, which one message lists.
+	MaxListLength = 16_000
 	// maxReflectorsPerSwitch is the width of a switch's bit sets of reflectors.
 	maxReflectorsPerSwitch = 64
 )
@@ -114,7 +115,7 @@ func (check *validator) requireTLS(router *Router, listen fabric.Endpoint, hasFa
 
 func (check *validator) requireReflectorSecurity(reflector *Reflector) {
 	peerCount := len(reflector.Mesh) + len(reflector.Switches)
-	check.require(peerCount <= wire.MaxListLength, "switches", "mesh and switches have %d entries, the limit is %d", peerCount, wire.MaxListLength)
+	check.require(peerCount <= MaxListLength, "switches", "mesh and switches have %d entries, the limit is %d", peerCount, MaxListLength)
 	check.requireLimit("limits.addresses_per_rack", reflector.Limits.AddressesPerRack)
 	check.requireLimit("limits.paths_per_speaker", reflector.Limits.PathsPerSpeaker)
 	check.requireTLS(&reflector.Router, reflector.Listen, peerCount > 0)
@@ -138,7 +139,7 @@ func (check *validator) requireReflectorSecurity(reflector *Reflector) {
 
 func (check *validator) requireSwitchSecurity(edge *Switch) {
 	check.require(len(edge.Reflectors) <= maxReflectorsPerSwitch, "reflectors", "%d entries, the limit is %d", len(edge.Reflectors), maxReflectorsPerSwitch)
-	check.require(len(edge.Links) <= wire.MaxListLength, "links", "%d entries, the limit is %d", len(edge.Links), wire.MaxListLength)
+	check.require(len(edge.Links) <= MaxListLength, "links", "%d entries, the limit is %d", len(edge.Links), MaxListLength)
 	check.requireLimit("limits.addresses_per_rack", edge.Limits.AddressesPerRack)
 	check.requireLimit("limits.learning_rate", edge.Limits.LearningRate)
 	check.requireLimit("limits.broadcast_rate", edge.Limits.BroadcastRate)

@@ -58,6 +58,7 @@ type Driver struct {
 	writers    writerPool
 	counters   counters
 	saturation saturationProbe
+	devices    map[int]DeviceReader
 
 	isStopRequested atomic.Bool
 	// mutex guards the fields below, and keeps descriptors open while other goroutines use them.

@@ -162,7 +162,11 @@ func (driver *Driver) pollInput() error {
 		case listenerToken:
 			driver.acceptConnections()
 		default:
-			driver.handleStreamEvent(node.ConnectionID(token), event.Events)
+			if token >= firstDeviceToken {
+				driver.readDevice(int(token - firstDeviceToken))
+			} else {
+				driver.handleStreamEvent(node.ConnectionID(token), event.Events)
+			}
 		}
 	}
 	driver.reportFailures()

@@ -80,28 +80,45 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, vni fa
 	destination := packet.GetDestination(frame)
 	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
 	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
-	if request, isARP := packet.DecodeARP(frame); isTaken && isARP && request.Operation == packet.ARPRequest && !request.IsGratuitous() {
-		if target == nil {
-			if index, isFound := rack.vms.byIP[ipKey{vni, request.TargetIP}]; isFound {
-				target = &rack.vms.entries[index]
-			}
-		}
-		if target != nil {
-			host.answerARP(rack, link, target, &request)
-		}
+	if isTaken {
+		host.deliverLocally(rack, link, vni, target, frame)
 	}
 	host.receive(now, Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame, IsTaken: isTaken})
 }
 
-// answerARP answers a request that reached target over ingress.
-func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *packet.ARP) {
+// deliverLocally passes frame to target, or to every VM of vni if target is nil. ingress is nil for a
+// frame from a port.
+func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, target *vm, frame []byte) {
+	request, isARP := packet.DecodeARP(frame)
+	isRequest := isARP && request.Operation == packet.ARPRequest && !request.IsGratuitous()
 	_, isProbe := packet.DecodeProbeMAC(request.SenderMAC)
+	isProbe = isProbe && isRequest && ingress != nil
+	// The rack answers the probes of a managed VM, whose guest does not know the sequence number.
+	if !isProbe || target == nil || !target.isManaged {
+		host.writeToPorts(rack, vni, frame)
+	}
+	if !isRequest {
+		return
+	}
+	if target == nil {
+		index, isFound := rack.vms.byIP[ipKey{vni, request.TargetIP}]
+		if !isFound {
+			return
+		}
+		target = &rack.vms.entries[index]
+	}
+	host.answerARP(rack, ingress, target, &request, isProbe)
+}
+
+// answerARP answers a request that reached target over ingress.
+func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *packet.ARP, isProbe bool) {
 	switch {
 	case isProbe && target.isManaged:
 		host.queueAnnouncement(rack, ingress, target)
-	case request.TargetIP == target.ip:
-		host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
-		host.sendFrame(rack, target, host.frame)
+	case request.TargetIP == target.ip && !target.hasPort:
+		if host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC); !host.writeToPorts(rack, target.key.VNI, host.frame) {
+			host.sendFrame(rack, target, host.frame)
+		}
 	default:
 		return
 	}

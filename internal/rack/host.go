@@ -46,6 +46,8 @@ type rack struct {
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue
+	// ports holds the interfaces of the VMs that are real hosts.
+	ports map[fabric.VNI][]attachedPort
 }
 
 var _ node.Machine = (*Host)(nil)

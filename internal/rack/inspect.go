@@ -19,6 +19,11 @@ type Counters struct {
 	UnknownSource uint64 `json:"dropped_unknown_source"`
 	NoCarrier     uint64 `json:"dropped_no_carrier"`
 	NoLink        uint64 `json:"dropped_no_link"`
+	// PortFrameSize and PortSource count frames from a port with an invalid size or another VM's source
+	// address, and PortWrite those that a port did not take.
+	PortFrameSize uint64 `json:"dropped_port_frame_size"`
+	PortSource    uint64 `json:"dropped_port_source"`
+	PortWrite     uint64 `json:"dropped_port_write"`
 }
 
 // Status summarizes a host.

@@ -43,6 +43,7 @@ type vm struct {
 	round       uint8
 	isManaged   bool
 	isMigration bool
+	hasPort     bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM has rounds left.
 	isPending bool
 	// isInFlight is set while a pending managed VM has been announced.
@@ -151,6 +152,8 @@ type Arrival struct {
 	// Sequence is the number of a managed VM. It must exceed that of the VM's previous location.
 	// Zero takes the wall clock.
 	Sequence fabric.Sequence
+	// Port is nil for a VM that the rack emulates.
+	Port Port
 }
 
 // AddVM starts to host a VM in rack id and announces it. It cancels an unanswered deletion of the
@@ -167,6 +170,9 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	rack.vms.arrivalCount++
 	entry := &rack.vms.entries[index]
 	entry.arrivalOrder, entry.isMigration = rack.vms.arrivalCount, arrival.IsMigration
+	if entry.hasPort = arrival.Port != nil; entry.hasPort {
+		rack.addPort(entry.key, arrival.Port)
+	}
 	rack.startTimer(now, index, true)
 	return nil
 }
@@ -229,6 +235,7 @@ func (host *Host) stopVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) 
 		return nil, 0, wrapVMError(id, key, ErrUnknownVM)
 	}
 	rack.vms.markDeleted(index)
+	rack.removePort(key)
 	for linkIndex := range rack.links {
 		link := &rack.links[linkIndex]
 		link.batch = slices.DeleteFunc(link.batch, func(unsent packet.Announcement) bool { return unsent.Key == key })

@@ -144,8 +144,8 @@ func (p *peer) admit(open session.Peer) error {
 	switch {
 	case !isAdmitted:
 		p.refusal = fmt.Errorf("router ID %v from %v matches no entry of mesh, switches or allow", open.RouterID, p.remote.IP)
-	case capability != nil && len(r.byEndpoint) >= wire.MaxListLength && r.byEndpoint[capability.Endpoint] == nil:
-		p.refusal = fmt.Errorf("the limit of %d sessions with switches and reflectors is reached", wire.MaxListLength)
+	case capability != nil && len(r.byEndpoint) >= config.MaxListLength && r.byEndpoint[capability.Endpoint] == nil:
+		p.refusal = fmt.Errorf("the limit of %d sessions with switches and reflectors is reached", config.MaxListLength)
 	default:
 		p.refusal = p.authenticate(open.RouterID, capability)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
@@ -12,6 +13,9 @@ import (
 
 // refusalLogInterval bounds the log of peers that keep redialing.
 const refusalLogInterval = time.Second
+
+// This overflows at compile time if a valid configuration could truncate a Hello or an Adjacency.
+const _ = uint(wire.MaxListLength - config.MaxListLength)
 
 // authenticate checks the OPEN of a switch or reflector against its certificate. The kernel has
 // checked the TCP-MD5 of a standard speaker, whose key does not entitle it to be a switch.

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Reports the life cycle of a managed VM to rack processes, as a hypervisor agent would. Needs curl and jq.
+#
+#   hypervisor-agent.sh boot    SOCKET RACK VNI MAC IP
+#   hypervisor-agent.sh migrate SOCKET RACK VNI MAC TO_SOCKET TO_RACK
+#   hypervisor-agent.sh delete  SOCKET RACK VNI MAC
+set -euo pipefail
+
+call_rack() {
+  curl --silent --show-error --fail-with-body --unix-socket "$1" --data "$3" "http://localhost/v1/vm/$2"
+}
+
+action=$1 socket=$2 vm="\"rack\": $3, \"vni\": $4, \"mac\": \"$5\""
+case $action in
+boot)
+  call_rack "$socket" attach "{$vm, \"ip\": \"$6\", \"managed\": true}"
+  ;;
+migrate)
+  # The response holds the VM's next sequence number. It travels with the VM, so no clock orders the move.
+  state=$(call_rack "$socket" detach "{$vm, \"migration\": true}") || { echo "$state" >&2; exit 1; }
+  call_rack "$6" attach "$(jq ".rack = $7" <<<"$state")"
+  ;;
+delete)
+  call_rack "$socket" detach "{$vm}"
+  ;;
+*)
+  echo "unknown action $action: expected boot, migrate or delete" >&2
+  exit 2
+  ;;
+esac

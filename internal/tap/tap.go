@@ -1,0 +1,103 @@
+// Package tap opens Linux TAP devices.
+package tap
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Device is an open TAP device. Its interface has carrier until Close.
+type Device struct {
+	// Descriptor is non-blocking. Each read or write is one Ethernet frame.
+	Descriptor int
+	MAC        fabric.MAC
+	MTU        int
+}
+
+// Open attaches to the existing TAP device name in the network namespace at namespacePath, or in the
+// process's own if that is empty.
+func Open(name, namespacePath string) (device *Device, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if namespacePath != "" {
+			// The thread stays locked, so it ends with this goroutine and nothing else runs in the namespace.
+			runtime.LockOSThread()
+			if err = enterNamespace(namespacePath); err != nil {
+				return
+			}
+		}
+		device, err = openDevice(name)
+	}()
+	if <-done; err != nil {
+		return nil, fmt.Errorf("open TAP device %q: %w", name, err)
+	}
+	return device, nil
+}
+
+func enterNamespace(path string) error {
+	namespace, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("enter network namespace %s: %w", path, err)
+	}
+	return nil
+}
+
+// readMTU fails if the interface does not exist. TUNSETIFF would create it, and Close delete it.
+func readMTU(request *unix.Ifreq) (int, error) {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(socket)
+	if err := unix.IoctlIfreq(socket, unix.SIOCGIFMTU, request); err != nil {
+		return 0, fmt.Errorf("%w; create it with 'ip tuntap add %s mode tap'", err, request.Name())
+	}
+	return int(request.Uint32()), nil
+}
+
+func openDevice(name string) (*Device, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	device := &Device{}
+	if device.MTU, err = readMTU(request); err != nil {
+		return nil, err
+	}
+	if device.Descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
+	}
+	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
+	if err = unix.IoctlIfreq(device.Descriptor, unix.TUNSETIFF, request); err == nil {
+		err = unix.IoctlIfreq(device.Descriptor, unix.SIOCGIFHWADDR, request)
+	}
+	if err != nil {
+		device.Close()
+		return nil, fmt.Errorf("%w; expected a single-queue TAP device that is not in use", err)
+	}
+	// Ifreq has no accessor for the address, which follows the name and the address family.
+	device.MAC = fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
+	return device, nil
+}
+
+// WriteFrame passes frame to the interface. It fails while that is down.
+func (device *Device) WriteFrame(frame []byte) error {
+	_, err := unix.Write(device.Descriptor, frame)
+	return err
+}
+
+// Close releases the device, and leaves its interface in place.
+func (device *Device) Close() {
+	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
+}
