@@ -13,13 +13,24 @@ import (
 func newWebCommand() *cobra.Command {
 	var options queryOptions
 	var address string
+	var isInsecure bool
 	command := options.withFabric(&cobra.Command{
 		Use:   "web",
 		Short: "Serve a live page of the fabric, and its Prometheus metrics",
 		Long: `Serve a live page of the fabric at /, and its Prometheus metrics at /metrics, until Ctrl-C.
-There is no authentication. The page can inject faults into a lab only if --listen is a loopback address.`,
+There is no authentication. So --listen beyond loopback needs --insecure, and the page then cannot inject faults.`,
 		Example: "  evpn web\n  evpn web --listen 127.0.0.1:9179 --admin /run/evpn/switch.sock",
 		Args:    cobra.NoArgs,
+		PreRunE: func(*cobra.Command, []string) error {
+			resolved, err := net.ResolveTCPAddr("tcp", address)
+			if err != nil {
+				return fmt.Errorf("--listen: %w", err)
+			}
+			if !resolved.IP.IsLoopback() && !isInsecure {
+				return fmt.Errorf("--listen: %s is not a loopback address, and the server has no authentication: use a reverse proxy, or add --insecure", address)
+			}
+			return nil
+		},
 	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
@@ -34,5 +45,6 @@ There is no authentication. The page can inject faults into a lab only if --list
 	})
 	options.register(command)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:8179", "`host:port` to serve on")
+	command.Flags().BoolVar(&isInsecure, "insecure", false, "serve without authentication although --listen is not a loopback address")
 	return command
 }
