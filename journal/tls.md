@@ -35,3 +35,12 @@ The layer itself reuses its buffers. The allocations appear to be the reader tha
 transport; this was not profiled.
 
 The price: handshakes run on the reflector's loop, and a shared feed buffer is encrypted once per switch, also on the loop.
+
+One lab run each of 60 switches, 6 reflectors and 72,000 VMs (6 s, 100 moves/s, a reflector kill and a partition), on a host
+that other work shared. Both kept every promise. The latencies differ by the host's noise, so only the memory says much:
+
+| | TLS off | TLS on |
+|---|---|---|
+| move p99 | 58.6 ms | 36.9 ms |
+| switch RSS, median | 29.1 MB | 29.5 MB |
+| CPU | 3.5 cores | 4.0 cores |
