@@ -45,7 +45,8 @@ Measured with a test build that set six hosts' offsets wrong by up to 35 ms in e
 moves. With it: none of these. Both runs also had one late withdrawal, from a wrong guess: the end of a kill had no margin, because
 it is compared with the restarted process's own clock, but other hosts logged the returning next hop 40 ms before it.
 `Fault.UndoMargin` now separates the two uses. A repeat on a busier machine had no late withdrawal, and one late move: an
-unmanaged VM that arrived just after one of its rack's switches was killed was never confirmed there.
+unmanaged VM that arrived just after one of its rack's switches was killed was never confirmed there. The likely cause
+is in the switch: the reply to its first probe went to the dead sibling, and a saturated host defers the next probe by up to 3 s.
 
 The strict error is half the round trip, so 80 ms between sites adds 80 ms to every move. `path_asymmetry` lets the user
 assert a tighter bound. The default stays strict, so that a pass rests on no assumption about the path.

@@ -3,25 +3,32 @@ package test
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 )
 
-func TestRenderedFabricBecomesReady(t *testing.T) {
+func TestRenderedFabricBecomesReadyAndGrows(t *testing.T) {
 	space := newWorkspace(t)
 	address := fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(250), rand.IntN(250))
-	space.writeFile("inventory.yaml", strings.ReplaceAll(`asn: 65000
+	inventory := strings.ReplaceAll(`asn: 65000
 tls_directory: ../../pki
 reflectors: [{name: rr, router_id: 10.255.0.1, listen: "ADDRESS:9300"}]
-switches: [{name: leaf, router_id: 10.0.0.1, listen: "ADDRESS:9302"}]
-rack_processes: [{name: racks, listen: "ADDRESS:9304", racks: [{id: 1, switches: [leaf]}]}]`, "ADDRESS", address))
-	space.expectCommand("cert --dir pki --reflector 10.255.0.1 --switch 10.0.0.1", 0, "")
+rack_processes: [{name: racks, listen: "ADDRESS:9304", racks: [{id: 1, switches: [leaf]}]}]
+switches:
+  - {name: leaf, router_id: 10.0.0.1, listen: "ADDRESS:9302"}
+`, "ADDRESS", address)
+	space.writeFile("inventory.yaml", inventory)
+	space.expectCommand("cert --dir pki --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2", 0, "")
 	space.expectCommand("deploy render inventory.yaml --output out", 0, "created out/"+address+"/evpn-rr.service")
-	startNode := func(role, name string) {
-		// The test may not write to the system's directories.
+	// The test may not write to the system's directories.
+	relocateConfig := func(name string) string {
 		path := fmt.Sprintf("out/%s/%s.yaml", address, name)
 		space.writeFile(path, strings.NewReplacer("/run/evpn", "../../run", "/var/lib/evpn", "../../data").Replace(string(space.readFile(path))))
-		command := space.newCommand(t.Context(), role+" --config "+path)
+		return filepath.Join(space.directory, path)
+	}
+	startNode := func(role, name string) {
+		command := space.newCommand(t.Context(), role+" --config "+relocateConfig(name))
 		if err := command.Start(); err != nil {
 			t.Fatal(err)
 		}
@@ -38,4 +45,10 @@ rack_processes: [{name: racks, listen: "ADDRESS:9304", racks: [{id: 1, switches:
 	for _, name := range []string{"rr", "leaf", "racks"} {
 		space.expectCommand("deploy ready --settled --admin run/"+name+"/admin.sock", 0, "")
 	}
+
+	space.writeFile("inventory.yaml", inventory+fmt.Sprintf(`  - {name: added, router_id: 10.0.0.2, listen: "%s:9306"}`, address))
+	space.expectCommand("deploy render inventory.yaml --output out", 0, "updated out/"+address+"/rr.yaml")
+	space.expectCommand("config apply 10.255.0.1 "+relocateConfig("rr")+" --admin run/rr/admin.sock", 0, "")
+	startNode("switch", "added")
+	space.expectCommand("deploy ready --settled --admin run/added/admin.sock", 0, "")
 }
