@@ -107,9 +107,9 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 
 func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	deadline := fabric.Never
-	// The loop may append to watched.
-	for index := 0; index < len(s.echo.watched); index++ {
-		deadline = min(deadline, s.watchTunnel(now, allowance, s.echo.watched[index]))
+	// What the loop appends to watched has just been asked, and so has no deadline yet.
+	for _, r := range s.echo.watched {
+		deadline = min(deadline, s.watchTunnel(now, allowance, r))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
 	return min(deadline, s.advanceSurvey(now, allowance))

@@ -10,10 +10,10 @@ import (
 
 // Counters counts events since the start of the process.
 type Counters struct {
-	// Delivered counts frames sent into a rack, and Tunnelled those sent to a switch, of which
+	// Delivered counts frames sent into a rack, and Tunneled those sent to a switch, of which
 	// Redirected had come from one.
 	Delivered  uint64 `json:"delivered"`
-	Tunnelled  uint64 `json:"tunnelled"`
+	Tunneled   uint64 `json:"tunneled"`
 	Redirected uint64 `json:"redirected"`
 	// Detours counts frames for which the ingress had no next hop and tried another switch.
 	Detours uint64 `json:"detours"`

@@ -28,7 +28,8 @@ func (s *Switch) uploadCopies(f *feed) {
 	slices.SortStableFunc(segments, func(left, right *segment) int { return cmp.Compare(left.CountLive(), right.CountLive()) })
 	upload := wire.Addresses{IsBulk: true}
 	for _, tenant := range segments {
-		everything, isDone := table.NewDifference(nil), false
+		var everything table.Difference
+		var isDone bool
 		if upload.Records, isDone = everything.AppendNext(&tenant.Segment, upload.Records, maxRestoredRecords); !isDone {
 			break
 		}

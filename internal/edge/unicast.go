@@ -70,7 +70,7 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 	s.forwardUnicast(now, p, now)
 }
 
-// receiveUnicast handles a tunnelled frame. A newer record than the sender's overrides its rack.
+// receiveUnicast handles a tunneled frame. A newer record than the sender's overrides its rack.
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	if !s.isServing || !sender.isReachable {
@@ -98,7 +98,7 @@ func (s *Switch) receiveLinkDown(now fabric.Instant, sender *remote, id fabric.R
 	}
 }
 
-// forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunnelled by its ingress
+// forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunneled by its ingress
 // and redirected at most once, never back to the ingress, so no path visits a switch twice.
 func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) {
 	rack := s.topology.racks[p.Rack]
@@ -189,7 +189,7 @@ func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet, ec
 	if p.EchoToken = s.takeEchoToken(now, r, echoInterval); p.IsRedirected {
 		s.counters.Redirected++
 	}
-	s.counters.Tunnelled++
+	s.counters.Tunneled++
 	s.send(node.DataChannel, r.endpoint, p)
 }
 

@@ -17,7 +17,7 @@ import (
 const (
 	// LazyInterval is the batching interval of a standby feed, in both directions.
 	LazyInterval = 200 * time.Millisecond
-	// OpenTimeout bounds the OPEN exchange of a dialled connection.
+	// OpenTimeout bounds the OPEN exchange of a dialed connection.
 	OpenTimeout = 2 * time.Second
 	// handshakeIntervals is the silence after which a session fails while its BFD is not up yet.
 	// It covers a round trip of 200 ms at the default interval.

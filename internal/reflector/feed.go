@@ -165,17 +165,17 @@ func (f *feed) removeClient(p *peer, addresses *addressTable) {
 // distribute queues a change that source caused for every peer that needs it.
 func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk, isNew bool) {
 	isDeferred := r.catchUp.isServing && isNew && !r.feed.admitCreation(now)
-	if isDeferred {
+	switch {
+	case isDeferred:
 		r.deferCreation(now)
-	} else if r.catchUp.isServing {
+	case r.catchUp.isServing:
 		r.feed.changeCount++
 		r.recent.add(record, r.clock.Read(now))
 		r.feedSubscribers(now, s, record)
-	} else {
-		if isBulk {
-			// Every peer compares digests with this reflector once it serves.
-			return
-		}
+	case isBulk:
+		// Every peer compares digests with this reflector once it serves.
+		return
+	default:
 		// Switches that already have a table need not wait for the end of the catch-up.
 		for _, p := range r.clients {
 			r.enqueueForClient(now, p, record)
@@ -261,7 +261,7 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 // flushGroup flushes the peers that have something due.
 func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, cost time.Duration) fabric.Instant {
 	isMoveDue, isUrgentDue := now >= pace.movesAt, now >= pace.getUrgentAt()
-	var flushCount time.Duration
+	flushCount := 0
 	hasWaitingMoves, hasWaitingUrgent := false, false
 	for _, p := range peers {
 		q := &p.queue
@@ -283,7 +283,7 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 		if !isMoveDue {
 			pace.urgentUntil = max(pace.urgentUntil, now).Add(urgentInterval)
 		}
-		pace.movesAt = max(pace.movesAt, now.Add(min(flushCount*cost, maxMoveInterval)+r.feed.slack/4))
+		pace.movesAt = max(pace.movesAt, now.Add(min(time.Duration(flushCount)*cost, maxMoveInterval)+r.feed.slack/4))
 	}
 	switch {
 	case hasWaitingUrgent:

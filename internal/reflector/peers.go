@@ -83,20 +83,20 @@ func (r *Reflector) finishDial(now fabric.Instant, connection node.ConnectionID)
 	return nil
 }
 
-// addConnection starts a session. dialled is nil for an accepted connection.
-func (r *Reflector) addConnection(now fabric.Instant, connection node.ConnectionID, remote fabric.Endpoint, dialled *neighbor) {
-	if dialled == nil && (!r.isKnownSource(remote.IP) || len(r.byConnection)-len(r.byEndpoint) > maxUnadmitted) {
+// addConnection starts a session. dialed is nil for an accepted connection.
+func (r *Reflector) addConnection(now fabric.Instant, connection node.ConnectionID, remote fabric.Endpoint, dialed *neighbor) {
+	if dialed == nil && (!r.isKnownSource(remote.IP) || len(r.byConnection)-len(r.byEndpoint) > maxUnadmitted) {
 		r.counters.RefusedConnections++
 		r.network.Close(connection)
 		return
 	}
-	p := &peer{reflector: r, remote: remote, neighbor: dialled}
+	p := &peer{reflector: r, remote: remote, neighbor: dialed}
 	settings := session.Config{
-		ASN: r.config.ASN, RouterID: r.config.RouterID, IsPassive: dialled == nil, Admit: p.admit, Buffers: &r.buffers,
+		ASN: r.config.ASN, RouterID: r.config.RouterID, IsPassive: dialed == nil, Admit: p.admit, Buffers: &r.buffers,
 		Capability: wire.Capability{Role: wire.RoleReflector, Site: r.config.Site, Endpoint: r.config.Listen},
 	}
-	if dialled != nil {
-		settings.OpenTimeout, dialled.connection = peering.OpenTimeout, p
+	if dialed != nil {
+		settings.OpenTimeout, dialed.connection = peering.OpenTimeout, p
 	}
 	p.Peering = peering.New(settings, r.network, connection, now)
 	r.connections, r.byConnection[connection] = append(r.connections, p), p
