@@ -29,9 +29,10 @@ Measured on 240 switches, 24 reflectors and 288,000 VMs, at the reference rates 
 | racks: packets sent | 189,738 | 718,996 |
 | racks: packets received | 502,681 | 1,400,031 |
 
-Times cost twice as much as the changes that they date. Scaling each part by duration, and by switches or racks where it
-depends on them, suggests 30 to 40 MB at the reference size. That is an estimate. Predicting the background packets from
-the plan is the next gain, if one is needed.
+Times cost twice as much as the changes that they date. Scaling these parts suggested 30 to 40 MB at the reference size.
+A real reference history of 948 MiB gave 22.9 MB. Checked raw and reduced, it had the same violations (none), sample counts and
+packet counts; move, withdrawal and outage figures agreed within 0.1 ms, and `move_switch_unreachable` was 4,258 against 4,261.
+Predicting the background packets from the plan is the next gain, if one is needed.
 
 ## Handover under clock error
 
