@@ -133,6 +133,14 @@ var isolationCases = []violationCase{
 		s.advertise(1100, switch3, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
+	{"no sibling's route waits in a paused reflector's socket", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, choose(isBroken, importers[2:], list(switch3))...)
+		s.addFault(1000, 4000, history.Fault{Action: history.ActionPause, Nodes: reflectors})
+		s.moveVM(1090, managedVM, 2)
+		s.advertise(1100, switch3, managedVM, 2, false)
+		s.advertise(1100, switch4, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"withdrawal from the isolation changes a reflector", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, switch1, switch2)
 		s.moveVM(1900, managedVM, fabric.NoRack)

@@ -90,28 +90,31 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	if at <= record.Time || at == fabric.Never || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
 	}
-	// Before it can detect the isolation, a switch's message may still pass a one-way partition, or
-	// wait in the socket of a paused reflector that it could reach.
-	isBuffered := slices.ContainsFunc(c.faults, func(f *fault) bool {
-		return f.Action == history.ActionPause && f.possible.overlaps(interval{record.Time, isolation.start.Add(detectionAllowance)}) &&
-			slices.ContainsFunc(c.router.reflectors, func(r *router) bool { return f.isTarget[r.index] && !c.isSendBlocked(r, record.Time) })
-	})
-	if record.Time < isolation.start.Add(detectionAllowance) && (at < isolation.end || isBuffered) {
+	// Before it can detect the isolation, a switch's message may still pass a one-way partition.
+	if record.Time < isolation.start.Add(detectionAllowance) && at < isolation.end || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[exemptIsolationUndetected]++
 		return fabric.Never
 	}
 	return at
 }
 
-// isSendBlocked reports whether a partition certainly dropped what the switch sent to reflector at at.
-func (c *routerCheck) isSendBlocked(reflector *router, at fabric.Instant) bool {
-	return slices.ContainsFunc(c.faults, func(f *fault) bool {
-		return f.Action == history.ActionPartition && f.certain.contains(at) && f.separates(c.router, reflector) && (!f.IsOneWay || f.isTarget[c.router.index])
+// isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
+// may wait in the socket of a paused reflector.
+func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation interval) bool {
+	undetected := interval{sentAt, isolation.start.Add(detectionAllowance)}
+	return undetected.start < undetected.end && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
+		isPause := func(f *fault) bool {
+			return f.Action == history.ActionPause && f.isTarget[reflector.index] && f.possible.overlaps(undetected)
+		}
+		isBlocking := func(f *fault) bool {
+			return f.Action == history.ActionPartition && f.certain.contains(sentAt) && f.separates(sender, reflector) && (!f.IsOneWay || f.isTarget[sender.index])
+		}
+		return slices.ContainsFunc(c.faults, isPause) && !slices.ContainsFunc(c.faults, isBlocking)
 	})
 }
 
-// hasConnectedAdvertisement reports whether a switch that was not cut off advertised the same route
-// as record by until, during the same stay of the VM or later.
+// hasConnectedAdvertisement reports whether a switch advertised the same route as record by until,
+// during the same stay of the VM or later, while it was not cut off or its message could be buffered.
 func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fabric.Instant) bool {
 	index := c.vm.findStay(record.Time)
 	for index > 0 && c.vm.stays[index].rack != record.Rack {
@@ -126,7 +129,8 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 				if other.Kind != history.KindAdvertisement || other.Key != record.Key || other.Rack != record.Rack || other.Flag != record.Flag {
 					continue
 				}
-				if _, isIsolated := l.owner.findDetectableIsolation(other.Time); !isIsolated && c.vm.stays[index].start <= other.Time && other.Time <= until {
+				span, isIsolated := l.owner.findDetectableIsolation(other.Time)
+				if (!isIsolated || l.owner != c.router && c.isBuffered(l.owner, other.Time, span)) && c.vm.stays[index].start <= other.Time && other.Time <= until {
 					return true
 				}
 			}
