@@ -76,6 +76,25 @@ var reachabilityCases = []violationCase{
 		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
+	{"announcement goes to an avoidable switch without reflectors", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.isolate(0, 5000, switch4)
+		s.partition(0, 5000, "data", list(switch3), choose(isBroken, list(switch4), nil))
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
+	{"acknowledged move has not timed out", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = choose(isBroken, time.Minute, 2*time.Second)
+		s.moveVM(100, managedVM, 2)
+		s.addStep(110, list(switch3), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[managedVM].Key, 2) })
+		for _, l := range []history.Link{rack2Link3, rack2Link4} {
+			s.failLink(200, 3000, l)
+			s.setNextHop(220, allSwitches, l, false)
+		}
+		s.isolate(3000, 6000, switch5)
+		s.moveVM(3035, managedVM, 3)
+		s.joinSegment(6100, switch5, map[int]fabric.RackID{managedVM: 3})
+		s.setAddress(6100, holders, managedVM, 3)
+	}},
 }
 
 var copyCases = []violationCase{

@@ -83,11 +83,13 @@ func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.Ra
 	}) {
 		return false
 	}
-	reach := c.measureReach(state, ingress.owner)
-	return !slices.ContainsFunc(c.racks[ingress.rack].links, func(other *link) bool {
-		otherReach := c.measureReach(state, other.owner)
-		return state.isLinkWorking(other, flagCatchingUp) && (reach == 0 && otherReach > 0 || reach < 1.0/3 && otherReach >= 2.0/3)
-	})
+	return !slices.ContainsFunc(c.racks[ingress.rack].links, func(other *link) bool { return c.mustPreferLink(state, other, ingress) })
+}
+
+// mustPreferLink reports whether preferred works, and its switch is clearly better connected than avoided's.
+func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool {
+	higher, lower := c.measureReach(state, preferred.owner), c.measureReach(state, avoided.owner)
+	return state.isLinkWorking(preferred, flagCatchingUp) && (lower == 0 && higher > 0 || lower < 1.0/3 && higher >= 2.0/3)
 }
 
 // hasRelay reports whether a caught-up switch has tunnels to both ingress and egress.

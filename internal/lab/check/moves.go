@@ -99,7 +99,7 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, at) {
 		return exemptMoveUnreachable
 	}
-	if move.acknowledgedAt <= at {
+	if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) {
 		return ""
 	}
 	for _, later := range c.vm.stays[index+1:] {
@@ -137,13 +137,15 @@ func (c *routerCheck) isAnnouncementMissed(state *network, move *stay, at fabric
 }
 
 // mayMissAnnouncement reports whether the LAG may hash an unmanaged VM's announcement to a switch that
-// has reflectors, but neither a control path to the checked switch nor a tunnel to a sibling with one.
+// has neither a control path to the checked switch nor a tunnel to a sibling with one. The LAG can
+// avoid a switch without reflectors, unless failover makes it prefer that one to each such sibling.
 func (c *routerCheck) mayMissAnnouncement(state *network, origin *rack) bool {
 	return slices.ContainsFunc(origin.links, func(chosen *link) bool {
-		return state.isLinkWorking(chosen, flagUnsynchronized) && state.hasSession(chosen.owner) && !state.areJoined(chosen.owner, c.router) &&
+		return state.isLinkWorking(chosen, flagUnsynchronized) && !state.areJoined(chosen.owner, c.router) &&
 			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
 				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, c.router) &&
-					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner))
+					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner) ||
+						!state.hasSession(chosen.owner) && !c.mustPreferLink(state, chosen, sibling))
 			})
 	})
 }
