@@ -1,0 +1,96 @@
+# Independent check
+
+The reviewer wrote none of the nodes. It audited the checker, and compared the lab's verdict on real
+processes with a second analysis of the same histories.
+
+## Promises
+
+| promise | second analysis |
+|---|---|
+| No loop, duplicate, echo or tenant leak | every received packet against its send record. Loops only from the switches' path records |
+| No broadcast gap over 1 s, no unicast gap over 500 ms | every probe flow |
+| No use of a failed attachment after 500 ms | the last packet sent to it, timed from injection. Next-hop tables are not checked |
+| A move is known within 1 s | every move on every importing switch |
+| No older location after a newer one, across restarts | every table change |
+| An acknowledged address stays | every removal, and every table that is declared complete |
+| Convergence | the replayed address tables against the ground truth. The election is not checked |
+| A cut-off switch keeps forwarding and advertises nothing | only its gaps and removals. Advertisements rest on the lab's checker |
+| Bad input gives an error with file, line and key, and exit status 2 | 16 bad scenarios, 3 bad configurations, bad flags |
+| The commands in `docs/lab.md` work as shown | `up`, `ping`, `move`, `fault`, `show`, `down` |
+
+## Method
+
+`scenarios/overlapping-faults.yaml`, `partitions.yaml` and `reflector-outage.yaml` have 36, 24 and 48
+switches, and together use every action and extra key. They were written before the first run and
+never changed. The three ran concurrently, on a machine that other work had overloaded (load average
+above 100 on 32 cores when sampled).
+
+The second analysis shares only the log decoder and the plan with the lab. It has no reachability
+model: it prints every anomaly with the faults that touched it, to be read by hand.
+
+## Findings
+
+No run had a loop, duplicate, echo, leak, stale override, lost address or final mismatch, in either analysis.
+
+| finding | evidence | outcome |
+|---|---|---|
+| An unmanaged VM stayed unknown for 3.1 s while a data partition separated its rack's switches | `partitions`, at 6.27 s | fixed |
+| The same for 3.2 s, after an arrival 60 ms into a `to_switch` blackhole | `overlapping-faults`, at 4.06 s | fixed |
+| A rack kept using a switch whose tunnels had failed one way: gaps of 1,091 ms and 632 ms | `overlapping-faults`, at 13.0 s | 236 ms after the same fixes |
+| A rack left a paused switch after 560 ms, for a gap of 802 ms | `reflector-outage`, at 16.0 s, first run only | cause not found. Two copies of each scenario ran at once by mistake |
+| Two gaps of 509 ms with a working relay had no violation | `partitions`, at 10.0 s: the only disagreement on a verdict | the exemption is narrowed, row 1 below |
+| False detections: 78, 36 and 256 in three runs, sampled ones mostly at the reconnection of 48 switches over TLS | `reflector-outage` | open; not measured on an idle machine |
+| A route queued during a partition reaches a paused reflector after the switch has closed the session | simulator seeds 30330 and 31166, hidden by row 6b | see `simulator-findings.md` |
+| `lab fault explode` reports the missing target before the unknown action; `lab move` accepts a VM's present rack | by hand | cosmetic, open |
+
+After the fixes all three scenarios pass, and the figures agree:
+
+| maximum in ms, lab / second analysis | `overlapping-faults` | `partitions` | `reflector-outage` |
+|---|---|---|---|
+| move | 593.75 / 593.75 | 221.41 / 221.41 | 235.12 / 235.12 |
+| unicast gap | 235.86 / 235.86 | 218.98 / 218.98 | 235.43 / 235.43 |
+| broadcast gap | 192.74 / 190.93 | 212.38 / 212.38 | 184.30 / 232.46 |
+| unicast packets delivered | 77,698 / 77,698 | 63,046 / 63,046 | 55,183 / 55,183 |
+
+The broadcast figures have different samples. The lab takes every hosting rack, but only gaps in a
+fault's window with a surviving path. The second analysis takes every gap under 1 s at each flow's
+target rack. The 48 ms difference was not traced.
+
+## Verdict on each change of the checker
+
+The test was whether the old rule fails every possible design. `exemptions_test.go` has a clean and a
+broken history for each boundary.
+
+| | change | verdict | reason |
+|---|---|---|---|
+| 1 | A dead end exempts a flow | narrowed | An ingress can relay through another switch, as `selectDetour` does. Only a dead end with no relay is exempt. |
+| 2 | An announcement may be hashed beyond a partition | narrowed | True of any LAG, but not once a joined sibling has confirmed the move. |
+| 3 | A source must have held its copy for `site_rtt` + 50 ms | kept | A dead reflector knows of no deletion, and a copy needs time to travel. The 50 ms is a choice. |
+| 4 | A switch must import again only for a copy that names its rack | kept | Otherwise no reachable node can tell it the newer location. |
+| 5 | A deletion may be lost | narrowed | It also excused a rolling loss of disks, and ignored tombstones on other switches. |
+| 6a | Aging needs no confirmation | kept | Silence has none, and the whole timeout must follow the reconnection. |
+| 6b | A pause may start within the detection allowance | narrowed | Not if a partition blocked the message. A sibling's buffered route no longer counts against the blocked switch. |
+| 6c | A withdrawal appears only by a change | kept | An empty disk is no withdrawal. |
+| 6d | A location that the switch held never appears | narrowed | It hid a VM that left and returned during the isolation. |
+| 6e | `isolated_drops` needs a last known path | narrowed | Only for a remote link that the switch has stopped using. This found a drop on a flapping local link (seed 14). |
+| TCP | No backoff | narrowed | Linux's `tcp_stream_is_thin` needs fewer than 4 segments in flight, so other streams back off again. Fast retransmit is not emulated. |
+| TCP | Retransmissions succeed after the fault | kept | Nothing drops them. |
+
+Of 1,200 new simulator seeds, 4 failed before the narrowing and 9 after. One of the 9 was the
+reviewer's own mistake, the sibling's route in row 6b.
+
+Four later requests were accepted, each with its pair of histories:
+
+- The deadline starts again when an announcement can no longer be missed. No node reacts in 0 ms.
+- A move is superseded by one whose announcement may be missed, if it was never acknowledged.
+- The announcement may go to a switch without reflectors, if failover forces the LAG onto that switch.
+- A permitted timeout ends an acknowledgement.
+
+## Where the checker is still looser than the promises
+
+- A surviving copy of an address counts only on a reachable, serving reflector or on a switch of the
+  VM's rack. The promises excuse only the loss of every copy, and a restarted switch that no reachable
+  node can tell. A copy on another importing switch, or beyond a partition, is ignored.
+- A path through two or more relays is no surviving path, nor is one in which every ingress needs a relay.
+- A restarted node need not carry anything for 10 s even if it serves, so after a restart of every
+  reflector no move deadline applies for 10 s. `move_ms` still shows those moves: 1,102 ms in one run.
