@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -87,7 +86,7 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 		}
 	}
 	for index := range a.batches {
-		if b := &a.batches[index]; now >= b.resendAt && now.Sub(a.acknowledgedAt) >= firstResendDelay && (now.Sub(b.resendAt) > maxResendDelay || !node.IsSaturated(s.stall.Host, now)) {
+		if b := &a.batches[index]; now >= b.resendAt && now.Sub(a.acknowledgedAt) >= firstResendDelay && (now.Sub(b.resendAt) > maxResendDelay || !s.isBacklogged(now)) {
 			b.delay = min(2*b.delay, maxResendDelay)
 			b.resendAt = now.Add(b.delay)
 			b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) })

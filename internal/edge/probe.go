@@ -55,7 +55,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))
-	case t.round > 0 && t.purpose == purposeLearn && now.Sub(t.startedAt) < maxProbeDeferral && node.IsSaturated(s.stall.Host, now):
+	case t.round > 0 && t.purpose == purposeLearn && now.Sub(t.startedAt) < maxProbeDeferral && s.isBacklogged(now):
 		// The answer is probably waiting for a core, and more probes would make it wait longer.
 		s.schedule(t, now.Add(roundIntervals[1]))
 	case t.round == len(roundIntervals):

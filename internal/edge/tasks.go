@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 const (
@@ -136,6 +137,12 @@ func (s *Switch) schedule(t *task, dueAt fabric.Instant) {
 	} else {
 		heap.Fix(&s.learner.timers, t.position-1)
 	}
+}
+
+// isBacklogged reports whether retries would be many and would meet a saturated host. A few tasks are
+// moves, whose deadline matters more than the load of their retries.
+func (s *Switch) isBacklogged(now fabric.Instant) bool {
+	return len(s.learner.tasks) > taskBudget/4 && node.IsSaturated(s.stall.Host, now)
 }
 
 // resumeTasks makes the tasks due that have waited for a reflector or a link.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -234,12 +233,7 @@ func (instance *lab) startNode(id topology.NodeID) error {
 		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
 		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.listLocalIDs(instance.Topology.Reflectors))))}
 	}
-	place := placement{cores: getAllowedCores()}
-	if node.Role == scenario.RoleSwitch {
-		local := instance.listLocalIDs(instance.Topology.Switches)
-		place = placeSwitch(slices.Index(local, id), len(local))
-	}
-	child, err := instance.launcher.start(arguments, environment, place, logPath, func(child *process) {
+	child, err := instance.launcher.start(arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *process) {
 		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))
 	})
 	if err != nil {

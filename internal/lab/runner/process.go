@@ -74,7 +74,7 @@ func newLauncher() *launcher {
 
 // start runs arguments with its output appended to logPath. The child gets its own process group,
 // so that Ctrl-C reaches only the lab.
-func (starter *launcher) start(arguments, environment []string, placement placement, logPath string, onCrash func(*process)) (*process, error) {
+func (starter *launcher) start(arguments, environment []string, isBatch bool, logPath string, onCrash func(*process)) (*process, error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (starter *launcher) start(arguments, environment []string, placement placem
 	child := &process{exited: make(chan struct{}), onCrash: onCrash}
 	result := make(chan error)
 	starter.forks <- func() {
-		placement.applyToThread()
+		setBatchScheduling(isBatch)
 		var err error
 		// /proc/self/exe stays this binary even if a rebuild replaces the file during the run.
 		child.pid, err = syscall.ForkExec("/proc/self/exe", arguments, &syscall.ProcAttr{
@@ -100,7 +100,7 @@ func (starter *launcher) start(arguments, environment []string, placement placem
 	if err := <-result; err != nil {
 		return nil, fmt.Errorf("start %v: %w", arguments, err)
 	}
-	if placement.isBatch {
+	if isBatch {
 		child.lowerPriority()
 	}
 	starter.mutex.Lock()
