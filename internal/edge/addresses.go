@@ -30,6 +30,9 @@ type segment struct {
 	usedAt       fabric.Instant
 	changedAt    fabric.Instant
 	isQueuedIdle bool
+	// failedLink is the link that was down when its rack last lost an address here. The VM may return
+	// with the link, at a time when no reflector can answer a join.
+	failedLink *link
 	// hostingRacks and bindings are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
 	bindings     map[fabric.IPv4]fabric.MAC
@@ -129,7 +132,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 			continue
 		}
 		if tenant.taskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
-			now.Sub(tenant.changedAt) < leaveQuietTime || s.hasLocalTombstone(tenant) {
+			now.Sub(tenant.changedAt) < leaveQuietTime || tenant.failedLink != nil && !tenant.failedLink.isWorking() || s.hasLocalTombstone(tenant) {
 			s.queueIdle(now, tenant)
 			continue
 		}
@@ -171,7 +174,7 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 				tenant.Reserve(message.Records[index:])
 			}
 		}
-		if s.deferTombstone(now, tenant, record) {
+		if s.deferTombstone(now, f, tenant, record) {
 			continue
 		}
 		if s.mergeRecord(now, tenant, record) {
@@ -266,6 +269,9 @@ func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.
 	}
 	if l := s.findLink(previous); l != nil {
 		l.limits.addressCount--
+		if current == fabric.NoRack && !l.isWorking() {
+			tenant.failedLink = l
+		}
 		if tenant.localCount--; tenant.localCount == 0 {
 			tenant.usedAt = now
 			s.queueIdle(now, tenant)

@@ -56,6 +56,8 @@ func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packe
 		}
 		if forwarder == nil {
 			forwarder, isForced = s.selectDetour(p, rack), false
+		} else if s.isAvoided(now, rack, forwarder) {
+			forwarder, isForced = s.bypassAvoided(now, rack, forwarder), true
 		}
 		s.nameRack(p, rack, forwarder, isForced)
 	}
@@ -77,9 +79,10 @@ func (s *Switch) bypassFailed(now fabric.Instant, rack *ethernetSegment, vni fab
 
 // receiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
 // the rack on to its own choice, unless the copy has been redirected or its own view is not current.
-func (s *Switch) receiveBroadcast(now fabric.Instant, p *packet.Packet) {
+func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	for _, id := range p.Racks {
+		s.reportLinkDown(sender, id)
 		rack := s.topology.racks[id]
 		switch {
 		case rack == nil || id == p.SourceRack:

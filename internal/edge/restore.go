@@ -45,15 +45,17 @@ type deferredTombstone struct {
 	dueAt  fabric.Instant
 }
 
-// deferTombstone postpones another rack's timeout of an address that the table has in a local rack,
-// while the VM is being learned there again. It reports whether it did.
-func (s *Switch) deferTombstone(now fabric.Instant, tenant *segment, record *fabric.Address) bool {
-	if tenant.taskCount == 0 || !record.IsWithdrawn() || len(s.addresses.deferred) >= maxTasks || s.sync.sweeper != nil {
+// deferTombstone postpones another rack's timeout of an address, because the VM may have returned
+// to the rack that the table has: it is being learned there, or an outage has just ended and its route
+// may be on its way. It reports whether it did.
+func (s *Switch) deferTombstone(now fabric.Instant, f *feed, tenant *segment, record *fabric.Address) bool {
+	if !record.IsWithdrawn() || tenant.taskCount == 0 && !f.isSyncing() || len(s.addresses.deferred) >= maxTasks || s.sync.sweeper != nil {
 		return false
 	}
 	current, _ := tenant.Get(record.MAC)
 	t := s.learner.tasks[localKey{record.Key, current.Location()}]
-	if t == nil || current.Rack == record.Rack || !record.Supersedes(&current) || t.purpose == purposeAge || t.record.IsWithdrawn() {
+	isLearning := t != nil && t.purpose != purposeAge && !t.record.IsWithdrawn()
+	if current.Location() == fabric.NoRack || current.Rack == record.Rack || !record.Supersedes(&current) || !isLearning && !f.isSyncing() {
 		return false
 	}
 	s.addresses.deferred = append(s.addresses.deferred, deferredTombstone{*record, now.Add(tombstoneDeferral)})

@@ -170,7 +170,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	case packet.KindLinkDown:
 		s.receiveLinkDown(now, sender, p.Rack)
 	case packet.KindBroadcast:
-		s.receiveBroadcast(now, p)
+		s.receiveBroadcast(now, sender, p)
 	case packet.KindProbeRelay:
 		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil && s.admitSegment(now, l, p.VNI) {
 			s.receiveRelayedFrame(now, l, p)

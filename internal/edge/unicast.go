@@ -16,14 +16,6 @@ const (
 	heldPollInterval = 5 * time.Millisecond
 )
 
-// linkDownLifetime is how long a packet.KindLinkDown counts.
-const linkDownLifetime = time.Second
-
-type attachmentKey struct {
-	rack     fabric.RackID
-	switchID fabric.RouterID
-}
-
 // heldPacket waits for the first echo of a switch that no reflector hears.
 type heldPacket struct {
 	packet packet.Packet
@@ -73,29 +65,13 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 // receiveUnicast handles a tunneled frame. A newer record than the sender's overrides its rack.
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
-	if !s.isServing || !sender.isReachable {
-		// No reflector can tell the sender about this switch's links.
-		if l := s.findLink(p.Rack); l != nil && !l.isWorking() {
-			s.send(node.DataChannel, sender.endpoint, &packet.Packet{Kind: packet.KindLinkDown, Sender: s.config.RouterID, Rack: p.Rack})
-		}
-	}
+	s.reportLinkDown(sender, p.Rack)
 	if tenant := s.addresses.segments[p.VNI]; tenant != nil && s.hasTable {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Sequence > p.Sequence && !record.IsWithdrawn() {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 		}
 	}
 	s.forwardUnicast(now, p, now)
-}
-
-// receiveLinkDown makes the sender the last choice among the rack's next hops, for linkDownLifetime.
-// It changes no record, because no notice follows when the link returns.
-func (s *Switch) receiveLinkDown(now fabric.Instant, sender *remote, id fabric.RackID) {
-	if rack := s.topology.racks[id]; rack != nil && rack.findMember(sender) != nil {
-		if s.avoidedUntil == nil {
-			s.avoidedUntil = map[attachmentKey]fabric.Instant{}
-		}
-		s.avoidedUntil[attachmentKey{id, sender.id}], s.lastAvoidedUntil = now.Add(linkDownLifetime), now.Add(linkDownLifetime)
-	}
 }
 
 // forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunneled by its ingress
@@ -142,7 +118,7 @@ func (s *Switch) selectNextHop(now fabric.Instant, rack *ethernetSegment, p *pac
 	for index := range rack.members {
 		m := &rack.members[index]
 		weight := packet.Mix(flow^uint64(m.remote.id)) | 1
-		if now < s.lastAvoidedUntil && now < s.avoidedUntil[attachmentKey{rack.id, m.id}] {
+		if s.isAvoided(now, rack, m.remote) {
 			weight = 0
 		}
 		if m.isNextHop && m.remote.id != p.Ingress && weight >= bestWeight {

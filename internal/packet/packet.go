@@ -48,7 +48,7 @@ const (
 	KindAnnouncements
 	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
 	KindVerdicts
-	// KindLinkDown answers a KindUnicast whose rack the sender has no working link to: Sender, Rack.
+	// KindLinkDown answers a tunneled frame for a rack whose link is down: Sender, Rack.
 	KindLinkDown
 )
 

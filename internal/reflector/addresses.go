@@ -115,6 +115,9 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 	if p.neighbor != nil && r.isObsolete(p) {
 		return
 	}
+	if r.rejectStaleRoutes(now, p) {
+		return
+	}
 	isClaim := p.neighbor == nil && !message.IsBulk
 	var s *segment
 	for index := range message.Records {

@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	// maxParallelPulls bounds the peers that may send the same differences at the same time.
 	maxParallelPulls = 8
 	repairInterval   = 30 * time.Second
+	// staleRouteIntervals is the stall, in BFD intervals, after which buffered routes are rejected.
+	staleRouteIntervals = 8
 )
 
 // catchUp tracks whether the table may be served. A reflector cannot know that its disk is current,
@@ -56,6 +59,17 @@ func (r *Reflector) holdAfterStall(now fabric.Instant, p *peer) {
 	if until := c.stalledAt.Add((bfd.DetectMultiplier + 1) * r.config.BFDInterval); c.isServing && c.stalledAt != 0 && now < until {
 		p.heldUntil = until
 	}
+}
+
+// rejectStaleRoutes closes the session of a switch whose routes have waited in the socket during a
+// long stall, and reports whether it did. The switch has ended the session, and checks them again.
+func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer) bool {
+	lateness := r.stall.GetLateness(now) - r.feed.slack
+	if p.neighbor != nil || lateness < staleRouteIntervals*r.config.BFDInterval || node.IsSaturated(r.stall.Host, now) {
+		return false
+	}
+	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes arrived during a stall of %v", lateness))
+	return true
 }
 
 type pullState uint8
