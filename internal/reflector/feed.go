@@ -348,6 +348,10 @@ func (r *Reflector) sendStatus(p *peer) {
 		IsMeshComplete: len(r.topology.component) > len(r.neighbors),
 		Component:      r.topology.component,
 	}
+	if p.neighbor != nil {
+		// A reflector with an old disk must discard what this one has discarded.
+		status.Retention.Horizon = max(status.Retention.Horizon, r.discardedHorizon)
+	}
 	if p.queue.overflowedAt != 0 && p.hasSentStatus {
 		// The peer has missed changes, so it must not conclude that it holds the newer tombstones.
 		status.Retention.VerifiedAt = p.sentStatus.Retention.VerifiedAt

@@ -13,7 +13,7 @@ const retentionSteps = 4
 
 // isObsolete reports whether p's table may hold addresses whose tombstones are collected here.
 func (r *Reflector) isObsolete(p *peer) bool {
-	return p.status.Retention.VerifiedAt < r.retention.Horizon
+	return p.status.Retention.VerifiedAt < max(r.retention.Horizon, r.discardedHorizon)
 }
 
 // checkHorizon discards the records that a peer's collection may have withdrawn unnoticed. Every
