@@ -63,11 +63,13 @@ each row below is the scenario in `internal/sim/testdata`.
 | 6 | `collection-before-uploads` | Reflectors with old disks ran alone for a retention period, so the switches' tombstones were below the horizon. | No collection until every configured switch has uploaded. The same period now limits corrections of other racks. |
 | 6 | `no-sweep-after-discarded-table` | Discarding a table reset the horizon, so a returning switch did not sweep. | The switch ignores `VerifiedAt` until there is a horizon again. |
 | 6 | `old-disk-after-discarded-table` | That reset also let a second old disk be merged. | The mesh is sent the discarded horizon. |
+| 6 | `collection-during-upload` | The horizon advanced between a Status and the upload that it filters. | Collection waits for that upload. |
+| 6 | none (seed 14 of the random test) | When a delay ends, old BFD packets make the link flap, and a cut-off switch dropped frames for it. | With no other path it delivers for 3 intervals after a failure. |
 | 6 | `slow-link-returns`, `slow-link-before-measurement` | BFD detects only the step of a rising delay. | A Poll measures the round trip. Marking the link after 400 ms was too late, because the rack is Up one delay earlier: it now avoids the link until it is proven fast. |
 | 6 | `link-failure-without-reflector`, `broadcast-without-reflector` | Only reflectors carried link state. | The `LinkDown` packet, as soft state. A record would never be undone without a reflector. |
 | 6 | `resumed-reflector-lists-paused-switch` | New sessions got the reachable set from before the pause. | They wait 4 BFD intervals. |
 | 6 | `route-in-paused-socket` | A resumed reflector read routes of a session that the switch had abandoned. | It closes that session after a stall of 8 intervals. |
-| 6 | `aging-on-standby-link` | Every probe reply went to a sibling beyond a partition. | No aging on a standby link while a sibling is unreachable. |
+| 6 | none (seed 11535, which still has a late move) | Every probe reply went to a sibling beyond a partition. | No aging on a standby link while a sibling is unreachable. |
 | 6 | none (seed 20749; 40890 still fails at a reflector) | After A→B→A in an outage, B's tombstone overtook A's new route. | A switch defers it by 400 ms while it learns or synchronizes. A reflector does not. |
 | 6 | `leave-while-rack-is-detached` | The rack returned when no reflector could answer a join. | No leave while the link is down. |
 | 6 | none (seeds 20375, 21311, and a lab run) | An announcement, or a probe reply, reached only a switch that then failed or could not relay it. | The rack announces its last 64 arrivals again when a link fails. A switch probes by itself when it sees a sibling's retry. |

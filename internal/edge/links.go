@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -15,6 +17,7 @@ type link struct {
 	rack       *ethernetSegment
 	bfd        bfd.Session
 	delay      bfd.DelayMonitor
+	failedAt   fabric.Instant
 	hasCarrier bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
@@ -31,6 +34,12 @@ type link struct {
 }
 
 func (l *link) isWorking() bool { return l.attachment.State != fabric.LinkDown }
+
+// mayBeFlapping reports whether the link has just failed with carrier, as when delayed BFD packets
+// arrive among current ones. A frame with no other path is then still sent on it.
+func (l *link) mayBeFlapping(now fabric.Instant, interval time.Duration) bool {
+	return l != nil && l.hasCarrier && l.failedAt != 0 && now.Sub(l.failedAt) < bfd.DetectMultiplier*interval
+}
 
 func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 	l := &link{
@@ -67,6 +76,7 @@ func (s *Switch) SetDrained(_ fabric.Instant, isDrained bool) { s.isDrained = is
 
 func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Transition) {
 	if transition == bfd.Failed {
+		l.failedAt = now
 		l.delay.Restart()
 		s.logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.config.RouterID, Rack: l.Rack})

@@ -86,9 +86,7 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 		s.dropUnicast(now, p, node.DropNoNextHop)
 		return
 	case rack.getWorkingLink() != nil:
-		s.observer.ObserveUnicast(now, p.Frame, p.Rack, s.config.RouterID)
-		s.counters.Delivered++
-		s.deliver(rack.link, p.VNI, p.Frame)
+		s.deliverUnicast(now, rack.link, p)
 		return
 	case p.IsRedirected:
 		s.dropUnicast(now, p, node.DropAlreadyRedirected)
@@ -105,10 +103,20 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 		s.held = append(s.held, held)
 		return
 	} else if nextHop = s.selectDetour(p, rack); nextHop == nil {
-		s.dropUnicast(now, p, node.DropNoNextHop)
+		if rack.link.mayBeFlapping(now, s.config.BFDInterval) {
+			s.deliverUnicast(now, rack.link, p)
+		} else {
+			s.dropUnicast(now, p, node.DropNoNextHop)
+		}
 		return
 	}
 	s.tunnelFrame(now, nextHop, p, s.config.BFDInterval)
+}
+
+func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
+	s.observer.ObserveUnicast(now, p.Frame, p.Rack, s.config.RouterID)
+	s.counters.Delivered++
+	s.deliver(l, p.VNI, p.Frame)
 }
 
 // selectNextHop spreads flows over the rack's next hops by rendezvous hashing, so that the loss of

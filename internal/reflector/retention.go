@@ -82,6 +82,10 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 	if horizon <= r.retention.Horizon || horizon < r.discardedHorizon {
 		return
 	}
+	if r.retention.Horizon != 0 && slices.ContainsFunc(r.clients, func(p *peer) bool { return p.hasSentStatus && !p.hasUploaded }) {
+		// That switch filters its upload by the horizon that it was sent.
+		return
+	}
 	r.retention.Horizon = horizon
 	for _, vni := range r.addresses.listVNIs() {
 		if s := r.addresses.segments[vni]; s.CountTombstones() > 0 {
