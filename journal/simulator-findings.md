@@ -20,6 +20,8 @@ check weaker than the lab's, so the cost stays.
 | after round 3 | 9 of 3,000, and 21 of 4,000 new ones |
 | after round 4 | 17 of 4,000 new ones |
 | after round 5 | 13 of 4,000 new ones (seeds 20,001 to 24,000) |
+| round 6, first half | 5 of 2,000 (seeds 30,001 to 32,000, of which 7 failed before) |
+| round 6, with a stricter checker and TCP model, before the 1 s delay of the horizon | 9 of 3,000 new ones (seeds 70,001 to 73,000) |
 
 Each round changed several things at once, the checker included, so the table does not give the gain of one fix. The name in
 each row below is the scenario in `internal/sim/testdata`.
@@ -63,7 +65,7 @@ each row below is the scenario in `internal/sim/testdata`.
 | 6 | `collection-before-uploads` | Reflectors with old disks ran alone for a retention period, so the switches' tombstones were below the horizon. | No collection until every configured switch has uploaded. The same period now limits corrections of other racks. |
 | 6 | `no-sweep-after-discarded-table` | Discarding a table reset the horizon, so a returning switch did not sweep. | The switch ignores `VerifiedAt` until there is a horizon again. |
 | 6 | `old-disk-after-discarded-table` | That reset also let a second old disk be merged. | The mesh is sent the discarded horizon. |
-| 6 | `collection-during-upload` | The horizon advanced between a Status and the upload that it filters. | Collection waits for that upload. |
+| 6 | `collection-during-upload` | The horizon jumped when paused reflectors returned: between a Status and the upload that it filters, and probably with older versions still queued. | Collection waits for that upload, which alone did not fix the seed, and for 1 s. |
 | 6 | none (seed 14 of the random test) | When a delay ends, old BFD packets make the link flap, and a cut-off switch dropped frames for it. | With no other path it delivers for 3 intervals after a failure. |
 | 6 | `slow-link-returns`, `slow-link-before-measurement` | BFD detects only the step of a rising delay. | A Poll measures the round trip. Marking the link after 400 ms was too late, because the rack is Up one delay earlier: it now avoids the link until it is proven fast. |
 | 6 | `link-failure-without-reflector`, `broadcast-without-reflector` | Only reflectors carried link state. | The `LinkDown` packet, as soft state. A record would never be undone without a reflector. |
@@ -97,12 +99,11 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 
 | seeds | violation | cause |
 |---|---|---|
-| 20173, 23687 | `late_withdrawals` by up to 130 ms | Probably: a reflector with 50% loss keeps its sessions, and its late link-state record keeps a dead switch reachable. |
-| 10166, 20779, 22771 | `late_failovers`, `late_moves` | BFD comes up on a link with a delay of 260 ms or more, and the LAG uses it beside fast ones. |
-| 23228 | `final_mismatches`, `late_moves` | Probably: 20% to 36% loss on a rack's links loses every announcement or probe of a silent unmanaged VM. |
-| 23171, 1693, 2799, 5046 | `stale_overrides`, `lost_addresses`, `final_mismatches` | Every reflector restarts with an old disk, and also serves before the switches return, or had collected tombstones. |
-| 5247, 22882, 11395, 12458 | `lost_addresses` | Most or all reflectors restart empty, and one serves before every surviving copy has reached it. Traced only in 5247's timeline: it pulls only from a serving peer that was alone. |
-| 20375, 21311, 23441, 11408 | `late_moves` | Probably: a partition splits a rack's switches, and an unmanaged VM is announced to one side only. |
-| 12548, 12866 | `late_failovers` | Without any reflector, an ingress does not learn that a working switch has lost its link, and the one redirection finds another dead link. |
-| 20749 | `lost_addresses` for 1 ms | A VM returned to a cut-off switch. The timeout of its interim rack reached that switch before its own new route did. |
-| 20379, 22286, 12362, 12602, 11535, 13086 | various | Not analyzed. |
+| 20173, 23687, 60129, 61583, 70332, 70722, 72096, 71854 | `late_withdrawals` | Probably: loss or a burst of delay stalls a reflector's TCP stream while its BFD stays up, so its old link-state record keeps a dead switch reachable. Closing sessions by BFD loss rate was not tried: an overloaded host shows the same gaps. |
+| 40311, 60765, 62107, 62348, 70415, 72914 | `late_moves` | Probably the same stall, on the feed that carries a move or answers a join. |
+| 11408, 11535, 31663, 40926, 42175, 61057, 61351, 70215 | `late_moves` | Probably: a partition splits a rack's switches, and the LAG sends an unmanaged VM's announcement to the side without a reflector. |
+| 40890 | `lost_addresses` for 0.2 s | After A→B→A in an outage, B's timeout reaches a resumed reflector before A's switch has reconnected. |
+| 62415 | `stale_overrides` for 36 ms | Probably: a switch rejoined a tenant segment from a reflector with an old disk, during a partition of the mesh. |
+| 72594 | `lost_addresses` | Every reflector restarts with an old disk after a collection. Not traced. |
+| 72703 | `isolated_advertisements` | Probably: TCP delivers a route from before a partition after the switch has closed the session. A reset instead of a close would discard it. |
+| 62106 | `late_moves` | Not analyzed. |

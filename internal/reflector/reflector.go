@@ -64,6 +64,7 @@ type Reflector struct {
 	// discardedHorizon is the last horizon that made the table obsolete. A lower one would tell a switch
 	// that the table has tombstones which are lost.
 	discardedHorizon fabric.Timestamp
+	pendingHorizon   pendingHorizon
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
 	timersDueAt fabric.Instant
 	saturatedAt fabric.Instant

@@ -58,6 +58,24 @@ func (r *Reflector) inheritRetention(status *wire.Status) {
 	r.inheritedHorizon = max(r.inheritedHorizon, status.Retention.Horizon)
 }
 
+// pendingHorizon is a horizon that takes effect at dueAt.
+type pendingHorizon struct {
+	horizon fabric.Timestamp
+	dueAt   fabric.Instant
+}
+
+// delayHorizon returns a horizon that has been permitted for uploadRelayTime, or zero. When a reflector
+// returns, the horizon jumps past tombstones whose older versions are still in the queues.
+func (r *Reflector) delayHorizon(now fabric.Instant, permitted fabric.Timestamp) fabric.Timestamp {
+	if r.pendingHorizon.horizon <= max(r.retention.Horizon, r.discardedHorizon) || permitted < r.pendingHorizon.horizon {
+		r.pendingHorizon = pendingHorizon{permitted, now.Add(uploadRelayTime)}
+	}
+	if now < r.pendingHorizon.dueAt {
+		return 0
+	}
+	return r.pendingHorizon.horizon
+}
+
 // advanceRetention collects the tombstones that every configured reflector has stored for a whole
 // retention period.
 func (r *Reflector) advanceRetention(now fabric.Instant) {
@@ -78,7 +96,7 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		}
 		storedByAll = min(storedByAll, adjacency.VerifiedAt)
 	}
-	horizon := max(storedByAll.Add(-r.config.TombstoneRetention), r.inheritedHorizon)
+	horizon := max(r.delayHorizon(now, storedByAll.Add(-r.config.TombstoneRetention)), r.inheritedHorizon)
 	if horizon <= r.retention.Horizon || horizon < r.discardedHorizon {
 		return
 	}
