@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 
 	"bilvane.example/evpn/internal/admin"
@@ -16,8 +15,7 @@ import (
 	"bilvane.example/evpn/internal/store"
 )
 
-// RunReflector runs a route reflector until ctx is canceled, or until its store has lost committed
-// data, which only a restart and a catch-up from its peers can repair.
+// RunReflector runs a route reflector until ctx is canceled.
 func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.Logger) (err error) {
 	md5Keys, err := readMD5Keys(settings.MD5Keys)
 	if err != nil {
@@ -31,14 +29,9 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 	if err := process.enableTLS(settings.Router, node.CertifiedReflector); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
 
 	var machine *reflector.Reflector
 	options := store.Options{Logger: process.environment.Logger, OnCommit: func(result error) {
-		if errors.Is(result, store.ErrCorrupt) {
-			cancel(result)
-		}
 		// Do fails only during shutdown, when nothing is acknowledged any more.
 		_ = process.driver.Do(func(now fabric.Instant) { machine.HandleCommit(now, result) })
 	}}
@@ -80,11 +73,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 			return admin.Empty{}, disk.Snapshot(request.Directory)
 		})
 	}
-	err = process.runMachine(ctx, machine, conditions.Callbacks{})
-	if cause := context.Cause(ctx); errors.Is(cause, store.ErrCorrupt) {
-		return fmt.Errorf("data directory %s: %w; restart the reflector to rebuild it from its peers", settings.DataDir, cause)
-	}
-	return err
+	return process.runMachine(ctx, machine, conditions.Callbacks{})
 }
 
 // restoreContents releases each chunk once the reflector has copied it.

@@ -4,6 +4,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -123,10 +124,15 @@ type StoreBatch struct {
 	Metadata  StoreMetadata
 }
 
+// ErrStoreLost is the result of a commit to a store that has lost committed data. The store then
+// accepts only a batch with Clear.
+var ErrStoreLost = errors.New("store has lost committed data")
+
 // Store is a reflector's disk.
 type Store interface {
 	// Commit starts to write batch and returns at once. After the fsync, or a failure, the driver
 	// calls the reflector's HandleCommit and then Advance. At most one commit is in progress, and
-	// the reflector does not modify batch meanwhile. After a failure it commits the batch again.
+	// the reflector does not modify batch meanwhile. After a failure other than ErrStoreLost it
+	// commits the batch again.
 	Commit(batch *StoreBatch)
 }

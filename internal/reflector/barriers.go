@@ -78,7 +78,7 @@ func (b *barriers) confirmReplica(now fabric.Instant, p *peer, id uint64) {
 // or this disk alone if no reflector is connected.
 func (r *Reflector) answerBarriers(now fabric.Instant) {
 	b := &r.barriers
-	for ; len(b.fromMesh) > 0 && b.fromMesh[0].position <= r.disk.storedCount; b.fromMesh = b.fromMesh[1:] {
+	for ; len(b.fromMesh) > 0 && r.disk.isStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
 		b.fromMesh[0].peer.Send(&wire.BarrierAck{ID: b.fromMesh[0].id})
 	}
 	if len(b.open) > 0 && now >= b.nextGroupAt {
@@ -92,7 +92,7 @@ func (r *Reflector) answerBarriers(now fabric.Instant) {
 		switch {
 		case !g.isReplicated && len(r.mesh) > 0:
 			r.replicate(now, g)
-		case r.catchUp.isServing && g.waiters[len(g.waiters)-1].position <= r.disk.storedCount:
+		case r.catchUp.isServing && r.disk.isStored(g.waiters[len(g.waiters)-1].position):
 			for _, w := range g.waiters {
 				r.acknowledge(now, w)
 			}

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"errors"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -22,7 +23,11 @@ type disk struct {
 	dirty []fabric.Key
 	// enqueuedCount and storedCount count the keys that ever entered dirty, and were committed.
 	enqueuedCount, storedCount uint64
-	batch                      node.StoreBatch
+	// rewriteEnd is the storedCount at which a lost store holds the whole table again, and
+	// needsClear means that no batch of that rewrite has been built yet.
+	rewriteEnd uint64
+	needsClear bool
+	batch      node.StoreBatch
 	// batchKeyCount is the number of keys in batch, which is in use until its commit succeeds.
 	batchKeyCount           int
 	isCommitting, hasFailed bool
@@ -42,10 +47,33 @@ func (d *disk) markDirty(s *segment, key fabric.Key) {
 	}
 }
 
+// isStored reports whether the disk holds every change up to position, a value of enqueuedCount.
+func (d *disk) isStored(position uint64) bool { return max(position, d.rewriteEnd) <= d.storedCount }
+
+// startRewrite replaces the pending changes by the whole table. Until the last batch the metadata is
+// that of an empty disk, so a restart treats a partial rewrite as an unfinished catch-up.
+func (r *Reflector) startRewrite(cause error) {
+	r.logger.Error("rewriting the store from memory; acknowledgements are suspended", "error", cause)
+	r.counters.StoreRewrites++
+	d := &r.disk
+	d.dirty, d.storedCount, d.metadata = nil, d.enqueuedCount, node.StoreMetadata{}
+	for _, vni := range r.addresses.listVNIs() {
+		s := r.addresses.segments[vni]
+		s.MarkAll()
+		s.ContainsFunc(func(record *fabric.Address) bool {
+			d.enqueue(record.Key)
+			return false
+		})
+	}
+	d.rewriteEnd, d.needsClear, r.topology.isLocalStale = d.enqueuedCount, true, true
+}
+
 // HandleCommit reports the end of the commit in progress.
 func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 	d := &r.disk
-	if err != nil && !d.hasFailed {
+	if errors.Is(err, node.ErrStoreLost) {
+		r.startRewrite(err)
+	} else if err != nil && !d.hasFailed {
 		r.logger.Error("commit failed; acknowledgements are suspended", "error", err)
 	}
 	if d.isCommitting, d.hasFailed = false, err != nil; d.hasFailed {
@@ -76,7 +104,7 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 	if dueAt := d.lastCommitAt.Add(interval); now < dueAt {
 		return dueAt
 	}
-	if !d.hasFailed {
+	if !d.hasFailed || d.needsClear {
 		r.buildBatch(now)
 	}
 	d.isCommitting, d.lastCommitAt = true, now
@@ -87,7 +115,8 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 func (r *Reflector) buildBatch(now fabric.Instant) {
 	d := &r.disk
 	d.batchKeyCount = min(len(d.dirty), maxBatchRecords)
-	d.batch = node.StoreBatch{Addresses: make([]fabric.Address, 0, d.batchKeyCount), Metadata: d.metadata}
+	d.batch = node.StoreBatch{Clear: d.needsClear, Addresses: make([]fabric.Address, 0, d.batchKeyCount), Metadata: d.metadata}
+	d.needsClear = false
 	for _, key := range d.dirty[:d.batchKeyCount] {
 		s := r.addresses.segments[key.VNI]
 		if record, isKnown := s.Get(key.MAC); isKnown {

@@ -22,6 +22,7 @@ type Counters struct {
 	ClockSteps        uint64 `json:"clock_steps"`
 	Commits           uint64 `json:"commits"`
 	CommitFailures    uint64 `json:"commit_failures"`
+	StoreRewrites     uint64 `json:"store_rewrites"`
 }
 
 // Status summarizes a reflector.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"strconv"
@@ -32,8 +33,7 @@ const (
 )
 
 var (
-	// ErrCorrupt is the result of every commit after a running store lost committed data.
-	// The reflector must restart, to catch up from its peers.
+	// ErrCorrupt marks an error that is attributed to the stored data.
 	ErrCorrupt = errors.New("store is corrupt")
 	// ErrNewerFormat means that a later release wrote the data directory.
 	ErrNewerFormat = errors.New("store has a newer format")
@@ -84,7 +84,8 @@ type Store struct {
 	db *database
 	// commitNumber is that of the last commit that was restored or reported as durable.
 	commitNumber uint64
-	corruption   error
+	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
+	corruption error
 }
 
 type snapshotRequest struct {
@@ -170,6 +171,9 @@ func (store *Store) loadContents() (Contents, error) {
 // quarantineDatabase keeps only the last corrupt database, so that they cannot fill the disk.
 func (store *Store) quarantineDatabase() error {
 	disk, destination := store.options.FS, filepath.Join(store.directory, corruptDirectory)
+	if _, err := disk.Stat(getDatabasePath(store.directory)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err := disk.RemoveAll(destination); err != nil {
 		return err
 	}
@@ -247,14 +251,23 @@ func (store *Store) ensureOpen() error {
 		err = errors.Join(fmt.Errorf("%w: found commit %d, expected %d", ErrCorrupt, db.commitNumber, store.commitNumber), db.pebble.Close())
 	}
 	if errors.Is(err, ErrCorrupt) {
-		store.corruption = err
-	} else if err == nil {
+		store.corruption = fmt.Errorf("%w: %w", node.ErrStoreLost, err)
+		return store.corruption
+	}
+	if err == nil {
 		store.db = db
 	}
 	return err
 }
 
 func (store *Store) writeBatch(batch *node.StoreBatch) error {
+	if store.corruption != nil && batch.Clear {
+		if err := store.quarantineDatabase(); err != nil {
+			return err
+		}
+		store.options.Logger.Error("replacing the store", "error", store.corruption, "moved_to", filepath.Join(store.directory, corruptDirectory))
+		store.corruption, store.commitNumber = nil, 0
+	}
 	if err := store.ensureOpen(); err != nil {
 		return err
 	}

@@ -203,7 +203,7 @@ func TestOpenOnFullDiskRestoresContents(t *testing.T) {
 	}
 }
 
-func TestRunningStoreThatLostCommitsRefusesMore(t *testing.T) {
+func TestRunningStoreThatLostCommitsAcceptsOnlyClear(t *testing.T) {
 	disk, options := newFaultyDisk()
 	expected := newModel(3)
 	store, _ := openStore(t, "/data", options)
@@ -218,12 +218,19 @@ func TestRunningStoreThatLostCommitsRefusesMore(t *testing.T) {
 	requireNoError(t, disk.memory.RemoveAll(getDatabasePath("/data")))
 	disk.remainingWrites.Store(unlimitedWrites)
 	for range 2 {
-		if err := store.commitAndWait(batch); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("commit returned %v, expected ErrCorrupt", err)
+		if err := store.commitAndWait(batch); !errors.Is(err, node.ErrStoreLost) {
+			t.Fatalf("commit returned %v, expected ErrStoreLost", err)
 		}
 	}
+	expected.checkContents(t, readContents(t, "/data", disk.memory.CrashClone(vfs.CrashCloneCfg{})), 0)
+	batch.Clear, batch.Addresses, batch.Deleted = true, slices.Collect(maps.Values(expected.tables[expected.getBatchCount()])), nil
+	requireNoError(t, store.commitAndWait(batch))
+	expected.commitBatches(t, store, 1)
 	requireNoError(t, store.Close())
-	expected.checkContents(t, readContents(t, "/data", disk.memory), 0)
+	expected.checkContents(t, readContents(t, "/data", disk.memory), expected.getBatchCount())
+	if _, err := disk.memory.Stat("/data/" + corruptDirectory); err != nil {
+		t.Errorf("the corrupt database was not kept: %v", err)
+	}
 }
 
 func TestDamagedFileNeverGivesPartialTable(t *testing.T) {
