@@ -51,14 +51,19 @@ type simulation struct {
 	logger  *slog.Logger
 }
 
-// Run simulates the valid scenario source. The nodes log to logOutput unless it is nil.
-func Run(source *scenario.Scenario, logOutput io.Writer) (result *Result) {
+func newSimulation(source *scenario.Scenario, logOutput io.Writer) *simulation {
 	layout := topology.Build(source, topology.DefaultBasePort)
 	s := &simulation{
 		world: newWorld(layout, source.Seed), plan: plan.Build(layout),
 		directory: plan.NewDirectory(layout), members: make([]member, len(layout.Nodes)),
 	}
 	s.logger = s.newLogger(logOutput)
+	return s
+}
+
+// Run simulates the valid scenario source. The nodes log to logOutput unless it is nil.
+func Run(source *scenario.Scenario, logOutput io.Writer) (result *Result) {
+	s := newSimulation(source, logOutput)
 	result = &Result{Scenario: source}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -71,7 +76,7 @@ func Run(source *scenario.Scenario, logOutput io.Writer) (result *Result) {
 	result.loadStart = s.record.LoadStart
 	for id := range s.members {
 		for _, recorder := range s.members[id].recorders {
-			result.logs, result.logNames = append(result.logs, recorder.GetLog()), append(result.logNames, layout.Nodes[id].Name)
+			result.logs, result.logNames = append(result.logs, recorder.GetLog()), append(result.logNames, s.layout.Nodes[id].Name)
 		}
 	}
 	if result.Err == nil {

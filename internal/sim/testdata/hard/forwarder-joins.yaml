@@ -1,0 +1,24 @@
+# Broadcasts continue while a switch joins its racks, and while links return.
+seed: 1
+topology:
+  sites: 2
+  reflectors_per_site: 2
+  switches: 6
+  racks: 6
+  links_per_rack: [2, 2]
+  segments: 6
+  vms: 120
+  unmanaged_vms: 0.5
+  site_rtt: 10ms
+load:
+  duration: 5s
+  moves_per_second: 10
+  move_zipf: 0.8
+  cross_site_moves: 0.3
+  racing_moves: 0.1
+  churn_per_second: 2
+  unicast_pps: 20
+  broadcast_pps: 200
+faults:
+  - {at: 200ms, action: kill, target: {role: switch, rack: 0, df: true}, for: 1s}
+  - {at: 3s, action: link_down, target: {role: link, rack: 0, df: true}, for: 700ms}
