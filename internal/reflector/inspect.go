@@ -12,7 +12,7 @@ import (
 // Counters counts events since the start of the process.
 type Counters struct {
 	RefusedConnections uint64 `json:"refused_connections"`
-	// RefusedRoutes counts addresses that a switch advertised for a rack that is not its own, or is full.
+	// RefusedRoutes counts routes that a switch advertised for a rack that is not its own, or is full.
 	RefusedRoutes     uint64 `json:"refused_routes"`
 	MalformedMessages uint64 `json:"malformed_messages"`
 	IgnoredDatagrams  uint64 `json:"ignored_datagrams"`

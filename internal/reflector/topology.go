@@ -208,7 +208,11 @@ func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment
 	// What a starting reflector copies from the mesh is no news to the peers that have a table.
 	isCopy := source.neighbor != nil && !r.catchUp.isServing && len(records) > maxAttachmentChanges
 	for _, record := range records {
-		if source.neighbor == nil && (record.Switch != source.id || !source.racks.Contains(record.Rack)) || !r.mergeAttachment(&record) {
+		if source.neighbor == nil && (record.Switch != source.id || !source.racks.Contains(record.Rack)) {
+			r.counters.RefusedRoutes++
+			continue
+		}
+		if !r.mergeAttachment(&record) {
 			continue
 		}
 		for _, p := range r.connections {

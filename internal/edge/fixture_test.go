@@ -1,0 +1,146 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	testVNI                          fabric.VNI    = 100
+	localRack, remoteRack, otherRack fabric.RackID = 1, 2, 3
+	localMAC, remoteMAC              fabric.MAC    = 0x0200_0000_0001, 0x0200_0000_0002
+	settleTime                                     = 100 * time.Millisecond
+)
+
+var (
+	reflectorPeer = peeringtest.NewIdentity(1)
+	self          = peeringtest.NewIdentity(2)
+	remoteSwitch  = peeringtest.NewIdentity(3)
+	rackHost      = peeringtest.NewIdentity(4)
+	stranger      = peeringtest.NewIdentity(5)
+
+	localAddress     = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: localMAC}, Rack: localRack, Sequence: 1, IP: 1}
+	remoteAddress    = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC}, Rack: remoteRack, Sequence: 1, IP: 2}
+	remoteAttachment = fabric.Attachment{Rack: remoteRack, Switch: remoteSwitch.RouterID, Sequence: 1, Endpoint: remoteSwitch.Address, State: fabric.LinkUp}
+)
+
+// fixture is a switch with one reflector, and one link whose far end runs BFD.
+type fixture struct {
+	*peeringtest.Harness
+	edge      *Switch
+	reflector *peeringtest.Peer
+	rackBFD   bfd.Session
+	// output holds the tenant frames and verdicts that the switch has sent.
+	output []peeringtest.Datagram
+}
+
+// newUnconnectedFixture returns a switch that has dialed its reflector.
+func newUnconnectedFixture() *fixture {
+	settings := config.Switch{
+		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID, ASN: peeringtest.ASN},
+		Reflectors: []config.Peer{reflectorPeer}, Links: []config.Link{{Rack: localRack, Address: rackHost.Address}},
+	}
+	settings.ApplyDefaults()
+	harness, environment := peeringtest.NewHarness()
+	f := &fixture{Harness: harness, edge: New(settings, environment), rackBFD: bfd.NewSession(bfd.MakeRackDiscriminator(localRack, 0), settings.BFDInterval)}
+	f.Machine, f.BeforeStep = f.edge, f.answerDatagrams
+	f.RunFor(settleTime)
+	return f
+}
+
+// newFixture returns a serving switch that holds localAddress and has been sent messages.
+func newFixture(tb testing.TB, messages ...wire.Message) *fixture {
+	tb.Helper()
+	f := newUnconnectedFixture()
+	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+	f.reflector.OnMessage = func(message wire.Message) {
+		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
+			for _, subscription := range request.Subscriptions {
+				f.reflector.Send(&wire.SegmentsComplete{VNIs: []fabric.VNI{subscription.VNI}})
+			}
+		}
+	}
+	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: reflectorPeer.RouterID, ComponentSize: 1}, &wire.Addresses{Records: []fabric.Address{localAddress}})
+	if f.RunFor(time.Second); !f.edge.GetStatus(f.Now).IsSettled {
+		tb.Fatalf("the switch is not settled: %+v", f.edge.GetStatus(f.Now))
+	}
+	f.send(messages...)
+	return f
+}
+
+func newConvergedFixture(tb testing.TB) *fixture {
+	tb.Helper()
+	return newFixture(tb, listRemoteRoutes()...)
+}
+
+// listRemoteRoutes returns the three records that a path to remoteMAC depends on.
+func listRemoteRoutes() []wire.Message {
+	return []wire.Message{
+		&wire.Addresses{Records: []fabric.Address{remoteAddress}},
+		&wire.Attachments{Records: []fabric.Attachment{remoteAttachment}},
+		&wire.Reachability{Added: []fabric.RouterID{remoteSwitch.RouterID}},
+	}
+}
+
+func (f *fixture) send(messages ...wire.Message) {
+	for _, message := range messages {
+		f.reflector.Send(message)
+		f.RunFor(settleTime)
+	}
+}
+
+// answerDatagrams plays the rack's BFD and the remote switch's echoes.
+func (f *fixture) answerDatagrams() {
+	datagrams := f.Datagrams
+	f.Datagrams = nil
+	for _, datagram := range datagrams {
+		var control bfd.Packet
+		var sent packet.Packet
+		switch {
+		case datagram.To == rackHost.Address && bfd.Decode(datagram.Payload, &control) == nil:
+			f.rackBFD.Receive(f.Now, &control)
+		case packet.Decode(datagram.Payload, &sent) != nil:
+		case sent.Kind != packet.KindEchoRequest:
+			f.output = append(f.output, datagram)
+		}
+		if sent.EchoToken != 0 && sent.Kind != packet.KindEchoReply && datagram.To == remoteSwitch.Address {
+			reply := packet.Packet{Kind: packet.KindEchoReply, Sender: remoteSwitch.RouterID, EchoToken: sent.EchoToken}
+			f.edge.HandleDatagram(f.Now, node.LivenessChannel, remoteSwitch.Address, packet.Append(nil, &reply))
+		}
+	}
+	f.edge.HandleDatagram(f.Now, node.LivenessChannel, rackHost.Address, f.rackBFD.AppendPacket(f.Now, nil))
+}
+
+// injectDatagram returns the destinations of the resulting output.
+func (f *fixture) injectDatagram(channel node.Channel, from fabric.Endpoint, payload []byte) (destinations []fabric.Endpoint) {
+	f.output = nil
+	f.edge.HandleDatagram(f.Now, channel, from, payload)
+	f.RunFor(settleTime)
+	for _, datagram := range f.output {
+		destinations = append(destinations, datagram.To)
+	}
+	return destinations
+}
+
+func newFrame(source, destination fabric.MAC) []byte {
+	return packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: destination, SourceIP: 1, DestinationIP: 2})
+}
+
+func encodeLinkFrame(rack fabric.RackID, frame []byte) []byte {
+	return packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: rack, VNI: testVNI, Frame: frame})
+}
+
+func encodeUnicast(sender fabric.RouterID, sourceRack, rack fabric.RackID, isRedirected bool) []byte {
+	return packet.Append(nil, &packet.Packet{
+		Kind: packet.KindUnicast, VNI: testVNI, Sender: sender, Ingress: sender, SourceRack: sourceRack, Rack: rack,
+		Sequence: 1, IsRedirected: isRedirected, Frame: newFrame(remoteMAC, localMAC),
+	})
+}

@@ -1,0 +1,84 @@
+package reflector
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// The first switch has rack 1, and the second rack 2.
+var (
+	meshPeer     = peeringtest.NewIdentity(1)
+	self         = peeringtest.NewIdentity(2)
+	firstSwitch  = peeringtest.NewIdentity(3)
+	secondSwitch = peeringtest.NewIdentity(4)
+	stranger     = peeringtest.NewIdentity(5)
+)
+
+// fixture is a serving reflector with both switches connected. It is also the reflector's store.
+type fixture struct {
+	*peeringtest.Harness
+	reflector     *Reflector
+	first, second *peeringtest.Peer
+	// pending is the commit in progress. It succeeds at the next step unless isDiskHeld is set.
+	pending    *node.StoreBatch
+	isDiskHeld bool
+}
+
+func (f *fixture) Commit(batch *node.StoreBatch) { f.pending = batch }
+
+func (f *fixture) finishCommit(err error) {
+	f.pending = nil
+	f.reflector.HandleCommit(f.Now, err)
+}
+
+func newFixture(tb testing.TB) *fixture {
+	tb.Helper()
+	settings := config.Reflector{
+		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID, ASN: peeringtest.ASN},
+		Mesh:     []config.Peer{meshPeer},
+		Switches: []config.Client{{Peer: firstSwitch, Racks: []fabric.RackID{1}}, {Peer: secondSwitch, Racks: []fabric.RackID{2}}},
+	}
+	settings.ApplyDefaults()
+	harness, environment := peeringtest.NewHarness()
+	f := &fixture{Harness: harness}
+	f.reflector = New(settings, environment, f)
+	f.reflector.RestoreMetadata(node.StoreMetadata{})
+	f.Machine, f.BeforeStep = f.reflector, func() {
+		if f.pending != nil && !f.isDiskHeld {
+			f.finishCommit(nil)
+		}
+	}
+	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+	if f.RunFor(2 * time.Second); !f.reflector.GetStatus(f.Now).IsServing {
+		tb.Fatalf("the reflector does not serve: %+v", f.reflector.GetPeers(f.Now))
+	}
+	return f
+}
+
+func (f *fixture) connectSwitch(identity config.Peer, rack fabric.RackID) *peeringtest.Peer {
+	p := f.Connect(identity, wire.RoleSwitch)
+	f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready}, &wire.Signal{Kind: wire.UploadComplete})
+	return p
+}
+
+// send also waits for the messages' effects.
+func (f *fixture) send(p *peeringtest.Peer, messages ...wire.Message) {
+	for _, message := range messages {
+		p.Send(message)
+	}
+	f.RunFor(200 * time.Millisecond)
+}
+
+func (f *fixture) getCounters() Counters { return f.reflector.GetStatus(f.Now).Counters }
+
+func newAddress(vni fabric.VNI, index int, rack fabric.RackID, sequence fabric.Sequence) fabric.Address {
+	return fabric.Address{Key: fabric.Key{VNI: vni, MAC: 0x0200_0000_0000 + fabric.MAC(index)}, Rack: rack, Sequence: sequence}
+}
+
+func newUpdate(records ...fabric.Address) *wire.Addresses { return &wire.Addresses{Records: records} }
