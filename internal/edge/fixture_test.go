@@ -68,7 +68,7 @@ func newFixture(tb testing.TB, messages ...wire.Message) *fixture {
 			}
 		}
 	}
-	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: reflectorPeer.RouterID, ComponentSize: 1}, &wire.Addresses{Records: []fabric.Address{localAddress}})
+	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Addresses{Records: []fabric.Address{localAddress}})
 	if f.RunFor(time.Second); !f.edge.GetStatus(f.Now).IsSettled {
 		tb.Fatalf("the switch is not settled: %+v", f.edge.GetStatus(f.Now))
 	}

@@ -81,6 +81,6 @@ func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []
 		&wire.ClockRequest{SentAt: 1}, &wire.ClockReply{SentAt: fabric.Instant(2 * time.Second), Time: WallClock, IsEstablished: true},
 		&wire.ClockStep{Step: time.Second}, &wire.Addresses{IsBulk: true, Records: []fabric.Address{tombstone}},
 		&wire.Unsubscribe{VNIs: vnis}, &wire.Hello{Racks: []fabric.RackID{address.Rack}, Horizon: 1},
-		&wire.Status{IsServing: true, Component: attachment.Switch, ComponentSize: 1, Retention: retention},
+		&wire.Status{IsServing: true, Component: ids, Retention: retention},
 	}
 }
