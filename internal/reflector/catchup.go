@@ -37,12 +37,28 @@ type catchUp struct {
 	// stalledAt and meshLossAt are the last times that this process ran again after a stall, and
 	// that it lost a reflector.
 	stalledAt, meshLossAt fabric.Instant
+	// changes holds the first changes of this catch-up, for the peers that connect after them.
+	changes []fabric.Address
 }
 
 func (c *catchUp) notePeer(now fabric.Instant) {
 	if !c.hasPeer {
 		c.hasPeer, c.startedAt = true, now
 	}
+}
+
+func (c *catchUp) noteChange(record *fabric.Address) {
+	if len(c.changes) < maxLazyRecords/2 {
+		c.changes = append(c.changes, *record)
+	}
+}
+
+// queueCatchUpChanges gives a new peer the moves that it would otherwise get only by comparing
+// digests, after a grace period that an absent peer prolongs. The newest goes first, so that the
+// peer applies no intermediate location.
+func (r *Reflector) queueCatchUpChanges(p *peer) {
+	p.queue.eager = slices.Clone(r.catchUp.changes)
+	slices.Reverse(p.queue.eager)
 }
 
 func (c *catchUp) noteLateness(now fabric.Instant, lateness, bfdInterval time.Duration) {
@@ -198,7 +214,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		return !p.isClosed && isSource && !p.isSynchronized()
 	}
 	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) {
-		c.isServing = true
+		c.isServing, c.changes = true, nil
 		r.clock.Establish()
 		r.announceStatus()
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(c.startedAt))

@@ -177,6 +177,7 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 		return
 	default:
 		// Switches that already have a table need not wait for the end of the catch-up.
+		r.catchUp.noteChange(record)
 		for _, p := range r.clients {
 			r.enqueueForClient(now, p, record)
 		}

@@ -172,6 +172,7 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	r.byEndpoint[p.Endpoint] = p
 	r.catchUp.notePeer(now)
 	r.holdAfterStall(now, p)
+	r.queueCatchUpChanges(p)
 	r.logger.Debug("session established", "peer", p.id)
 	if open.Capability.Role == wire.RoleSwitch {
 		r.feed.addClient(p)

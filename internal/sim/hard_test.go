@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
@@ -84,9 +85,11 @@ func TestOneMACAliveOnTwoRacks(t *testing.T) {
 				s.runFor(moveDeadline)
 				s.waitForLocation(0, other, racks[1-index%2])
 			}
-			const maxChangeCount = 30
-			if changeCount := len(s.listLocations(s.layout.Reflectors[0], twin)); changeCount > maxChangeCount {
-				t.Errorf("the address changed %d times in 20 s, expected at most %d", changeCount, maxChangeCount)
+			// Each of the four switches reclaims three times, then after 0.25 s to 8 s, then every 8 s.
+			earlyCount := len(s.listLocations(s.layout.Reflectors[0], twin))
+			s.runFor(40 * time.Second)
+			if lateCount := len(s.listLocations(s.layout.Reflectors[0], twin)) - earlyCount; earlyCount > 2+4*9 || lateCount > 4*5 {
+				t.Errorf("the address changed %d times in the first 20 s and %d times in the next 40 s", earlyCount, lateCount)
 			}
 			if !slices.ContainsFunc(s.layout.Switches, func(target topology.Node) bool { return s.getSwitchStatus(target).DuplicateCount == 1 }) {
 				t.Error("no switch reports exactly one duplicate address")
@@ -197,18 +200,21 @@ func TestMoveAfterSevenMovesAndRestart(t *testing.T) {
 
 func TestMoveDuringSimultaneousRestarts(t *testing.T) {
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
-		s := startScript(t, "")
-		vm, switches := newVM(100, 0, isManaged), s.layout.Switches
-		s.createVM(vm, rackA)
-		s.runFor(moveDeadline)
-		restarted := append([]topology.Node{switches[2]}, s.layout.Reflectors...)
-		s.killNodes(switches[3])
-		s.killNodes(restarted...)
-		s.runFor(time.Second)
-		s.startNodes(restarted...)
-		s.moveVM(vm, rackA, rackB)
-		s.waitForLocation(moveDeadline, vm, rackB, switches[0], switches[1])
-		s.waitForLocation(restartDeadline, vm, rackB, switches[2])
+		// The order in which the sessions open depends on the phase of the peers' redials.
+		for downtime := time.Second; downtime < 1500*time.Millisecond; downtime += 35 * time.Millisecond {
+			s := startScript(t, "")
+			vm, switches := newVM(100, 0, isManaged), s.layout.Switches
+			s.createVM(vm, rackA)
+			s.runFor(moveDeadline)
+			restarted := append([]topology.Node{switches[2]}, s.layout.Reflectors...)
+			s.killNodes(switches[3])
+			s.killNodes(restarted...)
+			s.runFor(downtime)
+			s.startNodes(restarted...)
+			s.moveVM(vm, rackA, rackB)
+			s.waitForLocation(moveDeadline, vm, rackB, switches[0], switches[1])
+			s.waitForLocation(restartDeadline, vm, rackB, switches[2])
+		}
 	})
 }
 
@@ -224,9 +230,14 @@ func TestClientThatStopsReadingDelaysNobody(t *testing.T) {
 	stalled, readers := switches[3], switches[:3]
 	s.killNodes(switches[2], stalled)
 	s.runFor(time.Second)
+	// With a larger buffer the transfer could end between two polls.
+	s.noise.streamBufferSize = 1 << 10
 	restartedAt := s.now
 	s.startNodes(switches[2], stalled)
-	s.waitUntil(restartDeadline, "the transfer has begun", func() bool { return s.getSwitchStatus(stalled).SegmentCount > 0 })
+	s.waitUntil(restartDeadline, "both sessions are open", func() bool {
+		peers := s.members[stalled.ID].table.(*edge.Switch).GetPeers(s.hosts[stalled.ID].process.readClock())
+		return peers[0].State != "connecting" && peers[1].State != "connecting"
+	})
 	resume := s.stopReading(stalled)
 	if s.getSwitchStatus(stalled).IsServing {
 		t.Fatal("the switch has its table before it stops reading")
