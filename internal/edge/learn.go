@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -12,6 +13,8 @@ import (
 const (
 	// announcementPeriod covers the rounds in which a hypervisor announces one migration.
 	announcementPeriod = time.Second
+	// lastRoundAge lies between the last two of those rounds, at 450 ms and 800 ms.
+	lastRoundAge = 600 * time.Millisecond
 	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
 	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
 	freeReclaimCount  = 3
@@ -59,9 +62,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	if tenant.taskCount > 0 {
 		current = s.learner.tasks[local]
 	}
-	// A migration into the rack of an old record has passed through a rack whose claim is still on its way.
-	isReturn := isMigration && s.clock.Read(now).Add(-announcementPeriod) > fabric.Timestamp(record.Sequence)
-	if record.Location() == l.Rack && !isReturn && (arp.SenderIP == 0 || record.IP != 0) {
+	if record.Location() == l.Rack && !s.isReturn(now, &record, arp) && (arp.SenderIP == 0 || record.IP != 0) {
 		if current != nil && current.purpose == purposeAge {
 			s.endTask(current)
 		}
@@ -86,6 +87,21 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		s.startProbing(now, t)
 	}
 	return tenant
+}
+
+// isReturn reports whether arp announces a VM that may have been in another rack since record, which
+// has it in this one. The record then needs a number above that rack's claim.
+func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, arp *packet.ARP) bool {
+	if !arp.IsGratuitous() {
+		return false
+	}
+	age := time.Duration(s.clock.Read(now) - fabric.Timestamp(record.Sequence))
+	if arp.Operation == packet.RARPRequest && age > announcementPeriod {
+		return true
+	}
+	// Beyond a partition the claim stays unseen, so a quick return and a new boot count too.
+	return age > lastRoundAge && !s.isMeshComplete() &&
+		(!s.isServing || slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return !r.isReachable }))
 }
 
 // relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors

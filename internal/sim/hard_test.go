@@ -265,3 +265,16 @@ func TestClientThatStopsReadingDelaysNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadDelaysNoMove(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ""), newVM(100, 0, true)
+	s.createVM(vm, rackB)
+	s.createVMs(20_000, func(index int) config.VM { return newVM(200, index, true) })
+	// Site 0's switches fail over to site 1, and upload their racks' addresses through a small window.
+	s.noise.streamBufferSize, s.noise.maxNetworkDelay = 1<<10, 3*time.Millisecond
+	s.killNodes(s.layout.Reflectors[0])
+	s.runFor(50 * time.Millisecond)
+	s.moveVM(vm, rackB, rackA)
+	s.waitForLocation(moveDeadline, vm, rackA, s.layout.Switches...)
+}
