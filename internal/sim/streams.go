@@ -139,7 +139,11 @@ func (c *connection) transmitOutput() {
 		remainder = remainder[size:]
 	}
 	c.unreadSize += sentSize
-	c.output = c.output[:copy(c.output, c.output[sentSize:])]
+	if sentSize == len(c.output) {
+		c.output = c.output[:0]
+	} else {
+		c.output = c.output[sentSize:]
+	}
 }
 
 // close discards the queued output. With unread input a kernel sends a reset, which may also discard
