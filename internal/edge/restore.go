@@ -7,7 +7,6 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
 )
 
 const (
@@ -26,18 +25,16 @@ func (s *Switch) uploadCopies(f *feed) {
 	}
 	segments := s.addresses.listSegments()
 	slices.SortStableFunc(segments, func(left, right *segment) int { return cmp.Compare(left.CountLive(), right.CountLive()) })
-	upload := wire.Addresses{IsBulk: true}
+	var upload []fabric.Address
 	for _, tenant := range segments {
 		var everything table.Difference
 		var isDone bool
-		if upload.Records, isDone = everything.AppendNext(&tenant.Segment, upload.Records, maxRestoredRecords); !isDone {
+		if upload, isDone = everything.AppendNext(&tenant.Segment, upload, maxRestoredRecords); !isDone {
 			break
 		}
 	}
-	upload.Records = slices.DeleteFunc(upload.Records, func(record fabric.Address) bool { return s.localRacks.Contains(record.Rack) })
-	if len(upload.Records) > 0 {
-		f.connection.Send(&upload)
-	}
+	upload = slices.DeleteFunc(upload, func(record fabric.Address) bool { return s.localRacks.Contains(record.Rack) })
+	f.upload.unsent = append(f.upload.unsent, upload...)
 }
 
 type deferredTombstone struct {

@@ -13,12 +13,16 @@ const (
 	// traffic at every switch of a reflector that restarts.
 	uploadStepRecords  = 1 << 15
 	uploadStepInterval = 8 * time.Millisecond
+	// uploadWindow is the backlog above which no more of an upload is queued ahead of later moves.
+	uploadWindow = 128 << 10
 )
 
 // upload is the progress of sending this switch's racks' addresses to one reflector.
 type upload struct {
 	segments []*segment
-	nextAt   fabric.Instant
+	// unsent holds the records that have been found and wait for the window.
+	unsent []fabric.Address
+	nextAt fabric.Instant
 	// isAwaited means that the reflector waits for UploadComplete.
 	isAwaited bool
 }
@@ -29,27 +33,24 @@ func (s *Switch) uploadAddresses(f *feed) {
 
 func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	u := &f.upload
-	if len(u.segments) == 0 && !u.isAwaited {
+	if !f.sendUnsent() || len(u.segments) == 0 && !u.isAwaited {
 		return fabric.Never
 	}
 	if now < u.nextAt {
 		return u.nextAt
 	}
-	message := wire.Addresses{IsBulk: true}
+	var records []fabric.Address
 	for scanned := 0; len(u.segments) > 0 && scanned < uploadStepRecords; u.segments = u.segments[1:] {
 		// A tenant segment that was left meanwhile has stopped receiving changes.
 		if tenant := u.segments[0]; s.addresses.segments[tenant.VNI()] == tenant {
-			message.Records = tenant.AppendAtRacks(message.Records, &s.localRacks)
+			records = tenant.AppendAtRacks(records, &s.localRacks)
 			scanned += tenant.CountLive() + tenant.CountTombstones()
 		}
 	}
 	if horizon := max(f.status.Retention.Horizon, s.sync.heardHorizon); s.sync.retention.VerifiedAt < horizon {
-		message.Records = slices.DeleteFunc(message.Records, func(record fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) })
+		records = slices.DeleteFunc(records, func(record fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) })
 	}
-	if len(message.Records) > 0 {
-		f.connection.Send(&message)
-	}
-	if len(u.segments) > 0 {
+	if u.unsent = records; !f.sendUnsent() || len(u.segments) > 0 {
 		u.nextAt = now.Add(uploadStepInterval)
 		return u.nextAt
 	}
@@ -58,4 +59,18 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	}
 	*u = upload{}
 	return fabric.Never
+}
+
+// sendUnsent reports whether the window has taken every record.
+func (f *feed) sendUnsent() bool {
+	for u := &f.upload; len(u.unsent) > 0; {
+		if f.connection.GetBacklog() >= uploadWindow {
+			return false
+		}
+		count := min(len(u.unsent), wire.MaxAddressCount)
+		f.connection.Send(&wire.Addresses{IsBulk: true, Records: u.unsent[:count]})
+		u.unsent = u.unsent[count:]
+	}
+	f.upload.unsent = nil
+	return true
 }
