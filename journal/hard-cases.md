@@ -10,7 +10,7 @@ seeds each, 8 for the evacuation).
 | found by | defect | fix |
 |---|---|---|
 | `TestMoveDuringSimultaneousRestarts`, 24 of 60 seeds | A catching-up reflector passed a move only to the peers that were connected at that instant. Later ones got it by digests, after the 1.4 s grace period that a dead switch makes run in full. The checker allows a restarted reflector 10 s, so no random seed could show this. | A catch-up keeps its first 4,096 changes for each new session. 0 of 60, with 15 redial phases each. |
-| `ablations/resync-under-moves.yaml`, then with 200,000 VMs, 2 of 8 seeds, moves of up to 3.4 s | A switch wrote its whole upload into the session at once, ahead of later moves. On failover to another site that is about 50,000 records. Only the reflector's direction had a window. | Uploads have the same 128 KiB window. 0 of 8. `TestUploadDelaysNoMove` fails without it. |
+| `ablations/resync-under-moves.yaml`, then with 200,000 VMs, 2 of 8 seeds, moves of up to 3.4 s | A switch wrote its whole upload into the session at once, ahead of later moves. On failover to another site that is about 50,000 records. Only the reflector's direction had a window. | Uploads have the same 128 KiB window. 0 of 8 with a first version of it, and 0 of 8 with 60,000 VMs after it was merged with the paced upload. `TestUploadDelaysNoMove` fails without it. |
 | `ablations/racing-moves.yaml`, 1 of 100 | An unmanaged VM went A, B, A across a partition within 100 ms. All rounds of the second announcement fell within 1 s of A's record, and passed for repeats. B's claim won for 2 ms at the heal. | While the mesh is incomplete and some switch is unreachable, an announcement renumbers a record older than 600 ms, which the last round always is. |
 | `ablations/partition-aging.yaml`, 1 of 100 | The same for a VM that was deleted beyond the partition and booted in the rack of its old record: only RARP counted as a return. | The same rule covers gratuitous ARP. 0 of 500. |
 | `TestSwitchCannotWriteAnotherRacksRoutes` | A refused attachment was not counted. | It counts in `refused_routes`. |

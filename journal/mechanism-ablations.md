@@ -26,9 +26,10 @@ violation. Without a patch, 0 of the 300 random seeds fail.
 | `withdrawal-new-sequence` | a timeout that keeps the number | 1 | `partition-aging` | 1 | 97 | `lost_addresses`, `late_moves` |
 | `sweep-after-partition` | merging: a reflector deletes what a returning peer lacks | 18 | `partition-aging` | 1 | 98 | `lost_addresses` |
 | `per-address-withdrawal` | one attachment record: a route per address goes ahead of it | 0 | `large-rack-link` | 0 of 8 | 2 of 8 | `late_withdrawals`. The median and maximum of the slowest withdrawal rise from 11 and 14 ms to 39 and 700 ms |
-| `one-fifo` | the reflector's bulk window | 0 | `resync-under-moves` | FIFO_BASE | FIFO_PATCH | FIFO_NOTE |
+| `one-fifo` | the reflector's bulk window | 0 | `resync-under-moves` | 0 of 8 | 1 of 8 | one run error, whose cause was not read. The other seven show no slower move, so this is inconclusive |
 | `deliver-whenever-named` | the egress's own election | 0 | `forwarder-isolated`, `forwarder-joins` | 0, 0 | 0, 0 | none |
 
+The `one-fifo` scenario ran on the later tree that has the upload window.
 The baseline's two failures are defects that `hard-cases.md` describes.
 
 ## Reading the results
