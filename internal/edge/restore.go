@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -47,6 +48,10 @@ type deferredTombstone struct {
 // may be on its way. It reports whether it did.
 func (s *Switch) deferTombstone(now fabric.Instant, f *feed, tenant *segment, record *fabric.Address) bool {
 	if !record.IsWithdrawn() || tenant.taskCount == 0 && !f.isSyncing() || len(s.addresses.deferred) >= maxTasks || s.sync.sweeper != nil {
+		return false
+	}
+	if !s.hasTable || tenant.state != node.SegmentComplete {
+		// The live record may be from a lagging feed, and must not take effect.
 		return false
 	}
 	current, _ := tenant.Get(record.MAC)
