@@ -30,7 +30,8 @@ model: it prints every anomaly with the faults that touched it, to be read by ha
 
 ## Findings
 
-No run had a loop, duplicate, echo, leak, stale override, lost address or final mismatch, in either analysis.
+No run had a loop, duplicate, echo, leak, lost address or final mismatch, in either analysis. One of the
+four rounds of runs had a stale override: see "Stale override" below.
 
 | finding | evidence | outcome |
 |---|---|---|
@@ -39,11 +40,11 @@ No run had a loop, duplicate, echo, leak, stale override, lost address or final 
 | A rack kept using a switch whose tunnels had failed one way: gaps of 1,091 ms and 632 ms | `overlapping-faults`, at 13.0 s | 236 ms after the same fixes |
 | A rack left a paused switch after 560 ms, for a gap of 802 ms | `reflector-outage`, at 16.0 s, first run only | cause not found. Two copies of each scenario ran at once by mistake |
 | Two gaps of 509 ms with a working relay had no violation | `partitions`, at 10.0 s: the only disagreement on a verdict | the exemption is narrowed, row 1 below |
-| False detections: 78, 36 and 256 in three runs, sampled ones mostly at the reconnection of 48 switches over TLS | `reflector-outage` | open; not measured on an idle machine |
+| False detections: 78, 36, 256 and 661 in four runs, sampled ones mostly at the reconnection of 48 switches over TLS | `reflector-outage` | open; not measured on an idle machine |
 | A route queued during a partition reaches a paused reflector after the switch has closed the session | simulator seeds 30330 and 31166, hidden by row 6b | see `simulator-findings.md` |
 | `lab fault explode` reports the missing target before the unknown action; `lab move` accepts a VM's present rack | by hand | cosmetic, open |
 
-After the fixes all three scenarios pass, and the figures agree:
+In the third round all three scenarios passed, and the figures agreed:
 
 | maximum in ms, lab / second analysis | `overlapping-faults` | `partitions` | `reflector-outage` |
 |---|---|---|---|
@@ -55,6 +56,17 @@ After the fixes all three scenarios pass, and the figures agree:
 The broadcast figures have different samples. The lab takes every hosting rack, but only gaps in a
 fault's window with a surviving path. The second analysis takes every gap under 1 s at each flow's
 target rack. The 48 ms difference was not traced.
+
+### Stale override
+
+In the fourth round (commit 9237053), both analyses counted 11 stale overrides of one unmanaged VM in
+`overlapping-faults`. It was in racks 30, 39, 50, 17 and 30 within 140 ms. Switches held 39, 30, 17 and
+30, with the wrong rack 17 for about 8 ms. So one claim of rack 30 had a number between those of 39 and 17.
+
+The probable cause, read from the code and not reproduced: the task from the first visit took a number
+for a retry while the VM was away, and waited out the clock's uncertainty. `learnSource` took the RARP of
+the return for a repeat, and the VM answered the probe with the old number. A retry lacks the
+observation before the number that `ReadLatest` requires.
 
 ## Verdict on each change of the checker
 
