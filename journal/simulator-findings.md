@@ -72,7 +72,7 @@ each row below is the scenario in `internal/sim/testdata`.
 | 6 | `link-failure-without-reflector`, `broadcast-without-reflector` | Only reflectors carried link state. | The `LinkDown` packet, as soft state. A record would never be undone without a reflector. |
 | 6 | `resumed-reflector-lists-paused-switch` | New sessions got the reachable set from before the pause. | They wait 4 BFD intervals. |
 | 6 | `route-in-paused-socket` | A resumed reflector read routes of a session that the switch had abandoned. | It closes that session after a stall of 8 intervals. |
-| 6 | none (seed 11535, which still has a late move) | Every probe reply went to a sibling beyond a partition. | No aging on a standby link while a sibling is unreachable. |
+| 6 | none (seed 11535, which still has a late move) | Every probe reply went to a sibling beyond a partition. | No aging on a standby link while a sibling is unreachable, or most tunnels have failed (`aging-without-tunnels`). |
 | 6 | none (seed 20749; 40890 still fails at a reflector) | After A→B→A in an outage, B's tombstone overtook A's new route. | A switch defers it by 400 ms while it learns or synchronizes. A reflector does not. The first version also deferred in a first table, which served a stale location (`deferred-tombstone-in-first-table`, seed 80122). |
 | 6 | `leave-while-rack-is-detached` | The rack returned when no reflector could answer a join. | No leave while the link is down. |
 | 6 | none (seeds 20375, 21311, and a lab run) | An announcement, or a probe reply, reached only a switch that then failed or could not relay it. | The rack announces its last 64 arrivals again when a link fails. A switch probes by itself when it sees a sibling's retry. |
@@ -108,4 +108,4 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 | 72594 | `lost_addresses` | Every reflector restarts with an old disk after a collection and discards it. One serves about 0.2 s before a surviving copy reaches it. |
 | 72703 | `isolated_advertisements` | Probably: TCP delivers a route from before a partition after the switch has closed the session. A reset instead of a close would discard it. |
 | 62106, 80798, 81467, 81675, 82491, 83023, 83107, 91363, 91416, 91570, 91595, 92026, 92082, 92437 | missed deadlines | Not analyzed. |
-| 90840, 92304 | `isolated_advertisements`, `lost_addresses` | Not traced. |
+| 90840 | `isolated_advertisements` | Not traced. |

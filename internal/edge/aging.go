@@ -94,7 +94,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
 	switch {
-	case record != t.record || t.link.attachment.State != fabric.LinkUp && (t.link.rack.elect(t.VNI, 0, false) != s.topology.self || t.link.rack.hasUnreachableMember()):
+	case record != t.record || t.link.attachment.State != fabric.LinkUp && (t.link.rack.elect(t.VNI, 0, false) != s.topology.self || t.link.rack.hasUnreachableMember() || s.survey.isMinority):
 		// The rack sends no replies on a standby link while it has another, possibly beyond a partition.
 		s.endTask(t)
 	case t.round >= agingRounds && now.Sub(t.startedAt) >= s.config.AddressTimeout:
