@@ -24,3 +24,8 @@ One pair of runs does not prove the cause.
 
 **Not built:** lower bounds only, with every switch waiting one cross-site delay before it probes. That needs no symmetry at all, and adds that
 delay to every unmanaged move.
+
+## The wait before a probe
+
+A later run still had 15 stale overrides; the example shown was of claims 3 ms apart. The reasoning that a clock error under 2 ms is excused was wrong: a switch may take its number just before the VM leaves, however far apart the moves are.
+So the wait before the probe must cover the whole error. It is now the width of the switch's own bounds plus half the cross-site round trip, at most 5 ms.

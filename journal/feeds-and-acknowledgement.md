@@ -9,6 +9,8 @@ switches at the moment a reflector dies, and needs the switch to notice that its
 
 Chosen: every session carries every change, one at once and the others every 200 ms. A standby feed costs 5 wake-ups a
 second and a second lookup per record. Correctness does not depend on which feed is active.
+Later the standby interval for moves went to 500 ms, and a filter of recently applied records replaced the second lookup. Together with core binding
+they took the switches from about 13 to 11 cores in the reference run; they were not measured apart.
 
 A switch keeps one feed active per component of the mesh. **The first version named a component by its lowest router ID.**
 Killing reflector 0 changed that name at different moments on different reflectors, so all 1,500 switches saw a partition,

@@ -52,3 +52,21 @@ together halved the racks' idle cost, from 1.6 to 0.9 cores.
 
 A broadcast's ingress sent up to 1,500 copies without running its timers, and each woken switch preempted it. Racks declared it dead after
 300 ms. It now sends 64 copies per pass, and lab switches run under `SCHED_BATCH`.
+
+## Binding switches to cores
+
+With a run queue of 100 to 200, a quarter of the cores were idle: the kernel queues a woken process behind its waker. In the 60,000-VM scenario, one run each, binding
+looked like a gain (move p99 100 ms unbound, 88 ms with one core per switch, 137 ms with separate cores for switches and the rest, 102 ms with everything bound).
+The reference scenario said otherwise:
+
+| switches | commit | move p99 | max | false detections |
+|---|---|---|---|---|
+| one core each, `nice 8` | 5612c6c | 1,035 ms | 1,544 ms | 541 |
+| groups of four cores, `nice 4` | 46eaae9 | 309 ms | 950 ms | 122 |
+| the same, with uploads in steps | | 272 ms | 880 ms | 268 |
+| unbound, `nice 4`, uploads in steps | 06658d0 | 138 ms | 250 ms | 5 |
+
+A large rack's switch needs a third of a core, and starves when a resynchronizing reflector takes its core. With groups, the five slowest moves of a run all ended at switches of one group.
+Commit 06658d0 removes the binding.
+
+Uploads in steps, by itself, lowered the worst move during a resync from 950 to 318 ms: a switch had scanned its whole table in one pass whenever a reflector reconnected.
