@@ -23,6 +23,7 @@ check weaker than the lab's, so the cost stays.
 | round 6, first half | 5 of 2,000 (seeds 30,001 to 32,000, of which 7 failed before) |
 | round 6, with a stricter checker and TCP model, before the 1 s delay of the horizon | 9 of 3,000 new ones (seeds 70,001 to 73,000) |
 | after round 6 | 7 of 3,202 new ones (from seed 80,001), and after one more fix 9 of 3,000 (seeds 90,001 to 93,000) |
+| after the last fix | 3 of 3,000 new ones (seeds 100,001 to 103,000) |
 
 Each round changed several things at once, the checker included, so the table does not give the gain of one fix. The name in
 each row below is the scenario in `internal/sim/testdata`.
@@ -107,5 +108,6 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 | 62415 | `stale_overrides` for 36 ms | Probably: a switch rejoined a tenant segment from a reflector with an old disk, during a partition of the mesh. |
 | 72594 | `lost_addresses` | Every reflector restarts with an old disk after a collection and discards it. One serves about 0.2 s before a surviving copy reaches it. |
 | 72703 | `isolated_advertisements` | Probably: TCP delivers a route from before a partition after the switch has closed the session. A reset instead of a close would discard it. |
-| 62106, 80798, 81467, 81675, 82491, 83023, 83107, 91363, 91416, 91570, 91595, 92026, 92082, 92437 | missed deadlines | Not analyzed. |
+| 62106, 80798, 81467, 81675, 82491, 83023, 83107, 91363, 91416, 91570, 91595, 92026, 92082, 92437, 101434 | missed deadlines | Not analyzed. |
+| 100179, 102046 | `stale_overrides` | Not analyzed. They may be regressions of round 6. |
 | 90840 | `isolated_advertisements` | Not traced. |
