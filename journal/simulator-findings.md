@@ -109,5 +109,5 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 | 72594 | `lost_addresses` | Every reflector restarts with an old disk after a collection and discards it. One serves about 0.2 s before a surviving copy reaches it. |
 | 72703 | `isolated_advertisements` | Probably: TCP delivers a route from before a partition after the switch has closed the session. A reset instead of a close would discard it. |
 | 62106, 80798, 81467, 81675, 82491, 83023, 83107, 91363, 91416, 91570, 91595, 92026, 92082, 92437, 101434 | missed deadlines | Not analyzed. |
-| 100179, 102046 | `stale_overrides` | Not analyzed. They may be regressions of round 6. |
+| 100179, 102046 | `stale_overrides` | A restarted switch serves an older location from a lagging reflector. Both shrunk scenarios also fail without round 6. In 102046 it lasts 3 ms: the switch restarts before a partition of the mesh is detected, and synchronizes with one side only. |
 | 90840 | `isolated_advertisements` | Not traced. |
