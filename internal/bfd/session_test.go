@@ -180,7 +180,7 @@ type fakeHost struct{ depth int }
 func (host fakeHost) GetRunQueueDepth(fabric.Instant) int { return host.depth }
 
 func TestRunQueueDefersDetectionInProportion(t *testing.T) {
-	for depth, expected := range map[int]time.Duration{0: 3 * interval, 1: 3 * interval, 11: 3*interval + 10*deferralPerThread} {
+	for depth, expected := range map[int]time.Duration{0: 3 * interval, 1: 3 * interval, 6: 3*interval + 5*deferralPerThread, 100: 3*interval + maxDeferral} {
 		session, now := newUpPair(t).sessions[0], start
 		for ; session.IsUp(); now = now.Add(time.Millisecond) {
 			session.Allow(now, Allowance{host: fakeHost{depth}})

@@ -16,6 +16,8 @@ const (
 	// runnable thread per core beyond the first.
 	DeferralStep      = 10 * time.Millisecond
 	deferralPerThread = 20 * time.Millisecond
+	overloadDepth     = 8
+	maxDeferral       = 5 * time.Second
 )
 
 // Allowance is the extra time that peers get because the local host is slow.
@@ -31,7 +33,13 @@ type Allowance struct {
 // ShouldDefer reports whether to wait longer for a peer that was due at dueAt. A peer on the same host
 // may only be waiting for a core, and the run queue tells for how long that is plausible.
 func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
-	return allowance.host != nil && now.Sub(dueAt) < time.Duration(allowance.host.GetRunQueueDepth(now)-1)*deferralPerThread
+	if allowance.host == nil {
+		return false
+	}
+	// Past overloadDepth no deadline holds anyway, and only avoiding false detections ends the overload.
+	depth := allowance.host.GetRunQueueDepth(now)
+	excess := max(0, depth-overloadDepth)
+	return now.Sub(dueAt) < min(time.Duration(depth-1+excess*excess)*deferralPerThread, maxDeferral)
 }
 
 // StallDetector measures how long a process ran past its own deadline, because it was paused or

@@ -34,9 +34,11 @@ type feed struct {
 type feedSession struct {
 	connection *peering.Peering
 	status     wire.Status
-	hasStatus  bool
-	isActive   bool
-	phase      syncPhase
+	// servingAt is when the reflector was first seen serving.
+	servingAt fabric.Instant
+	hasStatus bool
+	isActive  bool
+	phase     syncPhase
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
 	// awaitedCount counts the unanswered subscriptions, of which the first syncCount belong to the

@@ -18,6 +18,8 @@ const startupGrace = 300 * time.Millisecond
 // catchUpGrace replaces startupGrace for a reflector that is connected and catching up.
 const catchUpGrace = 2 * time.Second
 
+const maxActivePostponement, maxStandbyPostponement = 500 * time.Millisecond, 10 * time.Second
+
 type syncPhase uint8
 
 const (
@@ -47,8 +49,8 @@ type syncState struct {
 func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 	isFirst := !f.hasStatus
 	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
-	if !isFirst && status.IsServing && !f.status.IsServing {
-		s.sendHello(f)
+	if status.IsServing && !f.status.IsServing {
+		f.servingAt = now
 	}
 	f.status, f.hasStatus = status.Clone(), true
 	s.sync.hasSeenCatchUp = s.sync.hasSeenCatchUp || !status.IsServing && s.sync.firstServingAt == 0
@@ -117,7 +119,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 			continue
 		}
 		isAnotherDue := slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isSyncing() || other.isActive && other.needsSync })
-		if f.awaitedCount == 0 && (f.isActive || !isAnotherDue) {
+		if f.awaitedCount == 0 && (f.isActive || !isAnotherDue) && !s.shouldPostpone(now, f) {
 			s.startSync(now, f)
 		}
 	}
@@ -129,9 +131,22 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 	}
 }
 
+// shouldPostpone holds back the bulk work of a new session while another feed serves and the host is
+// saturated. When a partition heals, the mesh soon brings the same changes at a fraction of the cost.
+func (s *Switch) shouldPostpone(now fabric.Instant, f *feed) bool {
+	limit := maxStandbyPostponement
+	if f.isActive {
+		limit = maxActivePostponement
+	}
+	return s.isServing && !f.isSynced && f.status.IsServing && now.Sub(f.servingAt) < limit && node.IsSaturated(s.stall.Host, now)
+}
+
 func (s *Switch) startSync(now fabric.Instant, f *feed) {
 	f.needsSync = false
 	s.counters.Resyncs++
+	if !f.isSynced {
+		s.sendHello(f)
+	}
 	since := f.syncedUntil
 	for _, other := range s.feeds {
 		if other.isSynced && other.sharesComponent(f) {

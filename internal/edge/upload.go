@@ -39,6 +39,9 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	if now < u.nextAt {
 		return u.nextAt
 	}
+	if s.shouldPostpone(now, f) {
+		return fabric.Never
+	}
 	var records []fabric.Address
 	for scanned := 0; len(u.segments) > 0 && scanned < uploadStepRecords; u.segments = u.segments[1:] {
 		// A tenant segment that was left meanwhile has stopped receiving changes.

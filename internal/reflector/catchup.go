@@ -138,6 +138,10 @@ func (r *Reflector) startPulls(now fabric.Instant) {
 	for _, p := range r.mesh {
 		isSource := p.status.IsServing || p.status.HasUploads && !hasServingPeer && !r.catchUp.isServing
 		if capacity > 0 && p.pull.isNeeded && p.pull.state == pullIdle && isSource && !r.isObsolete(p) {
+			// After the first pull from a side of a partition, the others from it can wait for the host.
+			if r.catchUp.isServing && capacity < maxParallelPulls && node.IsSaturated(r.stall.Host, now) {
+				return
+			}
 			capacity--
 			r.startPull(p)
 		}

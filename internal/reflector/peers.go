@@ -260,7 +260,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 		return
 	}
 	if p.hasSentHello {
-		r.sendAttachments(p, hello.Attachments)
+		r.sendAttachments(p, hello.Attachments, false)
 		return
 	}
 	client := r.findSwitch(p.id)
@@ -273,7 +273,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	}
 	p.hasSentHello = true
 	r.feed.addRacks(p)
-	r.sendAttachments(p, hello.Attachments)
+	r.sendAttachments(p, hello.Attachments, node.IsSaturated(r.stall.Host, now))
 	r.flushPeer(now, p)
 }
 

@@ -188,12 +188,12 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 // maxAttachmentChanges is the length up to which a list of attachments is taken to be changes.
 const maxAttachmentChanges = 64
 
-// sendAttachments sends a switch every record unless it has them. While this table may be incomplete
-// a switch that has any gets only its own, and asks again after the catch-up.
-func (r *Reflector) sendAttachments(p *peer, digest fabric.AttachmentDigest) {
+// sendAttachments sends a switch every record unless it has them. While this table may be incomplete,
+// or with mayPostpone, a switch that has any gets only its own. It asks again when it synchronizes.
+func (r *Reflector) sendAttachments(p *peer, digest fabric.AttachmentDigest, mayPostpone bool) {
 	switch p.needsAttachments = digest == 0; {
 	case digest == r.attachmentDigest:
-	case r.catchUp.isServing || p.needsAttachments:
+	case r.catchUp.isServing && !mayPostpone || p.needsAttachments:
 		p.Send(&wire.Attachments{Records: r.listAttachments()})
 	default:
 		var own wire.Attachments

@@ -69,7 +69,7 @@ type SubscribeAll struct{}
 // Unsubscribe withdraws RT constraint routes. A long list is encoded as several UPDATEs.
 type Unsubscribe struct{ VNIs []fabric.VNI }
 
-// Hello is a switch's first message, sent again when the reflector has caught up.
+// Hello is a switch's first message, sent again before its first synchronization.
 type Hello struct {
 	Racks []fabric.RackID
 	// Horizon is the latest collection horizon that the switch has heard of.
