@@ -84,6 +84,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		return tenant
 	}
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
+		t.isObserved = true
 		s.startProbing(now, t)
 	}
 	return tenant

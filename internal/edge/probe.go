@@ -50,7 +50,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.runAgingTask(now, t)
 	case !s.isOnline || !t.link.isWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
-		t.round, t.isNumbered, t.sequences = 0, false, [nonceRounds]fabric.Sequence{}
+		t.round, t.isNumbered, t.isObserved, t.sequences = 0, false, false, [nonceRounds]fabric.Sequence{}
 		t.nonce = s.random.Uint32() & nonceBaseMask
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
@@ -86,7 +86,7 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 // link may be unable to relay it. So a VM that is expected to answer gets several after misses.
 func (s *Switch) sendProbes(t *task) {
 	count := 1
-	if t.round > 0 && t.purpose == purposeAge || t.round > 1 && t.purpose == purposeLearn {
+	if t.round > 0 && t.purpose == purposeAge || t.round > 1 && t.purpose == purposeLearn || t.hasLostReplies {
 		count = probesPerRound
 	}
 	for index := range count {
@@ -131,7 +131,8 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		s.endTask(t)
 		return
 	}
-	sequence := t.sequences[probe.Nonce/probesPerRound%nonceRounds]
+	round := probe.Nonce / probesPerRound % nonceRounds
+	sequence := t.sequences[round]
 	if sequence == 0 || !s.isOnline {
 		return
 	}
@@ -140,9 +141,12 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	switch {
 	case record.Location() == l.Rack && (t.purpose == purposeReclaim || record.Sequence >= sequence):
 		s.endTask(t)
-	case record.Sequence >= sequence:
-		// A later record arrived during the probe, so this answer is too old to override it.
-		s.startProbing(now, s.startTask(l, t.segment, t.Key, t.purpose, t.ip))
+	case record.Sequence >= sequence, round > 0, !t.isObserved:
+		// A later record arrived during the probe, or the VM may have arrived after the number was
+		// taken. So this answer only shows that the VM is here before the next number.
+		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
+		next.isObserved, next.hasLostReplies = true, round > 1 || t.hasLostReplies
+		s.startProbing(now, next)
 	default:
 		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {
 			s.countConflict(now, t.localKey, &record)

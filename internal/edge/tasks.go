@@ -51,6 +51,10 @@ type task struct {
 	sequences [nonceRounds]fabric.Sequence
 	// isNumbered means that the next round has its sequence number and waits for the clock to pass it.
 	isNumbered bool
+	// isObserved means that a frame of the VM preceded the number of round 0.
+	isObserved bool
+	// hasLostReplies makes every round send probesPerRound probes.
+	hasLostReplies bool
 
 	// record is what is being advertised, and isManaged whether the rack awaits a verdict on it.
 	record    fabric.Address
