@@ -63,10 +63,20 @@ In the fourth round (commit 9237053), both analyses counted 11 stale overrides o
 `overlapping-faults`. It was in racks 30, 39, 50, 17 and 30 within 140 ms. Switches held 39, 30, 17 and
 30, with the wrong rack 17 for about 8 ms. So one claim of rack 30 had a number between those of 39 and 17.
 
-The probable cause, read from the code and not reproduced: the task from the first visit took a number
-for a retry while the VM was away, and waited out the clock's uncertainty. `learnSource` took the RARP of
-the return for a repeat, and the VM answered the probe with the old number. A retry lacks the
-observation before the number that `ReadLatest` requires.
+A probe retry from the first visit can take its number while the VM is away, and be answered after its
+return. It lacks the observation before the number that `ReadLatest` requires. The simulator reproduces
+this with `internal/sim/testdata/return-during-retry.yaml`: 24 VMs, 500 moves per second, and jitter.
+
+| design | failing, of seeds 1 to 100 |
+|---|---|
+| as found | 34 |
+| a RARP restarts a numbered retry (wrong guess, reverted) | 33 |
+| an answer to a retry only starts a new first round (kept) | 6: seeds 4, 31, 37, 71, 74, 88 |
+| the same, and every RARP restarts the task (reverted) | 7 |
+
+**The defect is reduced, not removed.** In seed 4 the VM leaves and returns within 29 ms, probably
+between the number and the probe of a first round on a switch with jitter. The wrong location lasts
+until the next claim. Managed VMs carry their own numbers and are not affected.
 
 ## Verdict on each change of the checker
 
