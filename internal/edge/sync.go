@@ -123,8 +123,11 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 			s.startSync(now, f)
 		}
 	}
-	if !s.hasTable && s.clock.IsEstablished() && s.topology.viewMask != 0 &&
-		!slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && (!f.isSynced || f.awaitedCount > 0) }) {
+	// The active reflector may lag behind a standby one, from which this switch had a location before it restarted.
+	isIncomplete := func(f *feed) bool {
+		return f.isActive && (!f.isSynced || f.awaitedCount > 0) || f.status.IsServing && !f.isSynced && now.Sub(f.servingAt) < catchUpGrace
+	}
+	if !s.hasTable && s.clock.IsEstablished() && s.topology.viewMask != 0 && !slices.ContainsFunc(s.feeds, isIncomplete) {
 		s.hasTable = true
 		s.logger.Info("table complete", "addresses", s.addresses.liveCount, "segments", len(s.addresses.segments))
 		s.selectFeeds(now)

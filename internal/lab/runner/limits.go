@@ -20,8 +20,8 @@ const (
 	mebibyte = 1 << 20
 	gibibyte = 1 << 30
 
-	bytesPerProcess          = 10 * mebibyte
-	bytesPerSwitchAddress    = 40
+	bytesPerProcess          = 8 * mebibyte
+	bytesPerSwitchAddress    = 31
 	bytesPerReflectorAddress = 200
 	// bytesPerVM covers the rack that hosts it and the checker.
 	bytesPerVM = 300
