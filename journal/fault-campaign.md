@@ -1,0 +1,36 @@
+# Fault campaign
+
+Commit dc9bf96, on 12 AMD EPYC VMs of 8 cores. Each seed ran once. No failure was shrunk or traced.
+
+## Simulator: 287 of 100,000 seeds failed
+
+`evpn lab sim --seed 100001 --count 100000`, split into 12 ranges that took 81 to 123 s each. No seed panicked, livelocked
+or failed to start, and none had a loop, a duplicate, an echo or a tenant leak. A seed can be in several rows.
+
+| violation | count | seeds |
+|---|---|---|
+| `late_moves` | 114 | 100304, 101302, 103226, 104099, 105326, 105455, 105531, 106096, 106921, 107595, 107999, 108351, 108818, 109939, 110117, 110826, 111683, 112067, 112439, 117566, 118111, 118307, 118943, 119573, 120126, 120450, 120834, 121065, 122257, 123642, 123703, 125051, 125625, 126557, 127019, 127147, 128620, 129223, 129909, 130609, 130682, 131164, 131194, 131867, 135620, 135778, 136623, 138543, 141095, 141762, 142646, 143579, 146234, 146581, 147045, 147105, 147603, 147699, 148251, 149491, 150314, 150796, 150935, 151019, 151778, 152016, 154446, 154983, 156362, 159199, 160136, 160271, 161123, 161468, 165153, 166167, 168366, 169298, 169663, 170261, 170598, 170843, 171921, 172160, 173018, 173385, 177116, 178160, 178233, 180469, 180615, 181867, 183090, 183125, 183275, 183448, 184150, 185010, 185362, 186062, 187134, 187273, 188143, 191396, 192942, 193489, 194226, 196082, 196119, 196812, 196979, 197542, 199113, 199666 |
+| `late_withdrawals` | 49 | 101434, 102633, 105600, 105774, 107829, 113658, 115219, 115400, 117851, 121056, 121531, 122475, 124137, 125108, 126557, 127250, 127893, 129770, 131354, 133033, 133450, 134347, 134581, 140131, 140348, 141059, 141647, 144375, 147699, 151654, 153101, 153177, 153239, 155598, 158074, 159799, 160224, 163107, 165109, 168426, 172962, 174487, 174719, 177650, 185371, 192850, 193504, 196130, 199614 |
+| `late_failovers` | 45 | 107959, 108818, 109291, 113682, 115517, 116622, 118330, 122883, 129223, 133351, 137031, 138828, 145125, 146686, 146810, 147186, 149364, 158293, 159855, 160136, 160557, 163308, 163835, 165119, 165795, 166136, 171995, 172981, 174927, 175490, 177804, 178894, 179983, 180084, 183563, 186087, 186243, 187551, 190322, 190460, 193766, 195285, 195555, 196343, 198241 |
+| `final_mismatches` | 40 | 107051, 111393, 113334, 113725, 113735, 113815, 115469, 117325, 119855, 121094, 121271, 122791, 123886, 126473, 129223, 131649, 132301, 136075, 136101, 136718, 137026, 138407, 146371, 153875, 159514, 160576, 161446, 168031, 168113, 170799, 171118, 173964, 181511, 183695, 186347, 190589, 191690, 191701, 196634, 197225 |
+| `stale_overrides` | 19 | 100179, 102046, 106847, 107595, 112062, 118367, 125607, 131614, 136123, 136971, 137167, 150209, 160875, 167491, 174963, 180410, 185375, 191555, 194585 |
+| `isolated_advertisements` | 11 | 114906, 128865, 149918, 152595, 161523, 168440, 171007, 172383, 173742, 194654, 198949 |
+| `late_broadcasts` | 8 | 107959, 108375, 123006, 131194, 141199, 145125, 147603, 186243 |
+| `isolated_drops` | 8 | 108621, 149556, 153779, 165949, 168626, 182827, 183163, 183845 |
+| `lost_addresses` | 5 | 101439, 128119, 130710, 141137, 151274 |
+
+`final_mismatches`, `stale_overrides`, `lost_addresses` and `isolated_advertisements` are wrong answers, not missed deadlines,
+unless the checker is wrong. `simulator-findings.md` has analyzed a few seeds at the start of this range, so those are not new.
+
+## Real processes: 6 of 100 seeds failed
+
+`evpn lab chaos --switches 50 --duration 30s --seed N` for N from 1 to 100, each alone on its machine.
+
+| seed | violations | first instance |
+|---|---|---|
+| 40 | `late_moves` 17 | 1.05 s after the move |
+| 41 | `late_moves` 62, `late_withdrawals` 1 | 10 switches used a killed switch for up to 503 ms |
+| 42 | `lost_addresses` 6 | An unmanaged VM moved A→B→A in 30 ms during other faults. B's switch withdrew it, and reflectors removed it. This resembles simulator seed 40890. The run also had 177 false detections |
+| 56 | `late_withdrawals` 1 | 2 switches used a killed switch for up to 781 ms |
+| 60 | `late_withdrawals` 1 | 2 switches, 505 ms |
+| 73 | `late_withdrawals` 1 | 4 switches, 503 ms |
