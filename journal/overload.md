@@ -70,3 +70,34 @@ A large rack's switch needs a third of a core, and starves when a resynchronizin
 Commit 06658d0 removes the binding.
 
 Uploads in steps, by itself, lowered the worst move during a resync from 950 to 318 ms: a switch had scanned its whole table in one pass whenever a reflector reconnected.
+
+## Healing a site partition
+
+The reference scenario has no site partition, so I ran one (`scenarios/bilvane-site-loss.yaml`). The heal collapsed the fabric, and under the evacuation that followed it never
+recovered: 63,433 late moves and 9,273 false detections. The heal brings 250 switch sessions and 44 mesh sessions back at once, each with an attachment table, an upload and digests.
+The longer those take, the more buckets differ.
+
+With the partition alone, one run each:
+
+| | false detections | late moves | last move after the heal |
+|---|---|---|---|
+| before | 2,408 | 4,601 | about 6.6 s |
+| deferral quadratic past 8 threads per core; a served switch postpones a new session's bulk work on a saturated host; one mesh pull at a time there | 4 | 982 | about 1.6 s |
+
+The three changes were not measured apart, and the whole scenario was not run again. The deadline is still missed. Of the first 2 s after the heal, cold table lookups take 2.3 cores
+in switches and 1.5 in reflectors, and uploads 0.7. Untried: prefetching the buckets of a batch, and sending the replay ahead of the attachment table.
+
+## The cold start depends on the host
+
+The same start took 73 s, 56 s and 33 s. Part of that is the changes above, but 61 s and 33 s were consecutive runs of nearly the same code. The second followed the first closely, so its memory had
+probably not yet been returned to the host.
+
+## 4,000 moves/s
+
+The host saturates at 29.6 cores, 20 of them in switches, with one false detection: it slows down without the collapse above, but misses every deadline. I did not profile this run or find the rate at which
+a deadline first fails. A cold lookup costs about 2 µs here, and 4,000 moves/s are 2.4 million of them a second, so batching the lookups is the first thing to try.
+
+## `import: all`
+
+The cold start did not finish: switches used 20 cores, the reflectors grew to 16 GB, and sessions closed at 300 a second until the lab gave up after 90 s. Not profiled. A guess: the
+first 16,384 addresses, which still travel as changes, cost every switch a new tenant segment each, and a switch that then loses its sessions cannot synchronize until the storm ends.

@@ -111,3 +111,11 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 | 62106, 80798, 81467, 81675, 82491, 83023, 83107, 91363, 91416, 91570, 91595, 92026, 92082, 92437, 101434 | missed deadlines | Not analyzed. |
 | 100179, 102046 | `stale_overrides` | A restarted switch serves an older location from a lagging reflector. Both shrunk scenarios also fail without round 6. In 102046 it lasts 3 ms: the switch restarts before a partition of the mesh is detected, and synchronizes with one side only. |
 | 90840 | `isolated_advertisements` | Not traced. |
+
+## After the campaign
+
+A restarted switch now synchronizes with every serving reflector before its table takes effect. That fixes 102046. On seeds 300,001 to 304,000 it added one `late_moves` (302879) to ten failures; a wrong
+location matters more. In 100179 the switch was served the VM's initial rack from an old disk, which is excused, and the checker matched that to a later visit to the same rack.
+
+Of the first nine `final_mismatches` seeds of the campaign, seven are deleted unmanaged VMs that have not aged out in time (two were withdrawn just after the check), one is a deletion lost with old disks (111393), and one a next hop
+that stays unused (119855).
