@@ -175,8 +175,9 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 	case isBulk:
 		// Every peer compares digests with this reflector once it serves.
 		return
-	default:
-		// Switches that already have a table need not wait for the end of the catch-up.
+	case len(r.catchUp.changes) < maxCatchUpChanges:
+		// Switches that already have a table need not wait for the end of the catch-up. No subscription
+		// is known yet, so each change goes to all of them, and more would delay the catch-up itself.
 		r.catchUp.noteChange(record)
 		for _, p := range r.clients {
 			r.enqueueForClient(now, p, record)
