@@ -13,9 +13,6 @@ const (
 	groupInterval = 20 * time.Millisecond
 	// replicaTimeout is how long a group waits for one reflector before it asks the next.
 	replicaTimeout = time.Second
-	// replicaWindow is the backlog above which a reflector is asked for no more groups. It exceeds
-	// bulkWindow, so that a synchronization does not postpone them.
-	replicaWindow = 2 * bulkWindow
 	// Past these limits a peer gets no acknowledgement, and sends its routes again.
 	maxWaiters = 1 << 16
 	maxGroups  = 1 << 10
@@ -90,12 +87,11 @@ func (r *Reflector) answerBarriers(now fabric.Instant) {
 		}
 		b.groups, b.open, b.nextGroupAt = append(b.groups, group{waiters: b.open}), nil, now.Add(groupInterval)
 	}
-	hasWindow := true
 	for index := range b.groups {
 		g := &b.groups[index]
 		switch {
 		case !g.isReplicated && len(r.mesh) > 0:
-			hasWindow = hasWindow && r.replicate(now, g)
+			r.replicate(now, g)
 		case r.catchUp.isServing && r.disk.isStored(g.waiters[len(g.waiters)-1].position):
 			for _, w := range g.waiters {
 				r.acknowledge(now, w)
@@ -121,12 +117,10 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 }
 
 // replicate asks a reflector to store g's routes, unless one has been asked recently or is working
-// through earlier groups. It tries the other sites first. It returns false if g must wait for
-// replicaWindow: when a replica fails, all of its groups are due at once, and would exceed maxBacklog
-// at each next one in turn.
-func (r *Reflector) replicate(now fabric.Instant, g *group) bool {
+// through earlier groups. It tries the other sites first.
+func (r *Reflector) replicate(now fabric.Instant, g *group) {
 	if g.replica != nil && !g.replica.isClosed && now.Sub(max(g.askedAt, g.replica.confirmedAt)) < replicaTimeout<<min(g.attemptCount-1, 4) {
-		return true
+		return
 	}
 	var remote, local []*peer
 	for index := range r.mesh {
@@ -137,14 +131,8 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) bool {
 			local = append(local, p)
 		}
 	}
-	first := g.attemptCount % len(r.mesh)
-	candidates := append(remote, local...)[first:max(first+1, len(remote))]
-	index := slices.IndexFunc(candidates, func(p *peer) bool { return p.GetBacklog() < replicaWindow })
-	if index < 0 {
-		return false
-	}
 	r.barriers.lastID++
-	g.replica, g.replicaID, g.askedAt = candidates[index], r.barriers.lastID, now
+	g.replica, g.replicaID, g.askedAt = append(remote, local...)[g.attemptCount%len(r.mesh)], r.barriers.lastID, now
 	g.attemptCount++
 	var claims []fabric.Key
 	for _, w := range g.waiters {
@@ -152,5 +140,4 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) bool {
 	}
 	r.sendCurrentRecords(g.replica, claims)
 	g.replica.Send(&wire.Barrier{ID: g.replicaID})
-	return true
 }

@@ -23,8 +23,6 @@ const (
 	repairInterval   = 30 * time.Second
 	// staleRouteIntervals is the stall, in BFD intervals, after which buffered routes are rejected.
 	staleRouteIntervals = 8
-	// maxCatchUpChanges bounds the changes that switches get before they compare digests.
-	maxCatchUpChanges = maxLazyRecords / 2
 )
 
 // catchUp tracks whether the table may be served. A reflector cannot know that its disk is current,
@@ -50,7 +48,9 @@ func (c *catchUp) notePeer(now fabric.Instant) {
 }
 
 func (c *catchUp) noteChange(record *fabric.Address) {
-	c.changes = append(c.changes, *record)
+	if len(c.changes) < maxLazyRecords/2 {
+		c.changes = append(c.changes, *record)
+	}
 }
 
 // queueCatchUpChanges gives a new peer the moves that it would otherwise get only by comparing

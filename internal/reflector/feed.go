@@ -175,9 +175,8 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 	case isBulk:
 		// Every peer compares digests with this reflector once it serves.
 		return
-	case len(r.catchUp.changes) < maxCatchUpChanges:
-		// Switches that already have a table need not wait for the end of the catch-up. No subscription
-		// is known yet, so each change goes to all of them, and more would delay the catch-up itself.
+	default:
+		// Switches that already have a table need not wait for the end of the catch-up.
 		r.catchUp.noteChange(record)
 		for _, p := range r.clients {
 			r.enqueueForClient(now, p, record)
