@@ -116,3 +116,7 @@ Four later requests were accepted, each with its pair of histories:
 - A path through two or more relays is no surviving path, nor is one in which every ingress needs a relay.
 - A restarted node need not carry anything for 10 s even if it serves, so after a restart of every
   reflector no move deadline applies for 10 s. `move_ms` still shows those moves: 1,102 ms in one run.
+
+## Repeat
+
+The three scenarios and the second analysis ran again at 093e981, on an idle machine. Both found no violation, and there was no false detection.

@@ -40,6 +40,7 @@ serve was not found. No address was lost in the three runs with only this fault.
 **A wrong answer.** In a run with further faults, a reflector restarted with an empty disk while sessions were failing, and later declared itself serving
 with an incomplete table. Read from the code, not traced: `advanceCatchUp` waits only for peers whose session is open, so a
 source that fails during its pull no longer counts. Nine switch hosts' histories were not collected.
+A unit test then reproduced it. A starting reflector now waits 4 s after each such failure; that has not run on real machines.
 
 ## Site partition
 

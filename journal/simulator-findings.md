@@ -114,7 +114,7 @@ A cause marked "probably" was read from the shrunk faults and the timeline, not 
 
 ## After the campaign
 
-A restarted switch now synchronizes with every serving reflector before its table takes effect. That fixes 102046. On seeds 300,001 to 304,000 it added one `late_moves` (302879) to ten failures; a wrong
+A restarted switch now synchronizes with every serving reflector before its table takes effect. That fixes 102046. On seeds 300,001 to 304,000 it added one `late_moves` (302879), for 14 failures; a wrong
 location matters more. In 100179 the switch was served the VM's initial rack from an old disk, which is excused, and the checker matched that to a later visit to the same rack.
 
 Of the first nine `final_mismatches` seeds of the campaign, seven are deleted unmanaged VMs that have not aged out in time (two were withdrawn just after the check), one is a deletion lost with old disks (111393), and one a next hop

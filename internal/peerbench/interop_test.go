@@ -77,7 +77,7 @@ func startFRRClient(t *testing.T, reflector *Reflector, neighborSettings string)
  %s
  address-family l2vpn evpn
   neighbor 127.0.0.1 activate
-  network 10.77.0.0/24 rd 10.2.0.1:1 ethtag 0 label 100 esi 00:00:00:00:00:00:00:00:00:00 gwip 10.77.0.1 routermac 02:00:00:00:00:77
+  network 10.64.0.0/24 rd 10.2.0.1:1 ethtag 0 label 100 esi 00:00:00:00:00:00:00:00:00:00 gwip 10.64.0.1 routermac 02:00:00:00:00:77
  exit-address-family
 `, reflector.Address.Port(), neighborSettings)
 	return startSpeaker(t, directory, configText, bgpdPath, listFRRArguments(directory, "127.2.0.1", 0),
@@ -140,7 +140,7 @@ func TestFRRAndGoBGPAsClients(t *testing.T) {
 		origin.waitForOutput(t, showGoBGP+" add "+route, nil)
 	}
 	frr.waitForOutput(t, showFRR, []string{"[1]:[", firstMAC, otherMAC, "[3]:[0]:[32]:[10.2.0.2]", "[4]:[00:", "[5]:[0]:[24]:[10.6.0.0]"})
-	origin.waitForOutput(t, showGoBGP, []string{"10.77.0.0/24", "Originator: 10.2.0.1", "ClusterList: [10.0.0.1]"})
+	origin.waitForOutput(t, showGoBGP, []string{"10.64.0.0/24", "Originator: 10.2.0.1", "ClusterList: [10.0.0.1]"})
 
 	constrained.waitForOutput(t, "vrf add tenant rd 10.2.0.3:1 rt import 65000:2", nil)
 	constrained.waitForOutput(t, showGoBGP, []string{otherMAC}, firstMAC)
@@ -157,5 +157,5 @@ func TestFRRAndGoBGPAsClients(t *testing.T) {
 	constrained.waitForOutput(t, "vrf add other rd 10.2.0.3:2 rt import 65000:1", nil)
 	constrained.waitForOutput(t, showGoBGP, []string{firstMAC})
 	startGoBGPClient(t, reflector, 2, false)
-	frr.waitForOutput(t, showFRR, []string{"10.77.0.0"}, firstMAC)
+	frr.waitForOutput(t, showFRR, []string{"10.64.0.0"}, firstMAC)
 }

@@ -18,6 +18,9 @@ const (
 	// resumeGrace replaces connectGrace for a process that has served before. The deadlines of moves
 	// and withdrawals apply to it, so it covers only one redial.
 	resumeGrace = 200 * time.Millisecond
+	// sourceGrace is how long a catch-up waits for a serving reflector whose session failed before its
+	// table had been merged. The session may have failed only because of the load of that transfer.
+	sourceGrace = 4 * time.Second
 	// maxParallelPulls bounds the peers that may send the same differences at the same time.
 	maxParallelPulls = 8
 	repairInterval   = 30 * time.Second
@@ -34,6 +37,9 @@ type catchUp struct {
 	// startedAt is the first Advance of this catch-up, then the arrival of its first peer.
 	startedAt fabric.Instant
 	hasPeer   bool
+	// hasWholeTable means that a serving reflector's table has been merged.
+	hasWholeTable      bool
+	sourceAwaitedUntil fabric.Instant
 	// stalledAt and meshLossAt are the last times that this process ran again after a stall, and
 	// that it lost a reflector.
 	stalledAt, meshLossAt fabric.Instant
@@ -181,6 +187,7 @@ func (r *Reflector) continuePull(p *peer, signal wire.SignalKind) {
 		r.sendDigests(p)
 	case signal == wire.SyncComplete && p.pull.state == pullComparing:
 		p.pull.state, p.pull.hasCompleted, r.topology.isLocalStale = pullIdle, true, true
+		r.catchUp.hasWholeTable = r.catchUp.hasWholeTable || p.pull.status.IsServing
 		r.inheritRetention(&p.pull.status)
 	}
 }
@@ -217,7 +224,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		isSource := p.status.IsServing || !p.hasStatus || !hasServingPeer && (p.status.HasUploads || !c.hasServed)
 		return !p.isClosed && isSource && !p.isSynchronized()
 	}
-	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) {
+	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes = true, nil
 		r.clock.Establish()
 		r.announceStatus()

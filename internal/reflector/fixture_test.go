@@ -37,8 +37,8 @@ func (f *fixture) finishCommit(err error) {
 	f.reflector.HandleCommit(f.Now, err)
 }
 
-func newFixture(tb testing.TB) *fixture {
-	tb.Helper()
+// newStartingFixture returns a reflector with an empty disk and no peer.
+func newStartingFixture() *fixture {
 	settings := config.Reflector{
 		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID, ASN: peeringtest.ASN},
 		Mesh:     []config.Peer{meshPeer},
@@ -54,6 +54,12 @@ func newFixture(tb testing.TB) *fixture {
 			f.finishCommit(nil)
 		}
 	}
+	return f
+}
+
+func newFixture(tb testing.TB) *fixture {
+	tb.Helper()
+	f := newStartingFixture()
 	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
 	if f.RunFor(2 * time.Second); !f.reflector.GetStatus(f.Now).IsServing {
 		tb.Fatalf("the reflector does not serve: %+v", f.reflector.GetPeers(f.Now))

@@ -352,5 +352,7 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	if p.pull.hasCompleted {
 		p.neighbor.syncedUntil = r.clock.Read(now).Add(-r.stall.GetLateness(now))
 	}
-	r.catchUp.meshLossAt = now
+	if r.catchUp.meshLossAt = now; p.status.IsServing {
+		r.catchUp.sourceAwaitedUntil = now.Add(sourceGrace)
+	}
 }
