@@ -31,15 +31,16 @@ func testConfig(lab operatedLab) {
 	lab.expectCommand("config diff switch-0 current/switch-0.yaml", 0, "No change")
 
 	lab.writeFile("next.yaml", strings.Replace(original, "- rack: 1\n", "- rack: 1\n      segments: [2-6]\n", 1))
-	lab.expectCommand("config apply switch-0 next.yaml", 0, "links[0].segments[0]")
+	lab.expectCommand("config apply switch-0 next.yaml", 0, "links[1].segments")
 	lab.expectCommand("trace 10.0.0.1 10.0.0.2 --ingress switch-0", 1, "DROP segment_denied")
 	lab.expectCommand("show es --rack 1", 1, "configuration mismatch on rack 1")
 	lab.expectCommand("config apply switch-0 current/switch-0.yaml --json", 0, `"applied": true`)
 	lab.expectCommand("trace 10.0.0.1 10.0.0.2 --ingress switch-0", 0, "delivers into rack 2")
 
 	lab.writeFile("next.yaml", string(lab.readFile("current/reflector-0.yaml"))+"allow: [127.0.0.2/32]\n")
-	lab.expectCommand("config apply reflector-0 next.yaml", 0, "allow[0]")
-	lab.expectCommand("config apply reflector-0 current/reflector-0.yaml", 1, "nothing was applied")
+	lab.expectCommand("config apply reflector-0 next.yaml", 0, "127.0.0.2/32")
+	lab.expectCommand("config apply current/reflector-0.yaml --admin current/reflector-0.sock", 0, "127.0.0.2/32")
+	lab.expectCommand("config apply current/reflector-0.yaml", 2, "NODE is required")
 	if peer := lab.getPeers("switch-0")[0]; peer.UptimeSeconds <= uptime {
 		lab.t.Errorf("the session was reset: its uptime went from %v s to %v s", uptime, peer.UptimeSeconds)
 	}

@@ -75,6 +75,8 @@ type ConfigRequest struct {
 type ConfigResult struct {
 	Changes   []config.Change `json:"changes"`
 	IsApplied bool            `json:"applied"`
+	// Refusal is the reason why a request with ShouldApply changed nothing.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // The operations behind the operator's commands. docs/api.md describes them.

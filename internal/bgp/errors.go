@@ -29,6 +29,7 @@ const (
 	ErrorUnexpectedMessage     ErrorCode = 0x0500
 	CeaseMaxPrefixes           ErrorCode = 0x0601
 	CeaseShutdown              ErrorCode = 0x0602
+	CeaseDeconfigured          ErrorCode = 0x0603
 	CeaseReset                 ErrorCode = 0x0604
 	CeaseRejected              ErrorCode = 0x0605
 	CeaseCollision             ErrorCode = 0x0607

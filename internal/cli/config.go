@@ -17,21 +17,22 @@ func newConfigCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "config",
 		Short:   "Validate a configuration file, compare it with a running node, or apply it",
-		Example: "  evpn config validate switch switch.yaml\n  evpn config apply 10.0.0.1 switch.yaml --admin switch.sock",
+		Example: "  evpn config validate switch switch.yaml\n  evpn config apply switch.yaml --admin switch.sock",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newConfigValidateCommand(), newConfigLoadCommand(false, &cobra.Command{
-		Use:     "diff NODE FILE",
+		Use:     "diff [NODE] FILE",
 		Short:   "Show how a file differs from a node's running configuration",
 		Long:    "Show how FILE differs from the running configuration of NODE.\n\nExit codes: 0 if they are equal; 1 if they differ; 2 if FILE is invalid.",
 		Example: "  evpn config diff switch-0 switch-0.yaml",
 	}), newConfigLoadCommand(true, &cobra.Command{
-		Use:   "apply NODE FILE",
+		Use:   "apply [NODE] FILE",
 		Short: "Apply a file to a running node, without resetting a session",
-		Long: `Apply FILE to NODE, without resetting a session. Either every change applies or none does.
+		Long: `Apply FILE to NODE. Only the sessions and links that FILE removes are closed.
+Either every change applies or none does.
 
-Exit codes: 0 once applied; 1 if a change needs a restart; 2 if FILE is invalid.`,
+Exit codes: 0 once applied; 1 if a change needs a restart or would cut off a rack; 2 if FILE is invalid.`,
 		Example: "  evpn config apply switch-0 switch-0.yaml",
 	}))
 	return command
@@ -83,8 +84,13 @@ func newConfigValidateCommand() *cobra.Command {
 func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Command {
 	var options queryOptions
 	options.register(command)
-	command.Args, command.ValidArgsFunction = cobra.ExactArgs(2), completeFirstArgument(options.completeNodes(admin.RoleReflector, admin.RoleSwitch))
+	command.Args, command.ValidArgsFunction = cobra.RangeArgs(1, 2), completeFirstArgument(options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack))
 	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		if len(arguments) == 1 && len(nodes.Nodes) > 1 {
+			return errors.New("NODE is required unless --admin names one socket")
+		} else if len(arguments) == 1 {
+			arguments = []string{nodes.Nodes[0].Name, arguments[0]}
+		}
 		target, findErr := nodes.FindNode(arguments[0])
 		path, pathErr := filepath.Abs(arguments[1])
 		if err := errors.Join(findErr, pathErr); err != nil {
@@ -110,7 +116,7 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 		case err != nil || result.IsApplied || len(result.Changes) == 0:
 			return err
 		case shouldApply:
-			return fmt.Errorf("%w: a change needs a restart, so nothing was applied", operator.ErrRefused)
+			return fmt.Errorf("%w, and nothing was applied: %s", operator.ErrRefused, result.Refusal)
 		}
 		return &exitError{code: exitFailure}
 	})

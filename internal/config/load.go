@@ -41,24 +41,27 @@ func (edge *Switch) ApplyDefaults() {
 // LoadReflector reads and validates a reflector's configuration file.
 func LoadReflector(path string) (Reflector, error) {
 	var reflector Reflector
-	err := loadFile(path, &reflector, &reflector.Admin, &reflector.DataDir, &reflector.TLS.CA, &reflector.TLS.Certificate)
-	for index := range reflector.MD5Keys {
-		resolvePath(path, &reflector.MD5Keys[index].KeyFile)
-	}
+	err := loadFile(path, &reflector, func() []*string {
+		fields := []*string{&reflector.Admin, &reflector.DataDir, &reflector.TLS.CA, &reflector.TLS.Certificate}
+		for index := range reflector.MD5Keys {
+			fields = append(fields, &reflector.MD5Keys[index].KeyFile)
+		}
+		return fields
+	})
 	return reflector, err
 }
 
 // LoadSwitch reads and validates a switch's configuration file.
 func LoadSwitch(path string) (Switch, error) {
 	var edge Switch
-	err := loadFile(path, &edge, &edge.Admin, &edge.TLS.CA, &edge.TLS.Certificate)
+	err := loadFile(path, &edge, func() []*string { return []*string{&edge.Admin, &edge.TLS.CA, &edge.TLS.Certificate} })
 	return edge, err
 }
 
 // LoadRackHost reads and validates the configuration file of a process that hosts racks.
 func LoadRackHost(path string) (RackHost, error) {
 	var host RackHost
-	err := loadFile(path, &host, &host.Admin)
+	err := loadFile(path, &host, func() []*string { return []*string{&host.Admin} })
 	return host, err
 }
 
@@ -67,23 +70,23 @@ type nodeConfig interface {
 	Validate(newError ErrorFunc) error
 }
 
-// loadFile resolves each of pathFields against the directory of path, so that a reflector finds
-// its store whatever its working directory is.
-func loadFile(path string, target nodeConfig, pathFields ...*string) error {
+// loadFile makes each of the path fields absolute, from the directory of path. So the settings depend
+// neither on the working directory nor on how path is spelled.
+func loadFile(path string, target nodeConfig, listPathFields func() []*string) error {
 	// Defaults apply first, so that an explicit zero is rejected instead of replaced.
 	target.ApplyDefaults()
 	document, err := DecodeFile(path, target)
 	if err != nil {
 		return err
 	}
-	for _, field := range pathFields {
-		resolvePath(path, field)
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	for _, field := range listPathFields() {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(directory, *field)
+		}
 	}
 	return target.Validate(document.Errorf)
-}
-
-func resolvePath(configPath string, field *string) {
-	if *field != "" && !filepath.IsAbs(*field) {
-		*field = filepath.Join(filepath.Dir(configPath), *field)
-	}
 }

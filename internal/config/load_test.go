@@ -9,8 +9,9 @@ import (
 )
 
 func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
+	directory, _ := filepath.Abs("testdata")
 	reflector, err := LoadReflector("testdata/reflector.yaml")
-	if err != nil || reflector.DataDir != "testdata/reflector-data" || reflector.Admin != "testdata/reflector.sock" ||
+	if err != nil || reflector.DataDir != directory+"/reflector-data" || reflector.Admin != directory+"/reflector.sock" ||
 		reflector.BFDInterval != DefaultBFDInterval || reflector.TombstoneRetention != 15*time.Minute {
 		t.Errorf("LoadReflector = %+v, %v", reflector, err)
 	}
@@ -67,7 +68,7 @@ func TestLoadRejectsImpossibleValues(t *testing.T) {
 			t.Fatal(err)
 		}
 		target := map[string]nodeConfig{"reflector": new(Reflector), "switch": new(Switch), "rack": new(RackHost)}[test.role]
-		if err := loadFile(path, target); err == nil || !strings.HasPrefix(err.Error(), path+test.expected) {
+		if err := loadFile(path, target, func() []*string { return nil }); err == nil || !strings.HasPrefix(err.Error(), path+test.expected) {
 			t.Errorf("%s with %q: got %v, expected %s", test.role, test.replacement, err, test.expected)
 		}
 	}

@@ -3,8 +3,8 @@ package config
 import (
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -21,26 +21,28 @@ type Change struct {
 // MergeReloadable returns edge with those settings of next that a running switch can take.
 func (edge Switch) MergeReloadable(next Switch) Switch {
 	edge.AddressTimeout, edge.SegmentHoldDown, edge.Limits = next.AddressTimeout, next.SegmentHoldDown, next.Limits
-	edge.Links = slices.Clone(edge.Links)
-	for index := range min(len(edge.Links), len(next.Links)) {
-		edge.Links[index].Segments = next.Links[index].Segments
-	}
+	edge.Links, edge.Reflectors = next.Links, next.Reflectors
 	return edge
 }
 
 // MergeReloadable returns reflector with those settings of next that a running reflector can take.
-// Its lists may only grow at the end, because a session is checked only when it opens.
 func (reflector Reflector) MergeReloadable(next Reflector) Reflector {
 	reflector.TombstoneRetention, reflector.Limits.AddressesPerRack = next.TombstoneRetention, next.Limits.AddressesPerRack
-	reflector.Switches, reflector.Allow = mergeAppended(reflector.Switches, next.Switches), mergeAppended(reflector.Allow, next.Allow)
+	reflector.Mesh, reflector.Switches, reflector.Allow = next.Mesh, next.Switches, next.Allow
 	return reflector
 }
 
-func mergeAppended[Element any](current, next []Element) []Element {
-	if len(next) >= len(current) && slices.EqualFunc(current, next[:len(current)], func(left, right Element) bool { return reflect.DeepEqual(left, right) }) {
-		return next
+// MergeReloadable returns host with the racks and links of next. The VMs of a running rack change
+// through the admin API instead.
+func (host RackHost) MergeReloadable(next RackHost) RackHost {
+	racks := slices.Clone(next.Racks)
+	for _, running := range host.Racks {
+		if index := slices.IndexFunc(racks, func(rack Rack) bool { return rack.ID == running.ID }); index >= 0 {
+			racks[index].VMs = running.VMs
+		}
 	}
-	return current
+	host.Racks = racks
+	return host
 }
 
 // Reloadable is the configuration of a node that can change some settings while it runs.
@@ -68,16 +70,43 @@ func ListChanges[Settings Reloadable[Settings]](running, next Settings) (changes
 	return changes, nil
 }
 
-// flattenTree stores each scalar under its key path, which starts with a dot.
+// identityKeys name an element of a list, so that removing one element changes no other.
+var identityKeys = []string{"router_id", "rack", "id", "vni", "mac", "prefix"}
+
+// flattenTree stores each scalar, and each list of scalars, under its key path, which starts with a dot.
 func flattenTree(tree *yaml.Node, path string, values map[string]string) {
-	for index, child := range tree.Content {
-		if tree.Kind == yaml.SequenceNode {
-			flattenTree(child, fmt.Sprintf("%s[%d]", path, index), values)
-		} else if index%2 == 1 {
-			flattenTree(child, path+"."+tree.Content[index-1].Value, values)
+	switch tree.Kind {
+	case yaml.MappingNode:
+		for pair := range slices.Chunk(tree.Content, 2) {
+			if !slices.Contains(identityKeys, pair[0].Value) || !strings.HasSuffix(path, "]") {
+				flattenTree(pair[1], path+"."+pair[0].Value, values)
+			}
 		}
-	}
-	if tree.Kind == yaml.ScalarNode {
+	case yaml.SequenceNode:
+		var names []string
+		for _, element := range tree.Content {
+			if names = append(names, getElementName(element)); element.Kind == yaml.MappingNode {
+				flattenTree(element, path+"["+names[len(names)-1]+"]", values)
+			}
+		}
+		// The order of a switch's reflectors is their preference. That of other mappings has no meaning.
+		if len(names) > 0 && (tree.Content[0].Kind == yaml.ScalarNode || path == ".reflectors") {
+			values[path] = strings.Join(names, ",")
+		}
+	default:
 		values[path] = tree.Value
 	}
+}
+
+func getElementName(element *yaml.Node) string {
+	if element.Kind != yaml.MappingNode {
+		return element.Value
+	}
+	var identity []string
+	for pair := range slices.Chunk(element.Content, 2) {
+		if slices.Contains(identityKeys, pair[0].Value) {
+			identity = append(identity, pair[1].Value)
+		}
+	}
+	return strings.Join(identity, "/")
 }

@@ -30,6 +30,7 @@ func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Log
 	if process.lab == nil {
 		host := rack.New(settings, process.getEnvironment())
 		process.handleRackQueries(host)
+		handleReload(process, settings, config.LoadRackHost, host.Reconfigure)
 		defer process.handleVMs(host).closeDevices()
 		return process.runMachine(ctx, host, conditions.Callbacks{})
 	}

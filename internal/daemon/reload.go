@@ -14,7 +14,9 @@ import (
 )
 
 // handleReload serves admin.LoadConfig. The file is read off the event loop, and apply runs on it.
-func handleReload[Settings config.Reloadable[Settings]](process *process, running Settings, load func(string) (Settings, error), apply func(Settings)) {
+func handleReload[Settings config.Reloadable[Settings]](
+	process *process, running Settings, load func(string) (Settings, error), apply func(fabric.Instant, Settings) error,
+) {
 	var mutex sync.Mutex
 	admin.LoadConfig.Handle(process.admin, func(_ context.Context, request admin.ConfigRequest) (result admin.ConfigResult, err error) {
 		// Opening a FIFO would block with the mutex held.
@@ -27,11 +29,22 @@ func handleReload[Settings config.Reloadable[Settings]](process *process, runnin
 		if err == nil {
 			result.Changes, err = config.ListChanges(running, next)
 		}
-		if err != nil || !request.ShouldApply || slices.ContainsFunc(result.Changes, func(change config.Change) bool { return change.NeedsRestart }) {
+		if err != nil || !request.ShouldApply {
 			return result, err
 		}
-		running, result.IsApplied = running.MergeReloadable(next), true
-		process.environment.Logger.Info("configuration applied", "path", request.Path, "changes", len(result.Changes))
-		return result, process.driver.Do(func(fabric.Instant) { apply(running) })
+		if index := slices.IndexFunc(result.Changes, func(change config.Change) bool { return change.NeedsRestart }); index >= 0 {
+			result.Refusal = "the change of " + result.Changes[index].Key + " needs a restart"
+			return result, nil
+		}
+		return callOnLoop(process, func(now fabric.Instant) (admin.ConfigResult, error) {
+			merged := running.MergeReloadable(next)
+			if refusal := apply(now, merged); refusal != nil {
+				result.Refusal = refusal.Error()
+			} else {
+				running, result.IsApplied = merged, true
+				process.environment.Logger.Info("configuration applied", "path", request.Path, "changes", len(result.Changes))
+			}
+			return result, nil
+		})
 	})
 }

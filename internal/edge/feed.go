@@ -18,7 +18,9 @@ import (
 // active one does so at once, and a standby one in batches, so the choice affects only latency.
 type feed struct {
 	config.Peer
-	edge   *Switch
+	edge *Switch
+	// index is the position in the order of preference. bit is constant while the feed exists.
+	index  int
 	bit    uint64
 	dialer peering.Dialer
 	// syncedUntil is the fabric time at which a synchronized session last ended.
@@ -34,6 +36,9 @@ type feed struct {
 type feedSession struct {
 	connection *peering.Peering
 	status     wire.Status
+	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
+	racks              []fabric.RackID
+	awaitsRackSegments bool
 	// servingAt is when the reflector was first seen serving.
 	servingAt fabric.Instant
 	hasStatus bool
@@ -129,11 +134,12 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 func (f *feed) HandleEstablished(now fabric.Instant) {
 	s := f.edge
 	f.connection.Start(now, f.Address, s.config.BFDInterval, s.seed)
+	f.racks = s.listConfirmedRacks()
 	s.sendHello(f)
 }
 
 func (s *Switch) sendHello(f *feed) {
-	f.connection.Send(&wire.Hello{Racks: s.localRacks.List(), Horizon: s.sync.heardHorizon, Attachments: s.topology.digest})
+	f.connection.Send(&wire.Hello{Racks: f.racks, Horizon: s.sync.heardHorizon, Attachments: s.topology.digest})
 }
 
 // HandleMessage implements session.Handler.
@@ -152,6 +158,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		for _, vni := range message.VNIs {
 			s.join(now, vni)
 		}
+		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
 	case *wire.SegmentsComplete:
 		s.completeSegments(now, f, message.VNIs)
 	case *wire.Signal:
@@ -264,7 +271,7 @@ func (f *feed) isPreferredTo(other *feed) bool {
 	if f.getProgress() == other.getProgress() && f.status.IsDrained != other.status.IsDrained {
 		return other.status.IsDrained
 	}
-	return f.getProgress() > other.getProgress() || f.getProgress() == other.getProgress() && f.bit < other.bit
+	return f.getProgress() > other.getProgress() || f.getProgress() == other.getProgress() && f.index < other.index
 }
 
 // flushFeed sends the queued output. Queries go first, because a move waits for their answers.

@@ -118,6 +118,9 @@ func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
 func (s *Switch) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
 	for _, id := range slices.Sorted(maps.Keys(s.topology.racks)) {
 		rack := s.topology.racks[id]
+		if len(rack.members) == 0 {
+			continue
+		}
 		racks = append(racks, node.EthernetSegmentInfo{
 			Rack: id, ESI: id.ESI().String(), IsLocal: rack.link != nil, Members: rack.describeMembers(), Settings: s.describeSettings(rack.link),
 		})

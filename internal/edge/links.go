@@ -29,6 +29,8 @@ type link struct {
 	unattachedAt fabric.Instant
 	limits       linkLimits
 	isDrained    bool
+	// isPending keeps a link that was added at run time out of use until advanceRacks clears it.
+	isPending bool
 	// capture is nil unless an operator is capturing the link.
 	capture *capture
 }
@@ -46,6 +48,9 @@ func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 		Link: configured, rack: s.topology.getOrCreateRack(configured.Rack), hasCarrier: true,
 		bfd:        bfd.NewSession(bfd.MakeSwitchDiscriminator(configured.Rack), s.config.BFDInterval),
 		attachment: fabric.Attachment{Rack: configured.Rack, Switch: s.config.RouterID, Endpoint: s.config.Listen},
+	}
+	if sequence, isRemoved := s.topology.removed[attachmentKey{l.Rack, s.config.RouterID}]; isRemoved {
+		l.attachment.Sequence = sequence + 1
 	}
 	l.bfd.SetAdminDown(true)
 	l.rack.link = l
@@ -138,7 +143,7 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 	deadline, diagnostic := fabric.Never, s.getLinkDiagnostic()
 	var changed []fabric.Attachment
 	for _, l := range s.links {
-		l.bfd.SetAdminDown(!s.hasTable)
+		l.bfd.SetAdminDown(!s.hasTable || l.isPending)
 		switch l.delay.Advance(now, &l.bfd, allowance); {
 		case l.delay.IsRunning() && !s.survey.isIsolated:
 			// The rack avoids the link until it is proven fast. Other switches hear only of a slow one.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
@@ -139,14 +138,6 @@ func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabri
 		}
 	}
 	return nil
-}
-
-// Reconfigure replaces the settings by a result of config.Switch.MergeReloadable.
-func (s *Switch) Reconfigure(settings config.Switch) {
-	s.config = settings
-	for index, l := range s.links {
-		l.Link = settings.Links[index]
-	}
 }
 
 // describeSettings returns the settings that must be equal on every switch of the rack of l, or

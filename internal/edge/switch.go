@@ -89,7 +89,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		s.addLink(environment.Now, configured)
 	}
 	for index, configured := range settings.Reflectors {
-		s.feeds = append(s.feeds, &feed{Peer: configured, edge: s, bit: 1 << index})
+		s.feeds = append(s.feeds, &feed{Peer: configured, edge: s, index: index, bit: 1 << index})
 	}
 	return s
 }
@@ -219,6 +219,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	allowance := s.stall.Measure(now, s.config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
+	s.advanceRacks()
 	s.advanceSync(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now, allowance))

@@ -19,6 +19,8 @@ type topology struct {
 	// known reachability stays.
 	viewMask uint64
 	digest   fabric.AttachmentDigest
+	// removed holds the version of each link whose latest record is a removal.
+	removed map[attachmentKey]fabric.Sequence
 }
 
 // ethernetSegment is one rack.
@@ -137,7 +139,9 @@ func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachm
 		record := &records[index]
 		if record.Switch != s.config.RouterID {
 			s.applyAttachment(now, record)
-		} else if l := s.findLink(record.Rack); l != nil && record.Supersedes(&l.attachment) {
+		} else if l := s.findLink(record.Rack); l == nil {
+			s.advertiseRemoval(now, *record)
+		} else if record.Supersedes(&l.attachment) {
 			// The record is from before a restart, so the present state must go above it.
 			l.attachment.Sequence = record.Sequence
 			s.setLinkState(now, l, l.attachment.State)
@@ -146,12 +150,19 @@ func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachm
 }
 
 func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) {
+	if record.IsRemoved {
+		s.applyRemoval(now, record)
+		return
+	}
 	rack := s.topology.getOrCreateRack(record.Rack)
 	index := 0
 	for index < len(rack.members) && rack.members[index].id < record.Switch {
 		index++
 	}
 	if index == len(rack.members) || rack.members[index].id != record.Switch {
+		if !s.topology.forgetRemoval(record) {
+			return
+		}
 		r := s.topology.getOrCreateRemote(record.Switch)
 		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r, id: r.id}), append(r.racks, rack)
 	}

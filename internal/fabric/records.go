@@ -98,6 +98,8 @@ type Attachment struct {
 	// Endpoint is where Switch receives tunnel packets.
 	Endpoint Endpoint
 	State    LinkState
+	// IsRemoved marks the tombstone of a link that Switch no longer has. Its State is LinkDown.
+	IsRemoved bool
 }
 
 // AttachmentDigest is an order-independent digest of a set of attachment records. Zero is the empty set.

@@ -25,12 +25,18 @@ type Dialer struct {
 // while it has no connection to the peer. slack slows it down on an overloaded host.
 func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, slack time.Duration) fabric.Instant {
 	if now >= d.deadline.Add(slack) {
-		if d.pending != 0 {
-			network.Close(d.pending)
-		}
+		d.Cancel(network)
 		d.pending, d.deadline = network.Dial(peer), now.Add(dialTimeout)
 	}
 	return d.deadline.Add(slack)
+}
+
+// Cancel closes the pending attempt, if there is one.
+func (d *Dialer) Cancel(network node.Network) {
+	if d.pending != 0 {
+		network.Close(d.pending)
+		d.pending = 0
+	}
 }
 
 // Finish reports whether connection, which has connected or failed, is this dialer's attempt.

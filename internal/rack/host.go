@@ -65,17 +65,9 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 	}
 	for index, rackSettings := range settings.Racks {
 		rack := &host.racks[index]
-		rack.id, rack.vms = rackSettings.ID, newVMTable(len(rackSettings.VMs))
+		host.initializeRack(environment.Now, rack, rackSettings)
 		host.racksByID[rack.id] = rack
-		for linkIndex, peer := range rackSettings.Switches {
-			session := bfd.NewSession(bfd.MakeRackDiscriminator(rack.id, linkIndex), settings.BFDInterval)
-			rack.links = append(rack.links, link{peer: peer, session: session, hasCarrier: true})
-		}
-		for _, settings := range rackSettings.VMs {
-			if _, err := host.insertVM(environment.Now, rack, settings, 0); err != nil {
-				environment.Logger.Error("ignoring a configured VM", "error", err)
-			}
-		}
+		host.replaceLinks(environment.Now, rack, rackSettings.Switches)
 	}
 	return host
 }

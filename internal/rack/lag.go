@@ -10,7 +10,9 @@ import (
 
 // link is one member of a rack's LAG.
 type link struct {
-	peer       config.Peer
+	peer config.Peer
+	// number distinguishes the link's BFD discriminator within its rack.
+	number     int
 	session    bfd.Session
 	hasCarrier bool
 	// lastArrivalOrder is that of the rack's latest VM when the link last came up or went down.
@@ -139,13 +141,17 @@ func (host *Host) advanceLinks(now fabric.Instant, rack *rack, allowance bfd.All
 			host.applyTransition(now, rack, link, transition)
 		}
 		if link.session.ShouldSend(now) {
-			if host.datagram = link.session.AppendPacket(now, host.datagram[:0]); link.hasCarrier {
-				host.environment.Network.Send(node.LivenessChannel, link.peer.Address, host.datagram)
-			}
+			host.sendBFD(now, link)
 		}
 		deadline = min(deadline, link.session.GetDeadline())
 	}
 	return deadline
+}
+
+func (host *Host) sendBFD(now fabric.Instant, link *link) {
+	if host.datagram = link.session.AppendPacket(now, host.datagram[:0]); link.hasCarrier {
+		host.environment.Network.Send(node.LivenessChannel, link.peer.Address, host.datagram)
+	}
 }
 
 // applyTransition updates rack after an input to the BFD session of changed.

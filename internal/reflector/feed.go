@@ -157,6 +157,10 @@ func (f *feed) removeClient(p *peer, addresses *addressTable) {
 	for _, s := range addresses.segments {
 		setBit(&s.subscribers, p.slot, false)
 	}
+	f.removeRacks(p)
+}
+
+func (f *feed) removeRacks(p *peer) {
 	for _, rack := range p.racks.List() {
 		f.byRack[rack] = slices.DeleteFunc(f.byRack[rack], func(other *peer) bool { return other == p })
 	}
@@ -370,7 +374,7 @@ func (r *Reflector) sendStatus(p *peer) {
 
 func (r *Reflector) sendRackSegments(p *peer) {
 	if p.neighbor == nil && r.catchUp.isServing {
-		p.Send(&wire.RackSegments{VNIs: r.addresses.listRackSegments(p.racks.List()), IsFinal: true})
+		p.Send(&wire.RackSegments{VNIs: r.addresses.listRackSegments(p.racks.List()), IsFinal: !p.isOwedRackSegments})
 	}
 }
 

@@ -94,6 +94,9 @@ func (r *Reflector) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
 
 func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberInfo) {
 	for _, attachment := range r.attachments[rack] {
+		if attachment.IsRemoved {
+			continue
+		}
 		_, isReachable := slices.BinarySearch(r.topology.reachable, attachment.Switch)
 		members = append(members, node.MemberInfo{
 			Switch: attachment.Switch, State: attachment.State.String(), Sequence: attachment.Sequence, IsReachable: isReachable,
@@ -105,7 +108,9 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 // GetEthernetSegments describes every rack, in ascending order.
 func (r *Reflector) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
 	for _, rack := range slices.Sorted(maps.Keys(r.attachments)) {
-		racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: rack.ESI().String(), Members: r.describeMembers(rack)})
+		if members := r.describeMembers(rack); len(members) > 0 {
+			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: rack.ESI().String(), Members: members})
+		}
 	}
 	return racks
 }

@@ -58,8 +58,11 @@ type peer struct {
 	pull        pull
 
 	// The remaining fields belong to a switch.
-	racks    table.RackSet
-	estimate clock.Estimate
+	racks table.RackSet
+	// requestedRacks is the sorted list of the last Hello. isOwedRackSegments means that a change of it is unconfirmed.
+	requestedRacks     []fabric.RackID
+	isOwedRackSegments bool
+	estimate           clock.Estimate
 	// slot is the switch's bit in each segment's subscriber set.
 	slot             int
 	hasSentHello     bool
@@ -126,23 +129,26 @@ func (r *Reflector) findSwitch(id fabric.RouterID) *config.Client {
 	return nil
 }
 
-// admit accepts a configured router ID only from its configured endpoint and in its own role, and
+// isAdmitted accepts a configured router ID only from its configured endpoint and in its own role, and
 // any other speaker only from an allowed prefix and not as a reflector.
-func (p *peer) admit(open session.Peer) error {
+func (p *peer) isAdmitted(open session.Peer) bool {
 	r, capability := p.reflector, open.Capability
 	isAt := func(role wire.Role, endpoint fabric.Endpoint) bool {
 		return capability != nil && capability.Role == role && capability.Endpoint == endpoint && p.remote.IP == endpoint.IP
 	}
-	var isAdmitted bool
 	if n := r.findNeighbor(open.RouterID); n != nil || p.neighbor != nil {
-		isAdmitted = n != nil && (p.neighbor == n || p.neighbor == nil && n.RouterID < r.config.RouterID) && isAt(wire.RoleReflector, n.Address)
-	} else if client := r.findSwitch(open.RouterID); client != nil {
-		isAdmitted = isAt(wire.RoleSwitch, client.Address)
-	} else {
-		isAdmitted = r.isAllowed(p.remote.IP) && (capability == nil || isAt(wire.RoleSwitch, capability.Endpoint))
+		return n != nil && (p.neighbor == n || p.neighbor == nil && n.RouterID < r.config.RouterID) && isAt(wire.RoleReflector, n.Address)
 	}
+	if client := r.findSwitch(open.RouterID); client != nil {
+		return isAt(wire.RoleSwitch, client.Address)
+	}
+	return r.isAllowed(p.remote.IP) && (capability == nil || isAt(wire.RoleSwitch, capability.Endpoint))
+}
+
+func (p *peer) admit(open session.Peer) error {
+	r, capability := p.reflector, open.Capability
 	switch {
-	case !isAdmitted:
+	case !p.isAdmitted(open):
 		p.refusal = fmt.Errorf("router ID %v from %v matches no entry of mesh, switches or allow", open.RouterID, p.remote.IP)
 	case capability != nil && len(r.byEndpoint) >= config.MaxListLength && r.byEndpoint[capability.Endpoint] == nil:
 		p.refusal = fmt.Errorf("the limit of %d sessions with switches and reflectors is reached", config.MaxListLength)
@@ -259,20 +265,19 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	if r.checkHorizon(now, hello.Horizon); p.isClosed {
 		return
 	}
+	if racks := slices.Compact(slices.Sorted(slices.Values(hello.Racks))); !slices.Equal(racks, p.requestedRacks) {
+		if rack := r.findForbiddenRack(p, racks); rack != fabric.NoRack && !p.hasSentHello {
+			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
+			return
+		}
+		p.requestedRacks, p.isOwedRackSegments = racks, true
+		r.grantRacks(p)
+	}
 	if p.hasSentHello {
 		r.sendAttachments(p, hello.Attachments, false)
 		return
 	}
-	client := r.findSwitch(p.id)
-	for _, rack := range hello.Racks {
-		if client != nil && !slices.Contains(client.Racks, rack) {
-			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
-			return
-		}
-		p.racks.Add(rack)
-	}
 	p.hasSentHello = true
-	r.feed.addRacks(p)
 	r.sendAttachments(p, hello.Attachments, node.IsSaturated(r.stall.Host, now))
 	r.flushPeer(now, p)
 }

@@ -208,7 +208,9 @@ func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment
 	// What a starting reflector copies from the mesh is no news to the peers that have a table.
 	isCopy := source.neighbor != nil && !r.catchUp.isServing && len(records) > maxAttachmentChanges
 	for _, record := range records {
-		if source.neighbor == nil && (record.Switch != source.id || !source.racks.Contains(record.Rack)) {
+		isOwn := record.Switch == source.id && (source.racks.Contains(record.Rack) || record.IsRemoved &&
+			slices.ContainsFunc(r.attachments[record.Rack], func(known fabric.Attachment) bool { return known.Switch == source.id }))
+		if source.neighbor == nil && !isOwn {
 			r.counters.RefusedRoutes++
 			continue
 		}

@@ -14,7 +14,9 @@ const (
 	attachmentRoutesLength = 27 + 25
 	// A parallel entry is sequence(8) endpoint(6) state(1).
 	attachmentEntryLength = 15
-	maxAttachmentCount    = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
+	// removedState is the state byte of a record with IsRemoved.
+	removedState       = 3
+	maxAttachmentCount = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
 )
 
 func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment) []byte {
@@ -27,7 +29,11 @@ func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment
 		buffer = beginParallel(buffer, start, encoder.routeAttributes, kindAttachments, len(records)*attachmentEntryLength)
 		for _, record := range records {
 			buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.Sequence))
-			buffer = append(appendEndpoint(buffer, record.Endpoint), byte(record.State))
+			state := byte(record.State)
+			if record.IsRemoved {
+				state = removedState
+			}
+			buffer = append(appendEndpoint(buffer, record.Endpoint), state)
 		}
 		bgp.EndUpdate(buffer[start:])
 	}
@@ -57,6 +63,9 @@ func (decoder *Decoder) decodeAttachments(nlri, entries []byte) (Message, error)
 			Sequence: fabric.Sequence(binary.BigEndian.Uint64(entry)),
 			Endpoint: decodeEndpoint(entry[8:]),
 			State:    fabric.LinkState(entry[14]),
+		}
+		if record.State == removedState {
+			record.State, record.IsRemoved = fabric.LinkDown, true
 		}
 		if !bytes.Equal(routes, appendAttachmentRoutes(expected[:0], record.Rack, record.Switch)) {
 			return nil, classifyRouteError(nlri, "attachment is not a type 1 per-ES route and a type 4 route of one link")

@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the protocol version in the fabric capability.
-const Version = 1
+const Version = 2
 
 // Role is the kind of node that sent a capability.
 type Role uint8

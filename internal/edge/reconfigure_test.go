@@ -1,0 +1,78 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func (f *fixture) reconfigureLinks(racks ...fabric.RackID) error {
+	settings := f.edge.config
+	settings.Links = nil
+	for _, rack := range racks {
+		settings.Links = append(settings.Links, config.Link{Rack: rack, Address: rackHost.Address})
+	}
+	defer f.RunFor(settleTime)
+	return f.edge.Reconfigure(f.Now, settings)
+}
+
+func TestAddedLinkWaitsForTheSegmentsOfItsRack(t *testing.T) {
+	f := newConvergedFixture(t)
+	if err := f.reconfigureLinks(localRack, remoteRack); err != nil {
+		t.Fatal(err)
+	}
+	added := f.edge.findLink(remoteRack)
+	if added.limits.addressCount != 1 || f.edge.addresses.segments[testVNI].localCount != 2 {
+		t.Errorf("the link counts %d addresses, expected the one that the table had in its rack", added.limits.addressCount)
+	}
+	f.reflector.OnMessage = nil
+	for _, message := range []wire.Message{&wire.RackSegments{}, &wire.RackSegments{VNIs: []fabric.VNI{7}, IsFinal: true}, &wire.SegmentsComplete{VNIs: []fabric.VNI{7}}} {
+		if state := added.bfd.GetState(); state != bfd.AdminDown {
+			t.Fatalf("the link is %v before %T", state, message)
+		}
+		f.send(message)
+	}
+	if added.bfd.GetState() == bfd.AdminDown || f.reflector.IsClosed {
+		t.Errorf("the link is %v, and the session is closed: %v", added.bfd.GetState(), f.reflector.IsClosed)
+	}
+}
+
+func TestLinkIsRemovedOnlyIfItsAddressesKeepAnother(t *testing.T) {
+	f := newConvergedFixture(t)
+	if err := f.reconfigureLinks(); err == nil || f.edge.findLink(localRack) == nil {
+		t.Fatalf("the last link of a rack with an address was removed (error: %v)", err)
+	}
+	sibling := remoteAttachment
+	sibling.Rack = localRack
+	f.send(&wire.Attachments{Records: []fabric.Attachment{sibling}})
+	if err := f.reconfigureLinks(); err != nil {
+		t.Fatal(err)
+	}
+	if last := f.reflector.Attachments[len(f.reflector.Attachments)-1]; !last.IsRemoved || last.Rack != localRack || f.rackBFD.IsUp() {
+		t.Errorf("the last attachment sent is %+v, and the rack's BFD is %v", last, f.rackBFD.GetState())
+	}
+}
+
+func TestRemovalAndOlderRecordCommute(t *testing.T) {
+	older, removal := remoteAttachment, remoteAttachment
+	older.Rack = otherRack
+	removal.Rack, removal.Sequence, removal.State, removal.IsRemoved = otherRack, 2, fabric.LinkDown, true
+	restored := older
+	restored.Sequence = 3
+	for _, records := range [][]fabric.Attachment{{older, removal}, {removal, older}, {older, removal, restored}, {restored, removal, older}} {
+		f := newConvergedFixture(t)
+		expectedDigest, expectedCount := f.edge.topology.digest, 0
+		if expectedDigest.Replace(otherRack, older.Switch, 0, removal.Sequence); slices.Contains(records, restored) {
+			expectedDigest.Replace(otherRack, older.Switch, removal.Sequence, restored.Sequence)
+			expectedCount = 1
+		}
+		f.send(&wire.Attachments{Records: records})
+		if members := f.edge.topology.racks[otherRack].members; len(members) != expectedCount || f.edge.topology.digest != expectedDigest {
+			t.Errorf("after %+v: %d members and digest %x, expected %d and %x", records, len(members), f.edge.topology.digest, expectedCount, expectedDigest)
+		}
+	}
+}

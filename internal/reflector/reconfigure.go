@@ -1,0 +1,96 @@
+package reflector
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
+
+// Reconfigure replaces the settings by a result of config.Reflector.MergeReloadable. It closes only the
+// sessions that settings does not admit. After an error nothing has changed.
+func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) error {
+	previous := r.config
+	r.config = settings
+	for _, p := range r.clients {
+		if rack := r.findForbiddenRack(p, p.racks.List()); rack != fabric.NoRack && !p.isClosed {
+			r.config = previous
+			return fmt.Errorf("switch %v still has a link to rack %d: remove it there first", p.id, rack)
+		}
+	}
+	r.replaceNeighbors()
+	for _, p := range r.connections {
+		isRemoved := p.neighbor != nil && !slices.Contains(r.neighbors, p.neighbor)
+		if !p.isClosed && (isRemoved || p.id != 0 && !p.isAdmitted(p.Peer())) {
+			r.closePeer(now, p, p.Fail(bgp.CeaseDeconfigured, "the peer was removed from the configuration"))
+		}
+	}
+	for _, p := range r.clients {
+		if !p.isClosed {
+			r.grantRacks(p)
+		}
+	}
+	maps.DeleteFunc(r.recovery.uploaded, func(id fabric.RouterID, _ struct{}) bool { return r.findSwitch(id) == nil })
+	if !r.recovery.isEnded && len(r.recovery.uploaded) == len(settings.Switches) {
+		r.recovery.endsAt = now.Add(uploadRelayTime)
+	}
+	r.timersDueAt, r.topology.isStale = 0, true
+	r.announceStatus()
+	return nil
+}
+
+// replaceNeighbors makes r.neighbors match r.config.Mesh.
+func (r *Reflector) replaceNeighbors() {
+	r.neighbors = slices.DeleteFunc(r.neighbors, func(n *neighbor) bool {
+		if slices.Contains(r.config.Mesh, n.Peer) {
+			return false
+		}
+		n.dialer.Cancel(r.network)
+		delete(r.topology.adjacencies, n.RouterID)
+		for _, p := range r.mesh {
+			p.queue.adjacencies = slices.DeleteFunc(p.queue.adjacencies, func(id fabric.RouterID) bool { return id == n.RouterID })
+		}
+		return true
+	})
+	for _, configured := range r.config.Mesh {
+		if r.findNeighbor(configured.RouterID) == nil {
+			r.neighbors = append(r.neighbors, &neighbor{Peer: configured})
+		}
+	}
+}
+
+// findForbiddenRack returns one of racks for which the switch p may not advertise, or fabric.NoRack.
+func (r *Reflector) findForbiddenRack(p *peer, racks []fabric.RackID) fabric.RackID {
+	client := r.findSwitch(p.id)
+	for _, rack := range racks {
+		if client != nil && !slices.Contains(client.Racks, rack) {
+			return rack
+		}
+	}
+	return fabric.NoRack
+}
+
+// grantRacks gives the switch p those racks of its last Hello that are permitted. It confirms them by
+// RackSegments once all are, so a new link stays out until this reflector's configuration has it too.
+func (r *Reflector) grantRacks(p *peer) {
+	if slices.Equal(p.racks.List(), p.requestedRacks) && !p.isOwedRackSegments {
+		return
+	}
+	r.feed.removeRacks(p)
+	p.racks = table.RackSet{}
+	for _, rack := range p.requestedRacks {
+		if r.findForbiddenRack(p, []fabric.RackID{rack}) == fabric.NoRack {
+			p.racks.Add(rack)
+		} else {
+			r.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)
+		}
+	}
+	r.feed.addRacks(p)
+	if p.isOwedRackSegments = len(p.racks.List()) < len(p.requestedRacks); p.sentStatus.IsServing {
+		r.sendRackSegments(p)
+	}
+}

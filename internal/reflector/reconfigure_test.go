@@ -1,0 +1,55 @@
+package reflector
+
+import (
+	"slices"
+	"testing"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func (f *fixture) reconfigureSwitches(switches ...config.Client) error {
+	settings := f.reflector.config
+	settings.Switches = switches
+	defer f.send(f.first)
+	return f.reflector.Reconfigure(f.Now, settings)
+}
+
+func TestAddedRackIsConfirmedOncePermitted(t *testing.T) {
+	f := newFixture(t)
+	f.send(f.second, newUpdate(newAddress(7, 1, 2, 1)))
+	var confirmed []fabric.VNI
+	f.first.OnMessage = func(message wire.Message) {
+		if segments, isSegments := message.(*wire.RackSegments); isSegments && segments.IsFinal {
+			confirmed = slices.Clone(segments.VNIs)
+		}
+	}
+	f.send(f.first, &wire.Hello{Racks: []fabric.RackID{1, 2}}, newUpdate(newAddress(8, 2, 2, 1)))
+	if refusedCount := f.getCounters().RefusedRoutes; f.first.IsClosed || confirmed != nil || refusedCount != 1 {
+		t.Fatalf("before the rack is permitted: closed %v, confirmed %v, %d routes refused", f.first.IsClosed, confirmed, refusedCount)
+	}
+	if err := f.reconfigureSwitches(config.Client{Peer: firstSwitch, Racks: []fabric.RackID{1, 2}}); err != nil {
+		t.Fatal(err)
+	}
+	if f.first.IsClosed || !f.second.IsClosed || !slices.Equal(confirmed, []fabric.VNI{7}) {
+		t.Errorf("kept switch closed: %v; removed switch closed: %v; confirmed %v, expected [7]", f.first.IsClosed, f.second.IsClosed, confirmed)
+	}
+	if err := f.reconfigureSwitches(config.Client{Peer: firstSwitch, Racks: []fabric.RackID{1}}); err == nil || len(f.reflector.config.Switches[0].Racks) != 2 {
+		t.Errorf("a rack in use was revoked (error: %v)", err)
+	}
+}
+
+func TestSwitchRemovesOnlyItsOwnKnownLinks(t *testing.T) {
+	f := newFixture(t)
+	link := fabric.Attachment{Rack: 1, Switch: firstSwitch.RouterID, Sequence: 1, Endpoint: firstSwitch.Address, State: fabric.LinkUp}
+	f.send(f.first, &wire.Attachments{Records: []fabric.Attachment{link}}, &wire.Hello{})
+	removal := fabric.Attachment{Rack: 1, Switch: firstSwitch.RouterID, Sequence: 2, Endpoint: firstSwitch.Address, IsRemoved: true}
+	unknown := removal
+	unknown.Rack = 9
+	f.send(f.second, &wire.Attachments{Records: []fabric.Attachment{removal}})
+	f.send(f.first, &wire.Attachments{Records: []fabric.Attachment{unknown, removal}})
+	if refusedCount, racks := f.getCounters().RefusedRoutes, f.reflector.GetEthernetSegments(); refusedCount != 2 || len(racks) > 0 {
+		t.Errorf("%d records were refused, expected 2, and the racks are %+v", refusedCount, racks)
+	}
+}
