@@ -2,14 +2,10 @@ package check
 
 import (
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
 )
-
-// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
-const transitAllowance = 50 * time.Millisecond
 
 // knowledge is what a router has held for an address so far.
 type knowledge struct {
@@ -74,29 +70,6 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	}
 }
 
-// canLearnStay reports whether a reachable router held the given stay or a later one at at.
-func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
-	return c.hasReachableCopy(at, first, func(held fabric.RackID, source *router) bool {
-		// Only a reflector's lack of an address means deletion: a switch may not import it.
-		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0
-	})
-}
-
-// hasReachableCopy reports whether isCopy holds for what a reachable reflector, or a switch of the
-// rack of the given stay, had in its table just before at.
-func (c *routerCheck) hasReachableCopy(at fabric.Instant, stay int, isCopy func(held fabric.RackID, source *router) bool) bool {
-	state := c.recovery.getNetwork(at)
-	isSource := func(source *router) bool {
-		if source == c.router || !state.areJoined(c.router, source) {
-			return false
-		}
-		held := c.getHeldEntry(source, c.vmIndex, at.Add(-c.truth.SiteRTT-transitAllowance))
-		return held.period != nil && held.period.end >= at && isCopy(held.rack, source)
-	}
-	return slices.ContainsFunc(c.reflectors, isSource) ||
-		slices.ContainsFunc(c.racks[c.vm.stays[stay].rack].links, func(l *link) bool { return isSource(l.owner) })
-}
-
 func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 	if span, isIsolated := c.router.findIsolation(at); isIsolated && at >= span.start.Add(detectionAllowance) {
 		c.addViolation(report.IsolatedDrops, c.newAddressFinding(at), "expired the address while cut off from all reflectors")
@@ -122,15 +95,30 @@ func (e entry) getIncarnation() int32 {
 // checkAbsence handles an address that is missing from a table that has just become complete. If own
 // is not NoRack, the switch imports the tenant segment only for a copy that points there.
 func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabric.RackID) {
-	switch {
-	case !c.isDurable(at, known.stay):
-	case c.hasReachableCopy(at, known.stay, func(held fabric.RackID, _ *router) bool {
-		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
-	}):
-		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete")
-	default:
-		c.exempted[exemptNoCopy]++
+	if !c.isDurable(at, known.stay) {
+		return
 	}
+	isCopy := func(held fabric.RackID, _ *router) bool {
+		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
+	}
+	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, transitAllowance+c.truth.SiteRTT, isCopy); source != nil {
+		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
+		return
+	}
+	// The exemption ends when a copy has been reachable for a deadline.
+	var source *router
+	absence := interval{at.Add(moveDeadline), c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}
+	lateAt := c.move.findFirst(absence, func(state *network, now fabric.Instant) bool {
+		if c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own) {
+			source = c.findReachableCopy(state, now, moveDeadline, isCopy)
+		}
+		return source != nil
+	})
+	if lateAt == fabric.Never {
+		c.exempted[c.classifyAbsence(at)]++
+		return
+	}
+	c.addViolation(report.LostAddresses, c.newAddressFinding(lateAt), "still lacks the address, although the copy on %s has been reachable for %v", source.Name, moveDeadline)
 }
 
 // checkReimport verifies that a switch killed at killedAt imports the tenant segment of a VM in its

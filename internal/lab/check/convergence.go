@@ -58,7 +58,7 @@ func (c *routerCheck) isDeletionLost() bool {
 	last := len(c.vm.stays) - 1
 	deletedAt := c.vm.stays[last].start
 	isErasure := func(f *fault, r *router) bool {
-		return f.Action == history.ActionKill && f.isTarget[r.index] && f.possible.end > deletedAt && (!r.isReflector || f.Disk != "" && f.Disk != "keep")
+		return f.Action == history.ActionKill && f.isTarget[r.index] && f.possible.end > deletedAt && (!r.isReflector || f.erasesDisk())
 	}
 	hasCopy := func(r *router) bool {
 		held := c.getHeldEntry(r, c.vmIndex, c.run.SettledAt)

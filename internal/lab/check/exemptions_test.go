@@ -27,13 +27,38 @@ func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
 	s.run.Faults[len(s.run.Faults)-1].Disk = "old"
 }
 
+// restartWithLoss is restart with the given disk, and a table that lacks vmInRack2.
+func (s *script) restartWithLoss(at milliseconds, target fabric.RouterID, disk string) {
+	s.restart(at, target, map[int]fabric.RackID{vmInRack2: fabric.NoRack})
+	s.run.Faults[len(s.run.Faults)-1].Disk = disk
+}
+
 // splitRack2 leaves switch 3 alone with reflector 1 from 0 to 5 s.
 func (s *script) splitRack2() { s.partition(0, 5000, "all", list(switch3, reflector1), nil) }
+
+// requireRelays cuts every tunnel between racks 1 and 2 from 1 s to 3 s. Switch 5 joins them. Without
+// isOneRelay, only the path through switches 1, 5, 3 and 4 remains.
+func (s *script) requireRelays(isOneRelay bool) {
+	s.partition(1000, 3000, "data", importers[:2], importers[2:])
+	if !isOneRelay {
+		s.partition(1000, 3000, "data", list(switch5), list(switch4))
+		s.failLink(900, 3000, rack2Link3)
+		s.setNextHop(920, allSwitches, rack2Link3, false)
+	}
+}
 
 var reachabilityCases = []violationCase{
 	{"ingress has a relay to the destination", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), choose(isBroken, importers[2:], importers[1:]))
 		s.addFlow(2, 1000, 3000)
+	}},
+	{"every ingress has a relay to the destination", report.LateFailovers, exemptMultipleRelays, func(s *script, isBroken bool) {
+		s.requireRelays(isBroken)
+		s.addFlow(2, 1000, 3000)
+	}},
+	{"every ingress of a broadcast has a relay", report.LateBroadcasts, exemptMultipleRelays, func(s *script, isBroken bool) {
+		s.requireRelays(isBroken)
+		s.addFlow(fabric.BroadcastMAC, 1000, 3000)
 	}},
 	{"rack keeps using a switch without tunnels", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), nil)
@@ -98,6 +123,40 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"only a switch of another rack has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.partition(500, 2000, "control", list(reflector1), choose(isBroken, list(reflector2, switch3, switch4), nil))
+		s.restartWithLoss(1000, reflector1, "empty")
+		s.setAddress(2100, list(reflector1), vmInRack2, 2)
+	}},
+	{"only a switch of another rack has the newer location", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
+		s.partition(1500, 3000, "all", choose(isBroken, list(switch1, switch2, reflector1), list(switch1, reflector1)), nil)
+		s.restart(2000, switch1, nil)
+		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
+	}},
+	{"reflector's own disk has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.isolate(500, 2000, reflector1)
+		s.restartWithLoss(1000, reflector1, choose(isBroken, "keep", "empty"))
+		s.setAddress(2100, list(reflector1), vmInRack2, 2)
+	}},
+	{"reflector's old disk has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.isolate(500, 2000, reflector1)
+		s.truth.TombstoneRetention = choose(isBroken, 2*time.Second, time.Second)
+		s.restartWithLoss(1000, reflector1, "old")
+		s.setAddress(2100, list(reflector1), vmInRack2, 2)
+	}},
+	{"address stays absent after its copy becomes reachable", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.isolate(500, 12_000, reflector1)
+		s.restartWithLoss(1000, reflector1, "empty")
+		s.setAddress(choose[milliseconds](isBroken, 13_100, 12_900), list(reflector1), vmInRack2, 2)
+	}},
+	{"every node loses its copy", report.LostAddresses, exemptNoCopy, func(s *script, isBroken bool) {
+		for _, id := range choose(isBroken, holders[1:], holders) {
+			s.restartWithLoss(1000, id, "empty")
+		}
+		s.setAddress(2000, holders, vmInRack2, 2)
+	}},
 	{"restarted switch misses a copy that had time to arrive", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(2000, managedVM, 2)
 		s.setAddress(2001, list(switch1), managedVM, 2)
@@ -105,7 +164,7 @@ var copyCases = []violationCase{
 		s.setAddress(choose[milliseconds](isBroken, 2250, 2270), list(reflector2), managedVM, 2)
 		s.setAddress(2400, holders, managedVM, 2)
 	}},
-	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, exemptNoCopy, func(s *script, isBroken bool) {
+	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 3)
 		s.joinSegment(1005, switch5, map[int]fabric.RackID{managedVM: 3})
 		s.setAddress(choose[milliseconds](isBroken, 1010, 1400), holders, managedVM, 3)

@@ -44,8 +44,8 @@ func newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) pa
 	return path{sent.source, destination, host.start, host.initialUntil}
 }
 
-// hasSurvivingPath reports whether working links and a working tunnel join the two racks at at,
-// and the source's switches can know that.
+// hasSurvivingPath reports whether working links, and tunnels through at most one relay, join the two
+// racks at at, and the source's switches can know that.
 func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Instant) bool {
 	index := networks.findIndex(at)
 	state, ingresses := networks[index], c.racks[route.source].links
@@ -64,7 +64,7 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Inst
 				(!isInitial || !isLastKnownPath(networks[:index+1], ingress.owner, egress)) {
 				return false
 			}
-			isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && state.canExchange(ingress.owner, egress.owner)
+			isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && c.canForward(state, ingress.owner, egress.owner)
 		}
 		return isConnected && state.isLinkWorking(egress, flagCatchingUp)
 	})
@@ -79,7 +79,7 @@ func (c *checker) hasDeadEnd(state *network, route path) bool {
 // switch that is clearly worse connected than another of its switches.
 func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
 	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(c.racks[destination].links, func(egress *link) bool {
-		return state.isLinkWorking(egress, flagUnsynchronized) && (state.canExchange(ingress.owner, egress.owner) || c.hasRelay(state, ingress.owner, egress.owner))
+		return state.isLinkWorking(egress, flagUnsynchronized) && c.canForward(state, ingress.owner, egress.owner)
 	}) {
 		return false
 	}
@@ -92,11 +92,29 @@ func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool 
 	return state.isLinkWorking(preferred, flagCatchingUp) && (lower == 0 && higher > 0 || lower < 1.0/3 && higher >= 2.0/3)
 }
 
-// hasRelay reports whether a caught-up switch has tunnels to both ingress and egress.
-func (c *checker) hasRelay(state *network, ingress, egress *router) bool {
-	return slices.ContainsFunc(c.switches, func(relay *router) bool {
+// canForward reports whether ingress has a tunnel to egress, or a caught-up switch has tunnels to both.
+func (c *checker) canForward(state *network, ingress, egress *router) bool {
+	return state.canExchange(ingress, egress) || slices.ContainsFunc(c.switches, func(relay *router) bool {
 		return !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
 	})
+}
+
+// needsSeveralRelays reports whether tunnels join the two racks, but only through more than one relay.
+func (c *checker) needsSeveralRelays(state *network, route path) bool {
+	isJoined := false
+	for _, ingress := range c.racks[route.source].links {
+		for _, egress := range c.racks[route.destination].links {
+			if !state.isLinkWorking(ingress, flagCatchingUp) || !state.isLinkWorking(egress, flagCatchingUp) {
+				continue
+			}
+			if c.canForward(state, ingress.owner, egress.owner) {
+				return false
+			}
+			components := state.getTunnelComponents()
+			isJoined = isJoined || components[ingress.owner.index] == components[egress.owner.index]
+		}
+	}
+	return isJoined
 }
 
 // measureReach returns the share of the other switches that r has a tunnel to.
@@ -225,6 +243,10 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
 		start = max(start, deadEnd.end)
 	}
 	if at == fabric.Never {
+		overdue := interval{current.start.Add(rule.deadline), current.end}
+		if rule.networks.findFirst(overdue, func(state *network, _ fabric.Instant) bool { return w.needsSeveralRelays(state, route) }) != fabric.Never {
+			rule.exemption = exemptMultipleRelays
+		}
 		w.exempted[rule.exemption]++
 		return false
 	}

@@ -28,10 +28,11 @@ type Truth struct {
 	// VMs has one entry per address, including those that are created during the load.
 	VMs []VM
 	// Events is in order of time.
-	Events         []Event
-	IsImportAll    bool
-	AddressTimeout time.Duration
-	SiteRTT        time.Duration
+	Events             []Event
+	IsImportAll        bool
+	AddressTimeout     time.Duration
+	TombstoneRetention time.Duration
+	SiteRTT            time.Duration
 }
 
 // Node is a switch or a reflector.

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -62,6 +63,8 @@ type network struct {
 	// links holds each link's impairment, and is nil if there is none. A dead link has loss 1.
 	links      []impairment
 	partitions []*fault
+	// getTunnelComponents returns findComponents of the switches.
+	getTunnelComponents func() []int32
 }
 
 // timeline is a sequence of networks that covers all time.
@@ -120,22 +123,32 @@ func (n *network) applyCondition(current condition, linkCount int) {
 	}
 }
 
-func (n *network) connectRouters(m *model) {
-	var pending []*router
-	for _, root := range m.reflectors {
-		if state := &n.routers[root.index]; state.flags == 0 && state.component == 0 {
-			state.component, pending = int32(root.index+1), append(pending, root)
-		}
-		for len(pending) > 0 {
-			current := pending[len(pending)-1]
-			pending = pending[:len(pending)-1]
-			for _, peer := range m.reflectors {
-				if state := &n.routers[peer.index]; state.flags == 0 && state.component == 0 && n.canExchange(current, peer) {
-					state.component, pending = int32(root.index+1), append(pending, peer)
+// findComponents numbers the connected components of the caught-up members from 1, and returns the
+// number of each by router index.
+func (n *network) findComponents(members []*router) []int32 {
+	components := make([]int32, len(n.routers))
+	unvisited := slices.DeleteFunc(slices.Clone(members), func(r *router) bool { return n.routers[r.index].flags != 0 })
+	for count := int32(1); len(unvisited) > 0; count++ {
+		pending := []*router{unvisited[0]}
+		for unvisited = unvisited[1:]; len(pending) > 0; pending = pending[1:] {
+			components[pending[0].index] = count
+			unvisited = slices.DeleteFunc(unvisited, func(peer *router) bool {
+				isAdjacent := n.canExchange(pending[0], peer)
+				if isAdjacent {
+					pending = append(pending, peer)
 				}
-			}
+				return isAdjacent
+			})
 		}
 	}
+	return components
+}
+
+func (n *network) connectRouters(m *model) {
+	for index, component := range n.findComponents(m.reflectors) {
+		n.routers[index].component = component
+	}
+	n.getTunnelComponents = sync.OnceValue(func() []int32 { return n.findComponents(m.switches) })
 	for _, current := range m.routers {
 		for position, reflector := range current.reflectors {
 			if n.routers[reflector.index].component != 0 && n.canExchange(current, reflector) {

@@ -175,11 +175,11 @@ var tableCases = []violationCase{
 		s.setAddress(1000, list(reflector1), vmInRack2, choose(isBroken, fabric.NoRack, 2))
 		s.setAddress(1000.001, list(reflector1), vmInRack2, 2)
 	}},
-	{"restarted reflector serves without an address", report.LostAddresses, exemptNoCopy, func(s *script, isBroken bool) {
+	{"restarted reflector serves without an address", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		if !isBroken {
 			s.isolate(500, 2000, reflector1)
 		}
-		s.restart(1000, reflector1, map[int]fabric.RackID{vmInRack2: fabric.NoRack})
+		s.restartWithLoss(1000, reflector1, "empty")
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
 	{"switch leaves a tenant segment that it needs", report.LostAddresses, "", func(s *script, isBroken bool) {

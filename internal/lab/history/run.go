@@ -65,6 +65,8 @@ const (
 	ActionClockSkew     = "clock_skew"
 	ActionDrain         = "drain"
 	ActionEvacuate      = "evacuate"
+	ActionSlowDisk      = "slow_disk"
+	ActionFullDisk      = "full_disk"
 )
 
 // Link is one attachment.

@@ -1,0 +1,96 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+)
+
+const (
+	// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
+	transitAllowance = 50 * time.Millisecond
+	// commitAllowance is how long a reflector may take to write a change to a disk without a fault.
+	commitAllowance = time.Second
+)
+
+// canLearnStay reports whether a reachable router held the given stay or a later one at at.
+func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
+	return c.findReachableCopy(c.recovery.getNetwork(at), at, transitAllowance+c.truth.SiteRTT, func(held fabric.RackID, source *router) bool {
+		// Only a reflector's lack of an address means deletion: a switch may not import it.
+		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0
+	}) != nil
+}
+
+// findReachableCopy returns a router that state joins to the checked one, and for whose table or disk
+// isCopy held minAge before at. It returns nil if there is none.
+func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAge time.Duration, isCopy func(held fabric.RackID, source *router) bool) *router {
+	for _, source := range c.routers {
+		if source != c.router && !state.areJoined(c.router, source) {
+			continue
+		}
+		if source.isReflector {
+			if stored := c.findStoredRack(source, at); stored != fabric.NoRack && isCopy(stored, source) {
+				return source
+			}
+		}
+		if source == c.router {
+			continue
+		}
+		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) {
+			return source
+		}
+	}
+	return nil
+}
+
+// classifyAbsence returns the exemption of an address that no reachable router has at at.
+func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
+	if slices.ContainsFunc(c.routers, func(source *router) bool { return c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack }) {
+		return exemptCopyUnreachable
+	}
+	return exemptNoCopy
+}
+
+// findStoredRack returns the location that a reflector certainly read from its disk, if at is in the
+// startup of a restart, and otherwise NoRack. Another router can use that copy after moveDeadline.
+func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.RackID {
+	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(at) })
+	if index < 1 {
+		return fabric.NoRack
+	}
+	process, killedAt := source.incarnations[index], source.incarnations[index-1].end
+	if at > process.getServingStart() || source != c.router && at < process.start.Add(moveDeadline) {
+		return fabric.NoRack
+	}
+	isOldDisk := func(f *fault) bool { return f.isTarget[source.index] && f.Disk == "old" && f.UndoneAt == process.start }
+	// Once a tombstone may have been collected, nothing tells an old disk's live addresses from its deleted ones.
+	if len(c.vm.stays) == 1 && at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && slices.ContainsFunc(c.faults, isOldDisk) {
+		return c.vm.stays[0].rack
+	}
+	commit := interval{killedAt.Add(-commitAllowance), process.start}
+	if slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.mayLoseWrite(commit) }) {
+		return fabric.NoRack
+	}
+	// A later change may have replaced the location on the disk.
+	held := c.getHeldEntry(source, c.vmIndex, killedAt-1)
+	if held.start > commit.start {
+		return fabric.NoRack
+	}
+	return held.rack
+}
+
+// mayLoseWrite reports whether f can keep a write before commit from reaching the next process.
+func (f *fault) mayLoseWrite(commit interval) bool {
+	switch f.Action {
+	case history.ActionKill:
+		return f.erasesDisk() && f.possible.overlaps(commit)
+	case history.ActionPause, history.ActionSlowDisk, history.ActionFullDisk:
+		return f.possible.extend(f.Delay).overlaps(commit)
+	}
+	return false
+}
+
+// erasesDisk reports whether the kill f replaces or damages a reflector's disk.
+func (f *fault) erasesDisk() bool { return f.Disk != "" && f.Disk != "keep" }
