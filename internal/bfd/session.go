@@ -124,6 +124,11 @@ func (session *Session) Extend(until fabric.Instant) {
 	}
 }
 
+// IsFromPeer reports whether packet names this session, which a packet of an earlier one cannot.
+func (session *Session) IsFromPeer(packet *Packet) bool {
+	return packet.YourDiscriminator == session.discriminator
+}
+
 // Receive applies a packet that Decode accepted (RFC 5880 section 6.8.6). It ignores a packet whose
 // Your Discriminator names another session.
 func (session *Session) Receive(now fabric.Instant, packet *Packet) Transition {

@@ -75,7 +75,7 @@ func formatPeer(peer node.PeerInfo) []field {
 	return []field{
 		{"peer", peer.RouterID}, {"address", peer.Address}, {"role", peer.Role}, {"state", peer.State}, {"bfd", peer.BFD},
 		{"active", peer.IsActive}, {"uptime", formatSeconds(peer.UptimeSeconds)},
-		{"received", peer.MessagesReceived}, {"malformed", peer.Malformed}, {"backlog", peer.BacklogBytes},
+		{"received", peer.MessagesReceived}, {"malformed", peer.Malformed}, {"backlog", peer.BacklogBytes}, {"lagging", peer.IsLagging},
 	}
 }
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ type feedSession struct {
 	servingAt fabric.Instant
 	hasStatus bool
 	isActive  bool
+	isLagging bool
 	phase     syncPhase
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
@@ -126,6 +128,10 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 		if deadline = min(deadline, next); f.status.IsServing {
 			f.connection.PollClock(now)
 		}
+		if f.isLagging != f.connection.IsLagging() {
+			f.isLagging = !f.isLagging
+			s.selectFeeds(now)
+		}
 	}
 	return deadline
 }
@@ -206,7 +212,7 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 // every side of a partition that it can reach. A reflector that is catching up is active only if no
 // other is connected, and its view of the switches never counts.
 func (s *Switch) selectFeeds(now fabric.Instant) {
-	var viewMask uint64
+	var viewMask, laggingMask uint64
 	isServing, isOnline := false, false
 	for _, f := range s.feeds {
 		isActive := f.hasStatus
@@ -228,9 +234,12 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		if isActive && f.status.IsServing {
 			viewMask |= f.bit
 		}
+		if f.isLagging {
+			laggingMask |= f.bit
+		}
 		isServing, isOnline = isServing || f.isSynced && s.hasTable, isOnline || isActive && s.hasTable
 	}
-	s.setViewMask(now, viewMask)
+	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
 	s.updateBridging()
 	if isServing != s.isServing {
 		s.isServing = isServing
@@ -268,10 +277,15 @@ func (f *feed) getProgress() int {
 }
 
 func (f *feed) isPreferredTo(other *feed) bool {
-	if f.getProgress() == other.getProgress() && f.status.IsDrained != other.status.IsDrained {
+	switch {
+	case f.getProgress() != other.getProgress():
+		return f.getProgress() > other.getProgress()
+	case f.isLagging != other.isLagging:
+		return other.isLagging
+	case f.status.IsDrained != other.status.IsDrained:
 		return other.status.IsDrained
 	}
-	return f.getProgress() > other.getProgress() || f.getProgress() == other.getProgress() && f.index < other.index
+	return f.index < other.index
 }
 
 // flushFeed sends the queued output. Queries go first, because a move waits for their answers.

@@ -98,7 +98,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	var control bfd.Packet
 	if channel == node.LivenessChannel && bfd.Decode(payload, &control) == nil {
-		s.receiveBFD(now, from, &control)
+		s.receiveBFD(now, from, &control, payload)
 		return
 	}
 	p := &s.received
@@ -117,11 +117,11 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 	}
 }
 
-func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet) {
+func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet, datagram []byte) {
 	for _, f := range s.feeds {
 		if f.Address == from {
 			if f.connection != nil && f.connection.IsStarted() {
-				s.checkError(now, f, f.connection.ReceiveBFD(now, control))
+				s.checkError(now, f, f.connection.ReceiveBFD(now, control, datagram))
 			}
 			return
 		}

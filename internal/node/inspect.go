@@ -12,7 +12,9 @@ type PeerInfo struct {
 	State string `json:"state"`
 	BFD   string `json:"bfd"`
 	// IsActive marks a feed that sends changes at once.
-	IsActive         bool    `json:"active"`
+	IsActive bool `json:"active"`
+	// IsLagging marks a peer whose messages arrive late although BFD is up.
+	IsLagging        bool    `json:"lagging"`
 	UptimeSeconds    float64 `json:"uptime_s"`
 	MessagesReceived uint64  `json:"messages_received"`
 	Malformed        uint64  `json:"malformed"`

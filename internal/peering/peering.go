@@ -40,7 +40,8 @@ type Peering struct {
 	isBFDActive bool
 	hasBeenUp   bool
 	clockPoller clock.Poller
-	packet      [bfd.PacketSize]byte
+	lag         lagMonitor
+	packet      [bfd.PacketSize + offsetSize]byte
 }
 
 // New starts the BGP session on a connected transport.
@@ -53,6 +54,7 @@ func New(config session.Config, network node.Network, connection node.Connection
 func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval time.Duration, seed uint64) {
 	p.Endpoint, p.EstablishedAt, p.interval = endpoint, now, interval
 	p.bfd = bfd.NewSession(bfd.Discriminator(seed+uint64(p.Connection))|1<<31, interval)
+	p.lag.expiresAt = now.Add(handshakeIntervals * interval)
 }
 
 // IsStarted reports whether Start was called.
@@ -63,12 +65,17 @@ func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
 func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session.Handler) error {
 	p.heardAt = now
 	p.bfd.Extend(now.Add(bfd.DetectMultiplier * p.interval))
-	return p.Receive(now, data, handler)
+	err := p.Receive(now, data, handler)
+	p.lag.recordProgress(streamOffset(p.Counters().Bytes))
+	return err
 }
 
-// ReceiveBFD applies a control packet of the peer. An error has closed the connection.
-func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet) error {
+// ReceiveBFD applies the peer's control packet, decoded from datagram. An error has closed the connection.
+func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) error {
 	p.heardAt = now
+	if written, isPresent := decodeOffset(datagram); isPresent && p.bfd.IsFromPeer(packet) {
+		p.lag.recordPacket(now, written, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
+	}
 	return p.applyTransition(p.bfd.Receive(now, packet))
 }
 
@@ -108,11 +115,20 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now && !allowance.ShouldDefer(now, p.heardAt.Add(timeout)) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", timeout)
 	}
+	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
+		return deadline, p.Fail(bgp.CeaseReset, "BFD is up, but the stream has delivered nothing for %v", now.Sub(p.lag.stalledAt))
+	}
 	if p.bfd.ShouldSend(now) {
-		p.network.Send(node.LivenessChannel, p.Endpoint, p.bfd.AppendPacket(now, p.packet[:0]))
+		// The backlog waits for the peer's window, which is flow control and not loss.
+		datagram := appendOffset(p.bfd.AppendPacket(now, p.packet[:0]), streamOffset(p.Counters().SentBytes)-streamOffset(p.GetBacklog()))
+		p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
 	}
 	return min(deadline, p.bfd.GetDeadline()), nil
 }
+
+// IsLagging reports whether the peer's messages arrive late, or did so within lagHoldDown. Only
+// RunTimers changes it.
+func (p *Peering) IsLagging() bool { return p.lag.isLagging }
 
 // GetBFDDeadline returns the latest instant for the next RunTimers as far as BFD is concerned.
 func (p *Peering) GetBFDDeadline() fabric.Instant { return p.bfd.GetDeadline() }
@@ -134,6 +150,7 @@ func (p *Peering) ConvertClockReply(now fabric.Instant, reply *wire.ClockReply) 
 	sample = clock.Sample{SentAt: reply.SentAt, ReceivedAt: now, PeerTime: reply.Time}
 	if isValid = reply.IsEstablished && reply.SentAt >= p.EstablishedAt && reply.SentAt <= now; isValid {
 		p.clockPoller.CountSample()
+		p.lag.recordRoundTrip(now.Sub(reply.SentAt))
 	}
 	return sample, isValid
 }
@@ -155,5 +172,5 @@ func (p *Peering) Describe(now fabric.Instant, info *node.PeerInfo) {
 	counters := p.Counters()
 	info.RouterID, info.Address, info.BFD = p.Peer().RouterID, p.Endpoint, p.bfd.GetState().String()
 	info.UptimeSeconds, info.BacklogBytes = now.Sub(p.EstablishedAt).Seconds(), p.GetBacklog()
-	info.MessagesReceived, info.Malformed = counters.Messages, counters.Malformed
+	info.MessagesReceived, info.Malformed, info.IsLagging = counters.Messages, counters.Malformed, p.IsLagging()
 }

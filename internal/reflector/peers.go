@@ -39,6 +39,7 @@ type peer struct {
 	isClosed  bool
 	// heldUntil is set while a session that began after a stall must not learn the reachable switches.
 	heldUntil fabric.Instant
+	isLagging bool
 	refusal   error
 	queue     queue
 	transfers transfers

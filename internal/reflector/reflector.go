@@ -115,7 +115,7 @@ func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, fro
 		r.counters.IgnoredDatagrams++
 		return
 	}
-	r.checkError(now, p, p.ReceiveBFD(now, &packet))
+	r.checkError(now, p, p.ReceiveBFD(now, &packet, payload))
 	r.timersDueAt = min(r.timersDueAt, p.GetBFDDeadline())
 }
 
@@ -174,6 +174,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 			continue
 		}
 		deadline = min(deadline, next)
+		r.updateLag(now, p)
 	}
 	for _, n := range r.neighbors {
 		if n.connection == nil && r.config.RouterID < n.RouterID {

@@ -17,6 +17,8 @@ type topology struct {
 	// component and reachable are sorted, and replaced rather than modified.
 	component []fabric.RouterID
 	reachable []fabric.RouterID
+	// missing is the union of the component's Missing lists.
+	missing []fabric.RouterID
 	// isLocalStale means that this reflector's record must be rebuilt; isStale, the two lists.
 	isLocalStale, isStale bool
 	// isSuperseded means that the mesh holds a later record of this reflector than its own.
@@ -35,11 +37,7 @@ func newTopology(self fabric.RouterID) topology {
 
 func (t *topology) hears(reflector, other fabric.RouterID) bool {
 	adjacency := t.adjacencies[reflector]
-	if adjacency == nil {
-		return false
-	}
-	_, isFound := slices.BinarySearch(adjacency.Reflectors, other)
-	return isFound
+	return adjacency != nil && containsSorted(adjacency.Reflectors, other)
 }
 
 // needsRelay reports whether target may not get from source itself what source sent here. Everything
@@ -90,6 +88,7 @@ func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
 	case r.findNeighbor(received.Reflector) != nil:
 		adjacency := *received
 		adjacency.Reflectors, adjacency.Switches = slices.Clone(received.Reflectors), slices.Clone(received.Switches)
+		adjacency.Lagging, adjacency.Missing = slices.Clone(received.Lagging), slices.Clone(received.Missing)
 		r.floodAdjacency(source, &adjacency)
 	}
 }
@@ -115,10 +114,9 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	if !t.isStale {
 		return
 	}
-	component, reachable, edgeCount := []fabric.RouterID{t.self}, []fabric.RouterID(nil), 0
+	component, edgeCount := []fabric.RouterID{t.self}, 0
 	for index := 0; index < len(component); index++ {
 		adjacency := t.adjacencies[component[index]]
-		reachable = mergeSorted(reachable, adjacency.Switches)
 		for _, other := range adjacency.Reflectors {
 			if !t.hears(other, adjacency.Reflector) {
 				continue
@@ -134,7 +132,7 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 		r.announceStatus()
 	}
 	t.isStale, t.isPartial = false, edgeCount < len(component)*(len(component)-1)
-	if !slices.Equal(reachable, t.reachable) {
+	if reachable := t.listReachable(); !slices.Equal(reachable, t.reachable) {
 		t.reachable = reachable
 		t.reachableVersion++
 		for _, p := range r.clients {
@@ -170,15 +168,23 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	for _, p := range r.connections {
 		switch {
 		case p.isClosed || p.heldUntil != 0:
+			continue
 		case p.pull.hasCompleted:
 			local.Reflectors = append(local.Reflectors, p.id)
 		case p.isReady:
 			local.Switches = append(local.Switches, p.id)
+		default:
+			continue
+		}
+		if p.isLagging && t.shouldReportLag(p) {
+			local.Lagging = append(local.Lagging, p.id)
 		}
 	}
 	slices.Sort(local.Reflectors)
 	slices.Sort(local.Switches)
-	if t.isSuperseded || local.VerifiedAt != previous.VerifiedAt ||
+	slices.Sort(local.Lagging)
+	local.Missing = r.listMissing(previous, local.Switches)
+	if t.isSuperseded || local.VerifiedAt != previous.VerifiedAt || !slices.Equal(local.Lagging, previous.Lagging) ||
 		!slices.Equal(local.Reflectors, previous.Reflectors) || !slices.Equal(local.Switches, previous.Switches) {
 		r.floodAdjacency(nil, local)
 	}

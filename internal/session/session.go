@@ -90,10 +90,11 @@ func (state State) String() string {
 	return [...]string{"open_sent", "open_confirm", "established", "closed"}[state]
 }
 
-// Counters counts what a session received.
+// Counters counts what a session received, and the bytes that it sent.
 type Counters struct {
-	Messages uint64 `json:"messages"`
-	Bytes    uint64 `json:"bytes"`
+	Messages  uint64 `json:"messages"`
+	Bytes     uint64 `json:"bytes"`
+	SentBytes uint64 `json:"sent_bytes"`
 	// Malformed counts invalid messages, whether they were dropped or reset the session.
 	Malformed uint64 `json:"malformed"`
 	// Skipped counts valid messages that have no meaning here, such as an unknown sub-type.
@@ -169,6 +170,7 @@ func (session *Session) write(output []byte) {
 	const maxRetainedLength = 4 * bgp.MaxExtendedLength
 	if len(output) > 0 {
 		session.network.Write(session.connection, output)
+		session.counters.SentBytes += uint64(len(output))
 	}
 	if cap(output) <= maxRetainedLength {
 		session.config.Buffers.output = output

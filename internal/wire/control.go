@@ -107,8 +107,11 @@ func appendControl(buffer []byte, message Message) []byte {
 	case *Adjacency:
 		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).
 			putInteger(uint64(message.Sequence), 8).putInteger(uint64(message.VerifiedAt), 8)
-		output, _ = putList(output, message.Reflectors, MaxListLength)
-		output, _ = putList(output, message.Switches, max(0, MaxListLength-len(message.Reflectors)))
+		capacity := MaxListLength
+		for _, list := range [...][]fabric.RouterID{message.Reflectors, message.Switches, message.Lagging, message.Missing} {
+			output, _ = putList(output, list, capacity)
+			capacity = max(0, capacity-len(list))
+		}
 	default:
 		return appendSplitControl(output, message).buffer
 	}
@@ -291,10 +294,11 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 		adjacency := &storage.adjacency
 		adjacency.Reflector, adjacency.Sequence = fabric.RouterID(input.readInteger(4)), fabric.Sequence(input.readInteger(8))
 		adjacency.VerifiedAt = input.readTimestamp()
-		adjacency.Reflectors = readList(input, adjacency.Reflectors, isValidRouterID)
-		adjacency.Switches = readList(input, adjacency.Switches, isValidRouterID)
-		input.require(isValidRouterID(adjacency.Reflector) && adjacency.Sequence <= fabric.MaxSequence &&
-			slices.IsSorted(adjacency.Reflectors) && slices.IsSorted(adjacency.Switches))
+		for _, list := range [...]*[]fabric.RouterID{&adjacency.Reflectors, &adjacency.Switches, &adjacency.Lagging, &adjacency.Missing} {
+			*list = readList(input, *list, isValidRouterID)
+			input.require(slices.IsSorted(*list))
+		}
+		input.require(isValidRouterID(adjacency.Reflector) && adjacency.Sequence <= fabric.MaxSequence)
 		return adjacency
 	case subtypeReachability:
 		storage.reachability.Added = readList(input, storage.reachability.Added, isValidRouterID)

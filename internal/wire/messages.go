@@ -180,6 +180,10 @@ type Adjacency struct {
 	// Reflectors and Switches are the peers that it hears, in ascending order.
 	Reflectors []fabric.RouterID
 	Switches   []fabric.RouterID
+	// Lagging is the ascending subset of those whose messages arrive late.
+	Lagging []fabric.RouterID
+	// Missing lists, in ascending order, the switches that it should hear and does not.
+	Missing []fabric.RouterID
 }
 
 // Reachability changes the set of switches that some reflector of the sender's component hears.

@@ -1,0 +1,102 @@
+package peering
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	// offsetSize is the length of the stream offset that follows the BFD control packet in its datagram.
+	offsetSize = 4
+	// lagHoldDown is how long a session counts as lagging after its last missed deadline.
+	lagHoldDown = 2 * time.Second
+	// maxRoundTripIntervals is the longest round trip, in BFD intervals, of a session that does not lag.
+	maxRoundTripIntervals = 4
+	// stallIntervals is the time without progress, in BFD intervals, after which TCP's first retransmission
+	// has failed too. A new connection is then faster than the backoff, which outlasts the loss.
+	stallIntervals = 5
+)
+
+// streamOffset counts the bytes of one direction of a connection, modulo 2^32.
+type streamOffset uint32
+
+func (offset streamOffset) hasReached(target streamOffset) bool { return int32(offset-target) >= 0 }
+
+func appendOffset(packet []byte, offset streamOffset) []byte {
+	return binary.BigEndian.AppendUint32(packet, uint32(offset))
+}
+
+// decodeOffset returns the stream offset of a datagram that bfd.Decode accepted.
+func decodeOffset(datagram []byte) (offset streamOffset, isPresent bool) {
+	if len(datagram) != bfd.PacketSize+offsetSize {
+		return 0, false
+	}
+	return streamOffset(binary.BigEndian.Uint32(datagram[bfd.PacketSize:])), true
+}
+
+// lagMonitor detects a stream that delivers late while BFD stays up: it waits for a retransmission, or
+// its path is slow. It is a second detection timer, which a BFD packet restarts only once the bytes that
+// were written before that packet have arrived.
+type lagMonitor struct {
+	expiresAt fabric.Instant
+	// pendingExpiresAt replaces expiresAt when the stream reaches pendingOffset. Zero means none.
+	pendingExpiresAt fabric.Instant
+	pendingOffset    streamOffset
+	// stalledAt is the first BFD packet that was ahead of the stream since its last progress, or zero.
+	stalledAt fabric.Instant
+	// extendedUntil postpones expiry after a stall of this process.
+	extendedUntil fabric.Instant
+	heldUntil     fabric.Instant
+	// roundTrip is the shortest of the session, or zero. A large rise of the delay ends the session.
+	roundTrip time.Duration
+	isLagging bool
+}
+
+// recordPacket applies a BFD packet that the peer sent at stream offset written, and whose detection
+// time ends at expiresAt.
+func (m *lagMonitor) recordPacket(now fabric.Instant, written, received streamOffset, expiresAt fabric.Instant) {
+	if received.hasReached(written) {
+		m.expiresAt = expiresAt
+		return
+	}
+	if m.stalledAt = cmp.Or(m.stalledAt, now); m.pendingExpiresAt == 0 {
+		m.pendingOffset, m.pendingExpiresAt = written, expiresAt
+	}
+}
+
+func (m *lagMonitor) recordProgress(received streamOffset) {
+	if m.stalledAt = 0; m.pendingExpiresAt != 0 && received.hasReached(m.pendingOffset) {
+		m.expiresAt, m.pendingExpiresAt = max(m.expiresAt, m.pendingExpiresAt), 0
+	}
+}
+
+func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
+	if m.roundTrip == 0 || sample < m.roundTrip {
+		m.roundTrip = max(sample, 1)
+	}
+}
+
+// isStalled reports whether bytes have been outstanding for stallIntervals without any progress.
+func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
+	deadline := max(m.stalledAt.Add(stallIntervals*interval+allowance.Slack), m.extendedUntil)
+	return m.stalledAt != 0 && now >= deadline && !allowance.ShouldDefer(now, deadline)
+}
+
+// advance updates isLagging and returns the next deadline. A slow host gets the allowance of BFD.
+func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) fabric.Instant {
+	m.extendedUntil = max(m.extendedUntil, allowance.Until)
+	deadline := max(m.expiresAt.Add(allowance.Slack), m.extendedUntil)
+	switch {
+	case now < deadline:
+	case allowance.ShouldDefer(now, deadline):
+		deadline = now.Add(bfd.DeferralStep)
+	default:
+		m.heldUntil, deadline = now.Add(lagHoldDown), fabric.Never
+	}
+	m.isLagging = now < m.heldUntil || m.roundTrip > maxRoundTripIntervals*interval+allowance.Slack
+	return deadline
+}

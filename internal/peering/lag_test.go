@@ -1,0 +1,90 @@
+package peering
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const testInterval = 50 * time.Millisecond
+
+// runMonitor sends one BFD packet and 10 bytes per interval. getReceivedCount returns how many of
+// the intervals' bytes have arrived at a step. The offsets wrap around during the run.
+func runMonitor(stepCount int, allowance bfd.Allowance, getReceivedCount func(step int) int) (laggingSteps, stalledSteps []int) {
+	const firstOffset = streamOffset(math.MaxUint32 - 25)
+	now := fabric.Instant(time.Second)
+	monitor, received := lagMonitor{expiresAt: now.Add(testInterval)}, firstOffset
+	for step := range stepCount {
+		if next := firstOffset + streamOffset(10*getReceivedCount(step)); next != received {
+			received = next
+			monitor.recordProgress(received)
+		}
+		monitor.recordPacket(now, firstOffset+streamOffset(10*step), received, now.Add(bfd.DetectMultiplier*testInterval))
+		if monitor.advance(now, testInterval, allowance); monitor.isLagging {
+			laggingSteps = append(laggingSteps, step)
+		}
+		if monitor.isStalled(now, testInterval, allowance) {
+			stalledSteps = append(stalledSteps, step)
+		}
+		now = now.Add(testInterval)
+	}
+	return laggingSteps, stalledSteps
+}
+
+func TestLagMonitor(t *testing.T) {
+	t.Parallel()
+	stallUntil := func(end int) func(int) int {
+		return func(step int) int {
+			if step < end {
+				return min(step, 1)
+			}
+			return step
+		}
+	}
+	for name, test := range map[string]struct {
+		getReceivedCount           func(step int) int
+		slack                      time.Duration
+		laggingCount, stalledCount int
+	}{
+		"current":                 {getReceivedCount: func(step int) int { return step }},
+		"short stall":             {getReceivedCount: stallUntil(4)},
+		"one retransmission":      {getReceivedCount: stallUntil(6), laggingCount: 41},
+		"backoff":                 {getReceivedCount: stallUntil(14), laggingCount: 49, stalledCount: 7},
+		"backoff on a slow host":  {getReceivedCount: stallUntil(14), slack: time.Second},
+		"late, but with progress": {getReceivedCount: func(step int) int { return step / 2 }, laggingCount: 95, stalledCount: 0},
+	} {
+		lagging, stalled := runMonitor(100, bfd.Allowance{Slack: test.slack}, test.getReceivedCount)
+		if len(lagging) != test.laggingCount || len(stalled) != test.stalledCount {
+			t.Errorf("%s: lagging at steps %v and stalled at %v, expected %d and %d steps", name, lagging, stalled, test.laggingCount, test.stalledCount)
+		}
+	}
+}
+
+func TestShortestRoundTripDecidesLag(t *testing.T) {
+	t.Parallel()
+	monitor := lagMonitor{expiresAt: fabric.Instant(time.Hour)}
+	for _, sample := range []struct {
+		roundTrip time.Duration
+		isLagging bool
+	}{{300 * time.Millisecond, true}, {80 * time.Millisecond, false}, {time.Second, false}} {
+		monitor.recordRoundTrip(sample.roundTrip)
+		if monitor.advance(1, testInterval, bfd.Allowance{}); monitor.isLagging != sample.isLagging {
+			t.Errorf("isLagging is %t after a round trip of %v", monitor.isLagging, sample.roundTrip)
+		}
+	}
+}
+
+func FuzzDecodeOffset(f *testing.F) {
+	f.Add(make([]byte, bfd.PacketSize+offsetSize))
+	f.Add(make([]byte, bfd.PacketSize))
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		if offset, isPresent := decodeOffset(datagram); isPresent {
+			if encoded := appendOffset(nil, offset); string(encoded) != string(datagram[bfd.PacketSize:]) {
+				t.Errorf("offset %d of %x encodes as %x", offset, datagram, encoded)
+			}
+		}
+	})
+}

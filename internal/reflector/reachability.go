@@ -1,0 +1,68 @@
+package reflector
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// probationIntervals is the time, in BFD intervals, for which a new session with a reflector counts as
+// lagging. After a stall that reflector starts with its old record, and replaces it after holdAfterStall.
+const probationIntervals = 10
+
+func containsSorted(list []fabric.RouterID, id fabric.RouterID) bool {
+	_, isFound := slices.BinarySearch(list, id)
+	return isFound
+}
+
+// updateLag follows the lag monitor of the session with p.
+func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
+	isLagging := p.IsLagging() || p.neighbor != nil && now.Sub(p.EstablishedAt) < probationIntervals*r.config.BFDInterval
+	if isLagging != p.isLagging {
+		p.isLagging = isLagging
+		r.topology.isLocalStale = r.topology.isLocalStale || r.topology.shouldReportLag(p)
+	}
+}
+
+// shouldReportLag omits the switches whose lag cannot change the reachable set, which saves a flood.
+func (t *topology) shouldReportLag(p *peer) bool {
+	return p.neighbor != nil || containsSorted(t.missing, p.id)
+}
+
+// listMissing returns the switches that are configured or have been heard, and are not in switches.
+func (r *Reflector) listMissing(previous *wire.Adjacency, switches []fabric.RouterID) []fabric.RouterID {
+	known := mergeSorted(previous.Switches, previous.Missing)
+	if len(known) == 0 {
+		for _, client := range r.config.Switches {
+			known = append(known, client.RouterID)
+		}
+		slices.Sort(known)
+	}
+	missing := subtractSorted(known, switches)
+	return missing[:min(len(missing), wire.MaxListLength)]
+}
+
+// listReachable returns the switches that some reflector of the component hears. A record that arrives
+// late must not keep a failed switch in use. So a switch that another reflector is missing counts only
+// if its own session, and a chain of sessions from that reflector to this one, do not lag.
+func (t *topology) listReachable() []fabric.RouterID {
+	var heard, missing []fabric.RouterID
+	for _, id := range t.component {
+		heard, missing = mergeSorted(heard, t.adjacencies[id].Switches), mergeSorted(missing, t.adjacencies[id].Missing)
+	}
+	if !slices.Equal(missing, t.missing) {
+		t.missing, t.isLocalStale = missing, true
+	}
+	current := []fabric.RouterID{t.self}
+	for index := 0; index < len(current) && len(missing) > 0; index++ {
+		adjacency := t.adjacencies[current[index]]
+		missing = subtractSorted(missing, subtractSorted(adjacency.Switches, adjacency.Lagging))
+		for _, other := range subtractSorted(adjacency.Reflectors, adjacency.Lagging) {
+			if t.hears(other, adjacency.Reflector) && !slices.Contains(current, other) {
+				current = append(current, other)
+			}
+		}
+	}
+	return subtractSorted(heard, missing)
+}
