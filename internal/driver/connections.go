@@ -71,6 +71,10 @@ func (driver *Driver) startConnect(stream *connection) (err error) {
 	if stream.socket, err = openBoundSocket(unix.SOCK_STREAM, streamOptions, fabric.Endpoint{IP: driver.local.IP}); err != nil {
 		return err
 	}
+	// A zero linger time makes close, and the end of the process, discard the unacknowledged bytes.
+	if err = unix.SetsockoptLinger(stream.socket, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}); err != nil {
+		return err
+	}
 	if err = unix.Connect(stream.socket, convertEndpoint(stream.remote)); err != nil && !errors.Is(err, unix.EINPROGRESS) {
 		return err
 	}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -35,10 +36,11 @@ func TestMixedWritesKeepTheirOrder(t *testing.T) {
 			sender, receiver := openDriver(t), openDriver(t)
 			var received []byte
 			result := make(chan []byte, 1)
-			startDriver(t, receiver, &scriptedMachine{
-				onStream:     func(_ node.ConnectionID, data []byte) { received = append(received, data...) },
-				onDisconnect: func(node.ConnectionID) { result <- received },
-			})
+			startDriver(t, receiver, &scriptedMachine{onStream: func(_ node.ConnectionID, data []byte) {
+				if received = append(received, data...); len(received) >= len(expected) {
+					result <- received
+				}
+			}})
 			id, unsent, random := sender.Dial(receiver.local), expected, rand.New(rand.NewPCG(1, 2))
 			startDriver(t, sender, &scriptedMachine{onAdvance: func(fabric.Instant) fabric.Instant {
 				for len(unsent) > 0 && sender.GetBacklog(id) < 2<<20 {
@@ -51,9 +53,6 @@ func TestMixedWritesKeepTheirOrder(t *testing.T) {
 						clear(scratch)
 					}
 					unsent = unsent[size:]
-				}
-				if sender.GetBacklog(id) == 0 {
-					sender.Close(id)
 				}
 				return fabric.Never
 			}})
@@ -142,6 +141,24 @@ func TestPeerResetDuringBulkIsReported(t *testing.T) {
 		client.Close()
 		id := receiveValue(t, failed)
 		waitUntil(t, driver, func() bool { return driver.GetBacklog(id) == 0 })
+	}
+}
+
+func TestCloseResetsADialedConnection(t *testing.T) {
+	listener, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	requireNoError(t, err)
+	defer listener.Close()
+	driver, address := openDriver(t), listener.Addr().(*net.TCPAddr).AddrPort()
+	id := driver.Dial(makeEndpoint(address.Addr().As4(), address.Port()))
+	startDriver(t, driver, &scriptedMachine{onStream: func(node.ConnectionID, []byte) { driver.Close(id) }})
+	accepted, err := listener.Accept()
+	requireNoError(t, err)
+	defer accepted.Close()
+	requireNoError(t, accepted.SetDeadline(time.Now().Add(testTimeout)))
+	_, err = accepted.Write([]byte{1})
+	requireNoError(t, err)
+	if _, err := io.ReadAll(accepted); !errors.Is(err, unix.ECONNRESET) {
+		t.Fatalf("read ended with error %v, expected ECONNRESET", err)
 	}
 }
 

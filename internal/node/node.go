@@ -63,6 +63,7 @@ type Network interface {
 	// GetBacklog returns the number of queued bytes that the transport has not taken yet.
 	GetBacklog(connection ConnectionID) int
 	// Close makes one attempt to write queued bytes, then closes the connection or aborts the Dial.
+	// A dialed connection is reset, so that nothing is retransmitted after a partition has healed.
 	Close(connection ConnectionID)
 }
 

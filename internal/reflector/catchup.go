@@ -43,6 +43,8 @@ type catchUp struct {
 	// stalledAt and meshLossAt are the last times that this process ran again after a stall, and
 	// that it lost a reflector.
 	stalledAt, meshLossAt fabric.Instant
+	// longStallAt is the last stalledAt of a stall of at least staleRouteIntervals.
+	longStallAt fabric.Instant
 	// changes holds the first changes of this catch-up, for the peers that connect after them.
 	changes []fabric.Address
 }
@@ -71,6 +73,9 @@ func (c *catchUp) noteLateness(now fabric.Instant, lateness, bfdInterval time.Du
 	if lateness >= (bfd.DetectMultiplier-1)*bfdInterval {
 		c.stalledAt = now
 	}
+	if lateness >= staleRouteIntervals*bfdInterval {
+		c.longStallAt = now
+	}
 }
 
 // holdAfterStall withholds the topology from a new session until BFD has tested the sessions from
@@ -83,14 +88,15 @@ func (r *Reflector) holdAfterStall(now fabric.Instant, p *peer) {
 	}
 }
 
-// rejectStaleRoutes closes the session of a switch whose routes have waited in the socket during a
-// long stall, and reports whether it did. The switch has ended the session, and checks them again.
+// rejectStaleRoutes closes a switch's session from before a long stall that BFD has not tested since,
+// and reports whether it did. Its routes may have waited for any time, and the switch checks them again.
 func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer) bool {
-	lateness := r.stall.GetLateness(now) - r.feed.slack
-	if p.neighbor != nil || lateness < staleRouteIntervals*r.config.BFDInterval || node.IsSaturated(r.stall.Host, now) {
+	c, interval := &r.catchUp, r.config.BFDInterval
+	c.noteLateness(now, r.stall.GetLateness(now)-r.feed.slack, interval)
+	if p.neighbor != nil || p.EstablishedAt >= c.longStallAt || now.Sub(c.longStallAt) > (bfd.DetectMultiplier+1)*interval || node.IsSaturated(r.stall.Host, now) {
 		return false
 	}
-	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes arrived during a stall of %v", lateness))
+	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes arrived on a session from before a stall"))
 	return true
 }
 

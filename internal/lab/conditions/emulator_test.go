@@ -99,7 +99,7 @@ func TestPartitionSelectsPaths(t *testing.T) {
 	}
 }
 
-func TestOverlappingPartitionsHoldBytesAndFINUntilBothHeal(t *testing.T) {
+func TestOverlappingPartitionsHoldAResetUntilBothHeal(t *testing.T) {
 	edge := newFixture(t, nearSwitch)
 	id := edge.establishStream(nearReflector)
 	first := edge.faults.Add(Fault{Kind: Partition, Nodes: firstSwitch})
@@ -117,7 +117,17 @@ func TestOverlappingPartitionsHoldBytesAndFINUntilBothHeal(t *testing.T) {
 	edge.HandleStream(edge.now, testTransportID, []byte("after Close"))
 	edge.expectEvents(time.Second)
 	edge.faults.Remove(second)
-	edge.expectEvents(0, "write held", "close", "dial")
+	edge.expectEvents(0, "close", "dial")
+}
+
+func TestPartitionHoldsTheBytesOfAnOpenConnection(t *testing.T) {
+	edge := newFixture(t, nearSwitch)
+	id := edge.establishStream(nearReflector)
+	partition := edge.faults.Add(Fault{Kind: Partition, Nodes: firstSwitch})
+	edge.Write(id, []byte("held"))
+	edge.expectEvents(time.Second)
+	edge.faults.Remove(partition)
+	edge.expectEvents(0, "write held")
 }
 
 func TestLinkFaultsSelectRackAndDirection(t *testing.T) {

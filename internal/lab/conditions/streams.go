@@ -50,6 +50,7 @@ type stream struct {
 	// hasReportedBacklog means that the machine expects an Advance once the backlog has drained.
 	hasReportedBacklog bool
 	isQueued           bool
+	isDialed           bool
 }
 
 type streamTable struct {
@@ -82,7 +83,7 @@ func (table *streamTable) markQueued(connection *stream) {
 // Dial implements node.Network.
 func (emulator *Emulator) Dial(to fabric.Endpoint) node.ConnectionID {
 	connection := emulator.streams.addStream(to, emulator.options.Directory.findNode(to))
-	connection.isAwaitingPeer = true
+	connection.isDialed, connection.isAwaitingPeer = true, true
 	emulator.sendEvent(connection.id, streamEvent{kind: openEvent})
 	return connection.id
 }
@@ -105,7 +106,8 @@ func (emulator *Emulator) WriteShared(id node.ConnectionID, data []byte) {
 	emulator.sendEvent(id, streamEvent{kind: sharedDataEvent, data: data})
 }
 
-// Close implements node.Network. Held bytes and the FIN reach the peer after the heal.
+// Close implements node.Network. The FIN or reset reaches the peer after the heal, and so do the held
+// bytes of an accepted connection.
 func (emulator *Emulator) Close(id node.ConnectionID) {
 	connection := emulator.streams.byID[id]
 	if connection == nil {
@@ -238,10 +240,29 @@ func getRetransmissionTimeout(attempt int, hasBackoff bool) time.Duration {
 	return retransmissionTimeout
 }
 
+// discardUnacknowledged drops the bytes that a reset connection would have to retransmit.
+func (emulator *Emulator) discardUnacknowledged(connection *stream) {
+	last := len(connection.outbound) - 1
+	if !connection.isDialed || last < 1 || connection.outbound[last].kind != closeEvent {
+		return
+	}
+	first := slices.IndexFunc(connection.outbound[:last], func(event streamEvent) bool {
+		return event.lossCount > 0 || emulator.isHeld(connection, event.kind)
+	})
+	if first < 0 {
+		return
+	}
+	for _, event := range connection.outbound[first:last] {
+		connection.outboundSize -= len(event.data)
+	}
+	connection.outbound = slices.Delete(connection.outbound, first, last)
+}
+
 // releaseOutbound transmits the due events, and returns the stream's next deadline. Held events set
 // none: the first Advance after the heal releases them.
 func (emulator *Emulator) releaseOutbound(now fabric.Instant, connection *stream) fabric.Instant {
 	emulator.scheduleOutbound(now, connection)
+	emulator.discardUnacknowledged(connection)
 	deadline, releasedCount := fabric.Never, 0
 	for index := range connection.outbound {
 		event := &connection.outbound[index]
