@@ -17,6 +17,8 @@ const (
 	// Tolerance is the offset error that is accepted without a correction.
 	Tolerance       = time.Millisecond
 	maxDisagreement = 5 * Tolerance
+	// maxLag is the one-way delay of the slowest path on which a session comes up.
+	maxLag = 150 * time.Millisecond
 	// minStep is the smallest correction of an established clock, because each one is announced.
 	minStep = 100 * time.Microsecond
 	// initialSampleCount samples are taken quickly at the start of a BGP session and after a step.
@@ -85,6 +87,8 @@ type Clock struct {
 	offset time.Duration
 	// uncertainty is the possible error of offset against the node's own reflectors.
 	uncertainty time.Duration
+	// lag is how far offset may be behind the latest reflector's. Unlike a step, a wrong one spreads to no peer.
+	lag time.Duration
 	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
 	localRoundTrip time.Duration
 	isEstablished  bool
@@ -140,13 +144,29 @@ func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
 	return c.offset - previous
 }
 
+// MeasureLag returns how far the clock is behind the peer of estimate if the path is symmetric. After
+// Align it cannot be more than the one-way delay.
+func (c *Clock) MeasureLag(estimate *Estimate) time.Duration {
+	if estimate.sampleCount == 0 {
+		return 0
+	}
+	return max(0, min(estimate.getMidpoint()-c.offset, estimate.minWidth/2))
+}
+
+// SetLag records a reflector's highest MeasureLag, or the highest lag of a switch's reflectors.
+func (c *Clock) SetLag(lag time.Duration) { c.lag = min(lag, maxLag) }
+
+// GetLag returns the value of SetLag.
+func (c *Clock) GetLag() time.Duration { return c.lag }
+
 // ReadLatest returns a time that true fabric time has not passed at now, and the instant at which
 // it certainly has. An event observed before now and again after passedAt held at that time.
 //
 // Two sites' reflectors differ by at most half of siteRoundTrip, and once aligned by well under
-// maxDisagreement. The wait covers that too.
+// maxDisagreement. The wait covers that too, and before the alignment the rest of the lag.
 func (c *Clock) ReadLatest(now fabric.Instant, siteRoundTrip time.Duration) (latest fabric.Timestamp, passedAt fabric.Instant) {
-	return c.Read(now).Add(c.uncertainty), now.Add(2*c.uncertainty + min(siteRoundTrip/2, maxDisagreement))
+	excessLag := max(0, c.lag-maxDisagreement/2)
+	return c.Read(now).Add(c.uncertainty + excessLag), now.Add(2*c.uncertainty + excessLag + min(siteRoundTrip/2, maxDisagreement))
 }
 
 // Poller schedules the requests of one BGP session. The zero value is due at once.

@@ -40,6 +40,8 @@ type feedSession struct {
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
 	racks              []fabric.RackID
 	awaitsRackSegments bool
+	// clockLag is the Lag of the last ClockReply.
+	clockLag time.Duration
 	// servingAt is when the reflector was first seen serving.
 	servingAt fabric.Instant
 	hasStatus bool
@@ -200,6 +202,8 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 	}
 	s.estimate.Add(sample)
 	s.clock.Follow(&s.estimate)
+	f.clockLag = reply.Lag
+	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
 	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
 		f.roundTrip, s.echo.defaultRoundTrip = elapsed, 0
 		for _, other := range s.feeds {

@@ -301,6 +301,11 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 			r.saturatedAt = now
 		}
 		r.announceClockStep(r.clock.Align(estimate, r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod))
+		var lag time.Duration
+		for _, n := range r.neighbors {
+			lag = max(lag, r.clock.MeasureLag(&n.estimate))
+		}
+		r.clock.SetLag(lag)
 	}
 }
 

@@ -166,6 +166,8 @@ type ClockReply struct {
 	Time   fabric.Timestamp
 	// IsEstablished is false while the sender has only its own wall clock.
 	IsEstablished bool
+	// Lag is how far Time may be behind another reflector's clock.
+	Lag time.Duration
 }
 
 // ClockStep announces that a reflector has set its established clock forward. Without it, a step
