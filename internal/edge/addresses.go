@@ -33,6 +33,8 @@ type segment struct {
 	// failedLink is the link that was down when its rack last lost an address here. The VM may return
 	// with the link, at a time when no reflector can answer a join.
 	failedLink *link
+	// previous is the table from before the last leave, or nil.
+	previous *leftSegment
 	// hostingRacks and bindings are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
 	bindings     map[fabric.IPv4]fabric.MAC
@@ -45,6 +47,11 @@ type addressTable struct {
 	liveCount int
 	// idle holds the tenant segments that may have no local address, in the order of checkAt.
 	idle []idleSegment
+	// left is in the order of leaving, and leftCost is the sum of its costs.
+	left     []*leftSegment
+	leftCost int
+	// answered holds the joining tenant segments that some feed has sent whole.
+	answered []*segment
 	// deferred is in the order of dueAt.
 	deferred []deferredTombstone
 	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
@@ -89,7 +96,7 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 		tenant.usedAt = now
 		return tenant
 	}
-	tenant = &segment{Segment: table.NewSegment(vni), state: node.SegmentJoining, usedAt: now}
+	tenant = &segment{Segment: table.NewSegment(vni), state: node.SegmentJoining, usedAt: now, previous: s.addresses.findLeftSegment(vni)}
 	s.addresses.segments[vni] = tenant
 	if s.config.Import == config.ImportAll {
 		// The default subscription already covers it.
@@ -141,6 +148,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 				f.left = append(f.left, tenant.VNI())
 			}
 		}
+		s.rememberSegment(tenant)
 		delete(t.segments, tenant.VNI())
 		clear(t.recent[:])
 		t.liveCount -= tenant.CountLive()
@@ -173,6 +181,9 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			if message.IsBulk {
 				tenant.Reserve(message.Records[index:])
 			}
+		}
+		if tenant.previous != nil {
+			s.restoreLaterVersion(f, tenant, record)
 		}
 		if s.deferTombstone(now, f, tenant, record) {
 			continue

@@ -221,6 +221,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
 	s.advanceRacks()
 	s.advanceSync(now)
+	s.completeJoins(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now, allowance))
 	s.mergeDeferredTombstones(now)

@@ -229,7 +229,11 @@ func (s *Switch) completeSegments(now fabric.Instant, f *feed, vnis []fabric.VNI
 		if s.sync.sweeper == f {
 			s.sweep(now, tenant)
 		}
-		s.markComplete(now, tenant)
+		if !f.isSynced || !s.sync.isBridge {
+			s.markComplete(now, tenant)
+		} else if tenant.state == node.SegmentJoining && !slices.Contains(s.addresses.answered, tenant) {
+			s.addresses.answered = append(s.addresses.answered, tenant)
+		}
 		if f.syncCount--; f.syncCount == 0 && f.phase == phaseComparing && s.config.Import != config.ImportAll {
 			s.completeSync(now, f)
 		}
