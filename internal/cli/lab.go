@@ -162,6 +162,7 @@ as 'evpn lab run' does. Equal flags give equal scenarios.`,
 	command.Flags().Uint64Var(&seed, "seed", 1, "draw the scenario from seed `N`")
 	command.Flags().IntVar(&size.Switches, "switches", 16, "number of switches; the other sizes follow from it")
 	command.Flags().DurationVar(&size.Duration, "duration", 30*time.Second, "duration of the load")
+	command.Flags().Var(&size.Focus, "focus", focusUsage)
 	command.Flags().StringVar(&scenarioPath, "save", "", "write the scenario to `FILE` (default chaos-N.yaml)")
 	return command
 }

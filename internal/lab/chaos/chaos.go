@@ -26,11 +26,12 @@ const (
 	chaosStream = 200
 )
 
-// Size fixes the two dimensions that decide the cost of a run.
+// Size fixes the two dimensions that decide the cost of a run, and the distribution of the rest.
 type Size struct {
 	Switches int
 	// Duration is the length of the load.
 	Duration time.Duration
+	Focus    Focus
 }
 
 // Draw returns a valid scenario. Equal arguments give equal scenarios.
@@ -40,9 +41,12 @@ func Draw(seed uint64, size Size) (*scenario.Scenario, error) {
 			size.Switches, size.Duration, MinSwitches, MinDuration)
 	}
 	drawn := &scenario.Scenario{Seed: seed}
-	source := &generator{Rand: rand.New(rand.NewPCG(seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration}
+	source := &generator{Rand: rand.New(rand.NewPCG(seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, bias: biases[size.Focus]}
 	drawn.Topology = source.drawTopology(size.Switches)
 	drawn.Load = source.drawLoad()
+	if source.adjustScenario != nil {
+		source.adjustScenario(source, drawn)
+	}
 	drawn.Faults = source.drawFaults()
 	drawn.ApplyDefaults()
 	if err := drawn.Validate(); err != nil {
@@ -53,6 +57,7 @@ func Draw(seed uint64, size Size) (*scenario.Scenario, error) {
 
 type generator struct {
 	*rand.Rand
+	bias
 	topology *scenario.Topology
 	duration time.Duration
 }
@@ -72,6 +77,12 @@ func (source *generator) drawInt(minimum, maximum int) int {
 func (source *generator) drawDuration(minimum, maximum time.Duration) time.Duration {
 	factor := math.Pow(float64(maximum)/float64(minimum), source.Float64())
 	return time.Duration(float64(minimum) * factor).Round(time.Millisecond)
+}
+
+// drawShortTimeout returns an address timeout that grows with vmCount, because aging probes each
+// address a few times per timeout.
+func (source *generator) drawShortTimeout(vmCount int) time.Duration {
+	return source.drawDuration(time.Second, 5*time.Second) * time.Duration(1+vmCount/20_000)
 }
 
 func (source *generator) drawTopology(switchCount int) scenario.Topology {
@@ -99,9 +110,8 @@ func (source *generator) drawTopology(switchCount int) scenario.Topology {
 	if source.drawBool(0.4) {
 		size.LargeRacks = scenario.LargeRacks{Count: min(3, 1+switchCount/100), VMs: min(size.VMs/4, 20_000)}
 	}
-	// Aging probes each address a few times per timeout, so a short one needs few addresses.
 	if source.drawBool(0.35) {
-		size.AddressTimeout = source.drawDuration(time.Second, 5*time.Second) * time.Duration(1+size.VMs/20_000)
+		size.AddressTimeout = source.drawShortTimeout(size.VMs)
 	}
 	if source.drawBool(0.35) {
 		size.TombstoneRetention = source.drawDuration(time.Second, 5*time.Second)

@@ -10,7 +10,11 @@ import (
 )
 
 func TestDrawnScenarioSurvivesSaving(t *testing.T) {
-	for _, size := range []Size{{4, time.Second}, {5, 4 * time.Second}, {50, 20 * time.Second}, {1500, time.Minute}} {
+	for _, size := range []Size{
+		{4, time.Second, ""}, {5, 4 * time.Second, ""}, {50, 20 * time.Second, ""}, {1500, time.Minute, ""},
+		{4, time.Second, FocusAging}, {50, 20 * time.Second, FocusAging}, {4, time.Second, FocusRecovery},
+		{50, 20 * time.Second, FocusRecovery}, {4, time.Second, FocusExtreme}, {50, 20 * time.Second, FocusExtreme},
+	} {
 		for seed := range uint64(50) {
 			drawn, err := Draw(seed, size)
 			if err != nil {
@@ -34,7 +38,7 @@ func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 func TestDrawUsesEveryActionAndKey(t *testing.T) {
 	var text strings.Builder
 	for seed := range uint64(40) {
-		drawn, err := Draw(seed, Size{8, 10 * time.Second})
+		drawn, err := Draw(seed, Size{Switches: 8, Duration: 10 * time.Second})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -55,9 +59,36 @@ func TestDrawUsesEveryActionAndKey(t *testing.T) {
 }
 
 func TestDrawRejectsSmallSize(t *testing.T) {
-	for _, size := range []Size{{MinSwitches - 1, MinDuration}, {MinSwitches, 0}} {
+	for _, size := range []Size{{Switches: MinSwitches - 1, Duration: MinDuration}, {Switches: MinSwitches}} {
 		if _, err := Draw(1, size); err == nil {
 			t.Errorf("Draw accepted %v", size)
 		}
+	}
+}
+
+func TestExtremeFocusReachesTheEndsOfRanges(t *testing.T) {
+	var text strings.Builder
+	for seed := range uint64(40) {
+		drawn, err := Draw(seed, Size{8, 10 * time.Second, FocusExtreme})
+		if err != nil {
+			t.Fatal(err)
+		}
+		data, err := drawn.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		text.Write(data)
+	}
+	for expected := range strings.SplitSeq("sites: 1;sites: 8;reflectors_per_site: 1;[1, 1];[4, 4];segments: 1;unmanaged_vms: 1;site_rtt: 150ms;racing_moves: 1", ";") {
+		if !strings.Contains(text.String(), expected+"\n") {
+			t.Errorf("no scenario contains %q", expected)
+		}
+	}
+}
+
+func TestUnknownFocusIsRejected(t *testing.T) {
+	var focus Focus
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging extreme recovery]") {
+		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

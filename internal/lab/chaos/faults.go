@@ -57,7 +57,7 @@ func (source *generator) drawFaults() []scenario.Fault {
 
 // drawAction returns a fault with its target and extra keys, and without times.
 func (source *generator) drawAction(focusRack int) scenario.Fault {
-	fault := scenario.Fault{Action: drawChoice(source, actions...)}
+	fault := scenario.Fault{Action: drawChoice(source, source.actions...)}
 	roles := []scenario.Role{scenario.RoleSwitch, scenario.RoleSwitch, scenario.RoleReflector, scenario.RoleReflector, scenario.RoleAny}
 	linkRoles := []scenario.Role{scenario.RoleLink, scenario.RoleLink, scenario.RoleLink, scenario.RoleRack, scenario.RoleSwitch}
 	switch fault.Action {
@@ -97,6 +97,9 @@ func (source *generator) drawAction(focusRack int) scenario.Fault {
 	fault.Target = source.drawTarget(drawChoice(source, roles...), focusRack)
 	if fault.Action == scenario.ActionPartition && source.drawBool(0.25) {
 		fault.Target = scenario.Target{Role: scenario.RoleAny, Site: new(source.IntN(source.topology.Sites))}
+	}
+	if (fault.Action == scenario.ActionKill || fault.Action == scenario.ActionClockSkew) && source.wideTargetShare > 0 && source.drawBool(source.wideTargetShare) {
+		fault.Target = source.drawWideTarget()
 	}
 	return fault
 }

@@ -1,0 +1,111 @@
+package chaos
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/lab/scenario"
+)
+
+// Focus names a distribution of scenarios. The zero value is the general one, and each other makes
+// one kind of situation frequent. It implements pflag.Value.
+type Focus string
+
+const (
+	// FocusAging deletes unmanaged VMs while faults change their racks' designated forwarders.
+	FocusAging Focus = "aging"
+	// FocusRecovery destroys many copies at once, across tombstone collections and clock skews.
+	FocusRecovery Focus = "recovery"
+	// FocusExtreme draws topology and load keys from the ends of their ranges.
+	FocusExtreme Focus = "extreme"
+)
+
+// bias is how a Focus changes the general distribution.
+type bias struct {
+	actions        []scenario.Action
+	adjustScenario func(*generator, *scenario.Scenario)
+	// wideTargetShare is the share of kills and clock skews that hit a whole site, role or fabric.
+	wideTargetShare float64
+}
+
+var biases = map[Focus]bias{
+	"": {actions: actions},
+	FocusAging: {
+		actions: []scenario.Action{
+			scenario.ActionPartition, scenario.ActionPartition, scenario.ActionPartition, scenario.ActionDrain, scenario.ActionDrain,
+			scenario.ActionImpair, scenario.ActionImpair, scenario.ActionPause, scenario.ActionKill, scenario.ActionLinkBlackhole,
+		},
+		adjustScenario: (*generator).adjustForAging,
+	},
+	FocusRecovery: {
+		actions: []scenario.Action{
+			scenario.ActionKill, scenario.ActionKill, scenario.ActionKill, scenario.ActionKill, scenario.ActionPartition, scenario.ActionPartition,
+			scenario.ActionPause, scenario.ActionClockSkew, scenario.ActionLinkDown, scenario.ActionSlowDisk,
+		},
+		adjustScenario: (*generator).adjustForRecovery, wideTargetShare: 0.5,
+	},
+	FocusExtreme: {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
+}
+
+func (focus Focus) String() string { return string(focus) }
+
+// Type implements pflag.Value.
+func (Focus) Type() string { return "string" }
+
+// Set implements pflag.Value.
+func (focus *Focus) Set(name string) error {
+	if _, isKnown := biases[Focus(name)]; !isKnown {
+		return fmt.Errorf("unknown focus %q: expected one of %v", name, slices.Sorted(maps.Keys(biases))[1:])
+	}
+	*focus = Focus(name)
+	return nil
+}
+
+func (source *generator) adjustForAging(drawn *scenario.Scenario) {
+	// An address that is deleted early is then due between the last fault and the final check.
+	drawn.Topology.AddressTimeout = source.drawDuration(source.duration/2+time.Second, source.duration+2*time.Second)
+	drawn.Topology.UnmanagedVMs = drawChoice(source, 0.5, 1)
+	drawn.Load.ChurnPerSecond *= 8
+}
+
+func (source *generator) adjustForRecovery(drawn *scenario.Scenario) {
+	if source.drawBool(0.5) {
+		drawn.Topology.AddressTimeout = source.drawShortTimeout(drawn.Topology.VMs)
+	}
+	if source.drawBool(0.6) {
+		drawn.Topology.TombstoneRetention = source.drawDuration(time.Second, 3*time.Second)
+	}
+	drawn.Load.ChurnPerSecond *= 4
+}
+
+func (source *generator) adjustForExtremes(drawn *scenario.Scenario) {
+	size, load := &drawn.Topology, &drawn.Load
+	size.Sites = drawChoice(source, 1, size.Sites, size.Sites, min(size.Switches, referenceSites))
+	size.ReflectorsPerSite = drawChoice(source, 1, 1, 2, 4)
+	maxLinks := min(4, size.Switches/size.Sites)
+	size.LinksPerRack = drawChoice(source, []int{1, 1}, []int{1, maxLinks}, []int{maxLinks, maxLinks})
+	size.Racks = drawChoice(source, max(2, size.Sites, size.LargeRacks.Count+1), max(size.Racks, size.Sites), 4*size.Switches)
+	size.Segments = drawChoice(source, 1, size.Segments, size.VMs)
+	size.SegmentSizeZipf = drawChoice(source, 0, 0.8, 2)
+	size.UnmanagedVMs = drawChoice(source, 0, 0.5, 1, 1)
+	size.SiteRTT = time.Duration(drawChoice(source, 0, 20, 100, 150)) * time.Millisecond
+	if size.VMs*size.Switches <= maxImportedEntries && source.drawBool(0.25) {
+		size.Import = config.ImportAll
+	}
+	load.MovesPerSecond *= drawChoice(source, 0, 1, 1, 4.0)
+	load.MoveZipf = drawChoice(source, 0, 0.8, 2)
+	load.CrossSiteMoves = drawChoice(source, 0, 0.1, 1)
+	load.RacingMoves = drawChoice(source, 0, 0.05, 1)
+	load.ChurnPerSecond *= drawChoice(source, 0, 1, 10.0)
+}
+
+// drawWideTarget returns every node of one site, of one role or of the fabric.
+func (source *generator) drawWideTarget() scenario.Target {
+	return drawChoice(source,
+		scenario.Target{Role: scenario.RoleAny, Site: new(source.IntN(source.topology.Sites))},
+		scenario.Target{Role: scenario.RoleReflector}, scenario.Target{Role: scenario.RoleReflector},
+		scenario.Target{Role: scenario.RoleSwitch}, scenario.Target{Role: scenario.RoleAny})
+}
