@@ -35,7 +35,8 @@ type Diagnostic uint8
 // The diagnostic codes in use. In state Up, some mark a rack link as standby. From worst to best,
 // its switch reaches no other switch (EchoFunctionFailed), has a slow link (ForwardingPlaneReset),
 // reaches only a minority and no reflector (PathDown), only a minority (ReverseConcatenatedPathDown),
-// no reflector (ConcatenatedPathDown), or is drained (AdministrativelyDown).
+// no reflector (ConcatenatedPathDown), or is drained (AdministrativelyDown). From a rack,
+// ConcatenatedPathDown means that it sends no frames on the link.
 const (
 	NoDiagnostic                Diagnostic = 0
 	DetectionTimeExpired        Diagnostic = 1

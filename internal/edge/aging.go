@@ -1,10 +1,11 @@
 package edge
 
 import (
+	"cmp"
 	"maps"
-	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -13,28 +14,62 @@ const (
 	// covering the tenant segments of one residue, so that probes share wake-ups without bursting.
 	agingPasses = 4
 	agingSteps  = 32
-	// minAgingMargin is the least time for which unanswered probes do not count towards the timeout.
-	minAgingMargin = 500 * time.Millisecond
+	// agingRounds is the number of consecutive unanswered rounds of probes that precede a withdrawal.
+	agingRounds = 8
+	// agingReplyTimeout is the shortest wait for the replies to a round. It exceeds the detection time of a link.
+	agingReplyTimeout = 250 * time.Millisecond
+	// agingGapIntervals is the longest loss of the link or the reflectors, in BFD intervals, that does not
+	// restart the address timeout.
+	agingGapIntervals = 20
 )
 
+// aging is the position in the passes. Steps follow fabric time, so an address keeps its turn when
+// its designated forwarder changes.
 type aging struct {
-	nextAt fabric.Instant
-	step   int
+	step int64
+	// phase is a random share of one step, which spreads the switches' probes.
+	phase float64
 }
 
-// advanceAging probes the addresses for which this switch is the designated forwarder.
-func (s *Switch) advanceAging(now fabric.Instant) {
-	a, interval := &s.aging, max(s.config.AddressTimeout/agingPasses/agingSteps, 1)
-	if a.nextAt == 0 {
-		a.nextAt = now.Add(time.Duration(s.random.Int64N(int64(interval))))
-	}
-	if now < a.nextAt {
+// probePath is the record of when an unanswered probe on a link meant that the VM was silent.
+type probePath struct {
+	// From workingSince to workingUntil the link worked and the switch served, apart from short gaps.
+	workingSince, workingUntil fabric.Instant
+	// distributingSince is zero unless the rack sends on the link. Only then do replies arrive without
+	// a sibling's relay, which a partition may block.
+	distributingSince fabric.Instant
+}
+
+func (s *Switch) getMaxAgingGap() time.Duration { return agingGapIntervals * s.config.BFDInterval }
+
+func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
+	path := &l.probePath
+	if !s.isServing || !l.isWorking() {
+		path.distributingSince = 0
 		return
 	}
+	if now.Sub(path.workingUntil) > s.getMaxAgingGap() {
+		*path = probePath{workingSince: now}
+	}
+	if path.workingUntil = now; l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
+		path.distributingSince = 0
+	} else if path.distributingSince == 0 {
+		path.distributingSince = now
+	}
+}
+
+// advanceAging probes the addresses whose turn has come.
+func (s *Switch) advanceAging(now fabric.Instant) {
+	for _, l := range s.links {
+		s.updateProbePath(now, l)
+	}
+	a, interval := &s.aging, max(s.config.AddressTimeout/agingPasses/agingSteps, 1)
+	step := int64(s.clock.Read(now).Add(time.Duration(a.phase*float64(interval)))) / int64(interval)
 	// A short timeout, or a stall, makes several steps due at once.
-	stepCount := int(min(1+now.Sub(a.nextAt)/interval, agingSteps))
-	first := a.step
-	a.step, a.nextAt = (a.step+stepCount)%agingSteps, max(a.nextAt.Add(time.Duration(stepCount)*interval), now)
+	first, stepCount := int(a.step%agingSteps), int(min(step-a.step, agingSteps))
+	if a.step = step; stepCount <= 0 {
+		return
+	}
 	maps.DeleteFunc(s.learner.conflicts, func(_ localKey, c conflict) bool { return now.Sub(c.lastAt) > conflictLifetime })
 	for _, l := range s.links {
 		if !s.isServing || !l.rack.isKnownUnattached() {
@@ -68,8 +103,13 @@ func (rack *ethernetSegment) isKnownUnattached() bool {
 	return true
 }
 
-func (rack *ethernetSegment) hasUnreachableMember() bool {
-	return slices.ContainsFunc(rack.members, func(m member) bool { return !m.remote.isReachable })
+// shouldProbe reports whether this switch ages the addresses of vni in the rack of l. The rack may
+// not send on the link of a standby forwarder, so each standby switch that it does send to takes part.
+func (s *Switch) shouldProbe(l *link, vni fabric.VNI) bool {
+	if l.attachment.State == fabric.LinkUp {
+		return l.rack.elect(vni, 0, false) == s.topology.self
+	}
+	return l.probePath.distributingSince != 0
 }
 
 func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.Address) {
@@ -81,7 +121,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	case record.IsWithdrawn() || isBusy:
 	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= s.config.AddressTimeout && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
-	case l.rack.elect(record.VNI, 0, false) == s.topology.self:
+	case s.shouldProbe(l, record.VNI):
 		if t := s.startTask(l, tenant, record.Key, purposeAge, record.IP); t != nil {
 			t.record = *record
 			s.schedule(t, now)
@@ -89,25 +129,37 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	}
 }
 
-// runAgingTask withdraws an address whose VM has answered no probe for the address timeout. The task
-// ends when the link goes down, so only probes on a working link count.
+// runAgingTask withdraws an address whose VM has answered no probe for the address timeout. While the
+// rack does not send on the link, the timeout keeps running, but it can neither start nor end.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
+	path := &t.link.probePath
 	switch {
-	case record != t.record || t.link.attachment.State != fabric.LinkUp && (t.link.rack.elect(t.VNI, 0, false) != s.topology.self || t.link.rack.hasUnreachableMember() || s.survey.isMinority):
-		// The rack sends no replies on a standby link while it has another, possibly beyond a partition.
+	case record != t.record || now.Sub(path.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < path.workingSince:
 		s.endTask(t)
-	case t.round >= agingRounds && now.Sub(t.startedAt) >= s.config.AddressTimeout:
-		s.withdraw(now, t.link, t.segment, &record)
+		return
+	case path.distributingSince == 0 || t.round > 0 && s.isBacklogged(now):
+		s.schedule(t, now.Add(2*agingReplyTimeout))
+		return
+	case t.round <= 1 || t.probedAt < path.distributingSince:
+		// The reply to the single probe of round 0 may have gone to a sibling.
+		t.missedRoundCount = 0
 	default:
-		interval := s.config.AddressTimeout / agingRounds
-		if t.round == 0 {
-			// The first replies may be lost on an undetected failure while the VM is still there.
-			t.startedAt = now.Add(max(interval, minAgingMargin))
-		}
-		s.sendProbes(t)
-		s.schedule(t, now.Add(max(min(interval, t.startedAt.Add(s.config.AddressTimeout).Sub(now)), interval/2, 1)))
+		// The margin covers probes that a slow link still holds.
+		t.startedAt = cmp.Or(t.startedAt, now.Add(agingReplyTimeout))
+		t.missedRoundCount++
 	}
+	var remaining time.Duration
+	if t.startedAt != 0 {
+		remaining = t.startedAt.Add(s.config.AddressTimeout).Sub(now)
+	}
+	if t.missedRoundCount >= agingRounds && remaining <= 0 {
+		s.withdraw(now, t.link, t.segment, &record)
+		return
+	}
+	t.probedAt = now
+	s.sendProbes(t)
+	s.schedule(t, now.Add(max(remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)), agingReplyTimeout)))
 }
 
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.

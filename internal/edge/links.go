@@ -27,6 +27,7 @@ type link struct {
 	verdicts    []packet.Verdict
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
+	probePath    probePath
 	limits       linkLimits
 	isDrained    bool
 	// isPending keeps a link that was added at run time out of use until advanceRacks clears it.

@@ -18,8 +18,6 @@ const (
 	lookupTimeout = 2 * time.Second
 	// maxProbeDeferral bounds the wait for an answer on a saturated host.
 	maxProbeDeferral = 3 * time.Second
-	// agingRounds is the number of rounds per address timeout after a VM missed a probe.
-	agingRounds = 8
 )
 
 // roundIntervals holds the wait after each round of a learning or reclaiming task.
@@ -44,10 +42,10 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 // runProbeTask sends the next round of probes, or ends the task. It always reschedules or ends t.
 func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	switch {
-	case !t.link.isWorking() && t.purpose != purposeLearn || t.purpose == purposeAge && !s.isServing:
-		s.endTask(t)
 	case t.purpose == purposeAge:
 		s.runAgingTask(now, t)
+	case !t.link.isWorking() && t.purpose != purposeLearn:
+		s.endTask(t)
 	case !s.isOnline || !t.link.isWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.isNumbered, t.isObserved, t.sequences = 0, false, false, [nonceRounds]fabric.Sequence{}

@@ -55,6 +55,10 @@ type task struct {
 	isObserved bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
+	// probedAt is when an aging task sent its last round, and missedRoundCount counts the consecutive
+	// rounds whose replies would have arrived.
+	probedAt         fabric.Instant
+	missedRoundCount int
 
 	// record is what is being advertised, and isManaged whether the rack awaits a verdict on it.
 	record    fabric.Address

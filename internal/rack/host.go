@@ -1,6 +1,6 @@
 // Package rack stands in for the servers of many racks. Each rack is a link aggregation group
 // (LAG) and a set of VMs that announce themselves and answer ARP. A rack removes no duplicate,
-// repairs nothing, and tells a switch nothing about its other links.
+// repairs nothing, and tells a switch only whether it sends on that switch's own link.
 package rack
 
 import (

@@ -154,9 +154,21 @@ func (host *Host) sendBFD(now fabric.Instant, link *link) {
 	}
 }
 
+// signalDistribution marks each link that is up and carries no frames from the rack, as LACP does by
+// clearing its Distributing flag.
+func (host *Host) signalDistribution(rack *rack) {
+	for index := range rack.links {
+		link, diagnostic := &rack.links[index], bfd.NoDiagnostic
+		if link.session.IsUp() && link.getPreference() < rack.bestPreference {
+			diagnostic = bfd.ConcatenatedPathDown
+		}
+		link.session.SetDiagnostic(diagnostic)
+		host.linksDueAt = min(host.linksDueAt, link.session.GetDeadline())
+	}
+}
+
 // applyTransition updates rack after an input to the BFD session of changed.
 func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link, transition bfd.Transition) {
-	host.linksDueAt = min(host.linksDueAt, changed.session.GetDeadline())
 	if transition == bfd.Failed {
 		host.counters.LinkFailures++
 		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})
@@ -171,6 +183,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	for index := range rack.links {
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
+	host.signalDistribution(rack)
 	switch {
 	case rack.bestPreference == preferenceDown:
 		// The first link to return restarts every bulk timer.
