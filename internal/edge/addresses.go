@@ -55,7 +55,7 @@ type addressTable struct {
 	// deferred is in the order of dueAt.
 	deferred []deferredTombstone
 	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
-	// replaces the five cache misses of finding that out in the table. Leaving a tenant segment clears it.
+	// replaces the five cache misses of finding that out in the table. A leave or a sweep clears it.
 	recent [512]uint64
 }
 

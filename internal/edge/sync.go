@@ -250,6 +250,9 @@ func (s *Switch) sweep(now fabric.Instant, tenant *segment) {
 		}
 		return isSwept
 	})
+	if len(swept) > 0 {
+		clear(s.addresses.recent[:])
+	}
 	for _, record := range swept {
 		s.recordLocation(now, tenant, record.Key, record.Location(), fabric.NoRack, record.IP)
 	}
