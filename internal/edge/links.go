@@ -126,7 +126,9 @@ func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkStat
 		s.resumeTasks(now)
 	}
 	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
-	l.attachment.Sequence = max(l.attachment.Sequence+1, fabric.Sequence(s.clock.Read(now)))
+	if l.attachment.Sequence++; s.clock.IsEstablished() {
+		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.clock.Read(now)))
+	}
 	s.applyAttachment(now, &l.attachment)
 }
 
