@@ -190,6 +190,9 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
 	case isKnown && record.Supersedes(&claim):
 		s.rejectAnnouncement(now, l, current, &claim, &record)
+	case !isKnown && announcement.MayHaveExpired:
+		// This switch may have collected a tombstone of that number which other nodes still hold.
+		s.queueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: claim.Sequence})
 	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
 		// This answers the probe. If the rack does await a verdict, it announces again.
 		s.endTask(current)

@@ -15,6 +15,8 @@ const (
 
 	// entryFlag is Announcement.IsDeleted or Verdict.IsAccepted.
 	entryFlag = 0x01
+	// expiryFlag is Announcement.MayHaveExpired.
+	expiryFlag = 0x02
 )
 
 const (
@@ -30,6 +32,8 @@ type Announcement struct {
 	Sequence  fabric.Sequence
 	IP        fabric.IPv4
 	IsDeleted bool
+	// MayHaveExpired means that the rack has been without links since it first announced Sequence.
+	MayHaveExpired bool
 }
 
 // Verdict is a switch's answer to an announcement.
@@ -63,6 +67,7 @@ func IsValidKey(key fabric.Key) bool {
 func appendAnnouncements(buffer []byte, announcements []Announcement) []byte {
 	for _, entry := range announcements {
 		buffer = appendUint32(appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsDeleted), entry.IP)
+		buffer[len(buffer)-announcementSize] |= selectFlag(entry.MayHaveExpired, expiryFlag)
 	}
 	return buffer
 }
@@ -72,7 +77,7 @@ func decodeAnnouncements(body []byte, packet *Packet) error {
 		return ErrLength
 	}
 	for ; len(body) > 0; body = body[announcementSize:] {
-		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:]))}
+		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:])), MayHaveExpired: body[0]&expiryFlag != 0}
 		entry.Key, entry.Sequence, entry.IsDeleted = decodeEntryPrefix(body)
 		if !IsValidKey(entry.Key) || entry.Sequence > fabric.MaxSequence {
 			return ErrValue

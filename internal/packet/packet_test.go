@@ -20,7 +20,7 @@ var (
 
 // makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full.
 func makeSamples() []Packet {
-	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true}
+	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true, MayHaveExpired: true}
 	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, IsAccepted: true}
 	return []Packet{
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, Frame: sampleFrame},

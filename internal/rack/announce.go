@@ -35,6 +35,9 @@ const (
 // maxRepeatedArrivals bounds the VMs that a rack announces again when one of its links fails.
 const maxRepeatedArrivals = 64
 
+// minExpiryTime is the shortest time in which a tombstone can be written and collected.
+const minExpiryTime = time.Second
+
 // roundDelays separates QEMU's announcement rounds, which are at 0, 50, 200, 450 and 800 ms.
 var roundDelays = [...]time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 350 * time.Millisecond}
 
@@ -66,11 +69,24 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	}
 }
 
-// announceArrivals announces again the VMs that arrived after lastArrivalOrder. A switch whose link
-// was down may have reflectors that no sibling reaches.
+// markExpiry runs when the rack regains its first link. It marks the VMs that were there when the rack
+// lost its last one, if a timeout of their addresses may have been collected since.
+func (rack *rack) markExpiry(now fabric.Instant) {
+	if rack.detachedAt == 0 || now.Sub(rack.detachedAt) < minExpiryTime {
+		return
+	}
+	for index := range rack.vms.entries {
+		if entry := &rack.vms.entries[index]; entry.arrivalOrder <= rack.detachedArrivalOrder {
+			entry.mayHaveExpired = true
+		}
+	}
+}
+
+// announceArrivals announces again the VMs that arrived after lastArrivalOrder, and with includesManaged
+// the retained deletions. A switch whose link was down may have reflectors that no sibling reaches.
 func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32, includesManaged bool) {
 	for index := range rack.vms.entries {
-		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && entry.arrivalOrder > lastArrivalOrder && (includesManaged || !entry.isManaged) {
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && (entry.arrivalOrder > lastArrivalOrder || entry.isRetained) && (includesManaged || !entry.isManaged) {
 			rack.startTimer(now, slot(index), false)
 		}
 	}
@@ -182,7 +198,7 @@ func (host *Host) sendUnmanagedRound(rack *rack, entry *vm) {
 
 func (host *Host) queueAnnouncement(rack *rack, link *link, entry *vm) {
 	link.batch = append(link.batch, packet.Announcement{
-		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted,
+		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
 	})
 	if len(link.batch) == packet.MaxAnnouncements {
 		host.flushAnnouncements(rack, link)
@@ -204,17 +220,20 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, verdict packet.V
 	}
 	switch entry := &rack.vms.entries[index]; {
 	case entry.state == vmDeleted:
-		if verdict.Sequence == entry.sequence {
+		if verdict.Sequence == entry.sequence && verdict.IsAccepted {
+			rack.vms.retainDeletion(now, index)
+		} else if verdict.Sequence == entry.sequence {
 			rack.vms.release(index)
 		}
 	case verdict.IsAccepted:
 		if verdict.Sequence == entry.sequence {
 			rack.vms.setPending(entry, false)
+			entry.mayHaveExpired = false
 		}
 	case verdict.WinningSequence >= entry.sequence && verdict.WinningSequence < fabric.MaxSequence:
 		// A lower winning number is a late rejection of a number that the VM has already raised.
 		host.counters.Rejections++
-		entry.sequence = verdict.WinningSequence + 1
+		entry.sequence, entry.mayHaveExpired = verdict.WinningSequence+1, false
 		rack.startTimer(now, index, true)
 	}
 }

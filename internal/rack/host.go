@@ -42,7 +42,10 @@ type rack struct {
 	id             fabric.RackID
 	links          []link
 	bestPreference preference
-	vms            vmTable
+	// detachedAt is when the rack last lost all links, and detachedArrivalOrder that of its latest VM then.
+	detachedAt           fabric.Instant
+	detachedArrivalOrder uint32
+	vms                  vmTable
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue

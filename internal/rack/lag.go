@@ -184,6 +184,12 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
 	host.signalDistribution(rack)
+	rack.vms.expireDeletions(now)
+	if previous != preferenceDown && rack.bestPreference == preferenceDown {
+		rack.detachedAt, rack.detachedArrivalOrder = now, rack.vms.arrivalCount
+	} else if previous == preferenceDown && rack.bestPreference != preferenceDown && !host.isHeld {
+		rack.markExpiry(now)
+	}
 	switch {
 	case rack.bestPreference == preferenceDown:
 		// The first link to return restarts every bulk timer.

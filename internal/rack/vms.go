@@ -26,7 +26,7 @@ type vmState uint8
 const (
 	slotFree vmState = iota
 	vmHosted
-	// vmDeleted is a managed VM whose deletion has no verdict yet.
+	// vmDeleted is a managed VM whose deletion has no verdict yet, or is retained.
 	vmDeleted
 )
 
@@ -50,6 +50,10 @@ type vm struct {
 	isInFlight bool
 	// isUrgent tells which queue holds the timer of a pending VM.
 	isUrgent bool
+	// isRetained is set for a deleted VM that is in vmTable.deletions.
+	isRetained bool
+	// mayHaveExpired is packet.Announcement.MayHaveExpired.
+	mayHaveExpired bool
 }
 
 type ipKey struct {
@@ -67,6 +71,8 @@ type vmTable struct {
 	byKey        map[fabric.Key]slot
 	byIP         map[ipKey]slot
 	segmentSizes map[fabric.VNI]int32
+	// deletions is in the order of acceptance.
+	deletions []retainedDeletion
 
 	arrivalCount                               uint32
 	hostedCount, pendingCount, unacceptedCount int
