@@ -17,7 +17,7 @@ import (
 	"github.com/gopacket/gopacket/pcapgo"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/operator"
 )
@@ -26,7 +26,7 @@ import (
 // and VM 1 (10.0.0.2) in rack ID 2, which has switches 1 and 3.
 type operatedLab struct {
 	*workspace
-	run *runner.Directory
+	run *control.Directory
 }
 
 // TestOperations shares one lab between its subtests. Each leaves VMs 0 and 1 where it found them.
@@ -37,7 +37,7 @@ func TestOperations(t *testing.T) {
 	space.expectCommand("lab up scenario.yaml", 0, "The lab is up")
 	path, err := os.Readlink(filepath.Join(space.directory, "current"))
 	requireNoError(t, err)
-	run, err := runner.OpenDirectory(path)
+	run, err := control.OpenDirectory(path)
 	requireNoError(t, err)
 	space.expectCommand("lab move 0 0", 0, "")
 	space.expectCommand("lab move 1 1", 0, "")
@@ -234,7 +234,7 @@ func testDrain(lab operatedLab) {
 func testDuplicates(lab operatedLab) {
 	lab.expectCommand("duplicates", 0, "No duplicate")
 	for _, isManaged := range []bool{false, true} {
-		layout := lab.run.Topology
+		layout := topology.Build(lab.run.Topology.Scenario, topology.DefaultBasePort)
 		vm := topology.VMID(2 + slices.IndexFunc(layout.VMs[2:], func(vm topology.VM) bool { return vm.Rack == 1 && vm.IsManaged == isManaged }))
 		mac := vm.MAC().String()
 		// Only the destination's half of a migration runs, so the VM is in both racks.

@@ -19,12 +19,13 @@ const (
 // layers lists the packages from the bottom up. A package imports only from its own layer or lower
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
-	{"fabric", "bgp"},
+	{"fabric", "bgp", "release"},
 	{"node", "config"},
 	protocolPackages,
 	{"driver", "store", "mtls", "pki", "tap"},
 	{"lab"},
 	{"admin", "sim"},
+	{"lab/control"},
 	{"lab/runner", "peerbench"},
 	{"deploy", "daemon", "operator"},
 	{"web"},

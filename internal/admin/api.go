@@ -29,6 +29,7 @@ type Status struct {
 	Role Role `json:"role"`
 	// Name is the node's name in a lab, and otherwise its router ID or endpoint.
 	Name           string  `json:"name"`
+	Version        string  `json:"version"`
 	PID            int     `json:"pid"`
 	UptimeSeconds  float64 `json:"uptime_s"`
 	GoroutineCount int     `json:"goroutines"`

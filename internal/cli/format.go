@@ -126,7 +126,7 @@ func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status]) erro
 		status := answer.Result
 		rows[index] = []field{
 			{"node", answer.Node}, {"serving", status.IsServing}, {"settled", status.IsSettled},
-			{"addresses", status.AddressCount}, {"uptime", formatSeconds(status.UptimeSeconds)}, {"pid", status.PID},
+			{"addresses", status.AddressCount}, {"uptime", formatSeconds(status.UptimeSeconds)}, {"pid", status.PID}, {"version", status.Version},
 		}
 	}
 	return writeTable(output, rows)

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/lab/chaos"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/runner"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -42,8 +44,8 @@ func loadScenario(arguments []string) (*scenario.Scenario, error) {
 
 // labRunFlags holds the flags of the commands that run a scenario.
 type labRunFlags struct {
-	reportPath string
-	options    runner.Options
+	reportPath, loadCommand string
+	options                 runner.Options
 }
 
 func (flags *labRunFlags) register(command *cobra.Command) {
@@ -57,7 +59,12 @@ func (flags *labRunFlags) runScenario(command *cobra.Command, source *scenario.S
 	if err := checkWritable(flags.reportPath); err != nil {
 		return fmt.Errorf("--report: %w", err)
 	}
-	flags.options.Progress = command.ErrOrStderr()
+	if flags.options.Progress = command.ErrOrStderr(); flags.loadCommand != "" {
+		child := exec.Command("sh", "-c", flags.loadCommand)
+		// With a pipe, Wait would also wait for what the command leaves in the background.
+		child.Stdout, child.Stderr = os.Stderr, os.Stderr
+		flags.options.LoadCommand = child
+	}
 	result, err := runner.Run(command.Context(), source, flags.options)
 	if err != nil {
 		return err
@@ -130,6 +137,8 @@ its history in --history. 'evpn lab check' then merges the histories and gives t
 	}
 	flags.register(command)
 	hostFlags.register(command)
+	command.Flags().StringVar(&flags.loadCommand, "during", "", "run the shell `COMMAND` on this lab during the load, such as 'evpn restart --all'")
+	command.MarkFlagsMutuallyExclusive("during", "hosts")
 	return command
 }
 
@@ -197,7 +206,7 @@ func newLabUpCommand() *cobra.Command {
 		Long: `Start a fabric without load or faults, and return once it has converged.
 Without SCENARIO a small built-in one starts. It runs until 'evpn lab down'.
 
-To run several labs, give each its own path in the environment variable ` + runner.CurrentLabVariable + `.`,
+To run several labs, give each its own path in the environment variable ` + control.CurrentLabVariable + `.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := loadScenario(arguments)
@@ -207,7 +216,7 @@ To run several labs, give each its own path in the environment variable ` + runn
 			if err := runner.StartSupervisor(command.Context(), source, []string{"lab", "supervise"}, command.ErrOrStderr()); err != nil {
 				return err
 			}
-			directory, err := runner.OpenCurrent()
+			directory, err := control.OpenCurrent()
 			if err != nil {
 				return err
 			}
@@ -240,8 +249,8 @@ func newLabDownCommand() *cobra.Command {
 		Short: "Stop every process of the running lab",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := runner.OpenCurrent()
-			if errors.Is(err, runner.ErrNotRunning) {
+			directory, err := control.OpenCurrent()
+			if errors.Is(err, control.ErrNotRunning) {
 				fmt.Fprintln(command.OutOrStdout(), "No lab is running.")
 				return nil
 			}

@@ -11,19 +11,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
 // labAction runs a command on the running lab, and returns its result as a value and as text.
-type labAction func(command *cobra.Command, lab *runner.Directory, arguments []string) (result any, text string, err error)
+type labAction func(command *cobra.Command, lab *control.Directory, arguments []string) (result any, text string, err error)
 
 // withLabAction completes command with action and the flag --json. An error that comes with a
 // result is returned after the result is printed.
 func withLabAction(command *cobra.Command, action labAction) *cobra.Command {
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		lab, err := runner.OpenCurrent()
+		lab, err := control.OpenCurrent()
 		if err != nil {
 			return err
 		}
@@ -100,12 +100,12 @@ func parseFaultFlags(command *cobra.Command, source *scenario.Scenario, action s
 	return fault, err
 }
 
-func describeFaults(verb string, faults []runner.ActiveFault, err error) (any, string, error) {
+func describeFaults(verb string, faults []control.ActiveFault, err error) (any, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
 	if len(faults) == 0 {
-		return []runner.ActiveFault{}, "No fault is active.", nil
+		return []control.ActiveFault{}, "No fault is active.", nil
 	}
 	var lines []string
 	for _, fault := range faults {
@@ -127,7 +127,7 @@ slow_disk or full_disk.`,
   evpn lab fault partition --site 0 --plane control
   evpn lab fault undo`,
 		Args: cobra.ExactArgs(1),
-	}, func(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+	}, func(command *cobra.Command, lab *control.Directory, arguments []string) (any, string, error) {
 		fault, err := parseFaultFlags(command, lab.Topology.Scenario, arguments[0])
 		if err != nil {
 			return nil, "", err
@@ -149,13 +149,13 @@ slow_disk or full_disk.`,
 	return command
 }
 
-func listLabFaults(command *cobra.Command, lab *runner.Directory, _ []string) (any, string, error) {
+func listLabFaults(command *cobra.Command, lab *control.Directory, _ []string) (any, string, error) {
 	faults, err := lab.ListFaults(command.Context())
 	return describeFaults("active", faults, err)
 }
 
-func undoLabFaults(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
-	id := runner.AllFaults
+func undoLabFaults(command *cobra.Command, lab *control.Directory, arguments []string) (any, string, error) {
+	id := control.AllFaults
 	if len(arguments) > 0 {
 		var err error
 		if id, err = strconv.Atoi(arguments[0]); err != nil || id <= 0 {
@@ -173,7 +173,7 @@ func newLabMoveCommand() *cobra.Command {
 		Long:    "Migrate a VM of the running lab. VM is a number, a MAC address or an IPv4 address. VMs and racks count from 0.",
 		Example: "  evpn lab move 0 3\n  evpn lab move 10.0.0.1 5",
 		Args:    cobra.ExactArgs(2),
-	}, func(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+	}, func(command *cobra.Command, lab *control.Directory, arguments []string) (any, string, error) {
 		vm, err := lab.Topology.ParseVM(arguments[0])
 		if err != nil {
 			return nil, "", err
@@ -186,12 +186,12 @@ func newLabMoveCommand() *cobra.Command {
 		if err != nil {
 			return nil, "", err
 		}
-		return move, fmt.Sprintf("VM %d (%v, VNI %d) moved from rack-%d to rack-%d", vm, vm.MAC(), lab.Topology.VMs[vm].VNI, move.From, move.To), nil
+		return move, fmt.Sprintf("VM %d (%v, VNI %d) moved from rack-%d to rack-%d", vm, vm.MAC(), move.VNI, move.From, move.To), nil
 	})
 }
 
 func newLabPingCommand() *cobra.Command {
-	var ping runner.PingRequest
+	var ping control.PingRequest
 	command := withLabAction(&cobra.Command{
 		Use:   "ping SOURCE [DESTINATION]",
 		Short: "Send an echo request between two VMs of the running lab, and show its path",
@@ -200,7 +200,7 @@ A VM is a number from 0, a MAC address or an IPv4 address. DESTINATION defaults 
 tenant segment in another rack. The exit code is 1 if no reply arrives.`,
 		Example: "  evpn lab ping 0\n  evpn lab ping 10.0.0.1 10.0.0.7",
 		Args:    cobra.RangeArgs(1, 2),
-	}, func(command *cobra.Command, lab *runner.Directory, arguments []string) (any, string, error) {
+	}, func(command *cobra.Command, lab *control.Directory, arguments []string) (any, string, error) {
 		if ping.Timeout <= 0 || ping.Timeout > time.Minute {
 			return nil, "", fmt.Errorf("--timeout: %v is out of range: expected a positive duration of at most 1m", ping.Timeout)
 		}
@@ -219,9 +219,8 @@ tenant segment in another rack. The exit code is 1 if no reply arrives.`,
 		if err != nil {
 			return nil, "", err
 		}
-		vms := lab.Topology.VMs
-		text := fmt.Sprintf("VM %d (VNI %d, rack-%d) -> VM %d (VNI %d, rack-%d): ", result.Source, vms[result.Source].VNI, result.SourceRack,
-			result.Destination, vms[result.Destination].VNI, result.DestinationRack)
+		text := fmt.Sprintf("VM %d (VNI %d, rack-%d) -> VM %d (VNI %d, rack-%d): ", result.Source, result.SourceVNI, result.SourceRack,
+			result.Destination, result.DestinationVNI, result.DestinationRack)
 		if !result.IsAnswered {
 			return result, text + fmt.Sprintf("no reply within %v", ping.Timeout), &exitError{code: exitFailure}
 		}

@@ -18,7 +18,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/daemon"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 )
 
 func runCommandLine(line string) (exitCode int, output string) {
@@ -116,7 +116,7 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 
 func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 	t.Chdir(t.TempDir())
-	t.Setenv(runner.CurrentLabVariable, filepath.Join(t.TempDir(), "current"))
+	t.Setenv(control.CurrentLabVariable, filepath.Join(t.TempDir(), "current"))
 	const reflector = "reflector --asn 1 --data-dir data "
 	for line, expected := range map[string]string{
 		"switch":                            `"config" not set`,

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 )
 
@@ -45,7 +45,7 @@ func (options *queryOptions) openFabric(ctx context.Context) (*operator.Fabric, 
 		return operator.OpenSockets(ctx, options.socketPaths, options.timeout)
 	}
 	opened, err := operator.OpenLab(options.timeout)
-	if errors.Is(err, runner.ErrNotRunning) {
+	if errors.Is(err, control.ErrNotRunning) {
 		err = fmt.Errorf("%w, or name a node's socket with --admin", err)
 	}
 	return opened, err

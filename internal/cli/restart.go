@@ -1,24 +1,27 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 )
 
 func newRestartCommand() *cobra.Command {
 	var options queryOptions
 	var restart operator.Restart
-	var shellCommand string
+	var shellCommand, binaryPath string
 	var batchSize int
 	var isDryRun, isAll bool
 	command := options.withFabric(&cobra.Command{
@@ -34,7 +37,13 @@ Exit codes: 0 once every node is back; 1 if a drain is refused; 2 after any othe
 		Example:           "  evpn restart --all\n  evpn restart --all --admin a.sock,b.sock,reflector.sock --exec 'systemctl restart evpn@$EVPN_ROUTER_ID'",
 		ValidArgsFunction: options.completeNodes(admin.RoleReflector, admin.RoleSwitch),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
-		switch restart.RestartNode = nodes.RestartLabNode; {
+		if err := resolveBinary(command.Context(), &binaryPath); err != nil {
+			return fmt.Errorf("--binary: %w", err)
+		}
+		restart.RestartNode = func(ctx context.Context, target *operator.Node) error {
+			return nodes.Lab.RestartNode(ctx, control.Restart{Node: target.Name, Binary: binaryPath})
+		}
+		switch {
 		case isAll == (len(arguments) > 0):
 			return errors.New("expected either node names or --all")
 		case batchSize < 1 || restart.SettleTimeout <= 0:
@@ -80,8 +89,25 @@ Exit codes: 0 once every node is back; 1 if a drain is refused; 2 after any othe
 	flags.BoolVar(&restart.IsForced, "force", false, "restart even a switch that has a rack's last link")
 	flags.IntVar(&batchSize, "parallel", 8, "restart at most `N` switches at once")
 	flags.StringVar(&shellCommand, "exec", "", "shell `command` that restarts one node")
+	flags.StringVar(&binaryPath, "binary", "", "in a lab, upgrade the nodes to the evpn binary at `PATH`")
+	command.MarkFlagsMutuallyExclusive("exec", "binary")
 	flags.DurationVar(&restart.SettleTimeout, "settle-timeout", time.Minute, "how long to wait for a node to be settled")
 	return command
+}
+
+// resolveBinary makes a non-empty path absolute, and checks that it runs: a node that exits by itself stops the lab.
+func resolveBinary(ctx context.Context, path *string) (err error) {
+	if *path == "" {
+		return nil
+	}
+	if *path, err = filepath.Abs(*path); err != nil {
+		return err
+	}
+	output, err := exec.CommandContext(ctx, *path, "version").Output()
+	if err == nil && !bytes.HasPrefix(output, []byte("evpn ")) {
+		err = fmt.Errorf("%s is not an evpn binary", *path)
+	}
+	return err
 }
 
 func runRestartCommand(ctx context.Context, shellCommand string, target *operator.Node) error {

@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/release"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -60,7 +61,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 		}); err != nil {
 			return status, err
 		}
-		status.Role, status.Name, status.PID = process.role, process.name, os.Getpid()
+		status.Role, status.Name, status.Version, status.PID = process.role, process.name, release.GetVersion(), os.Getpid()
 		status.UptimeSeconds = driver.Now().Sub(process.startedAt).Round(time.Millisecond).Seconds()
 		status.GoroutineCount = runtime.NumGoroutine()
 		status.Sockets = process.driver.GetCounters()

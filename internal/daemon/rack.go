@@ -11,8 +11,9 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/plan"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
@@ -35,11 +36,12 @@ func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Log
 		return process.runMachine(ctx, host, conditions.Callbacks{})
 	}
 
-	directory, err := runner.OpenDirectory(settings.Lab.Directory)
+	directory, err := control.OpenDirectory(settings.Lab.Directory)
 	if err != nil {
 		return err
 	}
-	load := workload.New(settings, process.getEnvironment(), plan.Build(directory.Topology), process.lab.recorder)
+	layout := topology.Build(directory.Topology.Scenario, directory.Topology.Nodes[0].Endpoint.Port)
+	load := workload.New(settings, process.getEnvironment(), plan.Build(layout), process.lab.recorder)
 	process.handleRackQueries(load.Host)
 	process.handleWorkload(load)
 	return process.runMachine(ctx, load, conditions.Callbacks{

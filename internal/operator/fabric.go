@@ -14,7 +14,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
@@ -38,14 +38,14 @@ type Node struct {
 type Fabric struct {
 	Nodes []*Node
 	// Lab is nil unless the nodes are those of a lab.
-	Lab *runner.Directory
+	Lab *control.Directory
 	// Timeout limits each request to a node.
 	Timeout time.Duration
 }
 
 // OpenLab returns the nodes of the running lab, without asking any.
 func OpenLab(timeout time.Duration) (*Fabric, error) {
-	directory, err := runner.OpenCurrent()
+	directory, err := control.OpenCurrent()
 	if err != nil {
 		return nil, err
 	}

@@ -123,20 +123,3 @@ func (f *Fabric) waitUntilSettled(ctx context.Context, target *Node, timeout tim
 		}
 	}
 }
-
-// RestartLabNode has the lab's supervisor kill target and start it again with its disk.
-func (f *Fabric) RestartLabNode(ctx context.Context, target *Node) error {
-	layout := f.Lab.Topology
-	member := layout.Nodes[layout.FindName(target.Name)]
-	fault, err := layout.Scenario.ParseFault("restart", fmt.Appendf(nil, "action: kill\ntarget: {role: %s, index: %d}", target.Role, member.Index))
-	if err != nil {
-		return err
-	}
-	// An interruption must not leave the node killed.
-	ctx = context.WithoutCancel(ctx)
-	faults, err := f.Lab.InjectFault(ctx, fault)
-	if err == nil {
-		_, err = f.Lab.UndoFaults(ctx, faults[0].ID)
-	}
-	return err
-}

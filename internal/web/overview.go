@@ -9,7 +9,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/operator"
 )
@@ -44,13 +44,13 @@ type latencies struct {
 // overview is the response of /api/overview.
 type overview struct {
 	latencies
-	BoundsMillis       []int64              `json:"bounds_ms"`
-	SampledSwitchCount int                  `json:"sampled_switches"`
-	AddressCount       int                  `json:"addresses"`
-	Elements           []element            `json:"elements"`
-	Faults             []runner.ActiveFault `json:"faults"`
-	CanInject          bool                 `json:"can_inject"`
-	Error              string               `json:"error,omitempty"`
+	BoundsMillis       []int64               `json:"bounds_ms"`
+	SampledSwitchCount int                   `json:"sampled_switches"`
+	AddressCount       int                   `json:"addresses"`
+	Elements           []element             `json:"elements"`
+	Faults             []control.ActiveFault `json:"faults"`
+	CanInject          bool                  `json:"can_inject"`
+	Error              string                `json:"error,omitempty"`
 }
 
 // latencyTotals sums histograms without ever decreasing when a switch restarts or does not answer.

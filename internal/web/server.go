@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/lab/runner"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 )
 
@@ -107,8 +107,8 @@ func (server *Server) newMux() *http.ServeMux {
 	})
 	if server.canInject {
 		handleJSON(mux, "POST /api/faults", server.injectFault)
-		handleJSON(mux, "POST /api/faults/undo", func(request *http.Request) ([]runner.ActiveFault, error) {
-			return server.nodes.Lab.UndoFaults(request.Context(), runner.AllFaults)
+		handleJSON(mux, "POST /api/faults/undo", func(request *http.Request) ([]control.ActiveFault, error) {
+			return server.nodes.Lab.UndoFaults(request.Context(), control.AllFaults)
 		})
 	}
 	return mux
@@ -147,7 +147,7 @@ func (server *Server) serveMetrics(writer http.ResponseWriter, request *http.Req
 }
 
 // injectFault applies an action to a node, or to the link between a rack and its designated forwarder.
-func (server *Server) injectFault(request *http.Request) ([]runner.ActiveFault, error) {
+func (server *Server) injectFault(request *http.Request) ([]control.ActiveFault, error) {
 	var body struct {
 		Action string     `json:"action"`
 		Kind   admin.Role `json:"kind"`

@@ -9,11 +9,11 @@ import (
 )
 
 // issueCertificate gives router a certificate of the run directory's authority, if the scenario has TLS.
-func (directory *Directory) issueCertificate(router *config.Router, role string) error {
-	if !directory.Topology.Scenario.Topology.HasTLS {
+func (instance *lab) issueCertificate(router *config.Router, role string) error {
+	if !instance.Topology.Scenario.Topology.HasTLS {
 		return nil
 	}
-	authority, err := pki.OpenAuthority(filepath.Join(directory.Path, "pki"))
+	authority, err := pki.OpenAuthority(filepath.Join(instance.Path, "pki"))
 	if err != nil {
 		return err
 	}

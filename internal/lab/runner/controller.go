@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,46 +11,12 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/control"
+	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 )
-
-// AllFaults selects every active fault. Fault IDs count from 1.
-const AllFaults = 0
-
-// ActiveFault is a fault that was injected by hand.
-type ActiveFault struct {
-	ID          int    `json:"id"`
-	Description string `json:"description"`
-}
-
-// Move is one migration. Racks count from 0, as in a scenario.
-type Move struct {
-	VM   topology.VMID `json:"vm"`
-	From int           `json:"from_rack"`
-	To   int           `json:"to_rack"`
-}
-
-// PingRequest is one echo request.
-type PingRequest struct {
-	Source topology.VMID `json:"source"`
-	// Destination defaults to a VM of the source's tenant segment in another rack.
-	Destination *topology.VMID `json:"destination,omitempty"`
-	Timeout     time.Duration  `json:"timeout_ns"`
-}
-
-// PingResult is the outcome of a PingRequest. Racks count from 0, and paths name switches.
-type PingResult struct {
-	Source          topology.VMID `json:"source"`
-	SourceRack      int           `json:"source_rack"`
-	Destination     topology.VMID `json:"destination"`
-	DestinationRack int           `json:"destination_rack"`
-	IsAnswered      bool          `json:"answered"`
-	RoundTripMillis float64       `json:"round_trip_ms"`
-	Path            []string      `json:"path"`
-	ReturnPath      []string      `json:"return_path"`
-}
 
 // controller executes the manual commands on a running lab, one at a time.
 type controller struct {
@@ -59,195 +26,228 @@ type controller struct {
 	resolver    *plan.Resolver
 	injections  []*injection
 	lastFaultID int
+	// isChecked means that the lab runs a load. records then holds the faults that have ended, and
+	// refusal, if set, why no fault can be injected.
+	isChecked bool
+	records   []history.Fault
+	refusal   error
 	// locations holds the current rack of each VM. Every move goes through the controller.
 	locations []fabric.RackID
 }
 
 func newController(instance *lab) *controller {
 	layout := instance.Topology
-	control := &controller{lab: instance, random: rand.New(rand.NewPCG(layout.Scenario.Seed, 0))}
-	control.resolver = plan.NewResolver(layout, control.random)
+	server := &controller{lab: instance, random: rand.New(rand.NewPCG(layout.Scenario.Seed, 0))}
+	server.resolver = plan.NewResolver(layout, server.random)
 	for _, vm := range layout.VMs {
-		control.locations = append(control.locations, vm.Rack)
+		server.locations = append(server.locations, vm.Rack)
 	}
-	return control
+	return server
 }
 
-func (control *controller) describeInjections(injections ...*injection) []ActiveFault {
-	var faults []ActiveFault
+func (server *controller) describeInjections(injections ...*injection) []control.ActiveFault {
+	var faults []control.ActiveFault
 	for _, applied := range injections {
-		faults = append(faults, ActiveFault{ID: applied.fault.ID, Description: control.lab.describeFault(applied.fault)})
+		faults = append(faults, control.ActiveFault{ID: applied.fault.ID, Description: server.lab.describeFault(applied.fault)})
 	}
 	return faults
 }
 
-func (control *controller) listFaults() []ActiveFault {
-	control.mutex.Lock()
-	defer control.mutex.Unlock()
-	return control.describeInjections(control.injections...)
+func (server *controller) listFaults() []control.ActiveFault {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	return server.describeInjections(server.injections...)
 }
 
-func (control *controller) injectFault(ctx context.Context, source scenario.Fault) ([]ActiveFault, error) {
-	control.mutex.Lock()
-	defer control.mutex.Unlock()
-	validated := scenario.Scenario{Topology: control.lab.Topology.Scenario.Topology, Faults: []scenario.Fault{source}}
+func (server *controller) injectFault(ctx context.Context, source scenario.Fault) ([]control.ActiveFault, error) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if server.refusal != nil {
+		return nil, server.refusal
+	}
+	validated := scenario.Scenario{Topology: server.lab.Topology.Scenario.Topology, Faults: []scenario.Fault{source}}
 	validated.ApplyDefaults()
 	if err := validated.Validate(); err != nil {
 		return nil, err
 	}
 	var active []plan.Fault
-	for _, applied := range control.injections {
+	for _, applied := range server.injections {
 		active = append(active, *applied.fault)
 	}
-	fault, isResolved := control.resolver.ResolveFault(validated.Faults[0], active)
+	fault, isResolved := server.resolver.ResolveFault(validated.Faults[0], active)
 	if !isResolved {
 		return nil, errors.New("the target is already killed or matches nothing")
 	}
-	control.lastFaultID++
-	fault.ID = control.lastFaultID
-	applied, err := control.lab.injectFault(&fault)
+	server.lastFaultID++
+	fault.ID = server.lastFaultID
+	applied, err := server.lab.injectFault(&fault)
 	if err != nil {
 		return nil, err
 	}
-	control.injections = append(control.injections, applied)
+	server.injections = append(server.injections, applied)
 	if fault.Action == scenario.ActionEvacuate {
-		go control.evacuateRacks(ctx, applied)
+		go server.evacuateRacks(ctx, applied)
 	}
 	if fault.For > 0 {
 		time.AfterFunc(fault.For, func() {
 			// The fault may have been undone by hand, and any other failure stops the lab.
-			_, _ = control.undoFaults(ctx, fault.ID)
+			_, _ = server.undoFaults(ctx, fault.ID)
 		})
 	}
-	return control.describeInjections(applied), nil
+	return server.describeInjections(applied), nil
 }
 
-func (control *controller) undoFaults(ctx context.Context, id int) ([]ActiveFault, error) {
-	control.mutex.Lock()
-	defer control.mutex.Unlock()
+func (server *controller) undoFaults(ctx context.Context, id int) ([]control.ActiveFault, error) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
 	var undone, remaining []*injection
-	for _, applied := range control.injections {
-		if id != AllFaults && applied.fault.ID != id {
+	for _, applied := range server.injections {
+		if id != control.AllFaults && applied.fault.ID != id {
 			remaining = append(remaining, applied)
-		} else if err := control.lab.undoFault(ctx, applied); err != nil {
-			control.lab.fail(err)
+		} else if err := server.lab.undoFault(ctx, applied); err != nil {
+			server.lab.fail(err)
 			return nil, err
 		} else {
 			undone = append(undone, applied)
+			if server.isChecked {
+				server.records = append(server.records, applied.record)
+			}
 		}
 	}
-	if id != AllFaults && len(undone) == 0 {
+	if id != control.AllFaults && len(undone) == 0 {
 		return nil, fmt.Errorf("fault %d is not active; see 'evpn lab fault list'", id)
 	}
-	control.injections = remaining
-	return control.describeInjections(undone...), nil
+	server.injections = remaining
+	return server.describeInjections(undone...), nil
+}
+
+// restartNode is a kill that is undone at once, so the checker knows of it.
+func (server *controller) restartNode(ctx context.Context, restart control.Restart) error {
+	layout := server.lab.Topology
+	id := layout.FindName(restart.Node)
+	if id == topology.NoNode {
+		return fmt.Errorf("the lab has no node %q", restart.Node)
+	}
+	source, err := layout.Scenario.ParseFault("restart", fmt.Appendf(nil, "action: kill\ntarget: {role: %s, index: %d}", layout.Nodes[id].Role, layout.Nodes[id].Index))
+	if err != nil {
+		return err
+	}
+	faults, err := server.injectFault(ctx, source)
+	if err != nil {
+		return err
+	}
+	server.mutex.Lock()
+	server.lab.members[id].binaryPath = cmp.Or(restart.Binary, server.lab.members[id].binaryPath)
+	server.mutex.Unlock()
+	_, err = server.undoFaults(ctx, faults[0].ID)
+	return err
 }
 
 // evacuateRacks moves VMs until the racks of applied are empty or applied is undone.
-func (control *controller) evacuateRacks(ctx context.Context, applied *injection) {
+func (server *controller) evacuateRacks(ctx context.Context, applied *injection) {
 	var interval time.Duration
 	if rate := applied.fault.MovesPerSecond; rate > 0 {
 		interval = time.Duration(float64(time.Second) / rate)
 	}
 	for next, due := 0, time.Now(); next >= 0 && sleep(ctx, time.Until(due)) == nil; due = due.Add(interval) {
-		next = control.evacuateNextVM(ctx, applied, next)
+		next = server.evacuateNextVM(ctx, applied, next)
 	}
 }
 
 // evacuateNextVM moves the first VM from index first on that is in an evacuated rack, preferably
 // within its site. It returns the index after that VM, or -1 when the evacuation is over.
-func (control *controller) evacuateNextVM(ctx context.Context, applied *injection, first int) int {
-	control.mutex.Lock()
-	defer control.mutex.Unlock()
-	layout := control.lab.Topology
+func (server *controller) evacuateNextVM(ctx context.Context, applied *injection, first int) int {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	layout := server.lab.Topology
 	isEvacuated := func(rack fabric.RackID) bool { return slices.Contains(applied.fault.Racks, rack) }
-	offset := slices.IndexFunc(control.locations[first:], isEvacuated)
-	if offset < 0 || !slices.Contains(control.injections, applied) {
+	offset := slices.IndexFunc(server.locations[first:], isEvacuated)
+	if offset < 0 || !slices.Contains(server.injections, applied) {
 		return -1
 	}
 	id := topology.VMID(first + offset)
-	destinations := slices.DeleteFunc(slices.Clone(layout.SiteRacks[layout.GetRack(control.locations[id]).Site]), isEvacuated)
+	destinations := slices.DeleteFunc(slices.Clone(layout.SiteRacks[layout.GetRack(server.locations[id]).Site]), isEvacuated)
 	if len(destinations) == 0 {
 		destinations = slices.DeleteFunc(slices.Concat(layout.SiteRacks...), isEvacuated)
 	}
 	err := errors.New("every rack is evacuated")
 	if len(destinations) > 0 {
-		err = control.moveLocked(ctx, id, destinations[control.random.IntN(len(destinations))])
+		err = server.moveLocked(ctx, id, destinations[server.random.IntN(len(destinations))])
 	}
 	if err != nil {
-		control.lab.printProgress("evacuation stopped: %v", err)
+		server.lab.printProgress("evacuation stopped: %v", err)
 		return -1
 	}
 	return int(id) + 1
 }
 
-func (control *controller) validateVM(id topology.VMID) error {
-	if int(id) >= len(control.locations) {
-		return fmt.Errorf("VM %d does not exist: expected 0 to %d", id, len(control.locations)-1)
+func (server *controller) validateVM(id topology.VMID) error {
+	if int(id) >= len(server.locations) {
+		return fmt.Errorf("VM %d does not exist: expected 0 to %d", id, len(server.locations)-1)
 	}
 	return nil
 }
 
-func (control *controller) moveVM(ctx context.Context, id topology.VMID, rack int) (Move, error) {
-	control.mutex.Lock()
-	defer control.mutex.Unlock()
-	if err := control.validateVM(id); err != nil {
-		return Move{}, err
+func (server *controller) moveVM(ctx context.Context, id topology.VMID, rack int) (control.Move, error) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if err := server.validateVM(id); err != nil {
+		return control.Move{}, err
 	}
-	if rackCount := len(control.lab.Topology.Racks); rack < 0 || rack >= rackCount {
-		return Move{}, fmt.Errorf("rack %d does not exist: expected 0 to %d", rack, rackCount-1)
+	if rackCount := len(server.lab.Topology.Racks); rack < 0 || rack >= rackCount {
+		return control.Move{}, fmt.Errorf("rack %d does not exist: expected 0 to %d", rack, rackCount-1)
 	}
-	move := Move{VM: id, From: int(control.locations[id]) - 1, To: rack}
-	return move, control.moveLocked(ctx, id, fabric.RackID(rack+1))
+	move := control.Move{VM: id, VNI: server.lab.Topology.VMs[id].VNI, From: int(server.locations[id]) - 1, To: rack}
+	return move, server.moveLocked(ctx, id, fabric.RackID(rack+1))
 }
 
-func (control *controller) moveLocked(ctx context.Context, id topology.VMID, to fabric.RackID) error {
+func (server *controller) moveLocked(ctx context.Context, id topology.VMID, to fabric.RackID) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	layout := control.lab.Topology
-	for _, host := range slices.Compact([]topology.NodeID{layout.GetRack(control.locations[id]).Host, layout.GetRack(to).Host}) {
-		if err := control.lab.members[host].client.MoveVM(ctx, id, to); err != nil {
+	layout := server.lab.Topology
+	for _, host := range slices.Compact([]topology.NodeID{layout.GetRack(server.locations[id]).Host, layout.GetRack(to).Host}) {
+		if err := server.lab.members[host].client.MoveVM(ctx, id, to); err != nil {
 			return err
 		}
 	}
-	control.locations[id] = to
+	server.locations[id] = to
 	return nil
 }
 
 // preparePing returns the two VMs of ping and their racks.
-func (control *controller) preparePing(ping PingRequest) (PingResult, error) {
-	control.mutex.Lock()
-	defer control.mutex.Unlock()
-	if err := control.validateVM(ping.Source); err != nil {
-		return PingResult{}, err
+func (server *controller) preparePing(ping control.PingRequest) (control.PingResult, error) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	if err := server.validateVM(ping.Source); err != nil {
+		return control.PingResult{}, err
 	}
-	layout, sourceRack := control.lab.Topology, control.locations[ping.Source]
+	layout, sourceRack := server.lab.Topology, server.locations[ping.Source]
 	if ping.Destination == nil {
 		segment := layout.GetSegment(layout.VMs[ping.Source].VNI)
-		offset := slices.IndexFunc(control.locations[segment.FirstVM:][:segment.VMCount], func(rack fabric.RackID) bool { return rack != sourceRack })
+		offset := slices.IndexFunc(server.locations[segment.FirstVM:][:segment.VMCount], func(rack fabric.RackID) bool { return rack != sourceRack })
 		if offset < 0 {
-			return PingResult{}, fmt.Errorf("the tenant segment of VM %d has no VM in another rack; name a destination", ping.Source)
+			return control.PingResult{}, fmt.Errorf("the tenant segment of VM %d has no VM in another rack; name a destination", ping.Source)
 		}
 		ping.Destination = new(segment.FirstVM + topology.VMID(offset))
 	}
-	if err := control.validateVM(*ping.Destination); err != nil {
-		return PingResult{}, err
+	if err := server.validateVM(*ping.Destination); err != nil {
+		return control.PingResult{}, err
 	}
-	return PingResult{
-		Source: ping.Source, SourceRack: int(sourceRack) - 1,
-		Destination: *ping.Destination, DestinationRack: int(control.locations[*ping.Destination]) - 1,
+	return control.PingResult{
+		Source: ping.Source, SourceVNI: layout.VMs[ping.Source].VNI, SourceRack: int(sourceRack) - 1,
+		Destination: *ping.Destination, DestinationVNI: layout.VMs[*ping.Destination].VNI, DestinationRack: int(server.locations[*ping.Destination]) - 1,
 	}, nil
 }
 
-func (control *controller) pingVM(ctx context.Context, ping PingRequest) (PingResult, error) {
-	result, err := control.preparePing(ping)
+func (server *controller) pingVM(ctx context.Context, ping control.PingRequest) (control.PingResult, error) {
+	result, err := server.preparePing(ping)
 	if err != nil {
 		return result, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, ping.Timeout+requestTimeout)
 	defer cancel()
-	layout := control.lab.Topology
-	reply, err := control.lab.members[layout.Racks[result.SourceRack].Host].client.Ping(ctx, result.Source, result.Destination, ping.Timeout)
+	layout := server.lab.Topology
+	reply, err := server.lab.members[layout.Racks[result.SourceRack].Host].client.Ping(ctx, result.Source, result.Destination, ping.Timeout)
 	listNames := func(path []fabric.RouterID) []string {
 		names := []string{}
 		for _, routerID := range path {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
@@ -24,10 +25,10 @@ const (
 // StartSupervisor runs this binary with arguments in a new session, and returns once its call of
 // SuperviseDetached reports a converged fabric. The supervisor's log is next to the link to the lab.
 func StartSupervisor(ctx context.Context, source *scenario.Scenario, arguments []string, progress io.Writer) error {
-	if _, err := findCurrent(); err == nil {
+	if _, err := control.FindCurrent(); err == nil {
 		return errAlreadyRunning
 	}
-	linkPath, err := getCurrentLinkPath()
+	linkPath, err := control.GetCurrentLinkPath()
 	if err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func StartSupervisor(ctx context.Context, source *scenario.Scenario, arguments [
 	}
 	defer reader.Close()
 	supervisor := &exec.Cmd{
-		Path: "/proc/self/exe", Args: append([]string{os.Args[0]}, arguments...),
+		Path: ownBinaryPath, Args: append([]string{os.Args[0]}, arguments...),
 		Stdin: strings.NewReader(string(data)), Stderr: log, ExtraFiles: []*os.File{writer},
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}

@@ -13,6 +13,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -42,7 +43,7 @@ func (instance *lab) injectFault(fault *plan.Fault) (*injection, error) {
 	case fault.Action == scenario.ActionPause:
 		for _, id := range instance.filterLocal(fault.Nodes) {
 			instance.members[id].pauseCount++
-			instance.launcher.sendSignal(instance.members[id].current.Load(), syscall.SIGSTOP)
+			instance.launcher.SendSignal(instance.members[id].current.Load(), syscall.SIGSTOP)
 		}
 	}
 	applied.record.AppliedAt = driver.Now()
@@ -58,11 +59,11 @@ func (instance *lab) undoFault(ctx context.Context, applied *injection) error {
 	case applied.condition != 0:
 		err = instance.publisher.Remove(applied.condition)
 	case fault.Action == scenario.ActionKill:
-		err = instance.forEachNode(ctx, instance.filterLocal(fault.Nodes), forkThreadCount, instance.restartNode)
+		err = instance.forEachNode(ctx, instance.filterLocal(fault.Nodes), machine.ForkThreadCount, instance.restartNode)
 	case fault.Action == scenario.ActionPause:
 		for _, id := range instance.filterLocal(fault.Nodes) {
 			if instance.members[id].pauseCount--; instance.members[id].pauseCount == 0 {
-				instance.launcher.sendSignal(instance.members[id].current.Load(), syscall.SIGCONT)
+				instance.launcher.SendSignal(instance.members[id].current.Load(), syscall.SIGCONT)
 			}
 		}
 	}
@@ -74,10 +75,10 @@ func (instance *lab) undoFault(ctx context.Context, applied *injection) error {
 // killNode prepares the disk in the background, so that neither the next fault nor the restart waits.
 func (instance *lab) killNode(id topology.NodeID, disk scenario.Disk) {
 	child, diskReady := instance.members[id].current.Load(), make(chan error, 1)
-	instance.launcher.sendSignal(child, syscall.SIGKILL)
+	instance.launcher.SendSignal(child, syscall.SIGKILL)
 	instance.members[id].diskReady = diskReady
 	instance.diskWork.Go(func() {
-		<-child.exited
+		<-child.Exited
 		diskReady <- instance.prepareDisk(id, disk)
 	})
 }
@@ -92,7 +93,7 @@ func (instance *lab) restartNode(_ context.Context, id topology.NodeID) error {
 		return err
 	}
 	if node.pauseCount > 0 {
-		instance.launcher.sendSignal(node.current.Load(), syscall.SIGSTOP)
+		instance.launcher.SendSignal(node.current.Load(), syscall.SIGSTOP)
 	}
 	return nil
 }

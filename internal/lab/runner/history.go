@@ -17,7 +17,7 @@ import (
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
-// historyScenarioName differs from scenarioFileName, so that an export never replaces a user's file.
+// historyScenarioName differs from the run directory's, so that an export never replaces a user's file.
 const historyScenarioName = "run-scenario.yaml"
 
 // CheckHistory checks the history that Run saved in one directory, or those that RunHost saved in

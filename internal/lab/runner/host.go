@@ -116,7 +116,7 @@ func (instance *lab) saveRecord(schedule *plan.Plan) error {
 		// The plan has the targets.
 		record.Run.Faults[index] = history.Fault{StartedAt: fault.StartedAt, AppliedAt: fault.AppliedAt, UndoneAt: fault.UndoneAt, RestoredAt: fault.RestoredAt}
 	}
-	if err := record.Reduce(schedule, instance.getHistoryPath()); err != nil {
+	if err := record.Reduce(schedule, instance.GetHistoryPath()); err != nil {
 		return err
 	}
 	path, size, err := record.WriteFile(instance.options.HistoryDirectory)
@@ -130,7 +130,7 @@ func (instance *lab) saveRecord(schedule *plan.Plan) error {
 // exportTextLogs saves the logs of this host's nodes after a failure.
 func (instance *lab) exportTextLogs() (err error) {
 	for _, id := range instance.listLocalIDs(instance.Topology.Nodes) {
-		path := instance.getNodePath(id, ".log")
+		path := instance.GetNodePath(id, ".log")
 		if copyErr := copyFile(path, filepath.Join(instance.options.HistoryDirectory, filepath.Base(path))); !errors.Is(copyErr, os.ErrNotExist) {
 			err = errors.Join(err, copyErr)
 		}

@@ -1,3 +1,5 @@
+// Package runner runs a fabric as processes on this machine: it starts the nodes, drives the load,
+// injects the faults, and hands the recorded history to the checker.
 package runner
 
 import (
@@ -7,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -21,13 +24,19 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/control"
+	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/node"
 )
 
-const logTailLineCount = 40
+const (
+	logTailLineCount = 40
+	// ownBinaryPath stays this binary even if a rebuild replaces its file during the run.
+	ownBinaryPath = "/proc/self/exe"
+)
 
 // Options controls a lab.
 type Options struct {
@@ -39,18 +48,20 @@ type Options struct {
 	HistoryDirectory string
 	// ProfileDirectory, if set, receives CPU profiles of a few nodes during the load.
 	ProfileDirectory string
+	// LoadCommand, if set, runs during the load, with this lab as its current one. It must not be started yet.
+	LoadCommand *exec.Cmd
 }
 
 // lab owns the processes, ports and directories of one fabric.
 type lab struct {
-	*Directory
+	*control.Directory
 	options   Options
 	createdAt time.Time
 	// share is nil if the whole fabric runs on this machine.
 	share *share
 	// fail cancels the context of everything that runs in the lab.
 	fail      context.CancelCauseFunc
-	launcher  *launcher
+	launcher  *machine.Launcher
 	publisher *conditions.Publisher
 	// storePath is on a real disk, so that fsync has its real cost.
 	storePath string
@@ -68,11 +79,13 @@ type lab struct {
 type member struct {
 	client *admin.Client
 	// current is the most recent process, or nil before the first start.
-	current atomic.Pointer[process]
+	current atomic.Pointer[machine.Process]
 	// addressCount is the size of the node's table before the load.
 	addressCount int
 	// Only the goroutine that injects faults uses the remaining fields.
 	pauseCount int
+	// binaryPath is set once the node has been upgraded.
+	binaryPath string
 	// diskReady yields the result of preparing the disk of a killed node. It is nil for a live one.
 	diskReady chan error
 }
@@ -80,7 +93,7 @@ type member struct {
 // newLab prepares the fabric of source without starting it. The context that it returns is
 // canceled when a node exits by itself. The caller calls close.
 func newLab(ctx context.Context, source *scenario.Scenario, options Options, host *share) (*lab, context.Context, error) {
-	instance := &lab{Directory: &Directory{}, options: options, share: host, createdAt: time.Now()}
+	instance := &lab{Directory: &control.Directory{}, options: options, share: host, createdAt: time.Now()}
 	ctx, instance.fail = context.WithCancelCause(ctx)
 	if err := instance.prepare(source); err != nil {
 		return nil, nil, errors.Join(err, instance.close())
@@ -95,12 +108,12 @@ func (instance *lab) buildFabric(source *scenario.Scenario) error {
 	if err := checkCapacity(estimateDemand(source, 0), available); err != nil {
 		return err
 	}
-	ports, err := reservePorts(topology.CountNodes(&source.Topology) * topology.PortsPerNode)
+	ports, err := machine.ReservePorts(topology.CountNodes(&source.Topology) * topology.PortsPerNode)
 	if err != nil {
 		return err
 	}
-	instance.cleanups = append(instance.cleanups, func() error { ports.release(); return nil })
-	instance.Topology = topology.Build(source, ports.base)
+	instance.cleanups = append(instance.cleanups, func() error { ports.Release(); return nil })
+	instance.Topology = topology.Build(source, ports.Base)
 	addressCounts, switchAddresses := instance.Topology.CountAddresses(), 0
 	for index := range instance.Topology.Switches {
 		switchAddresses += addressCounts[instance.Topology.Switches[index].ID]
@@ -136,7 +149,7 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 	if err := instance.createDirectories(); err != nil {
 		return err
 	}
-	if err := errors.Join(instance.writeDescription(), os.MkdirAll(instance.getHistoryPath(), 0o700)); err != nil {
+	if err := errors.Join(instance.WriteDescription(), os.MkdirAll(instance.GetHistoryPath(), 0o700)); err != nil {
 		return err
 	}
 	if instance.publisher, err = conditions.CreatePublisher(instance.Path, plan.NewDirectory(instance.Topology)); err != nil {
@@ -145,9 +158,9 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 	if host := instance.share; host != nil {
 		instance.publisher.LocalIP = fabric.ConvertAddr(host.addresses[host.self])
 	}
-	instance.launcher = newLauncher()
+	instance.launcher = machine.NewLauncher()
 	instance.stopNodes = sync.OnceFunc(func() {
-		instance.launcher.close()
+		instance.launcher.Close()
 		instance.diskWork.Wait()
 	})
 	instance.cleanups = append(instance.cleanups, instance.publisher.Close, func() error { instance.stopNodes(); return nil })
@@ -163,15 +176,15 @@ func (instance *lab) prepare(source *scenario.Scenario) (err error) {
 }
 
 func (instance *lab) createDirectory(parent, purpose string) (string, error) {
-	directory, err := createTemporaryDirectory(parent, instance.options.KeepDirectories)
+	directory, err := machine.CreateTemporaryDirectory(parent, instance.options.KeepDirectories)
 	if err != nil {
 		return "", fmt.Errorf("create %s: %w", purpose, err)
 	}
-	instance.cleanups = append(instance.cleanups, directory.release)
-	if directory.isKept {
-		instance.printProgress("%s: %s", purpose, directory.path)
+	instance.cleanups = append(instance.cleanups, directory.Release)
+	if instance.options.KeepDirectories {
+		instance.printProgress("%s: %s", purpose, directory.Path)
 	}
-	return directory.path, nil
+	return directory.Path, nil
 }
 
 // close stops every node and releases everything that the lab holds.
@@ -222,19 +235,19 @@ func (instance *lab) writeConfig(id topology.NodeID) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(instance.getNodePath(id, ".yaml"), data, 0o600)
+	return os.WriteFile(instance.GetNodePath(id, ".yaml"), data, 0o600)
 }
 
 func (instance *lab) startNode(id topology.NodeID) error {
-	node, logPath := &instance.Topology.Nodes[id], instance.getNodePath(id, ".log")
-	arguments := []string{os.Args[0], string(node.Role), "--config", instance.getNodePath(id, ".yaml")}
+	node, logPath := &instance.Topology.Nodes[id], instance.GetNodePath(id, ".log")
+	arguments := []string{os.Args[0], string(node.Role), "--config", instance.GetNodePath(id, ".yaml")}
 	var environment []string
 	if node.Role == scenario.RoleReflector && os.Getenv("GOMAXPROCS") == "" {
 		// Each reflector would otherwise spin and collect garbage on every core of the shared host.
 		environment = []string{fmt.Sprint("GOMAXPROCS=", max(4, runtime.NumCPU()/len(instance.listLocalIDs(instance.Topology.Reflectors))))}
 	}
-	child, err := instance.launcher.start(arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *process) {
-		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.describeExit(), readLogTail(logPath)))
+	child, err := instance.launcher.Start(cmp.Or(instance.members[id].binaryPath, ownBinaryPath), arguments, environment, node.Role == scenario.RoleSwitch, logPath, func(child *machine.Process) {
+		instance.fail(fmt.Errorf("%s exited by itself (%s). Its log:\n%s", node.Name, child.DescribeExit(), readLogTail(logPath)))
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
 )
@@ -35,13 +36,13 @@ type usage struct {
 }
 
 // readUsage returns only the CPU time of a child that has exited.
-func readUsage(child *process) (usage, bool) {
-	if child.hasExited() {
-		return usage{cpuTime: child.cpuTime}, true
+func readUsage(child *machine.Process) (usage, bool) {
+	if child.HasExited() {
+		return usage{cpuTime: child.CPUTime}, true
 	}
 	// The field numbers are those of proc_pid_stat(5). The name, field 2, may contain spaces.
 	const firstField, userTime, systemTime, threadCount, rssPages = 3, 14, 15, 20, 24
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", child.pid))
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", child.PID))
 	fields := bytes.Fields(data[bytes.LastIndexByte(data, ')')+1:])
 	if err != nil || len(fields) <= rssPages-firstField {
 		return usage{}, false
@@ -61,7 +62,7 @@ func readUsage(child *process) (usage, bool) {
 type sampler struct {
 	lab *lab
 	// cpuTimes holds the last reading of each process, so that a restart does not reset the total.
-	cpuTimes     map[*process]time.Duration
+	cpuTimes     map[*machine.Process]time.Duration
 	totalCPUTime time.Duration
 	peakRSS      []float64
 	// goroutineCounts holds the last answer of each sampled node.
@@ -70,7 +71,7 @@ type sampler struct {
 
 func newSampler(instance *lab) *sampler {
 	return &sampler{
-		lab: instance, cpuTimes: map[*process]time.Duration{},
+		lab: instance, cpuTimes: map[*machine.Process]time.Duration{},
 		peakRSS: make([]float64, len(instance.members)), goroutineCounts: map[topology.NodeID]int{},
 	}
 }
@@ -167,7 +168,7 @@ func (meter *sampler) measureStores() float64 {
 func (meter *sampler) recordPeakRSS(run *history.Run) {
 	layout := meter.lab.Topology
 	for _, id := range meter.lab.listLocalIDs(layout.Reflectors, layout.Switches) {
-		path := fmt.Sprintf("/proc/%d/status", meter.lab.members[id].current.Load().pid)
+		path := fmt.Sprintf("/proc/%d/status", meter.lab.members[id].current.Load().PID)
 		if kibibytes := readNumber(path, "VmHWM:"); !math.IsInf(kibibytes, 1) {
 			meter.peakRSS[id] = max(meter.peakRSS[id], kibibytes/1024)
 		}

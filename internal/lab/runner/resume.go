@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/multihost"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/rendezvous"
@@ -85,12 +85,11 @@ func (instance *lab) openOwnDirectory(parent, prefix string) (string, error) {
 	if err = errors.Join(err, os.MkdirAll(path, 0o700)); err != nil {
 		return "", err
 	}
-	lock, err := lockDirectory(path, syscall.LOCK_EX)
+	directory, err := machine.LockDirectory(path, instance.options.KeepDirectories)
 	if err != nil {
 		return "", err
 	}
-	directory := &temporaryDirectory{path: path, lock: lock, isKept: instance.options.KeepDirectories}
-	instance.cleanups = append(instance.cleanups, directory.release)
+	instance.cleanups = append(instance.cleanups, directory.Release)
 	return path, nil
 }
 
@@ -111,7 +110,7 @@ func (instance *lab) resumePlan(ctx context.Context, schedule *plan.Plan) error 
 		return err
 	}
 	instance.printProgress("resuming %.1f s after the start of the load", now.Sub(run.LoadStart).Seconds())
-	err := instance.forEachNode(ctx, instance.listLocalIDs(layout.Nodes), forkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
+	err := instance.forEachNode(ctx, instance.listLocalIDs(layout.Nodes), machine.ForkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 	err = explainFailure(ctx, instance.executePlan(ctx, schedule, run))
 	instance.stopNodes()
 	if err == nil {
-		err = errors.Join(context.Cause(ctx), history.WriteRun(instance.getHistoryPath(), run))
+		err = errors.Join(context.Cause(ctx), history.WriteRun(instance.GetHistoryPath(), run))
 	}
 	if options.HistoryDirectory != "" {
 		err = errors.Join(err, instance.exportHistory(options.HistoryDirectory))
@@ -50,7 +50,7 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 		return nil, err
 	}
 	instance.printProgress("stopped; checking the history")
-	return checkHistory(instance.getHistoryPath(), schedule)
+	return checkHistory(instance.GetHistoryPath(), schedule)
 }
 
 func (options *Options) createOutputDirectories() (err error) {
@@ -127,9 +127,17 @@ func (instance *lab) executeLoad(ctx context.Context, schedule *plan.Plan, run *
 			group.Go(func() error { return instance.writeProfile(groupContext, id, run) })
 		}
 	}
+	var manualFaults []history.Fault
+	if instance.options.LoadCommand != nil {
+		group.Go(func() (err error) {
+			manualFaults, err = instance.runLoadCommand(groupContext, schedule, run.LoadStart)
+			return err
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	run.Faults = append(run.Faults, manualFaults...)
 	meter.recordPeakRSS(run)
 	return instance.writeCheckpoints(ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/topology"
 )
 
@@ -43,7 +44,7 @@ func (instance *lab) converge(ctx context.Context) error {
 	instance.printProgress("starting %d reflectors, %d switches and %d rack processes (%d racks, %d VMs)",
 		len(reflectors), len(switches), len(hosts), len(layout.Racks), len(layout.VMs))
 	for _, nodes := range [][]topology.NodeID{reflectors, switches, hosts} {
-		err := instance.forEachNode(ctx, nodes, forkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
+		err := instance.forEachNode(ctx, nodes, machine.ForkThreadCount, func(_ context.Context, id topology.NodeID) error { return instance.startNode(id) })
 		if err == nil {
 			err = instance.waitForStage(ctx, stage{description: "nodes answer", nodes: nodes, isReady: func(topology.NodeID, *admin.Status) bool { return true }})
 		}
@@ -126,7 +127,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 			if failures[first] != nil {
 				detail = failures[first].Error()
 			}
-			return fmt.Errorf("startup made no progress for %v: %s. Its status: %s\nIts log:\n%s", stallTimeout, summary, detail, readLogTail(instance.getNodePath(first, ".log")))
+			return fmt.Errorf("startup made no progress for %v: %s. Its status: %s\nIts log:\n%s", stallTimeout, summary, detail, readLogTail(instance.GetNodePath(first, ".log")))
 		case current.retry != nil && statuses[first].AddressCount < instance.members[first].addressCount && time.Since(retriedAt) > reannounceDelay:
 			instance.reportStall()
 			if err := current.retry(ctx); err != nil {

@@ -23,13 +23,19 @@ const (
 // Build derives the fabric of a valid scenario. Node i listens on basePort + PortsPerNode*i;
 // nothing else depends on basePort.
 func Build(source *scenario.Scenario, basePort uint16) *Topology {
+	topology := BuildNetwork(source, basePort)
+	topology.addSegments()
+	topology.placeVMs(rand.New(rand.NewPCG(source.Seed, placementStream)))
+	return topology
+}
+
+// BuildNetwork is Build without Segments and VMs, which take most of its time and memory.
+func BuildNetwork(source *scenario.Scenario, basePort uint16) *Topology {
 	topology := &Topology{Scenario: source}
 	topology.addNodes(basePort)
 	topology.addRacks()
 	topology.assignReflectors()
 	topology.addLinks(rand.New(rand.NewPCG(source.Seed, linkStream)))
-	topology.addSegments()
-	topology.placeVMs(rand.New(rand.NewPCG(source.Seed, placementStream)))
 	return topology
 }
 

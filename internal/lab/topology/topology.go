@@ -97,7 +97,7 @@ func (topology *Topology) ParseVM(text string) (VMID, error) {
 	if ip, ipErr := fabric.ParseIPv4(text); ipErr == nil {
 		number, err = uint64(ip-firstIP), nil
 	}
-	if last := VMID(len(topology.VMs) - 1); err != nil || number > uint64(last) {
+	if last := VMID(topology.Scenario.Topology.VMs - 1); err != nil || number > uint64(last) {
 		return 0, fmt.Errorf("no VM %q: expected 0 to %d, %v to %v, or %v to %v", text, last, firstIP, last.IP(), firstMAC, last.MAC())
 	}
 	return VMID(number), nil

@@ -1,4 +1,4 @@
-package runner
+package machine
 
 import (
 	"fmt"
@@ -14,16 +14,16 @@ const (
 	defaultEphemeralPort = 32768
 )
 
-// portRange is a range of loopback ports that no other lab takes, even while one of its nodes is
+// PortRange is a range of loopback ports that no other lab takes, even while one of its nodes is
 // killed. Each block is reserved by an abstract Unix socket, which ends with this process.
-type portRange struct {
-	base         uint16
+type PortRange struct {
+	Base         uint16
 	reservations []io.Closer
 }
 
-// reservePorts finds count consecutive free ports. It prefers ports below the ephemeral range, where
+// ReservePorts finds count consecutive free ports. It prefers ports below the ephemeral range, where
 // no outgoing connection can take the port of a node that has not started yet.
-func reservePorts(count int) (*portRange, error) {
+func ReservePorts(count int) (*PortRange, error) {
 	limit := defaultEphemeralPort
 	if data, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		_, _ = fmt.Sscan(string(data), &limit)
@@ -31,21 +31,21 @@ func reservePorts(count int) (*portRange, error) {
 	if limit < firstLabPort+count {
 		limit = 1 << 16
 	}
-	ports := &portRange{}
+	ports := &PortRange{}
 	for block := firstLabPort; block+portBlockSize <= limit; block += portBlockSize {
 		reservation, err := reserveBlock(block)
 		if err != nil {
-			ports.release()
+			ports.Release()
 			continue
 		}
 		if len(ports.reservations) == 0 {
-			ports.base = uint16(block)
+			ports.Base = uint16(block)
 		}
 		if ports.reservations = append(ports.reservations, reservation); len(ports.reservations)*portBlockSize >= count {
 			return ports, nil
 		}
 	}
-	ports.release()
+	ports.Release()
 	return nil, fmt.Errorf("no %d consecutive free ports on 127.0.0.1 from %d to %d", count, firstLabPort, limit-1)
 }
 
@@ -77,7 +77,8 @@ func probePort(port int) error {
 	return listener.Close()
 }
 
-func (ports *portRange) release() {
+// Release ends the reservation.
+func (ports *PortRange) Release() {
 	for _, reservation := range ports.reservations {
 		reservation.Close()
 	}

@@ -1,4 +1,4 @@
-package runner
+package machine
 
 import (
 	"syscall"
@@ -21,9 +21,9 @@ func setBatchScheduling(isBatch bool) {
 	}
 }
 
-func (child *process) lowerPriority() {
+func (child *Process) lowerPriority() {
 	// The system call returns 20 - nice.
 	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, child.pid, 20-priority+niceIncrement)
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, child.PID, 20-priority+niceIncrement)
 	}
 }

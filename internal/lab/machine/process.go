@@ -1,4 +1,6 @@
-package runner
+// Package machine holds what a lab takes from the operating system: child processes, ports and
+// directories. None of them outlives the lab, even if it is killed.
+package machine
 
 import (
 	"fmt"
@@ -10,58 +12,61 @@ import (
 	"time"
 )
 
-// forkThreadCount bounds the parallel forks. A fork blocks its thread until the child's exec.
-const forkThreadCount = 8
+// ForkThreadCount bounds the parallel forks. A fork blocks its thread until the child's exec.
+const ForkThreadCount = 8
 
-// process is one child. Until it is reaped its PID cannot be reused, so it is safe to signal.
-type process struct {
-	pid int
-	// exited is closed once the child is reaped. status and cpuTime are valid from then on.
-	exited  chan struct{}
+// Process is one child. Until it is reaped its PID cannot be reused, so it is safe to signal.
+type Process struct {
+	PID int
+	// Exited is closed once the child is reaped. status and CPUTime are valid from then on.
+	Exited  chan struct{}
 	status  syscall.WaitStatus
-	cpuTime time.Duration
+	CPUTime time.Duration
 	// onCrash is called if the child exits without a SIGKILL from its launcher.
-	onCrash func(*process)
-	// isKilled is guarded by launcher.mutex.
+	onCrash func(*Process)
+	// isKilled is guarded by Launcher.mutex.
 	isKilled bool
 }
 
-func (child *process) hasExited() bool {
+// HasExited reports whether the child is reaped.
+func (child *Process) HasExited() bool {
 	select {
-	case <-child.exited:
+	case <-child.Exited:
 		return true
 	default:
 		return false
 	}
 }
 
-func (child *process) describeExit() string {
+// DescribeExit returns the exit code or signal of a reaped child.
+func (child *Process) DescribeExit() string {
 	if child.status.Signaled() {
 		return "signal: " + child.status.Signal().String()
 	}
 	return fmt.Sprint("exit code ", child.status.ExitStatus())
 }
 
-// launcher starts children that cannot outlive this process, and reaps them from one goroutine.
+// Launcher starts children that cannot outlive this process, and reaps them from one goroutine.
 // os/exec would hold a descriptor or a thread for each.
-type launcher struct {
-	// forks run on locked threads that live until close: the kernel sends Pdeathsig when the
+type Launcher struct {
+	// forks run on locked threads that live until Close: the kernel sends Pdeathsig when the
 	// thread that forked exits, not the process.
 	forks    chan func()
 	sigchld  chan os.Signal
 	mutex    sync.Mutex
-	children map[int]*process
+	children map[int]*Process
 }
 
-func newLauncher() *launcher {
-	starter := &launcher{forks: make(chan func()), sigchld: make(chan os.Signal, 1), children: map[int]*process{}}
+// NewLauncher returns a launcher that the caller must close.
+func NewLauncher() *Launcher {
+	starter := &Launcher{forks: make(chan func()), sigchld: make(chan os.Signal, 1), children: map[int]*Process{}}
 	signal.Notify(starter.sigchld, syscall.SIGCHLD)
 	go func() {
 		for range starter.sigchld {
 			starter.reapChildren()
 		}
 	}()
-	for range forkThreadCount {
+	for range ForkThreadCount {
 		go func() {
 			runtime.LockOSThread()
 			for fork := range starter.forks {
@@ -72,9 +77,9 @@ func newLauncher() *launcher {
 	return starter
 }
 
-// start runs arguments with its output appended to logPath. The child gets its own process group,
+// Start runs the program at path with arguments, with its output appended to logPath. The child gets its own process group,
 // so that Ctrl-C reaches only the lab.
-func (starter *launcher) start(arguments, environment []string, isBatch bool, logPath string, onCrash func(*process)) (*process, error) {
+func (starter *Launcher) Start(path string, arguments, environment []string, isBatch bool, logPath string, onCrash func(*Process)) (*Process, error) {
 	input, err := os.Open(os.DevNull)
 	if err != nil {
 		return nil, err
@@ -85,13 +90,12 @@ func (starter *launcher) start(arguments, environment []string, isBatch bool, lo
 		return nil, err
 	}
 	defer log.Close()
-	child := &process{exited: make(chan struct{}), onCrash: onCrash}
+	child := &Process{Exited: make(chan struct{}), onCrash: onCrash}
 	result := make(chan error)
 	starter.forks <- func() {
 		setBatchScheduling(isBatch)
 		var err error
-		// /proc/self/exe stays this binary even if a rebuild replaces the file during the run.
-		child.pid, err = syscall.ForkExec("/proc/self/exe", arguments, &syscall.ProcAttr{
+		child.PID, err = syscall.ForkExec(path, arguments, &syscall.ProcAttr{
 			Env: append(os.Environ(), environment...), Files: []uintptr{input.Fd(), log.Fd(), log.Fd()},
 			Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
 		})
@@ -105,13 +109,13 @@ func (starter *launcher) start(arguments, environment []string, isBatch bool, lo
 	}
 	starter.mutex.Lock()
 	defer starter.mutex.Unlock()
-	starter.children[child.pid] = child
+	starter.children[child.PID] = child
 	// Its SIGCHLD may have been handled before it was in children.
 	starter.reapLocked(child)
 	return child, nil
 }
 
-func (starter *launcher) reapChildren() {
+func (starter *Launcher) reapChildren() {
 	starter.mutex.Lock()
 	defer starter.mutex.Unlock()
 	for _, child := range starter.children {
@@ -119,46 +123,46 @@ func (starter *launcher) reapChildren() {
 	}
 }
 
-func (starter *launcher) reapLocked(child *process) {
+func (starter *Launcher) reapLocked(child *Process) {
 	var usage syscall.Rusage
-	if pid, _ := syscall.Wait4(child.pid, &child.status, syscall.WNOHANG, &usage); pid != child.pid {
+	if pid, _ := syscall.Wait4(child.PID, &child.status, syscall.WNOHANG, &usage); pid != child.PID {
 		return
 	}
-	child.cpuTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	delete(starter.children, child.pid)
+	child.CPUTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	delete(starter.children, child.PID)
 	// A node that crashed just before the SIGKILL has another status.
 	if !child.isKilled || child.status.Signal() != syscall.SIGKILL {
 		child.onCrash(child)
 	}
-	close(child.exited)
+	close(child.Exited)
 }
 
-// sendSignal does nothing to a child that has exited.
-func (starter *launcher) sendSignal(child *process, number syscall.Signal) {
+// SendSignal does nothing to a child that has exited.
+func (starter *Launcher) SendSignal(child *Process, number syscall.Signal) {
 	starter.mutex.Lock()
 	defer starter.mutex.Unlock()
 	starter.signalLocked(child, number)
 }
 
-func (starter *launcher) signalLocked(child *process, number syscall.Signal) {
-	if !child.hasExited() {
+func (starter *Launcher) signalLocked(child *Process, number syscall.Signal) {
+	if !child.HasExited() {
 		child.isKilled = child.isKilled || number == syscall.SIGKILL
 		// kill(2) cannot fail for a child of the same user that is not reaped.
-		_ = syscall.Kill(child.pid, number)
+		_ = syscall.Kill(child.PID, number)
 	}
 }
 
-// close kills every child and waits for it. No call of start may be in progress.
-func (starter *launcher) close() {
+// Close kills every child and waits for it. No call of Start may be in progress.
+func (starter *Launcher) Close() {
 	starter.mutex.Lock()
-	var children []*process
+	var children []*Process
 	for _, child := range starter.children {
 		starter.signalLocked(child, syscall.SIGKILL)
 		children = append(children, child)
 	}
 	starter.mutex.Unlock()
 	for _, child := range children {
-		<-child.exited
+		<-child.Exited
 	}
 	signal.Stop(starter.sigchld)
 	close(starter.sigchld)
