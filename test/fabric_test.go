@@ -17,10 +17,12 @@ type testFabric struct {
 	address string
 	// underlay, if not nil, is the network namespace of the nodes.
 	underlay *namespace
+	// processes holds the latest process of each node name.
+	processes map[string]*exec.Cmd
 }
 
 func newTestFabric(t *testing.T) *testFabric {
-	return &testFabric{workspace: newWorkspace(t), address: fmt.Sprintf("127.%d.%d.%d", 3+rand.N(250), rand.N(256), 1+rand.N(254))}
+	return &testFabric{workspace: newWorkspace(t), processes: map[string]*exec.Cmd{}, address: fmt.Sprintf("127.%d.%d.%d", 3+rand.N(250), rand.N(256), 1+rand.N(254))}
 }
 
 // startNode replaces HOST in configText by the fabric's address. The node's files are name.yaml,
@@ -40,6 +42,7 @@ func (nodes *testFabric) startNode(role, name, configText string) *exec.Cmd {
 	}
 	command.Stderr = log
 	startProcess(t, command)
+	nodes.processes[name] = command
 	t.Cleanup(func() {
 		if t.Failed() {
 			status, _ := nodes.runCommand("show status --admin " + name + ".sock")
@@ -47,6 +50,14 @@ func (nodes *testFabric) startNode(role, name, configText string) *exec.Cmd {
 		}
 	})
 	return command
+}
+
+func (nodes *testFabric) killNode(name string) {
+	nodes.t.Helper()
+	if err := nodes.processes[name].Process.Kill(); err != nil {
+		nodes.t.Fatal(err)
+	}
+	_ = nodes.processes[name].Wait() // It reports the signal.
 }
 
 // startProcess kills command at the end of the test.

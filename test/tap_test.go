@@ -15,10 +15,13 @@ import (
 )
 
 // startTwoRacks starts racks 1 and 2, each in its own process and with links to both switches, which it returns.
-func (nodes *testFabric) startTwoRacks() (switches [2]*exec.Cmd) {
+func (nodes *testFabric) startTwoRacks() [2]*exec.Cmd { return nodes.startTwoRacksWith(bothLinks) }
+
+// startTwoRacksWith ends each switch's configuration with settings, which includes its links.
+func (nodes *testFabric) startTwoRacksWith(settings string) (switches [2]*exec.Cmd) {
 	nodes.startNode("reflector", "reflector", reflectorConfig)
 	for index := range switches {
-		switches[index] = nodes.startSwitch(index+1, bothLinks)
+		switches[index] = nodes.startSwitch(index+1, settings)
 		nodes.startNode("rack", fmt.Sprint("rack", index+1), fmt.Sprintf(`
 listen: HOST:%d
 racks: [{id: %d, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}]}]`, 1900+2*index, index+1))
@@ -94,6 +97,14 @@ func newGuest(t *testing.T, index int) *namespace {
 func (nodes *testFabric) attachGuest(guest *namespace, rackID int, flags string) {
 	nodes.t.Helper()
 	nodes.expectCommand(fmt.Sprintf("vm attach --admin rack%d.sock --rack %[1]d --tap eth0 --netns %s %s", rackID, guest.name, flags), 0, "attached")
+}
+
+// migrateGuest returns once the reflector has the new location.
+func (nodes *testFabric) migrateGuest(index int, from, to fabric.RackID) {
+	nodes.t.Helper()
+	nodes.expectCommand(fmt.Sprintf("vm migrate --vni 100 --mac %v --admin rack%d.sock --rack %[2]d --to-admin rack%d.sock --to-rack %[3]d",
+		getGuestMAC(index), from, to), 0, "migrated")
+	nodes.waitForLocation(getGuestMAC(index), to)
 }
 
 func startIperfServer(guest *namespace) {
@@ -194,9 +205,7 @@ func TestTCPConnectionSurvivesFailuresAndMigration(t *testing.T) {
 		nodes.waitUntilSettled("rack1", "rack2")
 	}
 	for _, move := range [][2]fabric.RackID{{2, 1}, {1, 2}} {
-		nodes.expectCommand(fmt.Sprintf("vm migrate --vni 100 --mac %v --admin rack%d.sock --rack %[2]d --to-admin rack%d.sock --to-rack %[3]d",
-			getGuestMAC(2), move[0], move[1]), 0, "migrated")
-		nodes.waitForLocation(getGuestMAC(2), move[1])
+		nodes.migrateGuest(2, move[0], move[1])
 		waitForProgress(fmt.Sprint("the migration to rack ", move[1]))
 	}
 }
@@ -211,6 +220,5 @@ func TestRARPAloneMovesSilentHost(t *testing.T) {
 	nodes.attachGuest(guest, 1, "--vni 100")
 	guest.waitForSuccess("arping -U -c 1 -I eth0 192.168.0.1")
 	nodes.waitForLocation(getGuestMAC(1), 1)
-	nodes.expectCommand("vm migrate --vni 100 --mac 02:00:00:00:00:01 --admin rack1.sock --rack 1 --to-admin rack2.sock --to-rack 2", 0, "migrated")
-	nodes.waitForLocation(getGuestMAC(1), 2)
+	nodes.migrateGuest(1, 1, 2)
 }

@@ -17,10 +17,18 @@ const MaxListedAddresses = 100_000
 type AddressFilter struct {
 	VNI  fabric.VNI    `json:"vni"`
 	MAC  fabric.MAC    `json:"mac"`
-	IP   fabric.IPv4   `json:"ip"`
+	IP   fabric.IP     `json:"ip"`
 	Rack fabric.RackID `json:"rack"`
 	// Limit is the maximum number of records, from 1 to MaxListedAddresses.
 	Limit int `json:"limit"`
+}
+
+// Validate checks Limit.
+func (filter *AddressFilter) Validate() error {
+	if filter.Limit < 1 || filter.Limit > MaxListedAddresses {
+		return fmt.Errorf("limit is %d: expected 1 to %d", filter.Limit, MaxListedAddresses)
+	}
+	return nil
 }
 
 // TenantSegmentFilter selects one tenant segment, or all of them if VNI is zero.
@@ -82,6 +90,7 @@ type ConfigResult struct {
 // The operations behind the operator's commands. docs/api.md describes them.
 const (
 	ListAddresses      Operation[AddressFilter, []fabric.Address]      = "/v1/addresses"
+	ListBindings       Operation[AddressFilter, []fabric.Binding]      = "/v1/bindings"
 	ListTenantSegments Operation[TenantSegmentFilter, []TenantSegment] = "/v1/tenant-segments"
 	ListChanges        Operation[fabric.Key, []node.AddressChange]     = "/v1/changes"
 	ListElections      Operation[ElectionFilter, []node.Election]      = "/v1/elections"

@@ -39,7 +39,7 @@ nothing matched; 2 if no node answered or the command line is invalid.`,
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("node", options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack)))
 	command.AddCommand(
 		newShowStatusCommand(options), newShowSegmentsCommand(options), newShowForwardersCommand(options),
-		newShowMACCommand(options), newShowVNICommand(options), newShowRoutesCommand(options),
+		newShowMACCommand(options), newShowIPCommand(options), newShowVNICommand(options), newShowRoutesCommand(options),
 		newShowListCommand(options, "peers", "BGP sessions", (*admin.Client).GetPeers, formatPeer, admin.RoleReflector, admin.RoleSwitch),
 		newShowListCommand(options, "bfd", "BFD sessions", admin.ListBFDSessions.Bind(admin.Empty{}), formatBFDSession, admin.RoleReflector, admin.RoleSwitch),
 		newShowListCommand(options, "links", "links as their racks see them", (*admin.Client).GetLinks, formatLink, admin.RoleRack),

@@ -44,6 +44,12 @@ func addAddressFlags(command *cobra.Command, filter *admin.AddressFilter) {
 	command.Flags().IntVar(&filter.Limit, "limit", 1000, "list at most `N` addresses per node")
 }
 
+func reportTruncation(command *cobra.Command, count, limit int) {
+	if count > 0 && count == limit {
+		command.PrintErrf("evpn: stopped at --limit %d\n", limit)
+	}
+}
+
 // listMACEntries also returns the node's racks, and reports on stderr if filter.Limit may have cut the list.
 func listMACEntries(
 	ctx context.Context, command *cobra.Command, client *admin.Client, filter admin.AddressFilter,
@@ -52,9 +58,7 @@ func listMACEntries(
 		return nil, nil, err
 	}
 	records, err := admin.ListAddresses.Bind(filter)(client, ctx)
-	if err == nil && len(records) == filter.Limit {
-		command.PrintErrf("evpn: stopped at --limit %d\n", filter.Limit)
-	}
+	reportTruncation(command, len(records), filter.Limit)
 	byRack := map[fabric.RackID]macEntry{}
 	for _, segment := range segments {
 		byRack[segment.Rack] = macEntry{IsLocal: segment.IsLocal, VTEPs: listVTEPs(segment.Members)}

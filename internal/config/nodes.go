@@ -108,6 +108,8 @@ type Link struct {
 	Address fabric.Endpoint `yaml:"address"`
 	// Segments lists, in ascending order, the tenant segments that the rack may use. Nil permits all.
 	Segments []VNIRange `yaml:"segments,omitempty"`
+	// StaticSegments lists the tenant segments whose broadcasts the rack gets even without an address in them.
+	StaticSegments []VNIRange `yaml:"static_segments,omitempty"`
 }
 
 // RackHost configures a process that hosts racks.

@@ -56,6 +56,8 @@ const (
 	MaxLimit = 1 << 28
 	// MaxListLength bounds the links of a switch and the fabric peers of a reflector, which one message lists.
 	MaxListLength = 16_000
+	// maxStaticSegments bounds the static tenant segments of a switch, summed over its links.
+	maxStaticSegments = 4096
 	// maxReflectorsPerSwitch is the width of a switch's bit sets of reflectors.
 	maxReflectorsPerSwitch = 64
 )
@@ -144,6 +146,7 @@ func (check *validator) requireSwitchSecurity(edge *Switch) {
 	check.requireLimit("limits.learning_rate", edge.Limits.LearningRate)
 	check.requireLimit("limits.broadcast_rate", edge.Limits.BroadcastRate)
 	check.requireTLS(&edge.Router, edge.Listen, true)
+	check.requireStaticSegments(edge.Links)
 	for index, link := range edge.Links {
 		path := fmt.Sprintf("links[%d].segments", index)
 		check.require(link.Segments == nil || len(link.Segments) > 0, path, "empty list: expected a VNI range, or no key to permit every tenant segment")
@@ -152,4 +155,16 @@ func (check *validator) requireSwitchSecurity(edge *Switch) {
 				"expected disjoint ranges in ascending order")
 		}
 	}
+}
+
+func (check *validator) requireStaticSegments(links []Link) {
+	count := 0
+	for index, link := range links {
+		for _, span := range link.StaticSegments {
+			count += int(span.Last-span.First) + 1
+			isPermitted := slices.ContainsFunc(link.Segments, func(permitted VNIRange) bool { return permitted.First <= span.First && span.Last <= permitted.Last })
+			check.require(link.Segments == nil || isPermitted, fmt.Sprintf("links[%d].static_segments", index), "%d-%d is not within a range of segments", span.First, span.Last)
+		}
+	}
+	check.require(count <= maxStaticSegments, "links", "static_segments list %d tenant segments, the limit is %d", count, maxStaticSegments)
 }

@@ -83,5 +83,6 @@ func restoreContents(machine *reflector.Reflector, contents store.Contents) {
 		machine.Restore(driver.Now(), chunk)
 		contents.Chunks[index] = nil
 	}
+	machine.RestoreBindings(contents.Bindings)
 	machine.RestoreMetadata(contents.Metadata)
 }

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -36,7 +35,7 @@ func (process *process) scanTables(ctx context.Context, machine router, vni fabr
 				if remaining = remaining[1:]; segment == nil {
 					continue
 				}
-				if budget -= segment.CountLive() + segment.CountTombstones(); !visit(segment) {
+				if budget -= segment.CountLive() + segment.CountTombstones() + len(segment.Bindings.List()); !visit(segment) {
 					remaining = nil
 				}
 			}
@@ -46,18 +45,20 @@ func (process *process) scanTables(ctx context.Context, machine router, vni fabr
 }
 
 func (process *process) handleTableQueries(machine router) {
+	process.handleBindingQueries(machine)
 	admin.ListAddresses.Handle(process.admin, func(ctx context.Context, filter admin.AddressFilter) (records []fabric.Address, err error) {
-		if filter.Limit < 1 || filter.Limit > admin.MaxListedAddresses {
-			return nil, fmt.Errorf("limit is %d: expected 1 to %d", filter.Limit, admin.MaxListedAddresses)
+		if err := filter.Validate(); err != nil {
+			return nil, err
 		}
+		var hasIP func(*fabric.Address) bool
 		collect := func(record *fabric.Address) (isFull bool) {
-			if (filter.IP == 0 || record.IP == filter.IP) && (filter.Rack == fabric.NoRack || record.Location() == filter.Rack) {
+			if hasIP(record) && (filter.Rack == fabric.NoRack || record.Location() == filter.Rack) {
 				records = append(records, *record)
 			}
 			return len(records) == filter.Limit
 		}
 		err = process.scanTables(ctx, machine, filter.VNI, func(segment *table.Segment) bool {
-			if filter.MAC == 0 {
+			if hasIP = newIPMatcher(segment, filter.IP); filter.MAC == 0 {
 				return !segment.ContainsFunc(collect)
 			}
 			record, isKnown := segment.Get(filter.MAC)
@@ -71,7 +72,7 @@ func (process *process) handleTableQueries(machine router) {
 			summary := admin.TenantSegment{VNI: segment.VNI(), MACCount: segment.CountLive(), TombstoneCount: segment.CountTombstones()}
 			racks := map[fabric.RackID]bool{}
 			segment.VisitLive(func(_ fabric.MAC, rack fabric.RackID) { racks[rack] = true })
-			segment.VisitBindings(func(fabric.MAC, fabric.IPv4) { summary.IPCount++ })
+			segment.VisitIPs(func(fabric.MAC, fabric.IPv4) { summary.IPCount++ })
 			if summary.RackCount = len(racks); filter.VNI != 0 {
 				summary.Racks = slices.Sorted(maps.Keys(racks))
 			}

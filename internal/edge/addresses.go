@@ -35,9 +35,9 @@ type segment struct {
 	failedLink *link
 	// previous is the table from before the last leave, or nil.
 	previous *leftSegment
-	// hostingRacks and bindings are built by the first broadcast or ARP request that needs them.
+	// hostingRacks and owners are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
-	bindings     map[fabric.IPv4]fabric.MAC
+	owners       map[fabric.IPv4]ipv4Owner
 	buckets      rateBuckets
 }
 
@@ -243,6 +243,9 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric
 		current, _ := tenant.Get(record.MAC)
 		ip = current.IP
 	}
+	if tenant.owners != nil {
+		s.indexAddress(tenant, record)
+	}
 	previous, isApplied := tenant.Merge(record)
 	if s.sync.sweeper != nil {
 		tenant.SetMark(record.MAC, false)
@@ -251,9 +254,6 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric
 		return false
 	}
 	tenant.changedAt = now
-	if tenant.bindings != nil && record.IP != 0 {
-		tenant.bind(record.MAC, record.IP)
-	}
 	s.recordLocation(now, tenant, record.Key, previous, record.Location(), ip)
 	if tenant.taskCount > 0 && *s.learner.getFilterSlot(record.Key) > 0 {
 		s.reviewTasks(now, record)
@@ -289,27 +289,4 @@ func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.
 		}
 		s.startReclaim(now, l, tenant, key, ip)
 	}
-}
-
-// bind makes mac the owner of ip, unless a later record of another MAC has it.
-func (tenant *segment) bind(mac fabric.MAC, ip fabric.IPv4) {
-	if owner, isBound := tenant.bindings[ip]; isBound && owner != mac {
-		rival, _ := tenant.Get(owner)
-		if record, _ := tenant.Get(mac); rival.IP == ip && rival.Sequence > record.Sequence {
-			return
-		}
-	}
-	if tenant.bindings[ip] = mac; len(tenant.bindings) > 2*tenant.CountLive()+64 {
-		// Most entries are of addresses that are gone.
-		tenant.bindings = nil
-	}
-}
-
-func (tenant *segment) resolveIP(ip fabric.IPv4) (owner fabric.Address, isKnown bool) {
-	if tenant.bindings == nil {
-		tenant.bindings = make(map[fabric.IPv4]fabric.MAC, tenant.CountLive())
-		tenant.VisitBindings(tenant.bind)
-	}
-	owner, isKnown = tenant.Get(tenant.bindings[ip])
-	return owner, isKnown && ip != 0 && owner.IP == ip
 }

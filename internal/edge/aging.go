@@ -118,7 +118,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	// An unmanaged route that is in the table waits only for a disk, which must not postpone aging.
 	isBusy := current != nil && (current.purpose != purposeAdvertise || current.isManaged || current.record.Supersedes(record))
 	switch {
-	case record.IsWithdrawn() || isBusy:
+	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isBusy:
 	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= s.config.AddressTimeout && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
 	case s.shouldProbe(l, record.VNI):

@@ -54,12 +54,13 @@ type feedSession struct {
 	// running synchronization. The reflector answers in order.
 	awaitedCount, syncCount int
 	// The output that waits for the next flush, which for a standby feed is at lazyAt.
-	unsubscribed []*segment
-	left         []fabric.VNI
-	queries      []fabric.Key
-	copies       []fabric.Address
-	upload       upload
-	lazyAt       fabric.Instant
+	unsubscribed  []*segment
+	left          []fabric.VNI
+	queries       []fabric.Key
+	copies        []fabric.Address
+	upload        upload
+	bindingUpload bindingUpload
+	lazyAt        fabric.Instant
 }
 
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
@@ -156,6 +157,8 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Addresses:
 		s.receiveAddresses(now, f, message)
+	case *wire.Bindings:
+		s.receiveBindings(now, message.Records)
 	case *wire.Attachments:
 		s.receiveAttachments(now, message.Records)
 	case *wire.Reachability:

@@ -21,6 +21,7 @@ type Counters struct {
 	// BroadcastsLost counts the destination racks of broadcasts that had no forwarder.
 	BroadcastsLost    uint64 `json:"broadcasts_lost"`
 	ARPAnswered       uint64 `json:"arp_answered"`
+	NDAnswered        uint64 `json:"nd_answered"`
 	Probes            uint64 `json:"probes"`
 	Advertised        uint64 `json:"advertised"`
 	Expired           uint64 `json:"expired"`

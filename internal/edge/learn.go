@@ -117,7 +117,7 @@ func (s *Switch) relayAnnouncement(l *link, p *packet.Packet) {
 }
 
 func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {
-	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, Frame: p.Frame})
+	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, IsManaged: p.IsManaged, Frame: p.Frame})
 }
 
 // receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.

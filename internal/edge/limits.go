@@ -44,6 +44,7 @@ const (
 	refusedAddress
 	refusedLearning
 	refusedBroadcast
+	refusedBinding
 	refusalCount
 )
 
@@ -58,7 +59,7 @@ type linkLimits struct {
 }
 
 func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refusal) {
-	s.drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit}[reason]]++
+	s.drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit}[reason]]++
 	if now >= l.limits.nextLogAt[reason] {
 		l.limits.nextLogAt[reason] = now.Add(refusalLogInterval)
 		s.logger.Warn([...]string{
@@ -66,6 +67,7 @@ func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refu
 			"refused an address: the rack is at limits.addresses_per_rack",
 			"refused an address: limits.learning_rate is exceeded",
 			"refused a broadcast: limits.broadcast_rate is exceeded",
+			"refused a binding: a MAC is at its limit of further IP addresses, and requests for this one are flooded",
 		}[reason], "rack", l.Rack, "vni", vni)
 	}
 }
@@ -90,16 +92,22 @@ func (l *link) isPermitted(vni fabric.VNI) bool {
 // admitAddress reports whether the switch may start work on an address that the table has at
 // location. One that is in the rack already is never refused.
 func (s *Switch) admitAddress(now fabric.Instant, l *link, tenant *segment, location fabric.RackID) bool {
-	switch limits := &s.config.Limits; {
+	switch {
 	case location == l.Rack:
-	case l.limits.addressCount >= limits.AddressesPerRack:
+		return true
+	case l.limits.addressCount >= s.config.Limits.AddressesPerRack:
 		s.refuse(now, l, tenant.VNI(), refusedAddress)
 		return false
-	case !takeTokens(now, &tenant.buckets.learning, &l.limits.learning, limits.LearningRate, limits.AddressesPerRack):
-		s.refuse(now, l, tenant.VNI(), refusedLearning)
-		return false
 	}
-	return true
+	return s.admitLearning(now, l, tenant)
+}
+
+func (s *Switch) admitLearning(now fabric.Instant, l *link, tenant *segment) bool {
+	if takeTokens(now, &tenant.buckets.learning, &l.limits.learning, s.config.Limits.LearningRate, s.config.Limits.AddressesPerRack) {
+		return true
+	}
+	s.refuse(now, l, tenant.VNI(), refusedLearning)
+	return false
 }
 
 func (s *Switch) admitBroadcast(now fabric.Instant, l *link, tenant *segment) bool {

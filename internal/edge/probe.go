@@ -26,7 +26,7 @@ var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millis
 // startProbing sends the first probe without waiting for the pacing of runTasks, which one frame per
 // probe replaces. A VM that has sent only RARP has no known IP, so its record is fetched first.
 func (s *Switch) startProbing(now fabric.Instant, t *task) {
-	if t.ip != 0 || !s.isOnline {
+	if t.ip != 0 || !s.isOnline || s.hasProbeTargets(t) {
 		s.runProbeTask(now, t)
 		return
 	}
@@ -35,7 +35,7 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 			f.queries = append(f.queries, t.Key)
 		}
 	}
-	t.round = 1
+	t.round, t.isAwaitingIP = 1, true
 	s.schedule(t, now.Add(lookupTimeout))
 }
 
@@ -87,11 +87,14 @@ func (s *Switch) sendProbes(t *task) {
 	if t.round > 0 && t.purpose == purposeAge || t.round > 1 && t.purpose == purposeLearn || t.hasLostReplies {
 		count = probesPerRound
 	}
+	getProbe := func(index int) packet.Probe {
+		return packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.nonce | uint32(t.round%nonceRounds*probesPerRound+index)}
+	}
 	for index := range count {
-		probe := packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.nonce | uint32(t.round%nonceRounds*probesPerRound+index)}
-		s.frame = packet.AppendProbe(s.frame[:0], probe, t.MAC, t.ip)
+		s.frame = packet.AppendProbe(s.frame[:0], getProbe(index), t.MAC, t.ip)
 		s.deliver(t.link, t.VNI, s.frame)
 	}
+	s.probeFurtherIPs(t, count, getProbe)
 	s.counters.Probes += uint64(count)
 	t.round++
 }
@@ -121,8 +124,9 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 			}
 		}
 	}
+	s.receiveBindingReply(now, l, p, probe)
 	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]
-	if t == nil || t.purpose == purposeAdvertise || probe.Tag != getProbeTag(s.config.RouterID) || probe.Nonce&nonceBaseMask != t.nonce {
+	if t == nil || p.IsManaged || t.purpose == purposeAdvertise || probe.Tag != getProbeTag(s.config.RouterID) || probe.Nonce&nonceBaseMask != t.nonce {
 		return
 	}
 	if t.purpose == purposeAge {
@@ -136,6 +140,10 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	}
 	s.observer.ObserveConfirmation(now, t.Key, l.Rack)
 	record, _ := t.segment.Get(t.MAC)
+	if packet.GetSourceIP(p.Frame) != t.ip {
+		// An answer at another IP does not confirm t.ip.
+		t.ip = record.IP
+	}
 	switch {
 	case record.Location() == l.Rack && (t.purpose == purposeReclaim || record.Sequence >= sequence):
 		s.endTask(t)

@@ -42,6 +42,8 @@ type Switch struct {
 	// isOnline means that there is a table and a reflector to advertise to.
 	isOnline  bool
 	isDrained bool
+	// staticCheckAt is when the addresses of static tenant segments are next checked.
+	staticCheckAt fabric.Instant
 
 	links      []*link
 	localRacks table.RackSet
@@ -53,6 +55,7 @@ type Switch struct {
 	survey     survey
 	learner    learner
 	advertiser advertiser
+	prober     prober
 	aging      aging
 	held       []heldPacket
 	flood      floodScratch
@@ -228,10 +231,13 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.mergeDeferredTombstones(now)
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))
+	s.advanceBindings(now)
+	s.advertiseStaticSegments(now)
 	s.leaveIdleSegments(now)
 	s.flushAdvertisements(now)
 	for _, f := range s.feeds {
 		s.flushFeed(now, f)
+		s.continueBindingUpload(now, f)
 		deadline = min(deadline, s.continueUpload(now, f))
 	}
 	return s.stall.RecordDeadline(now, deadline)

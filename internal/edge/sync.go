@@ -171,6 +171,7 @@ func (s *Switch) subscribeAgain(now fabric.Instant, f *feed) {
 		s.sync.sweeper, s.sync.sweepHorizon = f, horizon
 		for _, tenant := range segments {
 			tenant.MarkAll()
+			tenant.discardBindings(horizon)
 		}
 	}
 	f.phase, f.unsubscribed, f.syncCount = phaseComparing, nil, len(segments)
@@ -197,7 +198,7 @@ func (s *Switch) subscribe(f *feed, segments []*segment) {
 		if s.sync.sweeper != f {
 			digests = tenant.AppendDigests(digests, wire.MaxDigestCount)
 		}
-		request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: tenant.VNI(), Digests: digests[start:]})
+		request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: tenant.VNI(), Digests: digests[start:], BindingDigests: tenant.Bindings.GetDigests()})
 		tenant.subscribed, tenant.awaited = tenant.subscribed|f.bit, tenant.awaited|f.bit
 	}
 	f.awaitedCount += len(segments)
@@ -295,5 +296,6 @@ func (s *Switch) followRetention(f *feed) {
 		if tenant.CountTombstones() > 0 {
 			tenant.DeleteFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(own.Horizon) })
 		}
+		tenant.collectBindings(own.Horizon)
 	}
 }

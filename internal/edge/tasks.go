@@ -53,6 +53,8 @@ type task struct {
 	isNumbered bool
 	// isObserved means that a frame of the VM preceded the number of round 0.
 	isObserved bool
+	// isAwaitingIP means that the task started without any IP to probe.
+	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
 	// probedAt is when an aging task sent its last round, and missedRoundCount counts the consecutive

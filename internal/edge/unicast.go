@@ -39,12 +39,16 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	arp, isARP := packet.DecodeARP(p.Frame)
 	tenant := s.learnSource(now, l, source, p, &arp)
+	mayHaveMoved := s.snoopFrame(now, l, tenant, p, &arp)
 	p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
+	if isARP && arp.IsGratuitous() {
+		if s.relayAnnouncement(l, p); !mayHaveMoved {
+			return
+		}
+	}
 	switch {
-	case isARP && arp.IsGratuitous():
-		s.relayAnnouncement(l, p)
 	case destination.IsMulticast():
-		if (!isARP || !s.answerARP(l, tenant, &arp)) && s.admitBroadcast(now, l, tenant) {
+		if !s.answerRequest(l, tenant, p.Frame, &arp) && s.admitBroadcast(now, l, tenant) {
 			s.floodFrame(now, tenant, p)
 		}
 	default:
@@ -192,18 +196,4 @@ func (s *Switch) releaseHeld(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	return now.Add(heldPollInterval)
-}
-
-// answerARP answers a broadcast request from the table, and reports whether it needs no flooding.
-func (s *Switch) answerARP(l *link, tenant *segment, request *packet.ARP) bool {
-	if request.Operation != packet.ARPRequest {
-		return false
-	}
-	owner, isKnown := tenant.resolveIP(request.TargetIP)
-	if isKnown && owner.Rack != l.Rack && owner.MAC != request.SenderMAC {
-		s.counters.ARPAnswered++
-		s.frame = packet.AppendARPReply(s.frame[:0], request, owner.MAC)
-		s.deliver(l, owner.VNI, s.frame)
-	}
-	return isKnown
 }

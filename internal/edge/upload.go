@@ -28,6 +28,7 @@ type upload struct {
 }
 
 func (s *Switch) uploadAddresses(f *feed) {
+	f.bindingUpload = bindingUpload{segments: s.listBindingSegments()}
 	f.upload.segments = s.addresses.listSegmentsFunc(func(tenant *segment) bool { return tenant.localCount > 0 || tenant.CountTombstones() > 0 })
 }
 

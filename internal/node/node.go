@@ -118,11 +118,13 @@ type Retention struct {
 
 // StoreBatch is one atomic commit. No key is in both Addresses and Deleted.
 type StoreBatch struct {
-	// Clear deletes every stored address before the rest of the batch applies.
-	Clear     bool
-	Addresses []fabric.Address
-	Deleted   []fabric.Key
-	Metadata  StoreMetadata
+	// Clear deletes every stored address and binding before the rest of the batch applies.
+	Clear           bool
+	Addresses       []fabric.Address
+	Deleted         []fabric.Key
+	Bindings        []fabric.Binding
+	DeletedBindings []fabric.BindingKey
+	Metadata        StoreMetadata
 }
 
 // ErrStoreLost is the result of a commit to a store that has lost committed data. The store then

@@ -30,17 +30,17 @@ type Location struct {
 	Disagreements []Answer[*node.AddressInfo] `json:"disagreements"`
 }
 
-// ParseAddress returns the filter of a MAC or IPv4 address in vni, or in any tenant segment if vni is zero.
+// ParseAddress returns the filter of a MAC or IP address in vni, or in any tenant segment if vni is zero.
 func ParseAddress(text string, vni fabric.VNI) (admin.AddressFilter, error) {
 	filter := admin.AddressFilter{VNI: vni, Limit: maxMatches}
 	if vni > fabric.MaxVNI {
 		return filter, fmt.Errorf("invalid VNI %d: expected 1 to %d", vni, fabric.MaxVNI)
 	}
-	if filter.IP, _ = fabric.ParseIPv4(text); filter.IP == 0 {
+	if filter.IP.UnmarshalText([]byte(text)) != nil {
 		filter.MAC, _ = fabric.ParseMAC(text)
 	}
-	if filter.IP == 0 && filter.MAC == 0 {
-		return filter, fmt.Errorf("invalid address %q: expected a MAC or IPv4 address, such as 02:00:00:00:00:01 or 10.0.0.1", text)
+	if filter.IP.Addr().IsUnspecified() && filter.MAC == 0 {
+		return filter, fmt.Errorf("invalid address %q: expected a MAC or IP address, such as 02:00:00:00:00:01 or 10.0.0.1", text)
 	}
 	return filter, nil
 }
@@ -57,7 +57,7 @@ func (f *Fabric) findRecords(ctx context.Context, source *Node, text string, vni
 	return records, err
 }
 
-// Locate finds the MAC or IPv4 address in text, in vni or in any tenant segment if vni is zero. It
+// Locate finds the MAC or IP address in text, in vni or in any tenant segment if vni is zero. It
 // compares the reflectors with the switches that import the tenant segment: all of them with
 // isExhaustive, and otherwise SampleSize, starting with those of the present and the recent racks.
 func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExhaustive bool) ([]Location, error) {
@@ -115,7 +115,7 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 	return location, nil
 }
 
-// FindAddress returns the one live record of the MAC or IPv4 address in text.
+// FindAddress returns the one live record of the MAC or IP address in text.
 func (f *Fabric) FindAddress(ctx context.Context, text string) (fabric.Address, error) {
 	source, err := f.SelectSource(ctx)
 	if err != nil {

@@ -107,6 +107,15 @@ type Probe struct {
 	Nonce uint32
 }
 
+func (probe Probe) getMAC() fabric.MAC {
+	return probeMACPrefix<<40 | fabric.MAC(probe.Tag)<<24 | fabric.MAC(probe.Nonce&MaxProbeNonce)
+}
+
+// GetRackMAC returns the reserved MAC of the address that stands for rack itself in a tenant segment.
+func GetRackMAC(rack fabric.RackID) fabric.MAC {
+	return probeMACPrefix<<40 | 0xffff<<24 | fabric.MAC(rack)
+}
+
 // DecodeProbeMAC decodes the source of a probe or the destination of its reply.
 func DecodeProbeMAC(mac fabric.MAC) (probe Probe, isProbe bool) {
 	return Probe{Tag: uint16(mac >> 24), Nonce: uint32(mac) & MaxProbeNonce}, mac>>40 == probeMACPrefix
@@ -115,6 +124,5 @@ func DecodeProbeMAC(mac fabric.MAC) (probe Probe, isProbe bool) {
 // AppendProbe appends a unicast ARP request to the VM at target. Its sender IP is zero (RFC 5227),
 // so it changes no ARP cache. An unmanaged VM answers only if targetIP is its address.
 func AppendProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabric.IPv4) []byte {
-	source := probeMACPrefix<<40 | fabric.MAC(probe.Tag)<<24 | fabric.MAC(probe.Nonce&MaxProbeNonce)
-	return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: source, TargetIP: targetIP})
+	return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), TargetIP: targetIP})
 }

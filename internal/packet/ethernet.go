@@ -96,16 +96,15 @@ func AppendUDP(buffer []byte, udp *UDP) []byte {
 	buffer = binary.BigEndian.AppendUint16(append(buffer, versionAndLength, 0), uint16(ipv4HeaderSize+udpLength))
 	buffer = append(buffer, 0, 0, dontFragment, 0, timeToLive, protocolUDP, 0, 0)
 	buffer = appendUint32(appendUint32(buffer, udp.SourceIP), udp.DestinationIP)
-	binary.BigEndian.PutUint16(buffer[start+10:], computeChecksum(buffer[start:]))
+	binary.BigEndian.PutUint16(buffer[start+10:], computeChecksum(0, buffer[start:]))
 	buffer = appendUint32(buffer, uint32(udp.SourcePort)<<16|uint32(udp.DestinationPort))
 	return append(appendUint32(buffer, uint32(udpLength)<<16), udp.Payload...)
 }
 
-// computeChecksum returns the Internet checksum (RFC 1071) of an IPv4 header.
-func computeChecksum(header []byte) uint16 {
-	sum := uint32(0)
-	for ; len(header) >= 2; header = header[2:] {
-		sum += uint32(binary.BigEndian.Uint16(header))
+// computeChecksum returns the Internet checksum (RFC 1071) of sum and data, whose length is even.
+func computeChecksum(sum uint32, data []byte) uint16 {
+	for ; len(data) >= 2; data = data[2:] {
+		sum += uint32(binary.BigEndian.Uint16(data))
 	}
 	sum = sum>>16 + sum&0xffff
 	return ^uint16(sum>>16 + sum)

@@ -192,7 +192,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 // getFlagMask returns the flags that kind defines.
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
-		KindLinkFrame: flagManaged, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+		KindLinkFrame: flagManaged, KindProbeRelay: flagManaged, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	}[kind]
 }
 

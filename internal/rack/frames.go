@@ -93,10 +93,7 @@ func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, targ
 	isRequest := isARP && request.Operation == packet.ARPRequest && !request.IsGratuitous()
 	_, isProbe := packet.DecodeProbeMAC(request.SenderMAC)
 	isProbe = isProbe && isRequest && ingress != nil
-	// The rack answers the probes of a managed VM, whose guest does not know the sequence number.
-	if !isProbe || target == nil || !target.isManaged {
-		host.writeToPorts(rack, vni, frame)
-	}
+	host.writeToPorts(rack, vni, frame)
 	if !isRequest {
 		return
 	}
@@ -114,6 +111,7 @@ func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, targ
 func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *packet.ARP, isProbe bool) {
 	switch {
 	case isProbe && target.isManaged:
+		// The guest does not know the sequence number, so its own reply confirms only its IP.
 		host.queueAnnouncement(rack, ingress, target)
 	case request.TargetIP == target.ip && !target.hasPort:
 		if host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC); !host.writeToPorts(rack, target.key.VNI, host.frame) {

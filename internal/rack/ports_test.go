@@ -49,7 +49,7 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	expectDelivery("broadcast", [4]int{0, 1, 1, 0}, 1, sendUDP(sender.MAC, fabric.BroadcastMAC))
 	expectDelivery("another VM's source", [4]int{}, 0, sendUDP(neighbor.MAC, fabric.BroadcastMAC))
 	expectDelivery("probe of an unmanaged VM", [4]int{0, 1, 0, 0}, 0, sendProbe(neighbor))
-	expectDelivery("probe of a managed VM", [4]int{}, 0, sendProbe(managed))
+	expectDelivery("probe of a managed VM", [4]int{0, 0, 1, 0}, 0, sendProbe(managed))
 	expectDelivery("ARP for a VM without a port", [4]int{1, 0, 0, 0}, 0, func() {
 		request := packet.AppendProbe(nil, packet.Probe{}, emulated.MAC, emulated.IP)
 		sender.MAC.AppendTo(request[6:6])

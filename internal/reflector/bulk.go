@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bgp"
@@ -44,6 +45,10 @@ type transfers struct {
 type segmentTransfer struct {
 	segment    *segment
 	difference table.Difference
+	// peerBindingDigests is compared once the addresses have been sent, which sets hasCompared.
+	peerBindingDigests []uint64
+	hasCompared        bool
+	bindings           table.BindingDifference
 }
 
 func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.Subscription) {
@@ -62,7 +67,9 @@ func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.
 			}
 			t.listed[subscription.VNI] = struct{}{}
 		}
-		t.segments = append(t.segments, segmentTransfer{s, table.NewDifference(subscription.Digests)})
+		t.segments = append(t.segments, segmentTransfer{
+			segment: s, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
+		})
 	}
 }
 
@@ -157,13 +164,19 @@ func (r *Reflector) sendChunk(p *peer) (cost int) {
 	t := &p.transfers
 	records, isReplay := r.scratch.Records[:0], t.replay.isRunning
 	var complete []fabric.VNI
+	var bindings []fabric.Binding
 	if isReplay {
 		records = r.recent.appendNext(&t.replay, records, bulkChunk, r.retention.Horizon)
 	}
 	for ; !isReplay && len(t.segments) > 0 && len(records) < bulkChunk && cost < bulkChunk; cost += segmentCost {
 		transfer := &t.segments[0]
 		var isDone bool
-		if records, isDone = transfer.difference.AppendNext(&transfer.segment.Segment, records, bulkChunk); isDone {
+		if records, isDone = transfer.difference.AppendNext(&transfer.segment.Segment, records, bulkChunk); !isDone {
+			continue
+		}
+		var visitedCount int
+		bindings, visitedCount, isDone = transfer.appendBindings(bindings, bulkChunk-cost)
+		if cost += visitedCount; isDone {
 			complete = append(complete, transfer.segment.VNI())
 			*transfer, t.segments = segmentTransfer{}, t.segments[1:]
 		}
@@ -172,6 +185,7 @@ func (r *Reflector) sendChunk(p *peer) (cost int) {
 		r.counters.BulkRecordsSent += uint64(len(records))
 		p.Send(&r.scratch)
 	}
+	p.sendBindings(bindings)
 	if len(complete) > 0 && p.neighbor == nil {
 		p.Send(&wire.SegmentsComplete{VNIs: complete})
 	}

@@ -176,9 +176,9 @@ func (r *Reflector) sendDigests(p *peer) {
 	var request wire.Subscribe
 	var digests []uint64
 	for _, vni := range r.addresses.listVNIs() {
-		start := len(digests)
-		if digests = r.addresses.segments[vni].AppendDigests(digests, wire.MaxDigestCount); len(digests) > start {
-			request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: vni, Digests: digests[start:]})
+		if s, start := r.addresses.segments[vni], len(digests); !s.IsEmpty() {
+			digests = s.AppendDigests(digests, wire.MaxDigestCount)
+			request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: vni, Digests: digests[start:], BindingDigests: s.Bindings.GetDigests()})
 		}
 	}
 	p.Send(&request)

@@ -64,6 +64,9 @@ func (r *Reflector) startRewrite(cause error) {
 			d.enqueue(record.Key)
 			return false
 		})
+		for _, record := range s.Bindings.List() {
+			r.bindings.markDirty(record.BindingKey)
+		}
 	}
 	d.rewriteEnd, d.needsClear, r.topology.isLocalStale = d.enqueuedCount, true, true
 }
@@ -94,9 +97,9 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	case d.hasFailed:
 		interval = retryCommitInterval
-	case len(d.dirty) == 0 && d.metadata.Retention == r.retention:
+	case len(d.dirty)+len(r.bindings.dirty) == 0 && d.metadata.Retention == r.retention:
 		return fabric.Never
-	case len(d.dirty) >= maxBatchRecords:
+	case max(len(d.dirty), len(r.bindings.dirty)) >= maxBatchRecords:
 		interval = 0
 	case r.barriers.position > d.storedCount:
 		interval = awaitedCommitInterval
@@ -126,8 +129,9 @@ func (r *Reflector) buildBatch(now fabric.Instant) {
 			d.batch.Deleted = append(d.batch.Deleted, key)
 		}
 	}
+	r.addDirtyBindings(&d.batch)
 	// The metadata describes the whole table, so it waits for the batch that completes the table.
-	if d.dirty = d.dirty[d.batchKeyCount:]; len(d.dirty) == 0 {
+	if d.dirty = d.dirty[d.batchKeyCount:]; len(d.dirty)+len(r.bindings.dirty) == 0 {
 		d.dirty, d.batch.Metadata.Retention = nil, r.retention
 		if r.catchUp.isServing {
 			d.batch.Metadata.SavedAt = r.clock.Read(now)

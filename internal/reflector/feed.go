@@ -53,6 +53,7 @@ type queue struct {
 	// eager holds all changes for a switch, and for a reflector those that it may have no other
 	// source of. relayed holds the rest for a reflector.
 	eager, relayed []fabric.Address
+	bindings       []fabric.Binding
 	// isUrgent means that attachments or adjacencies must not wait for lazyAt.
 	isUrgent bool
 	lazyAt   fabric.Instant
@@ -190,9 +191,9 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 		switch {
 		case p == source:
 		case !isBulk && r.topology.needsRelay(source, p):
-			r.enqueue(now, p, &p.queue.eager, record, maxEagerRecords)
+			enqueueRecord(r, now, p, &p.queue.eager, record, maxEagerRecords)
 		case p.queue.overflowedAt == 0 && !isDeferred:
-			r.enqueue(now, p, &p.queue.relayed, record, maxLazyRecords)
+			enqueueRecord(r, now, p, &p.queue.relayed, record, maxLazyRecords)
 		}
 	}
 }
@@ -228,13 +229,13 @@ func (r *Reflector) feedSubscribers(now fabric.Instant, s *segment, record *fabr
 func (r *Reflector) enqueueForClient(now fabric.Instant, p *peer, record *fabric.Address) {
 	switch {
 	case p.isActive:
-		r.enqueue(now, p, &p.queue.eager, record, maxEagerRecords)
+		enqueueRecord(r, now, p, &p.queue.eager, record, maxEagerRecords)
 	case p.queue.overflowedAt == 0:
-		r.enqueue(now, p, &p.queue.eager, record, maxLazyRecords)
+		enqueueRecord(r, now, p, &p.queue.eager, record, maxLazyRecords)
 	}
 }
 
-func (r *Reflector) enqueue(now fabric.Instant, p *peer, records *[]fabric.Address, record *fabric.Address, limit int) {
+func enqueueRecord[Record any](r *Reflector, now fabric.Instant, p *peer, records *[]Record, record *Record, limit int) {
 	if len(*records) >= limit {
 		*records = nil
 		r.counters.QueueOverflows++
@@ -320,6 +321,8 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	r.topology.sendChanges(p)
 	q.attachments, q.isUrgent = nil, false
 	r.sendChanges(p, &q.eager, false)
+	p.sendBindings(q.bindings)
+	q.bindings = nil
 	if now >= q.lazyAt {
 		r.sendChanges(p, &q.relayed, true)
 		if q.lazyAt = now.Add(peering.LazyInterval); p.neighbor != nil {

@@ -48,7 +48,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
-		UnsavedCount: int(r.disk.enqueuedCount - r.disk.storedCount), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
+		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(),
 	}
 	status.IsSettled = status.IsServing && !r.isDrained && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)

@@ -201,6 +201,8 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Addresses:
 		r.receiveAddresses(now, p, message)
+	case *wire.Bindings:
+		r.receiveBindings(now, p, message.Records)
 	case *wire.Attachments:
 		r.receiveAttachments(p, message.Records)
 	case *wire.Subscribe:
@@ -252,6 +254,7 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 		r.unsubscribe(p, message.VNIs)
 	case *wire.Query:
 		r.sendCurrentRecords(p, message.Keys)
+		r.sendOwnedBindings(p, message.Keys)
 	case *wire.Signal:
 		if message.Kind == wire.UploadComplete {
 			r.recordUpload(now, p)

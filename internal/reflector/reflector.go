@@ -47,6 +47,7 @@ type Reflector struct {
 	neighbors    []*neighbor
 
 	addresses        addressTable
+	bindings         bindingState
 	attachments      map[fabric.RackID][]fabric.Attachment
 	attachmentDigest fabric.AttachmentDigest
 	// attachmentList caches the contents of attachments.

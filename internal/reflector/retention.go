@@ -26,6 +26,7 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 	r.retention.VerifiedAt, r.retention.Horizon, r.inheritedHorizon = horizon, 0, 0
 	r.discardedHorizon = horizon
 	r.announceStatus()
+	r.deleteBindings(func(_ *segment, record *fabric.Binding) bool { return record.Sequence < fabric.Sequence(horizon) })
 	isOld := func(record *fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) }
 	hasOld := false
 	for _, s := range r.addresses.segments {
@@ -110,4 +111,5 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 			r.deleteRecords(now, s, func(record *fabric.Address) bool { return record.IsCollectable(horizon) })
 		}
 	}
+	r.deleteBindings(func(s *segment, record *fabric.Binding) bool { return s.IsBindingCollectable(record, horizon) })
 }

@@ -64,9 +64,9 @@ func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebbl
 	return pebbleOptions
 }
 
-// openDatabase opens the database at path, verifies all of it, and passes each address to visit.
-// After an error the visited addresses must be discarded.
-func openDatabase(path string, options Options, isReadOnly bool, visit func(fabric.Address)) (*database, error) {
+// openDatabase opens the database at path, verifies all of it, and adds its records to contents unless
+// that is nil. After an error contents must be discarded.
+func openDatabase(path string, options Options, isReadOnly bool, contents *Contents) (*database, error) {
 	opened := &database{disk: newFailStopFS(options)}
 	err := func() (err error) {
 		// Pebble panics on some inconsistencies between its files.
@@ -78,7 +78,7 @@ func openDatabase(path string, options Options, isReadOnly bool, visit func(fabr
 		if opened.pebble, err = pebble.Open(path, newPebbleOptions(opened.disk, options, isReadOnly)); err != nil {
 			return err
 		}
-		return opened.scanRecords(visit)
+		return opened.scanRecords(contents)
 	}()
 	if err == nil && opened.disk.getError() == nil {
 		return opened, nil
@@ -106,7 +106,7 @@ func classifyOpenError(err, diskErr error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-func (db *database) scanRecords(visit func(fabric.Address)) error {
+func (db *database) scanRecords(contents *Contents) error {
 	iterator, err := db.pebble.NewIter(nil)
 	if err != nil {
 		return err
@@ -121,8 +121,14 @@ func (db *database) scanRecords(visit func(fabric.Address)) error {
 		case err != nil:
 		case len(key) > 0 && key[0] == addressPrefix:
 			var address fabric.Address
-			address, err = decodeAddress(key, value)
-			visit(address)
+			if address, err = decodeAddress(key, value); contents != nil {
+				contents.appendAddress(address)
+			}
+		case len(key) > 0 && key[0] == bindingPrefix:
+			var binding fabric.Binding
+			if binding, err = decodeBinding(key, value); contents != nil {
+				contents.Bindings = append(contents.Bindings, binding)
+			}
 		case len(key) > 0 && key[0] == metadataPrefix:
 			db.commitNumber, db.metadata, err = decodeMetadata(key, value)
 			metadataCount++
@@ -153,15 +159,22 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 
 	// The methods of an unindexed Pebble batch never fail.
 	if batch.Clear {
-		_ = writes.DeleteRange([]byte{addressPrefix}, []byte{addressPrefix + 1}, nil)
+		_ = writes.DeleteRange([]byte{addressPrefix}, []byte{bindingPrefix + 1}, nil)
 	}
-	key, value := make([]byte, 0, addressKeySize), make([]byte, 0, addressValueSize)
+	key, value := make([]byte, 0, bindingKeySize), make([]byte, 0, addressValueSize)
 	for _, index := range sortByKey(batch.Addresses) {
 		address := &batch.Addresses[index]
 		_ = writes.Set(appendAddressKey(key, address.Key), appendAddressValue(value, address), nil)
 	}
 	for _, deleted := range batch.Deleted {
 		_ = writes.Delete(appendAddressKey(key, deleted), nil)
+	}
+	for index := range batch.Bindings {
+		binding := &batch.Bindings[index]
+		_ = writes.Set(appendBindingKey(key, binding.BindingKey), appendBindingValue(value, binding), nil)
+	}
+	for _, deleted := range batch.DeletedBindings {
+		_ = writes.Delete(appendBindingKey(key, deleted), nil)
 	}
 	if db.commitNumber == 0 {
 		_ = writes.Set([]byte{originPrefix}, nil, nil)

@@ -12,6 +12,8 @@ import (
 const (
 	// addressPrefix: VNI (4), MAC (6) -> sequence (8), rack (4), IP (4), mobility (4), withdrawn at (4).
 	addressPrefix = 'a'
+	// bindingPrefix: VNI (4), IP (16) -> MAC (6), sequence (8), rack (4), withdrawn at (4), router flag (1).
+	bindingPrefix = 'b'
 	// metadataPrefix: commit number (8) -> saved at (8), verified at (8), horizon (8).
 	// Commit n deletes the key of commit n-1, so a store that lost commits from the middle of its
 	// history, such as one of two write-ahead logs, has more than one.
@@ -22,6 +24,8 @@ const (
 
 	addressKeySize    = 11
 	addressValueSize  = 24
+	bindingKeySize    = 21
+	bindingValueSize  = 23
 	metadataKeySize   = 9
 	metadataValueSize = 24
 )
@@ -49,6 +53,33 @@ func decodeAddress(key, value []byte) (fabric.Address, error) {
 		IP:          fabric.IPv4(binary.BigEndian.Uint32(value[12:])),
 		Mobility:    binary.BigEndian.Uint32(value[16:]),
 		WithdrawnAt: binary.BigEndian.Uint32(value[20:]),
+	}, nil
+}
+
+func appendBindingKey(data []byte, key fabric.BindingKey) []byte {
+	return append(binary.BigEndian.AppendUint32(append(data, bindingPrefix), uint32(key.VNI)), key.IP[:]...)
+}
+
+func appendBindingValue(data []byte, binding *fabric.Binding) []byte {
+	data = binary.BigEndian.AppendUint64(binding.MAC.AppendTo(data), uint64(binding.Sequence))
+	data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, uint32(binding.Rack)), binding.WithdrawnAt)
+	if binding.IsRouter {
+		return append(data, 1)
+	}
+	return append(data, 0)
+}
+
+func decodeBinding(key, value []byte) (fabric.Binding, error) {
+	if len(key) != bindingKeySize || len(value) != bindingValueSize {
+		return fabric.Binding{}, fmt.Errorf("invalid binding record: key %x, value %x", key, value)
+	}
+	return fabric.Binding{
+		BindingKey:  fabric.BindingKey{VNI: fabric.VNI(binary.BigEndian.Uint32(key[1:])), IP: fabric.IP(key[5:])},
+		MAC:         fabric.DecodeMAC(value),
+		Sequence:    fabric.Sequence(binary.BigEndian.Uint64(value[6:])),
+		Rack:        fabric.RackID(binary.BigEndian.Uint32(value[14:])),
+		WithdrawnAt: binary.BigEndian.Uint32(value[18:]),
+		IsRouter:    value[22] != 0,
 	}, nil
 }
 

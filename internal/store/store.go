@@ -56,6 +56,7 @@ type Options struct {
 type Contents struct {
 	// Chunks holds every address, in key order.
 	Chunks   [][]fabric.Address
+	Bindings []fabric.Binding
 	Metadata node.StoreMetadata
 }
 
@@ -149,11 +150,11 @@ func (store *Store) lockDirectory() error {
 func (store *Store) loadContents() (Contents, error) {
 	path := getDatabasePath(store.directory)
 	var contents Contents
-	db, err := openDatabase(path, store.options, false, contents.appendAddress)
+	db, err := openDatabase(path, store.options, false, &contents)
 	if errors.Is(err, errWriteFailed) {
 		store.options.Logger.Warn("store is not writable: commits fail until the disk recovers", "error", err)
 		contents = Contents{}
-		if db, err = openDatabase(path, store.options, true, contents.appendAddress); errors.Is(err, pebble.ErrDBDoesNotExist) {
+		if db, err = openDatabase(path, store.options, true, &contents); errors.Is(err, pebble.ErrDBDoesNotExist) {
 			return Contents{}, nil
 		} else if err == nil {
 			err = db.pebble.Close()
@@ -246,7 +247,7 @@ func (store *Store) ensureOpen() error {
 	if store.db != nil || store.corruption != nil {
 		return store.corruption
 	}
-	db, err := openDatabase(getDatabasePath(store.directory), store.options, false, func(fabric.Address) {})
+	db, err := openDatabase(getDatabasePath(store.directory), store.options, false, nil)
 	if err == nil && db.commitNumber < store.commitNumber {
 		err = errors.Join(fmt.Errorf("%w: found commit %d, expected %d", ErrCorrupt, db.commitNumber, store.commitNumber), db.pebble.Close())
 	}

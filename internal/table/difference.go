@@ -12,7 +12,7 @@ const hashLimit = 1 << hashBits
 // AppendDigests appends the digests of at most maxCount equal hash ranges, or none if the table is
 // empty. maxCount is a power of two.
 func (s *Segment) AppendDigests(digests []uint64, maxCount int) []uint64 {
-	if s.IsEmpty() {
+	if s.count == 0 {
 		return digests
 	}
 	width := uint64(hashLimit / min(len(s.buckets), maxCount))

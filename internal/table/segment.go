@@ -28,6 +28,8 @@ type bucket struct {
 
 // Segment holds the live records and tombstones of one tenant segment. Create it with NewSegment.
 type Segment struct {
+	// Bindings is nil while the tenant segment has none.
+	Bindings       *Bindings
 	buckets        []bucket
 	vni            fabric.VNI
 	bits           uint8
@@ -47,8 +49,8 @@ func (s *Segment) CountLive() int { return int(s.count - s.tombstoneCount) }
 // CountTombstones returns the number of withdrawn records.
 func (s *Segment) CountTombstones() int { return int(s.tombstoneCount) }
 
-// IsEmpty reports whether there is neither a live record nor a tombstone.
-func (s *Segment) IsEmpty() bool { return s.count == 0 }
+// IsEmpty reports whether there is no address, binding or tombstone.
+func (s *Segment) IsEmpty() bool { return s.count == 0 && s.Bindings == nil }
 
 func (s *Segment) getBucketIndex(hash uint64) int { return int(hash >> (hashBits - s.bits)) }
 
@@ -237,8 +239,8 @@ func (s *Segment) AppendAtRacks(records []fabric.Address, racks *RackSet) []fabr
 	return records
 }
 
-// VisitBindings calls visit for each live record that has an IP.
-func (s *Segment) VisitBindings(visit func(mac fabric.MAC, ip fabric.IPv4)) {
+// VisitIPs calls visit for each live record that has an IP.
+func (s *Segment) VisitIPs(visit func(mac fabric.MAC, ip fabric.IPv4)) {
 	for _, b := range s.buckets {
 		for index := range b.entries {
 			if e := &b.entries[index]; !e.isWithdrawn() && e.value != 0 {

@@ -20,6 +20,7 @@ const (
 	kindBulk
 	kindAttachments
 	kindSubscriptions
+	kindBindings
 )
 
 // fabricTargetNumber is the number in the fabric-wide route target. No VNI has it.
@@ -59,6 +60,8 @@ func (encoder *Encoder) Append(buffer []byte, message Message) []byte {
 	switch message := message.(type) {
 	case *Addresses:
 		return encoder.appendAddresses(buffer, message)
+	case *Bindings:
+		return encoder.appendBindings(buffer, message.Records)
 	case *Attachments:
 		return encoder.appendAttachments(buffer, message.Records)
 	case *Subscribe:
@@ -87,6 +90,7 @@ func beginParallel(buffer []byte, start int, attributes []byte, kind parallelKin
 type Decoder struct {
 	update      bgp.Update
 	addresses   Addresses
+	bindings    Bindings
 	attachments Attachments
 	subscribe   Subscribe
 	digests     []uint64
@@ -135,6 +139,8 @@ func (decoder *Decoder) decodeUpdate(body []byte) (Message, error) {
 	switch {
 	case update.ReachFamily == bgp.FamilyEVPN && (kind == kindChanges || kind == kindBulk):
 		return decoder.decodeAddresses(update.Reach, entries, kind == kindBulk)
+	case update.ReachFamily == bgp.FamilyEVPN && kind == kindBindings:
+		return decoder.decodeBindings(update.Reach, entries)
 	case update.ReachFamily == bgp.FamilyEVPN && kind == kindAttachments:
 		return decoder.decodeAttachments(update.Reach, entries)
 	case update.ReachFamily == bgp.FamilyConstraint && kind == kindSubscriptions:

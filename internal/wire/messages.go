@@ -53,10 +53,15 @@ type Subscription struct {
 	// Digests has one entry per bucket: none for an empty copy, else a power of two up to
 	// MaxDigestCount.
 	Digests []uint64
+	// BindingDigests is the same for bindings, up to MaxBindingDigestCount.
+	BindingDigests []uint64
 }
 
 // MaxDigestCount keeps a Subscription within one extended message.
 const MaxDigestCount = 4096
+
+// MaxBindingDigestCount bounds Subscription.BindingDigests.
+const MaxBindingDigestCount = 64
 
 // Subscribe asks for the buckets that differ and for all later changes.
 // A long list is encoded as several UPDATEs.

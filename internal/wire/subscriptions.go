@@ -9,7 +9,7 @@ import (
 )
 
 // constraintLength is the size of the RT constraint route for the route target ASN:VNI.
-// Its parallel entry is digest count(2) digests(8 each).
+// Its parallel entry is digest count(2) digests(8 each), once for addresses and once for bindings.
 const constraintLength = 1 + bgp.FullConstraintLength/8
 
 func (encoder *Encoder) appendConstraint(buffer []byte, vni fabric.VNI) []byte {
@@ -22,7 +22,7 @@ func (encoder *Encoder) appendSubscriptions(buffer []byte, subscriptions []Subsc
 		start, count, entriesLength := len(buffer), 0, 0
 		buffer = bgp.BeginReach(buffer, bgp.FamilyConstraint, encoder.nextHop[:])
 		for _, subscription := range subscriptions {
-			entryLength := 2 + 8*len(subscription.Digests)
+			entryLength := 4 + 8*(len(subscription.Digests)+len(subscription.BindingDigests))
 			if count > 0 && (count+1)*constraintLength+entriesLength+entryLength > maxPayloadLength {
 				break
 			}
@@ -31,13 +31,18 @@ func (encoder *Encoder) appendSubscriptions(buffer []byte, subscriptions []Subsc
 		}
 		buffer = beginParallel(buffer, start, encoder.constraintAttributes, kindSubscriptions, entriesLength)
 		for _, subscription := range subscriptions[:count] {
-			buffer = binary.BigEndian.AppendUint16(buffer, uint16(len(subscription.Digests)))
-			for _, digest := range subscription.Digests {
-				buffer = binary.BigEndian.AppendUint64(buffer, digest)
-			}
+			buffer = appendDigests(appendDigests(buffer, subscription.Digests), subscription.BindingDigests)
 		}
 		bgp.EndUpdate(buffer[start:])
 		subscriptions = subscriptions[count:]
+	}
+	return buffer
+}
+
+func appendDigests(buffer []byte, digests []uint64) []byte {
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(len(digests)))
+	for _, digest := range digests {
+		buffer = binary.BigEndian.AppendUint64(buffer, digest)
 	}
 	return buffer
 }
@@ -76,25 +81,35 @@ func (decoder *Decoder) decodeSubscriptions(nlri, entries []byte) (Message, erro
 		if err != nil {
 			return nil, err
 		}
-		if len(entries) < 2 {
-			return nil, newSkipError("subscription to VNI %d has no parallel entry", vni)
+		subscription := Subscription{VNI: vni}
+		if subscription.Digests, entries, err = decoder.splitDigests(vni, entries, MaxDigestCount); err != nil {
+			return nil, err
 		}
-		count := int(binary.BigEndian.Uint16(entries))
-		if count > MaxDigestCount || count&(count-1) != 0 || len(entries) < 2+8*count {
-			return nil, newSkipError("subscription to VNI %d has %d digests in %d bytes, expected a power of two up to %d",
-				vni, count, len(entries)-2, MaxDigestCount)
+		if subscription.BindingDigests, entries, err = decoder.splitDigests(vni, entries, MaxBindingDigestCount); err != nil {
+			return nil, err
 		}
-		start := len(decoder.digests)
-		for index := range count {
-			decoder.digests = append(decoder.digests, binary.BigEndian.Uint64(entries[2+8*index:]))
-		}
-		message.Subscriptions = append(message.Subscriptions, Subscription{VNI: vni, Digests: slices.Clip(decoder.digests[start:])})
-		nlri, entries = rest, entries[2+8*count:]
+		message.Subscriptions, nlri = append(message.Subscriptions, subscription), rest
 	}
 	if len(entries) > 0 {
 		return nil, newSkipError("parallel attribute has %d bytes beyond the last subscription", len(entries))
 	}
 	return message, nil
+}
+
+func (decoder *Decoder) splitDigests(vni fabric.VNI, entries []byte, maxCount int) (digests []uint64, rest []byte, err error) {
+	if len(entries) < 2 {
+		return nil, nil, newSkipError("subscription to VNI %d has no parallel entry", vni)
+	}
+	count := int(binary.BigEndian.Uint16(entries))
+	if count > maxCount || count&(count-1) != 0 || len(entries) < 2+8*count {
+		return nil, nil, newSkipError("subscription to VNI %d has %d digests in %d bytes, expected a power of two up to %d",
+			vni, count, len(entries)-2, maxCount)
+	}
+	start := len(decoder.digests)
+	for index := range count {
+		decoder.digests = append(decoder.digests, binary.BigEndian.Uint64(entries[2+8*index:]))
+	}
+	return slices.Clip(decoder.digests[start:]), entries[2+8*count:], nil
 }
 
 func (decoder *Decoder) decodeUnsubscribe(nlri []byte) (Message, error) {

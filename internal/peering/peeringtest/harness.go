@@ -46,8 +46,9 @@ type Peer struct {
 	*session.Session
 	// IsClosed means that either end has closed the connection.
 	IsClosed bool
-	// Addresses, Attachments and AcknowledgedIDs accumulate what the machine sent.
+	// Addresses, Bindings, Attachments and AcknowledgedIDs accumulate what the machine sent.
 	Addresses       []fabric.Address
+	Bindings        []fabric.Binding
 	Attachments     []fabric.Attachment
 	AcknowledgedIDs []uint64
 	// OnMessage, if set, receives each message from the machine.
@@ -130,6 +131,8 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Addresses:
 		p.Addresses = append(p.Addresses, message.Records...)
+	case *wire.Bindings:
+		p.Bindings = append(p.Bindings, message.Records...)
 	case *wire.Attachments:
 		p.Attachments = append(p.Attachments, message.Records...)
 	case *wire.BarrierAck:

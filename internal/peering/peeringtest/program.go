@@ -73,7 +73,8 @@ func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []
 	retention := node.Retention{VerifiedAt: WallClock, Horizon: WallClock - 1}
 	return []wire.Message{
 		&wire.Addresses{Records: []fabric.Address{address}}, &wire.Attachments{Records: []fabric.Attachment{attachment}},
-		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI, Digests: []uint64{1, 2}}}}, &wire.SubscribeAll{},
+		&wire.Bindings{Records: []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: address.VNI, IP: fabric.IP{0xfd}}, MAC: address.MAC, Rack: address.Rack, Sequence: 1}}},
+		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI, Digests: []uint64{1, 2}, BindingDigests: []uint64{3}}}}, &wire.SubscribeAll{},
 		&wire.Query{Keys: []fabric.Key{address.Key}}, &wire.Replay{Since: 1}, &wire.Barrier{ID: 1}, &wire.BarrierAck{ID: 1},
 		&wire.FeedMode{IsActive: true}, &wire.RackSegments{VNIs: vnis, IsFinal: true}, &wire.SegmentsComplete{VNIs: vnis},
 		&wire.Reachability{Added: ids}, &wire.Reachability{Removed: ids}, &wire.Signal{Kind: wire.ResyncRequired},

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/operator"
+)
+
+func newShowIPCommand(options *queryOptions) *cobra.Command {
+	var filter admin.AddressFilter
+	command := options.withFabric(&cobra.Command{
+		Use:     "ip [ADDRESS]",
+		Short:   "Show the IPv6 and further IPv4 addresses that a node binds to MACs",
+		Example: "  evpn show ip --vni 100 --admin switch.sock\n  evpn show ip fd00::2 --admin switch.sock",
+		Args: cobra.MatchAll(cobra.MaximumNArgs(1), func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return nil
+			}
+			return filter.IP.UnmarshalText([]byte(arguments[0]))
+		}),
+	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
+		targets, err := options.selectTable(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]fabric.Binding, error) {
+			records, err := admin.ListBindings.Bind(filter)(client, ctx)
+			reportTruncation(command, len(records), filter.Limit)
+			return slices.DeleteFunc(records, func(record fabric.Binding) bool { return record.IsWithdrawn() }), err
+		}, formatBinding, errors.New("no binding matches; 'evpn show mac' lists each MAC's first IPv4 address"))
+	})
+	addAddressFlags(command, &filter)
+	return command
+}
+
+func formatBinding(binding fabric.Binding) []field {
+	return []field{{"vni", binding.VNI}, {"ip", binding.IP}, {"mac", binding.MAC}, {"rack", binding.Rack}, {"router", binding.IsRouter}}
+}

@@ -1,0 +1,111 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// snoopFrame looks for an IP address that the sender of a frame may have taken. Like learnSource it
+// claims nothing, and only starts probes. It reports whether the frame is an ARP packet for an IP that
+// another MAC may have had, so that other hosts need to see it if it is gratuitous.
+func (s *Switch) snoopFrame(now fabric.Instant, l *link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+	if arp.SenderIP != 0 {
+		return s.snoopARP(now, l, tenant, p, arp)
+	}
+	if packet.GetEtherType(p.Frame) == packet.EtherTypeIPv6 {
+		s.snoopIPv6(now, l, tenant, p.Frame)
+	}
+	return false
+}
+
+func (s *Switch) snoopARP(now fabric.Instant, l *link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+	mac, ip := packet.GetSource(p.Frame), arp.SenderIP.ToIP()
+	record, _ := tenant.Get(mac)
+	_, isBound := tenant.Bindings.Get(ip)
+	// Building the index here would cost its memory in every tenant segment in which a VM boots.
+	indexed := tenant.owners[arp.SenderIP]
+	isFurther := record.IP != arp.SenderIP && (record.IP != 0 || p.IsManaged && record.Location() == l.Rack)
+	if arp.SenderMAC != mac || !isBound && !isFurther && (indexed == 0 || indexed == ipv4Owner(mac)) {
+		return false
+	}
+	if binding, _ := tenant.resolveIP(ip); binding.MAC != mac || arp.IsGratuitous() {
+		s.confirmBinding(now, l, tenant, mac, ip)
+	}
+	return true
+}
+
+func (s *Switch) snoopIPv6(now fabric.Instant, l *link, tenant *segment, frame []byte) {
+	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
+	nd, isND := packet.DecodeND(frame)
+	ip, isAnnouncement := nd.SourceIP, false
+	switch {
+	case !isND:
+		// The source may be another host's, behind a router, so it serves only a VM that cannot be probed.
+		if tenant.taskCount == 0 {
+			return
+		}
+		if t := s.learner.tasks[localKey{key, l.Rack}]; t == nil || t.ip != 0 || s.hasProbeTargets(t) {
+			return
+		}
+		ip = packet.GetSourceIPv6(frame)
+	case cmp.Or(nd.LinkMAC, key.MAC) != key.MAC:
+		return
+	case nd.IsAdvertisement || ip == fabric.IP{}:
+		ip, isAnnouncement = nd.TargetIP, !nd.IsSolicited
+	}
+	binding, _ := tenant.Bindings.Get(ip)
+	if isAnnouncement || binding.MAC != key.MAC || binding.IsWithdrawn() || nd.IsAdvertisement && nd.IsRouter != binding.IsRouter {
+		s.confirmBinding(now, l, tenant, key.MAC, ip)
+	}
+}
+
+// listProbeTargets returns the IPs besides t.ip at which the VM of t may answer.
+func (s *Switch) listProbeTargets(t *task) []fabric.IP {
+	targets := slices.Clone(t.segment.Bindings.ListByMAC(t.MAC))
+	for _, pending := range s.prober.byMAC[t.localKey] {
+		if !slices.Contains(targets, pending.ip) {
+			targets = append(targets, pending.ip)
+		}
+	}
+	return slices.DeleteFunc(targets, func(ip fabric.IP) bool { return ip == t.ip.ToIP() })
+}
+
+func (s *Switch) hasProbeTargets(t *task) bool { return len(s.listProbeTargets(t)) > 0 }
+
+// probeFurtherIPs completes a round of at least count probes for a VM that has no IPv4 address, or may
+// have lost the one in its record. Any answer shows that the MAC is here.
+func (s *Switch) probeFurtherIPs(t *task, count int, getProbe func(index int) packet.Probe) {
+	if t.round == 0 && t.ip != 0 {
+		// An IPv4 address that is new to the record needs an answer of its own.
+		if record, _ := t.segment.Get(t.MAC); t.purpose == purposeAge || record.IP != t.ip {
+			return
+		}
+	}
+	targets := s.listProbeTargets(t)
+	for index := 0; len(targets) > 0 && index < max(count, len(targets)); index++ {
+		s.sendIPProbe(t.link, t.Key, getProbe(index%probesPerRound), targets[index%len(targets)])
+	}
+}
+
+func (s *Switch) sendIPProbe(l *link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
+	s.counters.Probes++
+	s.frame = packet.AppendIPProbe(s.frame[:0], probe, key.MAC, ip)
+	s.deliver(l, key.VNI, s.frame)
+}
+
+// resumeLookups starts the probes of the tasks that have waited for any IP of mac.
+func (s *Switch) resumeLookups(now fabric.Instant, tenant *segment, mac fabric.MAC) {
+	key := fabric.Key{VNI: tenant.VNI(), MAC: mac}
+	if tenant.taskCount == 0 || *s.learner.getFilterSlot(key) == 0 {
+		return
+	}
+	for _, l := range s.links {
+		if t := s.learner.tasks[localKey{key, l.Rack}]; t != nil && t.isAwaitingIP && t.ip == 0 {
+			t.isAwaitingIP, t.round = false, 0
+			s.startProbing(now, t)
+		}
+	}
+}

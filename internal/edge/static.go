@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A rack gets the broadcasts of each tenant segment in which it has a live address. For a static
+// tenant segment its switches advertise an address of the rack's own, so that a host that has never
+// sent a frame gets the request that makes it answer.
+
+const staticCheckInterval = 500 * time.Millisecond
+
+// isStaticAddress reports whether the configuration of l keeps key alive. Otherwise it ages as usual.
+func (l *link) isStaticAddress(key fabric.Key) bool {
+	return key.MAC == packet.GetRackMAC(l.Rack) &&
+		slices.ContainsFunc(l.StaticSegments, func(span config.VNIRange) bool { return span.First <= key.VNI && key.VNI <= span.Last })
+}
+
+func (s *Switch) advertiseStaticSegments(now fabric.Instant) {
+	if now < s.staticCheckAt || !s.isServing {
+		return
+	}
+	s.staticCheckAt = now.Add(staticCheckInterval)
+	for _, l := range s.links {
+		for _, span := range l.StaticSegments {
+			for vni := span.First; vni <= span.Last && l.isWorking(); vni++ {
+				tenant, key := s.join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
+				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && tenant.state == node.SegmentComplete && s.learner.tasks[localKey{key, l.Rack}] == nil {
+					s.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(s.clock.Read(now)))}, false)
+				}
+			}
+		}
+	}
+}
