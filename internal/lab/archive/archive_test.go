@@ -59,7 +59,18 @@ func drawRecord(t *rapid.T, codec *Codec, now fabric.Instant) history.Record {
 		Packet: history.PacketID{Flow: uint32(drawValue(0, 1<<32-1)), Index: uint32(drawValue(7, 1<<32-1))},
 		Digest: history.Digest{Count: codec.digests[key.VNI][1].Count, Checksum: drawValue(codec.digests[key.VNI][1].Checksum, 1<<64-1)},
 	}
-	// Clear the fields that the kind does not have, and that Append would keep.
+	// Clear the fields that the kind does not have.
+	if kind != history.KindSegmentDigest && kind != history.KindCheckpoint {
+		record.Digest = history.Digest{}
+	}
+	if kind < history.KindUnicast {
+		record.Packet, record.SourceRack = history.PacketID{}, 0
+	}
+	if kind == history.KindNextHop || kind == history.KindDetection {
+		record.Key = fabric.Key{}
+	} else if kind < history.KindUnicast {
+		record.Node = 0
+	}
 	switch kind {
 	case history.KindAddress:
 		record.Flag = 0

@@ -100,7 +100,7 @@ func TestRecordsSurviveWithAndWithoutClose(t *testing.T) {
 	abandoned, closed := createRecorder(t, path), createRecorder(t, path)
 	inMemory := NewMemoryRecorder(Header{Role: RoleSwitch, Node: 77, Incarnation: 2, StartedAt: 1})
 	var expected []Record
-	for now := fabric.Instant(1); now < 2000; now++ { // Several windows.
+	for now := fabric.Instant(1); now < 10_000; now++ { // Several windows.
 		writeEveryKind(abandoned, now)
 		writeEveryKind(closed, now)
 		expected = append(expected, writeEveryKind(inMemory, now)...)
@@ -108,7 +108,7 @@ func TestRecordsSurviveWithAndWithoutClose(t *testing.T) {
 	if err := closed.Close(); err != nil {
 		t.Fatal(err)
 	}
-	closed.ObserveServing(2000, false)
+	closed.ObserveServing(10_000, false)
 	directory, err := OpenDirectory(path)
 	if err != nil || len(directory.Logs) != 2 {
 		t.Fatalf("OpenDirectory returned %v, %v: expected 2 logs", directory, err)
@@ -157,16 +157,27 @@ func parseRecords(data []byte) ([]Record, error) {
 	return readRecords(log)
 }
 
-func TestTruncationAndZeroedSlotAreErrors(t *testing.T) {
+func TestTruncationAndZeroedRecordAreErrors(t *testing.T) {
 	data := encodeClosedLog(t)
 	for size := range data {
 		if _, err := parseRecords(data[:size]); err == nil {
 			t.Fatalf("log truncated to %d of %d bytes has no error", size, len(data))
 		}
 	}
-	clear(data[headerSize : headerSize+slotSize])
+	clear(data[headerSize : headerSize+16])
 	if _, err := parseRecords(data); err == nil || !strings.Contains(err.Error(), "corrupt at offset 32") {
 		t.Errorf("error is %v, expected corruption at offset 32", err)
+	}
+}
+
+func TestRecordWithoutKindEndsTheLog(t *testing.T) {
+	recorder := NewMemoryRecorder(Header{Role: RoleSwitch})
+	expected := writeEveryKind(recorder, 5)
+	offset := recorder.offset
+	recorder.ObserveAddress(6, testKey, 3)
+	recorder.window[offset] = 0
+	if records, err := readRecords(recorder.GetLog()); err != nil || !slices.Equal(records, expected) {
+		t.Errorf("read %d records with error %v, expected the %d complete ones", len(records), err, len(expected))
 	}
 }
 
@@ -176,7 +187,7 @@ func TestWriteFailureMarksLogIncomplete(t *testing.T) {
 	if err != nil || recorder.file.Close() != nil {
 		t.Fatalf("CreateRecorder or Close failed: %v", err)
 	}
-	for range windowSize / slotSize {
+	for range windowSize {
 		recorder.ObserveServing(1, true)
 	}
 	if recorder.Close() == nil {

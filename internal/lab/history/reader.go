@@ -49,49 +49,27 @@ func (log *Log) GetSize() int { return headerSize + len(log.records) }
 // is corrupt or truncated, or if its writer ran out of space.
 func (log *Log) Visit(visit func(record *Record)) error {
 	var record Record
-	now := log.StartedAt
-	for data := log.records; len(data) >= slotSize; {
-		head, body := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])
-		kind, size := Kind(head), slotSize
-		if kind >= KindSegmentDigest {
-			size = maxRecordSize
-		}
-		switch {
-		case kind == 0:
-			return log.verifyTail(data)
-		case kind == kindClose:
-			return nil
-		case kind == kindOverflow:
-			return fmt.Errorf("history log %s is incomplete: its writer could not extend the file", log.Name)
-		case kind >= kindCount, size > len(data), kind == kindTime && fabric.Instant(body) < now:
-			return log.newCorruptionError(data)
-		case kind == kindTime:
-			now = fabric.Instant(body)
-		case kind != kindPadding:
-			record = Record{
-				Time: now, Kind: kind, Flag: uint8(head >> 8), Rack: fabric.RackID(body >> 32),
-				Key: fabric.Key{VNI: fabric.VNI(body), MAC: fabric.MAC(head >> 16)},
+	coder := deltaCoder{time: log.StartedAt}
+	for data := log.records; len(data) > 0; data = data[1:] {
+		switch record.Kind = Kind(data[0]); {
+		case record.Kind.IsValid():
+			size := coder.decodeBody(data[1:], &record)
+			if size == 0 {
+				return log.newCorruptionError(data)
 			}
-			decodeRemainder(&record, data)
 			visit(&record)
+			data = data[size:]
+		case record.Kind == 0:
+			return log.verifyTail(data)
+		case record.Kind == kindClose:
+			return log.verifyTail(data[1:])
+		case record.Kind == kindOverflow:
+			return fmt.Errorf("history log %s is incomplete: its writer could not extend the file", log.Name)
+		case record.Kind != kindPadding:
+			return log.newCorruptionError(data)
 		}
-		data = data[size:]
 	}
 	return fmt.Errorf("history log %s is truncated after %d bytes", log.Name, log.GetSize())
-}
-
-func decodeRemainder(record *Record, data []byte) {
-	switch {
-	case record.Kind < KindNextHop:
-	case record.Kind < KindSegmentDigest:
-		record.Node, record.Key.VNI = fabric.RouterID(record.Key.VNI), 0
-	case record.Kind <= KindCheckpoint:
-		record.Digest = Digest{Checksum: binary.LittleEndian.Uint64(data[16:]), Count: binary.LittleEndian.Uint32(data[28:])}
-	default:
-		record.Packet = PacketID{binary.LittleEndian.Uint32(data[16:]), binary.LittleEndian.Uint32(data[20:])}
-		record.Node = fabric.RouterID(binary.LittleEndian.Uint32(data[24:]))
-		record.SourceRack = fabric.RackID(binary.LittleEndian.Uint32(data[28:]))
-	}
 }
 
 // verifyTail accepts one partly written record followed by zeros.

@@ -6,21 +6,6 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// A log is a header followed by little-endian records of one or two 16-byte slots:
-//
-//	slot 0: kind (8 bits) | flag (8) | MAC (48)   VNI or node (32) | rack (32)
-//	slot 1: packet ID or checksum (64)            node (32) | count or source rack (32)
-//
-// The kind byte is stored last and is never zero, so a killed writer leaves only complete records,
-// followed by zeros. A time record applies to the records after it.
-const (
-	formatMagic   = "EVPNHIST"
-	formatVersion = 1
-	headerSize    = 32
-	slotSize      = 16
-	maxRecordSize = 2 * slotSize
-)
-
 // Role is the kind of process that wrote a log.
 type Role uint8
 
@@ -45,10 +30,9 @@ type Header struct {
 // Kind is the type of a record. Each comment lists the fields of Record that the kind sets.
 type Kind uint8
 
-// Kinds of one slot.
+// The kinds. The first three are a single byte.
 const (
-	kindTime Kind = iota + 1
-	kindPadding
+	kindPadding Kind = iota + 1
 	kindClose
 	kindOverflow
 	// KindAddress sets Key and Rack.
@@ -67,9 +51,6 @@ const (
 	KindNextHop
 	// KindDetection sets Rack, Node, and Flag to a node.DetectionKind.
 	KindDetection
-
-	// The remaining kinds have two slots.
-
 	// KindSegmentDigest sets Key.VNI, Digest, and Flag to a node.SegmentState.
 	KindSegmentDigest
 	// KindCheckpoint follows the KindSegmentDigest records of a checkpoint. Digest covers next hops.
@@ -87,6 +68,9 @@ const (
 	KindReceived
 	kindCount
 )
+
+// IsValid reports whether Log.Visit can return a record of this kind.
+func (kind Kind) IsValid() bool { return kind >= KindAddress && kind < kindCount }
 
 // Bits of Record.Flag in KindSent and KindReceived.
 const (

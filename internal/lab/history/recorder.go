@@ -75,16 +75,16 @@ func (r *Recorder) Checkpoint(now fabric.Instant, table node.TableReader) {
 	table.VisitSegments(func(vni fabric.VNI, state node.SegmentState) {
 		digest = Digest{}
 		table.VisitAddresses(vni, addAddress)
-		r.writeLong(&Record{Time: now, Kind: KindSegmentDigest, Flag: uint8(state), Key: fabric.Key{VNI: vni}, Digest: digest})
+		r.Append(&Record{Time: now, Kind: KindSegmentDigest, Flag: uint8(state), Key: fabric.Key{VNI: vni}, Digest: digest})
 	})
 	digest = Digest{}
 	table.VisitNextHops(func(rack fabric.RackID, nextHop fabric.RouterID) { digest.Add(uint64(nextHop), rack) })
-	r.writeLong(&Record{Time: now, Kind: KindCheckpoint, Digest: digest})
+	r.Append(&Record{Time: now, Kind: KindCheckpoint, Digest: digest})
 }
 
 func (r *Recorder) writeTableRecord(now fabric.Instant, kind Kind, flag uint8, key fabric.Key, rack fabric.RackID) {
 	if r.isLoggingTable {
-		r.writeShort(now, kind, flag, key.MAC, uint32(key.VNI), rack)
+		r.Append(&Record{Time: now, Kind: kind, Flag: flag, Key: key, Rack: rack})
 	}
 }
 
@@ -116,25 +116,25 @@ func (r *Recorder) ObserveAcknowledgement(now fabric.Instant, key fabric.Key, ra
 // ObserveNextHop implements node.Observer.
 func (r *Recorder) ObserveNextHop(now fabric.Instant, rack fabric.RackID, nextHop fabric.RouterID, isUsed bool) {
 	if r.isLoggingTable {
-		r.writeShort(now, KindNextHop, encodeBool(isUsed), 0, uint32(nextHop), rack)
+		r.Append(&Record{Time: now, Kind: KindNextHop, Flag: encodeBool(isUsed), Node: nextHop, Rack: rack})
 	}
 }
 
 // ObserveServing implements node.Observer.
 func (r *Recorder) ObserveServing(now fabric.Instant, isServing bool) {
-	r.writeShort(now, KindServing, encodeBool(isServing), 0, 0, fabric.NoRack)
+	r.Append(&Record{Time: now, Kind: KindServing, Flag: encodeBool(isServing)})
 }
 
 // ObserveDetection implements node.Observer.
 func (r *Recorder) ObserveDetection(now fabric.Instant, detection node.Detection) {
-	r.writeShort(now, KindDetection, uint8(detection.Kind), 0, uint32(detection.Peer), detection.Rack)
+	r.Append(&Record{Time: now, Kind: KindDetection, Flag: uint8(detection.Kind), Node: detection.Peer, Rack: detection.Rack})
 }
 
 // ObserveFrame implements node.Observer. It adds this switch to the path of a test packet.
 func (r *Recorder) ObserveFrame(now fabric.Instant, frame []byte) {
 	if payload := findPayload(frame); payload != nil && !appendHop(payload, r.header.Node) {
 		record, _ := newPacketRecord(now, KindLoop, frame)
-		r.writeLong(&record)
+		r.Append(&record)
 	}
 }
 
@@ -142,7 +142,7 @@ func (r *Recorder) ObserveFrame(now fabric.Instant, frame []byte) {
 func (r *Recorder) ObserveUnicast(now fabric.Instant, frame []byte, rack fabric.RackID, nextHop fabric.RouterID) {
 	if record, _ := newPacketRecord(now, KindUnicast, frame); r.isLoggingTable {
 		record.Rack, record.Node = rack, nextHop
-		r.writeLong(&record)
+		r.Append(&record)
 	}
 }
 
@@ -150,7 +150,7 @@ func (r *Recorder) ObserveUnicast(now fabric.Instant, frame []byte, rack fabric.
 func (r *Recorder) ObserveDrop(now fabric.Instant, frame []byte, reason node.DropReason) {
 	if record, isTestPacket := newPacketRecord(now, KindDrop, frame); isTestPacket {
 		record.Flag = uint8(reason)
-		r.writeLong(&record)
+		r.Append(&record)
 	}
 }
 
@@ -159,7 +159,7 @@ func (r *Recorder) ObserveDrop(now fabric.Instant, frame []byte, reason node.Dro
 func (r *Recorder) ObserveSent(now fabric.Instant, frame []byte, linkSwitch fabric.RouterID) {
 	if record, isTestPacket := newPacketRecord(now, KindSent, frame); isTestPacket {
 		record.Rack, record.Node = record.SourceRack, linkSwitch
-		r.writeLong(&record)
+		r.Append(&record)
 	}
 }
 
@@ -170,7 +170,7 @@ func (r *Recorder) ObserveReceived(now fabric.Instant, frame []byte, rack fabric
 	if record, isTestPacket := newPacketRecord(now, KindReceived, frame); isTestPacket {
 		record.Rack, record.Node, record.Key.VNI = rack, linkSwitch, vni
 		record.Flag |= FlagDelivered * encodeBool(isDelivered)
-		r.writeLong(&record)
+		r.Append(&record)
 	}
 }
 

@@ -7,22 +7,20 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"bilvane.example/evpn/internal/fabric"
 )
 
 const (
-	// windowSize bounds a log's share of the process's RSS. It holds 16,384 slots per remapping.
+	// windowSize bounds a log's share of the process's RSS.
 	windowSize        = 256 << 10
 	initialMemorySize = 2 << 10
 )
 
 // writer appends records to a file through a shared mapping, which survives SIGKILL, or to memory.
-// The slot at offset is always inside window and zero, so a reader can tell the end from truncation.
+// The byte at offset is always inside window and zero, so a reader can tell the end from truncation.
 type writer struct {
 	window []byte
 	offset int
-	time   fabric.Instant
+	coder  deltaCoder
 	// file is nil for a log in memory.
 	file       *os.File
 	fileOffset int64
@@ -38,53 +36,24 @@ func (w *writer) writeHeader(header Header) {
 	binary.LittleEndian.PutUint32(w.window[20:], header.Incarnation)
 	binary.LittleEndian.PutUint64(w.window[24:], uint64(header.StartedAt))
 	copy(w.window, formatMagic)
-	w.offset, w.time = headerSize, header.StartedAt
+	w.offset, w.coder.time = headerSize, header.StartedAt
 }
 
-// prepare makes room for one record and writes a time record if needed. It returns false if the
-// writer has stopped.
-func (w *writer) prepare(now fabric.Instant) bool {
-	if w.isStopped || len(w.window)-w.offset < maxRecordSize+2*slotSize && !w.grow() {
-		return false
-	}
-	if now != w.time {
-		w.time = now
-		w.storeSlot(uint64(kindTime), uint64(now), slotSize)
-	}
-	return true
-}
-
-func (w *writer) storeSlot(first, second uint64, recordSize int) {
-	slot := w.window[w.offset : w.offset+slotSize]
-	binary.LittleEndian.PutUint64(slot[8:], second)
-	binary.LittleEndian.PutUint64(slot, first)
-	w.offset += recordSize
-}
-
-func (w *writer) writeShort(now fabric.Instant, kind Kind, flag uint8, mac fabric.MAC, subject uint32, rack fabric.RackID) {
-	if w.prepare(now) {
-		w.storeSlot(packHead(kind, flag, mac), packPair(subject, uint32(rack)), slotSize)
-	}
-}
-
-func (w *writer) writeLong(record *Record) {
-	if !w.prepare(record.Time) {
+// Append adds a record. Its time must not precede that of the previous one.
+func (w *writer) Append(record *Record) {
+	// The end of the log needs two more bytes: a marker, and the zero after it.
+	if w.isStopped || len(w.window)-w.offset < maxRecordSize+2 && !w.grow() {
 		return
 	}
-	third, fourth := packPair(record.Packet.Flow, record.Packet.Index), packPair(uint32(record.Node), uint32(record.SourceRack))
-	if record.Kind <= KindCheckpoint {
-		third, fourth = record.Digest.Checksum, packPair(0, record.Digest.Count)
-	}
-	binary.LittleEndian.PutUint64(w.window[w.offset+16:], third)
-	binary.LittleEndian.PutUint64(w.window[w.offset+24:], fourth)
-	w.storeSlot(packHead(record.Kind, record.Flag, record.Key.MAC), packPair(uint32(record.Key.VNI), uint32(record.Rack)), maxRecordSize)
+	size := w.coder.encodeBody(w.window[w.offset+1:], record)
+	w.storeKind(record.Kind)
+	w.offset += size
 }
 
-func packHead(kind Kind, flag uint8, mac fabric.MAC) uint64 {
-	return uint64(kind) | uint64(flag)<<8 | uint64(mac)<<16
+func (w *writer) storeKind(kind Kind) {
+	w.window[w.offset] = byte(kind)
+	w.offset++
 }
-
-func packPair(low, high uint32) uint64 { return uint64(low) | uint64(high)<<32 }
 
 func (w *writer) grow() bool {
 	if w.file == nil {
@@ -93,12 +62,12 @@ func (w *writer) grow() bool {
 	}
 	next, err := mapWindow(w.file, w.fileOffset+windowSize)
 	if err != nil {
-		w.storeSlot(uint64(kindOverflow), 0, slotSize)
+		w.storeKind(kindOverflow)
 		w.isStopped, w.err = true, err
 		return false
 	}
 	for w.offset < len(w.window) {
-		w.storeSlot(uint64(kindPadding), 0, slotSize)
+		w.storeKind(kindPadding)
 	}
 	w.err = errors.Join(w.err, unix.Munmap(w.window))
 	w.window, w.offset = next, 0
@@ -124,7 +93,7 @@ func mapWindow(file *os.File, offset int64) ([]byte, error) {
 
 func (w *writer) close() error {
 	if !w.isStopped {
-		w.storeSlot(uint64(kindClose), 0, slotSize)
+		w.storeKind(kindClose)
 		w.isStopped = true
 	}
 	if w.file != nil {

@@ -27,7 +27,7 @@ const (
 	bytesPerVM = 300
 	// bytesPerPlanEntry is the cost of one VM or event in each process that builds the plan.
 	bytesPerPlanEntry = 32
-	bytesPerRecord    = 16
+	bytesPerRecord    = 10
 	recordsPerPacket  = 8
 	threadsPerProcess = 6
 	filesPerProcess   = 16
