@@ -13,6 +13,11 @@ type knowledge struct {
 	stay int
 	// stayIncarnation is the incarnation that raised stay.
 	stayIncarnation int32
+	// processStay is the earliest stay that explains the locations of processIncarnation alone.
+	processStay        int
+	processIncarnation int32
+	// isExcused means that the last location is that of processStay, because a restart has lost stay.
+	isExcused bool
 }
 
 // checkEntries finds the stale overrides and losses of one address.
@@ -45,6 +50,12 @@ func (c *routerCheck) checkEntries() {
 // subsequence of the true ones.
 func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	match := c.vm.findNextStay(known.stay, current.rack, current.start)
+	if c.followRestart(current, known) {
+		if !c.router.isReflector {
+			c.exempted[exemptRestartedSwitch]++
+		}
+		return
+	}
 	if match > known.stay {
 		known.stay, known.stayIncarnation = match, current.period.incarnation
 	}
@@ -61,8 +72,6 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 		c.addViolation(report.StaleOverrides, location, "points to rack %d, where the VM has not been", current.rack)
 	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.stays[known.stay].start.Sub(c.vm.stays[older].start) < unmanagedOrderWindow:
 		c.exempted[exemptUnmanagedOrder]++
-	case current.period.incarnation > known.stayIncarnation && !c.canLearnStay(known.stay, current.start):
-		c.exempted[exemptRestartedSwitch]++
 	case c.vm.stays[known.stay].rack == fabric.NoRack:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d again after the VM's deletion", current.rack)
 	default:
@@ -73,6 +82,11 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 	if span, isIsolated := c.router.findIsolation(at); isIsolated && at >= span.start.Add(detectionAllowance) {
 		c.addViolation(report.IsolatedDrops, c.newAddressFinding(at), "expired the address while cut off from all reflectors")
+		return
+	}
+	if deletion := c.vm.findNextStay(known.processStay, fabric.NoRack, at); known.isExcused && deletion >= 0 && deletion < known.stay && !c.canLearnStay(known.stay, at) {
+		known.processStay = deletion
+		c.exempted[c.classifyAbsence(at)]++
 		return
 	}
 	if c.isDurable(at, known.stay) {
@@ -101,7 +115,7 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	isCopy := func(held fabric.RackID, _ *router) bool {
 		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
 	}
-	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, transitAllowance+c.truth.SiteRTT, isCopy); source != nil {
+	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, c.getTransitTime(at), isCopy); source != nil {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}

@@ -17,10 +17,24 @@ const (
 
 // canLearnStay reports whether a reachable router held the given stay or a later one at at.
 func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
-	return c.findReachableCopy(c.recovery.getNetwork(at), at, transitAllowance+c.truth.SiteRTT, func(held fabric.RackID, source *router) bool {
+	return c.findReachableCopy(c.recovery.getNetwork(at), at, c.getTransitTime(at), func(held fabric.RackID, source *router) bool {
 		// Only a reflector's lack of an address means deletion: a switch may not import it.
-		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0
+		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0 &&
+			(held != fabric.NoRack && c.vm.findNextStay(0, held, at) >= first || c.findEarliestStay(source, at) >= first)
 	}) != nil
+}
+
+// getTransitTime returns how long a copy may be on its way at at: through one reflector to another,
+// and from there to the checked router.
+func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
+	state := c.recovery.getNetwork(at)
+	delay := state.routers[c.router.index].delay
+	for _, reflector := range c.reflectors {
+		if state.areJoined(c.router, reflector) {
+			delay = max(delay, state.routers[reflector.index].delay)
+		}
+	}
+	return transitAllowance + c.truth.SiteRTT + 2*min(delay, maxHopDelay)
 }
 
 // findReachableCopy returns a router that state joins to the checked one, and for whose table or disk
@@ -38,7 +52,8 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 		if source == c.router {
 			continue
 		}
-		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) {
+		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) &&
+			(held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack || isCopy(fabric.NoRack, source)) {
 			return source
 		}
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -123,6 +124,57 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"location from an old disk is also that of a later stay", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(1010, holders, managedVM, 2)
+		s.partition(1500, 2900, "all", list(switch1, reflector1), nil)
+		s.moveVM(2200, managedVM, 1)
+		s.restartWithOldDisk(1600, reflector1)
+		s.restart(2000, switch1, nil)
+		s.setAddress(2910, list(switch1, reflector1), managedVM, 2)
+		s.setAddress(2920, holders, managedVM, 1)
+		s.setAddress(2930, choose(isBroken, list(switch1), nil), managedVM, 2)
+		s.setAddress(2940, list(switch1), managedVM, 1)
+	}},
+	{"restarted switch goes back within its own process", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
+		s.partition(1500, 3000, "all", list(switch1, reflector1), nil)
+		s.restart(2000, switch1, nil)
+		s.setAddress(2500, list(switch1), managedVM, 2)
+		s.setAddress(2600, choose(isBroken, list(switch1), nil), managedVM, 1)
+		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
+	}},
+	{"old disk receives a deletion from before the last boot", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, fabric.NoRack)
+		s.setAddress(110, holders, managedVM, fabric.NoRack)
+		s.moveVM(200, managedVM, 2)
+		s.setAddress(210, holders, managedVM, 2)
+		s.addStep(220, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[managedVM].Key, 2) })
+		s.isolate(500, choose[milliseconds](isBroken, 1500, 3000), reflector1)
+		s.restartWithOldDisk(1000, reflector1)
+		s.setAddress(3001, list(reflector1), managedVM, fabric.NoRack)
+		s.setAddress(3002, list(reflector1), managedVM, 2)
+	}},
+	{"copy is delayed by an impairment", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Nodes: reflectors, Delay: 40 * time.Millisecond})
+		s.moveVM(2000, managedVM, 2)
+		s.setAddress(2001, list(switch1), managedVM, 2)
+		s.restart(2010, switch1, nil)
+		s.setAddress(choose[milliseconds](isBroken, 2170, 2190), list(reflector2), managedVM, 2)
+		s.setAddress(2400, holders, managedVM, 2)
+	}},
+	{"copy times out just before a join", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = time.Second
+		s.moveVM(100, unmanagedVM, 2)
+		s.setAddress(110, holders, unmanagedVM, 2)
+		s.moveVM(150, unmanagedVM, 1)
+		s.addStep(115, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[unmanagedVM].Key, 2) })
+		s.partition(120, 2100, "all", importers[:2], nil)
+		s.setAddress(choose[milliseconds](isBroken, 2010, 1990), exclude(holders, switch1, switch2), unmanagedVM, fabric.NoRack)
+		s.joinSegment(2000, switch5, map[int]fabric.RackID{unmanagedVM: fabric.NoRack})
+		s.setAddress(2110, append(list(switch5), holders...), unmanagedVM, 1)
+	}},
 	{"only a switch of another rack has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(500, 2000, "control", list(reflector1), choose(isBroken, list(reflector2, switch3, switch4), nil))
 		s.restartWithLoss(1000, reflector1, "empty")
@@ -196,6 +248,26 @@ func (s *script) loseDeletion(secondDiskLoss milliseconds) {
 }
 
 var isolationCases = []violationCase{
+	{"disk has the location of an isolated route from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(50, 4000, importers[2:]...)
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, choose(isBroken, nil, list(reflector1)), managedVM, 2)
+		s.moveVM(120, managedVM, 1)
+		s.moveVM(2000, managedVM, 2)
+		s.restart(1990, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
+		s.restart(1000, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.moveVM(1140, managedVM, 2)
+		s.advertise(1150, switch3, managedVM, 2, false)
+		s.addFault(1700, 1750, history.Fault{Action: history.ActionPause, Nodes: list(switch3)})
+		s.steps = slices.DeleteFunc(s.steps, func(current step) bool { return current.at == 1300 })
+		s.addStep(1800, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"aging continues a timeout from the isolation", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 3 * time.Second
 		s.isolate(1000, 4000, switch1)

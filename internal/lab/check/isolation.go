@@ -79,6 +79,11 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
+		if next := first + 1; entries[first].cause == causeKill && first > 0 && next < len(entries) && entries[first-1].rack == location &&
+			!c.hasLostTable(reflector, entries[first-1].getIncarnation(), entries[next].getIncarnation()) {
+			// The disk of the killed reflector already has this location, from an earlier stay.
+			return fabric.Never
+		}
 		for _, current := range entries[first:] {
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
@@ -99,7 +104,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 }
 
 // isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
-// may wait in the socket of a paused reflector.
+// may wait in the socket of a paused reflector, or in the table of one that does not serve yet.
 func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation interval) bool {
 	undetected := interval{sentAt, isolation.start.Add(detectionAllowance)}
 	return undetected.start < undetected.end && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
@@ -109,7 +114,8 @@ func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolatio
 		isBlocking := func(f *fault) bool {
 			return f.Action == history.ActionPartition && f.certain.contains(sentAt) && f.separates(sender, reflector) && (!f.IsOneWay || f.isTarget[sender.index])
 		}
-		return slices.ContainsFunc(c.faults, isPause) && !slices.ContainsFunc(c.faults, isBlocking)
+		isStarting := func(process *incarnation) bool { return process.contains(sentAt) && sentAt < process.getServingStart() }
+		return (slices.ContainsFunc(c.faults, isPause) || slices.ContainsFunc(reflector.incarnations[1:], isStarting)) && !slices.ContainsFunc(c.faults, isBlocking)
 	})
 }
 

@@ -1,0 +1,55 @@
+package check
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// A rack can match several stays of a VM. After a restart, the location from an old disk can therefore
+// look like a later visit to that rack, of which no node has heard.
+
+// findEarliestStay returns the earliest stay that explains what source has held up to at, since it last
+// lost its memory or, for a reflector, its disk.
+func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earliest int) {
+	var previous entry
+	entries := source.getTable().appendEntries(nil, c.vmIndex, c.vm)
+	for _, current := range entries[:findEntry(entries, at)+1] {
+		if current.period == nil || current.rack == fabric.NoRack && current.cause == causeJoin {
+			continue
+		}
+		if current.getIncarnation() != previous.getIncarnation() && c.hasLostTable(source, previous.getIncarnation(), current.getIncarnation()) {
+			earliest, previous = 0, entry{}
+		}
+		match := c.vm.findNextStay(earliest, current.rack, current.start)
+		if current.rack == fabric.NoRack && previous.rack == fabric.NoRack {
+			match = earliest
+		} else if current.rack != fabric.NoRack && match < 0 {
+			match = c.vm.findNextStay(0, current.rack, current.start)
+		}
+		if previous = current; match >= 0 {
+			earliest = match
+		}
+	}
+	return earliest
+}
+
+// hasLostTable reports whether source's incarnation last started without the table of its incarnation first.
+func (c *routerCheck) hasLostTable(source *router, first, last int32) bool {
+	restarts := interval{source.incarnations[first].end, source.incarnations[last].start + 1}
+	return !source.isReflector || slices.ContainsFunc(c.faults, func(f *fault) bool {
+		return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(restarts)
+	})
+}
+
+// followRestart reports whether current is explained by a stay before known.stay, in a restarted router
+// that no reachable node can tell about that one. The new process must still keep its own order.
+func (c *routerCheck) followRestart(current entry, known *knowledge) bool {
+	if incarnation := current.period.incarnation; incarnation != known.processIncarnation {
+		known.processStay, known.processIncarnation = 0, incarnation
+	}
+	match := c.vm.findNextStay(known.processStay, current.rack, current.start)
+	known.processStay = max(known.processStay, match)
+	known.isExcused = match >= 0 && match < known.stay && known.processIncarnation > known.stayIncarnation && !c.canLearnStay(known.stay, current.start)
+	return known.isExcused
+}
