@@ -2,7 +2,10 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -36,14 +39,17 @@ Each node needs ca.crt and its own .pem file, which holds its private key. Keep 
 			if err != nil {
 				return err
 			}
+			var lines []string
+			paths := map[string]string{}
 			for _, identity := range identities {
 				path, err := authority.Issue(identity, validity)
 				if err != nil {
 					return err
 				}
-				fmt.Fprintf(command.OutOrStdout(), "%v: tls: {ca: %s, certificate: %s}\n", identity, authority.GetCertificatePath(), path)
+				paths[identity.RouterID.String()] = path
+				lines = append(lines, fmt.Sprintf("%v: tls: {ca: %s, certificate: %s}", identity, authority.GetCertificatePath(), path))
 			}
-			return nil
+			return result.Write(command, map[string]any{"ca": authority.GetCertificatePath(), "certificates": paths}, result.FormatLine("%s", strings.Join(lines, "\n")))
 		},
 	}
 	flags := command.Flags()

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -16,10 +19,11 @@ const readinessPollInterval = 100 * time.Millisecond
 
 func newDeployCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "deploy",
-		Short: "Render the nodes' files from an inventory, and check their readiness",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+		Use:     "deploy",
+		Short:   "Render the nodes' files from an inventory, and check their readiness",
+		Example: "  evpn deploy render inventory.yaml --output rendered",
+		Args:    cobra.NoArgs,
+		RunE:    result.ShowHelp,
 	}
 	command.AddCommand(newDeployRenderCommand(), newDeployReadyCommand())
 	return command
@@ -39,10 +43,15 @@ It prints each file that it created, updated or removed since the previous run.`
 				return errors.New("--output is required")
 			}
 			changes, err := deploy.Render(arguments[0], outputDirectory)
-			for _, change := range changes {
-				fmt.Fprintln(command.OutOrStdout(), change.Action, change.Path)
+			if err != nil && changes == nil {
+				return err
 			}
-			return err
+			return errors.Join(err, result.Write(command, append([]deploy.Change{}, changes...), func(output io.Writer) error {
+				for _, change := range changes {
+					fmt.Fprintln(output, change.Action, change.Path)
+				}
+				return nil
+			}))
 		},
 	}
 	command.Flags().StringVar(&outputDirectory, "output", "", "write the files to `DIR`")
@@ -66,10 +75,11 @@ a rack process has a link. The exit code is 0 once it is, and 1 after --timeout.
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := waitUntilReady(ctx, admin.NewClient(socketPath), mustSettle); err != nil {
-				return &exitError{code: exitFailure, err: fmt.Errorf("%s is not ready after %v: %w", socketPath, timeout, err)}
+			reason := waitUntilReady(ctx, admin.NewClient(socketPath), mustSettle)
+			if err := result.Write(command, map[string]bool{"ready": reason == nil}, result.WriteNothing); err != nil || reason == nil {
+				return err
 			}
-			return nil
+			return result.NewNegative(fmt.Errorf("%s is not ready after %v: %w", socketPath, timeout, reason))
 		},
 	}
 	command.Flags().StringVar(&socketPath, "admin", "", "`path` of the node's admin socket")

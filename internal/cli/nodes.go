@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"strings"
 
+	"bilvane.example/evpn/internal/cli/result"
+
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
@@ -34,7 +36,12 @@ func newNodeCommand[Settings any](
 				return err
 			}
 			daemon.TuneRuntime(role)
-			return run(command.Context(), settings, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+			options := &slog.HandlerOptions{Level: level}
+			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
+			if result.IsJSON(command) {
+				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
+			}
+			return run(command.Context(), settings, slog.New(handler))
 		},
 	}
 	command.Flags().StringVar(&path, "config", "", "YAML configuration `file`, described in docs/configuration.md")

@@ -15,6 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/cli/result"
+	"bilvane.example/evpn/internal/operator"
+
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/daemon"
@@ -86,16 +89,16 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 	stopSwitch := startNode(t, "switch.yaml", config.LoadSwitch, daemon.RunSwitch)
 	startNode(t, "rack.yaml", config.LoadRackHost, daemon.RunRackHost)
 
-	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", exitSuccess, `192\.168\.0\.10`)
-	waitForOutput(t, "show mac 0200.0000.000B --vni 100 --admin switch.sock", exitSuccess, `192\.168\.0\.11`)
-	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 101 --admin switch.sock", exitFailure, "no node has")
-	waitForOutput(t, "show status --admin switch.sock", exitSuccess, `\nsettled: true\naddresses: 2\n`)
-	waitForOutput(t, "show peers --admin switch.sock", exitSuccess, `10\.255\.0\.1`)
-	waitForOutput(t, "show es --rack 2 --admin switch.sock", exitSuccess, `^RACK.*\n2 .*\n$`)
-	waitForOutput(t, "show es --rack 3 --admin reflector.sock", exitFailure, "no Ethernet segment")
+	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", result.ExitSuccess, `192\.168\.0\.10`)
+	waitForOutput(t, "show mac 0200.0000.000B --vni 100 --admin switch.sock", result.ExitSuccess, `192\.168\.0\.11`)
+	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 101 --admin switch.sock", result.ExitNegative, "no node has")
+	waitForOutput(t, "show status --admin switch.sock", result.ExitSuccess, `\nsettled: true\naddresses: 2\n`)
+	waitForOutput(t, "show peers --admin switch.sock", result.ExitSuccess, `10\.255\.0\.1`)
+	waitForOutput(t, "show es --rack 2 --admin switch.sock", result.ExitSuccess, `^RACK.*\n2 .*\n$`)
+	waitForOutput(t, "show es --rack 3 --admin reflector.sock", result.ExitNegative, "no Ethernet segment")
 
 	_, output := runCommandLine("show status --json --admin reflector.sock")
-	var answers []nodeAnswer[admin.Status]
+	var answers []operator.Answer[admin.Status]
 	if err := json.Unmarshal([]byte(output), &answers); err != nil || len(answers) != 1 || answers[0].Result.AddressCount != 2 {
 		t.Errorf("show status --json printed %s (%v)", output, err)
 	}
@@ -104,14 +107,14 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 	if err := client.WriteCheckpoint(t.Context()); err == nil {
 		t.Error("a node outside a lab served a lab operation")
 	}
-	waitForOutput(t, "drain 10.0.0.1 --admin switch.sock", exitFailure, "last active link")
-	waitForOutput(t, "drain switch.sock --force --admin switch.sock,reflector.sock", exitSuccess, "is drained")
-	waitForOutput(t, "show links --admin rack.sock", exitSuccess, "standby")
+	waitForOutput(t, "drain 10.0.0.1 --admin switch.sock", result.ExitNegative, "last active link")
+	waitForOutput(t, "drain switch.sock --force --admin switch.sock,reflector.sock", result.ExitSuccess, "is drained")
+	waitForOutput(t, "show links --admin rack.sock", result.ExitSuccess, "standby")
 
 	stopSwitch()
 	stopReflector()
 	startNode(t, "reflector.yaml", config.LoadReflector, daemon.RunReflector)
-	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", exitSuccess, `192\.168\.0\.10`)
+	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", result.ExitSuccess, `192\.168\.0\.10`)
 }
 
 func TestInvalidCommandLineNamesItsCause(t *testing.T) {
@@ -135,8 +138,8 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 		"show mac 02:00":                    "invalid MAC address",
 		"show mac 020000000001 --timeout 0": "--timeout must be positive",
 	} {
-		if exitCode, output := runCommandLine(line); exitCode != exitCouldNotRun || !strings.Contains(output, expected) {
-			t.Errorf("evpn %s: exit code %d and %q, expected %d and %q", line, exitCode, output, exitCouldNotRun, expected)
+		if exitCode, output := runCommandLine(line); exitCode != result.ExitCouldNotRun || !strings.Contains(output, expected) {
+			t.Errorf("evpn %s: exit code %d and %q, expected %d and %q", line, exitCode, output, result.ExitCouldNotRun, expected)
 		}
 	}
 }

@@ -3,40 +3,18 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
 	"syscall"
 
+	"bilvane.example/evpn/internal/cli/labcmd"
+	"bilvane.example/evpn/internal/cli/operatorcmd"
+	"bilvane.example/evpn/internal/cli/result"
+
 	"github.com/spf13/cobra"
 )
-
-// The exit codes of every command.
-const (
-	exitSuccess = 0
-	// exitFailure means that the command ran and its result is negative: a promise is violated,
-	// an address is unknown or a node is unhealthy.
-	exitFailure = 1
-	// exitCouldNotRun is the code of every error that is not an exitError.
-	exitCouldNotRun = 2
-)
-
-// exitError selects the exit code of a command. Nothing is printed if err is nil.
-type exitError struct {
-	code int
-	err  error
-}
-
-func (failure *exitError) Error() string {
-	if failure.err == nil {
-		return ""
-	}
-	return failure.err.Error()
-}
-
-func (failure *exitError) Unwrap() error { return failure.err }
 
 // Run executes one command line and returns its exit code. The first SIGINT or SIGTERM cancels the
 // command's context; a second one terminates the process.
@@ -50,16 +28,10 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	err := root.ExecuteContext(ctx)
-	if err == nil {
-		return exitSuccess
+	if err != nil && err.Error() != "" {
+		fmt.Fprintln(stderr, "evpn:", err)
 	}
-	if message := err.Error(); message != "" {
-		fmt.Fprintln(stderr, "evpn:", message)
-	}
-	if failure, isExitError := errors.AsType[*exitError](err); isExitError {
-		return failure.code
-	}
-	return exitCouldNotRun
+	return result.GetExitCode(err)
 }
 
 func newRootCommand() *cobra.Command {
@@ -75,10 +47,21 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newVMCommand(), newDeployCommand(), newLabCommand(), newShowCommand())
-	root.AddCommand(
-		newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
-		newDuplicatesCommand(), newWebCommand(), newConfigCommand(), newRestartCommand(), newVersionCommand(),
-	)
+	result.AddJSONFlag(root)
+	for _, group := range []struct {
+		title    string
+		commands []*cobra.Command
+	}{
+		{"Test a fabric on this machine:", []*cobra.Command{labcmd.NewCommand()}},
+		{"Operate a fabric:", operatorcmd.NewCommands()},
+		{"Deploy and run nodes:", []*cobra.Command{newReflectorCommand(), newSwitchCommand(), newRackCommand(), newCertCommand(), newDeployCommand()}},
+	} {
+		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
+		for _, command := range group.commands {
+			command.GroupID = group.title
+			root.AddCommand(command)
+		}
+	}
+	root.AddCommand(newVersionCommand())
 	return root
 }

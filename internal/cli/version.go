@@ -1,8 +1,9 @@
 package cli
 
 import (
-	"fmt"
 	"runtime"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -11,14 +12,10 @@ import (
 
 func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{Use: "version", Short: "Show the version of this binary", Example: "  evpn version --json", Args: cobra.NoArgs}
-	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		version, platform := release.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
-		if *isJSON {
-			return writeJSON(command.OutOrStdout(), map[string]string{"version": version, "go": runtime.Version(), "platform": platform})
-		}
-		_, err := fmt.Fprintln(command.OutOrStdout(), "evpn", version, runtime.Version(), platform)
-		return err
+		return result.Write(command, map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
+			result.FormatLine("evpn %s %s %s", version, runtime.Version(), platform))
 	}
 	return command
 }

@@ -46,7 +46,10 @@ WantedBy=multi-user.target
 `
 
 // Change is one file that Render created, updated or removed.
-type Change struct{ Action, Path string }
+type Change struct {
+	Action string `json:"action"`
+	Path   string `json:"path"`
+}
 
 // renderFiles returns each file's content by its path in the output directory.
 func renderFiles(inventoryPath string, data []byte) (map[string][]byte, error) {

@@ -1,4 +1,4 @@
-package cli
+package operatorcmd
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +35,7 @@ or a node disagrees or does not answer; 2 if no reflector answers.`,
 		if err != nil {
 			return err
 		}
-		err = options.writeResult(command, locations, func(output io.Writer) (err error) {
+		err = result.Write(command, locations, func(output io.Writer) (err error) {
 			for index := range locations {
 				err = errors.Join(err, writeLocation(output, nodes, &locations[index]))
 			}
@@ -41,7 +43,7 @@ or a node disagrees or does not answer; 2 if no reflector answers.`,
 		})
 		isLive := slices.ContainsFunc(locations, func(location operator.Location) bool { return !location.IsWithdrawn() })
 		if err == nil && (!isLive || slices.ContainsFunc(locations, func(location operator.Location) bool { return len(location.Disagreements) > 0 })) {
-			return &exitError{code: exitFailure}
+			return result.NewNegative(nil)
 		}
 		return err
 	})

@@ -1,4 +1,4 @@
-package cli
+package operatorcmd
 
 import (
 	"context"
@@ -29,7 +29,7 @@ func newShowIPCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]fabric.Binding, error) {
+		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]fabric.Binding, error) {
 			records, err := admin.ListBindings.Bind(filter)(client, ctx)
 			reportTruncation(command, len(records), filter.Limit)
 			return slices.DeleteFunc(records, func(record fabric.Binding) bool { return record.IsWithdrawn() }), err

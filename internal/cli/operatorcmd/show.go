@@ -1,10 +1,12 @@
-package cli
+package operatorcmd
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +34,7 @@ nothing matched; 2 if no node answered or the command line is invalid.`,
   evpn show mac 02:00:00:00:00:01
   evpn show status --admin /run/evpn/reflector.sock --json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE: result.ShowHelp,
 	}
 	options.register(command)
 	command.PersistentFlags().StringSliceVar(&options.nodeNames, "node", nil, "`name` or router ID of a node, such as switch-3; may be repeated")
@@ -58,7 +60,7 @@ func newShowStatusCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return runQuery(command, options, nodes, targets, (*admin.Client).GetStatus, func(answers []nodeAnswer[admin.Status]) error {
+		return runQuery(command, nodes, targets, (*admin.Client).GetStatus, func(answers []nodeAnswer[admin.Status]) error {
 			if len(targets) == 1 {
 				return writeStatusDetail(command.OutOrStdout(), answers[0].Result)
 			}
@@ -91,7 +93,7 @@ func newShowListCommand[Row any](
 		if err != nil {
 			return err
 		}
-		return showRows(command, options, nodes, targets, query, format, errors.New("no "+name))
+		return showRows(command, nodes, targets, query, format, errors.New("no "+name))
 	})
 }
 
@@ -120,7 +122,7 @@ func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.EthernetSegmentInfo, error) {
+		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.EthernetSegmentInfo, error) {
 			segments, err := client.GetEthernetSegments(ctx)
 			return slices.DeleteFunc(segments, func(segment node.EthernetSegmentInfo) bool {
 				return command.Flags().Changed("rack") && segment.Rack != rack
@@ -163,15 +165,11 @@ func newShowForwardersCommand(options *queryOptions) *cobra.Command {
 		if targets[0].Role != admin.RoleSwitch {
 			return fmt.Errorf("switch of rack %d %w", filter.Rack, operator.ErrNotFound)
 		}
-		return showRows(command, options, nodes, targets, admin.ListElections.Bind(filter), formatElection,
+		return showRows(command, nodes, targets, admin.ListElections.Bind(filter), formatElection,
 			fmt.Errorf("rack %d hosts no matching tenant segment", filter.Rack))
 	})
 	command.Flags().Uint32Var((*uint32)(&filter.Rack), "rack", 0, rackFlagUsage)
 	addVNIFlag(command, &filter.VNI)
-	cobra.CheckErr(command.MarkFlagRequired("rack"))
+	requireFlags(command, "rack")
 	return command
-}
-
-func addVNIFlag(command *cobra.Command, vni *fabric.VNI) {
-	command.Flags().Uint32Var((*uint32)(vni), "vni", 0, "only the tenant segment with this `number`")
 }

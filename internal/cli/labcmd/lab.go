@@ -1,4 +1,5 @@
-package cli
+// Package labcmd implements 'evpn lab'.
+package labcmd
 
 import (
 	"cmp"
@@ -8,6 +9,8 @@ import (
 	"os/exec"
 	"strings"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +22,8 @@ import (
 	"bilvane.example/evpn/internal/web"
 )
 
-func newLabCommand() *cobra.Command {
+// NewCommand returns 'evpn lab'.
+func NewCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "lab",
 		Short: "Run a whole fabric on this machine, inject faults and check the promises",
@@ -27,10 +31,10 @@ func newLabCommand() *cobra.Command {
   evpn lab run scenarios/bilvane.yaml --report report.json
   evpn lab up && evpn lab ping 0 && evpn lab down`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE: result.ShowHelp,
 	}
-	command.AddCommand(newLabRunCommand(), newLabChaosCommand(), newLabSimCommand(), newLabCheckCommand(), newLabUpCommand(), newLabSuperviseCommand(),
-		newLabDownCommand(), newLabFaultCommand(), newLabMoveCommand(), newLabPingCommand())
+	command.AddCommand(newRunCommand(), newChaosCommand(), newSimCommand(), newCheckCommand(), newUpCommand(), newSuperviseCommand(),
+		newDownCommand(), newFaultCommand(), newMoveCommand(), newPingCommand())
 	return command
 }
 
@@ -65,11 +69,11 @@ func (flags *labRunFlags) runScenario(command *cobra.Command, source *scenario.S
 		child.Stdout, child.Stderr = os.Stderr, os.Stderr
 		flags.options.LoadCommand = child
 	}
-	result, err := runner.Run(command.Context(), source, flags.options)
+	verdict, err := runner.Run(command.Context(), source, flags.options)
 	if err != nil {
 		return err
 	}
-	return printVerdict(command, result, flags.reportPath)
+	return printVerdict(command, verdict, flags.reportPath)
 }
 
 // checkWritable fails before a long run instead of after it. It leaves path as it is.
@@ -89,28 +93,30 @@ func checkWritable(path string) error {
 	return err
 }
 
-func printVerdict(command *cobra.Command, result *report.Report, reportPath string) error {
-	fmt.Fprint(command.OutOrStdout(), "\n", result.FormatVerdict())
+func printVerdict(command *cobra.Command, verdict *report.Report, reportPath string) error {
+	if err := result.Write(command, verdict, result.FormatLine("\n%s", strings.TrimSpace(verdict.FormatVerdict()))); err != nil {
+		return err
+	}
 	if reportPath != "" {
-		if err := result.WriteFile(reportPath); err != nil {
+		if err := verdict.WriteFile(reportPath); err != nil {
 			return err
 		}
 		if stem, isJSONFile := strings.CutSuffix(reportPath, ".json"); isJSONFile {
-			if err := web.WriteReport(stem+".html", result); err != nil {
+			if err := web.WriteReport(stem+".html", verdict); err != nil {
 				return err
 			}
 		}
 	}
-	if result.CountViolations() > 0 {
-		return &exitError{code: exitFailure}
+	if verdict.CountViolations() > 0 {
+		return result.NewNegative(nil)
 	}
-	if result.MissingHistories > 0 {
-		return &exitError{code: exitCouldNotRun}
+	if verdict.MissingHistories > 0 {
+		return fmt.Errorf("the history of %d processes is missing", verdict.MissingHistories)
 	}
 	return nil
 }
 
-func newLabRunCommand() *cobra.Command {
+func newRunCommand() *cobra.Command {
 	var flags labRunFlags
 	var hostFlags labHostFlags
 	command := &cobra.Command{
@@ -123,7 +129,8 @@ The exit code is 0 if every promise was kept, 1 after a violation, and 2 if the 
 
 With --hosts, the same command on each machine runs that machine's share of the fabric, and saves
 its history in --history. 'evpn lab check' then merges the histories and gives the verdict.`,
-		Args: cobra.MaximumNArgs(1),
+		Example: "  evpn lab run\n  evpn lab run scenarios/partitions.yaml --report report.json\n  evpn lab run scenarios/maintenance.yaml --during 'evpn restart --all'",
+		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := loadScenario(arguments)
 			if err != nil {
@@ -142,7 +149,7 @@ its history in --history. 'evpn lab check' then merges the histories and gives t
 	return command
 }
 
-func newLabChaosCommand() *cobra.Command {
+func newChaosCommand() *cobra.Command {
 	var flags labRunFlags
 	var seed uint64
 	var size chaos.Size
@@ -176,7 +183,7 @@ as 'evpn lab run' does. Equal flags give equal scenarios.`,
 	return command
 }
 
-func newLabCheckCommand() *cobra.Command {
+func newCheckCommand() *cobra.Command {
 	var reportPath, faultsPath string
 	command := &cobra.Command{
 		Use:   "check DIR...",
@@ -185,13 +192,14 @@ func newLabCheckCommand() *cobra.Command {
 For a run with --hosts, merge the histories of all hosts, which may be anywhere below the DIRs.
 
 The exit code is 0 if every promise was kept, 1 after a violation, and 2 if a history is missing.`,
-		Args: cobra.MinimumNArgs(1),
+		Example: "  evpn lab run --history history && evpn lab check history",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			result, err := runner.CheckHistory(arguments, faultsPath)
+			verdict, err := runner.CheckHistory(arguments, faultsPath)
 			if err != nil {
 				return err
 			}
-			return printVerdict(command, result, reportPath)
+			return printVerdict(command, verdict, reportPath)
 		},
 	}
 	command.Flags().StringVar(&faultsPath, "faults", "", "read the faults that were injected into whole machines from `FILE`")
@@ -199,7 +207,7 @@ The exit code is 0 if every promise was kept, 1 after a violation, and 2 if a hi
 	return command
 }
 
-func newLabUpCommand() *cobra.Command {
+func newUpCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "up [SCENARIO]",
 		Short: "Start a fabric without load or faults, and return once it has converged",
@@ -207,7 +215,8 @@ func newLabUpCommand() *cobra.Command {
 Without SCENARIO a small built-in one starts. It runs until 'evpn lab down'.
 
 To run several labs, give each its own path in the environment variable ` + control.CurrentLabVariable + `.`,
-		Args: cobra.MaximumNArgs(1),
+		Example: "  evpn lab up\n  evpn lab up scenarios/partitions.yaml",
+		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			source, err := loadScenario(arguments)
 			if err != nil {
@@ -220,18 +229,16 @@ To run several labs, give each its own path in the environment variable ` + cont
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), `The lab is up. Its configurations, logs and admin sockets are in %s. Try:
+			return result.Write(command, map[string]string{"directory": directory.Path}, result.FormatLine(`The lab is up. Its configurations, logs and admin sockets are in %s. Try:
   evpn show status
   evpn lab ping 0
   evpn lab fault link_down --rack 0 --df --for 5s
-  evpn lab down
-`, directory.Path)
-			return nil
+  evpn lab down`, directory.Path))
 		},
 	}
 }
 
-func newLabSuperviseCommand() *cobra.Command {
+func newSuperviseCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    "supervise",
 		Short:  "The process that 'evpn lab up' leaves running",
@@ -243,16 +250,16 @@ func newLabSuperviseCommand() *cobra.Command {
 	}
 }
 
-func newLabDownCommand() *cobra.Command {
+func newDownCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "down",
-		Short: "Stop every process of the running lab",
-		Args:  cobra.NoArgs,
+		Use:     "down",
+		Short:   "Stop every process of the running lab",
+		Example: "  evpn lab down",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := control.OpenCurrent()
 			if errors.Is(err, control.ErrNotRunning) {
-				fmt.Fprintln(command.OutOrStdout(), "No lab is running.")
-				return nil
+				return result.Write(command, map[string]bool{"stopped": false}, result.FormatLine("No lab is running."))
 			}
 			if err != nil {
 				return err
@@ -260,8 +267,7 @@ func newLabDownCommand() *cobra.Command {
 			if err := directory.Stop(command.Context()); err != nil {
 				return err
 			}
-			fmt.Fprintln(command.OutOrStdout(), "The lab is down.")
-			return nil
+			return result.Write(command, map[string]bool{"stopped": true}, result.FormatLine("The lab is down."))
 		},
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package operatorcmd
 
 import (
 	"bytes"
@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -67,7 +69,7 @@ Exit codes: 0 once every node is back; 1 if a drain is refused; 2 after any othe
 			for _, target := range batches[index] {
 				names = append(names, target.Name)
 			}
-			if !options.isJSON {
+			if !result.IsJSON(command) {
 				fmt.Fprintf(command.OutOrStdout(), "batch %d of %d: %s\n", index+1, len(batches), strings.Join(names, " "))
 			}
 			if !isDryRun {
@@ -77,10 +79,7 @@ Exit codes: 0 once every node is back; 1 if a drain is refused; 2 after any othe
 				finished = append(finished, names)
 			}
 		}
-		if options.isJSON {
-			err = errors.Join(err, writeJSON(command.OutOrStdout(), finished))
-		}
-		return err
+		return errors.Join(err, result.Write(command, finished, result.WriteNothing))
 	})
 	options.register(command)
 	flags := command.Flags()

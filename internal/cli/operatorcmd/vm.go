@@ -1,4 +1,4 @@
-package cli
+package operatorcmd
 
 import (
 	"cmp"
@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +28,8 @@ type vmOptions struct {
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "vm", Short: "Attach, migrate and detach the VMs and TAP devices of a rack process",
-		Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		Example: "  evpn vm attach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ip 192.168.0.20",
+		Args:    cobra.NoArgs, RunE: result.ShowHelp,
 	}
 	command.AddCommand(newAttachCommand(), newMigrateCommand(), newDetachCommand())
 	return command
@@ -38,10 +41,10 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 		ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 		defer cancel()
 		vm, err := run(ctx)
-		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "VM %v of VNI %d %s rack %d\n", vm.MAC, vm.VNI, outcome, vm.Rack)
+		if err != nil {
+			return err
 		}
-		return err
+		return result.Write(command, vm, result.FormatLine("VM %v of VNI %d %s rack %d", vm.MAC, vm.VNI, outcome, vm.Rack))
 	}}
 	flags := command.Flags()
 	flags.StringVar(&options.socketPath, "admin", "", "admin `socket` of the rack process")
@@ -51,12 +54,6 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 	flags.Lookup("mac").DefValue = ""
 	requireFlags(command, "admin", "rack", "vni")
 	return command
-}
-
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 }
 
 func (options *vmOptions) detachVM(ctx context.Context, isMigration bool) (admin.VM, error) {
@@ -88,6 +85,7 @@ func newDetachCommand() *cobra.Command {
 	command := options.newCommand("detach", "Delete a VM and release its TAP device", "detached from", func(ctx context.Context) (admin.VM, error) {
 		return options.detachVM(ctx, false)
 	})
+	command.Example = "  evpn vm detach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14"
 	requireFlags(command, "mac")
 	return command
 }

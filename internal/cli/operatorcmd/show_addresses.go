@@ -1,4 +1,4 @@
-package cli
+package operatorcmd
 
 import (
 	"context"
@@ -101,7 +101,7 @@ func newShowMACCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]macEntry, error) {
+		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]macEntry, error) {
 			entries, _, err := listMACEntries(ctx, command, client, filter)
 			return entries, err
 		}, formatMACEntry, errors.New("no address matches"))
@@ -122,7 +122,7 @@ func showAddress(command *cobra.Command, options *queryOptions, nodes *operator.
 		}
 		key = record.Key
 	}
-	return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.AddressInfo, error) {
+	return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.AddressInfo, error) {
 		info, err := client.GetAddress(ctx, key)
 		if info == nil {
 			return nil, err
@@ -143,7 +143,7 @@ func newShowVNICommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, options, nodes, targets, admin.ListTenantSegments.Bind(filter), formatTenantSegment, errors.New("no tenant segment matches"))
+		return showRows(command, nodes, targets, admin.ListTenantSegments.Bind(filter), formatTenantSegment, errors.New("no tenant segment matches"))
 	})
 	addVNIFlag(command, &filter.VNI)
 	return command
@@ -167,7 +167,7 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, options, nodes, targets, func(client *admin.Client, ctx context.Context) (routes []routeEntry, err error) {
+		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) (routes []routeEntry, err error) {
 			var entries []macEntry
 			var segments []node.EthernetSegmentInfo
 			if slices.Contains(routeTypes, routeTypeMACIP) {

@@ -1,13 +1,14 @@
-package cli
+package operatorcmd
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -18,12 +19,11 @@ import (
 
 const defaultQueryTimeout = 3 * time.Second
 
-// queryOptions holds the flags that select nodes and the output format.
+// queryOptions holds the flags that select nodes.
 type queryOptions struct {
 	socketPaths []string
 	nodeNames   []string
 	timeout     time.Duration
-	isJSON      bool
 }
 
 // nodeAnswer is one element of the JSON output of 'evpn show'.
@@ -33,7 +33,6 @@ func (options *queryOptions) register(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, instead of the running lab; may be repeated")
 	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node")
-	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 }
 
 // openFabric returns the nodes behind --admin, or else those of the running lab.
@@ -54,7 +53,7 @@ func (options *queryOptions) openFabric(ctx context.Context) (*operator.Fabric, 
 // fabricAction is the body of a command that works on a fabric.
 type fabricAction func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error
 
-// withFabric completes command with action. A lookup that matches nothing and a refused change exit with exitFailure.
+// withFabric completes command with action. A lookup that matches nothing and a refused change exit with result.ExitNegative.
 func (options *queryOptions) withFabric(command *cobra.Command, action fabricAction) *cobra.Command {
 	if command.ValidArgsFunction == nil {
 		command.ValidArgsFunction = cobra.NoFileCompletions
@@ -65,7 +64,7 @@ func (options *queryOptions) withFabric(command *cobra.Command, action fabricAct
 			err = action(command, nodes, arguments)
 		}
 		if errors.Is(err, operator.ErrNotFound) || errors.Is(err, operator.ErrRefused) {
-			return &exitError{code: exitFailure, err: err}
+			return result.NewNegative(err)
 		}
 		return err
 	}
@@ -112,25 +111,11 @@ func (options *queryOptions) selectTable(ctx context.Context, nodes *operator.Fa
 	return []*operator.Node{source}, err
 }
 
-// writeResult prints result as JSON, or else calls writeText.
-func (options *queryOptions) writeResult(command *cobra.Command, result any, writeText func(io.Writer) error) error {
-	if options.isJSON {
-		return writeJSON(command.OutOrStdout(), result)
-	}
-	return writeText(command.OutOrStdout())
-}
-
-func writeJSON(output io.Writer, value any) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
-}
-
 // runQuery asks every target, and prints the answers as JSON or else passes those without an error
-// to writeText. The exit code is exitCouldNotRun if no node answers, and exitFailure if only some
+// to writeText. The exit code is result.ExitCouldNotRun if no node answers, and result.ExitNegative if only some
 // do or judge returns an error.
 func runQuery[Result any](
-	command *cobra.Command, options *queryOptions, nodes *operator.Fabric, targets []*operator.Node, query operator.Query[Result],
+	command *cobra.Command, nodes *operator.Fabric, targets []*operator.Node, query operator.Query[Result],
 	writeText func([]nodeAnswer[Result]) error,
 	judge func([]nodeAnswer[Result]) error,
 ) error {
@@ -139,7 +124,7 @@ func runQuery[Result any](
 	if len(answered) == 0 && firstError != nil {
 		return firstError
 	}
-	err := options.writeResult(command, answers, func(io.Writer) error { return writeText(answered) })
+	err := result.Write(command, answers, func(io.Writer) error { return writeText(answered) })
 	if err != nil {
 		return err
 	}
@@ -153,17 +138,17 @@ func runQuery[Result any](
 		err = fmt.Errorf("no answer from %s (%w)", abbreviateNames(silentNames), firstError)
 	}
 	if err = errors.Join(err, judge(answered)); err != nil {
-		return &exitError{code: exitFailure, err: err}
+		return result.NewNegative(err)
 	}
 	return nil
 }
 
 // showRows runs query, and fails with errNoRows if no node returns a row, or with the error of a check.
 func showRows[Row any](
-	command *cobra.Command, options *queryOptions, nodes *operator.Fabric, targets []*operator.Node,
+	command *cobra.Command, nodes *operator.Fabric, targets []*operator.Node,
 	query operator.Query[[]Row], format func(Row) []field, errNoRows error, checks ...func([]nodeAnswer[[]Row]) error,
 ) error {
-	return runQuery(command, options, nodes, targets, query, func(answers []nodeAnswer[[]Row]) error {
+	return runQuery(command, nodes, targets, query, func(answers []nodeAnswer[[]Row]) error {
 		return writeTable(command.OutOrStdout(), groupRows(answers, format, len(nodes.Nodes) > 1))
 	}, func(answers []nodeAnswer[[]Row]) error {
 		for _, check := range checks {

@@ -1,9 +1,11 @@
-package cli
+package labcmd
 
 import (
 	"errors"
 	"slices"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -34,5 +36,8 @@ func (flags *labHostFlags) runHost(command *cobra.Command, source *scenario.Scen
 		return errors.New("--report: one host has only a part of the history; use 'evpn lab check --report' on those of all hosts")
 	}
 	runFlags.options.Progress = command.ErrOrStderr()
-	return runner.RunHost(command.Context(), source, runFlags.options, flags.options)
+	if err := runner.RunHost(command.Context(), source, runFlags.options, flags.options); err != nil {
+		return err
+	}
+	return result.Write(command, map[string]string{"history": runFlags.options.HistoryDirectory}, result.WriteNothing)
 }

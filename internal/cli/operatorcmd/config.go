@@ -1,10 +1,12 @@
-package cli
+package operatorcmd
 
 import (
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +21,7 @@ func newConfigCommand() *cobra.Command {
 		Short:   "Validate a configuration file, compare it with a running node, or apply it",
 		Example: "  evpn config validate switch switch.yaml\n  evpn config apply switch.yaml --admin switch.sock",
 		Args:    cobra.NoArgs,
-		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE:    result.ShowHelp,
 	}
 	command.AddCommand(newConfigValidateCommand(), newConfigLoadCommand(false, &cobra.Command{
 		Use:     "diff [NODE] FILE",
@@ -49,8 +51,7 @@ func completeFirstArgument(complete cobra.CompletionFunc) cobra.CompletionFunc {
 }
 
 func newConfigValidateCommand() *cobra.Command {
-	var options queryOptions
-	command := &cobra.Command{
+	return &cobra.Command{
 		Use:               "validate ROLE FILE",
 		Short:             "Check the file of a switch, reflector or rack process",
 		Long:              "Check FILE as a node of ROLE (switch, reflector or rack) would at start.\n\nExit codes: 0 if it is valid; 1 if not; 2 if ROLE is unknown.",
@@ -69,16 +70,14 @@ func newConfigValidateCommand() *cobra.Command {
 				return fmt.Errorf("unknown role %q: expected switch, reflector or rack", arguments[0])
 			}
 			if err == nil {
-				return options.writeResult(command, map[string]any{"valid": true}, formatLine("%s is valid.", arguments[1]))
+				return result.Write(command, map[string]any{"valid": true}, result.FormatLine("%s is valid.", arguments[1]))
 			}
-			if options.isJSON {
-				err = writeJSON(command.OutOrStdout(), map[string]any{"valid": false, "error": err.Error()})
+			if result.IsJSON(command) {
+				err = result.Write(command, map[string]any{"valid": false, "error": err.Error()}, result.WriteNothing)
 			}
-			return &exitError{code: exitFailure, err: err}
+			return result.NewNegative(err)
 		},
 	}
-	command.Flags().BoolVar(&options.isJSON, "json", false, "print JSON")
-	return command
 }
 
 func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Command {
@@ -96,28 +95,28 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 		if err := errors.Join(findErr, pathErr); err != nil {
 			return err
 		}
-		result, err := operator.AskNode(command.Context(), nodes, target, admin.LoadConfig.Bind(admin.ConfigRequest{Path: path, ShouldApply: shouldApply}))
+		outcome, err := operator.AskNode(command.Context(), nodes, target, admin.LoadConfig.Bind(admin.ConfigRequest{Path: path, ShouldApply: shouldApply}))
 		if err != nil {
 			return err
 		}
-		err = options.writeResult(command, result, func(output io.Writer) error {
-			if len(result.Changes) == 0 {
-				return formatLine("No change.")(output)
+		err = result.Write(command, outcome, func(output io.Writer) error {
+			if len(outcome.Changes) == 0 {
+				return result.FormatLine("No change.")(output)
 			}
 			var rows [][]field
-			for _, change := range result.Changes {
+			for _, change := range outcome.Changes {
 				rows = append(rows, []field{
-					{"key", change.Key}, {"from", change.From}, {"to", change.To}, {"needs_restart", change.NeedsRestart}, {"applied", result.IsApplied},
+					{"key", change.Key}, {"from", change.From}, {"to", change.To}, {"needs_restart", change.NeedsRestart}, {"applied", outcome.IsApplied},
 				})
 			}
 			return writeTable(output, rows)
 		})
 		switch {
-		case err != nil || result.IsApplied || len(result.Changes) == 0:
+		case err != nil || outcome.IsApplied || len(outcome.Changes) == 0:
 			return err
 		case shouldApply:
-			return fmt.Errorf("%w, and nothing was applied: %s", operator.ErrRefused, result.Refusal)
+			return fmt.Errorf("%w, and nothing was applied: %s", operator.ErrRefused, outcome.Refusal)
 		}
-		return &exitError{code: exitFailure}
+		return result.NewNegative(nil)
 	})
 }

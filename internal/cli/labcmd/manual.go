@@ -1,12 +1,13 @@
-package cli
+package labcmd
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -16,26 +17,21 @@ import (
 )
 
 // labAction runs a command on the running lab, and returns its result as a value and as text.
-type labAction func(command *cobra.Command, lab *control.Directory, arguments []string) (result any, text string, err error)
+type labAction func(command *cobra.Command, lab *control.Directory, arguments []string) (outcome any, text string, err error)
 
-// withLabAction completes command with action and the flag --json. An error that comes with a
+// withLabAction completes command with action. An error that comes with a
 // result is returned after the result is printed.
 func withLabAction(command *cobra.Command, action labAction) *cobra.Command {
-	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		lab, err := control.OpenCurrent()
 		if err != nil {
 			return err
 		}
-		result, text, err := action(command, lab, arguments)
-		switch {
-		case result == nil:
-		case *isJSON:
-			return errors.Join(json.NewEncoder(command.OutOrStdout()).Encode(result), err)
-		default:
-			fmt.Fprintln(command.OutOrStdout(), text)
+		outcome, text, err := action(command, lab, arguments)
+		if outcome == nil {
+			return err
 		}
-		return err
+		return errors.Join(result.Write(command, outcome, result.FormatLine("%s", text)), err)
 	}
 	return command
 }
@@ -114,7 +110,7 @@ func describeFaults(verb string, faults []control.ActiveFault, err error) (any, 
 	return faults, strings.Join(lines, "\n"), nil
 }
 
-func newLabFaultCommand() *cobra.Command {
+func newFaultCommand() *cobra.Command {
 	command := withLabAction(&cobra.Command{
 		Use:   "fault ACTION",
 		Short: "Inject a fault into the running lab",
@@ -126,7 +122,8 @@ slow_disk or full_disk.`,
   evpn lab fault kill --role reflector --index 1 --disk empty
   evpn lab fault partition --site 0 --plane control
   evpn lab fault undo`,
-		Args: cobra.ExactArgs(1),
+		ValidArgs: []string{"link_down", "link_blackhole", "kill", "pause", "partition", "impair", "clock_skew", "drain", "evacuate", "slow_disk", "full_disk"},
+		Args:      cobra.ExactArgs(1),
 	}, func(command *cobra.Command, lab *control.Directory, arguments []string) (any, string, error) {
 		fault, err := parseFaultFlags(command, lab.Topology.Scenario, arguments[0])
 		if err != nil {
@@ -143,8 +140,8 @@ slow_disk or full_disk.`,
 		}
 	}
 	command.AddCommand(
-		withLabAction(&cobra.Command{Use: "list", Short: "List the active faults", Args: cobra.NoArgs}, listLabFaults),
-		withLabAction(&cobra.Command{Use: "undo [ID]", Short: "Undo one fault, or all of them", Args: cobra.MaximumNArgs(1)}, undoLabFaults),
+		withLabAction(&cobra.Command{Use: "list", Short: "List the active faults", Example: "  evpn lab fault list", Args: cobra.NoArgs}, listLabFaults),
+		withLabAction(&cobra.Command{Use: "undo [ID]", Short: "Undo one fault, or all of them", Example: "  evpn lab fault undo 1", Args: cobra.MaximumNArgs(1)}, undoLabFaults),
 	)
 	return command
 }
@@ -166,7 +163,7 @@ func undoLabFaults(command *cobra.Command, lab *control.Directory, arguments []s
 	return describeFaults("undone", faults, err)
 }
 
-func newLabMoveCommand() *cobra.Command {
+func newMoveCommand() *cobra.Command {
 	return withLabAction(&cobra.Command{
 		Use:     "move VM RACK",
 		Short:   "Migrate a VM of the running lab",
@@ -190,7 +187,7 @@ func newLabMoveCommand() *cobra.Command {
 	})
 }
 
-func newLabPingCommand() *cobra.Command {
+func newPingCommand() *cobra.Command {
 	var ping control.PingRequest
 	command := withLabAction(&cobra.Command{
 		Use:   "ping SOURCE [DESTINATION]",
@@ -215,16 +212,16 @@ tenant segment in another rack. The exit code is 1 if no reply arrives.`,
 			}
 			ping.Destination = &destination
 		}
-		result, err := lab.PingVM(command.Context(), ping)
+		outcome, err := lab.PingVM(command.Context(), ping)
 		if err != nil {
 			return nil, "", err
 		}
-		text := fmt.Sprintf("VM %d (VNI %d, rack-%d) -> VM %d (VNI %d, rack-%d): ", result.Source, result.SourceVNI, result.SourceRack,
-			result.Destination, result.DestinationVNI, result.DestinationRack)
-		if !result.IsAnswered {
-			return result, text + fmt.Sprintf("no reply within %v", ping.Timeout), &exitError{code: exitFailure}
+		text := fmt.Sprintf("VM %d (VNI %d, rack-%d) -> VM %d (VNI %d, rack-%d): ", outcome.Source, outcome.SourceVNI, outcome.SourceRack,
+			outcome.Destination, outcome.DestinationVNI, outcome.DestinationRack)
+		if !outcome.IsAnswered {
+			return outcome, text + fmt.Sprintf("no reply within %v", ping.Timeout), result.NewNegative(nil)
 		}
-		return result, text + fmt.Sprintf("reply in %.2f ms, out through %v, back through %v", result.RoundTripMillis, result.Path, result.ReturnPath), nil
+		return outcome, text + fmt.Sprintf("reply in %.2f ms, out through %v, back through %v", outcome.RoundTripMillis, outcome.Path, outcome.ReturnPath), nil
 	})
 	command.Flags().DurationVar(&ping.Timeout, "timeout", time.Second, "how long to wait for the reply")
 	return command

@@ -1,9 +1,11 @@
-package cli
+package operatorcmd
 
 import (
 	"errors"
 	"fmt"
 	"io"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -51,7 +53,7 @@ reflector; 2 after any other error.`,
 		if err := nodes.Drain(command.Context(), target, request); err != nil {
 			return err
 		}
-		return options.writeResult(command, nodeAnswer[admin.DrainRequest]{Node: target.Name, Result: request}, formatLine("%s %s.", subject, outcome))
+		return result.Write(command, nodeAnswer[admin.DrainRequest]{Node: target.Name, Result: request}, result.FormatLine("%s %s.", subject, outcome))
 	})
 }
 
@@ -70,9 +72,9 @@ Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2
 			return errors.New("--admin names no switch, and only switches detect duplicates")
 		}
 		duplicates, queryErr := nodes.ListDuplicates(command.Context())
-		err := options.writeResult(command, duplicates, func(output io.Writer) error {
+		err := result.Write(command, duplicates, func(output io.Writer) error {
 			if len(duplicates) == 0 {
-				return formatLine("No duplicate address.")(output)
+				return result.FormatLine("No duplicate address.")(output)
 			}
 			var rows [][]field
 			for _, duplicate := range duplicates {
@@ -84,7 +86,7 @@ Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2
 			return writeTable(output, rows)
 		})
 		if err == nil && (queryErr != nil || len(duplicates) > 0) {
-			return &exitError{code: exitFailure, err: queryErr}
+			return result.NewNegative(queryErr)
 		}
 		return err
 	})
@@ -97,7 +99,7 @@ Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2
 		Example: "  evpn duplicates freeze 02:00:00:00:00:01 --rack 3",
 	})
 	freeze.Flags().Uint32Var((*uint32)(&keptRack), "rack", 0, "keep the address in this "+rackFlagUsage)
-	cobra.CheckErr(freeze.MarkFlagRequired("rack"))
+	requireFlags(freeze, "rack")
 	command.AddCommand(freeze, newFreezeCommand(&options, &keptRack, &cobra.Command{
 		Use:     "clear MAC",
 		Short:   "Unfreeze a duplicate, and restart its detection",
@@ -124,6 +126,6 @@ func newFreezeCommand(options *queryOptions, keptRack *fabric.RackID, command *c
 		if err != nil {
 			return err
 		}
-		return options.writeResult(command, duplicate, formatLine("%v (VNI %d) is %s.", duplicate.MAC, duplicate.VNI, outcome))
+		return result.Write(command, duplicate, result.FormatLine("%v (VNI %d) is %s.", duplicate.MAC, duplicate.VNI, outcome))
 	})
 }

@@ -1,7 +1,9 @@
-package cli
+package operatorcmd
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -24,7 +26,9 @@ type field struct {
 
 // writeTable prints rows that all have the same columns.
 func writeTable(output io.Writer, rows [][]field) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	// A tabwriter makes a system call for each cell.
+	buffer := bufio.NewWriter(output)
+	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
 	for index, row := range rows {
 		var names, values []string
 		for _, cell := range row {
@@ -35,7 +39,7 @@ func writeTable(output io.Writer, rows [][]field) error {
 		}
 		fmt.Fprintln(table, strings.Join(values, "\t"))
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), buffer.Flush())
 }
 
 func formatValue(value any) string {
@@ -50,23 +54,40 @@ func formatValue(value any) string {
 // groupRows returns each distinct row once, so nodes that disagree stand out in a large fabric.
 func groupRows[Row any](answers []nodeAnswer[[]Row], format func(Row) []field, hasNodeColumn bool) [][]field {
 	var rows [][]field
-	nodeNames := map[string][]string{}
+	var nodeNames [][]string
+	rowIndexes := map[string]int{}
 	for _, answer := range answers {
-		for _, result := range answer.Result {
-			row := format(result)
-			key := fmt.Sprint(row)
-			if nodeNames[key] == nil {
-				rows = append(rows, row)
+		for _, item := range answer.Result {
+			row, index := format(item), len(rows)
+			if len(answers) > 1 {
+				key := formatKey(row)
+				if _, isSeen := rowIndexes[key]; !isSeen {
+					rowIndexes[key] = index
+				}
+				index = rowIndexes[key]
 			}
-			nodeNames[key] = append(nodeNames[key], answer.Node)
+			if index == len(rows) {
+				rows, nodeNames = append(rows, row), append(nodeNames, nil)
+			}
+			nodeNames[index] = append(nodeNames[index], answer.Node)
 		}
 	}
 	if hasNodeColumn {
 		for index, row := range rows {
-			rows[index] = slices.Insert(row, 0, field{"node", abbreviateNames(nodeNames[fmt.Sprint(row)])})
+			rows[index] = slices.Insert(row, 0, field{"node", abbreviateNames(nodeNames[index])})
 		}
 	}
 	return rows
+}
+
+// formatKey replaces each value of row by its text, so that printing does not format it again.
+func formatKey(row []field) string {
+	texts := make([]string, len(row))
+	for index := range row {
+		texts[index] = formatValue(row[index].value)
+		row[index].value = texts[index]
+	}
+	return strings.Join(texts, "\t")
 }
 
 func formatSeconds(seconds float64) string { return (time.Duration(seconds) * time.Second).String() }
@@ -150,14 +171,6 @@ func clearStyle(tree *yaml.Node) {
 	tree.Style = 0
 	for _, child := range tree.Content {
 		clearStyle(child)
-	}
-}
-
-// formatLine returns a function that prints one line.
-func formatLine(format string, arguments ...any) func(io.Writer) error {
-	return func(output io.Writer) error {
-		_, err := fmt.Fprintln(output, fmt.Sprintf(format, arguments...))
-		return err
 	}
 }
 

@@ -1,8 +1,10 @@
-package cli
+package operatorcmd
 
 import (
 	"fmt"
 	"net"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +40,7 @@ There is no authentication. So --listen beyond loopback needs --insecure, and th
 		}
 		defer listener.Close()
 		url := fmt.Sprintf("http://%v/", listener.Addr())
-		if err := options.writeResult(command, map[string]string{"url": url}, formatLine("Serving %s", url)); err != nil {
+		if err := result.Write(command, map[string]string{"url": url}, result.FormatLine("Serving %s", url)); err != nil {
 			return err
 		}
 		return web.Serve(command.Context(), listener, nodes)

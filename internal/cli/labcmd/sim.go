@@ -1,4 +1,4 @@
-package cli
+package labcmd
 
 import (
 	"errors"
@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +38,7 @@ type simFlags struct {
 	showsLogs, showsTrace bool
 }
 
-func newLabSimCommand() *cobra.Command {
+func newSimCommand() *cobra.Command {
 	var flags simFlags
 	command := &cobra.Command{
 		Use:   "sim [SCENARIO]",
@@ -103,54 +105,58 @@ func (flags *simFlags) prepareBatch(command *cobra.Command, arguments []string) 
 
 func (flags *simFlags) runBatch(command *cobra.Command) error {
 	output, startedAt := command.OutOrStdout(), time.Now()
+	if result.IsJSON(command) {
+		output = command.ErrOrStderr()
+	}
 	failedSeeds := map[report.Violation][]uint64{}
 	var runCount, failedCount int
-	err := flags.batch.Run(command.Context(), func(result *sim.Result) error {
-		failures := result.ListFailures()
+	err := flags.batch.Run(command.Context(), func(run *sim.Result) error {
+		failures := run.ListFailures()
 		if runCount++; len(failures) == 0 && flags.batch.Count > 1 {
 			return nil
 		}
 		if len(failures) > 0 {
 			failedCount++
-			fmt.Fprintf(output, "seed %d failed: %v\n", result.Scenario.Seed, failures)
+			fmt.Fprintf(output, "seed %d failed: %v\n", run.Scenario.Seed, failures)
 		}
 		for _, failure := range failures {
-			failedSeeds[failure] = append(failedSeeds[failure], result.Scenario.Seed)
+			failedSeeds[failure] = append(failedSeeds[failure], run.Scenario.Seed)
 		}
 		if failedCount <= maxDetailedFailures {
-			if err := flags.printDetails(output, result); err != nil {
+			if err := flags.printDetails(output, run); err != nil {
 				return err
 			}
 		}
 		if flags.outputDirectory == "" {
 			return nil
 		}
-		return result.Scenario.WriteFile(filepath.Join(flags.outputDirectory, fmt.Sprintf("seed-%d.yaml", result.Scenario.Seed)))
+		return run.Scenario.WriteFile(filepath.Join(flags.outputDirectory, fmt.Sprintf("seed-%d.yaml", run.Scenario.Seed)))
 	})
 	fmt.Fprintf(output, "%d of %d seeds failed, in %.1f s\n", failedCount, runCount, time.Since(startedAt).Seconds())
 	for _, failure := range slices.Sorted(maps.Keys(failedSeeds)) {
 		seeds := slices.Sorted(slices.Values(failedSeeds[failure]))
 		fmt.Fprintf(output, "  %-24s %6d, first: %v\n", failure, len(seeds), seeds[:min(len(seeds), maxListedSeeds)])
 	}
-	if err == nil && failedCount > 0 {
-		return &exitError{code: exitFailure}
+	summary := map[string]any{"seeds": runCount, "failed": failedCount, "failed_seeds": failedSeeds}
+	if err = errors.Join(err, result.Write(command, summary, result.WriteNothing)); err == nil && failedCount > 0 {
+		return result.NewNegative(nil)
 	}
 	return err
 }
 
-func (flags *simFlags) printDetails(output io.Writer, result *sim.Result) error {
+func (flags *simFlags) printDetails(output io.Writer, run *sim.Result) error {
 	if flags.showsLogs {
-		result = sim.Run(result.Scenario, output)
+		run = sim.Run(run.Scenario, output)
 	}
 	if flags.showsTrace {
-		if err := result.WriteTrace(output); err != nil {
+		if err := run.WriteTrace(output); err != nil {
 			return err
 		}
 	}
-	if result.Err != nil {
-		fmt.Fprintf(output, "%v\n\n", result.Err)
+	if run.Err != nil {
+		fmt.Fprintf(output, "%v\n\n", run.Err)
 	} else {
-		fmt.Fprintln(output, result.Report.FormatVerdict())
+		fmt.Fprintln(output, run.Report.FormatVerdict())
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package cli
+package operatorcmd
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
@@ -42,9 +44,9 @@ Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if 
 		if err != nil {
 			return err
 		}
-		err = options.writeResult(command, trace, func(output io.Writer) error { return writeTrace(output, nodes, trace) })
+		err = result.Write(command, trace, func(output io.Writer) error { return writeTrace(output, nodes, trace) })
 		if err == nil && !trace.IsComplete {
-			return &exitError{code: exitFailure}
+			return result.NewNegative(nil)
 		}
 		return err
 	})
@@ -153,7 +155,7 @@ It runs until --count, --duration or Ctrl-C. The summary goes to stderr if FILE 
 		if err != nil {
 			return err
 		}
-		return options.writeResult(command, summary, formatLine("%d frames captured, %d missed", summary.FrameCount, summary.DropCount))
+		return result.Write(command, summary, result.FormatLine("%d frames captured, %d missed", summary.FrameCount, summary.DropCount))
 	})
 	options.register(command)
 	addVNIFlag(command, &vni)
@@ -161,6 +163,6 @@ It runs until --count, --duration or Ctrl-C. The summary goes to stderr if FILE 
 	command.Flags().StringVarP(&path, "output", "w", "", "pcap `FILE`, or - for stdout")
 	command.Flags().IntVarP(&maxFrames, "count", "c", 0, "stop after `N` frames")
 	command.Flags().DurationVar(&duration, "duration", 0, "stop after this long")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("rack"), command.MarkFlagRequired("output")))
+	requireFlags(command, "rack", "output")
 	return command
 }
