@@ -129,6 +129,20 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	}
 }
 
+// continueAsAging counts the last two unanswered rounds of a learning task that has ended towards the
+// address timeout. That task has kept the address out of the passes.
+func (s *Switch) continueAsAging(now fabric.Instant, ended *task) {
+	record, _ := ended.segment.Get(ended.MAC)
+	since := ended.link.probePath.distributingSince
+	if ended.purpose != purposeLearn || record.Location() != ended.rack || since == 0 || ended.startedAt.Sub(since) < roundIntervals[ended.round-2] {
+		return
+	}
+	if t := s.startTask(ended.link, ended.segment, ended.Key, purposeAge, record.IP); t != nil {
+		t.record, t.round, t.probedAt, t.startedAt = record, ended.round, ended.startedAt, ended.startedAt
+		s.schedule(t, now)
+	}
+}
+
 // runAgingTask withdraws an address whose VM has answered no probe for the address timeout. While the
 // rack does not send on the link, the timeout keeps running, but it can neither start nor end.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {

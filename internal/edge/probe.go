@@ -58,6 +58,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.schedule(t, now.Add(roundIntervals[1]))
 	case t.round == len(roundIntervals):
 		s.endTask(t)
+		s.continueAsAging(now, t)
 	default:
 		s.runClaimingTask(now, t)
 	}

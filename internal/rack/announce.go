@@ -97,6 +97,9 @@ func (rack *rack) startTimer(at fabric.Instant, index slot, isUrgent bool) {
 	entry := &rack.vms.entries[index]
 	rack.vms.setPending(entry, true)
 	entry.round, entry.isUrgent = 0, isUrgent
+	if entry.isRetained {
+		at = at.Add(deletionRepeatDelay)
+	}
 	if entry.isManaged && !isUrgent {
 		entry.round = firstBulkRetryRound
 	}

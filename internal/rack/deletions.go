@@ -12,6 +12,8 @@ import (
 const (
 	deletionRetention    = 5 * time.Minute
 	maxRetainedDeletions = 4096
+	// deletionRepeatDelay lets another rack announce the address first, if it has been created again there.
+	deletionRepeatDelay = 2 * time.Second
 )
 
 type retainedDeletion struct {
