@@ -61,6 +61,8 @@ type feedSession struct {
 	upload        upload
 	bindingUpload bindingUpload
 	lazyAt        fabric.Instant
+	// surplusCount counts the records of uploadSurplus.
+	surplusCount int
 }
 
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
@@ -170,6 +172,8 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 			s.join(now, vni)
 		}
 		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
+	case *wire.RangeSizes:
+		s.uploadSurplus(f, message)
 	case *wire.SegmentsComplete:
 		s.completeSegments(now, f, message.VNIs)
 	case *wire.Signal:

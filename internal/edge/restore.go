@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
 )
 
 const (
@@ -36,6 +37,18 @@ func (s *Switch) uploadCopies(f *feed) {
 	}
 	upload = slices.DeleteFunc(upload, func(record fabric.Address) bool { return s.localRacks.Contains(record.Rack) })
 	f.upload.unsent = append(f.upload.unsent, upload...)
+}
+
+// uploadSurplus sends a restarted reflector the hash ranges in which this switch has an address that
+// it lacks. Nothing else would restore that address, or age it out if its VM is gone.
+func (s *Switch) uploadSurplus(f *feed, sent *wire.RangeSizes) {
+	tenant := s.addresses.segments[sent.VNI]
+	if tenant == nil || !s.hasTable || s.sync.retention.VerifiedAt < s.sync.heardHorizon {
+		return
+	}
+	surplus := tenant.AppendSurplus(nil, sent.Sizes, maxRestoredRecords-f.surplusCount)
+	f.surplusCount += len(surplus)
+	f.upload.unsent = append(f.upload.unsent, surplus...)
 }
 
 type deferredTombstone struct {

@@ -277,6 +277,8 @@ func (s *Switch) completeSync(now fabric.Instant, f *feed) {
 	f.phase, f.isSynced = phaseFollowing, true
 	if s.sync.sweeper == f {
 		s.sync.sweeper, s.sync.retention.VerifiedAt = nil, max(s.sync.retention.VerifiedAt, s.sync.sweepHorizon)
+		// A sweep sends no digests, so it does not show which later records the reflector lacks.
+		f.needsSync = true
 	}
 	s.selectFeeds(now)
 }

@@ -122,7 +122,7 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 	var s *segment
 	for index := range message.Records {
 		record := &message.Records[index]
-		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(now, message, record) {
+		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(now, p, message, record) {
 			r.counters.RefusedRoutes++
 			continue
 		}

@@ -40,6 +40,8 @@ type transfers struct {
 	// isSyncRequested means that SyncComplete follows the last of segments.
 	isSyncRequested bool
 	servedAt        fabric.Instant
+	// hasSentSizes means that the switch was asked for the records that this reflector lacks.
+	hasSentSizes bool
 }
 
 type segmentTransfer struct {
@@ -124,7 +126,7 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 			continue
 		}
 		idleCount = -1
-		if budget -= r.sendChunk(p); budget <= bulkBudget/4 {
+		if budget -= r.sendChunk(now, p); budget <= bulkBudget/4 {
 			return min(now, r.sendSynchronizations(now, bulkBudget/4))
 		}
 	}
@@ -145,7 +147,7 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 		}
 		for t.isLong() && p.GetBacklog() < bulkWindow {
 			t.servedAt = now
-			if budget -= r.sendChunk(p); budget <= 0 {
+			if budget -= r.sendChunk(now, p); budget <= 0 {
 				r.feed.bulkAt = now
 				return now
 			}
@@ -160,11 +162,12 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 }
 
 // sendChunk sends about one UPDATE, and returns its cost in records.
-func (r *Reflector) sendChunk(p *peer) (cost int) {
+func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 	t := &p.transfers
 	records, isReplay := r.scratch.Records[:0], t.replay.isRunning
 	var complete []fabric.VNI
 	var bindings []fabric.Binding
+	var sizes []wire.RangeSizes
 	if isReplay {
 		records = r.recent.appendNext(&t.replay, records, bulkChunk, r.retention.Horizon)
 	}
@@ -178,6 +181,10 @@ func (r *Reflector) sendChunk(p *peer) (cost int) {
 		bindings, visitedCount, isDone = transfer.appendBindings(bindings, bulkChunk-cost)
 		if cost += visitedCount; isDone {
 			complete = append(complete, transfer.segment.VNI())
+			if sent := transfer.difference.GetRangeSizes(); sent != nil && p.neighbor == nil && r.recovery.acceptsCorrections(now) {
+				sizes = append(sizes, wire.RangeSizes{VNI: transfer.segment.VNI(), Sizes: sent})
+				t.hasSentSizes = true
+			}
 			*transfer, t.segments = segmentTransfer{}, t.segments[1:]
 		}
 	}
@@ -186,6 +193,9 @@ func (r *Reflector) sendChunk(p *peer) (cost int) {
 		p.Send(&r.scratch)
 	}
 	p.sendBindings(bindings)
+	for index := range sizes {
+		p.Send(&sizes[index])
+	}
 	if len(complete) > 0 && p.neighbor == nil {
 		p.Send(&wire.SegmentsComplete{VNIs: complete})
 	}

@@ -61,12 +61,17 @@ func (r *Reflector) getPublishedVerifiedAt() fabric.Timestamp {
 	return r.disk.metadata.Retention.VerifiedAt
 }
 
+func (v *recovery) acceptsCorrections(now fabric.Instant) bool {
+	return !v.isEnded || now.Sub(v.endsAt) <= correctionPeriod
+}
+
 // isCorrection reports whether a switch's record of another rack may restore what the reflectors have
-// lost. Once any reflector serves, the address must be known, so that a collected one cannot return.
-func (r *Reflector) isCorrection(now fabric.Instant, message *wire.Addresses, record *fabric.Address) bool {
-	if !message.IsBulk || r.recovery.isEnded && now.Sub(r.recovery.endsAt) > correctionPeriod {
+// lost. Once any reflector serves, the address must be known, so that a collected one cannot return,
+// unless p has synchronized and answers a wire.RangeSizes.
+func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addresses, record *fabric.Address) bool {
+	if !message.IsBulk || !r.recovery.acceptsCorrections(now) {
 		return false
 	}
 	_, isKnown := r.addresses.get(record.Key)
-	return isKnown || !r.catchUp.isServing && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.status.IsServing })
+	return isKnown || p.transfers.hasSentSizes || !r.catchUp.isServing && !slices.ContainsFunc(r.mesh, func(other *peer) bool { return other.status.IsServing })
 }

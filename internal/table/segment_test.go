@@ -107,6 +107,20 @@ func TestOneChangeSendsOneBucket(t *testing.T) {
 	}
 }
 
+func TestSurplusIsOnlyTheRangeOfAKeyThatThePeerLacks(t *testing.T) {
+	records := generateDistinctRecords(10_000)
+	// The peer lacks the first record, and alone has the last 50.
+	own, peer := buildSegment(records[:len(records)-50]), buildSegment(records[1:])
+	difference := NewDifference(own.AppendDigests(nil, 4096))
+	received, _ := difference.AppendNext(peer, nil, len(records))
+	for index := range received {
+		own.Merge(&received[index])
+	}
+	if surplus := own.AppendSurplus(nil, difference.GetRangeSizes(), len(records)); !slices.Contains(surplus, records[0]) || len(surplus) > maxBucketSize {
+		t.Errorf("got %d records, expected one bucket with %v", len(surplus), records[0])
+	}
+}
+
 func TestDeleteFuncRestoresDigestAndKeepsMarks(t *testing.T) {
 	records := listDifferences(buildSegment(generateRecords(rand.New(rand.NewPCG(2, 2)), 2000, 5000)), nil)
 	segment, kept := buildSegment(records), records[:500]

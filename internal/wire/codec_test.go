@@ -62,6 +62,7 @@ func listMessages(count int) []Message {
 		&Status{IsServing: true, IsDrained: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}},
 		&FeedMode{IsActive: true},
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},
+		&RangeSizes{VNI: 7, Sizes: []uint32{0, 1<<32 - 1, 70, 1}},
 		&SegmentsComplete{VNIs: makeIDs[fabric.VNI](count)},
 		&Query{Keys: makeList(count, func(index int) fabric.Key { return makeAddress(index).Key })},
 		&Replay{Since: -1}, &Signal{Kind: ResyncRequired}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2},

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 	subtypeAdjacency
 	subtypeReachability
 	subtypeClockStep
+	subtypeRangeSizes
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
@@ -87,6 +89,8 @@ func appendControl(buffer []byte, message Message) []byte {
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
 		output, _ = putList(output, message.Component, MaxListLength)
+	case *RangeSizes:
+		output, _ = putList(output.begin(subtypeRangeSizes).putInteger(uint64(message.VNI), 3), message.Sizes, MaxDigestCount)
 	case *FeedMode:
 		output = output.begin(subtypeFeedMode).putBool(message.IsActive)
 	case *Replay:
@@ -198,6 +202,7 @@ type controlStorage struct {
 	feedMode         FeedMode
 	rackSegments     RackSegments
 	segmentsComplete SegmentsComplete
+	rangeSizes       RangeSizes
 	query            Query
 	replay           Replay
 	signal           Signal
@@ -284,6 +289,12 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 	case subtypeSegmentsComplete:
 		storage.segmentsComplete.VNIs = readList(input, storage.segmentsComplete.VNIs, isValidVNI)
 		return &storage.segmentsComplete
+	case subtypeRangeSizes:
+		ranges := &storage.rangeSizes
+		ranges.VNI = fabric.VNI(input.readInteger(3))
+		ranges.Sizes = readList(input, ranges.Sizes, func(uint32) bool { return true })
+		input.require(isValidVNI(ranges.VNI) && bits.OnesCount(uint(len(ranges.Sizes))) == 1 && len(ranges.Sizes) <= MaxDigestCount)
+		return ranges
 	case subtypeQuery:
 		storage.query.Keys = storage.query.Keys[:0]
 		for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {

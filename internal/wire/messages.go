@@ -128,6 +128,13 @@ type RackSegments struct {
 // A long list is encoded as several messages.
 type SegmentsComplete struct{ VNIs []fabric.VNI }
 
+// RangeSizes follows the differing buckets of one subscription, if the reflector may have lost records.
+type RangeSizes struct {
+	VNI fabric.VNI
+	// Sizes has one entry per digest: the number of records sent, or all ones if the digests were equal.
+	Sizes []uint32
+}
+
 // Query asks for the current records of Keys, ahead of any bulk transfer.
 // A long list is encoded as several messages.
 type Query struct{ Keys []fabric.Key }
@@ -207,6 +214,7 @@ func (*Status) isMessage()           {}
 func (*FeedMode) isMessage()         {}
 func (*RackSegments) isMessage()     {}
 func (*SegmentsComplete) isMessage() {}
+func (*RangeSizes) isMessage()       {}
 func (*Query) isMessage()            {}
 func (*Replay) isMessage()           {}
 func (*Signal) isMessage()           {}
