@@ -56,6 +56,11 @@ type Link struct {
 	RemoteBFDState string          `json:"remote_bfd"`
 }
 
+// RackFilter selects racks. An empty list selects all.
+type RackFilter struct {
+	Racks []fabric.RackID `json:"racks,omitempty"`
+}
+
 // Empty is the request or response of an operation that has none.
 type Empty struct{}
 
@@ -104,12 +109,12 @@ type Operation[Request, Response any] string
 
 // The operations of every deployment.
 const (
-	GetStatus           Operation[Empty, Status]                     = "/v1/status"
-	SetDrain            Operation[DrainRequest, Empty]               = "/v1/drain"
-	GetPeers            Operation[Empty, []node.PeerInfo]            = "/v1/peers"
-	GetEthernetSegments Operation[Empty, []node.EthernetSegmentInfo] = "/v1/ethernet-segments"
-	GetAddress          Operation[fabric.Key, *node.AddressInfo]     = "/v1/address"
-	GetLinks            Operation[Empty, []Link]                     = "/v1/links"
+	GetStatus           Operation[Empty, Status]                          = "/v1/status"
+	SetDrain            Operation[DrainRequest, Empty]                    = "/v1/drain"
+	GetPeers            Operation[Empty, []node.PeerInfo]                 = "/v1/peers"
+	GetEthernetSegments Operation[RackFilter, []node.EthernetSegmentInfo] = "/v1/ethernet-segments"
+	GetAddress          Operation[fabric.Key, *node.AddressInfo]          = "/v1/address"
+	GetLinks            Operation[Empty, []Link]                          = "/v1/links"
 )
 
 // The operations that exist only in nodes that a lab started.

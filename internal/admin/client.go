@@ -47,9 +47,13 @@ func (client *Client) GetPeers(ctx context.Context) ([]node.PeerInfo, error) {
 	return GetPeers.call(ctx, client, Empty{})
 }
 
-// GetEthernetSegments returns the Ethernet segments that a switch or reflector knows.
-func (client *Client) GetEthernetSegments(ctx context.Context) ([]node.EthernetSegmentInfo, error) {
-	return GetEthernetSegments.call(ctx, client, Empty{})
+// ListRacks returns the query for the Ethernet segments of racks, or for all if racks is empty. If there
+// are more than fit in a request, it also returns all.
+func ListRacks(racks ...fabric.RackID) func(*Client, context.Context) ([]node.EthernetSegmentInfo, error) {
+	if len(racks) > maxRequestSize/16 {
+		racks = nil
+	}
+	return GetEthernetSegments.Bind(RackFilter{Racks: racks})
 }
 
 // GetAddress returns the record of key in a switch or reflector, or nil if it has none.

@@ -45,7 +45,13 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxRequestSize))
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(&request)
-		if _, isEmpty := any(request).(Empty); err != nil && (!isEmpty || !errors.Is(err, io.EOF)) {
+		switch any(request).(type) {
+		case Empty, RackFilter:
+			if errors.Is(err, io.EOF) {
+				err = nil
+			}
+		}
+		if err != nil {
 			http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
 			return
 		}

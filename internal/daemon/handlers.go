@@ -74,7 +74,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 type router interface {
 	node.TableReader
 	GetPeers(now fabric.Instant) []node.PeerInfo
-	GetEthernetSegments() []node.EthernetSegmentInfo
+	GetEthernetSegments(selected ...fabric.RackID) []node.EthernetSegmentInfo
 	GetAddress(key fabric.Key) (node.AddressInfo, bool)
 	GetTable(vni fabric.VNI) *table.Segment
 }
@@ -82,8 +82,8 @@ type router interface {
 func (process *process) handleInspection(machine router) {
 	process.handleTableQueries(machine)
 	handleQuery(process, admin.GetPeers, func(now fabric.Instant, _ admin.Empty) []node.PeerInfo { return machine.GetPeers(now) })
-	handleQuery(process, admin.GetEthernetSegments, func(fabric.Instant, admin.Empty) []node.EthernetSegmentInfo {
-		return machine.GetEthernetSegments()
+	handleQuery(process, admin.GetEthernetSegments, func(_ fabric.Instant, filter admin.RackFilter) []node.EthernetSegmentInfo {
+		return machine.GetEthernetSegments(filter.Racks...)
 	})
 	handleQuery(process, admin.GetAddress, func(_ fabric.Instant, key fabric.Key) *node.AddressInfo {
 		if info, isKnown := machine.GetAddress(key); isKnown {

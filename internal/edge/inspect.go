@@ -115,9 +115,9 @@ func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
 	return members
 }
 
-// GetEthernetSegments describes every rack, in ascending order.
-func (s *Switch) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
-	for _, id := range slices.Sorted(maps.Keys(s.topology.racks)) {
+// GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
+func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
+	for _, id := range node.SelectRacks(s.topology.racks, selected) {
 		rack := s.topology.racks[id]
 		if len(rack.members) == 0 {
 			continue

@@ -1,6 +1,11 @@
 package node
 
-import "bilvane.example/evpn/internal/fabric"
+import (
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
 
 // PeerInfo describes one configured or connected BGP peer.
 type PeerInfo struct {
@@ -30,6 +35,17 @@ type EthernetSegmentInfo struct {
 	Members []MemberInfo `json:"members"`
 	// Settings describes, for a local rack, the configuration that its switches must agree on.
 	Settings string `json:"settings,omitempty"`
+}
+
+// SelectRacks returns, in ascending order, the keys of known that are in selected, or all if selected is empty.
+func SelectRacks[Value any](known map[fabric.RackID]Value, selected []fabric.RackID) []fabric.RackID {
+	if len(selected) == 0 {
+		return slices.Sorted(maps.Keys(known))
+	}
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(rack fabric.RackID) bool {
+		_, isKnown := known[rack]
+		return !isKnown
+	})
 }
 
 // MemberInfo describes one attachment.

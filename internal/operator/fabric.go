@@ -184,7 +184,7 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 // ListRackSwitches returns the nodes that source knows as attached to any of racks, those
 // of earlier racks first.
 func (f *Fabric) ListRackSwitches(ctx context.Context, source *Node, racks ...fabric.RackID) ([]*Node, error) {
-	segments, err := AskNode(ctx, f, source, (*admin.Client).GetEthernetSegments)
+	segments, err := AskNode(ctx, f, source, admin.ListRacks(racks...))
 	indexes, unlisted := map[fabric.RackID]int{}, map[fabric.RouterID]*Node{}
 	for index, segment := range segments {
 		indexes[segment.Rack] = index

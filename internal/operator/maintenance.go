@@ -36,16 +36,25 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 		return f.finishReflectorDrain(ctx, target, request.IsForced)
 	}
 	source, err := f.SelectSource(ctx)
+	// The first answer has every rack, and the later ones only those that are still up.
+	var racks []fabric.RackID
+	if request.Rack != fabric.NoRack {
+		racks = append(racks, request.Rack)
+	}
 	for deadline := time.Now().Add(f.Timeout); err == nil; {
 		var segments []node.EthernetSegmentInfo
-		if segments, err = AskNode(ctx, f, source, (*admin.Client).GetEthernetSegments); err != nil {
+		if segments, err = AskNode(ctx, f, source, admin.ListRacks(racks...)); err != nil {
 			break
 		}
-		if !slices.ContainsFunc(segments, func(segment node.EthernetSegmentInfo) bool {
-			return segment.Rack == cmp.Or(request.Rack, segment.Rack) && slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool {
+		racks = nil
+		for _, segment := range segments {
+			if slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool {
 				return member.Switch == target.RouterID && member.State == fabric.LinkUp.String()
-			})
-		}) {
+			}) {
+				racks = append(racks, segment.Rack)
+			}
+		}
+		if len(racks) == 0 {
 			return sleepFor(ctx, propagationTime)
 		}
 		if err = sleepFor(ctx, 2*pollInterval); time.Now().After(deadline) {

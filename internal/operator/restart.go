@@ -31,7 +31,7 @@ func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, batchSize int
 	if err != nil {
 		return nil, err
 	}
-	segments, err := AskNode(ctx, f, source, (*admin.Client).GetEthernetSegments)
+	segments, err := AskNode(ctx, f, source, admin.ListRacks())
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package reflector
 
 import (
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -105,9 +104,9 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 	return members
 }
 
-// GetEthernetSegments describes every rack, in ascending order.
-func (r *Reflector) GetEthernetSegments() (racks []node.EthernetSegmentInfo) {
-	for _, rack := range slices.Sorted(maps.Keys(r.attachments)) {
+// GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
+func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
+	for _, rack := range node.SelectRacks(r.attachments, selected) {
 		if members := r.describeMembers(rack); len(members) > 0 {
 			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: rack.ESI().String(), Members: members})
 		}

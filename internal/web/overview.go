@@ -91,7 +91,7 @@ func getEthernetSegments(ctx context.Context, nodes *operator.Fabric) ([]node.Et
 	if err != nil {
 		return nil, err
 	}
-	return operator.AskNode(ctx, nodes, source, (*admin.Client).GetEthernetSegments)
+	return operator.AskNode(ctx, nodes, source, admin.ListRacks())
 }
 
 // attachmentCounts counts the attachments of a rack or a switch.

@@ -2,6 +2,9 @@
 package operatorcmd
 
 import (
+	"fmt"
+	"strconv"
+
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -19,6 +22,24 @@ func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+}
+
+// rackFlag is a rack ID that refuses zero, which would select every rack.
+type rackFlag fabric.RackID
+
+func (rack *rackFlag) Type() string   { return "ID" }
+func (rack *rackFlag) String() string { return fmt.Sprint(*rack) }
+
+func (rack *rackFlag) Set(text string) error {
+	number, err := strconv.ParseUint(text, 10, 32)
+	if *rack = rackFlag(number); err != nil || number == 0 || number > uint64(fabric.MaxRackID) {
+		return fmt.Errorf("expected a rack ID from 1 to %d; a scenario's rack r has the ID r+1", fabric.MaxRackID)
+	}
+	return nil
+}
+
+func addRackFlag(command *cobra.Command, rack *fabric.RackID, usage string) {
+	command.Flags().Var((*rackFlag)(rack), "rack", usage+"rack `ID`; a scenario's rack r has the ID r+1")
 }
 
 func addVNIFlag(command *cobra.Command, vni *fabric.VNI) {

@@ -38,17 +38,15 @@ reflector; 2 after any other error.`,
 	}
 	command.Args, command.ValidArgsFunction = cobra.ExactArgs(1), options.completeNodes(admin.RoleReflector, admin.RoleSwitch)
 	options.register(command)
-	command.Flags().Uint32Var((*uint32)(&request.Rack), "rack", 0, "only the link to this "+rackFlagUsage)
+	addRackFlag(command, &request.Rack, "only the link to this ")
 	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
 		target, err := nodes.FindNode(arguments[0])
 		if err != nil {
 			return err
 		}
 		subject := target.Name
-		if command.Flags().Changed("rack") {
-			if subject = fmt.Sprintf("The link of %s to rack %d", target.Name, request.Rack); request.Rack == fabric.NoRack {
-				return errors.New("--rack: rack IDs count from 1")
-			}
+		if request.Rack != fabric.NoRack {
+			subject = fmt.Sprintf("The link of %s to rack %d", target.Name, request.Rack)
 		}
 		if err := nodes.Drain(command.Context(), target, request); err != nil {
 			return err
@@ -98,7 +96,7 @@ Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2
 		Short:   "Keep a duplicate in one rack, and stop the other racks from claiming it",
 		Example: "  evpn duplicates freeze 02:00:00:00:00:01 --rack 3",
 	})
-	freeze.Flags().Uint32Var((*uint32)(&keptRack), "rack", 0, "keep the address in this "+rackFlagUsage)
+	addRackFlag(freeze, &keptRack, "keep the address in this ")
 	requireFlags(freeze, "rack")
 	command.AddCommand(freeze, newFreezeCommand(&options, &keptRack, &cobra.Command{
 		Use:     "clear MAC",
@@ -117,10 +115,8 @@ func newFreezeCommand(options *queryOptions, keptRack *fabric.RackID, command *c
 			return err
 		}
 		outcome := "cleared"
-		if command.Flags().Changed("rack") {
-			if outcome = fmt.Sprint("frozen at rack ", *keptRack); *keptRack == fabric.NoRack {
-				return errors.New("--rack: rack IDs count from 1")
-			}
+		if *keptRack != fabric.NoRack {
+			outcome = fmt.Sprint("frozen at rack ", *keptRack)
 		}
 		duplicate, err := nodes.FreezeDuplicate(command.Context(), key, *keptRack)
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"bilvane.example/evpn/internal/cli/result"
 
@@ -15,8 +14,6 @@ import (
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/operator"
 )
-
-const rackFlagUsage = "rack `ID`; a scenario's rack r has the ID r+1"
 
 func newShowCommand() *cobra.Command {
 	options := &queryOptions{}
@@ -100,7 +97,7 @@ func newShowListCommand[Row any](
 // selectRackSwitches returns the nodes that --node names, or else the switches of rack.
 func (options *queryOptions) selectRackSwitches(ctx context.Context, nodes *operator.Fabric, rack fabric.RackID) ([]*operator.Node, error) {
 	targets, err := options.selectTable(ctx, nodes)
-	if err != nil || len(options.nodeNames) > 0 {
+	if err != nil || len(options.nodeNames) > 0 || rack == fabric.NoRack {
 		return targets, err
 	}
 	if switches, err := nodes.ListRackSwitches(ctx, targets[0], rack); err != nil || len(switches) > 0 {
@@ -122,15 +119,18 @@ func newShowSegmentsCommand(options *queryOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) ([]node.EthernetSegmentInfo, error) {
-			segments, err := client.GetEthernetSegments(ctx)
-			return slices.DeleteFunc(segments, func(segment node.EthernetSegmentInfo) bool {
-				return command.Flags().Changed("rack") && segment.Rack != rack
-			}), err
-		}, formatEthernetSegment, errors.New("no Ethernet segment matches"), requireEqualSettings)
+		return showRows(command, nodes, targets, selectRack(rack), formatEthernetSegment, errors.New("no Ethernet segment matches"), requireEqualSettings)
 	})
-	command.Flags().Uint32Var((*uint32)(&rack), "rack", 0, "show only this "+rackFlagUsage)
+	addRackFlag(command, &rack, "show only this ")
 	return command
+}
+
+// selectRack returns the query for rack, or for all racks if it is fabric.NoRack.
+func selectRack(rack fabric.RackID) operator.Query[[]node.EthernetSegmentInfo] {
+	if rack == fabric.NoRack {
+		return admin.ListRacks()
+	}
+	return admin.ListRacks(rack)
 }
 
 func requireEqualSettings(answers []nodeAnswer[[]node.EthernetSegmentInfo]) error {
@@ -168,7 +168,7 @@ func newShowForwardersCommand(options *queryOptions) *cobra.Command {
 		return showRows(command, nodes, targets, admin.ListElections.Bind(filter), formatElection,
 			fmt.Errorf("rack %d hosts no matching tenant segment", filter.Rack))
 	})
-	command.Flags().Uint32Var((*uint32)(&filter.Rack), "rack", 0, rackFlagUsage)
+	addRackFlag(command, &filter.Rack, "")
 	addVNIFlag(command, &filter.VNI)
 	requireFlags(command, "rack")
 	return command

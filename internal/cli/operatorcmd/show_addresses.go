@@ -40,7 +40,7 @@ type routeEntry struct {
 
 func addAddressFlags(command *cobra.Command, filter *admin.AddressFilter) {
 	addVNIFlag(command, &filter.VNI)
-	command.Flags().Uint32Var((*uint32)(&filter.Rack), "rack", 0, "only this "+rackFlagUsage)
+	addRackFlag(command, &filter.Rack, "only this ")
 	command.Flags().IntVar(&filter.Limit, "limit", 1000, "list at most `N` addresses per node")
 }
 
@@ -54,7 +54,7 @@ func reportTruncation(command *cobra.Command, count, limit int) {
 func listMACEntries(
 	ctx context.Context, command *cobra.Command, client *admin.Client, filter admin.AddressFilter,
 ) (entries []macEntry, segments []node.EthernetSegmentInfo, err error) {
-	if segments, err = client.GetEthernetSegments(ctx); err != nil {
+	if segments, err = selectRack(filter.Rack)(client, ctx); err != nil {
 		return nil, nil, err
 	}
 	records, err := admin.ListAddresses.Bind(filter)(client, ctx)
@@ -173,11 +173,11 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 			if slices.Contains(routeTypes, routeTypeMACIP) {
 				entries, segments, err = listMACEntries(ctx, command, client, filter)
 			} else {
-				segments, err = client.GetEthernetSegments(ctx)
+				segments, err = selectRack(filter.Rack)(client, ctx)
 			}
-			segments = slices.DeleteFunc(segments, func(segment node.EthernetSegmentInfo) bool {
-				return filter.VNI != 0 || filter.Rack != fabric.NoRack && segment.Rack != filter.Rack
-			})
+			if filter.VNI != 0 {
+				segments = nil
+			}
 			return slices.DeleteFunc(listRoutes(entries, segments), func(route routeEntry) bool { return !slices.Contains(routeTypes, route.Type) }), err
 		}, formatRoute, errors.New("no route matches"))
 	})

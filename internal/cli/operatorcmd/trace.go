@@ -159,7 +159,7 @@ It runs until --count, --duration or Ctrl-C. The summary goes to stderr if FILE 
 	})
 	options.register(command)
 	addVNIFlag(command, &vni)
-	command.Flags().Uint32Var((*uint32)(&rack), "rack", 0, rackFlagUsage)
+	addRackFlag(command, &rack, "")
 	command.Flags().StringVarP(&path, "output", "w", "", "pcap `FILE`, or - for stdout")
 	command.Flags().IntVarP(&maxFrames, "count", "c", 0, "stop after `N` frames")
 	command.Flags().DurationVar(&duration, "duration", 0, "stop after this long")
