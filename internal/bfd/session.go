@@ -58,8 +58,6 @@ type Session struct {
 	isRemoteDemand      bool
 	hasUnsentChange     bool
 	owesFinal           bool
-	// owesPoll and hasFinal belong to DelayMonitor.
-	owesPoll, hasFinal bool
 }
 
 // NewSession returns a session in state Down that sends, and accepts, one packet per interval.
@@ -144,7 +142,7 @@ func (session *Session) Receive(now fabric.Instant, packet *Packet) Transition {
 	if session.state == AdminDown {
 		return Unchanged
 	}
-	session.owesFinal, session.hasFinal = session.owesFinal || packet.IsPoll, session.hasFinal || packet.IsFinal
+	session.owesFinal = session.owesFinal || packet.IsPoll
 	switch {
 	case packet.State == AdminDown:
 		return session.goDown(NeighborSignaledDown, Disabled)
@@ -179,7 +177,6 @@ func (session *Session) AppendPacket(now fabric.Instant, buffer []byte) []byte {
 	packet := Packet{
 		State:             session.state,
 		Diagnostic:        session.downDiagnostic,
-		IsPoll:            session.owesPoll,
 		IsFinal:           session.owesFinal,
 		DetectMultiplier:  DetectMultiplier,
 		MyDiscriminator:   session.discriminator,
@@ -193,7 +190,7 @@ func (session *Session) AppendPacket(now fabric.Instant, buffer []byte) []byte {
 	if session.isPeriodicPacketAllowed(now) {
 		session.periodicSentAt = now
 	}
-	session.hasUnsentChange, session.owesFinal, session.owesPoll = false, false, false
+	session.hasUnsentChange, session.owesFinal = false, false
 	return Append(buffer, &packet)
 }
 

@@ -107,7 +107,7 @@ func (rack *ethernetSegment) isKnownUnattached() bool {
 // not send on the link of a standby forwarder, so each standby switch that it does send to takes part.
 func (s *Switch) shouldProbe(l *link, vni fabric.VNI) bool {
 	if l.attachment.State == fabric.LinkUp {
-		return l.rack.elect(vni, 0, false) == s.topology.self
+		return l.rack.elect(vni, 0) == s.topology.self
 	}
 	return l.probePath.distributingSince != 0
 }

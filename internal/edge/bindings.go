@@ -62,7 +62,7 @@ func (s *Switch) applyBinding(now fabric.Instant, tenant *segment, record *fabri
 	}
 	s.announceOwner(tenant, record, record.Rack)
 	former, _ := tenant.Get(formerMAC)
-	if l := s.findLink(former.Location()); l != nil && l.rack.elect(record.VNI, 0, false) == s.topology.self {
+	if l := s.findLink(former.Location()); l != nil && l.rack.elect(record.VNI, 0) == s.topology.self {
 		s.reclaimBinding(now, l, tenant, formerMAC, record.IP)
 	}
 }

@@ -43,38 +43,11 @@ type broadcastCopy struct {
 func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packet) {
 	s.counters.Flooded++
 	for _, rack := range s.listHostingRacks(tenant) {
-		if rack.id == p.SourceRack {
-			continue
+		if rack.id != p.SourceRack {
+			s.routeBroadcast(now, p, rack, now)
 		}
-		elected := rack.elect(p.VNI, 0, false)
-		forwarder, isForced := elected, false
-		if !s.isServing && rack.getWorkingLink() != nil {
-			// The election may be out of date, and the forwarder cannot pass the rack back to its ingress.
-			forwarder = s.topology.self
-		} else if elected != nil && elected.tunnel.isFailed {
-			forwarder, isForced = s.bypassFailed(now, rack, p.VNI, 0), true
-		}
-		if forwarder == nil {
-			forwarder, isForced = s.selectDetour(p, rack), false
-		} else if s.isAvoided(now, rack, forwarder) {
-			forwarder, isForced = s.bypassAvoided(now, rack, forwarder), true
-		}
-		s.nameRack(p, rack, forwarder, isForced)
 	}
 	s.sendCopies(now, p)
-}
-
-// bypassFailed elects among the switches whose tunnels work, and tests the others again.
-func (s *Switch) bypassFailed(now fabric.Instant, rack *ethernetSegment, vni fabric.VNI, excluded fabric.RouterID) *remote {
-	for index := range rack.members {
-		if m := &rack.members[index]; m.state != fabric.LinkDown && m.remote.tunnel.isFailed {
-			m.remote.tunnel.usedAt = now
-			if token := s.takeEchoToken(now, m.remote, broadcastEchoIntervals*s.config.BFDInterval); token != 0 {
-				s.sendEchoRequest(node.DataChannel, m.remote, token)
-			}
-		}
-	}
-	return rack.elect(vni, excluded, true)
 }
 
 // receiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
@@ -82,19 +55,53 @@ func (s *Switch) bypassFailed(now fabric.Instant, rack *ethernetSegment, vni fab
 func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	for _, id := range p.Racks {
-		s.reportLinkDown(sender, id)
+		s.reportBadLink(now, sender, id)
 		rack := s.topology.racks[id]
 		switch {
 		case rack == nil || id == p.SourceRack:
-		case rack.getWorkingLink() != nil && (p.IsRedirected || p.IsForced || !s.isServing):
+		case p.IsForced && rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
 			s.nameRack(p, rack, s.topology.self, false)
 		case p.IsRedirected:
 			s.counters.BroadcastsLost++
 		default:
-			s.nameRack(p, rack, s.bypassFailed(now, rack, p.VNI, p.Ingress), false)
+			s.routeBroadcast(now, p, rack, now)
 		}
 	}
 	s.sendCopies(now, p)
+}
+
+// routeBroadcast names rack for its designated forwarder, or if that is in doubt, for the best path.
+func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, arrivedAt fabric.Instant) {
+	if !s.isServing && rack.link.isGood() {
+		// The election may be out of date, and a forwarder cannot pass the rack back to its ingress.
+		s.nameRack(p, rack, s.topology.self, false)
+		return
+	}
+	isIngress, excluded := p.Ingress == s.config.RouterID, p.Ingress
+	if isIngress {
+		excluded = 0
+	}
+	elected := rack.elect(p.VNI, excluded)
+	selected := s.selectPath(now, rack, p, elected, arrivedAt != now)
+	if selected.via != elected {
+		s.retestTunnels(now, rack, p, selected.via == nil, broadcastEchoIntervals*s.config.BFDInterval)
+	}
+	switch {
+	case selected.via != nil:
+	case s.paths.searches[rack.id] != nil:
+		if s.holdPacket(now, p, rack, arrivedAt) {
+			return
+		}
+	// The remaining cases are beyond the budget of requests, and so are guesses.
+	case elected != nil && elected != s.topology.self && !elected.tunnel.isFailed:
+		selected.via = elected
+	case isIngress && s.getQuality(now, &s.paths.lastRelay) != packet.LinkUnusable:
+		selected = path{via: s.paths.lastRelay.from, isRelay: true}
+	}
+	if selected.isRelay {
+		s.counters.Detours++
+	}
+	s.nameRack(p, rack, selected.via, selected.via != elected && !selected.isRelay)
 }
 
 // nameRack makes forwarder the one switch that may deliver p into rack.
@@ -114,7 +121,6 @@ func (s *Switch) nameRack(p *packet.Packet, rack *ethernetSegment, forwarder *re
 		current := &copies[forwarder.copyIndex-1]
 		current.racks[current.rackCount] = rack.id
 		current.rackCount++
-		forwarder.tunnel.rack = rack
 	}
 }
 

@@ -28,14 +28,15 @@ type tunnel struct {
 	// unansweredAt is the oldest request without a reply, and requestCount the requests since then.
 	unansweredAt fabric.Instant
 	// roundTrip is the shortest seen, or zero. It includes the wait for the liveness socket's poll.
-	roundTrip time.Duration
-	// rack is the last destination, whose other switches are tested when this one misses an echo.
-	rack                            *ethernetSegment
-	requestCount                    uint8
-	isWatched, isFailed, isVerified bool
+	roundTrip    time.Duration
+	requestCount uint8
+	// isOverdue is set by the first miss, and isFailed as well by the third.
+	isWatched, isOverdue, isFailed, isVerified bool
 }
 
-func (t *tunnel) forgetFailure() { t.isFailed, t.unansweredAt, t.requestCount = false, 0, 0 }
+func (t *tunnel) forgetFailure() {
+	t.isOverdue, t.isFailed, t.unansweredAt, t.requestCount = false, false, 0, 0
+}
 
 type echoState struct {
 	// watched holds the switches with an unanswered request, a failure or a proof.
@@ -67,9 +68,21 @@ func (s *Switch) getRoundTrip(r *remote) time.Duration {
 	return r.tunnel.roundTrip
 }
 
+// retestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
+// to members that no reflector hears. Either could become a next hop.
+func (s *Switch) retestTunnels(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, includesUnreachable bool, interval time.Duration) {
+	for index := range rack.members {
+		m := &rack.members[index]
+		if r := m.remote; !m.isNextHop && m.state != fabric.LinkDown && m.id != p.Ingress && (r.isReachable && r.tunnel.isFailed || !r.isReachable && includesUnreachable) {
+			r.tunnel.usedAt = now
+			s.requestEcho(now, r, interval)
+		}
+	}
+}
+
 // requestEcho tests the tunnel to r without a frame, at most once per interval.
-func (s *Switch) requestEcho(now fabric.Instant, r *remote) {
-	if token := s.takeEchoToken(now, r, s.config.BFDInterval*3/4); token != 0 {
+func (s *Switch) requestEcho(now fabric.Instant, r *remote, interval time.Duration) {
+	if token := s.takeEchoToken(now, r, interval); token != 0 {
 		s.sendEchoRequest(node.DataChannel, r, token)
 	}
 }
@@ -141,29 +154,21 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		if allowance.ShouldDefer(now, failsAt) {
 			return now.Add(bfd.DeferralStep)
 		}
-		t.isFailed, t.isVerified = true, false
+		t.isOverdue, t.isFailed, t.isVerified = true, true, false
 		s.counters.TunnelFailures++
 		s.startSurvey(now)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
 		s.updateRacksOf(now, r)
 		return fabric.Never
 	}
-	s.requestEcho(now, r)
+	s.requestEcho(now, r, interval*3/4)
 	if allowance.ShouldDefer(now, overdueAt) {
 		// Testing other switches now would only lengthen the run queue.
 		return t.requestedAt.Add(interval * 3 / 4)
 	}
+	t.isOverdue = true
 	if now.Sub(s.survey.startedAt) >= surveyIntervals*interval {
 		s.startSurvey(now)
-	}
-	if rack := t.rack; rack != nil {
-		// If a partition is the cause, failing over one switch at a time would take too long.
-		t.rack = nil
-		for index := range rack.members {
-			if m := &rack.members[index]; m.remote != s.topology.self && m.state != fabric.LinkDown {
-				s.requestEcho(now, m.remote)
-			}
-		}
 	}
 	if repeatAt := t.requestedAt.Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
 		return repeatAt

@@ -108,6 +108,9 @@ func (f *fixture) answerDatagrams() {
 		case datagram.To == rackHost.Address && bfd.Decode(datagram.Payload, &control) == nil:
 			f.rackBFD.Receive(f.Now, &control)
 		case packet.Decode(datagram.Payload, &sent) != nil:
+		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
+			sent.Kind = packet.KindPathReply
+			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind != packet.KindEchoRequest:
 			f.output = append(f.output, datagram)
 		}

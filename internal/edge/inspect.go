@@ -15,9 +15,10 @@ type Counters struct {
 	Delivered  uint64 `json:"delivered"`
 	Tunneled   uint64 `json:"tunneled"`
 	Redirected uint64 `json:"redirected"`
-	// Detours counts frames for which the ingress had no next hop and tried another switch.
-	Detours uint64 `json:"detours"`
-	Flooded uint64 `json:"flooded"`
+	// Detours counts the frames sent through a relay, and PathRequests the requests of path searches.
+	Detours      uint64 `json:"detours"`
+	PathRequests uint64 `json:"path_requests"`
+	Flooded      uint64 `json:"flooded"`
 	// BroadcastsLost counts the destination racks of broadcasts that had no forwarder.
 	BroadcastsLost    uint64 `json:"broadcasts_lost"`
 	ARPAnswered       uint64 `json:"arp_answered"`
@@ -59,7 +60,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated,
 		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: len(s.addresses.segments),
 		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
-		FrozenCount: len(s.frozen), HeldCount: len(s.held), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
+		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
 		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0,
 	}
 	for reason, count := range s.drops {
@@ -136,7 +137,7 @@ func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool
 	}
 	if rack := s.topology.racks[info.Rack]; rack != nil {
 		info.Members = rack.describeMembers()
-		if forwarder := rack.elect(key.VNI, 0, false); forwarder != nil {
+		if forwarder := rack.elect(key.VNI, 0); forwarder != nil {
 			info.DesignatedForwarder = forwarder.id
 		}
 	}

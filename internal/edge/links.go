@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"time"
-
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -11,12 +9,16 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
+// flappingIntervals is how long a link that has failed with carrier still carries the frames that have
+// no other path. A rise in its delay fails BFD too, which then needs a round trip to come up.
+const flappingIntervals = 5
+
 // link is this switch's end of the cable to one rack.
 type link struct {
 	config.Link
 	rack       *ethernetSegment
 	bfd        bfd.Session
-	delay      bfd.DelayMonitor
+	delay      delayMonitor
 	failedAt   fabric.Instant
 	hasCarrier bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
@@ -24,7 +26,9 @@ type link struct {
 	isUnsent   bool
 	// isAnnounced is false while the link has never been up and no record says otherwise.
 	isAnnounced bool
-	verdicts    []packet.Verdict
+	// disabledAt is the last instant at which BFD was held in AdminDown.
+	disabledAt fabric.Instant
+	verdicts   []packet.Verdict
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
 	probePath    probePath
@@ -38,10 +42,23 @@ type link struct {
 
 func (l *link) isWorking() bool { return l.attachment.State != fabric.LinkDown }
 
-// mayBeFlapping reports whether the link has just failed with carrier, as when delayed BFD packets
-// arrive among current ones. A frame with no other path is then still sent on it.
-func (l *link) mayBeFlapping(now fabric.Instant, interval time.Duration) bool {
-	return l != nil && l.hasCarrier && l.failedAt != 0 && now.Sub(l.failedAt) < bfd.DetectMultiplier*interval
+// isGood is false for a nil link.
+func (l *link) isGood() bool { return l != nil && l.isWorking() && l.delay.isFast }
+
+// getLinkQuality returns packet.LinkUnusable for a nil link.
+func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality {
+	switch {
+	case l == nil:
+	case l.isGood():
+		return packet.LinkGood
+	case l.isWorking() && l.delay.isSlow:
+		return packet.LinkSlow
+	case l.isWorking():
+		return packet.LinkUnmeasured
+	case l.hasCarrier && l.failedAt != 0 && now.Sub(l.failedAt) < flappingIntervals*s.config.BFDInterval:
+		return packet.LinkFlapping
+	}
+	return packet.LinkUnusable
 }
 
 func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
@@ -83,7 +100,7 @@ func (s *Switch) SetDrained(_ fabric.Instant, isDrained bool) { s.isDrained = is
 func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Transition) {
 	if transition == bfd.Failed {
 		l.failedAt = now
-		l.delay.Restart()
+		l.delay = delayMonitor{}
 		s.logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.config.RouterID, Rack: l.Rack})
 	}
@@ -113,7 +130,7 @@ func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 	state := fabric.LinkUp
 	if !l.bfd.IsUp() {
 		state = fabric.LinkDown
-	} else if l.isDrained || s.isStandby() || l.delay.IsSlow() {
+	} else if l.isDrained || s.isStandby() || l.delay.isSlow {
 		state = fabric.LinkStandby
 	}
 	if state != l.attachment.State {
@@ -141,14 +158,25 @@ func (s *Switch) expireLinks(now fabric.Instant, allowance bfd.Allowance) (isInP
 	return len(s.links) == 0 || s.links[0].bfd.ShouldSend(now)
 }
 
+// enableLink lets BFD come up once the switch can forward. If it does not, the link is advertised as
+// down: other switches may hold a record from before a restart, which the reflectors have lost.
+func (s *Switch) enableLink(now fabric.Instant, l *link, allowance bfd.Allowance) {
+	isDisabled := !s.hasTable || l.isPending
+	if l.bfd.SetAdminDown(isDisabled); isDisabled {
+		l.disabledAt = now
+	} else if !l.isAnnounced && now.Sub(l.disabledAt) > flappingIntervals*s.config.BFDInterval+allowance.Slack {
+		s.setLinkState(now, l, fabric.LinkDown)
+	}
+}
+
 // signalLinks tells the racks, by BFD, and the reflectors the state of each link.
 func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	deadline, diagnostic := fabric.Never, s.getLinkDiagnostic()
 	var changed []fabric.Attachment
 	for _, l := range s.links {
-		l.bfd.SetAdminDown(!s.hasTable || l.isPending)
-		switch l.delay.Advance(now, &l.bfd, allowance); {
-		case l.delay.IsRunning() && !s.survey.isIsolated:
+		s.enableLink(now, l, allowance)
+		switch s.measureDelay(now, l, allowance); {
+		case !l.delay.isFast && !s.survey.isIsolated:
 			// The rack avoids the link until it is proven fast. Other switches hear only of a slow one.
 			l.bfd.SetDiagnostic(bfd.ForwardingPlaneReset)
 		case l.isDrained && diagnostic == bfd.NoDiagnostic:

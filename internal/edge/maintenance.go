@@ -80,7 +80,7 @@ func (s *Switch) ExplainElection(id fabric.RackID, vni fabric.VNI) node.Election
 			Switch: m.id, Rank: m.getRank().String(), Weight: fabric.ComputeElectionDigest(vni, id.ESI()).ComputeWeight(m.id),
 		})
 	}
-	if winner := rack.elect(vni, 0, false); winner != nil {
+	if winner := rack.elect(vni, 0); winner != nil {
 		best := rack.findMember(winner).getRank()
 		election.Forwarder, election.Reason = winner.id, fmt.Sprintf("only %v attachment", best)
 		if rankCounts[best] > 1 {

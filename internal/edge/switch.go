@@ -57,12 +57,10 @@ type Switch struct {
 	advertiser advertiser
 	prober     prober
 	aging      aging
-	held       []heldPacket
+	paths      pathState
+	held       holdQueue
 	flood      floodScratch
-	// avoidedUntil holds the link-down notices, of which the last expires at lastAvoidedUntil.
-	avoidedUntil     map[attachmentKey]fabric.Instant
-	lastAvoidedUntil fabric.Instant
-	frozen           map[localKey]frozenAddress
+	frozen     map[localKey]frozenAddress
 
 	addressLatency, withdrawalLatency node.LatencyHistogram
 
@@ -114,7 +112,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropOversize]++
 		return
 	}
-	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements {
+	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindPathReply && p.Sender == 0 {
 		s.receiveFromLink(now, from, p)
 	} else {
 		s.receiveFromTunnel(now, from, p)
@@ -144,6 +142,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.drops[node.DropUnknownSource]++
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
+	case p.Kind == packet.KindPathReply:
+		l.delay.receiveReply(now, p.RequestedAt)
 	case p.Kind == packet.KindAnnouncements:
 		for index := range p.Announcements {
 			if announcement := &p.Announcements[index]; s.admitSegment(now, l, announcement.VNI) {
@@ -171,8 +171,10 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	switch p.Kind {
 	case packet.KindUnicast:
 		s.receiveUnicast(now, sender, p)
-	case packet.KindLinkDown:
-		s.receiveLinkDown(now, sender, p.Rack)
+	case packet.KindPathRequest:
+		s.receivePathRequest(now, sender, p)
+	case packet.KindPathReply:
+		s.receivePathReply(now, sender, p)
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, sender, p)
 	case packet.KindProbeRelay:
@@ -226,7 +228,9 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.advanceRacks()
 	s.advanceSync(now)
 	s.completeJoins(now)
-	deadline = min(deadline, s.advanceEchoes(now, allowance), s.releaseHeld(now), s.continueFloods(now))
+	s.expireSearches(now)
+	s.releaseHeld(now)
+	deadline = min(deadline, s.advanceEchoes(now, allowance), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now, allowance))
 	s.mergeDeferredTombstones(now)
 	s.advanceAging(now)

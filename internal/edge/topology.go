@@ -23,6 +23,11 @@ type topology struct {
 	removed map[attachmentKey]fabric.Sequence
 }
 
+type attachmentKey struct {
+	rack     fabric.RackID
+	switchID fabric.RouterID
+}
+
 // ethernetSegment is one rack.
 type ethernetSegment struct {
 	id fabric.RackID
@@ -182,6 +187,7 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 	if rack.link != nil {
 		rack.link.unattachedAt = 0
 	}
+	s.forgetAnswer(rack, r)
 	s.updateNextHops(now, rack)
 }
 
@@ -195,7 +201,7 @@ func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
 		m := &rack.members[index]
 		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
 		if isNextHop != m.isNextHop {
-			m.isNextHop = isNextHop
+			m.isNextHop, s.held.hasNews = isNextHop, s.held.hasNews || isNextHop
 			s.observer.ObserveNextHop(now, rack.id, m.id, isNextHop)
 		}
 	}
@@ -240,20 +246,19 @@ func (s *Switch) updateReachability(now fabric.Instant, r *remote) {
 		// The switch may have just died, so it must answer again.
 		r.tunnel.isVerified = false
 		r.tunnel.forgetFailure()
-		r.tunnel.requestedAt = 0
-		s.requestEcho(now, r)
+		s.requestEcho(now, r, 0)
 	}
 	s.updateRacksOf(now, r)
 }
 
 // elect returns the designated forwarder of vni on rack by HRW among the attachments of the highest
-// rank, or nil. It passes over excluded, and with avoidFailed, over switches whose tunnel has failed.
-func (rack *ethernetSegment) elect(vni fabric.VNI, excluded fabric.RouterID, avoidFailed bool) (winner *remote) {
+// rank, or nil. It passes over excluded.
+func (rack *ethernetSegment) elect(vni fabric.VNI, excluded fabric.RouterID) (winner *remote) {
 	digest, best := fabric.ComputeElectionDigest(vni, rack.id.ESI()), rankUnusable
 	for index := range rack.members {
 		m := &rack.members[index]
 		candidate := m.getRank()
-		if candidate == rankUnusable || m.id == excluded || avoidFailed && m.remote.tunnel.isFailed {
+		if candidate == rankUnusable || m.id == excluded {
 			continue
 		}
 		if candidate > best || candidate == best && digest.Prefers(m.id, winner.id) {

@@ -50,7 +50,7 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 		return node.TraceStep{}, fmt.Errorf("datagram: %w", err)
 	}
 	recorder := &traceNetwork{Network: s.network, edge: s}
-	observer, counters, drops, heldCount := s.observer, s.counters, s.drops, len(s.held)
+	observer, counters, drops, heldCount := s.observer, s.counters, s.drops, len(s.held.packets)
 	s.network, s.observer = recorder, node.NopObserver{}
 	err := s.forwardTraced(now, &p)
 
@@ -63,8 +63,8 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 	if s.counters.BroadcastsLost != counters.BroadcastsLost {
 		step.Drops = append(step.Drops, "no_forwarder")
 	}
-	step.IsHeld = len(s.held) > heldCount
-	s.network, s.observer, s.counters, s.drops, s.held = recorder.Network, observer, counters, drops, s.held[:heldCount]
+	step.IsHeld = len(s.held.packets) > heldCount
+	s.network, s.observer, s.counters, s.drops, s.held.packets = recorder.Network, observer, counters, drops, s.held.packets[:heldCount]
 	return step, err
 }
 

@@ -1,26 +1,12 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
-
-const (
-	maxHeldPackets = 1024
-	maxHoldTime    = 500 * time.Millisecond
-	// heldPollInterval is how often the liveness socket is read while packets wait for an echo.
-	heldPollInterval = 5 * time.Millisecond
-)
-
-// heldPacket waits for the first echo of a switch that no reflector hears.
-type heldPacket struct {
-	packet packet.Packet
-	heldAt fabric.Instant
-}
 
 // receiveFrame handles a frame from a rack.
 func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
@@ -69,7 +55,7 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 // receiveUnicast handles a tunneled frame. A newer record than the sender's overrides its rack.
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
-	s.reportLinkDown(sender, p.Rack)
+	s.reportBadLink(now, sender, p.Rack)
 	if tenant := s.addresses.segments[p.VNI]; tenant != nil && s.hasTable {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Sequence > p.Sequence && !record.IsWithdrawn() {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
@@ -89,32 +75,33 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 	case rack == nil:
 		s.dropUnicast(now, p, node.DropNoNextHop)
 		return
-	case rack.getWorkingLink() != nil:
+	case rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
 		s.deliverUnicast(now, rack.link, p)
 		return
 	case p.IsRedirected:
-		s.dropUnicast(now, p, node.DropAlreadyRedirected)
-		return
-	}
-	nextHop, isAwaitingEcho := s.selectNextHop(now, rack, p)
-	if nextHop != nil {
-		s.observer.ObserveUnicast(now, p.Frame, p.Rack, nextHop.id)
-		nextHop.tunnel.rack = rack
-	} else if isAwaitingEcho && len(s.held) < maxHeldPackets && now.Sub(arrivedAt) < maxHoldTime {
-		held := heldPacket{heldAt: arrivedAt, packet: packet.Packet{
-			Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence, Frame: slices.Clone(p.Frame),
-		}}
-		s.held = append(s.held, held)
-		return
-	} else if nextHop = s.selectDetour(p, rack); nextHop == nil {
-		if rack.link.mayBeFlapping(now, s.config.BFDInterval) {
-			s.deliverUnicast(now, rack.link, p)
-		} else {
-			s.dropUnicast(now, p, node.DropNoNextHop)
+		if rack.link == nil || !rack.link.hasCarrier || !s.holdPacket(now, p, rack, arrivedAt) {
+			s.dropUnicast(now, p, node.DropAlreadyRedirected)
 		}
 		return
 	}
-	s.tunnelFrame(now, nextHop, p, s.config.BFDInterval)
+	nextHop := s.selectNextHop(rack, p)
+	selected := s.selectPath(now, rack, p, nextHop, arrivedAt != now)
+	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.config.BFDInterval*3/4)
+	switch {
+	case selected.via == nil:
+		if !s.holdPacket(now, p, rack, arrivedAt) {
+			s.dropUnicast(now, p, node.DropNoNextHop)
+		}
+		return
+	case selected.via == s.topology.self:
+		s.deliverUnicast(now, rack.link, p)
+		return
+	case selected.isRelay:
+		s.counters.Detours++
+	default:
+		s.observer.ObserveUnicast(now, p.Frame, p.Rack, selected.via.id)
+	}
+	s.tunnelFrame(now, selected.via, p, s.config.BFDInterval)
 }
 
 func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
@@ -123,51 +110,16 @@ func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
 	s.deliver(l, p.VNI, p.Frame)
 }
 
-// selectNextHop spreads flows over the rack's next hops by rendezvous hashing, so that the loss of
-// one moves no other flow. It also tests the tunnels that could become better next hops.
-func (s *Switch) selectNextHop(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) (nextHop *remote, isAwaitingEcho bool) {
+// selectNextHop spreads flows over the rack's remote next hops. It returns nil if there is none.
+func (s *Switch) selectNextHop(rack *ethernetSegment, p *packet.Packet) (nextHop *remote) {
 	flow, bestWeight := packet.HashFlow(p.Frame), uint64(0)
 	for index := range rack.members {
 		m := &rack.members[index]
-		weight := packet.Mix(flow^uint64(m.remote.id)) | 1
-		if s.isAvoided(now, rack, m.remote) {
-			weight = 0
-		}
-		if m.isNextHop && m.remote.id != p.Ingress && weight >= bestWeight {
+		if weight := computeFlowWeight(flow, m.id); m.isNextHop && m.id != p.Ingress && m.remote != s.topology.self && weight >= bestWeight {
 			nextHop, bestWeight = m.remote, weight
 		}
 	}
-	needsUnreachable := nextHop == nil || !nextHop.isReachable
-	for index := range rack.members {
-		m := &rack.members[index]
-		if r := m.remote; !m.isNextHop && m.state != fabric.LinkDown && r.id != p.Ingress && (needsUnreachable || r.isReachable && r.tunnel.isFailed) {
-			r.tunnel.usedAt = now
-			s.requestEcho(now, r)
-			isAwaitingEcho = isAwaitingEcho || !r.tunnel.isFailed && !r.isReachable
-		}
-	}
-	return nextHop, isAwaitingEcho
-}
-
-// selectDetour returns another switch of the source rack for an ingress that has no next hop, and so
-// uses the packet's one redirection. That switch may have the path or the knowledge that this one
-// lacks. Nothing tells which one does, so they take turns.
-func (s *Switch) selectDetour(p *packet.Packet, destination *ethernetSegment) *remote {
-	if p.Ingress != s.config.RouterID || s.isServing && destination.elect(p.VNI, 0, false) == nil {
-		return nil
-	}
-	members := s.topology.racks[p.SourceRack].members
-	s.counters.Detours++
-	for index := range members {
-		r := members[(index+int(s.counters.Detours%uint64(len(members))))%len(members)].remote
-		if r != s.topology.self && !r.tunnel.isFailed && destination.findMember(r) == nil {
-			return r
-		}
-	}
-	if witness := s.drawWitness(false); witness != nil && !witness.tunnel.isFailed && destination.findMember(witness) == nil {
-		return witness
-	}
-	return nil
+	return nextHop
 }
 
 // tunnelFrame sends p to r, with an echo request if none was sent within echoInterval.
@@ -184,16 +136,4 @@ func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet, ec
 func (s *Switch) dropUnicast(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
 	s.drops[reason]++
 	s.observer.ObserveDrop(now, p.Frame, reason)
-}
-
-func (s *Switch) releaseHeld(now fabric.Instant) fabric.Instant {
-	held := s.held
-	s.held = nil
-	for index := range held {
-		s.forwardUnicast(now, &held[index].packet, held[index].heldAt)
-	}
-	if len(s.held) == 0 {
-		return fabric.Never
-	}
-	return now.Add(heldPollInterval)
 }

@@ -84,7 +84,7 @@ type TraceStep struct {
 	Tunneled  []TracedCopy    `json:"tunneled,omitempty"`
 	// Drops holds the name of each DropReason, or no_forwarder for a rack that misses a broadcast.
 	Drops []string `json:"drops,omitempty"`
-	// IsHeld means that the packet would wait for an echo from a switch that no reflector hears.
+	// IsHeld means that the packet has no path, and would wait while the switch searches for one.
 	IsHeld bool `json:"held,omitempty"`
 }
 

@@ -14,7 +14,8 @@
 //	ProbeRelay      sender(4) rack(4)                                              frame
 //	Announcements   rack(4)                                                        entries
 //	Verdicts        rack(4)                                                        entries
-//	LinkDown        sender(4) rack(4)                                              none
+//	PathRequest     sender(4) rack(4) ingress(4) requested(8) relayed(8)           none
+//	PathReply       the same, quality(4)                                           none
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
@@ -48,8 +49,28 @@ const (
 	KindAnnouncements
 	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
 	KindVerdicts
-	// KindLinkDown answers a tunneled frame for a rack whose link is down: Sender, Rack.
-	KindLinkDown
+	// KindPathRequest asks whether the receiver can deliver into Rack: Sender, Rack, Ingress,
+	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has no Sender.
+	KindPathRequest
+	// KindPathReply returns the fields of a request, and Quality. With a RequestedAt of zero it
+	// answers a tunneled frame for a link that is not good.
+	KindPathReply
+)
+
+// LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
+type LinkQuality uint8
+
+const (
+	// LinkUnusable is a link that is down.
+	LinkUnusable LinkQuality = iota
+	// LinkFlapping has carrier, and its BFD session has only just failed.
+	LinkFlapping
+	// LinkSlow is up, with a long round trip.
+	LinkSlow
+	// LinkUnmeasured has just come up, and its round trip is not known yet.
+	LinkUnmeasured
+	// LinkGood is up, with a short round trip.
+	LinkGood
 )
 
 const (
@@ -78,6 +99,7 @@ const (
 	flagManaged    = 0x01
 	flagRedirected = 0x02
 	flagForced     = 0x04
+	flagRelayed    = 0x08
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -96,7 +118,8 @@ var headerSizes = [...]int{
 	KindProbeRelay:    prefixSize + 8,
 	KindAnnouncements: linkHeaderSize,
 	KindVerdicts:      linkHeaderSize,
-	KindLinkDown:      prefixSize + 8,
+	KindPathRequest:   prefixSize + 28,
+	KindPathReply:     prefixSize + 32,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -108,7 +131,7 @@ var (
 	ErrHeader  = errors.New("packet: expected a Geneve version 0 header with one option of class 0xff45")
 	ErrVersion = errors.New("packet: format version is not 1")
 	ErrKind    = errors.New("packet: unknown option type")
-	ErrValue   = errors.New("packet: a VNI, rack ID, MAC address or sequence number is out of range")
+	ErrValue   = errors.New("packet: a VNI, rack ID, MAC address, sequence number or link quality is out of range")
 )
 
 // Packet is one datagram. Each Kind lists the fields that it uses. Append ignores the other fields
@@ -121,11 +144,14 @@ type Packet struct {
 	IsRedirected bool
 	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
 	IsForced bool
-	VNI      fabric.VNI
+	// IsRelayed lets the receiver pass a path request on, and marks a path reply that was passed back.
+	IsRelayed bool
+	Quality   LinkQuality
+	VNI       fabric.VNI
 	// Rack is the rack of the link, or the destination of KindUnicast.
 	Rack       fabric.RackID
 	SourceRack fabric.RackID
-	// Ingress is the switch that received the frame from SourceRack.
+	// Ingress is the switch that received the frame from SourceRack, or that started a path request.
 	Ingress fabric.RouterID
 	// Sender is the switch that sent this datagram.
 	Sender fabric.RouterID
@@ -133,6 +159,8 @@ type Packet struct {
 	Sequence fabric.Sequence
 	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
+	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
+	RequestedAt, RelayedAt fabric.Instant
 	// Frame aliases the payload given to Decode, and has at least EthernetHeaderSize bytes.
 	Frame []byte
 	// Racks holds 1 to MaxBroadcastRacks destinations.
@@ -160,8 +188,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		}
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
-	case KindLinkDown:
-		return appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
+	case KindPathRequest, KindPathReply:
+		return appendPathFields(buffer, packet)
 	case KindEchoRequest, KindEchoReply:
 		return appendEchoFields(buffer, packet)
 	case KindAnnouncements:
@@ -183,7 +211,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		geneve = optionWords<<56 | geneveCritical<<48 | protocolEthernet<<32 | uint64(packet.VNI&fabric.MaxVNI)<<8
 	}
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRedirected, flagRedirected) |
-		selectFlag(packet.IsForced, flagForced)
+		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed)
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
@@ -193,6 +221,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
 		KindLinkFrame: flagManaged, KindProbeRelay: flagManaged, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+		KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 	}[kind]
 }
 
@@ -246,7 +275,9 @@ func Decode(payload []byte, packet *Packet) error {
 			packet.Racks = append(packet.Racks, fabric.NoRack)
 			isValid = decodeRack(racks, &packet.Racks[len(packet.Racks)-1])
 		}
-	case KindProbeRelay, KindLinkDown:
+	case KindPathRequest, KindPathReply:
+		isValid = decodePathFields(fields, packet)
+	case KindProbeRelay:
 		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 		isValid = decodeRack(fields[4:], &packet.Rack)
 	case KindEchoRequest, KindEchoReply:
@@ -275,7 +306,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrVersion
 	}
 	kind := Kind(payload[10] ^ optionCritical)
-	if kind < KindLinkFrame || kind > KindLinkDown {
+	if kind < KindLinkFrame || int(kind) >= len(headerSizes) {
 		return 0, ErrKind
 	}
 	if kind.HasFrame() != (binary.BigEndian.Uint16(payload[2:]) == protocolEthernet) {
@@ -292,6 +323,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	flags := payload[13] & getFlagMask(kind)
 	packet.Kind = kind
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
+	packet.IsRelayed, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
 	packet.Sequence, packet.EchoToken, packet.Frame = 0, 0, nil
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
@@ -312,4 +344,26 @@ func decodeTunnelFields(fields []byte, packet *Packet) (isValid bool) {
 func decodeEchoFields(fields []byte, packet *Packet) {
 	packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 	packet.EchoToken = binary.BigEndian.Uint64(fields[4:])
+}
+
+func appendPathFields(buffer []byte, packet *Packet) []byte {
+	buffer = appendUint32(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Ingress)
+	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(packet.RequestedAt)), uint64(packet.RelayedAt))
+	if packet.Kind == KindPathReply {
+		buffer = appendUint32(buffer, uint32(packet.Quality))
+	}
+	return buffer
+}
+
+func decodePathFields(fields []byte, packet *Packet) (isValid bool) {
+	packet.Sender, packet.Ingress = fabric.RouterID(binary.BigEndian.Uint32(fields)), fabric.RouterID(binary.BigEndian.Uint32(fields[8:]))
+	packet.RequestedAt, packet.RelayedAt = fabric.Instant(binary.BigEndian.Uint64(fields[12:])), fabric.Instant(binary.BigEndian.Uint64(fields[20:]))
+	if packet.Kind == KindPathReply {
+		quality := binary.BigEndian.Uint32(fields[28:])
+		if quality > uint32(LinkGood) {
+			return false
+		}
+		packet.Quality = LinkQuality(quality)
+	}
+	return decodeRack(fields[4:], &packet.Rack)
 }

@@ -34,7 +34,8 @@ func makeSamples() []Packet {
 		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Frame: sampleFrame},
 		{Kind: KindAnnouncements, Rack: 1, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
 		{Kind: KindVerdicts, Rack: 1, Verdicts: slices.Repeat([]Verdict{verdict}, MaxVerdicts)},
-		{Kind: KindLinkDown, Sender: 1, Rack: 2},
+		{Kind: KindPathRequest, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true},
+		{Kind: KindPathReply, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true, Quality: LinkGood},
 	}
 }
 
@@ -94,13 +95,14 @@ func TestDecodeRejectsInvalidFields(t *testing.T) {
 		"protocol":             {KindLinkFrame, 2, []byte{0x08, 0}, ErrHeader},
 		"zero VNI":             {KindLinkFrame, 4, []byte{0, 0, 0}, ErrValue},
 		"option class":         {KindLinkFrame, 8, []byte{1}, ErrHeader},
-		"option type":          {KindLinkFrame, 10, []byte{0x8a}, ErrKind},
+		"option type":          {KindLinkFrame, 10, []byte{0xff}, ErrKind},
 		"size of another kind": {KindLinkFrame, 10, []byte{0x82}, ErrLength},
 		"option length":        {KindLinkFrame, 11, []byte{9}, ErrHeader},
 		"format version":       {KindLinkFrame, 12, []byte{2}, ErrVersion},
 		"zero rack":            {KindLinkFrame, 19, []byte{0}, ErrValue},
 		"rack above 24 bits":   {KindBroadcast, 40, []byte{1}, ErrValue},
 		"unicast sequence":     {KindUnicast, 40, []byte{0x80}, ErrValue},
+		"link quality":         {KindPathReply, 47, []byte{5}, ErrValue},
 		"multicast MAC":        {KindAnnouncements, 24, []byte{1}, ErrValue},
 		"probe MAC":            {KindAnnouncements, 24, []byte{probeMACPrefix}, ErrValue},
 		"announced sequence":   {KindAnnouncements, 30, []byte{0x80}, ErrValue},

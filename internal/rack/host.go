@@ -82,7 +82,7 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 		return
 	}
 	input := &host.input
-	if err := packet.Decode(payload, input); err != nil || input.Kind != packet.KindLinkFrame && input.Kind != packet.KindVerdicts {
+	if err := packet.Decode(payload, input); err != nil || input.Kind != packet.KindLinkFrame && input.Kind != packet.KindVerdicts && input.Kind != packet.KindPathRequest {
 		host.counters.Malformed++
 		return
 	}
@@ -90,12 +90,15 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 	if link == nil {
 		return
 	}
-	if input.Kind == packet.KindLinkFrame {
+	switch input.Kind {
+	case packet.KindLinkFrame:
 		host.handleFrame(now, rack, link, input.VNI, input.Frame)
-		return
-	}
-	for _, verdict := range input.Verdicts {
-		host.handleVerdict(now, rack, verdict)
+	case packet.KindPathRequest:
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt})
+	default:
+		for _, verdict := range input.Verdicts {
+			host.handleVerdict(now, rack, verdict)
+		}
 	}
 }
 
