@@ -73,6 +73,8 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	}
 	ip := cmp.Or(arp.SenderIP, record.IP, packet.GetSourceIP(p.Frame))
 	if current != nil {
+		// The VM may have been in another rack since the number of the outstanding probe was taken.
+		current.isObserved = current.isObserved && !isMigration
 		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip
 		if current.purpose == purposeAdvertise && !current.record.IsWithdrawn() || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {
 			return tenant
