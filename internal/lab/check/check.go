@@ -41,6 +41,8 @@ type checker struct {
 	// end is the time of the last final checkpoint.
 	end     fabric.Instant
 	workers []*worker
+	// loadSwitchTables parses and keeps the table of every switch. Only a search for a copy needs that.
+	loadSwitchTables func()
 }
 
 // worker is the state of one goroutine.
@@ -108,6 +110,9 @@ func newChecker(input *Input) (*checker, error) {
 	for range min(runtime.GOMAXPROCS(0), 1+size/bytesPerWorker) {
 		c.workers = append(c.workers, &worker{checker: c, findings: c.newFindings()})
 	}
+	c.loadSwitchTables = sync.OnceFunc(func() {
+		c.runParallel(len(c.switches), func(_ *worker, index int) { c.switches[index].getTable() })
+	})
 	c.markMissing()
 	return c, c.assignLogs(input.Logs)
 }
@@ -131,6 +136,7 @@ func (c *checker) runParallel(count int, process func(w *worker, index int)) {
 // reportRun fills in the lab's own measurements, the faults and the restart times.
 func (c *checker) reportRun(output *report.Report) {
 	output.Processes, output.CPUCores, output.Resources = c.run.Processes, c.run.CPUCores, c.run.Resources
+	output.ResourceTrends = report.NewTrends(c.run.Resources)
 	output.StartupSeconds = convertToMilliseconds(c.run.ConvergedAt.Sub(c.run.StartedAt)) / 1000
 	output.SwitchRSS, output.ReflectorRSS = report.NewDistribution(c.run.SwitchRSS), report.NewDistribution(c.run.ReflectorRSS)
 	var resyncs []float64

@@ -52,6 +52,9 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 		if source == c.router {
 			continue
 		}
+		if !source.isReflector {
+			c.loadSwitchTables()
+		}
 		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) &&
 			(held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack || isCopy(fabric.NoRack, source)) {
 			return source
@@ -62,8 +65,13 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 
 // classifyAbsence returns the exemption of an address that no reachable router has at at.
 func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
-	if slices.ContainsFunc(c.routers, func(source *router) bool { return c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack }) {
-		return exemptCopyUnreachable
+	for _, source := range c.routers {
+		if !source.isReflector {
+			c.loadSwitchTables()
+		}
+		if c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack {
+			return exemptCopyUnreachable
+		}
 	}
 	return exemptNoCopy
 }

@@ -22,7 +22,13 @@ func (w *worker) checkRouter(r *router) {
 	if r.isMissing {
 		return
 	}
-	c := &routerCheck{worker: w, router: r, table: w.parseTable(r)}
+	c := &routerCheck{worker: w, router: r}
+	if r.isReflector {
+		// The checks of the switches need these tables too.
+		c.table = r.getTable()
+	} else {
+		c.table = w.parseTable(r)
+	}
 	isHosted := make([]bool, len(w.segments))
 	for _, l := range r.links {
 		for _, current := range w.racks[l.rack].hostings {

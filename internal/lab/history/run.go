@@ -42,16 +42,24 @@ type ProcessCounts struct {
 	Rack      int `json:"rack"`
 }
 
-// ResourceSample holds totals over all processes at one time.
+// ResourceSample holds the resource use of each role at one time.
 type ResourceSample struct {
 	// Seconds counts from the start of the load.
-	Seconds      float64 `json:"time_s"`
-	CPUCores     float64 `json:"cpu_cores"`
-	SwitchRSS    float64 `json:"switch_rss_mb"`
-	ReflectorRSS float64 `json:"reflector_rss_mb"`
-	Threads      int     `json:"threads,omitempty"`
-	Goroutines   int     `json:"goroutines,omitempty"`
-	StoreSize    float64 `json:"store_mb,omitempty"`
+	Seconds   float64   `json:"time_s"`
+	Switch    RoleUsage `json:"switch"`
+	Reflector RoleUsage `json:"reflector"`
+	Rack      RoleUsage `json:"rack"`
+}
+
+// RoleUsage holds totals over the processes of one role.
+type RoleUsage struct {
+	// CPUCores is the mean since the previous sample.
+	CPUCores   float64 `json:"cpu_cores"`
+	RSS        float64 `json:"rss_mb"`
+	Threads    int     `json:"threads"`
+	Goroutines int     `json:"goroutines"`
+	// StoreSize is in MiB. Only reflectors have a store.
+	StoreSize float64 `json:"store_mb,omitempty"`
 }
 
 // The values of Fault.Action.

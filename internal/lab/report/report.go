@@ -42,6 +42,8 @@ type Report struct {
 	// Slowest holds the worst few samples of a distribution, by its key.
 	Slowest   map[string][]Example     `json:"slowest"`
 	Resources []history.ResourceSample `json:"resources,omitempty"`
+	// ResourceTrends summarizes Resources, if the run is long enough.
+	ResourceTrends []Trend `json:"resource_trends,omitempty"`
 	// MoveTimeline splits Move by the second in which each move began.
 	MoveTimeline []TimedDistribution `json:"move_timeline,omitempty"`
 }

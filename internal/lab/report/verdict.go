@@ -32,6 +32,7 @@ var promises = []Promise{
 // FormatVerdict returns examples of each violation, the figures, and one line per promise.
 func (report *Report) FormatVerdict() string {
 	lines := append(report.formatExamples(), report.formatFigures()...)
+	lines = append(lines, formatTrends(report.ResourceTrends)...)
 	lines = append(append(lines, report.Hosts.formatFigures()...), "")
 	for _, promise := range promises {
 		verdict := "kept"

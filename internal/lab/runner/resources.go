@@ -83,7 +83,7 @@ func (meter *sampler) sampleLoad(ctx context.Context, run *history.Run) error {
 		return err
 	}
 	firstAt := driver.Now()
-	meter.readProcesses()
+	meter.sampleRoles(ctx, interval)
 	firstCPUTime := meter.totalCPUTime
 	for previousAt := firstAt; previousAt < run.LoadEnd; {
 		due := previousAt.Add(interval)
@@ -93,11 +93,9 @@ func (meter *sampler) sampleLoad(ctx context.Context, run *history.Run) error {
 		if err := sleepUntil(ctx, due); err != nil {
 			return err
 		}
-		now, previousCPUTime := driver.Now(), meter.totalCPUTime
-		sample := meter.readProcesses()
+		now := driver.Now()
+		sample := meter.sampleRoles(ctx, now.Sub(previousAt))
 		sample.Seconds = roundFigure(now.Sub(run.LoadStart).Seconds())
-		sample.CPUCores = roundFigure(float64(meter.totalCPUTime-previousCPUTime) / float64(now.Sub(previousAt)))
-		sample.Goroutines, sample.StoreSize = meter.estimateGoroutines(ctx), meter.measureStores()
 		run.Resources = append(run.Resources, sample)
 		run.CPUCores = roundFigure(float64(meter.totalCPUTime-firstCPUTime) / float64(now.Sub(firstAt)))
 		previousAt = now
@@ -111,9 +109,24 @@ func sleepUntil(ctx context.Context, deadline fabric.Instant) error {
 	return sleep(ctx, deadline.Sub(driver.Now()))
 }
 
-func (meter *sampler) readProcesses() history.ResourceSample {
-	var sample history.ResourceSample
-	for _, id := range meter.lab.listLocalIDs(meter.lab.Topology.Nodes) {
+// sampleRoles measures every role. elapsed is the time since the previous call.
+func (meter *sampler) sampleRoles(ctx context.Context, elapsed time.Duration) history.ResourceSample {
+	layout := meter.lab.Topology
+	sample := history.ResourceSample{
+		Switch:    meter.readProcesses(layout.Switches, elapsed),
+		Reflector: meter.readProcesses(layout.Reflectors, elapsed),
+		Rack:      meter.readProcesses(layout.RackHosts, elapsed),
+	}
+	sample.Switch.Goroutines = meter.estimateGoroutines(ctx, layout.Switches)
+	sample.Reflector.Goroutines = meter.estimateGoroutines(ctx, layout.Reflectors)
+	sample.Rack.Goroutines = meter.estimateGoroutines(ctx, layout.RackHosts)
+	sample.Reflector.StoreSize = meter.measureStores()
+	return sample
+}
+
+func (meter *sampler) readProcesses(nodes []topology.Node, elapsed time.Duration) (total history.RoleUsage) {
+	previousCPUTime := meter.totalCPUTime
+	for _, id := range meter.lab.listLocalIDs(nodes) {
 		child := meter.lab.members[id].current.Load()
 		current, isRead := readUsage(child)
 		if !isRead {
@@ -122,34 +135,26 @@ func (meter *sampler) readProcesses() history.ResourceSample {
 		meter.totalCPUTime += current.cpuTime - meter.cpuTimes[child]
 		meter.cpuTimes[child] = current.cpuTime
 		meter.peakRSS[id] = max(meter.peakRSS[id], current.rssMiB)
-		sample.Threads += current.threadCount
-		if role := meter.lab.Topology.Nodes[id].Role; role == scenario.RoleSwitch {
-			sample.SwitchRSS += current.rssMiB
-		} else if role == scenario.RoleReflector {
-			sample.ReflectorRSS += current.rssMiB
-		}
+		total.Threads += current.threadCount
+		total.RSS += current.rssMiB
 	}
-	sample.SwitchRSS, sample.ReflectorRSS = roundFigure(sample.SwitchRSS), roundFigure(sample.ReflectorRSS)
-	return sample
+	total.RSS, total.CPUCores = roundFigure(total.RSS), roundFigure(float64(meter.totalCPUTime-previousCPUTime)/float64(elapsed))
+	return total
 }
 
-// estimateGoroutines scales the count of a few nodes of each role to all of them.
-func (meter *sampler) estimateGoroutines(ctx context.Context) int {
-	layout, total := meter.lab.Topology, 0
-	for _, nodes := range [][]topology.Node{layout.Reflectors, layout.Switches, layout.RackHosts} {
-		local := meter.lab.listLocalIDs(nodes)
-		sampled, sum := local[:min(len(local), goroutineSampleSize)], 0
-		for _, id := range sampled {
-			callContext, cancel := context.WithTimeout(ctx, goroutineSampleTimeout)
-			if status, err := meter.lab.members[id].client.GetStatus(callContext); err == nil {
-				meter.goroutineCounts[id] = status.GoroutineCount
-			}
-			cancel()
-			sum += meter.goroutineCounts[id]
+// estimateGoroutines scales the count of a few of nodes to all of them.
+func (meter *sampler) estimateGoroutines(ctx context.Context, nodes []topology.Node) int {
+	local := meter.lab.listLocalIDs(nodes)
+	sampled, sum := local[:min(len(local), goroutineSampleSize)], 0
+	for _, id := range sampled {
+		callContext, cancel := context.WithTimeout(ctx, goroutineSampleTimeout)
+		if status, err := meter.lab.members[id].client.GetStatus(callContext); err == nil {
+			meter.goroutineCounts[id] = status.GoroutineCount
 		}
-		total += sum * len(local) / max(1, len(sampled))
+		cancel()
+		sum += meter.goroutineCounts[id]
 	}
-	return total
+	return sum * len(local) / max(1, len(sampled))
 }
 
 // measureStores returns the size of all reflectors' stores in MiB, without those that it cannot read.

@@ -1,7 +1,7 @@
 const { report, promises } = JSON.parse(getElement("data").textContent);
 const moves = report.move_timeline ?? [];
 const examples = Object.entries(report.examples).flatMap(([name, list]) => list.map((example) => ({ name, ...example })));
-const endSeconds = 1 + Math.ceil([...moves, ...report.faults, ...examples].reduce((end, entry) => Math.max(end, entry.undone_s ?? entry.time_s), 1));
+const endSeconds = 1 + Math.ceil([...moves, ...(report.resources ?? []), ...report.faults, ...examples].reduce((end, entry) => Math.max(end, entry.undone_s ?? entry.time_s), 1));
 const createVerdict = (isKept, text) => createElement("span", { class: isKept ? "kept" : "violated" }, text);
 const describeTargets = ({ targets }) => {
   const names = targets ?? [];
@@ -30,6 +30,26 @@ function createTimeline() {
   return plot;
 }
 
+// createResourcePlot draws one measure of one role on a linear axis from 0.
+function createResourcePlot({ role, measure, growth_percent: growth }) {
+  const [width, height, left, right, top, bottom] = [590, 130, 62, 24, 24, 22];
+  const points = report.resources.map((sample) => [sample.time_s, sample[role][measure] ?? 0]);
+  const highest = Math.max(1, ...points.map(([, value]) => value));
+  const getX = (seconds) => left + (seconds / endSeconds) * (width - left - right);
+  const getY = (value) => height - bottom - (value / highest) * (height - top - bottom);
+  const title = `${role} ${measure}: ${growth}% from the third quarter to the last`;
+  const plot = createShape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title }, createShape("text", { x: left, y: 14 }, title));
+  for (const value of [0, highest]) {
+    plot.append(createShape("line", { x1: left, x2: width - right, y1: getY(value), y2: getY(value), stroke: colors.grid }));
+    plot.append(createShape("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, Math.round(value)));
+  }
+  for (const seconds of listTicks(endSeconds)) {
+    plot.append(createShape("text", { x: getX(seconds), y: height - 5, "text-anchor": "middle" }, `${seconds} s`));
+  }
+  plot.append(createShape("polyline", { points: points.map(([seconds, value]) => `${getX(seconds)},${getY(value)}`).join(" "), fill: "none", stroke: colors.blue }));
+  return plot;
+}
+
 function listSeries(entries, definitions) {
   return definitions.map(([key, name, color]) => ({ name, color, points: entries.filter((entry) => key in entry).map((entry) => [entry.time_s, entry[key]]) }));
 }
@@ -50,6 +70,10 @@ getElement("timeline").append(report.faults.length > 0 ? createTimeline() : "No 
 getElement("failover").append(createLatencyPlot({ endSeconds, limits: [500, 1000], series: listSeries(report.faults, [
   ["outage_ms", "unicast outage (500 ms)", colors.blue], ["withdrawal_ms", "withdrawal (500 ms)", colors.green], ["broadcast_gap_ms", "broadcast gap (1 s)", colors.purple]]) }));
 getElement("moves").append(createLatencyPlot({ endSeconds, limits: [1000], series: listSeries(moves, [["max", "maximum of each second", colors.purple], ["p50", "median of each second", colors.blue]]) }));
+for (const trend of report.resource_trends ?? []) {
+  getElement("resources").hidden = false;
+  getElement("resource-plots").append(createResourcePlot(trend));
+}
 const faultKeys = ["time_s", "undone_s", "detection_ms", "withdrawal_ms", "outage_ms", "broadcast_gap_ms", "resync_s"];
 getElement("faults").append(createTable(["action", "targets", ...faultKeys], report.faults.map((fault) => [fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(2))])));
 for (const { name, time_s: seconds, summary, timeline } of examples) {
