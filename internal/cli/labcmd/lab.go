@@ -155,14 +155,19 @@ func newChaosCommand() *cobra.Command {
 	var size chaos.Size
 	var scenarioPath string
 	command := &cobra.Command{
-		Use:   "chaos --seed N",
+		Use:   "chaos [SCENARIO] --seed N",
 		Short: "Run a random scenario of overlapping faults",
 		Long: `Draw a fabric, a load and overlapping faults from a seed, save them as a scenario, and run it
-as 'evpn lab run' does. Equal flags give equal scenarios.`,
-		Example: "  evpn lab chaos --seed 7 --switches 48 --duration 1m",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			source, err := chaos.Draw(seed, size)
+as 'evpn lab run' does. Equal flags give equal scenarios.
+
+With a SCENARIO, keep its topology and rates, and draw only the faults.`,
+		Example: "  evpn lab chaos --seed 7 --switches 48 --duration 1m\n  evpn lab chaos scenarios/bilvane.yaml --seed 7",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) > 0 && command.Flags().Changed("switches") {
+				return fmt.Errorf("--switches conflicts with the topology of %s", arguments[0])
+			}
+			source, err := drawScenario(arguments, seed, size)
 			if err != nil {
 				return err
 			}
@@ -181,6 +186,18 @@ as 'evpn lab run' does. Equal flags give equal scenarios.`,
 	command.Flags().Var(&size.Focus, "focus", focusUsage)
 	command.Flags().StringVar(&scenarioPath, "save", "", "write the scenario to `FILE` (default chaos-N.yaml)")
 	return command
+}
+
+// drawScenario draws only the faults if arguments names a scenario file.
+func drawScenario(arguments []string, seed uint64, size chaos.Size) (*scenario.Scenario, error) {
+	if len(arguments) == 0 {
+		return chaos.Draw(seed, size)
+	}
+	base, err := scenario.LoadFile(arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	return chaos.DrawFaults(seed, *base, size)
 }
 
 func newCheckCommand() *cobra.Command {

@@ -41,12 +41,29 @@ func Draw(seed uint64, size Size) (*scenario.Scenario, error) {
 			size.Switches, size.Duration, MinSwitches, MinDuration)
 	}
 	drawn := &scenario.Scenario{Seed: seed}
-	source := &generator{Rand: rand.New(rand.NewPCG(seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, bias: biases[size.Focus]}
+	source := newGenerator(drawn, size)
 	drawn.Topology = source.drawTopology(size.Switches)
 	drawn.Load = source.drawLoad()
 	if source.adjustScenario != nil {
 		source.adjustScenario(source, drawn)
 	}
+	return source.completeScenario(drawn)
+}
+
+// DrawFaults returns the topology and the rates of base with random faults. It ignores size.Switches.
+func DrawFaults(seed uint64, base scenario.Scenario, size Size) (*scenario.Scenario, error) {
+	if size.Duration < MinDuration {
+		return nil, fmt.Errorf("duration %v is too short: expected at least %v", size.Duration, MinDuration)
+	}
+	base.Seed, base.Load.Duration = seed, size.Duration
+	return newGenerator(&base, size).completeScenario(&base)
+}
+
+func newGenerator(drawn *scenario.Scenario, size Size) *generator {
+	return &generator{Rand: rand.New(rand.NewPCG(drawn.Seed, chaosStream)), topology: &drawn.Topology, duration: size.Duration, bias: biases[size.Focus]}
+}
+
+func (source *generator) completeScenario(drawn *scenario.Scenario) (*scenario.Scenario, error) {
 	drawn.Faults = source.drawFaults()
 	drawn.ApplyDefaults()
 	if err := drawn.Validate(); err != nil {

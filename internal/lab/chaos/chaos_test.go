@@ -35,6 +35,25 @@ func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 	}
 }
 
+func TestDrawFaultsKeepsTheFabric(t *testing.T) {
+	base, err := scenario.LoadFile("../../../scenarios/bilvane-soak.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := range uint64(50) {
+		drawn, err := DrawFaults(seed, *base, Size{Duration: base.Load.Duration})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if !reflect.DeepEqual(drawn.Topology, base.Topology) || drawn.Load != base.Load || len(drawn.Faults) <= len(base.Faults) {
+			t.Fatalf("seed %d changed the topology or the load, or has only %d faults", seed, len(drawn.Faults))
+		}
+	}
+	if _, err := DrawFaults(1, *base, Size{}); err == nil {
+		t.Error("DrawFaults accepted a duration of 0")
+	}
+}
+
 func TestDrawUsesEveryActionAndKey(t *testing.T) {
 	var text strings.Builder
 	for seed := range uint64(40) {
