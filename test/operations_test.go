@@ -102,7 +102,7 @@ func testLocate(lab operatedLab) {
 	}
 	lab.expectCommand("locate 10.9.9.9", 1, "not found")
 	lab.expectCommand("locate 10.0.0.1 --vni 2", 1, "not found")
-	lab.expectCommand("locate vm", 2, "expected a MAC or IPv4 address")
+	lab.expectCommand("locate vm", 2, "expected a MAC or IP address")
 	lab.expectCommand("locate 10.0.0.1 --admin current/reflector-0.sock,current/switch-0.sock", 0, "2 of 2 nodes")
 
 	lab.expectCommand("lab fault partition --role switch --index 3 --plane control", 0, "")
