@@ -177,6 +177,8 @@ func TestStallPostponesDetectionOnce(t *testing.T) {
 
 type fakeHost struct{ depth int }
 
+func (fakeHost) HasUnreadInput() bool { return false }
+
 func (host fakeHost) GetRunQueueDepth(fabric.Instant) int { return host.depth }
 
 func TestRunQueueDefersDetectionInProportion(t *testing.T) {

@@ -42,6 +42,17 @@ func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
 	return now.Sub(dueAt) < min(time.Duration(depth-1+excess*excess)*deferralPerThread, maxDeferral)
 }
 
+// HasExpired reports whether a timeout that was due at dueAt has expired after every allowance.
+func (allowance Allowance) HasExpired(now, dueAt fabric.Instant) bool {
+	dueAt = dueAt.Add(allowance.Slack)
+	return now >= dueAt && now > allowance.Until && !allowance.ShouldDefer(now, dueAt)
+}
+
+// HasUnreadInput reports whether a silent stream may only be waiting for this process to read it.
+func (allowance Allowance) HasUnreadInput() bool {
+	return allowance.host != nil && allowance.host.HasUnreadInput()
+}
+
 // StallDetector measures how long a process ran past its own deadline, because it was paused or
 // not scheduled. The zero value is ready for use.
 type StallDetector struct {

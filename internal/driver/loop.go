@@ -43,6 +43,8 @@ type loopState struct {
 	// hasPendingWork forbids parking. The network poller is edge-triggered, so it never reports
 	// input that an iteration left in a socket.
 	hasPendingWork bool
+	// hasUnreadInput means that the last poll was truncated, or that its events are still being handled.
+	hasUnreadInput bool
 }
 
 // Run drives machine until ctx is canceled or Release is called, then closes the sockets and
@@ -138,6 +140,7 @@ func (driver *Driver) pollInput() error {
 	if eventCount == maxEventsPerPoll {
 		driver.loop.hasPendingWork = true
 	}
+	driver.loop.hasUnreadInput = true
 	startedAt := fabric.Instant(0)
 	for index := range eventCount {
 		// A burst on many connections must not keep the timers from running.
@@ -169,6 +172,7 @@ func (driver *Driver) pollInput() error {
 			}
 		}
 	}
+	driver.loop.hasUnreadInput = eventCount == maxEventsPerPoll
 	driver.reportFailures()
 	return nil
 }

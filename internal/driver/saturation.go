@@ -41,6 +41,9 @@ func (driver *Driver) GetRunQueueDepth(now fabric.Instant) int {
 	return probe.depth
 }
 
+// HasUnreadInput implements node.Host.
+func (driver *Driver) HasUnreadInput() bool { return driver.loop.hasUnreadInput }
+
 func (probe *saturationProbe) open() {
 	// The queue is the whole host's, also if this process is bound to one core. Without /proc the
 	// count is never used.

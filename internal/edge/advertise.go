@@ -12,7 +12,9 @@ import (
 const (
 	// barrierInterval groups advertisements for acknowledgement. They are sent without waiting for it.
 	barrierInterval = 20 * time.Millisecond
-	// An unacknowledged batch goes to every reflector after firstResendDelay, which then doubles.
+	// Without progress, the oldest resendWindow routes go to every reflector after firstResendDelay,
+	// which then doubles. Resending all of them would overload the reflectors that are merely slow.
+	resendWindow     = 64
 	firstResendDelay = 500 * time.Millisecond
 	maxResendDelay   = 8 * time.Second
 )
@@ -25,16 +27,14 @@ type advertiser struct {
 	batches       []batch
 	lastBarrierID uint64
 	nextBarrierAt fabric.Instant
-	// acknowledgedAt is when a batch was last acknowledged with none left behind. Nothing is resent
-	// while the reflector works through them in order.
-	acknowledgedAt fabric.Instant
+	// progressAt is when the oldest batch was first sent, resent or acknowledged.
+	progressAt  fabric.Instant
+	resendDelay time.Duration
 }
 
 type batch struct {
-	id       uint64
-	tasks    []*task
-	resendAt fabric.Instant
-	delay    time.Duration
+	id    uint64
+	tasks []*task
 }
 
 func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, isManaged bool) {
@@ -71,7 +71,7 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 		for _, f := range s.feeds {
 			if f.isActive {
 				f.connection.Send(&wire.Addresses{Records: records})
-			} else if f.hasStatus {
+			} else if f.isIntroduced {
 				f.copies = append(f.copies, records...)
 			}
 		}
@@ -85,11 +85,19 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 			}
 		}
 	}
+	if len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, firstResendDelay) {
+		s.resendOldest(now)
+	}
+}
+
+// resendOldest offers the oldest batches to every reflector, in case the active one cannot store them.
+func (s *Switch) resendOldest(now fabric.Instant) {
+	a, sentCount := &s.advertiser, 0
+	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, firstResendDelay), maxResendDelay)
 	for index := range a.batches {
-		if b := &a.batches[index]; now >= b.resendAt && now.Sub(a.acknowledgedAt) >= firstResendDelay && (now.Sub(b.resendAt) > maxResendDelay || !s.isBacklogged(now)) {
-			b.delay = min(2*b.delay, maxResendDelay)
-			b.resendAt = now.Add(b.delay)
-			b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) })
+		b := &a.batches[index]
+		if b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) }); sentCount < resendWindow {
+			sentCount += len(b.tasks)
 			for _, f := range s.feeds {
 				s.sendBatch(f, b)
 			}
@@ -101,8 +109,10 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 // closeBatch turns the tasks that have been sent into a batch.
 func (s *Switch) closeBatch(now fabric.Instant) {
 	a := &s.advertiser
-	a.lastBarrierID++
-	a.batches = append(a.batches, batch{id: a.lastBarrierID, tasks: a.open[:a.sentCount], resendAt: now.Add(firstResendDelay), delay: firstResendDelay})
+	if a.lastBarrierID++; len(a.batches) == 0 {
+		a.progressAt, a.resendDelay = now, 0
+	}
+	a.batches = append(a.batches, batch{id: a.lastBarrierID, tasks: a.open[:a.sentCount]})
 	a.open, a.sentCount = slices.Clone(a.open[a.sentCount:]), 0
 }
 
@@ -153,7 +163,7 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
 		return
 	}
 	if index == 0 {
-		a.acknowledgedAt = now
+		a.progressAt, a.resendDelay = now, 0
 	}
 	tasks := a.batches[index].tasks
 	a.batches = slices.Delete(a.batches, index, index+1)

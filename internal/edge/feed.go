@@ -44,10 +44,12 @@ type feedSession struct {
 	clockLag time.Duration
 	// servingAt is when the reflector was first seen serving.
 	servingAt fabric.Instant
-	hasStatus bool
-	isActive  bool
-	isLagging bool
-	phase     syncPhase
+	// isIntroduced means that a Status has arrived, and hasStatus that the session is not suspended either.
+	isIntroduced, hasStatus bool
+	// isAbsent follows connection.IsSuspended.
+	isAbsent            bool
+	isActive, isLagging bool
+	phase               syncPhase
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
 	// awaitedCount counts the unanswered subscriptions, of which the first syncCount belong to the
@@ -98,13 +100,15 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 	s.counters.MalformedMessages += f.connection.Counters().Malformed
 	if f.connection.IsStarted() {
 		s.logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
-		s.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+		if !f.isAbsent {
+			s.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+		}
 	} else if text := cause.Error(); text != f.lastFailure {
 		f.lastFailure = text
 		s.logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
 	}
 	if f.isSynced {
-		f.syncedUntil = s.clock.Read(now).Add(-s.stall.GetLateness(now))
+		f.syncedUntil = s.clock.Read(now).Add(f.connection.GetSuspendedAt(now).Sub(now) - s.stall.GetLateness(now))
 	}
 	if f.phase >= phaseComparing || f.isSynced {
 		for _, tenant := range s.addresses.segments {
@@ -137,6 +141,7 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 			f.isLagging = !f.isLagging
 			s.selectFeeds(now)
 		}
+		s.updateSuspension(now, f)
 	}
 	return deadline
 }
@@ -156,6 +161,10 @@ func (s *Switch) sendHello(f *feed) {
 // HandleMessage implements session.Handler.
 func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	s := f.edge
+	if f.connection.ReceiveResumption(message) {
+		s.updateSuspension(now, f)
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Addresses:
 		s.receiveAddresses(now, f, message)
@@ -248,7 +257,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		if f.isLagging {
 			laggingMask |= f.bit
 		}
-		isServing, isOnline = isServing || f.isSynced && s.hasTable, isOnline || isActive && s.hasTable
+		isServing, isOnline = isServing || f.isFollowed() && s.hasTable, isOnline || isActive && s.hasTable
 	}
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
 	s.updateBridging()
@@ -256,17 +265,21 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		s.isServing = isServing
 		s.observer.ObserveServing(now, isServing)
 	}
-	if s.isOnline && !isOnline {
-		s.abandonAdvertisements(now)
-	} else if isOnline && !s.isOnline {
+	wasOnline := s.isOnline
+	if s.isOnline = isOnline; isOnline && !wasOnline {
 		s.resumeTasks(now)
+	} else if wasOnline && !isOnline && len(s.advertiser.open)+len(s.advertiser.batches) > 0 {
+		s.abandonAdvertisements(now)
+		s.closeSuspendedFeeds(now)
 	}
-	s.isOnline = isOnline
 }
+
+// isFollowed reports whether the switch has the reflector's table and receives its changes.
+func (f *feed) isFollowed() bool { return f.isSynced && f.hasStatus }
 
 // isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
 func (s *Switch) isMeshComplete() bool {
-	return s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isSynced && f.status.IsMeshComplete })
+	return s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isFollowed() && f.status.IsMeshComplete })
 }
 
 // sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long

@@ -28,6 +28,7 @@ type Counters struct {
 	Expired           uint64 `json:"expired"`
 	LearningRefused   uint64 `json:"learning_refused"`
 	TunnelFailures    uint64 `json:"tunnel_failures"`
+	Suspensions       uint64 `json:"suspensions"`
 	Resyncs           uint64 `json:"resyncs"`
 	MalformedMessages uint64 `json:"malformed_messages"`
 }
@@ -85,6 +86,8 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 
 func (f *feed) describeState() string {
 	switch {
+	case f.isAbsent:
+		return "suspended"
 	case !f.hasStatus:
 		return "connecting"
 	case !f.status.IsServing:

@@ -76,7 +76,9 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		// The VM may have been in another rack since the number of the outstanding probe was taken.
 		current.isObserved = current.isObserved && !isMigration
 		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip
-		if current.purpose == purposeAdvertise && !current.record.IsWithdrawn() || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {
+		// An acknowledgement can take longer than a move away and back.
+		isClaimed := current.purpose == purposeAdvertise && !current.record.IsWithdrawn() && (current.isManaged || !s.isReturn(now, &current.record, arp))
+		if isClaimed || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {
 			return tenant
 		}
 		if ip = cmp.Or(ip, current.ip); ip == 0 && current.purpose == purposeLearn {

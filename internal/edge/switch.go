@@ -123,7 +123,8 @@ func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *b
 	for _, f := range s.feeds {
 		if f.Address == from {
 			if f.connection != nil && f.connection.IsStarted() {
-				s.checkError(now, f, f.connection.ReceiveBFD(now, control, datagram))
+				f.connection.ReceiveBFD(now, control, datagram)
+				s.updateSuspension(now, f)
 			}
 			return
 		}

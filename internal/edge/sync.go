@@ -47,12 +47,12 @@ type syncState struct {
 }
 
 func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
-	isFirst := !f.hasStatus
+	isFirst := !f.isIntroduced
 	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
 	if status.IsServing && !f.status.IsServing {
 		f.servingAt = now
 	}
-	f.status, f.hasStatus = status.Clone(), true
+	f.status, f.isIntroduced, f.hasStatus = status.Clone(), true, !f.isAbsent
 	s.sync.hasSeenCatchUp = s.sync.hasSeenCatchUp || !status.IsServing && s.sync.firstServingAt == 0
 	if status.IsServing && s.sync.firstServingAt == 0 {
 		s.sync.firstServingAt = now
@@ -63,7 +63,7 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	s.sync.heardHorizon = max(s.sync.heardHorizon, status.Retention.Horizon)
 	for _, other := range s.feeds {
 		// The next Hello tells such a reflector to discard its table.
-		if other.hasStatus && other.status.Retention.VerifiedAt < s.sync.heardHorizon {
+		if other.isIntroduced && other.status.Retention.VerifiedAt < s.sync.heardHorizon {
 			s.closeFeed(now, other, other.connection.Fail(bgp.CeaseReset, "the reflector's table is older than the last tombstone collection"))
 		}
 	}
@@ -73,6 +73,14 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 // introduce sends what only this switch may be able to tell: its attachments, and its racks'
 // addresses. It has received the reflector's attachment records, so its own are above them.
 func (s *Switch) introduce(f *feed) {
+	s.sendAttachments(f)
+	f.connection.SendSignal(wire.Ready)
+	s.uploadAddresses(f)
+	s.uploadCopies(f)
+	f.upload.isAwaited = true
+}
+
+func (s *Switch) sendAttachments(f *feed) {
 	var attachments wire.Attachments
 	for _, l := range s.links {
 		if l.isAnnounced {
@@ -80,10 +88,6 @@ func (s *Switch) introduce(f *feed) {
 		}
 	}
 	f.connection.Send(&attachments)
-	f.connection.SendSignal(wire.Ready)
-	s.uploadAddresses(f)
-	s.uploadCopies(f)
-	f.upload.isAwaited = true
 }
 
 // updateBridging uploads to each side of a new partition what the other may have received last.
@@ -111,14 +115,16 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 	}
 	for _, f := range s.feeds {
 		needsSweep := s.sync.retention.VerifiedAt < f.status.Retention.Horizon
-		if !f.status.IsServing || f.isSyncing() || s.sync.sweeper != nil {
+		if !f.status.IsServing || f.isAbsent || f.isSyncing() || s.sync.sweeper != nil {
 			continue
 		}
 		if !f.needsSync && !needsSweep {
 			s.followRetention(f)
 			continue
 		}
-		isAnotherDue := slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isSyncing() || other.isActive && other.needsSync })
+		isAnotherDue := slices.ContainsFunc(s.feeds, func(other *feed) bool {
+			return other.isSyncing() && !other.isAbsent || other.isActive && other.needsSync
+		})
 		if f.awaitedCount == 0 && (f.isActive || !isAnotherDue) && !s.shouldPostpone(now, f) {
 			s.startSync(now, f)
 		}
@@ -152,7 +158,7 @@ func (s *Switch) startSync(now fabric.Instant, f *feed) {
 	}
 	since := f.syncedUntil
 	for _, other := range s.feeds {
-		if other.isSynced && other.sharesComponent(f) {
+		if other.isFollowed() && other.sharesComponent(f) {
 			since = 0
 		}
 	}
@@ -263,6 +269,10 @@ func (s *Switch) continueSync(now fabric.Instant, f *feed, signal wire.SignalKin
 	switch {
 	case signal == wire.ResyncRequired:
 		f.needsSync = f.status.IsServing
+		for _, other := range s.feeds {
+			// The active feed goes first, so that the missing records do not come from another site.
+			other.needsSync = other.needsSync || other.isActive && other.isSynced && other.sharesComponent(f)
+		}
 	case signal == wire.ReplayComplete && f.phase == phaseReplaying:
 		s.subscribeAgain(now, f)
 	case signal == wire.SyncComplete && f.phase == phaseComparing:

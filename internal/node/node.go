@@ -90,6 +90,8 @@ type Host interface {
 	// GetRunQueueDepth returns the number of runnable threads per core. It costs a system call, so a
 	// machine asks only before a decision that depends on it.
 	GetRunQueueDepth(now fabric.Instant) int
+	// HasUnreadInput reports whether some connection may have bytes that the machine has not been given.
+	HasUnreadInput() bool
 }
 
 // saturationDepth is the run queue depth from which a host counts as saturated.

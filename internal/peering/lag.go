@@ -19,6 +19,9 @@ const (
 	// stallIntervals is the time without progress, in BFD intervals, after which TCP's first retransmission
 	// has failed too. A new connection is then faster than the backoff, which outlasts the loss.
 	stallIntervals = 5
+	// With more than minBulkSize bytes outstanding the likely cause is congestion, which a new
+	// connection and its resynchronization would add to.
+	minBulkSize = 32 << 10
 )
 
 // streamOffset counts the bytes of one direction of a connection, modulo 2^32.
@@ -48,6 +51,7 @@ type lagMonitor struct {
 	pendingOffset    streamOffset
 	// stalledAt is the first BFD packet that was ahead of the stream since its last progress, or zero.
 	stalledAt fabric.Instant
+	isBulk    bool
 	// extendedUntil postpones expiry after a stall of this process.
 	extendedUntil fabric.Instant
 	heldUntil     fabric.Instant
@@ -63,6 +67,7 @@ func (m *lagMonitor) recordPacket(now fabric.Instant, written, received streamOf
 		m.expiresAt = expiresAt
 		return
 	}
+	m.isBulk = written-received > minBulkSize
 	if m.stalledAt = cmp.Or(m.stalledAt, now); m.pendingExpiresAt == 0 {
 		m.pendingOffset, m.pendingExpiresAt = written, expiresAt
 	}
@@ -82,8 +87,11 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 
 // isStalled reports whether bytes have been outstanding for stallIntervals without any progress.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
-	deadline := max(m.stalledAt.Add(stallIntervals*interval+allowance.Slack), m.extendedUntil)
-	return m.stalledAt != 0 && now >= deadline && !allowance.ShouldDefer(now, deadline)
+	timeout := stallIntervals * interval
+	if m.isBulk {
+		timeout = maxSuspensionIntervals * interval
+	}
+	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))
 }
 
 // advance updates isLagging and returns the next deadline. A slow host gets the allowance of BFD.
@@ -92,7 +100,7 @@ func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowan
 	deadline := max(m.expiresAt.Add(allowance.Slack), m.extendedUntil)
 	switch {
 	case now < deadline:
-	case allowance.ShouldDefer(now, deadline):
+	case allowance.HasUnreadInput() || allowance.ShouldDefer(now, deadline):
 		deadline = now.Add(bfd.DeferralStep)
 	default:
 		m.heldUntil, deadline = now.Add(lagHoldDown), fabric.Never

@@ -39,6 +39,7 @@ type Peering struct {
 	heardAt     fabric.Instant
 	isBFDActive bool
 	hasBeenUp   bool
+	suspension  suspension
 	clockPoller clock.Poller
 	lag         lagMonitor
 	packet      [bfd.PacketSize + offsetSize]byte
@@ -70,26 +71,23 @@ func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session
 	return err
 }
 
-// ReceiveBFD applies the peer's control packet, decoded from datagram. An error has closed the connection.
-func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) error {
+// ReceiveBFD applies the peer's control packet, decoded from datagram.
+func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) {
 	p.heardAt = now
 	if written, isPresent := decodeOffset(datagram); isPresent && p.bfd.IsFromPeer(packet) {
 		p.lag.recordPacket(now, written, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
 	}
-	return p.applyTransition(p.bfd.Receive(now, packet))
+	p.applyTransition(now, p.bfd.Receive(now, packet))
 }
 
-// applyTransition closes the connection when BFD goes down, so that recovery never waits for TCP's
-// retransmission backoff.
-func (p *Peering) applyTransition(transition bfd.Transition) error {
+func (p *Peering) applyTransition(now fabric.Instant, transition bfd.Transition) {
 	switch transition {
 	case bfd.CameUp:
 		p.hasBeenUp = true
 	case bfd.Failed, bfd.Disabled:
-		return p.Fail(bgp.CeaseBFDDown, "BFD is down")
+		p.suspension.startedAt, p.suspension.hasRequested = p.GetSuspendedAt(now), false
 	case bfd.Unchanged:
 	}
-	return nil
 }
 
 // Fail closes the connection with a NOTIFICATION, and returns it as an error.
@@ -108,17 +106,17 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 		return deadline, err
 	}
 	p.bfd.Allow(now, allowance)
-	if err := p.applyTransition(p.bfd.Expire(now)); err != nil {
-		return deadline, err
+	p.applyTransition(now, p.bfd.Expire(now))
+	if p.IsSuspended() && !p.bfd.IsUp() && allowance.HasExpired(now, p.suspension.startedAt.Add(maxSuspensionIntervals*p.interval)) {
+		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v", now.Sub(p.suspension.startedAt))
 	}
-	timeout := handshakeIntervals*p.interval + allowance.Slack
-	if !p.hasBeenUp && now.Sub(p.heardAt) > timeout && allowance.Until < now && !allowance.ShouldDefer(now, p.heardAt.Add(timeout)) {
-		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", timeout)
+	if !p.hasBeenUp && allowance.HasExpired(now, p.heardAt.Add(handshakeIntervals*p.interval)) {
+		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", now.Sub(p.heardAt))
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
 		return deadline, p.Fail(bgp.CeaseReset, "BFD is up, but the stream has delivered nothing for %v", now.Sub(p.lag.stalledAt))
 	}
-	if p.bfd.ShouldSend(now) {
+	if p.requestResumption(); p.bfd.ShouldSend(now) {
 		// The backlog waits for the peer's window, which is flow control and not loss.
 		datagram := appendOffset(p.bfd.AppendPacket(now, p.packet[:0]), streamOffset(p.Counters().SentBytes)-streamOffset(p.GetBacklog()))
 		p.network.Send(node.LivenessChannel, p.Endpoint, datagram)

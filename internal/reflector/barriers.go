@@ -13,6 +13,9 @@ const (
 	groupInterval = 20 * time.Millisecond
 	// replicaTimeout is how long a group waits for one reflector before it asks the next.
 	replicaTimeout = time.Second
+	// claimWindow bounds the claims that await a replica, and those of one group and of one Advance.
+	// Without it a slow replica causes retries whose work makes this reflector slow in turn.
+	claimWindow = 8192
 	// Past these limits a peer gets no acknowledgement, and sends its routes again.
 	maxWaiters = 1 << 16
 	maxGroups  = 1 << 10
@@ -42,6 +45,7 @@ type waiter struct {
 
 type group struct {
 	waiters      []waiter
+	claimCount   int
 	replica      *peer
 	replicaID    uint64
 	askedAt      fabric.Instant
@@ -75,31 +79,49 @@ func (b *barriers) confirmReplica(now fabric.Instant, p *peer, id uint64) {
 }
 
 // answerBarriers acknowledges a switch's routes once this disk and another reflector's hold them,
-// or this disk alone if no reflector is connected.
-func (r *Reflector) answerBarriers(now fabric.Instant) {
+// or this disk alone if no reflector is connected. It returns now if work remains.
+func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 	b := &r.barriers
 	for ; len(b.fromMesh) > 0 && r.disk.isStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
 		b.fromMesh[0].peer.Send(&wire.BarrierAck{ID: b.fromMesh[0].id})
 	}
 	if len(b.open) > 0 && now >= b.nextGroupAt {
-		if len(b.groups) == maxGroups {
-			b.groups = slices.Delete(b.groups, 0, 1)
-		}
-		b.groups, b.open, b.nextGroupAt = append(b.groups, group{waiters: b.open}), nil, now.Add(groupInterval)
+		b.closeGroups()
+		b.nextGroupAt = now.Add(groupInterval)
 	}
+	deadline, replicatingCount, acknowledgedCount := fabric.Never, 0, 0
 	for index := range b.groups {
 		g := &b.groups[index]
 		switch {
 		case !g.isReplicated && len(r.mesh) > 0:
-			r.replicate(now, g)
-		case r.catchUp.isServing && r.disk.isStored(g.waiters[len(g.waiters)-1].position):
+			if replicatingCount < claimWindow {
+				replicatingCount += g.claimCount
+				r.replicate(now, g)
+			}
+		case !r.catchUp.isServing || !r.disk.isStored(g.waiters[len(g.waiters)-1].position):
+		case acknowledgedCount >= claimWindow:
+			deadline = now
+		default:
 			for _, w := range g.waiters {
 				r.acknowledge(now, w)
 			}
-			g.waiters = nil
+			g.waiters, acknowledgedCount = nil, acknowledgedCount+g.claimCount
 		}
 	}
 	b.groups = slices.DeleteFunc(b.groups, func(g group) bool { return g.waiters == nil })
+	return deadline
+}
+
+// closeGroups moves the open waiters into groups.
+func (b *barriers) closeGroups() {
+	var next group
+	for index, w := range b.open {
+		next.waiters, next.claimCount = append(next.waiters, w), next.claimCount+len(w.claims)
+		if next.claimCount >= claimWindow/2 || index == len(b.open)-1 {
+			b.groups, next = append(b.groups, next), group{}
+		}
+	}
+	b.groups, b.open = slices.Delete(b.groups, 0, max(0, len(b.groups)-maxGroups)), nil
 }
 
 // acknowledge first sends the records that won.
@@ -136,7 +158,9 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) {
 	g.attemptCount++
 	var claims []fabric.Key
 	for _, w := range g.waiters {
-		claims = append(claims, w.claims...)
+		if !w.peer.isClosed {
+			claims = append(claims, w.claims...)
+		}
 	}
 	r.sendCurrentRecords(g.replica, claims)
 	g.replica.Send(&wire.Barrier{ID: g.replicaID})

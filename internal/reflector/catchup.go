@@ -199,7 +199,7 @@ func (r *Reflector) continuePull(p *peer, signal wire.SignalKind) {
 }
 
 func (p *peer) isSynchronized() bool {
-	return p.pull.hasCompleted && p.pull.state == pullIdle && !p.pull.isNeeded
+	return p.pull.hasCompleted && p.pull.state == pullIdle && !p.pull.isNeeded && !p.isAbsent
 }
 
 func (r *Reflector) advanceCatchUp(now fabric.Instant) {

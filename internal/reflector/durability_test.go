@@ -52,3 +52,36 @@ func TestLostStoreIsRewrittenBeforeAnyAcknowledgement(t *testing.T) {
 		t.Errorf("%d of %d records stored, acknowledged IDs %v, status %+v", len(stored), addressCount, f.first.AcknowledgedIDs, status)
 	}
 }
+
+func TestSilentReplicaIsSentOneWindowOfClaims(t *testing.T) {
+	const batchSize, batchCount = 1000, 40
+	f := newFixture(t)
+	replica, isAnswering, barrierIDs := f.Connect(meshPeer, wire.RoleReflector), false, []uint64(nil)
+	replica.OnMessage = func(message wire.Message) {
+		if barrier, isBarrier := message.(*wire.Barrier); isBarrier && isAnswering {
+			replica.Send(&wire.BarrierAck{ID: barrier.ID})
+		} else if isBarrier {
+			barrierIDs = append(barrierIDs, barrier.ID)
+		}
+	}
+	for batch := range batchCount {
+		update := newUpdate()
+		for index := range batchSize {
+			update.Records = append(update.Records, newAddress(100, batch*batchSize+index, 1, 5))
+		}
+		f.first.Send(update)
+		f.first.Send(&wire.Barrier{ID: uint64(batch)})
+	}
+	f.RunFor(replicaTimeout / 2)
+	// The replica gets each record once as a change, and once more with a Barrier.
+	if requestedCount := len(replica.Addresses) - batchSize*batchCount; requestedCount < claimWindow || requestedCount >= 2*claimWindow || len(f.first.AcknowledgedIDs) > 0 {
+		t.Fatalf("%d claims await the replica with a window of %d; acknowledged IDs %v", requestedCount, claimWindow, f.first.AcknowledgedIDs)
+	}
+	isAnswering = true
+	for _, id := range barrierIDs {
+		replica.Send(&wire.BarrierAck{ID: id})
+	}
+	if f.RunFor(replicaTimeout / 2); len(f.first.AcknowledgedIDs) != batchCount {
+		t.Errorf("%d of %d batches acknowledged", len(f.first.AcknowledgedIDs), batchCount)
+	}
+}

@@ -312,7 +312,7 @@ func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {
 // they do not multiply the work of the mesh at the rate of the eager ones.
 func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	q := &p.queue
-	if p.neighbor == nil && (!p.hasSentHello || p.heldUntil != 0) {
+	if p.neighbor == nil && (!p.hasSentHello || p.heldUntil != 0 || p.IsSilent()) {
 		return
 	}
 	if len(q.attachments) > 0 {

@@ -18,6 +18,7 @@ type Counters struct {
 	QueueOverflows    uint64 `json:"queue_overflows"`
 	Resyncs           uint64 `json:"resyncs"`
 	BulkRecordsSent   uint64 `json:"bulk_records_sent"`
+	Suspensions       uint64 `json:"suspensions"`
 	ClockSteps        uint64 `json:"clock_steps"`
 	Commits           uint64 `json:"commits"`
 	CommitFailures    uint64 `json:"commit_failures"`
@@ -60,6 +61,8 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 
 func (p *peer) describeState() string {
 	switch {
+	case p.isAbsent:
+		return "suspended"
 	case p.neighbor != nil && !p.status.IsServing:
 		return "catching-up"
 	case p.neighbor != nil && (!p.isSynchronized() || !p.HasClockSamples()), p.neighbor == nil && !p.isReady,

@@ -37,6 +37,8 @@ type peer struct {
 	remote    fabric.Endpoint
 	id        fabric.RouterID
 	isClosed  bool
+	// isAbsent follows IsSuspended.
+	isAbsent bool
 	// heldUntil is set while a session that began after a stall must not learn the reachable switches.
 	heldUntil fabric.Instant
 	isLagging bool
@@ -198,6 +200,10 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 // HandleMessage implements session.Handler.
 func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	r := p.reflector
+	if p.ReceiveResumption(message) {
+		r.updateSuspension(now, p)
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Addresses:
 		r.receiveAddresses(now, p, message)
@@ -356,7 +362,9 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 		return
 	}
 	r.logger.Info("session closed", "peer", p.id, "cause", cause)
-	r.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: p.id})
+	if !p.isAbsent {
+		r.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: p.id})
+	}
 	delete(r.byEndpoint, p.Endpoint)
 	r.topology.isLocalStale = true
 	if p.neighbor == nil {
@@ -364,7 +372,7 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 		return
 	}
 	if p.pull.hasCompleted {
-		p.neighbor.syncedUntil = r.clock.Read(now).Add(-r.stall.GetLateness(now))
+		p.neighbor.syncedUntil = r.clock.Read(now).Add(p.GetSuspendedAt(now).Sub(now) - r.stall.GetLateness(now))
 	}
 	if r.catchUp.meshLossAt = now; p.status.IsServing {
 		r.catchUp.sourceAwaitedUntil = now.Add(sourceGrace)

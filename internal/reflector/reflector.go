@@ -116,7 +116,7 @@ func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, fro
 		r.counters.IgnoredDatagrams++
 		return
 	}
-	r.checkError(now, p, p.ReceiveBFD(now, &packet, payload))
+	p.ReceiveBFD(now, &packet, payload)
 	r.timersDueAt = min(r.timersDueAt, p.GetBFDDeadline())
 }
 
@@ -148,8 +148,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.compactPeers()
 	r.advanceRetention(now)
 	r.startPulls(now)
-	r.answerBarriers(now)
-	deadline = min(deadline, r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
+	deadline = min(deadline, r.answerBarriers(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	return r.stall.RecordDeadline(now, deadline)
 }
 
@@ -174,6 +173,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 			r.closePeer(now, p, err)
 			continue
 		}
+		r.updateSuspension(now, p)
 		deadline = min(deadline, next)
 		r.updateLag(now, p)
 	}

@@ -156,6 +156,10 @@ const (
 	Ready
 	// ResyncRequired tells the peer that changes for it were discarded.
 	ResyncRequired
+	// ResumeRequest asks for Resumed, once BFD is up again after a failure.
+	ResumeRequest
+	// Resumed ends the suspension of the session. What precedes it in the stream is current.
+	Resumed
 	signalKindLimit
 )
 

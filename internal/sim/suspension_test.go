@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/lab/conditions"
+)
+
+func TestOnlyLongOutageCausesResynchronization(t *testing.T) {
+	t.Parallel()
+	for duration, expectsResync := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
+		s := startScript(t, "")
+		target, vm := s.layout.Switches[3], newVM(100, 0, true)
+		s.createVM(vm, rackA)
+		s.runFor(time.Second)
+		before := s.getSwitchStatus(target).Counters
+		undo := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, target)
+		s.runFor(duration / 2)
+		s.moveVM(vm, rackA, rackC)
+		if s.runFor(duration / 2); s.getSwitchStatus(target).IsServing {
+			t.Errorf("%s serves after a partition of %v", target.Name, duration)
+		}
+		undo()
+		s.waitForLocation(moveDeadline, vm, rackC)
+		s.waitUntil(time.Second, "the switch is settled", func() bool { return s.getSwitchStatus(target).IsSettled })
+		after := s.getSwitchStatus(target).Counters
+		if after.Suspensions-before.Suspensions != 2 || after.Resyncs > before.Resyncs != expectsResync {
+			t.Errorf("counters after a partition of %v: %+v, before it: %+v", duration, after, before)
+		}
+	}
+}
