@@ -104,6 +104,23 @@ faults:
 	space.expectCommand("lab check history", 2, "host-1.reduced: unexpected EOF")
 }
 
+func TestHostsRunOneFabricWithTLS(t *testing.T) {
+	space := newWorkspace(t)
+	space.writeFile("scenario.yaml", strings.Replace(smallTopology, "sites:", "tls: true, sites:", 1)+`
+load: {duration: 3s, moves_per_second: 20, cross_site_moves: 0.5, unicast_pps: 50}
+faults:
+  - {at: 500ms, action: kill, target: {role: reflector, index: 0}, for: 500ms, disk: empty}`)
+	space.writeHostsFile("site: 0", "site: 1")
+	space.startHost(0, "").expectExit(2, "requires --pki")
+	space.startHost(0, "--pki pki").expectExit(2, "pki/ca.crt: no such file")
+	space.expectCommand("cert --dir pki", 0, "pki/ca.crt")
+	hosts := []*hostProcess{space.startHost(0, "--pki pki"), space.startHost(1, "--pki pki")}
+	for _, host := range hosts {
+		host.expectExit(0, ".reduced")
+	}
+	space.expectCommand("lab check history", 0, "PASS")
+}
+
 func TestHostOfEveryReflectorResumesAfterPowerLoss(t *testing.T) {
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology+"load: {duration: 10s, moves_per_second: 20, unicast_pps: 50}")

@@ -41,6 +41,9 @@ Each node needs ca.crt and its own .pem file, which holds its private key. Keep 
 			}
 			var lines []string
 			paths := map[string]string{}
+			if len(identities) == 0 {
+				lines = append(lines, "authority: "+authority.GetCertificatePath())
+			}
 			for _, identity := range identities {
 				path, err := authority.Issue(identity, validity)
 				if err != nil {
@@ -57,7 +60,6 @@ Each node needs ca.crt and its own .pem file, which holds its private key. Keep 
 	flags.StringSliceVar(&reflectors, "reflector", nil, "`router IDs` of reflectors")
 	flags.StringSliceVar(&switches, "switch", nil, "`router IDs` of switches")
 	flags.DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the certificates")
-	command.MarkFlagsOneRequired("reflector", "switch")
 	return command
 }
 

@@ -28,6 +28,8 @@ const (
 	// DefaultValidity is the lifetime of a node's certificate.
 	DefaultValidity = 365 * 24 * time.Hour
 
+	certificateFileName, keyFileName = "ca.crt", "ca.key"
+
 	authorityValidity = 20 * DefaultValidity
 	// backdating lets a host whose clock is behind accept a new certificate.
 	backdating = 24 * time.Hour
@@ -41,15 +43,19 @@ type Authority struct {
 
 // OpenAuthority loads the authority in directory, and creates one if directory has neither of its files.
 func OpenAuthority(directory string) (*Authority, error) {
-	authority := &Authority{directory: directory}
-	certificatePath, keyPath := authority.GetCertificatePath(), filepath.Join(directory, "ca.key")
+	certificatePath, keyPath := filepath.Join(directory, certificateFileName), filepath.Join(directory, keyFileName)
 	if isMissing(certificatePath) && isMissing(keyPath) {
 		if err := createAuthority(certificatePath, keyPath); err != nil {
 			return nil, fmt.Errorf("create certificate authority in %s: %w", directory, err)
 		}
 	}
-	var err error
-	if authority.keyPair, err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
+	return LoadAuthority(directory)
+}
+
+// LoadAuthority loads the existing authority in directory.
+func LoadAuthority(directory string) (authority *Authority, err error) {
+	authority = &Authority{directory: directory}
+	if authority.keyPair, err = tls.LoadX509KeyPair(authority.GetCertificatePath(), filepath.Join(directory, keyFileName)); err != nil {
 		return nil, fmt.Errorf("load certificate authority in %s: %w", directory, err)
 	}
 	return authority, nil
@@ -76,11 +82,19 @@ func createAuthority(certificatePath, keyPath string) error {
 
 // GetCertificatePath returns the file that every node needs as tls.ca.
 func (authority *Authority) GetCertificatePath() string {
-	return filepath.Join(authority.directory, "ca.crt")
+	return filepath.Join(authority.directory, certificateFileName)
 }
+
+// GetCertificate returns the authority's certificate in DER.
+func (authority *Authority) GetCertificate() []byte { return authority.keyPair.Certificate[0] }
 
 // Issue writes a new key and its certificate to one file, replacing an earlier one, and returns its path.
 func (authority *Authority) Issue(identity node.Identity, validity time.Duration) (string, error) {
+	return authority.IssueInto(authority.directory, identity, validity)
+}
+
+// IssueInto is Issue with the file in directory.
+func (authority *Authority) IssueInto(directory string, identity node.Identity, validity time.Duration) (string, error) {
 	certificate, key, err := createKeyPair(&x509.Certificate{
 		Subject:  pkix.Name{CommonName: identity.RouterID.String(), OrganizationalUnit: []string{identity.Role}},
 		DNSNames: []string{ServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
@@ -89,7 +103,7 @@ func (authority *Authority) Issue(identity node.Identity, validity time.Duration
 	if err != nil {
 		return "", fmt.Errorf("issue certificate of %v: %w", identity, err)
 	}
-	path := filepath.Join(authority.directory, fmt.Sprintf("%s-%v.pem", identity.Role, identity.RouterID))
+	path := filepath.Join(directory, fmt.Sprintf("%s-%v.pem", identity.Role, identity.RouterID))
 	return path, os.WriteFile(path, slices.Concat(certificate, key), 0o600)
 }
 

@@ -22,10 +22,11 @@ func (flags *labHostFlags) register(command *cobra.Command) {
 	command.Flags().DurationVar(&flags.options.JoinTimeout, "join-timeout", 10*time.Minute, "how long to wait for the other hosts to start")
 	command.Flags().StringVar(&flags.options.StateDirectory, "state-dir", "", "keep the host's run directory in `DIR`, so that the same command resumes after a power loss")
 	command.Flags().StringVar(&flags.options.DataDirectory, "data-dir", "", "keep the host's reflector stores in `DIR` (default --state-dir, or a temporary directory)")
+	command.Flags().StringVar(&flags.options.AuthorityDirectory, "pki", "", "for topology.tls, the `DIR` of 'evpn cert', with the same ca.crt and ca.key on every host")
 }
 
 func (flags *labHostFlags) isSet(command *cobra.Command) bool {
-	return slices.ContainsFunc([]string{"hosts", "host", "join-timeout", "state-dir", "data-dir"}, command.Flags().Changed)
+	return slices.ContainsFunc([]string{"hosts", "host", "join-timeout", "state-dir", "data-dir", "pki"}, command.Flags().Changed)
 }
 
 func (flags *labHostFlags) runHost(command *cobra.Command, source *scenario.Scenario, runFlags *labRunFlags) error {

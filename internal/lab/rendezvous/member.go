@@ -186,7 +186,7 @@ func (member *Member) waitForGroup(ctx context.Context, isDone func(groupStatus)
 		}
 		switch {
 		case group.Digest != member.options.Digest:
-			return false, fmt.Errorf("host %s has another scenario or hosts file than this host", hosts[0].Name)
+			return false, fmt.Errorf("host %s has another scenario, hosts file or certificate authority than this host", hosts[0].Name)
 		case group.FailedHost != noHost:
 			return false, fmt.Errorf("host %s failed during startup; see its output", getName(group.FailedHost))
 		case group.RepliedAt != 0 && time.Since(repliedAt) > silenceTimeout:

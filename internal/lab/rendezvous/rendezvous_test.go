@@ -91,7 +91,7 @@ func TestStallFailureAndMismatchReachOtherHosts(t *testing.T) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
-	expectError(members[2].WaitForStage(t.Context(), 1, nil), "another scenario or hosts file")
+	expectError(members[2].WaitForStage(t.Context(), 1, nil), "another scenario, hosts file")
 	members[1].ReportStall()
 	expectError(members[0].WaitForStage(t.Context(), 1, func(context.Context) error { return members[1].Leave(true) }), "host host-1 failed")
 }

@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 
 	"bilvane.example/evpn/internal/config"
@@ -8,16 +10,45 @@ import (
 	"bilvane.example/evpn/internal/pki"
 )
 
-// issueCertificate gives router a certificate of the run directory's authority, if the scenario has TLS.
+// issueCertificate gives router a certificate if the scenario has TLS. The authority is that of all
+// hosts, or on a single machine the run directory's own.
 func (instance *lab) issueCertificate(router *config.Router, role string) error {
 	if !instance.Topology.Scenario.Topology.HasTLS {
 		return nil
 	}
-	authority, err := pki.OpenAuthority(filepath.Join(instance.Path, "pki"))
+	directory := filepath.Join(instance.Path, "pki")
+	var authority *pki.Authority
+	var err error
+	if instance.share == nil {
+		authority, err = pki.OpenAuthority(directory)
+	} else {
+		authority, err = instance.share.authority, os.MkdirAll(directory, 0o700)
+	}
 	if err != nil {
 		return err
 	}
 	router.TLS.CA = authority.GetCertificatePath()
-	router.TLS.Certificate, err = authority.Issue(node.Identity{Role: role, RouterID: router.RouterID}, pki.DefaultValidity)
+	router.TLS.Certificate, err = authority.IssueInto(directory, node.Identity{Role: role, RouterID: router.RouterID}, pki.DefaultValidity)
 	return err
+}
+
+// loadAuthority returns the authority's certificate, which must be equal on all hosts, or nil without TLS.
+func (host *share) loadAuthority(hasTLS bool) ([]byte, error) {
+	switch {
+	case hasTLS && host.AuthorityDirectory == "":
+		return nil, errors.New("topology.tls with --hosts requires --pki: run 'evpn cert --dir DIR' once, and copy DIR to every host")
+	case !hasTLS && host.AuthorityDirectory != "":
+		return nil, errors.New("--pki requires topology.tls in the scenario")
+	case !hasTLS:
+		return nil, nil
+	}
+	// The nodes read the certificate from another working directory.
+	directory, err := filepath.Abs(host.AuthorityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if host.authority, err = pki.LoadAuthority(directory); err != nil {
+		return nil, err
+	}
+	return host.authority.GetCertificate(), nil
 }

@@ -15,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/lab/rendezvous"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/pki"
 )
 
 // HostOptions selects this machine's part of a lab that spans several.
@@ -26,6 +27,8 @@ type HostOptions struct {
 	StateDirectory string
 	// DataDirectory, if set, holds the reflectors' stores.
 	DataDirectory string
+	// AuthorityDirectory holds the certificate authority of a scenario with TLS.
+	AuthorityDirectory string
 }
 
 // share is one host's part of a lab. A lab on a single machine has none.
@@ -37,6 +40,8 @@ type share struct {
 	placement multihost.Placement
 	digest    rendezvous.Digest
 	member    *rendezvous.Member
+	// authority is nil without TLS.
+	authority *pki.Authority
 	// stage is the number of barriers reached.
 	stage  uint32
 	record multihost.Record
@@ -45,9 +50,6 @@ type share struct {
 }
 
 func loadShare(ctx context.Context, source *scenario.Scenario, options HostOptions) (*share, error) {
-	if source.Topology.HasTLS {
-		return nil, errors.New("topology.tls is not supported with --hosts, because the hosts share no certificate authority")
-	}
 	data, err := os.ReadFile(options.HostsPath)
 	if err != nil {
 		return nil, err
@@ -66,7 +68,11 @@ func loadShare(ctx context.Context, source *scenario.Scenario, options HostOptio
 	if err != nil {
 		return nil, err
 	}
-	checksum := sha256.Sum256(slices.Concat(scenarioText, data))
+	certificate, err := host.loadAuthority(source.Topology.HasTLS)
+	if err != nil {
+		return nil, err
+	}
+	checksum := sha256.Sum256(slices.Concat(scenarioText, data, certificate))
 	copy(host.digest[:], checksum[:])
 	host.record = multihost.Record{Host: options.Name, Scenario: string(scenarioText)}
 	if host.self < multihost.HostsFileCopyCount {
