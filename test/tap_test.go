@@ -99,6 +99,15 @@ func (nodes *testFabric) attachGuest(guest *namespace, rackID int, flags string)
 	nodes.expectCommand(fmt.Sprintf("vm attach --admin rack%d.sock --rack %[1]d --tap eth0 --netns %s %s", rackID, guest.name, flags), 0, "attached")
 }
 
+// attachEmulatedVM attaches a managed VM without a device, whose MAC and IP follow from index.
+func (nodes *testFabric) attachEmulatedVM(rackID fabric.RackID, vni fabric.VNI, index int) {
+	nodes.t.Helper()
+	vm := admin.VM{Rack: rackID, VNI: vni, MAC: getGuestMAC(index), IP: 10<<24 | fabric.IPv4(index), IsManaged: true}
+	if _, err := admin.NewClient(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID))).AttachVM(nodes.t.Context(), vm); err != nil {
+		nodes.t.Fatal(err)
+	}
+}
+
 // migrateGuest returns once the reflector has the new location.
 func (nodes *testFabric) migrateGuest(index int, from, to fabric.RackID) {
 	nodes.t.Helper()

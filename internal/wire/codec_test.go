@@ -40,6 +40,18 @@ func makeAddress(index int) fabric.Address {
 	return address
 }
 
+func makeBinding(index int) fabric.Binding {
+	address := makeAddress(index)
+	binding := fabric.Binding{
+		BindingKey: fabric.BindingKey{VNI: address.VNI, IP: fabric.IP{0: 0xfd, 15: byte(index)}},
+		MAC:        address.MAC, Sequence: address.Sequence, Rack: address.Rack, WithdrawnAt: address.WithdrawnAt, IsRouter: index%3 == 0,
+	}
+	if index%16 == 1 {
+		binding.IP = fabric.IPv4(0x0a010101).ToIP()
+	}
+	return binding
+}
+
 // listMessages returns one message of each type, with count elements in each splittable list.
 func listMessages(count int) []Message {
 	return []Message{
@@ -56,6 +68,8 @@ func listMessages(count int) []Message {
 			}
 			return Subscription{VNI: fabric.VNI(index + 1), Digests: makeList(digestCount, func(bucket int) uint64 { return ^uint64(bucket + index) })}
 		})},
+		&Subscribe{Subscriptions: []Subscription{{VNI: 1, BindingDigests: make([]uint64, MaxBindingDigestCount)}, {VNI: 2, Digests: []uint64{1}, BindingDigests: []uint64{2, 3}}}},
+		&Bindings{Records: makeList(count, makeBinding)},
 		&SubscribeAll{},
 		&Unsubscribe{VNIs: makeIDs[fabric.VNI](count)},
 		&Hello{Racks: makeIDs[fabric.RackID](3), Horizon: 9},

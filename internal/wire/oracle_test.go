@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // updateTypeCount is the number of leading entries of listMessages that are UPDATEs.
-const updateTypeCount = 5
+const updateTypeCount = 7
 
 func TestGoBGPParsesUpdates(t *testing.T) {
 	for _, message := range listMessages(2000)[:updateTypeCount] {
@@ -28,38 +29,77 @@ func TestGoBGPParsesUpdates(t *testing.T) {
 
 func encodeCapture(t *testing.T, payload []byte) []byte {
 	t.Helper()
-	packet := gopacket.NewSerializeBuffer()
-	if err := gopacket.SerializeLayers(packet, gopacket.SerializeOptions{FixLengths: true},
-		&layers.IPv4{Version: 4, TTL: 64, Protocol: layers.IPProtocolTCP, SrcIP: []byte{10, 0, 0, 1}, DstIP: []byte{10, 0, 0, 2}},
-		&layers.TCP{SrcPort: 40000, DstPort: 179, ACK: true, Window: 1000}, gopacket.Payload(payload)); err != nil {
-		t.Fatal(err)
-	}
 	var capture bytes.Buffer
-	writer, length := pcapgo.NewWriter(&capture), len(packet.Bytes())
+	writer, offset := pcapgo.NewWriter(&capture), 0
 	if err := writer.WriteFileHeader(1<<16, layers.LinkTypeRaw); err != nil {
 		t.Fatal(err)
 	}
-	if err := writer.WritePacket(gopacket.CaptureInfo{CaptureLength: length, Length: length}, packet.Bytes()); err != nil {
-		t.Fatal(err)
+	for segment := range slices.Chunk(payload, 30000) {
+		packet := gopacket.NewSerializeBuffer()
+		if err := gopacket.SerializeLayers(packet, gopacket.SerializeOptions{FixLengths: true},
+			&layers.IPv4{Version: 4, TTL: 64, Protocol: layers.IPProtocolTCP, SrcIP: []byte{10, 0, 0, 1}, DstIP: []byte{10, 0, 0, 2}},
+			&layers.TCP{SrcPort: 40000, DstPort: 179, Seq: uint32(offset), ACK: true, Window: 1000}, gopacket.Payload(segment)); err != nil {
+			t.Fatal(err)
+		}
+		length := len(packet.Bytes())
+		if err := writer.WritePacket(gopacket.CaptureInfo{CaptureLength: length, Length: length}, packet.Bytes()); err != nil {
+			t.Fatal(err)
+		}
+		offset += len(segment)
 	}
 	return capture.Bytes()
 }
 
-func TestTsharkDecodesUpdates(t *testing.T) {
+func runTshark(t *testing.T, stream []byte, arguments ...string) string {
+	t.Helper()
 	if _, err := exec.LookPath("tshark"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("tshark is not installed")
 	}
+	command := exec.CommandContext(t.Context(), "tshark", append([]string{"-n", "-r", "-", "-T", "fields"}, arguments...)...)
+	command.Stdin = bytes.NewReader(encodeCapture(t, stream))
+	output, err := command.Output()
+	if err != nil {
+		t.Fatalf("%v: %v", command, err)
+	}
+	return string(output)
+}
+
+func TestTsharkDecodesUpdates(t *testing.T) {
 	var stream []byte
 	for _, message := range listMessages(2)[:updateTypeCount] {
 		stream = testEncoder.Append(stream, message)
 	}
-	command := exec.CommandContext(t.Context(), "tshark", "-n", "-r", "-", "-T", "fields",
+	output := runTshark(t, stream,
 		"-e", "bgp.type", "-e", "bgp.evpn.nlri.rt", "-e", "bgp.evpn.nlri.mac_addr", "-e", "_ws.malformed", "-e", "_ws.expert.message")
-	command.Stdin = bytes.NewReader(encodeCapture(t, stream))
-	output, err := command.Output()
 	// The only expert message is the note that tshark adds to any MAC-only route.
-	const expected = "2,2,2,2,2\t2,2,1,4,1,4\t02:00:00:00:00:01,02:00:00:00:00:02\t\tIP Address: NOT INCLUDED"
-	if actual := strings.TrimSpace(string(output)); err != nil || actual != expected {
-		t.Fatalf("tshark printed %q, expected %q: %v", actual, expected, err)
+	const expected = "2,2,2,2,2,2,2\t2,2,1,4,1,4,2,2\t02:00:00:00:00:01,02:00:00:00:00:02,02:00:00:00:00:01,02:00:00:00:00:02\t\tIP Address: NOT INCLUDED"
+	if actual := strings.TrimSpace(output); actual != expected {
+		t.Fatalf("tshark printed %q, expected %q", actual, expected)
+	}
+}
+
+func TestTsharkDecodesExtendedMessages(t *testing.T) {
+	const count = 1500
+	decodeField := func(stream []byte, filter, field string) []string {
+		return strings.Fields(runTshark(t, stream,
+			"-X", "lua_script:../../examples/wireshark.lua", "-d", "tcp.port==179,bgp-extended", "-Y", filter, "-E", "aggregator=/s", "-e", field))
+	}
+	const isMalformed = `_ws.malformed || _ws.expert.severity == "Error"`
+	var stream []byte
+	for _, message := range listMessages(count) {
+		stream = testEncoder.Append(stream, message)
+	}
+	if messages := decodeField(stream, isMalformed, "_ws.expert.message"); len(messages) > 0 {
+		t.Errorf("malformed packets: %.500s", strings.Join(messages, " "))
+	}
+	// Each address and binding is one route, and each attachment two.
+	if routes := decodeField(stream, "bgp", "bgp.evpn.nlri.rt"); len(routes) != 4*count {
+		t.Errorf("tshark decoded %d EVPN routes, expected %d", len(routes), 4*count)
+	}
+	first := splitMessages(t, stream)[0]
+	routeOffset := bytes.Index(first, makeAddress(500).MAC.AppendTo(nil)) - 25
+	first[routeOffset+1]++
+	if len(decodeField(first, isMalformed, "frame.number")) == 0 {
+		t.Error("a wrong route length beyond byte 4,096 went unnoticed")
 	}
 }
