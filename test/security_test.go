@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -79,4 +80,79 @@ racks:
       - {vni: 100, mac: "02:00:00:00:00:02", ip: 192.168.0.2, managed: true}`)
 	nodes.waitForLog("reflector", "rack 1 is at limits.addresses_per_rack (1)")
 	nodes.expectCommand("show status --admin reflector.sock", 0, "\naddresses: 1\n")
+}
+
+func TestTenantPastLimitsSparesOthersInItsRack(t *testing.T) {
+	requirePrograms(t, "ping", "arping")
+	client, server, flooder := newGuest(t, 1), newGuest(t, 2), newGuest(t, 3)
+	nodes := newTestFabric(t)
+	nodes.startTwoRacksWith(bothLinks + "\nlimits: {addresses_per_rack: 16, broadcast_rate: 50}")
+	nodes.attachGuest(client, 1, "--vni 100 --ip 192.168.0.1")
+	nodes.attachGuest(server, 2, "--vni 100 --ip 192.168.0.2")
+	nodes.attachGuest(flooder, 1, "--vni 101 --ip 192.168.0.3")
+	server.expectSuccess("sysctl net.ipv4.icmp_echo_ignore_broadcasts=0")
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+	hasLogged := func(text string) bool {
+		return strings.Contains(string(nodes.readFile("switch1.log"))+string(nodes.readFile("switch2.log")), text)
+	}
+	index := 1000
+	waitUntil(t, "rack 1 is full", func() bool {
+		index++
+		nodes.attachEmulatedVM(1, 101, index)
+		return hasLogged("limits.addresses_per_rack")
+	})
+	startProcess(t, flooder.newCommand("ping -q -b -i 0.002 192.168.0.255"))
+	waitUntil(t, "broadcasts are refused", func() bool { return hasLogged("limits.broadcast_rate") })
+
+	client.expectSuccess("ping -b -c 5 -i 0.1 -w 10 192.168.0.255")
+	nodes.migrateGuest(2, 2, 1)
+	nodes.attachEmulatedVM(1, 100, 4)
+	nodes.waitForLocation(getGuestMAC(4), 1)
+	if hasLogged("vni=100") {
+		t.Error("a switch refused input of the tenant segment that is within its limits")
+	}
+}
+
+func TestRackCannotUseForbiddenSegment(t *testing.T) {
+	requirePrograms(t, "ping")
+	client, server := newGuest(t, 1), newGuest(t, 2)
+	nodes := newTestFabric(t)
+	nodes.startTwoRacksWith(strings.Replace(bothLinks, "rack: 1,", "rack: 1, segments: [200-299],", 1))
+	nodes.attachGuest(server, 2, "--vni 100 --ip 192.168.0.2")
+	nodes.attachGuest(client, 1, "--vni 100 --ip 192.168.0.1 --managed")
+	nodes.waitForLocation(getGuestMAC(2), 2)
+	nodes.waitForLog("switch1", "not in the link's segments")
+	if client.newCommand("ping -c 1 -W 1 192.168.0.2").Run() == nil {
+		t.Error("a host reached a tenant segment that its rack may not use")
+	}
+	nodes.migrateGuest(1, 1, 2)
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+}
+
+func TestWebBeyondLoopbackNeedsToken(t *testing.T) {
+	requirePrograms(t, "curl")
+	host, nodes := newNamespace(t), newTestFabric(t)
+	host.expectSuccess("ip address add 192.0.2.1/32 dev lo")
+	nodes.underlay = host
+	nodes.startNode("reflector", "reflector", reflectorConfig)
+	const serve, token = "web --admin reflector.sock --listen 192.0.2.1:8179", "0123456789abcdef"
+	nodes.writeFile("token", token+"\n")
+	nodes.writeFile("short-token", "x")
+	for flags, expectedText := range map[string]string{"": "set --token-file", "--token-file short-token": "expected at least 16"} {
+		command := nodes.newCommand(t.Context(), serve+" "+flags)
+		host.wrapCommand(command)
+		if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), expectedText) {
+			t.Errorf("%s: %v, expected %q in: %s", flags, err, expectedText, output)
+		}
+	}
+	server := nodes.newCommand(context.Background(), serve+" --token-file token")
+	host.wrapCommand(server)
+	startProcess(t, server)
+	const request = "curl --silent --noproxy * --output /dev/null --write-out %{http_code} http://192.0.2.1:8179/healthz "
+	host.waitForSuccess(request)
+	for credentials, expected := range map[string]string{"": "401", "--oauth2-bearer other": "401", "--oauth2-bearer " + token: "200", "--user any:" + token: "200"} {
+		if status := host.expectSuccess(request + credentials); status != expected {
+			t.Errorf("credentials %q got HTTP %s, expected %s", credentials, status, expected)
+		}
+	}
 }

@@ -25,6 +25,7 @@ type segment struct {
 	subscribed, awaited uint64
 	// localCount counts the live addresses in this switch's racks, and taskCount the learner's tasks.
 	localCount, taskCount int32
+	bindingTaskCount      int32
 	state                 node.SegmentState
 	// usedAt is when the switch last had a reason to import the tenant segment.
 	usedAt       fabric.Instant
@@ -138,7 +139,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 		if tenant.localCount > 0 {
 			continue
 		}
-		if tenant.taskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
+		if tenant.taskCount+tenant.bindingTaskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
 			now.Sub(tenant.changedAt) < leaveQuietTime || tenant.failedLink != nil && !tenant.failedLink.isWorking() || s.hasLocalTombstone(tenant) {
 			s.queueIdle(now, tenant)
 			continue

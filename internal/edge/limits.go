@@ -11,6 +11,8 @@ import (
 const (
 	// rackShare is a rack's rate and burst as a multiple of a tenant segment's.
 	rackShare = 2
+	// A tenant segment is small while it has less than this fraction of a full rack in all of the switch's racks.
+	smallSegmentDivisor = 4
 	// refusalLogInterval bounds the log per link and reason.
 	refusalLogInterval = 10 * time.Second
 )
@@ -95,11 +97,20 @@ func (s *Switch) admitAddress(now fabric.Instant, l *link, tenant *segment, loca
 	switch {
 	case location == l.Rack:
 		return true
-	case l.limits.addressCount >= s.config.Limits.AddressesPerRack:
+	case l.limits.addressCount >= s.getAddressLimit(tenant):
 		s.refuse(now, l, tenant.VNI(), refusedAddress)
 		return false
 	}
 	return s.admitLearning(now, l, tenant)
+}
+
+// getAddressLimit keeps a rack that one tenant segment has filled open for the small ones.
+func (s *Switch) getAddressLimit(tenant *segment) int {
+	limit := s.config.Limits.AddressesPerRack
+	if int(tenant.localCount) < limit/smallSegmentDivisor {
+		return rackShare * limit
+	}
+	return limit
 }
 
 func (s *Switch) admitLearning(now fabric.Instant, l *link, tenant *segment) bool {

@@ -135,3 +135,19 @@ func TestBroadcastRateSparesOtherTenants(t *testing.T) {
 	}
 	fixture.expectOneLogLine("limits.broadcast_rate")
 }
+
+func TestFullRackAdmitsSmallTenantSegmentsUpToTwiceItsLimit(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 8})
+	fillRack := func(vni fabric.VNI, count int) {
+		for index := 1; index <= count; index++ {
+			fixture.mergeRecord(fixture.now, fixture.join(fixture.now, vni), &fabric.Address{Key: makeKey(vni, index), Sequence: 1, Rack: 1, IP: 1})
+		}
+	}
+	fillRack(10, 8)
+	fixture.announceVMs(10, 101, 1)
+	fixture.announceVMs(11, 101, 1)
+	fixture.expectState(1, node.DropAddressLimit, 1)
+	fillRack(12, 8)
+	fixture.announceVMs(13, 101, 1)
+	fixture.expectState(1, node.DropAddressLimit, 2)
+}

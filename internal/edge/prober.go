@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// One tenant segment gets at most half of the tasks, and of each scan.
 	maxBindingTasks = 1 << 16
 	// The tasks are scanned at most every bindingScanInterval, on wake-ups that happen anyway, and at
 	// most taskBudget of them run in one scan.
@@ -76,13 +77,14 @@ func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, 
 	p, key := &s.prober, localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
 	t := p.findTask(key, ip)
 	if t == nil {
-		if len(p.tasks) >= maxBindingTasks || len(p.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
+		if len(p.tasks)+int(tenant.bindingTaskCount) >= maxBindingTasks || len(p.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
 			s.counters.LearningRefused++
 			return
 		}
 		if t = new(bindingTask); p.byMAC == nil {
 			p.byMAC = map[localKey][]*bindingTask{}
 		}
+		tenant.bindingTaskCount++
 		p.tasks, p.byMAC[key] = append(p.tasks, t), append(p.byMAC[key], t)
 	}
 	*t = bindingTask{localKey: key, ip: ip, link: l, segment: tenant, purpose: purpose, dueAt: now, expiresAt: now.Add(claimLifetime)}
@@ -121,14 +123,16 @@ func (s *Switch) advanceBindings(now fabric.Instant) {
 		return
 	}
 	p.scanAt = now.Add(bindingScanInterval)
-	budget := taskBudget
+	budget, spent := taskBudget, map[*segment]int{}
 	p.tasks = slices.DeleteFunc(p.tasks, func(t *bindingTask) bool {
-		if !t.isFinished && now >= t.dueAt && budget > 0 && s.runBindingTask(now, t) {
+		if !t.isFinished && now >= t.dueAt && budget > spent[t.segment] && s.runBindingTask(now, t) {
 			budget--
+			spent[t.segment]++
 		}
 		if !t.isFinished || t.purpose == bindingReclaim && now < t.expiresAt {
 			return false
 		}
+		t.segment.bindingTaskCount--
 		if p.byMAC[t.localKey] = slices.DeleteFunc(p.byMAC[t.localKey], func(other *bindingTask) bool { return other == t }); len(p.byMAC[t.localKey]) == 0 {
 			delete(p.byMAC, t.localKey)
 		}

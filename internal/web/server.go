@@ -57,12 +57,15 @@ type Server struct {
 	searchMutex sync.Mutex
 }
 
-// Serve serves the page, its API and the metrics on listener until ctx is canceled. There is no
-// authentication, so faults can be injected only if listener has a loopback address.
-func Serve(ctx context.Context, listener net.Listener, nodes *operator.Fabric) error {
+// Serve serves the page, its API and the metrics on listener until ctx is canceled. Every request
+// needs token, unless that is empty. Faults can be injected only if listener has a loopback address.
+func Serve(ctx context.Context, listener net.Listener, nodes *operator.Fabric, token string) error {
 	isLocal := isLoopback(listener.Addr().String())
 	server := &Server{nodes: nodes, canInject: isLocal && nodes.Lab != nil}
 	handler := http.NewCrossOriginProtection().Handler(server.newMux())
+	if token != "" {
+		handler = requireToken(token, handler)
+	}
 	httpServer := &http.Server{ReadTimeout: requestTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// Another site's name that resolves to a loopback address would otherwise be of the same origin.
 		if isLocal && !isLoopback(request.Host) {
