@@ -21,7 +21,7 @@ rack_processes:
   - name: racks-1
     listen: 192.0.2.11:4800
     racks:
-      - {id: 1, switches: [leaf-1, leaf-2], segments: [100-199]}
+      - {id: 1, switches: [leaf-1, leaf-2], segments: [100-199], static_segments: [100]}
       - {id: 2, switches: [leaf-2], vms: [{vni: 100, mac: "02:00:00:00:00:0a", ip: 10.1.0.1}]}
 switches:
   - {name: leaf-1, router_id: 10.0.0.1, listen: "192.0.2.11:4789", site: 1}
@@ -44,7 +44,7 @@ func TestRenderedFilesLoadAndAgree(t *testing.T) {
 	}
 	edge, err := config.LoadSwitch(filepath.Join(directory, "192.0.2.11/leaf-1.yaml"))
 	if err != nil || len(edge.Reflectors) != 3 || edge.Reflectors[2].RouterID.String() != "10.255.0.1" ||
-		fmt.Sprint(edge.Links) != "[{1 192.0.2.11:4800 [{100 199}]}]" || edge.TLS.Certificate != "/etc/evpn/pki/switch-10.0.0.1.pem" {
+		fmt.Sprint(edge.Links) != "[{1 192.0.2.11:4800 [{100 199}] [{100 100}]}]" || edge.TLS.Certificate != "/etc/evpn/pki/switch-10.0.0.1.pem" {
 		t.Errorf("error %v, switch %+v", err, edge)
 	}
 	reflector, err := config.LoadReflector(filepath.Join(directory, "192.0.2.3/rr-3.yaml"))

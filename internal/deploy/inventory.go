@@ -59,10 +59,11 @@ type rackProcess struct {
 }
 
 type rack struct {
-	ID       fabric.RackID     `yaml:"id"`
-	Switches []string          `yaml:"switches"`
-	Segments []config.VNIRange `yaml:"segments"`
-	VMs      []config.VM       `yaml:"vms"`
+	ID             fabric.RackID     `yaml:"id"`
+	Switches       []string          `yaml:"switches"`
+	Segments       []config.VNIRange `yaml:"segments"`
+	StaticSegments []config.VNIRange `yaml:"static_segments"`
+	VMs            []config.VM       `yaml:"vms"`
 }
 
 // parseInventory checks what concerns several nodes. Each node's own settings are checked by the

@@ -102,7 +102,7 @@ func (source *inventory) buildNodes() []node {
 			for _, name := range current.Switches {
 				target := source.switchIndexes[name]
 				settings.Switches = append(settings.Switches, source.Switches[target].Router.buildPeer())
-				switches[target].Links = append(switches[target].Links, config.Link{Rack: current.ID, Address: entry.Listen, Segments: current.Segments})
+				switches[target].Links = append(switches[target].Links, config.Link{Rack: current.ID, Address: entry.Listen, Segments: current.Segments, StaticSegments: current.StaticSegments})
 				paths := &nodes[len(reflectors)+target].rackPaths
 				*paths = append(*paths, fmt.Sprintf("%s.racks[%d]", keyPath, rackIndex))
 			}

@@ -60,6 +60,16 @@ func newUnconnectedFixture() *fixture {
 func newFixture(tb testing.TB, messages ...wire.Message) *fixture {
 	tb.Helper()
 	f := newUnconnectedFixture()
+	f.connectReflector()
+	if f.RunFor(time.Second); !f.edge.GetStatus(f.Now).IsSettled {
+		tb.Fatalf("the switch is not settled: %+v", f.edge.GetStatus(f.Now))
+	}
+	f.send(messages...)
+	return f
+}
+
+// connectReflector accepts the switch's Dial, and serves localAddress.
+func (f *fixture) connectReflector() {
 	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
 	f.reflector.OnMessage = func(message wire.Message) {
 		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
@@ -69,11 +79,6 @@ func newFixture(tb testing.TB, messages ...wire.Message) *fixture {
 		}
 	}
 	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Addresses{Records: []fabric.Address{localAddress}})
-	if f.RunFor(time.Second); !f.edge.GetStatus(f.Now).IsSettled {
-		tb.Fatalf("the switch is not settled: %+v", f.edge.GetStatus(f.Now))
-	}
-	f.send(messages...)
-	return f
 }
 
 func newConvergedFixture(tb testing.TB) *fixture {

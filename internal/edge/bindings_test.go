@@ -1,0 +1,191 @@
+package edge
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const otherMAC fabric.MAC = 0x0200_0000_0003
+
+var (
+	serviceIPv4                     fabric.IPv4 = 0xc0a80064
+	serviceIPv6, guestIP, groupIPv6 fabric.IP   = netip.MustParseAddr("fd00::100").As16(), netip.MustParseAddr("fd00::1").As16(), netip.MustParseAddr("ff02::1:ff00:100").As16()
+)
+
+func newBindingUpdate(ip fabric.IP, mac fabric.MAC, rack fabric.RackID, sequence fabric.Sequence) *wire.Bindings {
+	return &wire.Bindings{Records: []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: testVNI, IP: ip}, MAC: mac, Rack: rack, Sequence: sequence}}}
+}
+
+func newAddressUpdate(mac fabric.MAC, ip fabric.IPv4, sequence fabric.Sequence) *wire.Addresses {
+	return &wire.Addresses{Records: []fabric.Address{{Key: fabric.Key{VNI: testVNI, MAC: mac}, Rack: remoteRack, Sequence: sequence, IP: ip}}}
+}
+
+// takeFrames returns the frames that the switch has sent to one endpoint since the last call.
+func (f *fixture) takeFrames(to fabric.Endpoint) (frames [][]byte) {
+	f.output = slices.DeleteFunc(f.output, func(datagram peeringtest.Datagram) bool {
+		var sent packet.Packet
+		if datagram.To == to && packet.Decode(datagram.Payload, &sent) == nil && sent.Frame != nil {
+			frames = append(frames, sent.Frame)
+		}
+		return datagram.To == to
+	})
+	return frames
+}
+
+// expectAnswer sends request from the rack. An expected MAC of zero means that it is flooded instead.
+func (f *fixture) expectAnswer(t *testing.T, description string, request []byte, expected fabric.MAC) {
+	t.Helper()
+	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, request))
+	var answer fabric.MAC
+	for _, frame := range f.takeFrames(rackHost.Address) {
+		if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); !isProbe {
+			answer = packet.GetSource(frame)
+		}
+	}
+	if isFlooded := len(f.takeFrames(remoteSwitch.Address)) > 0; answer != expected || isFlooded != (expected == 0) {
+		t.Errorf("%s: answered with %v and flooded %t, expected %v", description, answer, isFlooded, expected)
+	}
+}
+
+func newSolicitation(source fabric.IP, linkMAC fabric.MAC) []byte {
+	return packet.AppendND(nil, 0x3333_ff00_0100, localMAC, &packet.ND{SourceIP: source, DestinationIP: groupIPv6, TargetIP: serviceIPv6, LinkMAC: linkMAC})
+}
+
+func TestSolicitationIsAnsweredOnlyFromACurrentBinding(t *testing.T) {
+	f, request := newConvergedFixture(t), newSolicitation(guestIP, localMAC)
+	f.expectAnswer(t, "no binding", request, 0)
+	f.send(newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 5))
+	f.expectAnswer(t, "unknown owner", request, 0)
+	f.send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 6), newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 5))
+	f.expectAnswer(t, "older binding after a newer one", request, remoteMAC)
+	f.expectAnswer(t, "duplicate address detection", newSolicitation(fabric.IP{}, 0), 0)
+
+	status := wire.Status{IsServing: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}
+	f.send(&status)
+	f.expectAnswer(t, "incomplete mesh", request, 0)
+	status.IsMeshComplete = true
+	f.send(&status)
+	f.expectAnswer(t, "complete mesh", request, remoteMAC)
+
+	withdrawal := newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 6)
+	withdrawal.Records[0].WithdrawnAt = 1
+	f.send(withdrawal, newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 6))
+	f.expectAnswer(t, "withdrawn binding", request, 0)
+}
+
+func TestIPv4WithTwoClaimantsGetsNoStaleAnswer(t *testing.T) {
+	f, request := newConvergedFixture(t), packet.AppendARPRequest(nil, localMAC, localAddress.IP, serviceIPv4)
+	f.send(newAddressUpdate(remoteMAC, serviceIPv4, 2))
+	f.expectAnswer(t, "one claimant", request, remoteMAC)
+	f.expectAnswer(t, "ARP probe", packet.AppendARPRequest(nil, localMAC, 0, serviceIPv4), 0)
+	f.send(newAddressUpdate(otherMAC, serviceIPv4, 3))
+	if frames := f.takeFrames(rackHost.Address); len(frames) != 1 || !slices.Equal(frames[0], packet.AppendGratuitousARP(nil, otherMAC, serviceIPv4)) {
+		t.Errorf("the rack got %x, expected one gratuitous ARP of the new owner", frames)
+	}
+	f.expectAnswer(t, "two claimants", request, 0)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), remoteMAC, remoteRack, 4))
+	f.expectAnswer(t, "binding of the first claimant", request, remoteMAC)
+	f.send(newAddressUpdate(otherMAC, serviceIPv4, 5))
+	f.expectAnswer(t, "address that is newer than the binding", request, 0)
+}
+
+// runGuest plays a guest at localMAC that has serviceIPv6, and returns its replies. It sends them if isDelivered.
+func (f *fixture) runGuest(duration time.Duration, isOverride, isDelivered bool) (replies [][]byte) {
+	for end := f.Now.Add(duration); f.Now < end; f.RunFor(10 * time.Millisecond) {
+		for _, frame := range f.takeFrames(rackHost.Address) {
+			if probe, isND := packet.DecodeND(frame); isND && !probe.IsAdvertisement && probe.TargetIP == serviceIPv6 {
+				reply := encodeLinkFrame(localRack, packet.AppendND(nil, probe.LinkMAC, localMAC, &packet.ND{
+					IsAdvertisement: true, IsSolicited: true, IsOverride: isOverride, SourceIP: serviceIPv6, DestinationIP: probe.SourceIP, TargetIP: serviceIPv6,
+				}))
+				if replies = append(replies, reply); isDelivered {
+					f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, reply)
+				}
+			}
+		}
+	}
+	return replies
+}
+
+func (f *fixture) announceServiceIP() {
+	frame := packet.AppendBindingAnnouncement(nil, &newBindingUpdate(serviceIPv6, localMAC, localRack, 0).Records[0])
+	f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, frame))
+}
+
+func TestBindingNeedsAnAnswerToACurrentProbe(t *testing.T) {
+	f := newConvergedFixture(t)
+	const rivalSequence = fabric.Sequence(2 * peeringtest.WallClock)
+	f.send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, rivalSequence))
+	f.announceServiceIP()
+	oldReplies := f.runGuest(100*time.Millisecond, true, false)
+	f.runGuest(time.Second, true, false)
+	f.injectDatagram(node.DataChannel, rackHost.Address, oldReplies[0])
+	if len(f.reflector.Bindings) > 0 {
+		t.Fatalf("advertised %+v without a current answer", f.reflector.Bindings)
+	}
+	f.runGuest(time.Second, true, true)
+	if expected := newBindingUpdate(serviceIPv6, localMAC, localRack, rivalSequence+1).Records[0]; len(f.reflector.Bindings) == 0 || f.reflector.Bindings[0] != expected {
+		t.Errorf("advertised %+v, expected %+v", f.reflector.Bindings, expected)
+	}
+}
+
+func TestAnycastAddressIsNotBound(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.announceServiceIP()
+	if replies := f.runGuest(time.Second, false, true); len(replies) == 0 || len(f.reflector.Bindings) > 0 {
+		t.Errorf("advertised %+v after %d answers without the O flag", f.reflector.Bindings, len(replies))
+	}
+}
+
+func TestIsolatedSwitchNeitherAdvertisesNorExpiresBindings(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.send(newBindingUpdate(guestIP, localMAC, localRack, 1))
+	f.announceServiceIP()
+	oldReplies := f.runGuest(100*time.Millisecond, true, false)
+	f.edge.closeFeed(f.Now, f.edge.feeds[0], errConnectionLost)
+	f.runGuest(2*f.edge.config.AddressTimeout, true, true)
+
+	f.connectReflector()
+	f.injectDatagram(node.DataChannel, rackHost.Address, oldReplies[0])
+	if expected := newBindingUpdate(guestIP, localMAC, localRack, 1).Records; !slices.Equal(f.reflector.Bindings, expected) {
+		t.Fatalf("sent %+v after reconnection, expected only the upload of %+v", f.reflector.Bindings, expected)
+	}
+	if f.runGuest(2*time.Second, true, true); f.reflector.Bindings[len(f.reflector.Bindings)-1].IP != serviceIPv6 {
+		t.Errorf("sent %+v, expected the IP that was announced before the isolation", f.reflector.Bindings)
+	}
+}
+
+func TestDuplicateIPIsReclaimedOnce(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1))
+	// The rival's switch supersedes each binding at once.
+	f.reflector.OnMessage = func(message wire.Message) {
+		if update, isUpdate := message.(*wire.Bindings); isUpdate {
+			f.reflector.Send(update)
+			f.reflector.Send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, update.Records[0].Sequence+1))
+		}
+	}
+	f.reflector.Send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
+	if f.runGuest(2*claimLifetime, true, true); len(f.reflector.Bindings) != 1 || len(f.edge.prober.tasks) != 0 {
+		t.Errorf("advertised %+v with %d tasks left, expected one reclaim", f.reflector.Bindings, len(f.edge.prober.tasks))
+	}
+}
+
+func TestIPv4OnlyVMsBuildNoIndex(t *testing.T) {
+	f := newConvergedFixture(t)
+	for _, mac := range []fabric.MAC{localMAC, otherMAC} {
+		if destinations := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, packet.AppendGratuitousARP(nil, mac, localAddress.IP))); slices.Contains(destinations, remoteSwitch.Address) {
+			t.Errorf("the announcement of %v was flooded", mac)
+		}
+	}
+	if tenant := f.edge.addresses.segments[testVNI]; tenant.owners != nil || tenant.Bindings != nil || f.edge.prober.byMAC != nil {
+		t.Error("announcements allocated an index or a binding")
+	}
+}

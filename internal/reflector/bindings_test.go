@@ -1,0 +1,93 @@
+package reflector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func newBinding(index int, rack fabric.RackID) fabric.Binding {
+	ip := fabric.IP{0: 0xfd, 14: byte(index >> 8), 15: byte(index)}
+	return fabric.Binding{BindingKey: fabric.BindingKey{VNI: 100, IP: ip}, MAC: newAddress(100, index, rack, 1).MAC, Rack: rack, Sequence: 1}
+}
+
+func newBindingUpdate(records ...fabric.Binding) *wire.Bindings {
+	return &wire.Bindings{Records: records}
+}
+
+func TestSwitchBindsOnlyInItsRacksAndWithinTheLimit(t *testing.T) {
+	f := newFixture(t)
+	f.reflector.config.Limits.AddressesPerRack = 2
+	f.send(f.second, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: 100}}})
+	withdrawal := newBinding(2, 1)
+	withdrawal.WithdrawnAt = 1
+	f.send(f.first, newBindingUpdate(newBinding(1, 2), newBinding(2, 1), newBinding(3, 1), newBinding(4, 1), withdrawal))
+	f.RunFor(time.Second)
+	if expected := []fabric.Binding{newBinding(2, 1), newBinding(3, 1), withdrawal}; !slices.Equal(f.second.Bindings, expected) || len(f.first.Bindings) > 0 {
+		t.Errorf("the subscriber got %+v and the other switch %+v, expected %+v and none", f.second.Bindings, f.first.Bindings, expected)
+	}
+	if count := f.getCounters().RefusedRoutes; count != 2 {
+		t.Errorf("refused %d routes, expected 2", count)
+	}
+}
+
+func TestResynchronizationSendsOnlyDifferingBindings(t *testing.T) {
+	const count = 5000
+	f, update, stale := newFixture(t), newBindingUpdate(), table.NewSegment(100)
+	for index := range count {
+		update.Records = append(update.Records, newBinding(index, 1))
+		stale.MergeBinding(&update.Records[index])
+	}
+	update.Records[7].Sequence++
+	f.send(f.first, update)
+	f.send(f.second, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: 100, BindingDigests: stale.Bindings.GetDigests()}}})
+	if sent := f.second.Bindings; !slices.Contains(sent, update.Records[7]) || len(sent) > count/32 {
+		t.Errorf("sent %d of %d bindings, expected one hash class with the changed one", len(sent), count)
+	}
+	if f.send(f.first, &wire.SubscribeAll{}); len(f.first.Bindings) != count {
+		t.Errorf("an empty copy got %d bindings, expected %d", len(f.first.Bindings), count)
+	}
+}
+
+func TestBindingsCrossTheMesh(t *testing.T) {
+	f := newFixture(t)
+	neighbor := f.Connect(meshPeer, wire.RoleReflector)
+	f.send(f.first, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: 100}}})
+	f.send(neighbor, &wire.Status{IsServing: true}, newBindingUpdate(newBinding(1, 9)))
+	f.send(f.second, newBindingUpdate(newBinding(2, 2)))
+	f.RunFor(time.Second)
+	if !slices.Equal(neighbor.Bindings, []fabric.Binding{newBinding(2, 2)}) || !slices.Equal(f.first.Bindings, []fabric.Binding{newBinding(1, 9), newBinding(2, 2)}) {
+		t.Errorf("the reflector got %+v and the switch %+v", neighbor.Bindings, f.first.Bindings)
+	}
+}
+
+func TestLostStoreGetsBindingsAgain(t *testing.T) {
+	f := newFixture(t)
+	f.isDiskHeld = true
+	f.send(f.first, newBindingUpdate(newBinding(1, 1)))
+	f.RunFor(time.Second)
+	f.finishCommit(node.ErrStoreLost)
+	if f.RunFor(time.Second); !f.pending.Clear || !slices.Equal(f.pending.Bindings, []fabric.Binding{newBinding(1, 1)}) {
+		t.Errorf("the rewrite is %+v, expected the binding", f.pending)
+	}
+}
+
+func TestCollectionDeletesTombstonesAndBindingsWithoutOwner(t *testing.T) {
+	f := newFixture(t)
+	owned, withdrawn, orphaned, recent := newBinding(1, 1), newBinding(2, 1), newBinding(3, 1), newBinding(4, 1)
+	withdrawn.WithdrawnAt, recent.Sequence = 1, fabric.Sequence(f.GetFabricTime())
+	f.send(f.first, newUpdate(newAddress(100, 1, 1, 1), newAddress(100, 2, 1, 1)), newBindingUpdate(owned, withdrawn, orphaned, recent))
+	f.RunFor(time.Second)
+	f.isDiskHeld, f.reflector.inheritedHorizon = true, peeringtest.WallClock
+	f.RunFor(time.Second)
+	deleted := slices.SortedFunc(slices.Values(f.pending.DeletedBindings), fabric.BindingKey.Compare)
+	if remaining := f.reflector.GetTable(100).Bindings.List(); len(remaining) != 2 || !slices.Equal(deleted, []fabric.BindingKey{withdrawn.BindingKey, orphaned.BindingKey}) {
+		t.Errorf("kept %+v and deleted %+v", remaining, deleted)
+	}
+}
