@@ -22,12 +22,16 @@ func (nodes *testFabric) startTwoRacksWith(settings string) (switches [2]*exec.C
 	nodes.startNode("reflector", "reflector", reflectorConfig)
 	for index := range switches {
 		switches[index] = nodes.startSwitch(index+1, settings)
-		nodes.startNode("rack", fmt.Sprint("rack", index+1), fmt.Sprintf(`
-listen: HOST:%d
-racks: [{id: %d, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}]}]`, 1900+2*index, index+1))
+		nodes.startRack(index + 1)
 	}
 	nodes.waitUntilSettled("rack1", "rack2")
 	return switches
+}
+
+func (nodes *testFabric) startRack(id int) {
+	nodes.startNode("rack", fmt.Sprint("rack", id), fmt.Sprintf(`
+listen: HOST:%d
+racks: [{id: %d, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}]}]`, 1898+2*id, id))
 }
 
 const bothLinks = `links: [{rack: 1, address: "HOST:1900"}, {rack: 2, address: "HOST:1902"}]`

@@ -24,7 +24,7 @@ load: {duration: 3s, moves_per_second: 20, churn_per_second: 10, unicast_pps: 50
 faults:
   - {at: 500ms, action: link_down, target: {role: link, rack: 0, df: true}, for: 500ms}
   - {at: 1s, action: partition, target: {role: switch, rack: 1, df: true}, plane: control, for: 500ms}`)
-	stopCapture := space.startCapture(underlay)
+	stopCapture := space.startCapture(underlay, "lo")
 	run := space.newCommand(context.Background(), "lab run scenario.yaml")
 	underlay.wrapCommand(run)
 	// A missed deadline exits 1, and does not matter here.
@@ -34,8 +34,8 @@ faults:
 	return stopCapture()
 }
 
-// startCapture records the loopback device of underlay. Its result ends that, and returns the path.
-func (space *workspace) startCapture(underlay *namespace) (stop func() string) {
+// startCapture records a device of underlay. Its result ends that, and returns the path.
+func (space *workspace) startCapture(underlay *namespace, device string) (stop func() string) {
 	t := space.t
 	path := filepath.Join(space.directory, "capture.pcapng")
 	file, err := os.Create(path)
@@ -44,8 +44,8 @@ func (space *workspace) startCapture(underlay *namespace) (stop func() string) {
 	}
 	defer file.Close()
 	// The capture would otherwise show datagrams that are coalesced for segmentation offload as one.
-	underlay.expectSuccess("ip link set lo gso_max_segs 1")
-	capture := underlay.newCommand("dumpcap -q -i lo -B 64 -w - -f")
+	underlay.expectSuccess("ip link set " + device + " gso_max_segs 1")
+	capture := underlay.newCommand("dumpcap -q -i " + device + " -B 64 -w - -f")
 	capture.Args, capture.Stdout = append(capture.Args, "tcp or udp"), file
 	startProcess(t, capture)
 	waitUntil(t, "dumpcap has started", func() bool { return len(space.readFile("capture.pcapng")) > 0 })
@@ -125,7 +125,7 @@ func TestTsharkDecodesExtendedMessagesAndBindings(t *testing.T) {
 	client, server := newGuest(t, 1), newGuest(t, 2)
 	nodes := newTestFabric(t)
 	nodes.underlay = newNamespace(t)
-	stopCapture := nodes.startCapture(nodes.underlay)
+	stopCapture := nodes.startCapture(nodes.underlay, "lo")
 	nodes.startTwoRacks()
 	nodes.attachGuest(client, 1, "--vni 100 --ip 192.168.0.1")
 	nodes.attachGuest(server, 2, "--vni 100 --ip 192.168.0.2")

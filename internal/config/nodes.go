@@ -60,6 +60,8 @@ type Reflector struct {
 	Limits  ReflectorLimits `yaml:"limits,omitempty"`
 	// Filters limits what individual standard speakers are sent.
 	Filters []Filter `yaml:"filters,omitempty"`
+	// Gateway is nil unless routes pass between the fabric and standard speakers.
+	Gateway *Gateway `yaml:"gateway,omitempty"`
 	// TombstoneRetention is the minimum time for which a withdrawal is remembered.
 	TombstoneRetention time.Duration `yaml:"tombstone_retention,omitempty"`
 }
@@ -99,6 +101,8 @@ type Switch struct {
 	// SegmentHoldDown is how long a tenant segment stays imported after its last local address.
 	SegmentHoldDown time.Duration `yaml:"segment_hold_down,omitempty"`
 	Limits          SwitchLimits  `yaml:"limits,omitempty"`
+	// HasVXLAN exchanges VXLAN with third-party switches. RouterID must then be an address of the host.
+	HasVXLAN bool `yaml:"vxlan,omitempty"`
 }
 
 // Link is a switch's end of the cable to one rack.
@@ -107,9 +111,9 @@ type Link struct {
 	// Address is the endpoint of the process that hosts the rack.
 	Address fabric.Endpoint `yaml:"address"`
 	// Segments lists, in ascending order, the tenant segments that the rack may use. Nil permits all.
-	Segments []VNIRange `yaml:"segments,omitempty"`
+	Segments VNIRanges `yaml:"segments,omitempty"`
 	// StaticSegments lists the tenant segments whose broadcasts the rack gets even without an address in them.
-	StaticSegments []VNIRange `yaml:"static_segments,omitempty"`
+	StaticSegments VNIRanges `yaml:"static_segments,omitempty"`
 }
 
 // RackHost configures a process that hosts racks.

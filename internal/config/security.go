@@ -148,12 +148,7 @@ func (check *validator) requireSwitchSecurity(edge *Switch) {
 	check.requireTLS(&edge.Router, edge.Listen, true)
 	check.requireStaticSegments(edge.Links)
 	for index, link := range edge.Links {
-		path := fmt.Sprintf("links[%d].segments", index)
-		check.require(link.Segments == nil || len(link.Segments) > 0, path, "empty list: expected a VNI range, or no key to permit every tenant segment")
-		for rangeIndex := 1; rangeIndex < len(link.Segments); rangeIndex++ {
-			check.require(link.Segments[rangeIndex-1].Last < link.Segments[rangeIndex].First, fmt.Sprintf("%s[%d]", path, rangeIndex),
-				"expected disjoint ranges in ascending order")
-		}
+		check.requireVNIRanges(fmt.Sprintf("links[%d].segments", index), link.Segments)
 	}
 }
 

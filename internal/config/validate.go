@@ -130,6 +130,7 @@ func (reflector *Reflector) Validate(newError ErrorFunc) error {
 	check.require(len(reflector.Mesh)+len(reflector.Switches)+len(reflector.Allow) > 0, "allow",
 		"required when no peer is configured: expected a prefix such as 127.0.0.0/8")
 	check.requireReflectorSecurity(reflector)
+	check.requireGateway(reflector)
 	return check.err
 }
 
@@ -150,6 +151,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 		check.requirePeerEndpoint(path+".address", link.Address)
 	}
 	check.requireSwitchSecurity(edge)
+	check.requireVXLAN(edge)
 	return check.err
 }
 

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 
 	"bilvane.example/evpn/internal/admin"
@@ -22,6 +23,11 @@ func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger)
 	defer func() { err = errors.Join(err, process.close()) }()
 	if err := process.enableTLS(settings.Router, node.CertifiedSwitch); err != nil {
 		return err
+	}
+	if settings.HasVXLAN {
+		if err := process.driver.OpenVXLAN(fabric.Endpoint{IP: fabric.IPv4(settings.RouterID), Port: fabric.VXLANPort}); err != nil {
+			return fmt.Errorf("vxlan needs router_id as an address of this host: %w", err)
+		}
 	}
 	machine := edge.New(settings, process.getEnvironment())
 

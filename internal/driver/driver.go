@@ -37,6 +37,7 @@ const (
 	wakeToken
 	dataToken
 	listenerToken
+	vxlanToken
 )
 
 const noDescriptor = -1
@@ -50,6 +51,9 @@ type Driver struct {
 	pollFile                       *os.File
 	pollFD, timerFD, wakeFD        int
 	dataFD, livenessFD, listenerFD int
+	// vxlanFD and vxlanSender exist only after OpenVXLAN.
+	vxlanFD     int
+	vxlanSender *sendBatch
 
 	loop       loopState
 	receiver   *receiveBatch
@@ -98,7 +102,7 @@ func Open(options Options) (*Driver, error) {
 }
 
 func (driver *Driver) getDescriptors() []*int {
-	return []*int{&driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.saturation.descriptor}
+	return []*int{&driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.vxlanFD, &driver.saturation.descriptor}
 }
 
 func (driver *Driver) openPoller() (err error) {

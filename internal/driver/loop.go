@@ -162,6 +162,10 @@ func (driver *Driver) pollInput() error {
 			if !driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches) {
 				driver.loop.hasPendingWork = true
 			}
+		case vxlanToken:
+			if !driver.receiveDatagrams(driver.vxlanFD, node.VXLANChannel, maxDataBatches) {
+				driver.loop.hasPendingWork = true
+			}
 		case listenerToken:
 			driver.acceptConnections()
 		default:

@@ -53,6 +53,9 @@ type run struct {
 // Send implements node.Network.
 func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	batch, to := &driver.sender, getChannelEndpoint(to, channel)
+	if channel == node.VXLANChannel {
+		batch = driver.vxlanSender
+	}
 	address := socketAddress{family: unix.AF_INET}
 	binary.BigEndian.PutUint16(address.port[:], to.Port)
 	binary.BigEndian.PutUint32(address.address[:], uint32(to.IP))
@@ -99,14 +102,19 @@ func (batch *sendBatch) buildMessages() {
 }
 
 func (driver *Driver) flushDatagrams() {
-	batch := &driver.sender
+	if driver.flushBatch(&driver.sender, driver.dataFD); driver.vxlanSender != nil {
+		driver.flushBatch(driver.vxlanSender, driver.vxlanFD)
+	}
+}
+
+func (driver *Driver) flushBatch(batch *sendBatch, socket int) {
 	if len(batch.runs) == 0 {
 		return
 	}
 	batch.buildMessages()
 	lostCount := 0
 	for index := 0; index < len(batch.messages); {
-		count, errno := transferMessages(unix.SYS_SENDMMSG, driver.dataFD, batch.messages[index:])
+		count, errno := transferMessages(unix.SYS_SENDMMSG, socket, batch.messages[index:])
 		if errno != 0 {
 			// The error belongs to the first message, which is dropped.
 			count, lostCount = 1, lostCount+int(batch.runs[index].count)

@@ -43,7 +43,9 @@ type broadcastCopy struct {
 func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packet) {
 	s.counters.Flooded++
 	for _, rack := range s.listHostingRacks(tenant) {
-		if rack.id != p.SourceRack {
+		if rack.isThirdParty() {
+			s.floodToThirdParty(tenant, rack, p)
+		} else if rack.id != p.SourceRack {
 			s.routeBroadcast(now, p, rack, now)
 		}
 	}
@@ -58,7 +60,7 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 		s.reportBadLink(now, sender, id)
 		rack := s.topology.racks[id]
 		switch {
-		case rack == nil || id == p.SourceRack:
+		case rack == nil || id == p.SourceRack || rack.isThirdParty():
 		case p.IsForced && rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
 			s.nameRack(p, rack, s.topology.self, false)
 		case p.IsRedirected:

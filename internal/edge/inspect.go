@@ -21,6 +21,8 @@ type Counters struct {
 	Flooded      uint64 `json:"flooded"`
 	// BroadcastsLost counts the destination racks of broadcasts that had no forwarder.
 	BroadcastsLost    uint64 `json:"broadcasts_lost"`
+	VXLANSent         uint64 `json:"vxlan_sent"`
+	VXLANReceived     uint64 `json:"vxlan_received"`
 	ARPAnswered       uint64 `json:"arp_answered"`
 	NDAnswered        uint64 `json:"nd_answered"`
 	Probes            uint64 `json:"probes"`
@@ -114,6 +116,7 @@ func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
 	for _, m := range rack.members {
 		members = append(members, node.MemberInfo{
 			Switch: m.remote.id, State: m.state.String(), Sequence: m.sequence, IsReachable: m.remote.isReachable, IsNextHop: m.isNextHop,
+			IsThirdParty: m.remote.endpoint.IsThirdParty(),
 		})
 	}
 	return members
@@ -127,7 +130,7 @@ func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) (racks []node.Et
 			continue
 		}
 		racks = append(racks, node.EthernetSegmentInfo{
-			Rack: id, ESI: id.ESI().String(), IsLocal: rack.link != nil, Members: rack.describeMembers(), Settings: s.describeSettings(rack.link),
+			Rack: id, ESI: rack.formatESI(), IsLocal: rack.link != nil, Members: rack.describeMembers(), Settings: s.describeSettings(rack.link),
 		})
 	}
 	return racks
@@ -139,8 +142,8 @@ func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool
 		info.Address, isKnown = tenant.Get(key.MAC)
 	}
 	if rack := s.topology.racks[info.Rack]; rack != nil {
-		info.Members = rack.describeMembers()
-		if forwarder := rack.elect(key.VNI, 0); forwarder != nil {
+		info.ESI, info.Members = rack.formatESI(), rack.describeMembers()
+		if forwarder := rack.elect(key.VNI, 0); forwarder != nil && !rack.isThirdParty() {
 			info.DesignatedForwarder = forwarder.id
 		}
 	}

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"sort"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -84,11 +83,7 @@ func (s *Switch) admitSegment(now fabric.Instant, l *link, vni fabric.VNI) bool 
 }
 
 func (l *link) isPermitted(vni fabric.VNI) bool {
-	if l.Segments == nil {
-		return true
-	}
-	index := sort.Search(len(l.Segments), func(index int) bool { return l.Segments[index].Last >= vni })
-	return index < len(l.Segments) && l.Segments[index].First <= vni
+	return l.Segments == nil || l.Segments.Contains(vni)
 }
 
 // admitAddress reports whether the switch may start work on an address that the table has at

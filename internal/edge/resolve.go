@@ -107,6 +107,9 @@ func (s *Switch) answerRequest(l *link, tenant *segment, frame []byte, arp *pack
 	case binding.Sequence != 0 && !s.isMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.
 		return false
+	case binding.Sequence != 0 && s.topology.getOrCreateRack(location).isThirdParty():
+		// No switch confirms a binding there, so the IP may have another owner by now.
+		return false
 	case location == l.Rack:
 		return true
 	case isND:

@@ -103,6 +103,10 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.receiveBFD(now, from, &control, payload)
 		return
 	}
+	if channel == node.VXLANChannel {
+		s.receiveVXLAN(now, from, payload)
+		return
+	}
 	p := &s.received
 	if packet.Decode(payload, p) != nil {
 		s.drops[node.DropMalformed]++
@@ -158,7 +162,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 
 func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
 	sender := s.topology.remotes[p.Sender]
-	if sender == nil || sender.endpoint != from {
+	if sender == nil || sender.endpoint != from || from.IsThirdParty() {
 		s.drops[node.DropUnknownSource]++
 		return
 	}

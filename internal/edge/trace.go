@@ -21,6 +21,8 @@ type traceNetwork struct {
 func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	var p packet.Packet
 	switch err := packet.Decode(payload, &p); {
+	case channel == node.VXLANChannel:
+		network.step.Tunneled = append(network.step.Tunneled, node.TracedCopy{To: fabric.RouterID(to.IP), Datagram: slices.Clone(payload), IsVXLAN: true})
 	case err != nil || !p.Kind.HasFrame():
 		network.Network.Send(channel, to, payload)
 	case p.Kind == packet.KindLinkFrame:
@@ -81,6 +83,10 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	case packet.KindLinkFrame:
 	default:
 		return errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
+	}
+	if rack := s.topology.racks[p.Rack]; rack != nil && rack.isThirdParty() {
+		s.traceFromThirdParty(now, rack, p)
+		return nil
 	}
 	l, err := s.getLink(p.Rack)
 	if err != nil {

@@ -85,6 +85,10 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 		return
 	}
 	nextHop := s.selectNextHop(rack, p)
+	if rack.isThirdParty() {
+		s.forwardToThirdParty(now, nextHop, p)
+		return
+	}
 	selected := s.selectPath(now, rack, p, nextHop, arrivedAt != now)
 	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.config.BFDInterval*3/4)
 	switch {

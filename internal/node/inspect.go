@@ -57,11 +57,15 @@ type MemberInfo struct {
 	IsReachable bool `json:"reachable"`
 	// IsNextHop means that the switch that answers uses the attachment for unicast.
 	IsNextHop bool `json:"next_hop"`
+	// IsThirdParty marks a switch that is reached by VXLAN.
+	IsThirdParty bool `json:"third_party,omitempty"`
 }
 
 // AddressInfo describes one address as a node knows it.
 type AddressInfo struct {
 	fabric.Address
+	// ESI is empty for a third-party rack, unless the node is a gateway. So is that of EthernetSegmentInfo.
+	ESI     string       `json:"esi"`
 	Members []MemberInfo `json:"members"`
 	// DesignatedForwarder is the switch that delivers the tenant segment's broadcasts into the rack.
 	// A reflector leaves it zero.

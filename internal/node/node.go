@@ -10,7 +10,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// Channel selects which of a peer's two UDP sockets receives a datagram.
+// Channel selects which of a peer's UDP sockets receives a datagram.
 type Channel uint8
 
 const (
@@ -20,6 +20,8 @@ const (
 	// before it calls Advance at or after the deadline, and at most a few milliseconds before any
 	// other call of Advance.
 	LivenessChannel
+	// VXLANChannel is a third socket of a switch that has the vxlan setting. It also sends its datagrams.
+	VXLANChannel
 )
 
 // ConnectionID identifies a stream connection. It is never zero and never reused.
@@ -48,7 +50,7 @@ type Machine interface {
 // Network carries a Machine's output. No method blocks. Output leaves at the latest when the
 // following Advance returns.
 type Network interface {
-	// Send copies payload into one datagram, always sent from the local data socket.
+	// Send copies payload into one datagram, sent from the local data socket unless it is VXLAN.
 	Send(channel Channel, to fabric.Endpoint, payload []byte)
 	// Dial starts a TCP connection. It has no timeout: the machine calls Close to give up.
 	Dial(to fabric.Endpoint) ConnectionID

@@ -85,13 +85,14 @@ const (
 	DropAlreadyRedirected
 	DropOversize
 	DropAddressLimit
+	DropVXLANDisabled
 	DropReasonCount
 )
 
 func (reason DropReason) String() string {
 	return [...]string{
 		"malformed", "unknown_source", "segment_denied", "rate_limit", "no_table",
-		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit",
+		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit", "vxlan_disabled",
 	}[reason]
 }
 

@@ -93,6 +93,8 @@ type TracedCopy struct {
 	To       fabric.RouterID `json:"to"`
 	Racks    []fabric.RackID `json:"racks"`
 	Datagram []byte          `json:"datagram"`
+	// IsVXLAN means that To is a third-party switch, where the trace ends.
+	IsVXLAN bool `json:"vxlan,omitempty"`
 }
 
 // Capture holds the frames that crossed a link since the previous read.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -103,6 +104,12 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 	for _, answer := range answers {
 		if info := answer.Result; info != nil && (info.Supersedes(&location.Address) || location.Members == nil && info.Address == location.Address) {
 			location.AddressInfo = *info
+		}
+	}
+	for _, answer := range answers {
+		// Only a gateway knows the ESI of a third-party rack.
+		if info := answer.Result; info != nil && info.Rack == location.Rack {
+			location.ESI = cmp.Or(location.ESI, info.ESI)
 		}
 	}
 	location.AskedCount = len(answers)

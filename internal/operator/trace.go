@@ -40,8 +40,10 @@ type Hop struct {
 type Trace struct {
 	Source      fabric.Address `json:"source"`
 	Destination fabric.MAC     `json:"destination"`
-	Hops        []Hop          `json:"hops"`
-	// DeliveryCount counts the racks that get the frame. IsComplete means that no copy is lost.
+	// IsFromThirdParty means that the hops begin with the arrival of the source's VXLAN.
+	IsFromThirdParty bool  `json:"from_third_party,omitempty"`
+	Hops             []Hop `json:"hops"`
+	// DeliveryCount counts the racks and third-party switches that get the frame. IsComplete means that no copy is lost.
 	DeliveryCount int  `json:"deliveries"`
 	IsComplete    bool `json:"complete"`
 }
@@ -70,20 +72,29 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	}
 	datagram := packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: origin.Rack, VNI: origin.VNI, Frame: packet.AppendUDP(nil, &udp)})
 	trace := &Trace{Source: origin, Destination: udp.DestinationMAC, IsComplete: true}
-	ingress, err := f.selectIngress(ctx, source, &flow, origin, datagram)
+	ingresses, err := f.selectIngresses(ctx, source, &flow, trace, datagram)
 	if err != nil {
 		return nil, err
 	}
-	if ingress == 0 {
+	if len(ingresses) == 0 {
 		trace.IsComplete = false
 		return trace, nil
 	}
-	copies := []node.TracedCopy{{To: ingress, Datagram: datagram}}
+	var copies []node.TracedCopy
+	for _, ingress := range ingresses {
+		copies = append(copies, node.TracedCopy{To: ingress, Datagram: datagram})
+	}
 	for depth := 1; len(copies) > 0 && depth <= maxHops; depth++ {
 		hops := f.traceCopies(ctx, copies, depth)
 		trace.Hops, copies = append(trace.Hops, hops...), nil
 		for _, hop := range hops {
-			copies = append(copies, hop.Tunneled...)
+			for _, traced := range hop.Tunneled {
+				if traced.IsVXLAN {
+					trace.DeliveryCount++
+				} else {
+					copies = append(copies, traced)
+				}
+			}
 			trace.DeliveryCount += len(hop.Delivered)
 			trace.IsComplete = trace.IsComplete && hop.Error == "" && len(hop.Drops) == 0 && !hop.IsHeld
 		}
@@ -106,29 +117,63 @@ func (f *Fabric) findLiveRecord(ctx context.Context, source *Node, text string, 
 	return records[0], nil
 }
 
-// selectIngress returns zero if the rack has no link. Without the rack's process it takes the best attachment.
-func (f *Fabric) selectIngress(ctx context.Context, source *Node, flow *Flow, origin fabric.Address, datagram []byte) (fabric.RouterID, error) {
-	if flow.Ingress != nil {
-		return flow.Ingress.RouterID, nil
+// selectIngresses returns the switches that get the frame from its source. Without the process of the
+// source's rack it takes the best attachment.
+func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, trace *Trace, datagram []byte) ([]fabric.RouterID, error) {
+	origin, err := AskNode(ctx, f, source, admin.GetAddress.Bind(trace.Source.Key))
+	if origin == nil {
+		return nil, err
+	}
+	switch trace.IsFromThirdParty = isThirdParty(origin.Members); {
+	case flow.Ingress != nil:
+		return []fabric.RouterID{flow.Ingress.RouterID}, nil
+	case trace.IsFromThirdParty:
+		return f.listVXLANReceivers(ctx, source, fabric.Key{VNI: origin.VNI, MAC: trace.Destination})
 	}
 	answers, _ := AskNodes(ctx, f, f.ListNodes(admin.RoleRack), admin.SelectIngress.Bind(admin.TraceRequest{Datagram: datagram}))
 	for _, answer := range answers {
 		if answer.Result != 0 {
-			return answer.Result, nil
+			return []fabric.RouterID{answer.Result}, nil
 		}
 	}
-	info, err := AskNode(ctx, f, source, admin.GetAddress.Bind(origin.Key))
-	if info == nil {
-		return 0, err
-	}
+	usable := listUsableSwitches(origin.Members)
+	return usable[:min(len(usable), 1)], nil
+}
+
+func isThirdParty(members []node.MemberInfo) bool { return len(members) > 0 && members[0].IsThirdParty }
+
+// listUsableSwitches returns the fabric's reachable switches whose link is up, then those on standby.
+func listUsableSwitches(members []node.MemberInfo) (switches []fabric.RouterID) {
 	for _, state := range []fabric.LinkState{fabric.LinkUp, fabric.LinkStandby} {
-		for _, member := range info.Members {
-			if member.State == state.String() && member.IsReachable {
-				return member.Switch, nil
+		for _, member := range members {
+			if member.State == state.String() && member.IsReachable && !member.IsThirdParty {
+				switches = append(switches, member.Switch)
 			}
 		}
 	}
-	return 0, nil
+	return switches
+}
+
+// listVXLANReceivers returns the switches that a third-party switch sends a frame for destination to: one
+// of the destination's rack, or for a broadcast, each one with a type 3 route.
+func (f *Fabric) listVXLANReceivers(ctx context.Context, source *Node, destination fabric.Key) (switches []fabric.RouterID, err error) {
+	if !destination.MAC.IsMulticast() {
+		target, err := AskNode(ctx, f, source, admin.GetAddress.Bind(destination))
+		if target != nil && !target.IsWithdrawn() {
+			switches = listUsableSwitches(target.Members)
+		}
+		return switches[:min(len(switches), 1)], err
+	}
+	summaries, err := AskNode(ctx, f, source, admin.ListTenantSegments.Bind(admin.TenantSegmentFilter{VNI: destination.VNI}))
+	if len(summaries) == 0 {
+		return nil, err
+	}
+	racks, err := AskNode(ctx, f, source, admin.ListRacks(summaries[0].Racks...))
+	for _, rack := range racks {
+		switches = append(switches, listUsableSwitches(rack.Members)...)
+	}
+	slices.Sort(switches)
+	return slices.Compact(switches), err
 }
 
 func (f *Fabric) traceCopies(ctx context.Context, copies []node.TracedCopy, depth int) []Hop {

@@ -82,6 +82,9 @@ func (t *addressTable) addToCount(rack fabric.RackID, vni fabric.VNI, delta int3
 }
 
 func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous, current fabric.RackID) {
+	if r.gateway != nil {
+		r.gateway.NoteAddress(now, key, current)
+	}
 	if previous != current {
 		r.addresses.addToCount(previous, key.VNI, -1)
 		r.addresses.addToCount(current, key.VNI, 1)
@@ -140,14 +143,19 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 				continue
 			}
 		}
-		previous, isApplied := s.Merge(record)
-		if !isApplied {
-			continue
-		}
-		r.recordLocation(now, record.Key, previous, record.Location())
-		r.disk.markDirty(s, record.Key)
-		r.distribute(now, s, record, p, message.IsBulk, previous == fabric.NoRack && !record.IsWithdrawn())
+		r.applyAddress(now, s, record, p, message.IsBulk)
 	}
+}
+
+// applyAddress stores and distributes record if it is newer. source is nil for the gateway.
+func (r *Reflector) applyAddress(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk bool) {
+	previous, isApplied := s.Merge(record)
+	if !isApplied {
+		return
+	}
+	r.recordLocation(now, record.Key, previous, record.Location())
+	r.disk.markDirty(s, record.Key)
+	r.distribute(now, s, record, source, isBulk, previous == fabric.NoRack && !record.IsWithdrawn())
 }
 
 // completeClaim fills in the fields of a switch's advertisement that the reflector owns, and reports

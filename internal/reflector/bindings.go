@@ -34,6 +34,10 @@ func (r *Reflector) mergeBinding(s *segment, record *fabric.Binding) (isNew, isA
 	if !isApplied {
 		return false, false
 	}
+	if r.gateway != nil {
+		r.gateway.NoteBinding(&previous)
+		r.gateway.NoteBinding(record)
+	}
 	if r.bindings.rackCounts == nil {
 		r.bindings.rackCounts = map[fabric.RackID]int{}
 	}
@@ -138,6 +142,9 @@ func (r *Reflector) deleteBindings(shouldDelete func(*segment, *fabric.Binding) 
 		s.DeleteBindingsFunc(func(record *fabric.Binding) bool {
 			if !shouldDelete(s, record) {
 				return false
+			}
+			if r.gateway != nil {
+				r.gateway.NoteBinding(record)
 			}
 			r.bindings.rackCounts[record.Rack]--
 			r.bindings.markDirty(record.BindingKey)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/gateway"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rib"
 )
@@ -41,6 +42,7 @@ type Status struct {
 	PendingBarrierCount int              `json:"pending_barriers"`
 	Counters            Counters         `json:"counters"`
 	Standard            rib.Status       `json:"standard"`
+	Gateway             *gateway.Status  `json:"gateway,omitempty"`
 }
 
 // GetStatus returns the summary. Its cost does not depend on the size of the table.
@@ -50,6 +52,9 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
 		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(),
+	}
+	if r.gateway != nil {
+		status.Gateway = new(r.gateway.GetStatus())
 	}
 	status.IsSettled = status.IsServing && !r.isDrained && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)
 	for _, p := range r.byConnection {
@@ -102,6 +107,7 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 		_, isReachable := slices.BinarySearch(r.topology.reachable, attachment.Switch)
 		members = append(members, node.MemberInfo{
 			Switch: attachment.Switch, State: attachment.State.String(), Sequence: attachment.Sequence, IsReachable: isReachable,
+			IsThirdParty: attachment.Endpoint.IsThirdParty(),
 		})
 	}
 	return members
@@ -111,7 +117,7 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
 	for _, rack := range node.SelectRacks(r.attachments, selected) {
 		if members := r.describeMembers(rack); len(members) > 0 {
-			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: rack.ESI().String(), Members: members})
+			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: r.formatESI(rack), Members: members})
 		}
 	}
 	return racks
@@ -120,7 +126,7 @@ func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node
 // GetAddress returns the record of key, which may be a tombstone.
 func (r *Reflector) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
 	info.Address, isKnown = r.addresses.get(key)
-	info.Members = r.describeMembers(info.Rack)
+	info.ESI, info.Members = r.formatESI(info.Rack), r.describeMembers(info.Rack)
 	return info, isKnown
 }
 

@@ -76,6 +76,7 @@ type Reflector struct {
 	repairCount  int
 	// standard holds the routes of speakers without the fabric capability.
 	standard *rib.RIB
+	gateway  *gatewayLink
 	// scratch is reused for the records of one message.
 	scratch wire.Addresses
 }
@@ -101,7 +102,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		topology:     newTopology(settings.RouterID),
 	}
 	r.authenticator = environment.Authenticator
-	r.standard = r.newStandardRIB()
+	r.startStandardService()
 	for _, configured := range settings.Mesh {
 		r.neighbors = append(r.neighbors, &neighbor{Peer: configured})
 	}
@@ -148,7 +149,8 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.compactPeers()
 	r.advanceRetention(now)
 	r.startPulls(now)
-	deadline = min(deadline, r.answerBarriers(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
+	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
+	deadline = min(deadline, r.getGatewayDeadline(now))
 	return r.stall.RecordDeadline(now, deadline)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/gateway"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rib"
 	"bilvane.example/evpn/internal/session"
@@ -13,15 +14,22 @@ import (
 // A standard speaker has no BFD and takes no part in the versioned table. Its peer is never
 // started, and its routes are in a separate RIB.
 
-func (r *Reflector) newStandardRIB() *rib.RIB {
-	return rib.New(rib.Config{
+func (r *Reflector) startStandardService() {
+	settings := rib.Config{
 		RouterID: r.config.RouterID, MaxPathsPerPeer: r.config.Limits.PathsPerSpeaker,
 		ClosePeer: func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
 			p := r.byConnection[connection]
 			p.Close(notification)
 			r.closePeer(now, p, notification)
 		},
-	}, r.network)
+	}
+	if r.config.Gateway != nil {
+		r.gateway = &gatewayLink{reflector: r}
+		settings.OnBestPath = func(best rib.BestPath) { r.gateway.HandleBestPath(best) }
+	}
+	if r.standard = rib.New(settings, r.network); r.gateway != nil {
+		r.gateway.Gateway = gateway.New(&r.config, r.gateway, r.standard, r.logger)
+	}
 }
 
 func (p *peer) isStandard() bool { return p.id != 0 && p.Peer().Capability == nil }
@@ -43,6 +51,7 @@ func (r *Reflector) addStandardPeer(now fabric.Instant, p *peer) {
 		r.closePeer(now, p, err)
 		return
 	}
+	r.gateway.noteSession()
 	r.logger.Info("session with a standard speaker established", "peer", p.id, "remote", p.remote)
 }
 
@@ -57,6 +66,7 @@ func (r *Reflector) removeStandardPeer(now fabric.Instant, p *peer, cause error)
 		notification = received.Notification
 	}
 	r.standard.RemovePeer(now, p.Connection, notification)
+	r.gateway.noteSession()
 	r.logger.Info("session with a standard speaker closed", "peer", p.id, "cause", cause)
 }
 

@@ -180,6 +180,9 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 			local.Lagging = append(local.Lagging, p.id)
 		}
 	}
+	if r.gateway != nil {
+		local.Switches = append(local.Switches, r.gateway.heardVTEPs...)
+	}
 	slices.Sort(local.Reflectors)
 	slices.Sort(local.Switches)
 	slices.Sort(local.Lagging)
@@ -220,14 +223,22 @@ func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment
 			r.counters.RefusedRoutes++
 			continue
 		}
-		if !r.mergeAttachment(&record) {
-			continue
-		}
-		for _, p := range r.connections {
-			if p != source && p.IsStarted() && (!isCopy || p.needsAttachments || p.neighbor != nil && !p.status.IsServing) {
-				p.queue.attachments = append(p.queue.attachments, record)
-				p.queue.isUrgent = p.queue.isUrgent || p.neighbor == nil || r.topology.needsRelay(source, p)
-			}
+		r.applyAttachment(source, &record, isCopy)
+	}
+}
+
+// applyAttachment stores and distributes record if it is newer. source is nil for the gateway.
+func (r *Reflector) applyAttachment(source *peer, record *fabric.Attachment, isCopy bool) {
+	if !r.mergeAttachment(record) {
+		return
+	}
+	if r.gateway != nil {
+		r.gateway.NoteAttachment(record.Rack)
+	}
+	for _, p := range r.connections {
+		if p != source && p.IsStarted() && (!isCopy || p.needsAttachments || p.neighbor != nil && !p.status.IsServing) {
+			p.queue.attachments = append(p.queue.attachments, *record)
+			p.queue.isUrgent = p.queue.isUrgent || p.neighbor == nil || r.topology.needsRelay(source, p)
 		}
 	}
 }

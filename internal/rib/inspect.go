@@ -1,6 +1,11 @@
 package rib
 
-import "bilvane.example/evpn/internal/node"
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
 
 // Counters counts events since the start.
 type Counters struct {
@@ -51,4 +56,31 @@ func (rib *RIB) GetPeerStatus(connection node.ConnectionID) PeerStatus {
 		PathCount: found.source.pathCount, StalePathCount: found.source.pathCount - found.source.currentPathCount,
 		IsSynchronized: found.hasSentEnd, SentBytes: found.sentBytes,
 	}
+}
+
+// SourceState tells how much of a speaker's table the RIB has.
+type SourceState uint8
+
+// The states, in ascending order of completeness.
+const (
+	SourceDisconnected SourceState = iota
+	SourceSynchronizing
+	SourceSynchronized
+)
+
+// endOfRIBTimeout is when the table of a speaker that sends no End-of-RIB is taken to be complete.
+const endOfRIBTimeout = 30 * time.Second
+
+// GetSourceState returns the state of the speaker with routerID.
+func (rib *RIB) GetSourceState(now fabric.Instant, routerID fabric.RouterID) SourceState {
+	for _, candidate := range rib.peers {
+		switch {
+		case candidate.RouterID != routerID:
+		case candidate.hasReceivedEnd || now.Sub(candidate.establishedAt) >= endOfRIBTimeout:
+			return SourceSynchronized
+		default:
+			return SourceSynchronizing
+		}
+	}
+	return SourceDisconnected
 }

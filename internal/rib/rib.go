@@ -82,6 +82,7 @@ type peer struct {
 	// memberships is nil unless the peer negotiated RT constraint.
 	memberships    map[bgp.Constraint]struct{}
 	hasReceivedEnd bool
+	establishedAt  fabric.Instant
 	sentBytes      uint64
 }
 
@@ -146,7 +147,7 @@ func (rib *RIB) AddPeer(now fabric.Instant, description Peer) error {
 		rib.config.ClosePeer(now, replaced.Connection, bgp.NewNotification(bgp.CeaseCollision, "peer %s opened another session", description.RouterID))
 	}
 	capabilities := &description.Capabilities
-	added := &peer{Peer: description, source: from, feed: feed{needsScan: true, needsFullScan: true, progressAt: now}}
+	added := &peer{Peer: description, source: from, establishedAt: now, feed: feed{needsScan: true, needsFullScan: true, progressAt: now}}
 	if capabilities.HasLongLived && capabilities.GracefulRestart != nil {
 		added.abilities |= requiresLongLived
 	}

@@ -108,6 +108,9 @@ func formatMembers(members []node.MemberInfo) string {
 	texts := make([]string, len(members))
 	for index, member := range members {
 		texts[index] = fmt.Sprintf("%v %s", member.Switch, member.State)
+		if member.IsThirdParty {
+			texts[index] += " (VXLAN)"
+		}
 		if !member.IsReachable {
 			texts[index] += " (unreachable)"
 		}

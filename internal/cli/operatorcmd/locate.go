@@ -63,7 +63,7 @@ func describeLocation(record *fabric.Address) string {
 func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.Location) error {
 	lines := []string{
 		fmt.Sprintf("%v (IP %s, VNI %d) is %s", location.MAC, formatValue(location.IP), location.VNI, describeLocation(&location.Address)),
-		fmt.Sprintf("  ESI       %v", location.Rack.ESI()),
+		fmt.Sprintf("  ESI       %s", formatValue(location.ESI)),
 		fmt.Sprintf("  sequence  %d (MAC mobility %d)", location.Sequence, location.Mobility),
 	}
 	for _, member := range location.Members {

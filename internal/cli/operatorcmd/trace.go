@@ -74,7 +74,9 @@ func explainDrop(reason string) string {
 	case "no_forwarder":
 		return "a destination rack has no usable attachment"
 	case "segment_denied":
-		return "the tenant segment is not in the link's segments"
+		return "the tenant segment is not in the link's segments, or the third-party switch has no type 3 route in it"
+	case "vxlan_disabled":
+		return "the switch lacks the setting vxlan: true, which traffic with a third-party switch needs"
 	case "unknown_source":
 		return "the switch does not know the sender of the tunnel packet"
 	}
@@ -83,7 +85,12 @@ func explainDrop(reason string) string {
 
 func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace) error {
 	lines := []string{fmt.Sprintf("%v in rack %d -> %v, VNI %d", trace.Source.MAC, trace.Source.Rack, trace.Destination, trace.Source.VNI)}
-	if len(trace.Hops) == 0 {
+	switch {
+	case trace.IsFromThirdParty && len(trace.Hops) == 0:
+		lines = append(lines, "the source is behind a third-party switch, which has no route into the fabric for this destination")
+	case trace.IsFromThirdParty:
+		lines = append(lines, "the source is behind a third-party switch, which sends VXLAN")
+	case len(trace.Hops) == 0:
 		lines = append(lines, fmt.Sprintf("DROP: rack %d has no link that is up", trace.Source.Rack))
 	}
 	for _, hop := range trace.Hops {
@@ -94,7 +101,11 @@ func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace)
 			addLine("delivers into rack %s", joinValues(hop.Delivered))
 		}
 		for _, traced := range hop.Tunneled {
-			addLine("tunnels to %s for rack %s", nodes.GetName(traced.To), joinValues(traced.Racks))
+			if traced.IsVXLAN {
+				addLine("sends VXLAN to third-party switch %v", traced.To)
+			} else {
+				addLine("tunnels to %s for rack %s", nodes.GetName(traced.To), joinValues(traced.Racks))
+			}
 		}
 		for _, reason := range hop.Drops {
 			addLine("DROP %s: %s", reason, explainDrop(reason))

@@ -1,0 +1,139 @@
+package edge
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A third-party switch gets and sends plain VXLAN, which names no rack and has no echo. No frame that
+// came from one is sent to one, and a broadcast from one is never tunneled, so there is no loop.
+
+func (rack *ethernetSegment) isThirdParty() bool {
+	return len(rack.members) > 0 && rack.members[0].remote.endpoint.IsThirdParty()
+}
+
+// formatESI returns nothing for a third-party rack, whose ESI only a gateway knows.
+func (rack *ethernetSegment) formatESI() string {
+	if rack.isThirdParty() {
+		return ""
+	}
+	return rack.id.ESI().String()
+}
+
+// isFloodedTo reports whether the third-party switch that rack stands for has a type 3 route in tenant.
+// That is never true of a third-party Ethernet segment, whose switches elect their own forwarder.
+func (tenant *segment) isFloodedTo(rack *ethernetSegment) bool {
+	record, _ := tenant.Get(packet.GetRackMAC(rack.id))
+	return record.Location() == rack.id
+}
+
+func (s *Switch) sendVXLAN(vtep *remote, p *packet.Packet) {
+	if !s.config.HasVXLAN {
+		s.drops[node.DropVXLANDisabled]++
+		return
+	}
+	s.counters.VXLANSent++
+	s.output = packet.AppendVXLAN(s.output[:0], p.VNI, p.Frame)
+	s.network.Send(node.VXLANChannel, fabric.Endpoint{IP: vtep.endpoint.IP, Port: fabric.VXLANPort}, s.output)
+}
+
+func (s *Switch) forwardToThirdParty(now fabric.Instant, nextHop *remote, p *packet.Packet) {
+	if nextHop == nil {
+		s.dropUnicast(now, p, node.DropNoNextHop)
+		return
+	}
+	s.sendVXLAN(nextHop, p)
+}
+
+func (s *Switch) floodToThirdParty(tenant *segment, rack *ethernetSegment, p *packet.Packet) {
+	if m := &rack.members[0]; m.isNextHop && tenant.isFloodedTo(rack) {
+		s.sendVXLAN(m.remote, p)
+	}
+}
+
+func (s *Switch) receiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload []byte) {
+	vtep := s.topology.remotes[fabric.RouterID(from.IP)]
+	if vtep == nil || !vtep.endpoint.IsThirdParty() {
+		s.drops[node.DropUnknownSource]++
+		return
+	}
+	vni, frame, err := packet.DecodeVXLAN(payload)
+	switch {
+	case err != nil || !packet.IsValidKey(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}):
+		s.drops[node.DropMalformed]++
+	case len(frame) > packet.MaxFrameSize:
+		s.drops[node.DropOversize]++
+	default:
+		s.counters.VXLANReceived++
+		s.forwardFromThirdParty(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
+	}
+}
+
+// forwardFromThirdParty delivers p into this switch's own racks. The sender may have given every switch
+// a copy, also of a unicast frame, so another rack's copy is not passed on.
+func (s *Switch) forwardFromThirdParty(now fabric.Instant, vtep *remote, p *packet.Packet) {
+	tenant := s.addresses.segments[p.VNI]
+	source := vtep.findFloodedRack(tenant)
+	switch destination := packet.GetDestination(p.Frame); {
+	case !s.hasTable:
+		s.drops[node.DropNoTable]++
+	case source == nil:
+		s.drops[node.DropSegmentDenied]++
+	case destination.IsMulticast():
+		s.floodFromThirdParty(now, tenant, p)
+	default:
+		if record, _ := tenant.Get(destination); !s.localRacks.Contains(record.Location()) {
+			s.dropUnicast(now, p, node.DropUnknownAddress)
+			return
+		}
+		p.Ingress, p.SourceRack = vtep.id, source.id
+		s.routeUnicast(now, tenant, p)
+	}
+}
+
+// findFloodedRack returns the rack that stands for the third-party switch, or nil unless it has a type
+// 3 route in tenant, which may be nil.
+func (vtep *remote) findFloodedRack(tenant *segment) *ethernetSegment {
+	for index := 0; tenant != nil && index < len(vtep.racks); index++ {
+		if rack := vtep.racks[index]; tenant.isFloodedTo(rack) {
+			// The next search ends at its first step.
+			vtep.racks[0], vtep.racks[index] = rack, vtep.racks[0]
+			return rack
+		}
+	}
+	return nil
+}
+
+// floodFromThirdParty has no ingress to name the racks, so this switch's own election decides.
+func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *packet.Packet) {
+	if !isTracing(s.network) {
+		bucket, hasToken := tenant.buckets.broadcast.take(now, s.config.Limits.BroadcastRate, s.config.Limits.BroadcastRate)
+		if !hasToken {
+			s.drops[node.DropRateLimit]++
+			return
+		}
+		tenant.buckets.broadcast = bucket
+	}
+	for _, rack := range s.listHostingRacks(tenant) {
+		if rack.getWorkingLink() != nil && rack.elect(p.VNI, 0) == s.topology.self {
+			s.nameRack(p, rack, s.topology.self, false)
+		}
+	}
+}
+
+// traceFromThirdParty handles a traced link frame of a third-party rack as VXLAN from its first switch.
+func (s *Switch) traceFromThirdParty(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
+	if !s.config.HasVXLAN {
+		s.drops[node.DropVXLANDisabled]++
+		return
+	}
+	vtep := rack.members[0].remote
+	for index := range rack.members {
+		if m := &rack.members[index]; m.isNextHop {
+			vtep = m.remote
+			break
+		}
+	}
+	s.forwardFromThirdParty(now, vtep, p)
+}

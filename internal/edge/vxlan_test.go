@@ -1,0 +1,108 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	vtepID                fabric.RouterID = 0xc0000214
+	vtepRack, segmentRack fabric.RackID   = 900, 910
+	thirdPartyMAC         fabric.MAC      = 0x0200_0000_0009
+)
+
+var vtepEndpoint = fabric.Endpoint{IP: fabric.IPv4(vtepID), Port: fabric.VXLANPort}
+
+// newVXLANFixture adds a third-party switch, with thirdPartyMAC on an Ethernet segment of its own.
+func newVXLANFixture(t *testing.T) *fixture {
+	f := newConvergedFixture(t)
+	f.edge.config.HasVXLAN = true
+	attachment := fabric.Attachment{Rack: segmentRack, Switch: vtepID, Sequence: 1, Endpoint: fabric.NewThirdPartyEndpoint(vtepID), State: fabric.LinkUp}
+	own := attachment
+	own.Rack = vtepRack
+	f.send(&wire.Attachments{Records: []fabric.Attachment{attachment, own}}, &wire.Reachability{Added: []fabric.RouterID{vtepID}},
+		&wire.Addresses{Records: []fabric.Address{
+			{Key: fabric.Key{VNI: testVNI, MAC: packet.GetRackMAC(vtepRack)}, Rack: vtepRack, Sequence: 1},
+			{Key: fabric.Key{VNI: testVNI, MAC: thirdPartyMAC}, Rack: segmentRack, Sequence: 1},
+		}})
+	return f
+}
+
+func encodeVXLAN(destination fabric.MAC) []byte {
+	return packet.AppendVXLAN(nil, testVNI, newFrame(thirdPartyMAC, destination))
+}
+
+func TestBadVXLANIsCountedAndHasNoEffect(t *testing.T) {
+	valid := encodeVXLAN(localMAC)
+	for name, test := range map[string]struct {
+		channel  node.Channel
+		from     fabric.Endpoint
+		payload  []byte
+		expected node.DropReason
+	}{
+		"unknown source":              {node.VXLANChannel, stranger.Address, valid, node.DropUnknownSource},
+		"router ID of a fabric peer":  {node.VXLANChannel, fabric.Endpoint{IP: fabric.IPv4(remoteSwitch.RouterID), Port: 1}, valid, node.DropUnknownSource},
+		"Geneve from a third party":   {node.DataChannel, fabric.NewThirdPartyEndpoint(vtepID), encodeUnicast(vtepID, vtepRack, localRack, false), node.DropUnknownSource},
+		"truncated":                   {node.VXLANChannel, vtepEndpoint, valid[:21], node.DropMalformed},
+		"no I flag":                   {node.VXLANChannel, vtepEndpoint, slices.Concat([]byte{0}, valid[1:]), node.DropMalformed},
+		"oversize":                    {node.VXLANChannel, vtepEndpoint, slices.Concat(valid, make([]byte, packet.MaxFrameSize)), node.DropOversize},
+		"no type 3 route in the VNI":  {node.VXLANChannel, vtepEndpoint, packet.AppendVXLAN(nil, testVNI+1, newFrame(thirdPartyMAC, localMAC)), node.DropSegmentDenied},
+		"unicast for another switch":  {node.VXLANChannel, vtepEndpoint, encodeVXLAN(remoteMAC), node.DropUnknownAddress},
+		"unicast for the third party": {node.VXLANChannel, vtepEndpoint, encodeVXLAN(thirdPartyMAC), node.DropUnknownAddress},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newVXLANFixture(t)
+			destinations := f.injectDatagram(test.channel, test.from, test.payload)
+			if drops := f.edge.GetStatus(f.Now).Drops; len(destinations) > 0 || drops[test.expected.String()] != 1 {
+				t.Errorf("sent to %v, expected one drop of reason %v; drops %v", destinations, test.expected, drops)
+			}
+		})
+	}
+}
+
+func TestVXLANReachesOnlyLocalRacksAndSiblings(t *testing.T) {
+	f := newVXLANFixture(t)
+	expectDestinations := func(destination fabric.MAC, expected ...fabric.Endpoint) {
+		t.Helper()
+		if destinations := f.injectDatagram(node.VXLANChannel, vtepEndpoint, encodeVXLAN(destination)); !slices.Equal(destinations, expected) {
+			t.Errorf("a frame for %v went to %v, expected %v", destination, destinations, expected)
+		}
+	}
+	expectDestinations(localMAC, rackHost.Address)
+	expectDestinations(broadcastMAC, rackHost.Address)
+
+	sibling := remoteAttachment
+	sibling.Rack = localRack
+	f.send(&wire.Attachments{Records: []fabric.Attachment{sibling}})
+	f.edge.SetDrained(f.Now, true)
+	f.RunFor(settleTime)
+	expectDestinations(localMAC, rackHost.Address)
+	expectDestinations(broadcastMAC)
+	f.edge.SetCarrier(f.Now, localRack, false)
+	expectDestinations(localMAC, remoteSwitch.Address)
+}
+
+func TestFrameForThirdPartyIsSentOnce(t *testing.T) {
+	f := newVXLANFixture(t)
+	sendFrame := func(destination fabric.MAC) uint64 {
+		previousCount := f.edge.counters.VXLANSent
+		f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, destination)))
+		return f.edge.counters.VXLANSent - previousCount
+	}
+	if unicastCount, broadcastCount := sendFrame(thirdPartyMAC), sendFrame(broadcastMAC); unicastCount != 1 || broadcastCount != 1 {
+		t.Errorf("sent %d copies of a unicast and %d of a broadcast, expected one each", unicastCount, broadcastCount)
+	}
+	if f.edge.config.HasVXLAN = false; sendFrame(thirdPartyMAC) != 0 || f.edge.drops[node.DropVXLANDisabled] != 1 {
+		t.Errorf("without the vxlan setting the drops are %v", f.edge.drops)
+	}
+	f.edge.config.HasVXLAN = true
+	f.send(&wire.Reachability{Removed: []fabric.RouterID{vtepID}})
+	if count := sendFrame(thirdPartyMAC) + sendFrame(broadcastMAC); count != 0 || f.edge.drops[node.DropNoNextHop] != 1 {
+		t.Errorf("sent %d frames to an unreachable VTEP; drops %v", count, f.edge.drops)
+	}
+}

@@ -1,0 +1,33 @@
+package fabric
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+)
+
+// VXLANPort is the UDP port of VXLAN (RFC 7348 section 5).
+const VXLANPort = 4789
+
+// A third-party switch appears in the fabric as a switch whose router ID is its VTEP address. It is
+// attached to one rack that stands for its single-homed hosts, and to one per Ethernet segment.
+
+// NewThirdPartyEndpoint returns the Attachment.Endpoint of a third-party switch. It has no port, because
+// that switch has no socket for the fabric's own packets.
+func NewThirdPartyEndpoint(vtep RouterID) Endpoint { return Endpoint{IP: IPv4(vtep)} }
+
+// IsThirdParty reports whether endpoint is a result of NewThirdPartyEndpoint.
+func (endpoint Endpoint) IsThirdParty() bool { return endpoint.Port == 0 && endpoint.IP != 0 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (esi ESI) MarshalText() ([]byte, error) { return []byte(esi.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (esi *ESI) UnmarshalText(text []byte) error {
+	octets, err := hex.DecodeString(strings.ReplaceAll(strings.TrimSpace(string(text)), ":", ""))
+	if err != nil || len(octets) != len(esi) {
+		return fmt.Errorf("invalid ESI %q: expected 10 octets, such as 00:11:22:33:44:55:66:77:88:99", text)
+	}
+	*esi = ESI(octets)
+	return nil
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rib"
+)
+
+const (
+	refusalLogInterval = 10 * time.Second
+	// singleActiveFlag is in the value of the ESI Label community (RFC 7432 section 7.5).
+	singleActiveFlag = 1 << 40
+)
+
+// routeKey is the RD and key of a route, padded with zeros.
+type routeKey [bgp.MaxNLRILength]byte
+
+// errNotShared marks a route that concerns only the standard speakers.
+var errNotShared = errors.New("the route is in no shared tenant segment")
+
+// HandleBestPath is the rib.Config.OnBestPath of the speakers. It only records the change.
+func (g *Gateway) HandleBestPath(best rib.BestPath) {
+	if best.NLRI.Type() > bgp.RouteMulticast {
+		return
+	}
+	var id routeKey
+	best.NLRI.AppendKey(id[:0])
+	g.importer.removeRoute(&id)
+	if best.IsWithdrawn || best.Source == g.routerID {
+		return
+	}
+	route := best.NLRI.Decode()
+	var err error
+	if route.Type != bgp.RouteAutoDiscovery {
+		err = g.addMACRoute(&id, &route, &best)
+	} else if route.Tag == bgp.MaxEthernetTag {
+		err = g.addSegmentRoute(&id, &route, &best)
+	}
+	if err != nil && !errors.Is(err, errNotShared) {
+		g.refuseRoute(fmt.Errorf("type %d from speaker %v: %w", route.Type, best.Source, err))
+	}
+}
+
+func (g *Gateway) refuseRoute(cause error) {
+	g.status.RefusedRoutes++
+	if g.now >= g.importer.nextRefusalLogAt {
+		g.importer.nextRefusalLogAt = g.now.Add(refusalLogInterval)
+		g.logger.Warn("route not imported", "cause", cause)
+	}
+}
+
+func (g *Gateway) findVTEP(best *rib.BestPath) (*vtep, error) {
+	address, _ := netip.AddrFromSlice(best.NextHop)
+	found := g.importer.vteps[fabric.RouterID(fabric.ConvertAddr(address))]
+	switch {
+	case found == nil:
+		return nil, fmt.Errorf("next hop %v is not in gateway.vteps", address)
+	case !slices.Contains(found.Speakers, best.Source):
+		return nil, fmt.Errorf("%v is not among the speakers of VTEP %v", best.Source, address)
+	case !hasCommunity(best.ExtendedCommunities, bgp.NewExtendedCommunity(bgp.KindEncapsulation, bgp.EncapsulationVXLAN)):
+		return nil, errors.New("the route has no VXLAN encapsulation community")
+	}
+	return found, nil
+}
+
+func hasCommunity(list bgp.ExtendedCommunities, expected bgp.ExtendedCommunity) bool {
+	for index := range list.Len() {
+		if list.At(index) == expected {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Gateway) addSegmentRoute(id *routeKey, route *bgp.Route, best *rib.BestPath) error {
+	rack := g.importer.byESI[route.ESI]
+	if rack == nil {
+		return errNotShared
+	}
+	from, err := g.findVTEP(best)
+	if err != nil {
+		return err
+	}
+	member := rack.findAttachment(from)
+	if member == nil {
+		return fmt.Errorf("VTEP %v is not among the vteps of Ethernet segment %v", from.Address, rack.esi)
+	}
+	label, _ := best.ExtendedCommunities.Find(bgp.KindESILabel)
+	added := segmentRoute{attachment: member, isSingleActive: label.Value()&singleActiveFlag != 0}
+	g.importer.segmentRoutes[*id] = added
+	g.importer.countSegmentRoute(added, 1)
+	return nil
+}
+
+// addMACRoute adds a type 2 route, or a type 3 route as a path to the reserved MAC of its VTEP's rack.
+func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath) error {
+	var pmsi bgp.PMSI
+	if route.Type == bgp.RouteMulticast {
+		pmsi = findPMSI(best.Attributes)
+		route.Label = pmsi.Label
+	}
+	key := fabric.Key{VNI: fabric.VNI(route.Label), MAC: fabric.DecodeMAC(route.MAC[:])}
+	if !g.segments.Contains(key.VNI) {
+		return errNotShared
+	}
+	from, err := g.findVTEP(best)
+	switch {
+	case err != nil:
+		return err
+	case from.Segments != nil && !from.Segments.Contains(key.VNI):
+		return fmt.Errorf("VNI %d is not in the segments of VTEP %v", key.VNI, from.Address)
+	case !hasCommunity(best.ExtendedCommunities, g.getRouteTarget(key.VNI)):
+		return fmt.Errorf("the route of VNI %d lacks the route target %d:%[1]d", key.VNI, g.asn)
+	case route.Tag != 0:
+		return fmt.Errorf("the Ethernet tag is %d, expected 0", route.Tag)
+	}
+	added := &path{key: key, vtep: from}
+	if route.Type == bgp.RouteMulticast {
+		if pmsi.Endpoint != fabric.IPv4(from.Address).Addr() {
+			return fmt.Errorf("the PMSI tunnel has type %d and endpoint %v, expected ingress replication to %v", pmsi.TunnelType, pmsi.Endpoint, from.Address)
+		}
+		added.key.MAC, added.isSticky = packet.GetRackMAC(from.Rack), true
+	} else {
+		if !packet.IsValidKey(key) {
+			return fmt.Errorf("%v is not the address of a host", key.MAC)
+		}
+		added.mobility, added.isSticky = best.ExtendedCommunities.GetMobility()
+		added.mobility, added.ip = min(added.mobility, fabric.MaxMobility), route.IP
+		if rack := g.importer.byESI[route.ESI]; rack != nil && rack.findAttachment(from) != nil {
+			added.segment = rack
+		}
+	}
+	g.importer.addPath(id, added)
+	return nil
+}
+
+// findPMSI returns the zero value if the encoded attributes have none.
+func findPMSI(attributes []byte) bgp.PMSI {
+	for len(attributes) > 0 {
+		attribute, rest, _ := bgp.SplitAttribute(attributes)
+		if attributes = rest; attribute.Type == bgp.AttributePMSI {
+			pmsi, _ := bgp.ParsePMSI(attribute.Value)
+			return pmsi
+		}
+	}
+	return bgp.PMSI{}
+}

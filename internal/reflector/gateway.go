@@ -1,0 +1,104 @@
+package reflector
+
+import (
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/gateway"
+	"bilvane.example/evpn/internal/table"
+)
+
+// gatewayLink implements gateway.Table. A reflector without the gateway setting has none.
+type gatewayLink struct {
+	*gateway.Gateway
+	reflector  *Reflector
+	heardVTEPs []fabric.RouterID
+	// reachableVersion and isMeshComplete are what the gateway was last told of.
+	reachableVersion uint64
+	isMeshComplete   bool
+}
+
+// advanceGateway waits for the end of a catch-up, because an import must go above the current record.
+func (r *Reflector) advanceGateway(now fabric.Instant) fabric.Instant {
+	link := r.gateway
+	if link == nil || !r.catchUp.isServing {
+		return fabric.Never
+	}
+	if link.hasUnseenTopology() {
+		link.reachableVersion, link.isMeshComplete = r.topology.reachableVersion, link.IsMeshComplete()
+		link.NoteTopology()
+	}
+	return link.Advance(now)
+}
+
+// getGatewayDeadline returns now if the steps after advanceGateway have left it work.
+func (r *Reflector) getGatewayDeadline(now fabric.Instant) fabric.Instant {
+	if link := r.gateway; link != nil && r.catchUp.isServing && (link.hasUnseenTopology() || link.HasWork()) {
+		return now
+	}
+	return fabric.Never
+}
+
+// noteSession does nothing if link is nil.
+func (link *gatewayLink) noteSession() {
+	if link != nil {
+		link.NoteSession()
+	}
+}
+
+func (link *gatewayLink) hasUnseenTopology() bool {
+	return link.reachableVersion != link.reflector.topology.reachableVersion || link.isMeshComplete != link.IsMeshComplete()
+}
+
+// formatESI returns the configured ESI of a third-party rack, and else the one that derives from the ID.
+func (r *Reflector) formatESI(rack fabric.RackID) string {
+	if r.gateway != nil {
+		if esi, isThirdParty := r.gateway.GetESI(rack); isThirdParty {
+			return esi.String()
+		}
+	}
+	if records := r.attachments[rack]; len(records) > 0 && records[0].Endpoint.IsThirdParty() {
+		return ""
+	}
+	return rack.ESI().String()
+}
+
+func (link *gatewayLink) GetTable(vni fabric.VNI) *table.Segment { return link.reflector.GetTable(vni) }
+
+func (link *gatewayLink) GetAttachments(rack fabric.RackID) []fabric.Attachment {
+	return link.reflector.attachments[rack]
+}
+
+func (link *gatewayLink) IsReachable(id fabric.RouterID) bool {
+	_, isReachable := slices.BinarySearch(link.reflector.topology.reachable, id)
+	return isReachable
+}
+
+func (link *gatewayLink) IsMeshComplete() bool {
+	return len(link.reflector.topology.component) > len(link.reflector.neighbors)
+}
+
+func (link *gatewayLink) GetFabricTime(now fabric.Instant) fabric.Timestamp {
+	return link.reflector.clock.Read(now)
+}
+
+func (link *gatewayLink) WriteAddress(now fabric.Instant, record *fabric.Address) error {
+	r := link.reflector
+	s, limit := r.addresses.getOrCreate(record.VNI), r.config.Limits.AddressesPerRack
+	if current, _ := s.Get(record.MAC); !record.IsWithdrawn() && current.Location() != record.Rack && r.addresses.getRack(record.Rack).addressCount >= limit {
+		return fmt.Errorf("rack %d is at limits.addresses_per_rack (%d)", record.Rack, limit)
+	}
+	r.applyAddress(now, s, record, nil, false)
+	return nil
+}
+
+func (link *gatewayLink) WriteAttachment(record *fabric.Attachment) {
+	link.reflector.applyAttachment(nil, record, false)
+}
+
+func (link *gatewayLink) SetHeardVTEPs(addresses []fabric.RouterID) {
+	if !slices.Equal(addresses, link.heardVTEPs) {
+		link.heardVTEPs, link.reflector.topology.isLocalStale = addresses, true
+	}
+}
