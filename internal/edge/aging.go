@@ -129,18 +129,24 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	}
 }
 
-// continueAsAging counts the last two unanswered rounds of a learning task that has ended towards the
-// address timeout. That task has kept the address out of the passes.
+// continueAsAging follows an unanswered learning task, which has kept its address out of the passes.
+// Its last two rounds count towards the address timeout if their replies would have arrived.
 func (s *Switch) continueAsAging(now fabric.Instant, ended *task) {
 	record, _ := ended.segment.Get(ended.MAC)
-	since := ended.link.probePath.distributingSince
-	if ended.purpose != purposeLearn || record.Location() != ended.rack || since == 0 || ended.startedAt.Sub(since) < roundIntervals[ended.round-2] {
+	if record.Location() != ended.rack {
 		return
 	}
-	if t := s.startTask(ended.link, ended.segment, ended.Key, purposeAge, record.IP); t != nil {
-		t.record, t.round, t.probedAt, t.startedAt = record, ended.round, ended.startedAt, ended.startedAt
-		s.schedule(t, now)
+	t := s.startTask(ended.link, ended.segment, ended.Key, purposeAge, record.IP)
+	if t == nil {
+		return
 	}
+	t.record = record
+	if since := t.link.probePath.distributingSince; ended.purpose == purposeLearn && since != 0 && since <= ended.startedAt {
+		if t.round, t.probedAt = ended.round, ended.startedAt; ended.startedAt.Sub(since) >= roundIntervals[ended.round-2] {
+			t.startedAt = ended.startedAt
+		}
+	}
+	s.schedule(t, now)
 }
 
 // runAgingTask withdraws an address whose VM has answered no probe for the address timeout. While the
