@@ -35,6 +35,9 @@ const (
 // maxRepeatedArrivals bounds the VMs that a rack announces again when one of its links fails.
 const maxRepeatedArrivals = 64
 
+// learningTime is how long after an announcement a switch may still be learning the VM.
+const learningTime = time.Second
+
 // minExpiryTime is the shortest time in which a tombstone can be written and collected.
 const minExpiryTime = time.Second
 
@@ -56,7 +59,7 @@ func (host *Host) AnnounceAll(now fabric.Instant) {
 
 // restartAnnouncements starts the announcement of every VM from its first round.
 func (rack *rack) restartAnnouncements(now fabric.Instant) {
-	rack.bulk = make(timerQueue, 0, len(rack.vms.entries))
+	rack.bulk, rack.restartEndsAt = make(timerQueue, 0, len(rack.vms.entries)), now.Add(learningTime)
 	for index := range rack.vms.entries {
 		switch entry := &rack.vms.entries[index]; {
 		case entry.state == slotFree:
@@ -82,11 +85,24 @@ func (rack *rack) markExpiry(now fabric.Instant) {
 	}
 }
 
-// announceArrivals announces again the VMs that arrived after lastArrivalOrder, and with includesManaged
-// the retained deletions. A switch whose link was down may have reflectors that no sibling reaches.
-func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32, includesManaged bool) {
+// announceArrivals announces again the VMs that arrived after lastArrivalOrder, and the retained
+// deletions. A switch whose link was down may have reflectors that no sibling reaches.
+func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) {
+	rack.repeatAnnouncements(now, func(entry *vm) bool { return entry.arrivalOrder > lastArrivalOrder || entry.isRetained })
+}
+
+// repeatUnmanaged follows the failure of a link, which may have been the only one that an unmanaged VM's
+// announcement took. Shortly after a restart of all announcements, that is true of every VM.
+func (rack *rack) repeatUnmanaged(now fabric.Instant, lastArrivalOrder uint32) {
+	lastArrivalOrder = max(lastArrivalOrder, rack.vms.arrivalCount-min(rack.vms.arrivalCount, maxRepeatedArrivals))
+	rack.repeatAnnouncements(now, func(entry *vm) bool {
+		return !entry.isManaged && (entry.arrivalOrder > lastArrivalOrder || now < rack.restartEndsAt)
+	})
+}
+
+func (rack *rack) repeatAnnouncements(now fabric.Instant, shouldRepeat func(*vm) bool) {
 	for index := range rack.vms.entries {
-		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && (entry.arrivalOrder > lastArrivalOrder || entry.isRetained) && (includesManaged || !entry.isManaged) {
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && shouldRepeat(entry) {
 			rack.startTimer(now, slot(index), false)
 		}
 	}
@@ -141,7 +157,9 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 		for rackCost < rackStepBudget && rack.bulk.getDeadline() <= now {
 			rackCost += host.runTimer(now, rack, rack.bulk.pop())
 		}
-		hostCost += rackCost
+		if hostCost += rackCost; rackCost > 0 && now < rack.restartEndsAt {
+			rack.restartEndsAt = now.Add(learningTime)
+		}
 	}
 	if hostCost > 0 {
 		host.lastBulkStepAt, host.nextBulkStepAt = now, now.Add(bulkStepInterval)

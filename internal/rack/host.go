@@ -49,6 +49,8 @@ type rack struct {
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue
+	// restartEndsAt is learningTime after the last announcement that restartAnnouncements caused.
+	restartEndsAt fabric.Instant
 	// ports holds the interfaces of the VMs that are real hosts.
 	ports map[fabric.VNI][]attachedPort
 }

@@ -197,9 +197,8 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	case rack.bestPreference > previous && !host.isHeld:
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
-		rack.announceArrivals(now, lastArrivalOrder, true)
+		rack.announceArrivals(now, lastArrivalOrder)
 	case transition == bfd.Failed && !host.isHeld:
-		// The announcement of an unmanaged VM may have taken only this link.
-		rack.announceArrivals(now, max(lastArrivalOrder, rack.vms.arrivalCount-min(rack.vms.arrivalCount, maxRepeatedArrivals)), false)
+		rack.repeatUnmanaged(now, lastArrivalOrder)
 	}
 }
