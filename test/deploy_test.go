@@ -52,9 +52,7 @@ func (d *deployment) stopUnit(name string) {
 	delete(d.processes, name)
 }
 
-func formatAdminFlag(names ...string) string {
-	return " --admin run/" + strings.Join(names, "/admin.sock,run/") + "/admin.sock"
-}
+func formatAdminFlag(name string) string { return " --admin run/" + name + "/admin.sock" }
 
 func (d *deployment) applyConfigs(names ...string) {
 	d.t.Helper()
@@ -66,12 +64,10 @@ func (d *deployment) applyConfigs(names ...string) {
 // waitUntilSettled returns the flag that selects every running node.
 func (d *deployment) waitUntilSettled() string {
 	d.t.Helper()
-	var names []string
 	for name := range d.processes {
 		d.expectCommand("deploy ready --settled --timeout 30s"+formatAdminFlag(name), 0, "")
-		names = append(names, name)
 	}
-	return formatAdminFlag(names...)
+	return " --admin run"
 }
 
 // waitForAttachments waits until every switch and reflector lists exactly the links in expected.
@@ -138,7 +134,7 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	d.applyConfigs("rr-1", "rr-2")
 	d.startUnit("reflector", "rr-3")
 	d.applyConfigs("leaf-1", "leaf-2", "leaf-3")
-	d.expectCommand("drain 10.255.0.2"+d.waitUntilSettled(), 0, "is drained")
+	d.expectCommand("drain rr-2"+d.waitUntilSettled(), 0, "is drained")
 	d.renderInventory([]int{1, 3}, []int{1, 2, 3}, firstRack, describeRack(2, "leaf-2, leaf-3"), thirdRack)
 	d.applyConfigs("leaf-1", "leaf-2", "leaf-3", "rr-1", "rr-3")
 	d.stopUnit("rr-2")
@@ -146,7 +142,7 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	d.expectCommand("show mac"+formatAdminFlag("rr-3"), 0, "10.1.0.2")
 
 	t.Log("remove a switch, first its links")
-	d.expectCommand("drain 10.0.0.2"+d.waitUntilSettled(), 0, "is drained")
+	d.expectCommand("drain leaf-2"+d.waitUntilSettled(), 0, "is drained")
 	secondRack := describeRack(2, "leaf-3")
 	d.renderInventory([]int{1, 3}, []int{1, 2, 3}, firstRack, secondRack, thirdRack)
 	d.expectCommand("config apply "+d.installConfig("rr-1")+formatAdminFlag("rr-1"), 1, "switch 10.0.0.2 still has a link to rack 2")

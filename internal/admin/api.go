@@ -28,11 +28,14 @@ const (
 type Status struct {
 	Role Role `json:"role"`
 	// Name is the node's name in a lab, and otherwise its router ID or endpoint.
-	Name           string  `json:"name"`
-	Version        string  `json:"version"`
-	PID            int     `json:"pid"`
-	UptimeSeconds  float64 `json:"uptime_s"`
-	GoroutineCount int     `json:"goroutines"`
+	Name string `json:"name"`
+	// RouterID and Site are zero for a rack process.
+	RouterID       fabric.RouterID `json:"router_id,omitzero"`
+	Site           fabric.SiteID   `json:"site"`
+	Version        string          `json:"version"`
+	PID            int             `json:"pid"`
+	UptimeSeconds  float64         `json:"uptime_s"`
+	GoroutineCount int             `json:"goroutines"`
 	// IsServing is true for a reflector that has caught up, a switch with a synchronized reflector,
 	// and a rack process whose racks each have a link that is up.
 	IsServing bool `json:"serving"`

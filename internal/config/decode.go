@@ -71,6 +71,15 @@ func DecodeFile(path string, target any) (*Document, error) {
 // or a value that its field cannot hold exactly is an *Error. Fields may implement yaml.Unmarshaler
 // or encoding.TextUnmarshaler.
 func Decode(file string, data []byte, target any) (*Document, error) {
+	document, err := decodeDocument(file, data, target)
+	// Text copied from a web page has these, and YAML takes them as part of a key or value.
+	if before, _, isFound := bytes.Cut(data, []byte("\u00a0")); err != nil && isFound {
+		err = fmt.Errorf("%w; line %d has a no-break space (U+00A0), which is not a space in YAML", err, 1+bytes.Count(before, []byte("\n")))
+	}
+	return document, err
+}
+
+func decodeDocument(file string, data []byte, target any) (*Document, error) {
 	document := &Document{file: file, lines: map[string]int{}}
 	parser := yaml.NewDecoder(bytes.NewReader(data))
 	isDecoded := false

@@ -69,6 +69,7 @@ func TestDecodeErrorNamesFileLineAndKey(t *testing.T) {
 		"items: {at: 1s}":                     "f.yaml:1: items: expected a list, got a mapping",
 		"items: [null]":                       "f.yaml:1: items[0]: missing value",
 		"size: [1]":                           "f.yaml:1: size: expected a single value, got a list",
+		"size:\u00a01":                        "f.yaml:1: expected a mapping of keys to values, got \"size:\\u00a01\"; line 1 has a no-break space",
 		"- 1":                                 "f.yaml:1: expected a mapping",
 		"size: 1\n---\nsize: 2":               "f.yaml:2: unexpected second YAML document",
 		"size: 1\nitem:\n\tat: 1s":            "f.yaml:3: invalid YAML",

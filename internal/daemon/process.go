@@ -23,6 +23,7 @@ import (
 type process struct {
 	settings    config.Process
 	role        admin.Role
+	router      config.Router
 	name        string
 	startedAt   fabric.Instant
 	driver      *driver.Driver
@@ -34,8 +35,9 @@ type process struct {
 	tls *mtls.Layer
 }
 
-// openProcess binds the node's sockets. routerID is zero for a rack process.
-func openProcess(settings config.Process, role admin.Role, routerID fabric.RouterID, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
+// openProcess binds the node's sockets. router is empty for a rack process.
+func openProcess(settings config.Process, role admin.Role, router config.Router, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
+	routerID := router.RouterID
 	name := routerID.String()
 	if settings.Lab != nil {
 		name = settings.Lab.Name
@@ -48,7 +50,7 @@ func openProcess(settings config.Process, role admin.Role, routerID fabric.Route
 		return nil, err
 	}
 	opened := &process{
-		settings: settings, role: role, name: name, startedAt: driver.Now(), driver: sockets, admin: admin.NewServer(logger),
+		settings: settings, role: role, router: router, name: name, startedAt: driver.Now(), driver: sockets, admin: admin.NewServer(logger),
 		environment: node.Environment{Network: sockets, Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
 	}
 	if settings.Lab != nil {

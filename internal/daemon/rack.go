@@ -23,7 +23,7 @@ const pingPollInterval = 2 * time.Millisecond
 
 // RunRackHost runs a process that hosts racks until ctx is canceled.
 func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Logger) (err error) {
-	process, err := openProcess(settings.Process, admin.RoleRack, 0, logger)
+	process, err := openProcess(settings.Process, admin.RoleRack, config.Router{}, logger)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 	if err != nil {
 		return err
 	}
-	process, err := openProcess(settings.Process, admin.RoleReflector, settings.RouterID, logger, md5Keys...)
+	process, err := openProcess(settings.Process, admin.RoleReflector, settings.Router, logger, md5Keys...)
 	if err != nil {
 		return err
 	}

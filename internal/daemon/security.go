@@ -34,7 +34,12 @@ func readMD5Keys(configured []config.MD5Key) (keys []driver.MD5Key, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("read TCP-MD5 key of %v: %w", entry.Prefix, err)
 		}
-		keys = append(keys, driver.MD5Key{Prefix: entry.Prefix, Key: bytes.TrimRight(text, "\r\n")})
+		key := bytes.TrimRight(text, "\r\n")
+		// The kernel drops segments with another key silently, so a byte order mark would be hard to find.
+		if index := bytes.IndexFunc(key, func(character rune) bool { return character < ' ' || character > '~' }); index >= 0 {
+			return nil, fmt.Errorf("%s: byte %d is 0x%02x: expected one line of printable ASCII, without a byte order mark", entry.KeyFile, index, key[index])
+		}
+		keys = append(keys, driver.MD5Key{Prefix: entry.Prefix, Key: key})
 	}
 	return keys, nil
 }

@@ -16,7 +16,7 @@ import (
 
 // RunSwitch runs an edge switch until ctx is canceled.
 func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger) (err error) {
-	process, err := openProcess(settings.Process, admin.RoleSwitch, settings.RouterID, logger)
+	process, err := openProcess(settings.Process, admin.RoleSwitch, settings.Router, logger)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ package operator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,9 +28,10 @@ type Node struct {
 	// Role is empty for a socket that did not answer OpenSockets.
 	Role     admin.Role      `json:"role"`
 	RouterID fabric.RouterID `json:"router_id"`
-	// Site is zero outside a lab.
-	Site   fabric.SiteID `json:"site"`
-	Client *admin.Client `json:"-"`
+	Site     fabric.SiteID   `json:"site"`
+	Client   *admin.Client   `json:"-"`
+	// socketPath is empty in a lab.
+	socketPath string
 }
 
 // Fabric is the set of nodes that the operator can reach. It is immutable.
@@ -61,39 +61,15 @@ func OpenLab(timeout time.Duration) (*Fabric, error) {
 	return opened, nil
 }
 
-// OpenSockets asks the node at each of paths for its identity. It fails if none answers.
-func OpenSockets(ctx context.Context, paths []string, timeout time.Duration) (*Fabric, error) {
-	opened := &Fabric{Timeout: timeout}
-	for _, path := range paths {
-		opened.Nodes = append(opened.Nodes, &Node{Name: path, Client: admin.NewClient(path)})
-	}
-	answers, err := AskNodes(ctx, opened, opened.Nodes, func(client *admin.Client, ctx context.Context) (Node, error) {
-		var identity Node
-		status, err := client.GetStatus(ctx)
-		if err == nil {
-			err = json.Unmarshal(status.Detail, &identity)
-		}
-		identity.Role = status.Role
-		return identity, err
-	})
-	for index, answer := range answers {
-		opened.Nodes[index].Role, opened.Nodes[index].RouterID = answer.Result.Role, answer.Result.RouterID
-		if answer.Error == "" {
-			err = nil
-		}
-	}
-	return opened, err
-}
-
 // ListNodes returns the nodes that have one of roles.
 func (f *Fabric) ListNodes(roles ...admin.Role) []*Node {
 	return slices.DeleteFunc(slices.Clone(f.Nodes), func(member *Node) bool { return !slices.Contains(roles, member.Role) })
 }
 
-// FindNode returns the node with the name or the router ID in text.
+// FindNode returns the node with the name, the socket path or the router ID in text.
 func (f *Fabric) FindNode(text string) (*Node, error) {
 	for _, member := range f.Nodes {
-		if member.Name == text || member.RouterID != 0 && member.RouterID.String() == text {
+		if member.Name == text || member.socketPath == text && text != "" || member.RouterID != 0 && member.RouterID.String() == text {
 			return member, nil
 		}
 	}
@@ -108,9 +84,9 @@ func (f *Fabric) FindRouter(id fabric.RouterID) *Node {
 	return nil
 }
 
-// GetName returns the lab's name of router id, or else id as text.
+// GetName returns the name of router id, or id as text if it is not among the nodes.
 func (f *Fabric) GetName(id fabric.RouterID) string {
-	if member := f.FindRouter(id); member != nil && f.Lab != nil {
+	if member := f.FindRouter(id); member != nil {
 		return member.Name
 	}
 	return id.String()

@@ -31,7 +31,7 @@ type nodeAnswer[Result any] = operator.Answer[Result]
 
 func (options *queryOptions) register(command *cobra.Command) {
 	flags := command.PersistentFlags()
-	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, instead of the running lab; may be repeated")
+	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, or of directories that hold them, instead of the running lab; may be repeated")
 	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node")
 }
 

@@ -33,10 +33,10 @@ func newRestartCommand() *cobra.Command {
 Each batch must be settled again before the next starts. The first failure stops the command.
 
 Outside a lab, --exec restarts or upgrades one node. It runs in sh with the variables EVPN_NODE
-(the name or socket), EVPN_ROLE and EVPN_ROUTER_ID.
+(its name), EVPN_ROLE and EVPN_ROUTER_ID.
 
 Exit codes: 0 once every node is back; 1 if a drain is refused; 2 after any other error.`,
-		Example:           "  evpn restart --all\n  evpn restart --all --admin a.sock,b.sock,reflector.sock --exec 'systemctl restart evpn@$EVPN_ROUTER_ID'",
+		Example:           "  evpn restart --all\n  evpn restart --all --admin /run/evpn --exec 'systemctl restart evpn-$EVPN_NODE'",
 		ValidArgsFunction: options.completeNodes(admin.RoleReflector, admin.RoleSwitch),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
 		if err := resolveBinary(command.Context(), &binaryPath); err != nil {

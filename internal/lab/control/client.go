@@ -81,7 +81,9 @@ type Response struct {
 }
 
 // GetControlPath returns the supervisor's socket.
-func (directory *Directory) GetControlPath() string { return filepath.Join(directory.Path, "lab.sock") }
+func (directory *Directory) GetControlPath() string {
+	return filepath.Join(directory.Path, "supervisor")
+}
 
 func (directory *Directory) sendRequest(ctx context.Context, command Request) (Response, error) {
 	var reply Response
