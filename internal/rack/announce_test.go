@@ -191,7 +191,7 @@ func makeRacks(rackCount, vmsPerRack int) [][]config.VM {
 }
 
 func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
-	const rackCount, vmsPerRack = 16, 1000
+	const rackCount, vmsPerRack = 20, 1000
 	f := newFixture(t, makeRacks(rackCount, vmsPerRack)...)
 	f.host.AnnounceAll(f.Now)
 	announced := make(map[fabric.MAC]bool)
@@ -205,6 +205,8 @@ func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
 		for _, output := range f.TakeOutputs() {
 			for _, entry := range output.Announcements {
 				announced[entry.MAC] = true
+				verdict := packet.Verdict{Key: entry.Key, Sequence: entry.Sequence, WinningSequence: entry.Sequence, IsAccepted: true}
+				f.Deliver(output.Link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{verdict}})
 			}
 			if output.Kind == packet.KindLinkFrame && packet.GetSource(output.Frame) >= makeVM(1<<20, false).MAC {
 				isMigrationSent = isMigrationSent || packet.GetSource(output.Frame) == migrated.MAC && output.At == migratedAt

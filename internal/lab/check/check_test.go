@@ -108,6 +108,31 @@ func TestMissingLastIncarnationIsAMismatch(t *testing.T) {
 	}
 }
 
+func TestLostMachineExemptsOnlyConvergence(t *testing.T) {
+	for _, isPermanent := range []bool{false, true} {
+		s := newScript()
+		s.addFault(1000, 1100, history.Fault{Action: history.ActionPause, Nodes: list(switch5)})
+		if isPermanent {
+			s.run.Faults[0].UndoneAt = 0
+			s.setNextHop(1100, allSwitches, history.Link{Rack: 3, Switch: switch5}, false)
+		}
+		s.moveVM(2000, managedVM, 2)
+		s.setAddress(2010, exclude(holders, reflector2), managedVM, 2)
+		s.addStep(3000, list(switch1), func(n *fakeNode, _ fabric.Instant) { n.segments[testVNI][2] = 3 })
+		input := s.buildInput()
+		input.Logs = slices.DeleteFunc(input.Logs, func(log history.Log) bool { return log.Node == switch5 })
+		input.Missing.Routers = list(switch5)
+		result, err := Check(input)
+		if err != nil {
+			t.Fatal(err)
+		}
+		// The table that differs from its log always counts, and reflector 2 only if every fault was undone.
+		if expected := choose(isPermanent, 1, 2); result.Violations[report.FinalMismatches] != expected || result.MissingHistories != 1 {
+			t.Errorf("expected %d final mismatches and one missing history:\n%s", expected, result.FormatVerdict())
+		}
+	}
+}
+
 func TestElectionAgreesWithTheNodes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		id := fabric.RackID(rapid.Uint32Range(1, uint32(fabric.MaxRackID)).Draw(t, "rack"))

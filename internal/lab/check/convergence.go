@@ -30,7 +30,7 @@ func (c *routerCheck) checkFinalEntries() {
 		case expected == fabric.NoRack && c.isAging(current.rack, at):
 			c.exempted[exemptAging]++
 		default:
-			c.addViolation(report.FinalMismatches, c.newAddressFinding(at), "holds %s, expected %s", formatRack(current.rack), formatRack(expected))
+			c.addConvergenceViolation(c.newAddressFinding(at), "holds %s, expected %s", formatRack(current.rack), formatRack(expected))
 			return
 		}
 	}
@@ -39,7 +39,7 @@ func (c *routerCheck) checkFinalEntries() {
 // isAging reports whether the address of a deleted VM may still point to held at at. Nothing
 // announces the deletion of an unmanaged VM, and aging restarts with each fault of the rack.
 func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
-	if c.truth.VMs[c.vmIndex].IsManaged && !c.isDeletionLost() || c.vm.findNextStay(0, held, at) < 0 {
+	if c.truth.VMs[c.vmIndex].IsManaged || c.vm.findNextStay(0, held, at) < 0 {
 		return false
 	}
 	start := max(c.vm.stays[len(c.vm.stays)-1].start, at.Add(-c.truth.AddressTimeout*3/2-agingSlack))
@@ -49,30 +49,6 @@ func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
 				return !state.isLinkWorking(l, flagUnsynchronized) || !state.hasSession(l.owner)
 			})
 		}) != fabric.Never
-}
-
-// isDeletionLost reports whether faults destroyed every copy of a VM's deletion: the memory of each
-// switch that applied it or is attached to its rack, and the disks of all reflectors together, before
-// any of them had restartDeadline to catch up.
-func (c *routerCheck) isDeletionLost() bool {
-	last := len(c.vm.stays) - 1
-	deletedAt := c.vm.stays[last].start
-	isErasure := func(f *fault, r *router) bool {
-		return f.Action == history.ActionKill && f.isTarget[r.index] && f.possible.end > deletedAt && (!r.isReflector || f.erasesDisk())
-	}
-	hasCopy := func(r *router) bool {
-		held := c.getHeldEntry(r, c.vmIndex, c.run.SettledAt)
-		return held.rack == fabric.NoRack && held.cause == causeChange && held.start >= deletedAt ||
-			r.hasRack(c.vm.stays[last-1].rack) && !slices.ContainsFunc(c.faults, func(f *fault) bool { return isErasure(f, r) })
-	}
-	areAllDisksLost := func(latest *fault) bool {
-		return !slices.ContainsFunc(c.reflectors, func(r *router) bool {
-			return !slices.ContainsFunc(c.faults, func(f *fault) bool {
-				return isErasure(f, r) && f.possible.extend(restartDeadline).contains(latest.possible.start)
-			})
-		})
-	}
-	return slices.ContainsFunc(c.faults, areAllDisksLost) && !slices.ContainsFunc(c.switches, hasCopy)
 }
 
 // checkCheckpoints proves that the real table equals the ground truth at the start, and the table
@@ -100,9 +76,9 @@ func (c *routerCheck) checkCheckpoints() {
 
 	switch {
 	case c.table.final == nil:
-		c.addViolation(report.FinalMismatches, c.newFinding(c.run.SettledAt), "has no final checkpoint")
+		c.addConvergenceViolation(c.newFinding(c.run.SettledAt), "has no final checkpoint")
 	case !c.table.isInEffect:
-		c.addViolation(report.FinalMismatches, c.newFinding(c.table.end), "is not serving")
+		c.addConvergenceViolation(c.newFinding(c.table.end), "is not serving")
 	default:
 		c.compareCheckpoint(c.table.final, checkpoint{segments: c.deriveDigests(), nextHops: c.checkFinalNextHops(nextHops)}, "its log")
 	}
@@ -170,7 +146,7 @@ func (c *routerCheck) checkFinalNextHops(digest history.Digest) history.Digest {
 			digest.Remove(uint64(l.owner.ID), l.rack)
 		}
 		if !isUsed || !c.table.isNextHopUsed(l, c.run.SettledAt) {
-			c.addViolation(report.FinalMismatches, c.newLinkFinding(c.run.SettledAt, l), "does not use %s", formatLink(l))
+			c.addConvergenceViolation(c.newLinkFinding(c.run.SettledAt, l), "does not use %s", formatLink(l))
 		}
 	}
 	return digest

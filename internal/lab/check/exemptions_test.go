@@ -49,6 +49,12 @@ func (s *script) requireRelays(isOneRelay bool) {
 }
 
 var reachabilityCases = []violationCase{
+	{"failed link returns earlier than the clock error explains", report.LateWithdrawals, "", func(s *script, isBroken bool) {
+		s.failLink(1000, 4000, rack2Link3)
+		s.run.Faults[0].UndoMargin = 10 * time.Millisecond
+		s.setNextHop(1020, allSwitches, rack2Link3, false)
+		s.setNextHop(choose[milliseconds](isBroken, 3989, 3991), list(switch1), rack2Link3, true)
+	}},
 	{"ingress has a relay to the destination", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), choose(isBroken, importers[2:], importers[1:]))
 		s.addFlow(2, 1000, 3000)
@@ -229,25 +235,25 @@ var copyCases = []violationCase{
 		s.addStep(1300, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
 		s.joinSegment(1410, switch5, map[int]fabric.RackID{managedVM: 3})
 	}},
-	{"deletion survives on a remote switch", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
-		s.loseDeletion(2000)
-		s.setAddress(1010, choose(isBroken, list(switch3), nil), managedVM, fabric.NoRack)
+	{"managed VM stays after the loss of every copy of its deletion", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
+		s.moveVM(1000, choose(isBroken, managedVM, unmanagedVM), fabric.NoRack)
+		s.restart(2000, switch1, nil)
+		s.restart(2000, switch2, nil)
+		s.restartWithOldDisk(2000, reflector1)
+		s.restartWithOldDisk(2000, reflector2)
 	}},
-	{"deletion survives a rolling loss of disks", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
-		s.loseDeletion(choose[milliseconds](isBroken, 13_000, 11_000))
-	}},
-}
-
-// loseDeletion deletes managedVM, and restarts the switches of its rack and both reflectors without it.
-func (s *script) loseDeletion(secondDiskLoss milliseconds) {
-	s.moveVM(1000, managedVM, fabric.NoRack)
-	s.restart(2000, switch1, nil)
-	s.restart(2000, switch2, nil)
-	s.restartWithOldDisk(2000, reflector1)
-	s.restartWithOldDisk(secondDiskLoss, reflector2)
 }
 
 var isolationCases = []violationCase{
+	{"withdrawal of a later stay does not precede the removal", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1, switch2)
+		s.moveVM(1900, managedVM, fabric.NoRack)
+		s.advertise(2000, switch1, managedVM, 1, true)
+		s.moveVM(3900, managedVM, 2)
+		s.moveVM(3950, managedVM, fabric.NoRack)
+		s.advertise(choose[milliseconds](isBroken, 4020, 4000), switch3, managedVM, 2, true)
+		s.setAddress(4010, holders, managedVM, fabric.NoRack)
+	}},
 	{"disk has the location of an isolated route from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(50, 4000, importers[2:]...)
 		s.moveVM(100, managedVM, 2)

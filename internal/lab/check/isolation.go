@@ -129,14 +129,25 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 	if int(record.Rack) >= len(c.racks) {
 		return false
 	}
-	for _, l := range c.racks[record.Rack].links {
+	if c.hasAdvertisement(record, record.Rack, interval{c.vm.stays[index].start, until + 1}) {
+		return true
+	}
+	// A reflector's removal names no rack, so the withdrawal of any later stay explains it.
+	return record.Flag != 0 && slices.ContainsFunc(c.vm.stays[index+1:], func(later stay) bool {
+		return later.start <= until && c.hasAdvertisement(record, later.rack, interval{later.start, until + 1})
+	})
+}
+
+// hasAdvertisement reports whether a connected or buffered switch of id sent the route of record for
+// that rack during span.
+func (c *routerCheck) hasAdvertisement(record *history.Record, id fabric.RackID, span interval) bool {
+	for _, l := range c.racks[id].links {
 		for _, process := range l.owner.incarnations {
 			for _, other := range process.routes {
-				if other.Kind != history.KindAdvertisement || other.Key != record.Key || other.Rack != record.Rack || other.Flag != record.Flag {
+				if other.Kind != history.KindAdvertisement || other.Key != record.Key || other.Rack != id || other.Flag != record.Flag || !span.contains(other.Time) {
 					continue
 				}
-				span, isIsolated := l.owner.findDetectableIsolation(other.Time)
-				if (!isIsolated || l.owner != c.router && c.isBuffered(l.owner, other.Time, span)) && c.vm.stays[index].start <= other.Time && other.Time <= until {
+				if isolation, isIsolated := l.owner.findDetectableIsolation(other.Time); !isIsolated || l.owner != c.router && c.isBuffered(l.owner, other.Time, isolation) {
 					return true
 				}
 			}

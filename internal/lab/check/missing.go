@@ -17,6 +17,8 @@ type Missing struct {
 	RackProcessCount int
 }
 
+func (missing *Missing) countProcesses() int { return len(missing.Routers) + missing.RackProcessCount }
+
 const (
 	exemptHistoryMissing = "process_history_missing"
 	exemptFaultPermanent = "final_mismatch_with_lost_machine"
@@ -39,16 +41,18 @@ func (c *checker) isRackMissing(id fabric.RackID) bool {
 	return int(id) < len(c.racks) && c.racks[id].isMissing
 }
 
-// reportMissing also sets the final mismatches aside if a lost machine never returned: convergence
+// addConvergenceViolation counts a final mismatch, unless a lost machine never returned: convergence
 // is promised only once every fault is undone.
-func (c *checker) reportMissing(output *report.Report) {
-	count := len(c.missing.Routers) + c.missing.RackProcessCount
-	if count == 0 {
+func (w *worker) addConvergenceViolation(location finding, format string, arguments ...any) {
+	if w.missing.countProcesses() > 0 && slices.ContainsFunc(w.faults, func(f *fault) bool { return f.UndoneAt == 0 }) {
+		w.exempted[exemptFaultPermanent]++
 		return
 	}
-	output.MissingHistories, output.Exempted[exemptHistoryMissing] = count, count
-	if slices.ContainsFunc(c.faults, func(f *fault) bool { return f.UndoneAt == 0 }) {
-		output.Exempted[exemptFaultPermanent], output.Violations[report.FinalMismatches] = output.Violations[report.FinalMismatches], 0
-		delete(output.Examples, report.FinalMismatches)
+	w.addViolation(report.FinalMismatches, location, format, arguments...)
+}
+
+func (c *checker) reportMissing(output *report.Report) {
+	if count := c.missing.countProcesses(); count > 0 {
+		output.MissingHistories, output.Exempted[exemptHistoryMissing] = count, count
 	}
 }

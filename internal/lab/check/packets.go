@@ -207,7 +207,7 @@ func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt)
 		actual = target.formatReceiptLink(receipts[0])
 	}
 	if actual != expected.owner.Name {
-		w.addViolation(report.FinalMismatches, finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
+		w.addConvergenceViolation(finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
 			expected.rack, sent.format(), actual, expected.owner.Name)
 	}
 	return actual == expected.owner.Name

@@ -56,11 +56,13 @@ function listSeries(entries, definitions) {
 
 const violationCount = Object.values(report.violations).reduce((sum, count) => sum + count, 0);
 const { processes, packets } = report;
-getElement("verdict").append(createVerdict(violationCount === 0, violationCount === 0 ? "PASS: every promise was kept" : `FAIL: violation count is ${violationCount}`));
+const isComplete = !report.missing_histories;
+const conclusion = isComplete ? "PASS: every promise was kept" : `INCOMPLETE: the history of ${report.missing_histories} processes is missing`;
+getElement("verdict").append(createVerdict(violationCount === 0 && isComplete, violationCount === 0 ? conclusion : `FAIL: violation count is ${violationCount}`));
 getElement("summary").append(`${processes.switch} switches, ${processes.reflector} reflectors, ${report.addresses} addresses; startup ${report.startup_s.toFixed(1)} s`);
 getElement("promises").append(createTable(["promise", "verdict", "violations"], promises.map(({ title, violations }) => {
   const counts = violations.filter((name) => report.violations[name] > 0).map((name) => `${name} ${report.violations[name]}`);
-  return [title, createVerdict(counts.length === 0, counts.length === 0 ? "kept" : "VIOLATED"), counts.join(", ") || 0];
+  return [title, createVerdict(counts.length === 0 && isComplete, counts.length > 0 ? "VIOLATED" : isComplete ? "kept" : "unknown"), counts.join(", ") || 0];
 })), createElement("p", { class: "muted" },
   `Unicast delivered: ${packets.unicast_delivered} of ${packets.unicast_sent}. Broadcast copies: ${packets.broadcast_delivered} of ${packets.broadcast_expected}. ` +
   `False detections: ${report.false_detections}. Exempted samples: ${Object.entries(report.exempted).map((entry) => entry.join(" ")).join(", ") || "none"}.`));
