@@ -49,3 +49,26 @@ now use the time at which a node serves, and only violations use the 10 s.
 `BenchmarkCheckReferenceSize` (19.7 million changes, 1,524 logs, no packets) took 10.8 s on 8 threads
 of the same busy VM, in one run. The largest single item in its profile is the lookup from address to
 VM, 14 of 63 CPU seconds. `BenchmarkCheckSmallHistory` (2,000 packets, 2 faults) takes 2 ms.
+
+## A 30-minute run
+
+One 90 s cycle of `scenarios/bilvane-soak.yaml` on real processes, at 64697b7, wrote 1,369 MiB: 45.6 million address
+changes, 5.7 million packet records, 3.8 million digests and 8.2 million time records. Twenty cycles would have
+taken about 24 GiB of `/dev/shm`, beside a fabric of 72 GiB that was still growing.
+
+| option | result |
+|---|---|
+| fixed records of 16 or 32 bytes | 1,369 MiB |
+| each field as a varint difference from the previous record of its kind (kept) | 488 MiB for the same records, with the same verdict. Decoding is 4.7 of the check's 109 CPU seconds |
+| moving finished windows to disk during the run | not built: its writes would share the disk with the reflectors' fsync |
+
+A synthetic history of the whole plan (947,357 events, 360 faults, 19.3 million packets, every join) takes 8,604 MiB.
+Its check took 126 s at a load average of 135: 2,310 CPU seconds, 18 of them serial, and 26 GiB of RSS with
+the mapped logs. It has no restarts, because its kills were replaced by pauses. The packet records were never the
+problem: the lookup from address to VM is the largest item, 523 CPU seconds, and the check needed no redesign.
+
+The tables that several workers share were parsed by whichever worker needed them first, one after another. At about
+0.8 CPU seconds a switch, one search for a copy could have taken 20 minutes. They are now parsed in parallel.
+
+The plan alone makes the switches' tables grow, as moves spread tenant segments: 1.078 billion entries at the
+start, 1.102 after 10 minutes and 1.134 after 30.

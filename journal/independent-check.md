@@ -108,15 +108,44 @@ Four later requests were accepted, each with its pair of histories:
 - The announcement may go to a switch without reflectors, if failover forces the LAG onto that switch.
 - A permitted timeout ends an acknowledgement.
 
-## Where the checker is still looser than the promises
-
-- A surviving copy of an address counts only on a reachable, serving reflector or on a switch of the
-  VM's rack. The promises excuse only the loss of every copy, and a restarted switch that no reachable
-  node can tell. A copy on another importing switch, or beyond a partition, is ignored.
-- A path through two or more relays is no surviving path, nor is one in which every ingress needs a relay.
-- A restarted node need not carry anything for 10 s even if it serves, so after a restart of every
-  reflector no move deadline applies for 10 s. `move_ms` still shows those moves: 1,102 ms in one run.
-
 ## Repeat
 
 The three scenarios and the second analysis ran again at 093e981, on an idle machine. Both found no violation, and there was no false detection.
+
+## Second review
+
+By a reviewer that again changed no node.
+
+### Three test changes that nobody had checked
+
+| change | verdict | evidence and action |
+|---|---|---|
+| `UndoMargin` (f9b84e3) | kept | It shortens only the interval in which a fault is certain, by the measured clock error, and is 0 on one machine. It had no checker test; now it has a pair of histories. |
+| Missing logs | narrowed | With a fault that was never undone, it erased every final mismatch, also a checkpoint that differs from the ground truth before the load or from its own log. Only convergence is exempt now. The HTML report showed PASS for a run with missing logs, and now shows INCOMPLETE. |
+| Duplicate MAC: at most 30 changes in 20 s, raised to 38 (97c6941) | strictness restored | The nodes make 29 to 31 changes, and their documented schedule permits 38, so 30 was wrong. But 4 free reclaims (32 and 37 changes) and a first delay of 125 ms (30 and 37) both passed the new test. It now also limits each switch to 9 reclaims; both mutations make 10. |
+| Rack pacing: 20 racks cut to 16 (ff77c9f) | restored | The cut kept the test below the new limit on announcements without a verdict. The test has 20 racks again, and sends the verdicts. |
+
+### Gaps between the checker and the promises
+
+Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
+
+| gap | verdict | new failures |
+|---|---|---|
+| A copy counted only on a serving reflector or a switch of the VM's rack | closed: every reachable switch counts, and the disk of a starting reflector | 1 of 10,000: seed 107004 |
+| The exemption for an unreachable copy never ended | closed: it ends 1 s after a copy becomes reachable | none in those 10,000 |
+| A copy beyond a partition | exempt, as `address_without_reachable_copy`. A restarted node cannot obtain it, and cannot tell it from the loss of every copy | |
+| An old disk | a copy only while younger than `tombstone_retention`. The first version had no such limit and blamed seed 103374, where the reflector could no longer tell live records from deleted ones | |
+| A managed VM could stay if every copy of its deletion was lost | closed, because racks now repeat deletions | none in 4,000 seeds of `--focus recovery`, with the nodes of that time |
+| No path if every ingress needed a relay | closed, for unicast and broadcast | 23 of 10,000 |
+| A path through two or more relays | exempt, as `gap_with_path_through_several_relays`. This is a limit of the design, which redirects once to exclude loops, not a physical one | |
+| A restarted node that serves need not carry anything for 10 s | no gap: the promises give it 10 s, and say that reachability follows from the faults alone | Counting it from its first serving added 5 of 3,000, all `late_withdrawals`. Not adopted |
+
+### Requested corrections
+
+| request | verdict | reason |
+|---|---|---|
+| A restarted node and a source stand for the earliest stay that explains what they hold | accepted | Without the excused location the sequence is a subsequence. A step back within one process is no longer excused. A source that never saw the middle of A→B→A is no source, because its log cannot show which A it holds. |
+| A copy's transit includes injected delay, and a removed copy does not count | accepted | At most 250 ms more. An unpermitted removal counts at its own node. |
+| A kept disk, or a starting reflector, may show an isolated route's location late | accepted | The same conditions as for a paused reflector's socket. |
+| The withdrawal of a later stay explains a reflector's removal | accepted | A removal names no rack. Only a later stay's withdrawal, by a connected switch and before the removal, counts. |
+| The initial location on an old disk is no appearance of an isolated route | found by the reviewer: seeds 2199 and 3426 of `--focus recovery` | The disk predates the route. With an empty disk it still counts. |

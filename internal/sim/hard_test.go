@@ -87,6 +87,13 @@ func TestOneMACAliveOnTwoRacks(t *testing.T) {
 			}
 			// Each of the four switches reclaims three times, then after 0.25 s to 8 s, then every 8 s.
 			earlyCount := len(s.listLocations(s.layout.Reflectors[0], twin))
+			for _, target := range s.layout.Switches {
+				for _, duplicate := range s.members[target.ID].table.(*edge.Switch).GetDuplicates() {
+					if duplicate.ReclaimCount > 9 {
+						t.Errorf("%s reclaimed the address %d times in 20 s, expected at most 9", target.Name, duplicate.ReclaimCount)
+					}
+				}
+			}
 			s.runFor(40 * time.Second)
 			if lateCount := len(s.listLocations(s.layout.Reflectors[0], twin)) - earlyCount; earlyCount > 2+4*9 || lateCount > 4*5 {
 				t.Errorf("the address changed %d times in the first 20 s and %d times in the next 40 s", earlyCount, lateCount)

@@ -87,9 +87,8 @@ func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.R
 	if at > process.getServingStart() || source != c.router && at < process.start.Add(moveDeadline) {
 		return fabric.NoRack
 	}
-	isOldDisk := func(f *fault) bool { return f.isTarget[source.index] && f.Disk == "old" && f.UndoneAt == process.start }
 	// Once a tombstone may have been collected, nothing tells an old disk's live addresses from its deleted ones.
-	if len(c.vm.stays) == 1 && at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && slices.ContainsFunc(c.faults, isOldDisk) {
+	if len(c.vm.stays) == 1 && at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasOldDisk(source, process) {
 		return c.vm.stays[0].rack
 	}
 	commit := interval{killedAt.Add(-commitAllowance), process.start}
@@ -102,6 +101,11 @@ func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.R
 		return fabric.NoRack
 	}
 	return held.rack
+}
+
+// hasOldDisk reports whether process, an incarnation of source, started with the disk from before the load.
+func (c *checker) hasOldDisk(source *router, process *incarnation) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.Disk == "old" && f.UndoneAt == process.start })
 }
 
 // mayLoseWrite reports whether f can keep a write before commit from reaching the next process.

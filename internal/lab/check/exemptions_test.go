@@ -245,6 +245,17 @@ var copyCases = []violationCase{
 }
 
 var isolationCases = []violationCase{
+	{"location of an isolated route is not that of an old disk", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.isolate(1000, 4000, switch1, switch2)
+		s.moveVM(2000, managedVM, 1)
+		s.advertise(2010, switch1, managedVM, 1, false)
+		s.restart(2500, reflector1, nil)
+		s.run.Faults[1].Disk = choose(isBroken, "empty", "old")
+		s.advertise(4005, switch2, managedVM, 1, false)
+		s.setAddress(4010, holders, managedVM, 1)
+	}},
 	{"withdrawal of a later stay does not precede the removal", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, switch1, switch2)
 		s.moveVM(1900, managedVM, fabric.NoRack)

@@ -74,7 +74,8 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 		// The switch had this very stay from a reflector, so its appearance shows nothing new.
 		return fabric.Never
 	}
-	// An empty disk lacks every address, and an old disk may hold the location that the switch holds.
+	// An empty disk lacks every address, and an old disk may hold the location that the switch holds
+	// or the initial one.
 	needsChange := isHeld || location == fabric.NoRack
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
@@ -85,6 +86,10 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 			return fabric.Never
 		}
 		for _, current := range entries[first:] {
+			if current.period != nil && current.start == current.period.start && current.start > record.Time && location == c.vm.stays[0].rack &&
+				c.hasOldDisk(reflector, reflector.incarnations[current.period.incarnation]) {
+				continue
+			}
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
 				at = min(at, current.start)
