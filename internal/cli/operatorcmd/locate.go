@@ -24,7 +24,7 @@ func newLocateCommand() *cobra.Command {
 	command := options.withFabric(&cobra.Command{
 		Use:   "locate ADDRESS",
 		Short: "Find a VM by MAC or IP: its rack, its recent moves, and the nodes that disagree",
-		Long: `Find a VM by MAC or IPv4 address: its rack, its recent moves, and the nodes that disagree.
+		Long: `Find a VM by MAC or IP address: its rack, its recent moves, and the nodes that disagree.
 
 Exit codes: 0 if it is live and every node that was asked agrees; 1 if it is unknown or withdrawn,
 or a node disagrees or does not answer; 2 if no reflector answers.`,

@@ -25,7 +25,7 @@ func newTraceCommand() *cobra.Command {
 	command := options.withFabric(&cobra.Command{
 		Use:   "trace SOURCE [DESTINATION]",
 		Short: "Follow a unicast or a broadcast through the switches' live tables",
-		Long: `Follow a UDP datagram between two VMs, given by MAC or IPv4 address, through the forwarding code
+		Long: `Follow a UDP datagram between two VMs, given by MAC or IP address, through the forwarding code
 and the live tables of each switch. Without DESTINATION it is a broadcast. No frame is sent.
 
 Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if no reflector answers.`,
