@@ -3,6 +3,7 @@ package machine
 import (
 	"net"
 	"os"
+	"sync"
 	"testing"
 )
 
@@ -56,4 +57,18 @@ func TestOnlyAbandonedDirectoriesAreRemoved(t *testing.T) {
 			t.Errorf("stat of %+v: %v", directory, err)
 		}
 	}
+}
+
+func TestConcurrentLabsAllGetPorts(t *testing.T) {
+	var group sync.WaitGroup
+	for range 4 {
+		group.Go(func() {
+			if ports, err := ReservePorts(1000); err != nil {
+				t.Error(err)
+			} else {
+				t.Cleanup(ports.Release)
+			}
+		})
+	}
+	group.Wait()
 }

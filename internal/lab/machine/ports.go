@@ -5,11 +5,13 @@ import (
 	"io"
 	"net"
 	"os"
+	"time"
 )
 
 const (
-	firstLabPort  = 10240
-	portBlockSize = 64
+	firstLabPort      = 10240
+	portBlockSize     = 64
+	searchLockTimeout = 5 * time.Second
 	// defaultEphemeralPort is the kernel's default for the start of the ephemeral range.
 	defaultEphemeralPort = 32768
 )
@@ -24,6 +26,14 @@ type PortRange struct {
 // ReservePorts finds count consecutive free ports. It prefers ports below the ephemeral range, where
 // no outgoing connection can take the port of a node that has not started yet.
 func ReservePorts(count int) (*PortRange, error) {
+	// Concurrent searches would each take the block that the other needs next, to the end of the range.
+	// One that is paused only delays the others.
+	for deadline := time.Now().Add(searchLockTimeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		if lock, err := net.Listen("unix", "@evpn-lab-port-search"); err == nil {
+			defer lock.Close()
+			break
+		}
+	}
 	limit := defaultEphemeralPort
 	if data, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
 		_, _ = fmt.Sscan(string(data), &limit)
