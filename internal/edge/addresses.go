@@ -53,8 +53,7 @@ type addressTable struct {
 	leftCost int
 	// answered holds the joining tenant segments that some feed has sent whole.
 	answered []*segment
-	// deferred is in the order of dueAt.
-	deferred []deferredTombstone
+	deferred table.Deferrals
 	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
 	// replaces the five cache misses of finding that out in the table. A leave or a sweep clears it.
 	recent [512]uint64
@@ -186,7 +185,7 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 		if tenant.previous != nil {
 			s.restoreLaterVersion(f, tenant, record)
 		}
-		if s.deferTombstone(now, f, tenant, record) {
+		if s.deferTombstone(now, tenant, record) {
 			continue
 		}
 		if s.mergeRecord(now, tenant, record) {

@@ -237,7 +237,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.releaseHeld(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now, allowance))
-	s.mergeDeferredTombstones(now)
+	s.mergeDeferredTombstones(now, false)
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))
 	s.advanceBindings(now)

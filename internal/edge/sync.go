@@ -60,7 +60,11 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	if isFirst {
 		s.introduce(f)
 	}
-	s.sync.heardHorizon = max(s.sync.heardHorizon, status.Retention.Horizon)
+	if status.Retention.Horizon > s.sync.heardHorizon {
+		s.sync.heardHorizon = status.Retention.Horizon
+		// An upload must not restore an address whose tombstone has been collected.
+		s.mergeDeferredTombstones(now, true)
+	}
 	for _, other := range s.feeds {
 		// The next Hello tells such a reflector to discard its table.
 		if other.isIntroduced && other.status.Retention.VerifiedAt < s.sync.heardHorizon {

@@ -23,6 +23,7 @@ type addressTable struct {
 	segments  map[fabric.VNI]*segment
 	byRack    map[fabric.RackID]*rackIndex
 	liveCount int
+	deferred  table.Deferrals
 	// sortedVNIs caches the keys of segments, which are never deleted.
 	sortedVNIs []fabric.VNI
 }
@@ -143,7 +144,9 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 				continue
 			}
 		}
-		r.applyAddress(now, s, record, p, message.IsBulk)
+		if !r.deferTombstone(now, s, record, p, message.IsBulk) {
+			r.applyAddress(now, s, record, p, message.IsBulk)
+		}
 	}
 }
 

@@ -180,6 +180,7 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 		var visitedCount int
 		bindings, visitedCount, isDone = transfer.appendBindings(bindings, bulkChunk-cost)
 		if cost += visitedCount; isDone {
+			records = r.addresses.deferred.AppendSegment(records, transfer.segment.VNI())
 			complete = append(complete, transfer.segment.VNI())
 			if sent := transfer.difference.GetRangeSizes(); sent != nil && p.neighbor == nil && r.recovery.acceptsCorrections(now) {
 				sizes = append(sizes, wire.RangeSizes{VNI: transfer.segment.VNI(), Sizes: sent})

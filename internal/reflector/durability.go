@@ -124,7 +124,7 @@ func (r *Reflector) buildBatch(now fabric.Instant) {
 		s := r.addresses.segments[key.VNI]
 		if record, isKnown := s.Get(key.MAC); isKnown {
 			s.SetMark(key.MAC, false)
-			d.batch.Addresses = append(d.batch.Addresses, record)
+			d.batch.Addresses = append(d.batch.Addresses, r.addresses.deferred.GetLatest(record))
 		} else {
 			d.batch.Deleted = append(d.batch.Deleted, key)
 		}

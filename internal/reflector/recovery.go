@@ -53,12 +53,16 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) {
 	}
 }
 
-// getPublishedVerifiedAt returns this reflector's limit for every reflector's collection horizon.
+// getPublishedVerifiedAt returns this reflector's limit for every reflector's collection horizon. It is
+// zero during the recovery. A deferred tombstone stops collection, because a pull would restore its address.
 func (r *Reflector) getPublishedVerifiedAt() fabric.Timestamp {
 	if !r.recovery.isEnded {
 		return 0
 	}
-	return r.disk.metadata.Retention.VerifiedAt
+	if !r.addresses.deferred.IsEmpty() {
+		return 1
+	}
+	return max(1, r.disk.metadata.Retention.VerifiedAt)
 }
 
 func (v *recovery) acceptsCorrections(now fabric.Instant) bool {

@@ -147,6 +147,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.advanceCatchUp(now)
 	r.advanceRecovery(now)
 	r.compactPeers()
+	r.mergeDeferredTombstones(now)
 	r.advanceRetention(now)
 	r.startPulls(now)
 	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
