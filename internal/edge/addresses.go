@@ -36,6 +36,8 @@ type segment struct {
 	failedLink *link
 	// previous is the table from before the last leave, or nil.
 	previous *leftSegment
+	// staged holds the records of a join during a partition of the mesh until every side has answered.
+	staged *table.Segment
 	// hostingRacks and owners are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
 	owners       map[fabric.IPv4]ipv4Owner
@@ -51,7 +53,7 @@ type addressTable struct {
 	// left is in the order of leaving, and leftCost is the sum of its costs.
 	left     []*leftSegment
 	leftCost int
-	// answered holds the joining tenant segments that some feed has sent whole.
+	// answered holds the staged tenant segments that some feed has sent whole.
 	answered []*segment
 	deferred table.Deferrals
 	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
@@ -185,6 +187,10 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 		if tenant.previous != nil {
 			s.restoreLaterVersion(f, tenant, record)
 		}
+		if tenant.staged != nil {
+			tenant.staged.Merge(record)
+			continue
+		}
 		if s.deferTombstone(now, tenant, record) {
 			continue
 		}
@@ -233,6 +239,7 @@ func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address
 	if tenant == nil || tenant.state != node.SegmentComplete && tenant.subscribed&f.bit == 0 && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying) {
 		return nil
 	}
+	s.stageJoin(tenant)
 	return tenant
 }
 

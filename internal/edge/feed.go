@@ -40,6 +40,8 @@ type feedSession struct {
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
 	racks              []fabric.RackID
 	awaitsRackSegments bool
+	// hasUploadedCopies and wasAskedForCopies limit offerCopies to one upload and one answer.
+	hasUploadedCopies, wasAskedForCopies bool
 	// clockLag is the Lag of the last ClockReply.
 	clockLag time.Duration
 	// servingAt is when the reflector was first seen serving.

@@ -1,9 +1,12 @@
 package edge
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -64,19 +67,43 @@ func (s *Switch) restoreLaterVersion(f *feed, tenant *segment, record *fabric.Ad
 	}
 }
 
-// completeJoins ends the joins that every active feed has answered. One side of a partition may lack
-// addresses that the other has.
-func (s *Switch) completeJoins(now fabric.Instant) {
-	var awaitedMask uint64
+// getAnsweringMask returns the bits of the feeds that answer a join, one per side of a partition.
+func (s *Switch) getAnsweringMask() (mask uint64) {
 	for _, f := range s.feeds {
-		if f.isActive && f.isSynced {
-			awaitedMask |= f.bit
+		if f.isActive && f.status.IsServing {
+			mask |= f.bit
 		}
 	}
+	return mask
+}
+
+// stageJoin withholds the records of tenant if several sides answer. One of them may lack an address, or
+// have an older location than the switch held before a restart.
+func (s *Switch) stageJoin(tenant *segment) {
+	if tenant.state == node.SegmentJoining && tenant.staged == nil && tenant.IsEmpty() && s.hasTable && bits.OnesCount64(s.getAnsweringMask()) > 1 {
+		tenant.staged = new(table.NewSegment(tenant.VNI()))
+	}
+}
+
+// completeJoins puts the staged tenant segments into effect that every side has answered.
+func (s *Switch) completeJoins(now fabric.Instant) {
 	s.addresses.answered = slices.DeleteFunc(s.addresses.answered, func(tenant *segment) bool {
-		if tenant.awaited&awaitedMask == 0 {
-			s.markComplete(now, tenant)
+		if s.getAnsweringMask()&^(tenant.subscribed&^tenant.awaited) != 0 {
+			return false
 		}
-		return tenant.awaited&awaitedMask == 0
+		var everything table.Difference
+		records, _ := everything.AppendNext(tenant.staged, nil, math.MaxInt)
+		tenant.staged = nil
+		for index := range records {
+			s.mergeRecord(now, tenant, &records[index])
+		}
+		s.markComplete(now, tenant)
+		for _, f := range s.feeds {
+			if f.isActive && f.status.NeedsCopies && !slices.Contains(f.unsubscribed, tenant) {
+				// The digests show which of the other side's addresses the reflector lacks.
+				f.unsubscribed = append(f.unsubscribed, tenant)
+			}
+		}
+		return true
 	})
 }

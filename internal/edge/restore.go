@@ -12,11 +12,23 @@ import (
 // maxRestoredRecords bounds the records of other racks that a switch sends to one reflector.
 const maxRestoredRecords = 1 << 14
 
-// uploadCopies sends other racks' addresses to a reflector that is catching up, if no reflector serves
-// this switch. All disks may have been lost together with those racks' switches. The smallest tenant
-// segments go first, because they have the fewest copies.
+// offerCopies follows a Status. A switch that no reflector serves does not wait to be asked: its last
+// reflectors may have acknowledged addresses that no other has.
+func (s *Switch) offerCopies(f *feed, isFirstStatus bool) {
+	if !f.hasUploadedCopies && (f.status.NeedsCopies || isFirstStatus && !f.status.IsServing && !s.isServing) {
+		f.hasUploadedCopies = true
+		s.uploadCopies(f)
+	}
+	if f.status.NeedsCopies && !f.wasAskedForCopies {
+		f.wasAskedForCopies, f.upload.areCopiesAwaited = true, true
+	}
+}
+
+// uploadCopies sends other racks' addresses to a reflector that may lack them. Its disk may
+// have been lost together with those racks' switches, or they may be beyond a partition.
+// The smallest tenant segments go first, because they have the fewest copies.
 func (s *Switch) uploadCopies(f *feed) {
-	if !s.hasTable || s.isServing || f.status.IsServing || s.sync.retention.VerifiedAt < max(f.status.Retention.VerifiedAt, s.sync.heardHorizon) {
+	if !s.hasTable {
 		return
 	}
 	segments := s.addresses.listSegments()
@@ -29,8 +41,14 @@ func (s *Switch) uploadCopies(f *feed) {
 			break
 		}
 	}
-	upload = slices.DeleteFunc(upload, func(record fabric.Address) bool { return s.localRacks.Contains(record.Rack) })
-	f.upload.unsent = append(f.upload.unsent, upload...)
+	// A reflector that has discarded its table shows that horizon only as its VerifiedAt.
+	horizon := max(cmp.Or(f.status.Retention.Horizon, f.status.Retention.VerifiedAt), s.sync.heardHorizon)
+	for _, record := range upload {
+		mayBeCollected := s.sync.retention.VerifiedAt < horizon && record.Sequence < fabric.Sequence(horizon)
+		if !mayBeCollected && !s.localRacks.Contains(record.Rack) {
+			f.upload.unsent = append(f.upload.unsent, s.addresses.deferred.GetLatest(record))
+		}
+	}
 }
 
 // uploadSurplus sends a restarted reflector the hash ranges in which this switch has an address that

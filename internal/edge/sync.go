@@ -60,6 +60,7 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	if isFirst {
 		s.introduce(f)
 	}
+	s.offerCopies(f, isFirst)
 	if status.Retention.Horizon > s.sync.heardHorizon {
 		s.sync.heardHorizon = status.Retention.Horizon
 		// An upload must not restore an address whose tombstone has been collected.
@@ -80,7 +81,6 @@ func (s *Switch) introduce(f *feed) {
 	s.sendAttachments(f)
 	f.connection.SendSignal(wire.Ready)
 	s.uploadAddresses(f)
-	s.uploadCopies(f)
 	f.upload.isAwaited = true
 }
 
@@ -101,6 +101,8 @@ func (s *Switch) updateBridging() {
 	if s.sync.isBridge = len(sides) > 1; s.sync.isBridge && !wasBridge {
 		for _, f := range sides {
 			s.uploadAddresses(f)
+			// The digests show which of the other side's addresses the reflector lacks.
+			f.needsSync = f.needsSync || f.status.NeedsCopies
 		}
 	}
 }
@@ -204,6 +206,7 @@ func (s *Switch) subscribe(f *feed, segments []*segment) {
 	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 0, len(segments))}
 	var digests []uint64
 	for _, tenant := range segments {
+		s.stageJoin(tenant)
 		start := len(digests)
 		if s.sync.sweeper != f {
 			digests = tenant.AppendDigests(digests, wire.MaxDigestCount)
@@ -240,9 +243,9 @@ func (s *Switch) completeSegments(now fabric.Instant, f *feed, vnis []fabric.VNI
 		if s.sync.sweeper == f {
 			s.sweep(now, tenant)
 		}
-		if !f.isSynced || !s.sync.isBridge {
+		if tenant.staged == nil {
 			s.markComplete(now, tenant)
-		} else if tenant.state == node.SegmentJoining && !slices.Contains(s.addresses.answered, tenant) {
+		} else if !slices.Contains(s.addresses.answered, tenant) {
 			s.addresses.answered = append(s.addresses.answered, tenant)
 		}
 		if f.syncCount--; f.syncCount == 0 && f.phase == phaseComparing && s.config.Import != config.ImportAll {

@@ -23,8 +23,8 @@ type upload struct {
 	// unsent holds the records that have been found and wait for the window.
 	unsent []fabric.Address
 	nextAt fabric.Instant
-	// isAwaited means that the reflector waits for UploadComplete.
-	isAwaited bool
+	// isAwaited means that the reflector waits for UploadComplete, and areCopiesAwaited for CopiesComplete.
+	isAwaited, areCopiesAwaited bool
 }
 
 func (s *Switch) uploadAddresses(f *feed) {
@@ -34,7 +34,14 @@ func (s *Switch) uploadAddresses(f *feed) {
 
 func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	u := &f.upload
-	if !f.sendUnsent() || len(u.segments) == 0 && !u.isAwaited {
+	if !f.sendUnsent() {
+		return fabric.Never
+	}
+	if u.areCopiesAwaited {
+		u.areCopiesAwaited = false
+		f.connection.SendSignal(wire.CopiesComplete)
+	}
+	if len(u.segments) == 0 && !u.isAwaited {
 		return fabric.Never
 	}
 	if now < u.nextAt {

@@ -55,6 +55,15 @@ func (c *catchUp) notePeer(now fabric.Instant) {
 	}
 }
 
+// noteMeshLoss gives a reflector whose table has not been merged the time to connect again.
+func (c *catchUp) noteMeshLoss(now fabric.Instant, p *peer) {
+	if c.meshLossAt = now; p.status.IsServing {
+		c.sourceAwaitedUntil = now.Add(sourceGrace)
+	} else if !p.isSynchronized() {
+		c.sourceAwaitedUntil = max(c.sourceAwaitedUntil, now.Add(connectGrace))
+	}
+}
+
 func (c *catchUp) noteChange(record *fabric.Address) {
 	if len(c.changes) < maxLazyRecords/2 {
 		c.changes = append(c.changes, *record)
@@ -126,7 +135,7 @@ func (r *Reflector) receiveStatus(now fabric.Instant, p *peer, status *wire.Stat
 	r.checkHorizon(now, status.Retention.Horizon)
 }
 
-// startPulls pulls from serving reflectors, and during a catch-up without any, from the others.
+// startPulls pulls from serving reflectors, and then, during a catch-up, from the others.
 // The first pull of a catch-up runs alone, because it leaves little for the rest to send.
 func (r *Reflector) startPulls(now fabric.Instant) {
 	if now >= r.nextRepairAt && len(r.mesh) > 0 {
@@ -135,9 +144,10 @@ func (r *Reflector) startPulls(now fabric.Instant) {
 		}
 		r.nextRepairAt = now.Add(repairInterval + time.Duration(r.seed%uint64(repairInterval/4)))
 	}
-	capacity, hasServingPeer := 1, false
+	capacity, isServingPeerPending := 1, false
 	for _, p := range r.mesh {
-		hasServingPeer = hasServingPeer || p.status.IsServing
+		// A serving peer may have been cut off from the switches whose uploads the others have.
+		isServingPeerPending = isServingPeerPending || p.status.IsServing && (r.catchUp.hasServed || !p.pull.hasCompleted)
 		if p.pull.hasCompleted || r.catchUp.isServing {
 			capacity = maxParallelPulls
 		}
@@ -148,7 +158,7 @@ func (r *Reflector) startPulls(now fabric.Instant) {
 		}
 	}
 	for _, p := range r.mesh {
-		isSource := p.status.IsServing || p.status.HasUploads && !hasServingPeer && !r.catchUp.isServing
+		isSource := p.status.IsServing || p.status.HasUploads && !isServingPeerPending && !r.catchUp.isServing
 		if capacity > 0 && p.pull.isNeeded && p.pull.state == pullIdle && isSource && !r.isObsolete(p) {
 			// After the first pull from a side of a partition, the others from it can wait for the host.
 			if r.catchUp.isServing && capacity < maxParallelPulls && node.IsSaturated(r.stall.Host, now) {
@@ -194,6 +204,10 @@ func (r *Reflector) continuePull(p *peer, signal wire.SignalKind) {
 	case signal == wire.SyncComplete && p.pull.state == pullComparing:
 		p.pull.state, p.pull.hasCompleted, r.topology.isLocalStale = pullIdle, true, true
 		r.catchUp.hasWholeTable = r.catchUp.hasWholeTable || p.pull.status.IsServing
+		if p.pull.status.IsServing && p.pull.status.IsComplete && !r.recovery.isComplete {
+			r.recovery.isComplete = true
+			r.announceStatus()
+		}
 		r.inheritRetention(&p.pull.status)
 	}
 }
@@ -215,6 +229,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.restartCatchUp(now, "lost contact with the mesh")
 	}
 	if c.isServing {
+		r.updateCopyRequest(now, true)
 		return
 	}
 	if isAlone {
@@ -222,16 +237,20 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		return
 	}
 	hasServingPeer := slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isClosed && p.status.IsServing })
-	if !c.hasUploads && r.hasAllUploads(now, hasServingPeer) {
+	hasRackUploads := c.hasUploads || r.hasAllUploads(now, hasServingPeer)
+	if r.updateCopyRequest(now, hasRackUploads || r.recovery.needsCopies); r.isAwaitingCopies() {
+		return
+	}
+	if !c.hasUploads && hasRackUploads {
 		c.hasUploads = true
 		r.announceStatus()
 	}
 	isPending := func(p *peer) bool {
-		isSource := p.status.IsServing || !p.hasStatus || !hasServingPeer && (p.status.HasUploads || !c.hasServed)
+		isSource := p.status.IsServing || !p.hasStatus || !c.hasServed || !hasServingPeer && p.status.HasUploads
 		return !p.isClosed && isSource && !p.isSynchronized()
 	}
 	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
-		c.isServing, c.changes = true, nil
+		c.isServing, c.changes, c.meshLossAt = true, nil, 0
 		r.clock.Establish()
 		r.announceStatus()
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(c.startedAt))

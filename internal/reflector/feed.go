@@ -353,6 +353,8 @@ func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention,
 		IsDrained:      r.isDrained && p.neighbor == nil,
+		IsComplete:     r.recovery.isComplete,
+		NeedsCopies:    r.recovery.needsCopies && p.neighbor == nil,
 		IsMeshComplete: len(r.topology.component) > len(r.neighbors),
 		Component:      r.topology.component,
 	}
@@ -371,7 +373,7 @@ func (r *Reflector) sendStatus(p *peer) {
 	if !p.sentStatus.IsServing {
 		r.sendRackSegments(p)
 	}
-	p.sentStatus, p.hasSentStatus = status, true
+	p.sentStatus, p.hasSentStatus, p.wasAskedForCopies = status, true, p.wasAskedForCopies || status.NeedsCopies
 	p.Send(&p.sentStatus)
 }
 

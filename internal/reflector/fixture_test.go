@@ -69,7 +69,8 @@ func newFixture(tb testing.TB) *fixture {
 
 func (f *fixture) connectSwitch(identity config.Peer, rack fabric.RackID) *peeringtest.Peer {
 	p := f.Connect(identity, wire.RoleSwitch)
-	f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready}, &wire.Signal{Kind: wire.UploadComplete})
+	f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready},
+		&wire.Signal{Kind: wire.CopiesComplete}, &wire.Signal{Kind: wire.UploadComplete})
 	return p
 }
 

@@ -67,12 +67,14 @@ type peer struct {
 	isOwedRackSegments bool
 	estimate           clock.Estimate
 	// slot is the switch's bit in each segment's subscriber set.
-	slot             int
-	hasSentHello     bool
-	needsAttachments bool
-	hasUploaded      bool
-	isReady          bool
-	isActive         bool
+	slot              int
+	hasSentHello      bool
+	needsAttachments  bool
+	hasUploaded       bool
+	wasAskedForCopies bool
+	hasSentCopies     bool
+	isReady           bool
+	isActive          bool
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID
 	reachableVersion uint64
@@ -265,6 +267,7 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 		if message.Kind == wire.UploadComplete {
 			r.recordUpload(now, p)
 		}
+		p.hasSentCopies = p.hasSentCopies || message.Kind == wire.CopiesComplete
 		if message.Kind == wire.Ready {
 			p.isReady, r.topology.isLocalStale = true, true
 		}
@@ -374,7 +377,5 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	if p.pull.hasCompleted {
 		p.neighbor.syncedUntil = r.clock.Read(now).Add(p.GetSuspendedAt(now).Sub(now) - r.stall.GetLateness(now))
 	}
-	if r.catchUp.meshLossAt = now; p.status.IsServing {
-		r.catchUp.sourceAwaitedUntil = now.Add(sourceGrace)
-	}
+	r.catchUp.noteMeshLoss(now, p)
 }

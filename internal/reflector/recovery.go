@@ -1,7 +1,6 @@
 package reflector
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -24,6 +23,8 @@ type recovery struct {
 	// endsAt is zero before the first Advance.
 	endsAt  fabric.Instant
 	isEnded bool
+	// isComplete and needsCopies are those of wire.Status.
+	isComplete, needsCopies bool
 }
 
 func (r *Reflector) recordUpload(now fabric.Instant, p *peer) {
@@ -70,12 +71,12 @@ func (v *recovery) acceptsCorrections(now fabric.Instant) bool {
 }
 
 // isCorrection reports whether a switch's record of another rack may restore what the reflectors have
-// lost. Once any reflector serves, the address must be known, so that a collected one cannot return,
-// unless p has synchronized and answers a wire.RangeSizes.
+// lost. Once this reflector serves, the address must be known or p must have been asked for it, so that a
+// collected one cannot return.
 func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addresses, record *fabric.Address) bool {
 	if !message.IsBulk || !r.recovery.acceptsCorrections(now) {
 		return false
 	}
 	_, isKnown := r.addresses.get(record.Key)
-	return isKnown || p.transfers.hasSentSizes || !r.catchUp.isServing && !slices.ContainsFunc(r.mesh, func(other *peer) bool { return other.status.IsServing })
+	return isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes || p.wasAskedForCopies && !p.hasSentCopies
 }

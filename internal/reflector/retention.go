@@ -28,12 +28,14 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 	r.announceStatus()
 	r.deleteBindings(func(_ *segment, record *fabric.Binding) bool { return record.Sequence < fabric.Sequence(horizon) })
 	isOld := func(record *fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) }
-	hasOld := false
+	// An upload in progress is filtered by an earlier horizon.
+	hasOld := slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && p.hasSentStatus && !p.hasUploaded })
 	for _, s := range r.addresses.segments {
 		hasOld = hasOld || s.ContainsFunc(isOld)
 	}
 	if hasOld {
 		r.restartCatchUp(now, "the table is older than the last tombstone collection")
+		r.catchUp.hasServed, r.recovery = false, recovery{uploaded: map[fabric.RouterID]struct{}{}}
 		for _, vni := range r.addresses.listVNIs() {
 			r.deleteRecords(now, r.addresses.segments[vni], isOld)
 		}
@@ -84,8 +86,9 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		return
 	}
 	step := fabric.Timestamp(r.config.TombstoneRetention / retentionSteps)
-	if verifiedAt := r.clock.Read(now) / step * step; verifiedAt > r.retention.VerifiedAt && len(r.mesh) == len(r.neighbors) &&
-		!slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isSynchronized() }) {
+	// Tables from disks may all be older than a collection that only a switch has heard of.
+	isVerifiable := r.recovery.isComplete || r.retention.VerifiedAt == 0
+	if verifiedAt := r.clock.Read(now) / step * step; verifiedAt > r.retention.VerifiedAt && isVerifiable && r.isMeshSynchronized() {
 		r.retention.VerifiedAt = verifiedAt
 	}
 	storedByAll := r.getPublishedVerifiedAt()
@@ -97,6 +100,7 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		}
 		storedByAll = min(storedByAll, adjacency.VerifiedAt)
 	}
+	r.updateCompleteness(storedByAll)
 	horizon := max(r.delayHorizon(now, storedByAll.Add(-r.config.TombstoneRetention)), r.inheritedHorizon)
 	if horizon <= r.retention.Horizon || horizon < r.discardedHorizon {
 		return

@@ -87,6 +87,7 @@ func appendControl(buffer []byte, message Message) []byte {
 		output = output.putInteger(uint64(message.Horizon), 8).putInteger(uint64(message.Attachments), 8)
 	case *Status:
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
+			putBool(message.IsComplete).putBool(message.NeedsCopies).
 			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
 		output, _ = putList(output, message.Component, MaxListLength)
 	case *RangeSizes:
@@ -238,6 +239,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		status := &storage.status
 		status.IsServing = input.readBool()
 		status.HasUploads, status.IsMeshComplete, status.IsDrained = input.readBool(), input.readBool(), input.readBool()
+		status.IsComplete, status.NeedsCopies = input.readBool(), input.readBool()
 		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
 		status.Component = readList(input, status.Component, isValidRouterID)
 		return status

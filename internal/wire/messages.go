@@ -92,6 +92,10 @@ type Status struct {
 	HasUploads bool
 	// IsMeshComplete means that the sender's component holds every configured reflector.
 	IsMeshComplete bool
+	// IsComplete means that the sender's table has everything that any node had when the sender started.
+	IsComplete bool
+	// NeedsCopies asks a switch for the addresses of other racks too, followed by CopiesComplete.
+	NeedsCopies bool
 	// IsDrained asks a switch to prefer any other reflector that is as far synchronized.
 	IsDrained bool
 	// Component lists, in ascending order, the sender and the reflectors that it exchanges changes
@@ -111,6 +115,7 @@ func (status *Status) Clone() Status {
 func (status *Status) Equal(other *Status) bool {
 	return status.IsServing == other.IsServing && status.IsDrained == other.IsDrained &&
 		status.HasUploads == other.HasUploads && status.IsMeshComplete == other.IsMeshComplete &&
+		status.IsComplete == other.IsComplete && status.NeedsCopies == other.NeedsCopies &&
 		status.Retention == other.Retention && slices.Equal(status.Component, other.Component)
 }
 
@@ -160,6 +165,8 @@ const (
 	ResumeRequest
 	// Resumed ends the suspension of the session. What precedes it in the stream is current.
 	Resumed
+	// CopiesComplete follows the records that Status.NeedsCopies has asked for.
+	CopiesComplete
 	signalKindLimit
 )
 

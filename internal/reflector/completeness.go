@@ -1,0 +1,38 @@
+package reflector
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// A starting reflector cannot know what its disk lacks. Its table is complete once it has merged a
+// complete one, or once it has merged every reflector's after each of them has ended its recovery.
+// Until then it serves only after it has merged every table that it can reach, the switches' included.
+
+// updateCompleteness runs while the reflector serves. storedByAll is the lowest published VerifiedAt.
+func (r *Reflector) updateCompleteness(storedByAll fabric.Timestamp) {
+	if !r.recovery.isComplete && storedByAll > 0 && r.isMeshSynchronized() {
+		r.recovery.isComplete = true
+		r.announceStatus()
+	}
+}
+
+func (r *Reflector) isMeshSynchronized() bool {
+	return len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isSynchronized() })
+}
+
+// updateCopyRequest asks the switches for other racks' addresses if no complete table is within reach.
+// It waits for the peers to connect, which saves those uploads when one reflector restarts.
+func (r *Reflector) updateCopyRequest(now fabric.Instant, hasPeersConnected bool) {
+	maySupplyTable := func(p *peer) bool { return !p.isClosed && (!p.hasStatus || p.status.IsServing && p.status.IsComplete) }
+	needsCopies := !r.recovery.isComplete && hasPeersConnected && r.recovery.acceptsCorrections(now) && !slices.ContainsFunc(r.mesh, maySupplyTable)
+	if needsCopies != r.recovery.needsCopies {
+		r.recovery.needsCopies = needsCopies
+		r.announceStatus()
+	}
+}
+
+func (r *Reflector) isAwaitingCopies() bool {
+	return r.recovery.needsCopies && slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasSentCopies })
+}
