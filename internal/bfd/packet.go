@@ -32,11 +32,19 @@ func (state State) MarshalText() ([]byte, error) { return []byte(state.String())
 // Diagnostic is a 5-bit diagnostic code (RFC 5880 section 4.1).
 type Diagnostic uint8
 
-// The diagnostic codes in use. In state Up, some mark a rack link as standby. From worst to best,
-// its switch reaches no other switch (EchoFunctionFailed), has a slow link (ForwardingPlaneReset),
-// reaches only a minority and no reflector (PathDown), only a minority (ReverseConcatenatedPathDown),
-// no reflector (ConcatenatedPathDown), or is drained (AdministrativelyDown). From a rack,
-// ConcatenatedPathDown means that it sends no frames on the link.
+// The diagnostic codes in use. In state Up, a switch's code marks a rack link as standby, and tells
+// what the switch reaches. From worst to best:
+//
+//	EchoFunctionFailed           no switch and no reflector
+//	DetectionTimeExpired         a reflector and no switch
+//	ForwardingPlaneReset         anything, but the link is slow
+//	PathDown                     no reflector and under 2/3 of the switches
+//	ReverseConcatenatedPathDown  a reflector and under 1/3 of the switches
+//	ConcatenatedPathDown         no reflector and at least 2/3 of the switches
+//	NeighborSignaledDown         a reflector and under half of the switches
+//	AdministrativelyDown         more than that, but it is drained
+//
+// From a rack, ConcatenatedPathDown means that it sends no frames on the link.
 const (
 	NoDiagnostic                Diagnostic = 0
 	DetectionTimeExpired        Diagnostic = 1

@@ -178,7 +178,7 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 		return
 	}
 	t.probedAt = now
-	s.sendProbes(t)
+	s.sendProbes(now, t)
 	s.schedule(t, now.Add(max(remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)), agingReplyTimeout)))
 }
 

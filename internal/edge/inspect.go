@@ -60,7 +60,7 @@ type Status struct {
 // GetStatus returns the summary. Its cost does not depend on the size of the table.
 func (s *Switch) GetStatus(now fabric.Instant) Status {
 	status := Status{
-		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated,
+		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated(),
 		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: len(s.addresses.segments),
 		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
 		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,

@@ -15,6 +15,8 @@ const (
 	announcementPeriod = time.Second
 	// lastRoundAge lies between the last two of those rounds, at 450 ms and 800 ms.
 	lastRoundAge = 600 * time.Millisecond
+	// routeEchoTimeout is the time in which a reflector normally sends an advertised route back.
+	routeEchoTimeout = 100 * time.Millisecond
 	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
 	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
 	freeReclaimCount  = 3
@@ -88,7 +90,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		return tenant
 	}
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
-		t.isObserved = true
+		t.isObserved, t.hasLostReplies = true, current != nil && current.hasLostReplies
 		s.startProbing(now, t)
 	}
 	return tenant
@@ -111,13 +113,25 @@ func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, arp *packe
 
 // relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
 // which this switch's routes do not reach. The LAG sends it on one link only.
-func (s *Switch) relayAnnouncement(l *link, p *packet.Packet) {
-	isMeshComplete := s.isMeshComplete()
+func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
+	isSufficient := s.isMeshComplete() && !s.isLearningOverdue(now, l, tenant, key)
 	for index := range l.rack.members {
-		if r := l.rack.members[index].remote; r != s.topology.self && (!isMeshComplete || !r.isReachable) {
+		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
 			s.relayFrame(r, l, p)
 		}
 	}
+}
+
+// isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
+// may then be lost or delayed, while a sibling's are not.
+func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment, key fabric.Key) bool {
+	t := s.learner.tasks[localKey{key, l.Rack}]
+	if t == nil || s.isBacklogged(now) {
+		return false
+	}
+	record, _ := tenant.Get(key.MAC)
+	isUnanswered := t.purpose == purposeAdvertise && t.record.Supersedes(&record) && s.clock.Read(now) > fabric.Timestamp(t.record.Sequence).Add(routeEchoTimeout)
+	return t.hasLostReplies || isUnanswered
 }
 
 func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {

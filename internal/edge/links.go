@@ -109,15 +109,19 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 
 // getLinkDiagnostic returns the worst reason for standby, by which a rack ranks its standby links.
 func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
-	switch {
-	case s.survey.isIsolated:
+	switch reach := s.survey.reach; {
+	case !s.isServing && reach == reachNone:
 		return bfd.EchoFunctionFailed
-	case s.survey.isMinority && !s.isServing:
+	case reach == reachNone:
+		return bfd.DetectionTimeExpired
+	case !s.isServing && reach != reachTwoThirds:
 		return bfd.PathDown
-	case s.survey.isMinority:
+	case reach == reachSome:
 		return bfd.ReverseConcatenatedPathDown
 	case !s.isServing:
 		return bfd.ConcatenatedPathDown
+	case reach == reachThird:
+		return bfd.NeighborSignaledDown
 	case s.isDrained:
 		return bfd.AdministrativelyDown
 	}
@@ -176,7 +180,7 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 	for _, l := range s.links {
 		s.enableLink(now, l, allowance)
 		switch s.measureDelay(now, l, allowance); {
-		case !l.delay.isFast && !s.survey.isIsolated:
+		case !l.delay.isFast && !s.survey.isIsolated():
 			// The rack avoids the link until it is proven fast. Other switches hear only of a slow one.
 			l.bfd.SetDiagnostic(bfd.ForwardingPlaneReset)
 		case l.isDrained && diagnostic == bfd.NoDiagnostic:

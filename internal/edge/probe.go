@@ -78,14 +78,15 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 	}
 	t.isNumbered, t.startedAt = false, now
 	s.schedule(t, now.Add(roundIntervals[t.round]))
-	s.sendProbes(t)
+	s.sendProbes(now, t)
 }
 
 // sendProbes sends one round. The rack hashes each reply to any of its links, and the switch at that
 // link may be unable to relay it. So a VM that is expected to answer gets several after misses.
-func (s *Switch) sendProbes(t *task) {
+func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	count := 1
-	if t.round > 0 && t.purpose == purposeAge || t.round > 1 && t.purpose == purposeLearn || t.hasLostReplies {
+	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 1 || t.round > 0 && !s.isBacklogged(now))
+	if t.round > 0 && t.purpose == purposeAge || t.hasLostReplies {
 		count = probesPerRound
 	}
 	getProbe := func(index int) packet.Probe {
@@ -152,7 +153,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		// A later record arrived during the probe, or the VM may have arrived after the number was
 		// taken. So this answer only shows that the VM is here before the next number.
 		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
-		next.isObserved, next.hasLostReplies = true, round > 1 || t.hasLostReplies
+		next.isObserved, next.hasLostReplies = true, t.hasLostReplies
 		s.startProbing(now, next)
 	default:
 		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {

@@ -15,13 +15,25 @@ const (
 	surveyIntervals = 5
 )
 
+// reach is the share of a survey's witnesses that answered. Racks rank their links by it.
+type reach uint8
+
+const (
+	reachTwoThirds reach = iota
+	reachHalf
+	reachThird
+	reachSome
+	reachNone
+)
+
 // survey decides whether a missed echo is this switch's own fault. It asks a random sample of all
 // switches, because one answer would not do: a few switches can be cut off together.
 type survey struct {
-	// silent holds the witnesses that have not answered. The survey runs while missingCount, the
-	// answers that are missing for half of the sample, is positive.
+	// silent holds the witnesses that have not answered. The survey runs until two thirds of
+	// witnessCount have.
 	silent       []*remote
-	missingCount int
+	witnessCount int
+	isRunning    bool
 	round        int
 	// startedAt is the start of the latest survey, and dueAt its next step.
 	startedAt, dueAt fabric.Instant
@@ -30,9 +42,27 @@ type survey struct {
 	backgroundAt, backgroundDeadline fabric.Instant
 	// hasAnswer tells whether any switch has answered since startedAt.
 	hasAnswer bool
-	// isMinority means that most witnesses were silent, and isIsolated that every switch was. The
-	// racks then prefer their other links.
-	isMinority, isIsolated bool
+	// reach improves with each answer, and worsens only at the end of a survey.
+	reach reach
+}
+
+func (v *survey) isMinority() bool { return v.reach > reachHalf }
+
+func (v *survey) isIsolated() bool { return v.reach == reachNone }
+
+// measureReach returns the result of the answers so far.
+func (v *survey) measureReach() reach {
+	switch answerCount := v.witnessCount - len(v.silent); {
+	case 3*answerCount >= 2*v.witnessCount:
+		return reachTwoThirds
+	case 2*answerCount >= v.witnessCount:
+		return reachHalf
+	case 3*answerCount >= v.witnessCount:
+		return reachThird
+	case v.hasAnswer:
+		return reachSome
+	}
+	return reachNone
 }
 
 func (v *survey) countAnswer(r *remote, sentAt fabric.Instant) {
@@ -40,18 +70,18 @@ func (v *survey) countAnswer(r *remote, sentAt fabric.Instant) {
 	if sentAt < v.startedAt {
 		return
 	}
-	v.hasAnswer, v.isIsolated = true, false
+	v.hasAnswer = true
 	if index := slices.Index(v.silent, r); index >= 0 {
 		v.silent = slices.Delete(v.silent, index, index+1)
-		v.missingCount--
-		v.isMinority = v.isMinority && v.missingCount > 0
 	}
+	measured := v.measureReach()
+	v.reach, v.isRunning = min(v.reach, measured), v.isRunning && measured != reachTwoThirds
 }
 
 // startSurvey does nothing while a survey runs.
 func (s *Switch) startSurvey(now fabric.Instant) {
 	v, remotes := &s.survey, s.topology.remoteList
-	if v.missingCount > 0 {
+	if v.isRunning {
 		return
 	}
 	v.silent = v.silent[:0]
@@ -64,7 +94,7 @@ func (s *Switch) startSurvey(now fabric.Instant) {
 		v.silent = append(v.silent, witness)
 	}
 	v.silent = slices.DeleteFunc(v.silent, func(r *remote) bool { return r.endpoint.Port == 0 })
-	v.missingCount, v.hasAnswer, v.round, v.startedAt, v.dueAt = (len(v.silent)+1)/2, false, 0, now, now
+	v.witnessCount, v.isRunning, v.hasAnswer, v.round, v.startedAt, v.dueAt = len(v.silent), len(v.silent) > 0, false, 0, now, now
 }
 
 func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
@@ -77,12 +107,13 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 			v.backgroundDeadline = now.Add(s.echo.defaultRoundTrip + 2*interval + allowance.Slack)
 		}
 	}
-	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !allowance.ShouldDefer(now, v.backgroundDeadline) || v.isMinority && now.Sub(v.startedAt) >= surveyIntervals*interval {
+	isDemoted := v.isMinority() || v.reach != reachTwoThirds && !s.isServing
+	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !allowance.ShouldDefer(now, v.backgroundDeadline) || isDemoted && now.Sub(v.startedAt) >= surveyIntervals*interval {
 		v.backgroundDeadline = 0
 		s.startSurvey(now)
 	}
 	switch {
-	case v.missingCount <= 0:
+	case !v.isRunning:
 		return fabric.Never
 	case now < v.dueAt:
 	case allowance.ShouldDefer(now, v.dueAt):
@@ -99,7 +130,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 	case now < allowance.Until:
 		v.dueAt = allowance.Until
 	default:
-		v.isMinority, v.isIsolated, v.missingCount, v.silent = true, !v.hasAnswer, 0, v.silent[:0]
+		v.reach, v.isRunning = v.measureReach(), false
 		return fabric.Never
 	}
 	return v.dueAt

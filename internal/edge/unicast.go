@@ -28,7 +28,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	mayHaveMoved := s.snoopFrame(now, l, tenant, p, &arp)
 	p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
 	if isARP && arp.IsGratuitous() {
-		if s.relayAnnouncement(l, p); !mayHaveMoved {
+		if s.relayAnnouncement(now, l, tenant, source, p); !mayHaveMoved {
 			return
 		}
 	}

@@ -32,7 +32,7 @@ const (
 	firstBulkRetryRound = 2
 )
 
-// maxRepeatedArrivals bounds the VMs that a rack announces again when one of its links fails.
+// maxRepeatedArrivals bounds the VMs that a rack announces again when it stops sending on a link.
 const maxRepeatedArrivals = 64
 
 // learningTime is how long after an announcement a switch may still be learning the VM.
@@ -91,10 +91,10 @@ func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) 
 	rack.repeatAnnouncements(now, func(entry *vm) bool { return entry.arrivalOrder > lastArrivalOrder || entry.isRetained })
 }
 
-// repeatUnmanaged follows the failure of a link, which may have been the only one that an unmanaged VM's
+// repeatUnmanaged follows the failure or standby of a link, which may have been the only one that an unmanaged VM's
 // announcement took. Shortly after a restart of all announcements, that is true of every VM.
-func (rack *rack) repeatUnmanaged(now fabric.Instant, lastArrivalOrder uint32) {
-	lastArrivalOrder = max(lastArrivalOrder, rack.vms.arrivalCount-min(rack.vms.arrivalCount, maxRepeatedArrivals))
+func (rack *rack) repeatUnmanaged(now fabric.Instant) {
+	lastArrivalOrder := rack.vms.arrivalCount - min(rack.vms.arrivalCount, maxRepeatedArrivals)
 	rack.repeatAnnouncements(now, func(entry *vm) bool {
 		return !entry.isManaged && (entry.arrivalOrder > lastArrivalOrder || now < rack.restartEndsAt)
 	})

@@ -15,6 +15,8 @@ type link struct {
 	number     int
 	session    bfd.Session
 	hasCarrier bool
+	// isDistributing means that the link is up and has the best preference.
+	isDistributing bool
 	// lastArrivalOrder is that of the rack's latest VM when the link last came up or went down.
 	lastArrivalOrder uint32
 	// batch holds fewer than packet.MaxAnnouncements entries, which the next Advance sends.
@@ -26,11 +28,13 @@ type preference uint8
 
 const (
 	preferenceDown preference = iota
+	preferenceIsolatedWithoutReflector
 	preferenceIsolated
 	preferenceSlow
 	preferenceMinorityWithoutReflector
-	preferenceMinority
+	preferenceSmallMinority
 	preferenceWithoutReflector
+	preferenceMinority
 	preferenceDrained
 	preferenceActive
 )
@@ -41,12 +45,16 @@ func (link *link) getPreference() preference {
 	}
 	switch link.session.GetRemoteDiagnostic() {
 	case bfd.EchoFunctionFailed:
+		return preferenceIsolatedWithoutReflector
+	case bfd.DetectionTimeExpired:
 		return preferenceIsolated
 	case bfd.ForwardingPlaneReset:
 		return preferenceSlow
 	case bfd.PathDown:
 		return preferenceMinorityWithoutReflector
 	case bfd.ReverseConcatenatedPathDown:
+		return preferenceSmallMinority
+	case bfd.NeighborSignaledDown:
 		return preferenceMinority
 	case bfd.ConcatenatedPathDown:
 		return preferenceWithoutReflector
@@ -155,16 +163,19 @@ func (host *Host) sendBFD(now fabric.Instant, link *link) {
 }
 
 // signalDistribution marks each link that is up and carries no frames from the rack, as LACP does by
-// clearing its Distributing flag.
-func (host *Host) signalDistribution(rack *rack) {
+// clearing its Distributing flag. It reports whether a link has stopped carrying frames.
+func (host *Host) signalDistribution(rack *rack) (hasLostLink bool) {
 	for index := range rack.links {
 		link, diagnostic := &rack.links[index], bfd.NoDiagnostic
-		if link.session.IsUp() && link.getPreference() < rack.bestPreference {
+		isDistributing := link.session.IsUp() && link.getPreference() == rack.bestPreference
+		hasLostLink, link.isDistributing = hasLostLink || link.isDistributing && !isDistributing, isDistributing
+		if link.session.IsUp() && !isDistributing {
 			diagnostic = bfd.ConcatenatedPathDown
 		}
 		link.session.SetDiagnostic(diagnostic)
 		host.linksDueAt = min(host.linksDueAt, link.session.GetDeadline())
 	}
+	return hasLostLink
 }
 
 // applyTransition updates rack after an input to the BFD session of changed.
@@ -183,7 +194,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	for index := range rack.links {
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
-	host.signalDistribution(rack)
+	hasLostLink := host.signalDistribution(rack)
 	rack.vms.expireDeletions(now)
 	if previous != preferenceDown && rack.bestPreference == preferenceDown {
 		rack.detachedAt, rack.detachedArrivalOrder = now, rack.vms.arrivalCount
@@ -198,7 +209,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)
-	case transition == bfd.Failed && !host.isHeld:
-		rack.repeatUnmanaged(now, lastArrivalOrder)
+	case hasLostLink && !host.isHeld:
+		rack.repeatUnmanaged(now)
 	}
 }
