@@ -118,6 +118,8 @@ func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment,
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
 			s.relayFrame(r, l, p)
+			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
+			s.requestEcho(now, r, s.config.BFDInterval)
 		}
 	}
 }
@@ -131,7 +133,7 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 	}
 	record, _ := tenant.Get(key.MAC)
 	isUnanswered := t.purpose == purposeAdvertise && t.record.Supersedes(&record) && s.clock.Read(now) > fabric.Timestamp(t.record.Sequence).Add(routeEchoTimeout)
-	return t.hasLostReplies || isUnanswered
+	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
 }
 
 func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {

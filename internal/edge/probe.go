@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -85,7 +86,7 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 // link may be unable to relay it. So a VM that is expected to answer gets several after misses.
 func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	count := 1
-	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 1 || t.round > 0 && !s.isBacklogged(now))
+	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 1 || (t.round > 0 || t.link.rack.hasCutOffMember()) && !s.isBacklogged(now))
 	if t.round > 0 && t.purpose == purposeAge || t.hasLostReplies {
 		count = probesPerRound
 	}
@@ -99,6 +100,13 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	s.probeFurtherIPs(t, count, getProbe)
 	s.counters.Probes += uint64(count)
 	t.round++
+}
+
+// hasCutOffMember reports whether the rack may send replies to a switch that cannot relay them.
+func (rack *ethernetSegment) hasCutOffMember() bool {
+	return slices.ContainsFunc(rack.members, func(m member) bool {
+		return m.state != fabric.LinkDown && (!m.remote.isReachable || m.remote.tunnel.isFailed)
+	})
 }
 
 func getProbeTag(id fabric.RouterID) uint16 { return uint16(id ^ id>>16) }
@@ -153,7 +161,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		// A later record arrived during the probe, or the VM may have arrived after the number was
 		// taken. So this answer only shows that the VM is here before the next number.
 		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
-		next.isObserved, next.hasLostReplies = true, t.hasLostReplies
+		next.isObserved, next.hasLostReplies = true, t.hasLostReplies || !s.isBacklogged(now)
 		s.startProbing(now, next)
 	default:
 		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {

@@ -102,7 +102,7 @@ func (rack *rack) repeatUnmanaged(now fabric.Instant) {
 
 func (rack *rack) repeatAnnouncements(now fabric.Instant, shouldRepeat func(*vm) bool) {
 	for index := range rack.vms.entries {
-		if entry := &rack.vms.entries[index]; entry.state != slotFree && !entry.isPending && shouldRepeat(entry) {
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && (!entry.isPending || entry.acceptedLinks != 0) && shouldRepeat(entry) {
 			rack.startTimer(now, slot(index), false)
 		}
 	}
@@ -112,7 +112,7 @@ func (rack *rack) repeatAnnouncements(now fabric.Instant, shouldRepeat func(*vm)
 func (rack *rack) startTimer(at fabric.Instant, index slot, isUrgent bool) {
 	entry := &rack.vms.entries[index]
 	rack.vms.setPending(entry, true)
-	entry.round, entry.isUrgent = 0, isUrgent
+	entry.round, entry.isUrgent, entry.acceptedLinks = 0, isUrgent, 0
 	if entry.isRetained {
 		at = at.Add(deletionRepeatDelay)
 	}
@@ -182,14 +182,7 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		return 1
 	}
 	if entry.isManaged {
-		rack.vms.setInFlight(entry, true)
-		for index := range rack.links {
-			if link := &rack.links[index]; link.session.IsUp() {
-				host.queueAnnouncement(rack, link, entry)
-			}
-		}
-		rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), due.slot)
-		entry.round = min(entry.round+1, lastRetryRound)
+		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
 	}
 	host.sendUnmanagedRound(rack, entry)
@@ -202,6 +195,42 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		rack.vms.setPending(entry, false)
 	}
 	return datagramCost
+}
+
+// sendManagedRound announces a VM until one switch accepts it, and up to lastRetryRound to the others,
+// whose reflectors may be in another component of the mesh.
+func (host *Host) sendManagedRound(now fabric.Instant, rack *rack, index slot) {
+	entry := &rack.vms.entries[index]
+	isAccepted := entry.acceptedLinks != 0
+	rack.vms.setInFlight(entry, !isAccepted)
+	for linkIndex := range rack.links {
+		// At the first retry, the other switches' verdicts are probably still on their way.
+		if link := &rack.links[linkIndex]; link.session.IsUp() && entry.acceptedLinks>>linkIndex&1 == 0 && (!isAccepted || entry.round > 1) {
+			host.queueAnnouncement(rack, link, entry)
+		}
+	}
+	if isAccepted && entry.round >= lastRetryRound-1 {
+		rack.vms.setPending(entry, false)
+		return
+	}
+	rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), index)
+	entry.round = min(entry.round+1, lastRetryRound)
+}
+
+// recordAcceptance ends the announcement of entry, unless it has arrived and another link is unanswered.
+func (rack *rack) recordAcceptance(entry *vm, source *link) {
+	isComplete := true
+	for index := range rack.links {
+		if link := &rack.links[index]; link == source {
+			entry.acceptedLinks |= 1 << index
+		} else if link.session.IsUp() && entry.acceptedLinks>>index&1 == 0 {
+			isComplete = false
+		}
+	}
+	rack.vms.setInFlight(entry, false)
+	if entry.mayHaveExpired = false; isComplete || entry.arrivalOrder == 0 {
+		rack.vms.setPending(entry, false)
+	}
 }
 
 // sendUnmanagedRound sends the hypervisor's RARP after a migration, and the guest's gratuitous ARP.
@@ -234,7 +263,7 @@ func (host *Host) flushAnnouncements(rack *rack, link *link) {
 	link.batch = link.batch[:0]
 }
 
-func (host *Host) handleVerdict(now fabric.Instant, rack *rack, verdict packet.Verdict) {
+func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, verdict packet.Verdict) {
 	index, isFound := rack.vms.byKey[verdict.Key]
 	if !isFound || !rack.vms.entries[index].isManaged {
 		return
@@ -248,8 +277,7 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, verdict packet.V
 		}
 	case verdict.IsAccepted:
 		if verdict.Sequence == entry.sequence {
-			rack.vms.setPending(entry, false)
-			entry.mayHaveExpired = false
+			rack.recordAcceptance(entry, source)
 		}
 	case verdict.WinningSequence >= entry.sequence && verdict.WinningSequence < fabric.MaxSequence:
 		// A lower winning number is a late rejection of a number that the VM has already raised.

@@ -62,8 +62,25 @@ func TestManagedVMRetriesUntilItsSequenceIsAccepted(t *testing.T) {
 	f.deliverVerdict(vm, 9, 9, true)
 	f.expectOutputs(4*time.Second, "0s #10", "100ms #10", "300ms #10", "700ms #10", "1.5s #10", "2.5s #10", "3.5s #10")
 	f.expectPendingCount(1)
-	f.deliverVerdict(vm, 10, 10, true)
+	for _, link := range f.Links {
+		f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: getKey(vm), Sequence: 10, WinningSequence: 10, IsAccepted: true}}})
+	}
 	f.expectOutputs(4 * time.Second)
+	f.expectPendingCount(0)
+}
+
+func TestArrivalIsRepeatedOnUnansweredLinks(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.expectOutputs(0, "0s #10")
+	f.deliverVerdict(vm, 10, 10, true)
+	f.RunFor(4 * time.Second)
+	counts := make(map[*racktest.Link]int)
+	for _, output := range f.TakeOutputs() {
+		counts[output.Link] += len(output.Announcements)
+	}
+	if counts[f.Links[0]] != 0 || counts[f.Links[1]] != 2 || counts[f.Links[2]] != 2 {
+		t.Errorf("announcement counts are %v, expected 2 on each link but the first", counts)
+	}
 	f.expectPendingCount(0)
 }
 

@@ -99,7 +99,7 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 		host.sendPacket(link, &packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt})
 	default:
 		for _, verdict := range input.Verdicts {
-			host.handleVerdict(now, rack, verdict)
+			host.handleVerdict(now, rack, link, verdict)
 		}
 	}
 }

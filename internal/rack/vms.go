@@ -40,10 +40,12 @@ type vm struct {
 	arrivalOrder uint32
 	state        vmState
 	// round counts the announcements sent since the timer started.
-	round       uint8
-	isManaged   bool
-	isMigration bool
-	hasPort     bool
+	round uint8
+	// acceptedLinks has the bit of each link whose switch has accepted the running announcement.
+	acceptedLinks uint8
+	isManaged     bool
+	isMigration   bool
+	hasPort       bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM has rounds left.
 	isPending bool
 	// isInFlight is set while a pending managed VM has been announced.
