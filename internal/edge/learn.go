@@ -17,6 +17,9 @@ const (
 	lastRoundAge = 600 * time.Millisecond
 	// routeEchoTimeout is the time in which a reflector normally sends an advertised route back.
 	routeEchoTimeout = 100 * time.Millisecond
+	// minRestartAge is the age from which a probe that a migration has invalidated is replaced without
+	// waiting for its answer.
+	minRestartAge = 20 * time.Millisecond
 	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
 	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
 	freeReclaimCount  = 3
@@ -77,7 +80,8 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	if current != nil {
 		// The VM may have been in another rack since the number of the outstanding probe was taken.
 		current.isObserved = current.isObserved && !isMigration
-		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip
+		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip &&
+			(!isMigration || current.round == 0 || now.Sub(current.startedAt) < minRestartAge)
 		// An acknowledgement can take longer than a move away and back.
 		isClaimed := current.purpose == purposeAdvertise && !current.record.IsWithdrawn() && (current.isManaged || !s.isReturn(now, &current.record, arp))
 		if isClaimed || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {

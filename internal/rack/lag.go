@@ -39,6 +39,11 @@ const (
 	preferenceActive
 )
 
+// hasReflector reports whether a switch at that preference is known to advertise what it learns.
+func (p preference) hasReflector() bool {
+	return p == preferenceIsolated || p == preferenceSmallMinority || p >= preferenceMinority
+}
+
 func (link *link) getPreference() preference {
 	if !link.session.IsUp() {
 		return preferenceDown
@@ -189,7 +194,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	if transition != bfd.Unchanged {
 		changed.lastArrivalOrder = rack.vms.arrivalCount
 	}
-	previous := rack.bestPreference
+	previous, wasDistributing := rack.bestPreference, changed.isDistributing
 	rack.bestPreference = preferenceDown
 	for index := range rack.links {
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
@@ -205,7 +210,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	case rack.bestPreference == preferenceDown:
 		// The first link to return restarts every bulk timer.
 		rack.bulk = nil
-	case rack.bestPreference > previous && !host.isHeld:
+	case rack.bestPreference > previous && (!previous.hasReflector() || !wasDistributing) && !host.isHeld:
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)
