@@ -138,6 +138,7 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A managed VM could stay if every copy of its deletion was lost | closed, because racks now repeat deletions | none in 4,000 seeds of `--focus recovery`, with the nodes of that time |
 | No path if every ingress needed a relay | closed, for unicast and broadcast | 23 of 10,000 |
 | A path through two or more relays | exempt, as `gap_with_path_through_several_relays`. This is a limit of the design, which redirects once to exclude loops, not a physical one | |
+| A live VM's address may time out in its former rack, and this was not counted | counted, as `address_timed_out_in_former_rack`. That rack cannot tell a move beyond a partition from a deletion | |
 | A restarted node that serves need not carry anything for 10 s | no gap: the promises give it 10 s, and say that reachability follows from the faults alone | Counting it from its first serving added 5 of 3,000, all `late_withdrawals`. Not adopted |
 
 ### Requested corrections
@@ -149,3 +150,7 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A kept disk, or a starting reflector, may show an isolated route's location late | accepted | The same conditions as for a paused reflector's socket. |
 | The withdrawal of a later stay explains a reflector's removal | accepted | A removal names no rack. Only a later stay's withdrawal, by a connected switch and before the removal, counts. |
 | The initial location on an old disk is no appearance of an isolated route | found by the reviewer: seeds 2199 and 3426 of `--focus recovery` | The disk predates the route. With an empty disk it still counts. |
+| A switch without a rack is no relay and does not count towards a switch's reach | accepted | No route names it, so it has no tunnels. |
+| A restarted switch without a table does not count towards a sibling's reach | accepted | The promises give it 10 s. |
+| A cut-off ingress need not forward the broadcasts of a tenant segment that it never imported | narrowed, and counted | Promise 5 does not outrank promise 1, as the request said, but it asks a cut-off switch only for last known paths. It is not exempt if another of its racks, or `import: all`, gave it the tenant segment. |
+| A flow is exempt if the rack prefers an impaired link to a switch that has no tunnel but shares the destination rack (seeds 138828 and 146686 at 64697b7) | refused | The flow has a surviving path, and a design could use it. That this design would be worse for other flows makes it a trade-off, to be listed as a known violation. |

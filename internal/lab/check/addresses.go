@@ -91,6 +91,8 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 	}
 	if c.isDurable(at, known.stay) {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "removed the address")
+	} else if c.vm.findNextStay(known.stay, fabric.NoRack, at) < 0 && c.vm.getRackAt(at) != c.vm.stays[known.stay].rack && c.mayHaveTimedOut(at, known.stay) {
+		c.exempted[exemptTimeoutAfterMove]++
 	}
 	// After a timeout, a location from before the deletion may still be news to this router.
 	deletion := c.vm.findNextStay(known.stay+1, fabric.NoRack, at)

@@ -67,6 +67,34 @@ var reachabilityCases = []violationCase{
 		s.requireRelays(isBroken)
 		s.addFlow(fabric.BroadcastMAC, 1000, 3000)
 	}},
+	{"only a switch with a rack is a relay", report.LateFailovers, exemptMultipleRelays, func(s *script, isBroken bool) {
+		s.truth.Switches = append(s.truth.Switches, Node{ID: switch6, Name: "switch-6", Reflectors: reflectors})
+		s.requireRelays(isBroken)
+		s.setNextHop(920, choose(isBroken, nil, list(switch6)), rack2Link3, false)
+		s.setNextHop(3010, list(switch6), rack2Link3, true)
+		s.addFlow(2, 1000, 3000)
+	}},
+	{"sibling reaches only a switch without a table", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.truth.Racks[1].Switches = list(switch2, switch3, switch4)
+		s.restart(900, switch5, nil)
+		s.steps[len(s.steps)-1].at = choose[milliseconds](isBroken, 1200, 3000)
+		s.setAddress(1100, list(switch5), otherTenantVM, 3)
+		s.addStep(1100, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveSegment(now, otherVNI, node.SegmentComplete) })
+		s.partition(1000, 3000, "data", list(switch1), nil)
+		s.partition(1000, 3000, "data", list(switch2), importers[2:])
+		s.addFlow(2, 1000, 3000)
+	}},
+	{"ingress has imported the tenant segment of a broadcast", report.LateBroadcasts, exemptSegmentUnknown, func(s *script, isBroken bool) {
+		for _, vm := range []int{vmInRack1, managedVM, unmanagedVM} {
+			s.moveVM(100, vm, 2)
+			s.setAddress(120, holders, vm, 2)
+		}
+		s.moveVM(1000, vmInRack1, 1)
+		s.setAddress(1020, holders, vmInRack1, 1)
+		s.isolate(choose[milliseconds](isBroken, 2100, 1100), 8000, switch1)
+		s.send(4000, fabric.BroadcastMAC)
+		s.send(6000, fabric.BroadcastMAC)
+	}},
 	{"rack keeps using a switch without tunnels", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), nil)
 		s.addFlow(2, 1000, 3000)
@@ -130,6 +158,13 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"former rack times out early while the new one is cut off", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		s.isolate(500, 4000, importers[2:]...)
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(choose[milliseconds](isBroken, 2900, 3100), exclude(holders, switch3, switch4), unmanagedVM, fabric.NoRack)
+		s.setAddress(4100, holders, unmanagedVM, 2)
+	}},
 	{"location from an old disk is also that of a later stay", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)

@@ -27,6 +27,8 @@ const (
 	exemptUnicastGap            = "unicast_gap_without_path"
 	exemptBroadcastGap          = "broadcast_gap_without_path"
 	exemptMultipleRelays        = "gap_with_path_through_several_relays"
+	exemptSegmentUnknown        = "broadcast_of_unknown_tenant_segment"
+	exemptTimeoutAfterMove      = "address_timed_out_in_former_rack"
 	exemptUnmanagedOrder        = "unmanaged_moves_within_2ms"
 	exemptRestartedSwitch       = "restarted_switch_without_source"
 	exemptNoCopy                = "address_in_no_running_node"

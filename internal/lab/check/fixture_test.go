@@ -21,6 +21,9 @@ const (
 	settledAt                                                   = 30_000
 )
 
+// switch6 has no rack. Only some scripts add it.
+const switch6 fabric.RouterID = 6
+
 // Indexes into Truth.VMs.
 const (
 	vmInRack1 = iota
@@ -254,7 +257,10 @@ func (s *script) addFlow(destination fabric.MAC, lossStart, lossEnd milliseconds
 }
 
 func (s *script) buildInput() *Input {
-	nodes, routers := map[fabric.RouterID]*fakeNode{}, slices.Concat(allSwitches, reflectors)
+	nodes, routers := map[fabric.RouterID]*fakeNode{}, slices.Clone(reflectors)
+	for _, member := range s.truth.Switches {
+		routers = append(routers, member.ID)
+	}
 	for _, id := range append(routers, rackProcess) {
 		nodes[id] = s.startNode(id, 0, 1)
 	}

@@ -88,14 +88,16 @@ func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.Ra
 
 // mustPreferLink reports whether preferred works, and its switch is clearly better connected than avoided's.
 func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool {
-	higher, lower := c.measureReach(state, preferred.owner), c.measureReach(state, avoided.owner)
+	// A switch without a table may or may not answer, because it knows no tunnel endpoint yet.
+	higher, lower := c.measureReach(state, preferred.owner, flagUnsynchronized), c.measureReach(state, avoided.owner, 0)
 	return state.isLinkWorking(preferred, flagCatchingUp) && (lower == 0 && higher > 0 || lower < 1.0/3 && higher >= 2.0/3)
 }
 
 // canForward reports whether ingress has a tunnel to egress, or a caught-up switch has tunnels to both.
+// A switch without a rack advertises no route, so no other knows its endpoint.
 func (c *checker) canForward(state *network, ingress, egress *router) bool {
 	return state.canExchange(ingress, egress) || slices.ContainsFunc(c.switches, func(relay *router) bool {
-		return !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
+		return len(relay.links) > 0 && !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
 	})
 }
 
@@ -117,15 +119,19 @@ func (c *checker) needsSeveralRelays(state *network, route path) bool {
 	return isJoined
 }
 
-// measureReach returns the share of the other switches that r has a tunnel to.
-func (c *checker) measureReach(state *network, r *router) float64 {
-	count := 0
+// measureReach returns the share of the other switches with a rack that r has a tunnel to, and that
+// have none of excluded.
+func (c *checker) measureReach(state *network, r *router, excluded routerFlags) float64 {
+	count, endpointCount := 0, 0
 	for _, other := range c.switches {
-		if other != r && state.canExchange(r, other) {
+		if other == r || len(other.links) == 0 {
+			continue
+		}
+		if endpointCount++; !state.hasFlags(other, excluded) && state.canExchange(r, other) {
 			count++
 		}
 	}
-	return float64(count) / float64(max(1, len(c.switches)-1))
+	return float64(count) / float64(max(1, endpointCount))
 }
 
 // isLastKnownPath reports whether egress has worked, and ingress has kept its table, since the two

@@ -194,11 +194,31 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []*pack
 		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
 			state := w.current.getNetwork(arrivalLimit)
 			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, newBroadcastPath(sent, id, host), sent.sentAt) {
-				losses = append(losses, sent)
+				if w.mustKnowSegment(sent, host.segment) {
+					losses = append(losses, sent)
+				} else {
+					w.exempted[exemptSegmentUnknown]++
+				}
 			}
 		}
 	}
 	return losses
+}
+
+// mustKnowSegment reports whether the ingress has had a reflector for long enough to import the
+// tenant segment of sent. One that joins it while cut off knows no other rack of it.
+func (w *worker) mustKnowSegment(sent *packet, s *segment) bool {
+	ingress := w.routersByID[sent.ingress]
+	if ingress == nil || w.importsAll(ingress) {
+		return true
+	}
+	hasSession := func(state *network, _ fabric.Instant) bool { return state.hasSession(ingress) }
+	return slices.ContainsFunc(ingress.links, func(l *link) bool {
+		return slices.ContainsFunc(w.racks[l.rack].hostings, func(host hosting) bool {
+			return host.segment == s && host.contains(sent.sentAt) &&
+				(host.start == 0 || w.move.findFirst(interval{host.start.Add(moveDeadline), sent.sentAt + 1}, hasSession) != fabric.Never)
+		})
+	})
 }
 
 func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt) bool {
