@@ -142,6 +142,13 @@ var reachabilityCases = []violationCase{
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
+	{"announcement goes to a better connected switch that has just restarted", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.restart(0, switch4, nil)
+		s.isolate(500, 5000, switch4)
+		s.partition(500, 5000, "data", list(switch3), choose(isBroken, list(switch4), nil))
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
 	{"acknowledged move has not timed out", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = choose(isBroken, time.Minute, 2*time.Second)
 		s.moveVM(100, managedVM, 2)

@@ -90,7 +90,16 @@ func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.Ra
 func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool {
 	// A switch without a table may or may not answer, because it knows no tunnel endpoint yet.
 	higher, lower := c.measureReach(state, preferred.owner, flagUnsynchronized), c.measureReach(state, avoided.owner, 0)
-	return state.isLinkWorking(preferred, flagCatchingUp) && (lower == 0 && higher > 0 || lower < 1.0/3 && higher >= 2.0/3)
+	return state.isLinkWorking(preferred, flagCatchingUp) && isClearlyHigher(higher, lower)
+}
+
+// mayPreferLink is mustPreferLink if every restarted switch serves and answers before it has to.
+func (c *checker) mayPreferLink(state *network, preferred, avoided *link) bool {
+	return isClearlyHigher(c.measureReach(state, preferred.owner, 0), c.measureReach(state, avoided.owner, flagUnsynchronized))
+}
+
+func isClearlyHigher(higher, lower float64) bool {
+	return lower == 0 && higher > 0 || lower < 1.0/3 && higher >= 2.0/3
 }
 
 // canForward reports whether ingress has a tunnel to egress, or a caught-up switch has tunnels to both.

@@ -145,7 +145,7 @@ func (c *routerCheck) mayMissAnnouncement(state *network, origin *rack) bool {
 			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
 				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, c.router) &&
 					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner) ||
-						!state.hasSession(chosen.owner) && !c.mustPreferLink(state, chosen, sibling))
+						!state.hasSession(chosen.owner) && !c.mayPreferLink(state, chosen, sibling))
 			})
 	})
 }
@@ -171,22 +171,29 @@ func (c *routerCheck) checkJoin(s *segment, period *importPeriod) {
 	if period.isInitial || period.start >= period.end {
 		return
 	}
-	start := period.start
+	start, at := period.start, c.findIncompleteJoin(period, period.start, nil)
 	for _, l := range c.router.links {
 		hostings := c.racks[l.rack].hostings
 		first, _ := slices.BinarySearchFunc(hostings, s.index, func(h hosting, index int) int { return h.segment.index - index })
 		for ; first < len(hostings) && hostings[first].segment == s; first++ {
 			if current := hostings[first]; current.contains(period.start) && period.start.Sub(current.start) < moveDeadline {
-				start = min(start, current.start)
+				if lateAt := c.findIncompleteJoin(period, current.start, &c.racks[l.rack]); lateAt < at {
+					start, at = current.start, lateAt
+				}
 			}
 		}
 	}
-	at := c.move.findFirst(interval{start.Add(moveDeadline), min(period.completeAt, period.end, c.table.end)}, func(state *network, _ fabric.Instant) bool {
-		return state.hasSession(c.router) && !state.hasFlags(c.router, flagUnsynchronized)
-	})
 	if at != fabric.Never {
 		c.addViolation(report.LateMoves, c.newFinding(at), "has not completed tenant segment %d, which it needs since %s s", s.vni, c.formatTime(start))
 	}
+}
+
+// findIncompleteJoin returns the first instant at which a join that is needed since start is overdue, or
+// Never. The deadline of a move into origin applies only while the switch is reachable from there.
+func (c *routerCheck) findIncompleteJoin(period *importPeriod, start fabric.Instant, origin *rack) fabric.Instant {
+	return c.move.findFirst(interval{start.Add(moveDeadline), min(period.completeAt, period.end, c.table.end)}, func(state *network, _ fabric.Instant) bool {
+		return state.hasSession(c.router) && !state.hasFlags(c.router, flagUnsynchronized) && (origin == nil || state.isReachable(c.router, origin))
+	})
 }
 
 // reportMoves turns the merged outcomes into violations and distributions.

@@ -134,6 +134,20 @@ var moveCases = []violationCase{
 		s.setAddress(1010, holders, managedVM, 3)
 		s.joinSegment(choose[milliseconds](isBroken, 2100, 1100), switch5, map[int]fabric.RackID{managedVM: 3})
 	}},
+	{"join is timed from the move only if the rack is attached", report.LateMoves, "", func(s *script, isBroken bool) {
+		if l := (history.Link{Rack: 3, Switch: switch5}); !isBroken {
+			s.failLink(500, 1900, l)
+			s.setNextHop(520, allSwitches, l, false)
+		}
+		s.moveVM(1000, managedVM, 3)
+		s.setAddress(1950, holders, managedVM, 3)
+		s.setSegment(1950, switch5, node.SegmentJoining)
+		s.setAddress(1951, list(switch5), managedVM, 3)
+		s.setAddress(1951, list(switch5), vmInRack1, 1)
+		s.setAddress(1951, list(switch5), vmInRack2, 2)
+		s.setAddress(1951, list(switch5), unmanagedVM, 1)
+		s.setSegment(2100, switch5, node.SegmentComplete)
+	}},
 	{"switch keeps the middle location of a round trip", report.LateMoves, "", func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.moveVM(1020, managedVM, 1)
