@@ -154,3 +154,5 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A restarted switch without a table does not count towards a sibling's reach | accepted | The promises give it 10 s. |
 | A cut-off ingress need not forward the broadcasts of a tenant segment that it never imported | narrowed, and counted | Promise 5 does not outrank promise 1, as the request said, but it asks a cut-off switch only for last known paths. It is not exempt if another of its racks, or `import: all`, gave it the tenant segment. |
 | A flow is exempt if the rack prefers an impaired link to a switch that has no tunnel but shares the destination rack (seeds 138828 and 146686 at 64697b7) | refused | The flow has a surviving path, and a design could use it. That this design would be worse for other flows makes it a trade-off, to be listed as a known violation. |
+| A join is timed from the move only while the switch is reachable from that rack | accepted | The deadline starts again when a path returns. The join's own second stays unconditional. |
+| The LAG may prefer a better connected switch during its 10 s after a restart | accepted | The 10 s allow a node to be late, and do not forbid it to serve. The same choice is required afterwards. |
