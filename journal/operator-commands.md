@@ -23,3 +23,32 @@ Single measurements on a shared host, none on the reference fabric:
 
 - 40 switches and 200,000 VMs: `locate` by IP 52 ms, a broadcast `trace` 42 ms, `duplicates` 73 ms, the slowest `show` 85 ms, a scrape 49 ms.
 - The live page with 4,524 mock elements in headless Chromium: 99 ms to build, 18 ms to refresh.
+
+## At full size and under the checker
+
+Nothing had run under load: `lab up` has none, and `lab run` accepted no commands. `lab run --during` now serves the
+supervisor's socket and records manual kills as faults. A scenario action `restart` was rejected, because it would test a
+second implementation instead of the command that operators use.
+
+Two runs of the reference load without faults, the slowest of two and of three invocations:
+
+| | first run | after filtering racks on the node, and buffering tables |
+|---|---|---|
+| `show es --rack 1` | 219 ms | 56 ms |
+| `show es` | 633 ms | 186 ms |
+| `show routes` | 592 ms | 297 ms |
+| `show peers` | 624 ms | 439 ms |
+| `locate --all`, which neither change affects | 416 ms | 503 ms |
+
+The two changes were not measured apart, and the last row shows the noise.
+
+- **A wrong guess.** The first run had 64 false detections at 8.2 s, about when `show es` ran, and I blamed its 1 MB
+  response. The second run began with 10 s without commands, and had 57, of which the 20 recorded examples are at 5.3 s. The
+  cause is unknown and is not a command; steal time was 0.07 to 0.39 s per half second around it.
+- The first run took 90 s to start, and the second 56 s.
+- One paused node made every fabric-wide command take its whole 3 s timeout. Lowering that would fail table scans on a
+  slow machine, so the shorter limit applies only once most nodes have answered.
+- Two labs that started together both failed with "no free ports": each took the block that the other needed next, to the
+  end of the range. The search now holds a lock.
+- Removing and restoring 4 links and a reflector with `config apply` on 16 switches lost none of 57,073 unicast packets.
+  The checker counts those sessions and links as 30 false detections, since no fault explains them.

@@ -21,12 +21,14 @@ func (space *workspace) runDuringLoad(load, script string) (*report.Report, stri
 	return space.readReport("run.json"), output
 }
 
-func TestDrainLosesNoUnicastPacket(t *testing.T) {
+func TestMaintenanceLosesNoUnicastPacket(t *testing.T) {
 	result, _ := newWorkspace(t).runDuringLoad("{duration: 18s, unicast_pps: 500, broadcast_pps: 5}", `
 evpn drain switch-0 --rack 1
 evpn lab fault link_down --role link --rack 0 --index $(evpn show links | awk '$2 == 1 { if ($3 == "172.17.0.1") print count + 0; count++ }')
 evpn lab fault undo
-evpn undrain switch-0 --rack 1
+sed '/- rack: 1$/,+1d' $EVPN_LAB/switch-0.yaml >next.yaml
+evpn config apply switch-0 next.yaml
+evpn config apply switch-0 $EVPN_LAB/switch-0.yaml
 evpn restart switch-1
 evpn restart reflector-0`)
 	if packets := result.Packets; packets.UnicastSent == 0 || packets.UnicastDelivered != packets.UnicastSent || len(result.Faults) != 3 {

@@ -23,7 +23,7 @@ func TestManualCommands(t *testing.T) {
 
 	// Racks 0 and 2 are attached to switches 0 and 2, racks 1 and 3 to switches 1 and 3.
 	space.expectCommand("lab move 0 0", 0, "to rack-0")
-	space.expectCommand("lab move 02:00:00:00:00:02 1 --json", 0, `"to_rack":1`)
+	space.expectCommand("lab move 02:00:00:00:00:02 1 --json", 0, `"to_rack": 1`)
 	waitForReply("rack-1")
 	space.expectCommand("lab ping 0 199 --timeout 200ms", 1, "no reply")
 	space.expectCommand("lab move 0 4", 2, "rack 4 does not exist")

@@ -22,6 +22,11 @@ import (
 // ErrUnsupported means that the node's role lacks the operation, or that it exists only in a lab.
 var ErrUnsupported = errors.New("this node does not support the operation")
 
+// refusalError is the reason for which a node refused a request. It is complete without the socket and path.
+type refusalError string
+
+func (reason refusalError) Error() string { return string(reason) }
+
 // Client calls one node. It holds no connection between calls, so it needs no closing and stays
 // valid across restarts of the node. A paused node never answers: give each context a deadline.
 type Client struct {
@@ -130,7 +135,7 @@ func (client *Client) post(ctx context.Context, path string, request any) (body 
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err
 		}
-		if err != nil {
+		if _, isRefusal := errors.AsType[refusalError](err); err != nil && !isRefusal {
 			err = fmt.Errorf("admin socket %s: %s: %w", client.socketPath, path, err)
 		}
 	}()
@@ -152,6 +157,8 @@ func (client *Client) post(ctx context.Context, path string, request any) (body 
 		return body, err
 	case response.StatusCode == http.StatusNotFound:
 		return nil, ErrUnsupported
+	case response.StatusCode == http.StatusUnprocessableEntity:
+		return nil, refusalError(bytes.TrimSpace(body))
 	default:
 		return nil, errors.New(strings.TrimSpace(string(body)))
 	}

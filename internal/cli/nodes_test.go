@@ -130,6 +130,7 @@ func TestInvalidCommandLineNamesItsCause(t *testing.T) {
 		reflector + "--router-id 10.0.0.1":  "--allow: required",
 		reflector + "--allow 10.0.0.1":      "--allow: invalid prefix",
 		"drain switch-0 --rack 0":           "expected a rack ID from 1",
+		"locate":                            "usage: evpn locate ADDRESS",
 		"show ports":                        `unknown command "ports"`,
 		"web --listen 192.0.2.1:8179":       "or add --insecure",
 		"cert --switch 10.0.0":              "--switch:",

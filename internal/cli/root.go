@@ -63,5 +63,20 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	root.AddCommand(newVersionCommand())
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validate := command.Args; validate != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validate(command, arguments); err != nil {
+				return fmt.Errorf("%w; usage: %s; see --help", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, child := range command.Commands() {
+		addUsageToArgumentErrors(child)
+	}
 }

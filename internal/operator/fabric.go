@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,12 +40,19 @@ type Fabric struct {
 	Nodes []*Node
 	// Lab is nil unless the nodes are those of a lab.
 	Lab *control.Directory
-	// Timeout limits each request to a node.
+	Timeouts
+}
+
+// Timeouts limits the requests to nodes.
+type Timeouts struct {
+	// Timeout limits each request.
 	Timeout time.Duration
+	// StragglerTimeout, unless it is zero, replaces Timeout once most nodes have answered the same query.
+	StragglerTimeout time.Duration
 }
 
 // OpenLab returns the nodes of the running lab, without asking any.
-func OpenLab(timeout time.Duration) (*Fabric, error) {
+func OpenLab(timeouts Timeouts) (*Fabric, error) {
 	directory, err := control.OpenCurrent()
 	if err != nil {
 		return nil, err
@@ -52,7 +60,7 @@ func OpenLab(timeout time.Duration) (*Fabric, error) {
 	roles := map[scenario.Role]admin.Role{
 		scenario.RoleReflector: admin.RoleReflector, scenario.RoleSwitch: admin.RoleSwitch, scenario.RoleRack: admin.RoleRack,
 	}
-	opened := &Fabric{Lab: directory, Timeout: timeout}
+	opened := &Fabric{Lab: directory, Timeouts: timeouts}
 	for _, member := range directory.Topology.Nodes {
 		opened.Nodes = append(opened.Nodes, &Node{
 			Name: member.Name, Role: roles[member.Role], RouterID: member.RouterID, Site: member.Site, Client: directory.NewClient(member.ID),
@@ -115,14 +123,28 @@ func AskNode[Result any](ctx context.Context, f *Fabric, target *Node, query Que
 
 // AskNodes returns one answer per target, in order, and the first error.
 func AskNodes[Result any](ctx context.Context, f *Fabric, targets []*Node, query Query[Result]) ([]Answer[Result], error) {
-	answers := make([]Answer[Result], len(targets))
+	answers, mostAnswered := make([]Answer[Result], len(targets)), make(chan struct{})
+	var answerCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentQueries)
 	for index, target := range targets {
 		group.Go(func() (err error) {
+			ctx, cancel := context.WithCancelCause(ctx)
+			defer cancel(nil)
+			if f.StragglerTimeout > 0 {
+				defer time.AfterFunc(f.StragglerTimeout, func() {
+					select {
+					case <-mostAnswered:
+						cancel(fmt.Errorf("no answer within %v, unlike most nodes; --timeout waits longer", f.StragglerTimeout))
+					case <-ctx.Done():
+					}
+				}).Stop()
+			}
 			answers[index].Node = target.Name
 			if answers[index].Result, err = AskNode(ctx, f, target, query); err != nil {
 				answers[index].Error = err.Error()
+			} else if int(answerCount.Add(1)) == len(targets)/2+1 {
+				close(mostAnswered)
 			}
 			return err
 		})

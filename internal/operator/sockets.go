@@ -8,19 +8,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"bilvane.example/evpn/internal/admin"
 )
 
 // OpenSockets asks the node at each of paths for its identity. A directory stands for its NAME.sock and
 // NAME/admin.sock files. It fails if no node answers.
-func OpenSockets(ctx context.Context, paths []string, timeout time.Duration) (*Fabric, error) {
+func OpenSockets(ctx context.Context, paths []string, timeouts Timeouts) (*Fabric, error) {
 	paths, err := expandDirectories(paths)
 	if err != nil {
 		return nil, err
 	}
-	opened, nameCounts := &Fabric{Timeout: timeout}, map[string]int{}
+	opened, nameCounts := &Fabric{Timeouts: timeouts}, map[string]int{}
 	for _, path := range paths {
 		nameCounts[deriveName(path)]++
 	}

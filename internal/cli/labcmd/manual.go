@@ -183,7 +183,7 @@ func newMoveCommand() *cobra.Command {
 		if err != nil {
 			return nil, "", err
 		}
-		return move, fmt.Sprintf("VM %d (%v, VNI %d) moved from rack-%d to rack-%d", vm, vm.MAC(), move.VNI, move.From, move.To), nil
+		return move, fmt.Sprintf("VM %d (%v, VNI %d) moved from rack-%d to rack-%d (rack ID %d)", vm, vm.MAC(), move.VNI, move.From, move.To, move.To+1), nil
 	})
 }
 

@@ -17,7 +17,11 @@ import (
 	"bilvane.example/evpn/internal/operator"
 )
 
-const defaultQueryTimeout = 3 * time.Second
+const (
+	defaultQueryTimeout = 3 * time.Second
+	// stragglerTimeout keeps a command within 1 s while a node is paused.
+	stragglerTimeout = 600 * time.Millisecond
+)
 
 // queryOptions holds the flags that select nodes.
 type queryOptions struct {
@@ -32,18 +36,22 @@ type nodeAnswer[Result any] = operator.Answer[Result]
 func (options *queryOptions) register(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, or of directories that hold them, instead of the running lab; may be repeated")
-	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node")
+	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node; without this flag, 600ms once most nodes have answered")
 }
 
 // openFabric returns the nodes behind --admin, or else those of the running lab.
-func (options *queryOptions) openFabric(ctx context.Context) (*operator.Fabric, error) {
+func (options *queryOptions) openFabric(command *cobra.Command) (*operator.Fabric, error) {
 	if options.timeout <= 0 {
 		return nil, fmt.Errorf("--timeout must be positive, got %v", options.timeout)
 	}
-	if len(options.socketPaths) > 0 {
-		return operator.OpenSockets(ctx, options.socketPaths, options.timeout)
+	timeouts := operator.Timeouts{Timeout: options.timeout}
+	if !command.Flags().Changed("timeout") {
+		timeouts.StragglerTimeout = stragglerTimeout
 	}
-	opened, err := operator.OpenLab(options.timeout)
+	if len(options.socketPaths) > 0 {
+		return operator.OpenSockets(command.Context(), options.socketPaths, timeouts)
+	}
+	opened, err := operator.OpenLab(timeouts)
 	if errors.Is(err, control.ErrNotRunning) {
 		err = fmt.Errorf("%w, or name a node's socket with --admin", err)
 	}
@@ -59,7 +67,7 @@ func (options *queryOptions) withFabric(command *cobra.Command, action fabricAct
 		command.ValidArgsFunction = cobra.NoFileCompletions
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		nodes, err := options.openFabric(command.Context())
+		nodes, err := options.openFabric(command)
 		if err == nil {
 			err = action(command, nodes, arguments)
 		}
@@ -74,7 +82,7 @@ func (options *queryOptions) withFabric(command *cobra.Command, action fabricAct
 // completeNodes completes the names of the nodes that have one of roles.
 func (options *queryOptions) completeNodes(roles ...admin.Role) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
-		if nodes, err := options.openFabric(command.Context()); err == nil {
+		if nodes, err := options.openFabric(command); err == nil {
 			for _, member := range nodes.ListNodes(roles...) {
 				names = append(names, member.Name)
 			}
