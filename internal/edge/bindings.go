@@ -21,8 +21,8 @@ type bindingUpload struct {
 	isStarted  bool
 }
 
-func (s *Switch) receiveBindings(now fabric.Instant, records []fabric.Binding) {
-	var bridged []fabric.Binding
+func (s *Switch) receiveBindings(now fabric.Instant, f *feed, records []fabric.Binding) {
+	var bridged, corrections []fabric.Binding
 	for index := range records {
 		record := &records[index]
 		tenant := s.addresses.segments[record.VNI]
@@ -34,6 +34,10 @@ func (s *Switch) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 		}
 		previous, isApplied := tenant.MergeBinding(record)
 		if s.prober.hasBindings = true; !isApplied {
+			if f.phase == phaseComparing && previous.Supersedes(record) {
+				// As in correctRecord, the reflectors may have lost this version.
+				corrections = append(corrections, previous)
+			}
 			continue
 		}
 		s.applyBinding(now, tenant, record, previous.MAC)
@@ -42,17 +46,22 @@ func (s *Switch) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 			bridged = append(bridged, *record)
 		}
 	}
-	s.sendBindings(bridged...)
+	if s.sendBindings(bridged...); len(corrections) > 0 {
+		f.connection.Send(&wire.Bindings{Records: corrections})
+	}
 }
 
 // applyBinding acts on a record that has replaced one of formerMAC, or zero.
 func (s *Switch) applyBinding(now fabric.Instant, tenant *segment, record *fabric.Binding, formerMAC fabric.MAC) {
-	if record.IsWithdrawn() {
-		return
+	if !record.IsWithdrawn() {
+		s.resumeLookups(now, tenant, record.MAC)
 	}
-	s.resumeLookups(now, tenant, record.MAC)
 	if !s.hasTable || tenant.state != node.SegmentComplete || tenant.localCount == 0 {
 		return
+	}
+	owner, _ := tenant.Get(record.MAC)
+	if l := s.findLink(owner.Location()); l != nil && record.IsWithdrawn() && record.Rack != l.Rack {
+		s.confirmBinding(now, l, tenant, record.MAC, record.IP)
 	}
 	if indexed, _ := tenant.findOwner(record.IP.ToIPv4()); formerMAC == 0 {
 		formerMAC = indexed.MAC
@@ -60,9 +69,11 @@ func (s *Switch) applyBinding(now fabric.Instant, tenant *segment, record *fabri
 	if formerMAC == 0 || formerMAC == record.MAC {
 		return
 	}
-	s.announceOwner(tenant, record, record.Rack)
+	if !record.IsWithdrawn() {
+		s.announceOwner(tenant, record, record.Rack)
+	}
 	former, _ := tenant.Get(formerMAC)
-	if l := s.findLink(former.Location()); l != nil && l.rack.elect(record.VNI, 0) == s.topology.self {
+	if l := s.findLink(former.Location()); l != nil {
 		s.reclaimBinding(now, l, tenant, formerMAC, record.IP)
 	}
 }

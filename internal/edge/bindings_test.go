@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -187,5 +188,41 @@ func TestIPv4OnlyVMsBuildNoIndex(t *testing.T) {
 	}
 	if tenant := f.edge.addresses.segments[testVNI]; tenant.owners != nil || tenant.Bindings != nil || f.edge.prober.byMAC != nil {
 		t.Error("announcements allocated an index or a binding")
+	}
+}
+
+func TestMigratedIPv6OnlyVMIsProbedOnceItsBindingsArrive(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, packet.AppendRARP(nil, otherMAC)))
+	f.send(newAddressUpdate(otherMAC, 0, 1), newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 1))
+	if !slices.ContainsFunc(f.takeFrames(rackHost.Address), func(frame []byte) bool {
+		probe, _ := packet.DecodeND(frame)
+		return probe.TargetIP == serviceIPv6 && packet.GetDestination(frame) == otherMAC
+	}) {
+		t.Error("the VM was not probed at its IPv6 address")
+	}
+}
+
+func TestStaticSegmentIsAdvertisedUntilItIsRemoved(t *testing.T) {
+	f, rackMAC := newConvergedFixture(t), packet.GetRackMAC(localRack)
+	f.edge.config.AddressTimeout = 3 * time.Second
+	f.reflector.OnMessage = func(message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Addresses:
+			f.reflector.Send(message)
+		case *wire.Barrier:
+			f.reflector.Send(&wire.BarrierAck{ID: message.ID})
+		}
+	}
+	for _, step := range []struct {
+		segments []config.VNIRange
+		expected fabric.RackID
+	}{{[]config.VNIRange{{First: testVNI, Last: testVNI}}, localRack}, {nil, fabric.NoRack}} {
+		f.edge.links[0].StaticSegments, f.reflector.Addresses = step.segments, nil
+		f.RunFor(3 * f.edge.config.AddressTimeout)
+		sent := slices.DeleteFunc(f.reflector.Addresses, func(record fabric.Address) bool { return record.MAC != rackMAC })
+		if len(sent) != 1 || sent[0].Location() != step.expected {
+			t.Errorf("with static segments %v the switch sent %+v, expected one record with rack %d", step.segments, sent, step.expected)
+		}
 	}
 }

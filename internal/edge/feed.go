@@ -171,7 +171,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	case *wire.Addresses:
 		s.receiveAddresses(now, f, message)
 	case *wire.Bindings:
-		s.receiveBindings(now, message.Records)
+		s.receiveBindings(now, f, message.Records)
 	case *wire.Attachments:
 		s.receiveAttachments(now, message.Records)
 	case *wire.Reachability:

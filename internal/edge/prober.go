@@ -46,6 +46,9 @@ type bindingTask struct {
 	// isNumbered means that the round waits for the clock to pass it.
 	sequence   fabric.Sequence
 	isNumbered bool
+	// claimedAt is the fabric time of the frame behind a confirmation, and ownerSequence the number that
+	// the MAC's address had then.
+	claimedAt, ownerSequence fabric.Sequence
 	// advertised is the first number that the task advertised, or zero.
 	advertised       fabric.Sequence
 	dueAt, expiresAt fabric.Instant
@@ -72,14 +75,14 @@ func (p *prober) findTask(key localKey, ip fabric.IP) *bindingTask {
 	return nil
 }
 
-// startBindingTask replaces any task on the same IP and MAC.
-func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) {
+// startBindingTask replaces any task on the same IP and MAC. It returns nil if there are too many.
+func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
 	p, key := &s.prober, localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
 	t := p.findTask(key, ip)
 	if t == nil {
 		if len(p.tasks)+int(tenant.bindingTaskCount) >= maxBindingTasks || len(p.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
 			s.counters.LearningRefused++
-			return
+			return nil
 		}
 		if t = new(bindingTask); p.byMAC == nil {
 			p.byMAC = map[localKey][]*bindingTask{}
@@ -91,27 +94,36 @@ func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, 
 	if purpose == bindingRefresh {
 		t.expiresAt = now.Add(s.config.AddressTimeout)
 	}
+	return t
 }
 
 func (s *Switch) confirmBinding(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
-	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
-	isAboutToProbe := current != nil && current.purpose == bindingConfirm && !current.isFinished && current.round == 0
-	if ip.IsUnicast() && !isAboutToProbe && s.admitLearning(now, l, tenant) {
-		s.startBindingTask(now, l, tenant, mac, ip, bindingConfirm)
+	t := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
+		if !ip.IsUnicast() || !s.admitLearning(now, l, tenant) {
+			return
+		}
+		if t = s.startBindingTask(now, l, tenant, mac, ip, bindingConfirm); t == nil {
+			return
+		}
 		s.resumeLookups(now, tenant, mac)
 	}
+	owner, _ := tenant.Get(mac)
+	t.claimedAt, t.ownerSequence, t.advertised, t.expiresAt = fabric.Sequence(s.clock.Read(now)), owner.Sequence, 0, now.Add(claimLifetime)
 }
 
 // reclaimBinding probes the former owner, in case the IP came back before the record arrived.
 func (s *Switch) reclaimBinding(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
 	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
-	if current == nil || current.purpose != bindingReclaim || current.advertised == 0 {
+	switch {
+	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
+	case current == nil || current.purpose != bindingReclaim || current.advertised == 0:
 		s.startBindingTask(now, l, tenant, mac, ip, bindingReclaim)
-		return
+	default:
+		current.isFinished = true
+		rival, _ := tenant.Bindings.Get(ip)
+		s.logger.Warn("duplicate IP address", "vni", tenant.VNI(), "ip", ip, "mac", mac, "other_mac", rival.MAC)
 	}
-	current.isFinished = true
-	rival, _ := tenant.Bindings.Get(ip)
-	s.logger.Warn("duplicate IP address", "vni", tenant.VNI(), "ip", ip, "mac", mac, "other_mac", rival.MAC)
 }
 
 func (s *Switch) advanceBindings(now fabric.Instant) {
@@ -190,8 +202,10 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.sequence, t.isNumbered, t.expiresAt = 0, 0, false, now.Add(claimLifetime)
 		return false
-	case now >= t.expiresAt:
-		t.isFinished = true
+	default:
+		if t.isFinished = now >= t.expiresAt; !isHere && !isBound && binding.Sequence < t.claimedAt {
+			s.handOverClaim(now, t, &owner)
+		}
 	}
 	if t.isFinished || !isHere {
 		return false
@@ -207,6 +221,17 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	}
 	t.round, t.dueAt, t.isNumbered = t.round+1, now.Add(interval), false
 	return true
+}
+
+// handOverClaim follows a MAC that has migrated before it could be probed. A tombstone in its name ends
+// the answers for any earlier owner, and makes the switches of its new rack probe it.
+func (s *Switch) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
+	if owner.Location() != fabric.NoRack && (t.isFinished || owner.Sequence > t.ownerSequence) {
+		s.sendBindings(fabric.Binding{
+			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: s.clock.Read(now).Seconds(),
+		})
+		t.dueAt = now.Add(advertisementTimeout)
+	}
 }
 
 // expireIP withdraws a binding under its own number, or learns an address again without its IP.

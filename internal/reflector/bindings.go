@@ -61,7 +61,7 @@ func (r *Reflector) receiveBindings(now fabric.Instant, p *peer, records []fabri
 	}
 	for index := range records {
 		record := &records[index]
-		if p.neighbor == nil && !r.admitBinding(p, record) {
+		if p.neighbor == nil && !r.admitBinding(now, p, record) {
 			r.counters.RefusedRoutes++
 			continue
 		}
@@ -75,12 +75,15 @@ func (r *Reflector) receiveBindings(now fabric.Instant, p *peer, records []fabri
 
 // admitBinding keeps the session of a switch past the limit, because an IP without a binding is
 // still resolved, by flooding.
-func (r *Reflector) admitBinding(p *peer, record *fabric.Binding) bool {
+func (r *Reflector) admitBinding(now fabric.Instant, p *peer, record *fabric.Binding) bool {
 	isKnown := false
 	if s := r.addresses.segments[record.VNI]; s != nil {
 		_, isKnown = s.Bindings.Get(record.IP)
 	}
-	return p.racks.Contains(record.Rack) && (isKnown || r.bindings.rackCounts[record.Rack] < r.config.Limits.AddressesPerRack)
+	if !p.racks.Contains(record.Rack) {
+		return isKnown && r.recovery.acceptsCorrections(now)
+	}
+	return isKnown || r.bindings.rackCounts[record.Rack] < r.config.Limits.AddressesPerRack
 }
 
 // distributeBinding queues a change for the next flush of each peer that needs it, and so wakes none.

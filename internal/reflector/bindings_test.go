@@ -67,6 +67,14 @@ func TestBindingsCrossTheMesh(t *testing.T) {
 	}
 }
 
+func TestQueryReturnsTheBindingsOfItsAddress(t *testing.T) {
+	f := newFixture(t)
+	f.send(f.first, newBindingUpdate(newBinding(1, 1), newBinding(2, 1)))
+	if f.send(f.second, &wire.Query{Keys: []fabric.Key{newAddress(100, 2, 1, 1).Key}}); !slices.Equal(f.second.Bindings, []fabric.Binding{newBinding(2, 1)}) {
+		t.Errorf("the answer has %+v, expected one binding", f.second.Bindings)
+	}
+}
+
 func TestLostStoreGetsBindingsAgain(t *testing.T) {
 	f := newFixture(t)
 	f.isDiskHeld = true

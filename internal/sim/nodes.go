@@ -89,6 +89,7 @@ func (s *simulation) attachReflector(id topology.NodeID, environment node.Enviro
 	machine := reflector.New(settings, environment, opened)
 	opened.handleCommit = machine.HandleCommit
 	machine.Restore(environment.Now, state.disk.listAddresses())
+	machine.RestoreBindings(state.disk.listBindings())
 	machine.RestoreMetadata(state.disk.metadata)
 	emulator.Attach(machine, conditions.Callbacks{})
 	state.table = machine

@@ -13,14 +13,15 @@ import (
 // disk holds what a reflector has committed. The zero value is an empty disk.
 type disk struct {
 	addresses map[fabric.Key]fabric.Address
+	bindings  map[fabric.BindingKey]fabric.Binding
 	metadata  node.StoreMetadata
 }
 
-func (d *disk) clone() disk { return disk{maps.Clone(d.addresses), d.metadata} }
+func (d *disk) clone() disk { return disk{maps.Clone(d.addresses), maps.Clone(d.bindings), d.metadata} }
 
 func (d *disk) applyBatch(batch *node.StoreBatch) {
 	if batch.Clear || d.addresses == nil {
-		d.addresses = map[fabric.Key]fabric.Address{}
+		d.addresses, d.bindings = map[fabric.Key]fabric.Address{}, map[fabric.BindingKey]fabric.Binding{}
 	}
 	for _, address := range batch.Addresses {
 		d.addresses[address.Key] = address
@@ -28,7 +29,18 @@ func (d *disk) applyBatch(batch *node.StoreBatch) {
 	for _, key := range batch.Deleted {
 		delete(d.addresses, key)
 	}
+	for _, binding := range batch.Bindings {
+		d.bindings[binding.BindingKey] = binding
+	}
+	for _, key := range batch.DeletedBindings {
+		delete(d.bindings, key)
+	}
 	d.metadata = batch.Metadata
+}
+
+// listBindings returns the bindings in the order of the real store.
+func (d *disk) listBindings() []fabric.Binding {
+	return slices.SortedFunc(maps.Values(d.bindings), func(first, second fabric.Binding) int { return first.Compare(second.BindingKey) })
 }
 
 // listAddresses returns the addresses in the order of the real store.

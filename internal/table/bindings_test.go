@@ -2,6 +2,7 @@ package table
 
 import (
 	"maps"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -79,4 +80,24 @@ func TestBindingsConvergeByExchangingDifferences(t *testing.T) {
 		records = slices.DeleteFunc(records, func(record fabric.Binding) bool { return record.IsWithdrawn() })
 		requireBindings(t, mergeBindings(new(NewSegment(1)), records), expected)
 	})
+}
+
+func BenchmarkMergeBindings(b *testing.B) {
+	const macCount, bindingsPerMAC = 68_000, 2
+	var before, after runtime.MemStats
+	var segment Segment
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for b.Loop() {
+		segment = NewSegment(1)
+		for index := range macCount * bindingsPerMAC {
+			ip := fabric.IP{0: 0xfd, 13: byte(index >> 16), 14: byte(index >> 8), 15: byte(index)}
+			segment.MergeBinding(&fabric.Binding{BindingKey: fabric.BindingKey{VNI: 1, IP: ip}, MAC: fabric.MAC(index / bindingsPerMAC)})
+		}
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	count := float64(len(segment.Bindings.List()))
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/count, "bytes/record")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/count, "ns/record")
 }
