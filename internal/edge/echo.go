@@ -166,10 +166,8 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		// Testing other switches now would only lengthen the run queue.
 		return t.requestedAt.Add(interval * 3 / 4)
 	}
-	t.isOverdue = true
-	if now.Sub(s.survey.startedAt) >= surveyIntervals*interval {
-		s.startSurvey(now)
-	}
+	t.isOverdue, s.survey.missedAt = true, now
+	s.requestSurvey(now)
 	if repeatAt := t.requestedAt.Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
 		return repeatAt
 	}

@@ -58,6 +58,7 @@ func (s *Switch) releaseHeld(now fabric.Instant) {
 	*queue = holdQueue{triedAt: now}
 	for index := range packets {
 		if p, heldAt := &packets[index].packet, packets[index].heldAt; p.Kind == packet.KindUnicast {
+			s.updateDestination(p)
 			s.forwardUnicast(now, p, heldAt)
 		} else {
 			s.routeBroadcast(now, p, s.topology.racks[p.Rack], heldAt)

@@ -2,10 +2,12 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	surveySize = 8
 	// surveyIntervals spaces the background echoes, and the surveys that no failed tunnel has caused.
 	surveyIntervals = 5
+	// alertSpacing is the minimum time between two alerts to the siblings.
+	alertSpacing = 2 * time.Second
 )
 
 // reach is the share of a survey's witnesses that answered. Racks rank their links by it.
@@ -40,6 +44,8 @@ type survey struct {
 	// backgroundAt is the next echo of a switch that may be idle. backgroundDeadline is zero once
 	// any switch has answered since.
 	backgroundAt, backgroundDeadline fabric.Instant
+	// missedAt is when a tunnel last missed an echo, and alertedAt when the siblings were last told.
+	missedAt, alertedAt fabric.Instant
 	// hasAnswer tells whether any switch has answered since startedAt.
 	hasAnswer bool
 	// reach improves with each answer, and worsens only at the end of a survey.
@@ -112,12 +118,11 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 		v.backgroundDeadline = 0
 		s.startSurvey(now)
 	}
+	s.alertSiblings(now, allowance)
 	switch {
 	case !v.isRunning:
 		return fabric.Never
 	case now < v.dueAt:
-	case allowance.ShouldDefer(now, v.dueAt):
-		return now.Add(bfd.DeferralStep)
 	case v.round < bfd.DetectMultiplier:
 		for _, witness := range v.silent {
 			s.sendEchoRequest(node.DataChannel, witness, uint64(now))
@@ -127,6 +132,8 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 		} else {
 			v.dueAt = now.Add(s.echo.defaultRoundTrip + interval/2 + allowance.Slack)
 		}
+	case allowance.ShouldDefer(now, v.dueAt):
+		return now.Add(bfd.DeferralStep)
 	case now < allowance.Until:
 		v.dueAt = allowance.Until
 	default:
@@ -134,6 +141,35 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 		return fabric.Never
 	}
 	return v.dueAt
+}
+
+// requestSurvey starts a survey unless the last one is recent.
+func (s *Switch) requestSurvey(now fabric.Instant) {
+	if now.Sub(s.survey.startedAt) >= surveyIntervals*s.config.BFDInterval {
+		s.startSurvey(now)
+	}
+}
+
+// alertSiblings makes the other switches of this one's racks survey too, as soon as this survey is
+// likely to fail. The racks are about to move their flows to them, and they may be cut off as well.
+// Only a switch whose own traffic has missed an echo alerts, so an alert causes no other.
+func (s *Switch) alertSiblings(now fabric.Instant, allowance bfd.Allowance) {
+	v := &s.survey
+	dueAt := v.startedAt.Add(s.echo.defaultRoundTrip + s.config.BFDInterval/4 + allowance.Slack)
+	if !v.isRunning || now < dueAt || v.missedAt < v.startedAt || v.isMinority() || v.measureReach() <= reachHalf ||
+		v.alertedAt != 0 && now.Sub(v.alertedAt) < alertSpacing || allowance.ShouldDefer(now, dueAt) {
+		return
+	}
+	v.alertedAt = now
+	alerted := []*remote{s.topology.self}
+	for _, l := range s.links {
+		for index := range l.rack.members {
+			if r := l.rack.members[index].remote; !slices.Contains(alerted, r) {
+				alerted = append(alerted, r)
+				s.send(node.DataChannel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.config.RouterID, IsAlert: true})
+			}
+		}
+	}
 }
 
 // drawWitness returns a random reachable switch, from those that share a rack with this one if

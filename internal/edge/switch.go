@@ -176,6 +176,10 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	switch p.Kind {
 	case packet.KindUnicast:
 		s.receiveUnicast(now, sender, p)
+	case packet.KindEchoRequest:
+		if p.IsAlert {
+			s.requestSurvey(now)
+		}
 	case packet.KindPathRequest:
 		s.receivePathRequest(now, sender, p)
 	case packet.KindPathReply:

@@ -52,16 +52,21 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 	s.forwardUnicast(now, p, now)
 }
 
-// receiveUnicast handles a tunneled frame. A newer record than the sender's overrides its rack.
+// receiveUnicast handles a tunneled frame.
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	s.reportBadLink(now, sender, p.Rack)
+	s.updateDestination(p)
+	s.forwardUnicast(now, p, now)
+}
+
+// updateDestination overrides the rack of p if this switch has a newer record.
+func (s *Switch) updateDestination(p *packet.Packet) {
 	if tenant := s.addresses.segments[p.VNI]; tenant != nil && s.hasTable {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Sequence > p.Sequence && !record.IsWithdrawn() {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 		}
 	}
-	s.forwardUnicast(now, p, now)
 }
 
 // forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunneled by its ingress

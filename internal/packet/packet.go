@@ -39,7 +39,7 @@ const (
 	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
 	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
 	KindBroadcast
-	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken.
+	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken, IsAlert.
 	KindEchoRequest
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
@@ -100,6 +100,7 @@ const (
 	flagRedirected = 0x02
 	flagForced     = 0x04
 	flagRelayed    = 0x08
+	flagAlert      = 0x10
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -146,8 +147,10 @@ type Packet struct {
 	IsForced bool
 	// IsRelayed lets the receiver pass a path request on, and marks a path reply that was passed back.
 	IsRelayed bool
-	Quality   LinkQuality
-	VNI       fabric.VNI
+	// IsAlert tells a sibling that most of the sender's tunnels seem to have failed.
+	IsAlert bool
+	Quality LinkQuality
+	VNI     fabric.VNI
 	// Rack is the rack of the link, or the destination of KindUnicast.
 	Rack       fabric.RackID
 	SourceRack fabric.RackID
@@ -211,7 +214,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		geneve = optionWords<<56 | geneveCritical<<48 | protocolEthernet<<32 | uint64(packet.VNI&fabric.MaxVNI)<<8
 	}
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRedirected, flagRedirected) |
-		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed)
+		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert)
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
@@ -221,7 +224,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
 		KindLinkFrame: flagManaged, KindProbeRelay: flagManaged, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
-		KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
+		KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 	}[kind]
 }
 
@@ -323,7 +326,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	flags := payload[13] & getFlagMask(kind)
 	packet.Kind = kind
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
-	packet.IsRelayed, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, 0, 0, 0
+	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
 	packet.Sequence, packet.EchoToken, packet.Frame = 0, 0, nil
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]

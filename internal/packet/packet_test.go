@@ -29,7 +29,7 @@ func makeSamples() []Packet {
 			Kind: KindBroadcast, VNI: fabric.MaxVNI, Ingress: 2, SourceRack: 3, Racks: []fabric.RackID{4, 5, 6, 7, 8, 9, 10, fabric.MaxRackID},
 			IsRedirected: true, IsForced: true, Sender: 11, EchoToken: 1 << 63, Frame: sampleFrame,
 		},
-		{Kind: KindEchoRequest, Sender: 1, EchoToken: 2},
+		{Kind: KindEchoRequest, Sender: 1, EchoToken: 2, IsAlert: true},
 		{Kind: KindEchoReply, Sender: 3, EchoToken: 4},
 		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Frame: sampleFrame},
 		{Kind: KindAnnouncements, Rack: 1, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},

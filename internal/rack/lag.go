@@ -81,17 +81,23 @@ func (link *link) getState() fabric.LinkState {
 	}
 }
 
-// selectLink returns the link of frame's flow, or nil if all are down. It uses rendezvous hashing,
+// isUsable reports whether link may carry frames, given the best preference of its rack. With every
+// link down, one on which the switch is heard is used: BFD also fails when the delay rises.
+func (link *link) isUsable(best preference) bool {
+	if best == preferenceDown {
+		return link.session.GetState() == bfd.Init || link.session.GetRemoteState() >= bfd.Init
+	}
+	return link.getPreference() == best
+}
+
+// selectLink returns the link of frame's flow, or nil if none is usable. It uses rendezvous hashing,
 // so the loss of a link moves only that link's flows.
 func (rack *rack) selectLink(frame []byte) *link {
-	if rack.bestPreference == preferenceDown {
-		return nil
-	}
 	var selected *link
 	flow, highestWeight := packet.HashFlow(frame), uint64(0)
 	for index := range rack.links {
 		link := &rack.links[index]
-		if weight := packet.Mix(flow ^ uint64(link.peer.RouterID)); link.getPreference() == rack.bestPreference && weight >= highestWeight {
+		if weight := packet.Mix(flow ^ uint64(link.peer.RouterID)); link.isUsable(rack.bestPreference) && weight >= highestWeight {
 			selected, highestWeight = link, weight
 		}
 	}

@@ -93,6 +93,22 @@ func (g pathGenerator) drawRestartWithoutLink() []scenario.Fault {
 	}
 }
 
+// drawSiblingPartition cuts off most switches of the first rack, whose flows then move among them.
+func (g pathGenerator) drawSiblingPartition() []scenario.Fault {
+	fault := g.drawFault(scenario.ActionPartition, scenario.Target{Role: scenario.RoleSwitch, Rack: new(0), Count: 1 + g.IntN(2)}, 300, 800, 1300)
+	fault.Plane, fault.IsOneWay = []scenario.Plane{scenario.PlaneData, scenario.PlaneAll}[g.IntN(2)], g.IntN(3) == 0
+	return []scenario.Fault{fault}
+}
+
+// drawTwoClasses overlaps the faults of two classes.
+func (g pathGenerator) drawTwoClasses() []scenario.Fault {
+	classes := []func() []scenario.Fault{
+		g.drawPartialPartition, g.drawSlowLink, g.drawDelayStep, g.drawStaleRecords, g.drawRestartWithoutLink, g.drawSiblingPartition,
+	}
+	order := g.Perm(len(classes))
+	return slices.Concat(classes[order[0]](), classes[order[1]]())
+}
+
 func drawPathScenario(seed uint64, drawFaults func(pathGenerator) []scenario.Fault) (*scenario.Scenario, error) {
 	source, err := drawDefaultScenario(seed)
 	if err != nil {
@@ -113,6 +129,7 @@ func TestPathFaultsKeepTheForwardingPromises(t *testing.T) {
 	for name, drawFaults := range map[string]func(pathGenerator) []scenario.Fault{
 		"partial-partition": pathGenerator.drawPartialPartition, "slow-link": pathGenerator.drawSlowLink, "delay-step": pathGenerator.drawDelayStep,
 		"stale-records": pathGenerator.drawStaleRecords, "restart-without-link": pathGenerator.drawRestartWithoutLink,
+		"sibling-partition": pathGenerator.drawSiblingPartition, "two-classes": pathGenerator.drawTwoClasses,
 	} {
 		t.Run(name, func(t *testing.T) {
 			batch := Batch{
