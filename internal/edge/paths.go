@@ -68,7 +68,8 @@ const (
 	scoreFlapping
 	scoreSlow
 	scoreUnmeasured
-	// The remaining paths end in a good link.
+	// scoreStandby is a member that the records rank below the next hops, and that has not answered.
+	scoreStandby
 	scoreRelayed
 	scoreNextHop
 	scoreAnswered
@@ -88,18 +89,24 @@ func (s *Switch) scoreMember(now fabric.Instant, rack *ethernetSegment, m *membe
 		return scoreQuality(s.getLinkQuality(now, rack.link), scoreAnsweredNextHop)
 	}
 	answer := search.findAnswer(m.remote)
-	quality, isCandidate := s.getQuality(now, answer), m.isNextHop && (answer == nil || now >= answer.avoidedUntil)
-	switch {
-	case m.remote.tunnel.isOverdue && isCandidate:
+	quality, isAvoided := s.getQuality(now, answer), answer != nil && now < answer.avoidedUntil
+	switch isOverdue := m.remote.tunnel.isOverdue; {
+	case isOverdue && m.isNextHop && !isAvoided:
 		return scoreOverdue
-	case m.remote.tunnel.isOverdue:
+	case isOverdue:
 		return scoreNone
-	case !isCandidate:
+	case isAvoided:
 		return scoreQuality(quality, scoreAnswered)
-	case quality == packet.LinkGood:
+	case m.isNextHop && quality == packet.LinkGood:
 		return scoreAnsweredNextHop
+	case m.isNextHop:
+		return scoreNextHop
+	case quality == packet.LinkGood:
+		return scoreAnswered
+	case m.getRank() >= rankStandby:
+		return scoreStandby
 	}
-	return scoreNextHop
+	return scoreNone
 }
 
 // path is the next switch towards a rack. via is topology.self for the local link, and nil if there is none.
