@@ -10,8 +10,9 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// slowIntervals is the round trip above which a link is slow, in BFD intervals.
-const slowIntervals = 6
+// A link whose round trip exceeds standbyIntervals BFD intervals is standby. Above slowIntervals, moving
+// a flow to it would take most of the failover deadline, so it is a last resort.
+const standbyIntervals, slowIntervals = 2, 6
 
 // delayMonitor measures the round trip of a link that is coming up. BFD detects only the step of a
 // rising delay, and then comes up over a path of any delay. A BFD Poll would not do: it has no
@@ -19,31 +20,40 @@ const slowIntervals = 6
 type delayMonitor struct {
 	// firstRequestedAt is zero until the first request after a failure.
 	firstRequestedAt, requestedAt fabric.Instant
-	// limit is the longest round trip that counts as fast.
-	limit          time.Duration
-	isFast, isSlow bool
+	// slack lengthens both limits while the host is overloaded.
+	slack time.Duration
+	// isUsable means that a round trip was within slowIntervals, and isFast within standbyIntervals.
+	isUsable, isFast bool
+	// isLate means that no round trip has been fast for slowIntervals.
+	isLate bool
 }
 
-// measureDelay sends a path request to the rack once per interval, until one is answered in time.
+// measureDelay sends path requests to the rack until one round trip is fast.
 func (s *Switch) measureDelay(now fabric.Instant, l *link, allowance bfd.Allowance) {
 	monitor, interval := &l.delay, s.config.BFDInterval
 	if l.bfd.GetState() < bfd.Init {
 		*monitor = delayMonitor{}
-	}
-	if monitor.isFast || l.bfd.GetState() < bfd.Init {
 		return
 	}
-	monitor.limit = slowIntervals*interval + bfd.DetectMultiplier*allowance.Slack
-	monitor.firstRequestedAt = cmp.Or(monitor.firstRequestedAt, now)
-	monitor.isSlow = monitor.isSlow || now.Sub(monitor.firstRequestedAt) > monitor.limit && now >= allowance.Until
+	if monitor.isFast {
+		return
+	}
+	monitor.firstRequestedAt, monitor.slack = cmp.Or(monitor.firstRequestedAt, now), bfd.DetectMultiplier*allowance.Slack
+	lateAt := monitor.firstRequestedAt.Add(slowIntervals*interval + monitor.slack)
+	monitor.isLate = monitor.isLate || now > max(lateAt, allowance.Until) && !allowance.ShouldDefer(now, lateAt)
 	if now.Sub(monitor.requestedAt) >= interval*3/4 {
 		monitor.requestedAt = now
 		s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now})
 	}
 }
 
-func (monitor *delayMonitor) receiveReply(now, requestedAt fabric.Instant) {
-	if monitor.firstRequestedAt != 0 && monitor.firstRequestedAt <= requestedAt && requestedAt <= now && now.Sub(requestedAt) <= monitor.limit {
-		monitor.isFast, monitor.isSlow = true, false
+func (monitor *delayMonitor) receiveReply(now, requestedAt fabric.Instant, interval time.Duration) {
+	if monitor.firstRequestedAt == 0 || requestedAt < monitor.firstRequestedAt || requestedAt > now {
+		return
+	}
+	roundTrip := now.Sub(requestedAt) - monitor.slack
+	monitor.isUsable = monitor.isUsable || roundTrip <= slowIntervals*interval
+	if roundTrip <= standbyIntervals*interval {
+		monitor.isFast, monitor.isLate = true, false
 	}
 }

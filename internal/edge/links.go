@@ -43,7 +43,7 @@ type link struct {
 func (l *link) isWorking() bool { return l.attachment.State != fabric.LinkDown }
 
 // isGood is false for a nil link.
-func (l *link) isGood() bool { return l != nil && l.isWorking() && l.delay.isFast }
+func (l *link) isGood() bool { return l != nil && l.isWorking() && l.delay.isUsable }
 
 // getLinkQuality returns packet.LinkUnusable for a nil link.
 func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality {
@@ -51,7 +51,7 @@ func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality 
 	case l == nil:
 	case l.isGood():
 		return packet.LinkGood
-	case l.isWorking() && l.delay.isSlow:
+	case l.isWorking() && l.delay.isLate:
 		return packet.LinkSlow
 	case l.isWorking():
 		return packet.LinkUnmeasured
@@ -134,7 +134,7 @@ func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 	state := fabric.LinkUp
 	if !l.bfd.IsUp() {
 		state = fabric.LinkDown
-	} else if l.isDrained || s.isStandby() || l.delay.isSlow {
+	} else if l.isDrained || s.isStandby() || l.delay.isLate {
 		state = fabric.LinkStandby
 	}
 	if state != l.attachment.State {
@@ -180,10 +180,10 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 	for _, l := range s.links {
 		s.enableLink(now, l, allowance)
 		switch s.measureDelay(now, l, allowance); {
-		case !l.delay.isFast && !s.survey.isIsolated():
-			// The rack avoids the link until it is proven fast. Other switches hear only of a slow one.
+		case !l.delay.isUsable && !s.survey.isIsolated():
+			// The rack avoids the link until it is measured. Other switches hear only of a late one.
 			l.bfd.SetDiagnostic(bfd.ForwardingPlaneReset)
-		case l.isDrained && diagnostic == bfd.NoDiagnostic:
+		case (l.isDrained || l.delay.isLate) && diagnostic == bfd.NoDiagnostic:
 			l.bfd.SetDiagnostic(bfd.AdministrativelyDown)
 		default:
 			l.bfd.SetDiagnostic(diagnostic)

@@ -148,7 +148,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:
-		l.delay.receiveReply(now, p.RequestedAt)
+		l.delay.receiveReply(now, p.RequestedAt, s.config.BFDInterval)
 	case p.Kind == packet.KindAnnouncements:
 		for index := range p.Announcements {
 			if announcement := &p.Announcements[index]; s.admitSegment(now, l, announcement.VNI) {

@@ -1,0 +1,82 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// newLinkDownFixture returns a switch whose record says that the only link of remoteRack is down.
+func newLinkDownFixture(t *testing.T) *fixture {
+	f, record := newConvergedFixture(t), remoteAttachment
+	record.Sequence, record.State = 2, fabric.LinkDown
+	f.send(&wire.Attachments{Records: []fabric.Attachment{record}})
+	return f
+}
+
+func (f *fixture) sendOutboundFrames(count int) {
+	for range count {
+		f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
+	}
+}
+
+// injectPathReply returns the kinds of the resulting output.
+func (f *fixture) injectPathReply(quality packet.LinkQuality, requestedAt fabric.Instant) (kinds []packet.Kind) {
+	reply := packet.Packet{Kind: packet.KindPathReply, Sender: remoteSwitch.RouterID, Ingress: self.RouterID, Rack: remoteRack, Quality: quality, RequestedAt: requestedAt}
+	f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &reply))
+	for _, datagram := range f.output {
+		var sent packet.Packet
+		if packet.Decode(datagram.Payload, &sent) == nil {
+			kinds = append(kinds, sent.Kind)
+		}
+	}
+	return kinds
+}
+
+func TestOnlyACurrentPathReplyOverridesARecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		quality        packet.LinkQuality
+		age            time.Duration
+		expectsUnicast bool
+	}{
+		"good": {packet.LinkGood, 0, true}, "slow": {packet.LinkSlow, 0, true}, "flapping": {packet.LinkFlapping, 0, true},
+		"unusable": {packet.LinkUnusable, 0, false}, "expired": {packet.LinkGood, answerLifetime, false},
+		"expired flapping": {packet.LinkFlapping, answerLifetime / 2, false}, "from the future": {packet.LinkGood, -time.Second, false},
+	} {
+		f := newLinkDownFixture(t)
+		f.sendOutboundFrames(1)
+		if kinds := f.injectPathReply(test.quality, f.Now.Add(-test.age)); slices.Contains(kinds, packet.KindUnicast) != test.expectsUnicast {
+			t.Errorf("%s: sent the kinds %v, expected a unicast: %t", name, kinds, test.expectsUnicast)
+		}
+	}
+}
+
+func TestSearchIsBoundedAndEnds(t *testing.T) {
+	f := newLinkDownFixture(t)
+	f.sendOutboundFrames(maxHeldPackets + 1)
+	status := f.edge.GetStatus(f.Now)
+	if status.HeldCount != maxHeldPackets || status.Counters.PathRequests != 1 || status.Drops[node.DropNoNextHop.String()] != 1 {
+		t.Errorf("after a burst, expected a full queue, one request and one drop: %+v", status)
+	}
+	f.RunFor(maxHoldTime + 2*avoidanceTime)
+	status = f.edge.GetStatus(f.Now)
+	if status.HeldCount != 0 || status.Drops[node.DropNoNextHop.String()] != maxHeldPackets+1 || len(f.edge.paths.searches) != 0 {
+		t.Errorf("after the timeouts, expected no held packet and no search: %d searches, %+v", len(f.edge.paths.searches), status)
+	}
+}
+
+func TestHealthyTrafficStartsNoSearch(t *testing.T) {
+	f := newConvergedFixture(t)
+	for range 10 {
+		f.sendOutboundFrames(1)
+		f.RunFor(settleTime)
+	}
+	if counters := f.edge.GetStatus(f.Now).Counters; counters.Tunneled != 10 || counters.PathRequests != 0 {
+		t.Errorf("expected 10 tunneled frames and no request: %+v", counters)
+	}
+}
