@@ -42,9 +42,10 @@ type Address struct {
 // IsWithdrawn reports whether address is a tombstone.
 func (address *Address) IsWithdrawn() bool { return address.WithdrawnAt != 0 }
 
-// IsCollectable reports whether address is a tombstone from before horizon.
+// IsCollectable reports whether address is a tombstone from before horizon. Its sequence number must be
+// below horizon too, because a node that missed the collection discards only such records.
 func (address *Address) IsCollectable(horizon Timestamp) bool {
-	return address.IsWithdrawn() && address.WithdrawnAt < horizon.Seconds()
+	return address.IsWithdrawn() && address.WithdrawnAt < horizon.Seconds() && address.Sequence < Sequence(horizon)
 }
 
 // Location returns the rack that traffic is forwarded to, or NoRack for a tombstone.

@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
@@ -25,6 +26,10 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 	}
 	r.retention.VerifiedAt, r.retention.Horizon, r.inheritedHorizon = horizon, 0, 0
 	r.discardedHorizon = horizon
+	// If every reflector started with a wall clock in the past, new records would be below the horizon.
+	previous := r.clock.Read(now)
+	r.clock.AdvanceTo(now, horizon)
+	r.announceClockStep(time.Duration(r.clock.Read(now) - previous))
 	r.announceStatus()
 	r.deleteBindings(func(_ *segment, record *fabric.Binding) bool { return record.Sequence < fabric.Sequence(horizon) })
 	isOld := func(record *fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) }

@@ -124,7 +124,7 @@ func (s *Segment) DeleteBindingsFunc(shouldDelete func(*fabric.Binding) bool) {
 // MAC whose own tombstone has been collected.
 func (s *Segment) IsBindingCollectable(binding *fabric.Binding, horizon fabric.Timestamp) bool {
 	if binding.IsWithdrawn() {
-		return binding.WithdrawnAt < horizon.Seconds()
+		return binding.WithdrawnAt < horizon.Seconds() && binding.Sequence < fabric.Sequence(horizon)
 	}
 	_, hasOwner := s.Get(binding.MAC)
 	return !hasOwner && binding.Sequence < fabric.Sequence(horizon)
