@@ -200,9 +200,19 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	}
 }
 
+const (
+	// A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
+	// claims wait for the next sample instead, in steps of staleClockRetry.
+	maxWidenedStep  = 50 * time.Millisecond
+	staleClockRetry = 5 * time.Millisecond
+)
+
 // receiveClockStep samples every reflector again, because the others follow the one that stepped.
 func (s *Switch) receiveClockStep(step time.Duration) {
-	if s.clock.IsEstablished() {
+	if step > maxWidenedStep {
+		s.estimate.Restart()
+		s.isClockStale = true
+	} else if s.clock.IsEstablished() {
 		s.estimate.Widen(step)
 		s.clock.Follow(&s.estimate)
 	}
@@ -220,6 +230,7 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 	}
 	s.estimate.Add(sample)
 	s.clock.Follow(&s.estimate)
+	s.isClockStale = false
 	f.clockLag = reply.Lag
 	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
 	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {

@@ -60,6 +60,8 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	case t.round == len(roundIntervals):
 		s.endTask(t)
 		s.continueAsAging(now, t)
+	case s.isClockStale && !t.isNumbered:
+		s.schedule(t, now.Add(staleClockRetry))
 	default:
 		s.runClaimingTask(now, t)
 	}

@@ -210,6 +210,10 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	if t.isFinished || !isHere {
 		return false
 	}
+	if !t.isNumbered && s.isClockStale {
+		t.dueAt = now.Add(staleClockRetry)
+		return false
+	}
 	if !t.isNumbered {
 		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
 		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)

@@ -42,6 +42,8 @@ type Switch struct {
 	// isOnline means that there is a table and a reflector to advertise to.
 	isOnline  bool
 	isDrained bool
+	// isClockStale means that a reflector's clock has taken a large step since the last sample.
+	isClockStale bool
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
 	staticCheckAt fabric.Instant
 

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
@@ -154,6 +155,13 @@ func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachm
 	}
 }
 
+// hasTimeRegressed reports whether only the held version is from the future. Fabric time goes back if
+// every connected node restarts with a wall clock in the past, and no switch then goes above held.
+func (s *Switch) hasTimeRegressed(now fabric.Instant, held, received fabric.Sequence) bool {
+	limit := fabric.Sequence(s.clock.Read(now).Add(time.Second))
+	return s.hasTable && held > limit && received <= limit
+}
+
 func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) {
 	if record.IsRemoved {
 		s.applyRemoval(now, record)
@@ -172,7 +180,7 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r, id: r.id}), append(r.racks, rack)
 	}
 	m := &rack.members[index]
-	if record.Sequence < m.sequence || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
+	if record.Sequence < m.sequence && !s.hasTimeRegressed(now, m.sequence, record.Sequence) || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
 		return
 	}
 	r := m.remote
