@@ -37,6 +37,8 @@ type catchUp struct {
 	// startedAt is the first Advance of this catch-up, then the arrival of its first peer.
 	startedAt fabric.Instant
 	hasPeer   bool
+	// switchlessAt is the last time that a part of the mesh was the only contact.
+	switchlessAt fabric.Instant
 	// hasWholeTable means that a serving reflector's table has been merged.
 	hasWholeTable      bool
 	sourceAwaitedUntil fabric.Instant
@@ -249,7 +251,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		isSource := p.status.IsServing || !p.hasStatus || !c.hasServed || !hasServingPeer && p.status.HasUploads
 		return !p.isClosed && isSource && !p.isSynchronized()
 	}
-	if c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
+	if !r.isAwaitingSwitches(now, hasServingPeer) && c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes, c.meshLossAt = true, nil, 0
 		r.clock.Establish()
 		r.announceStatus()
@@ -267,9 +269,15 @@ func (r *Reflector) hasAllUploads(now fabric.Instant, hasServingPeer bool) bool 
 	} else if hasServingPeer {
 		grace = connectGrace
 	}
-	isEveryoneConnected := len(r.config.Allow) == 0 && len(r.byEndpoint) == len(r.config.Mesh)+len(r.config.Switches)
-	return (isEveryoneConnected || now.Sub(r.catchUp.startedAt) >= grace) &&
-		!slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasUploaded })
+	return (r.isEveryoneConnected() || now.Sub(r.catchUp.startedAt) >= grace) && !r.isAwaitingUploads()
+}
+
+func (r *Reflector) isEveryoneConnected() bool {
+	return len(r.config.Allow) == 0 && len(r.byEndpoint) == len(r.config.Mesh)+len(r.config.Switches)
+}
+
+func (r *Reflector) isAwaitingUploads() bool {
+	return slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasUploaded })
 }
 
 // restartCatchUp stops serving. Every session restarts, so a peer sees one catch-up per session.

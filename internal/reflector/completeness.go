@@ -36,3 +36,16 @@ func (r *Reflector) updateCopyRequest(now fabric.Instant, hasPeersConnected bool
 func (r *Reflector) isAwaitingCopies() bool {
 	return r.recovery.needsCopies && slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasSentCopies })
 }
+
+// isAwaitingSwitches holds back a starting reflector that reaches only some other starting ones. It would
+// answer its first switch before any copy had arrived, so it waits for one, and then for the others.
+func (r *Reflector) isAwaitingSwitches(now fabric.Instant, hasServingPeer bool) bool {
+	c := &r.catchUp
+	if c.hasServed || hasServingPeer || len(r.config.Switches) == 0 {
+		return false
+	}
+	if len(r.clients) == 0 && len(r.mesh) < len(r.neighbors) {
+		c.switchlessAt = now
+	}
+	return c.switchlessAt > c.startedAt && (!r.isEveryoneConnected() && now.Sub(c.switchlessAt) < connectGrace || r.isAwaitingUploads())
+}
