@@ -124,6 +124,19 @@ func TestRecordsSurviveWithAndWithoutClose(t *testing.T) {
 	}
 }
 
+func TestLogWithoutHeaderUsesNoIncarnation(t *testing.T) {
+	for _, size := range []int{0, windowSize} {
+		directory := t.TempDir()
+		createRecorder(t, directory)
+		if err := os.WriteFile(filepath.Join(directory, "switch-1.1.history"), make([]byte, size), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if incarnation := createRecorder(t, directory).header.Incarnation; incarnation != 1 {
+			t.Errorf("incarnation is %d after a log of %d zero bytes, expected 1", incarnation, size)
+		}
+	}
+}
+
 func TestOnlyFirstStartupIsNotLogged(t *testing.T) {
 	for incarnation := range uint32(2) {
 		recorder := NewMemoryRecorder(Header{Role: RoleSwitch, Incarnation: incarnation})

@@ -3,7 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -24,19 +24,27 @@ type Recorder struct {
 
 var _ node.Observer = (*Recorder)(nil)
 
-// CreateRecorder creates directory/name.N.history, where N is the first unused incarnation.
+// CreateRecorder creates directory/name.N.history, where N is the first unused incarnation. A
+// process that was killed before it wrote its header has used none.
 func CreateRecorder(directory, name string, role Role, id fabric.RouterID, now fabric.Instant) (*Recorder, error) {
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return nil, fmt.Errorf("create history directory: %w", err)
 	}
 	for incarnation := uint32(0); ; incarnation++ {
 		path := filepath.Join(directory, fmt.Sprintf("%s.%d%s", name, incarnation, logExtension))
-		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-		if errors.Is(err, fs.ErrExist) {
-			continue
-		}
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
 			return nil, fmt.Errorf("create history log: %w", err)
+		}
+		var first [1]byte
+		if _, err := file.Read(first[:]); err != nil && !errors.Is(err, io.EOF) {
+			return nil, errors.Join(fmt.Errorf("read history log: %w", err), file.Close())
+		}
+		if first[0] != 0 {
+			if err := file.Close(); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		window, err := mapWindow(file, 0)
 		if err != nil {
