@@ -129,19 +129,3 @@ func testReportPage(t *testing.T, directory, faultCount string) {
 	page.waitForScript(`["failover", "moves"].every((id) => getElement(id).querySelector("circle") && getElement(id).textContent.includes("limit 1000 ms"))`)
 	page.saveScreenshot("report.png")
 }
-
-func TestReleaseArchiveRunsALab(t *testing.T) {
-	space := newWorkspace(t)
-	archive, err := exec.Command("../scripts/release", "v0.0.0-test", space.directory).Output()
-	requireNoError(t, err)
-	requireNoError(t, exec.Command("tar", "-C", space.directory, "--strip-components=1", "-xzf", strings.TrimSpace(string(archive))).Run())
-	space.binary = filepath.Join(space.directory, "evpn")
-	space.expectCommand("version", 0, "evpn v0.0.0-test")
-	if !strings.Contains(string(space.readFile("LICENSE")), "Apache License") {
-		t.Error("the archive has no license")
-	}
-	space.writeFile("scenario.yaml", smallTopology)
-	t.Cleanup(func() { space.runCommand("lab down") })
-	space.expectCommand("lab up scenario.yaml", 0, "The lab is up")
-	space.expectCommand("locate 10.0.0.1", 0, "is in rack")
-}

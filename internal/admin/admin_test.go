@@ -58,11 +58,11 @@ func TestClientReportsErrors(t *testing.T) {
 	if _, err := SetDrain.Bind(DrainRequest{IsDrained: true})(client, t.Context()); err == nil || !strings.HasSuffix(err.Error(), "drain refused") {
 		t.Errorf("SetDrained(true) = %v, expected the handler's error", err)
 	}
-	if err := client.StartLoad(t.Context(), LoadRequest{At: 1, WallClock: 1}); !errors.Is(err, ErrUnsupported) {
-		t.Errorf("StartLoad = %v, expected ErrUnsupported", err)
+	if _, err := client.GetLinks(t.Context()); !errors.Is(err, ErrUnsupported) {
+		t.Errorf("GetLinks = %v, expected ErrUnsupported", err)
 	}
 	for _, body := range []any{"text", map[string]bool{"drain": true}, strings.Repeat("a", 2*maxRequestSize)} {
-		if _, err := client.post(t.Context(), string(SetDrain), body); err == nil {
+		if _, err := client.Post(t.Context(), string(SetDrain), body); err == nil {
 			t.Errorf("request body %.20v was accepted", body)
 		}
 	}

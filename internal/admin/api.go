@@ -4,12 +4,9 @@ package admin
 
 import (
 	"encoding/json"
-	"time"
 
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/lab/workload"
 	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
 )
@@ -78,35 +75,6 @@ type DrainRequest struct {
 // LastLinkMessage is in the error of a DrainRequest that needs IsForced.
 const LastLinkMessage = "refusing to drain the last active link"
 
-// LoadRequest starts the lab's load.
-type LoadRequest struct {
-	// At is the instant that the plan's times count from. It may be in the future.
-	At fabric.Instant `json:"at"`
-	// WallClock is the wall-clock time of At. It must be equal for every rack process.
-	WallClock fabric.Timestamp `json:"wall_clock"`
-	// ClockError bounds the error of At on any host of a lab that spans several.
-	ClockError time.Duration `json:"clock_error_ns,omitempty"`
-}
-
-// Placement is a VM and a rack.
-type Placement struct {
-	VM   topology.VMID `json:"vm"`
-	Rack fabric.RackID `json:"rack"`
-}
-
-// PingRequest sends one echo request between two VMs.
-type PingRequest struct {
-	Source      topology.VMID `json:"source"`
-	Destination topology.VMID `json:"destination"`
-	Timeout     time.Duration `json:"timeout_ns"`
-}
-
-// SnapshotRequest copies a running reflector's store.
-type SnapshotRequest struct {
-	// Directory must not exist. It becomes a valid data_dir.
-	Directory string `json:"directory"`
-}
-
 // Operation is the URL path of a call, with the types of its request and response.
 type Operation[Request, Response any] string
 
@@ -118,15 +86,4 @@ const (
 	GetEthernetSegments Operation[RackFilter, []node.EthernetSegmentInfo] = "/v1/ethernet-segments"
 	GetAddress          Operation[fabric.Key, *node.AddressInfo]          = "/v1/address"
 	GetLinks            Operation[Empty, []Link]                          = "/v1/links"
-)
-
-// The operations that exist only in nodes that a lab started.
-const (
-	WriteCheckpoint Operation[Empty, Empty]                     = "/v1/lab/checkpoint"
-	StartAnnouncing Operation[Empty, Empty]                     = "/v1/lab/start-announcing"
-	StartLoad       Operation[LoadRequest, Empty]               = "/v1/lab/start-load"
-	SnapshotStore   Operation[SnapshotRequest, Empty]           = "/v1/lab/snapshot"
-	LocateVM        Operation[topology.VMID, fabric.RackID]     = "/v1/lab/locate"
-	MoveVM          Operation[Placement, Empty]                 = "/v1/lab/move"
-	Ping            Operation[PingRequest, workload.PingResult] = "/v1/lab/ping"
 )

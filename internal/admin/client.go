@@ -11,11 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/lab/workload"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -44,12 +41,12 @@ func NewClient(socketPath string) *Client {
 
 // GetStatus returns the state of the process.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
-	return GetStatus.call(ctx, client, Empty{})
+	return GetStatus.Call(ctx, client, Empty{})
 }
 
 // GetPeers returns the BGP sessions of a switch or reflector.
 func (client *Client) GetPeers(ctx context.Context) ([]node.PeerInfo, error) {
-	return GetPeers.call(ctx, client, Empty{})
+	return GetPeers.Call(ctx, client, Empty{})
 }
 
 // ListRacks returns the query for the Ethernet segments of racks, or for all if racks is empty. If there
@@ -63,74 +60,26 @@ func ListRacks(racks ...fabric.RackID) func(*Client, context.Context) ([]node.Et
 
 // GetAddress returns the record of key in a switch or reflector, or nil if it has none.
 func (client *Client) GetAddress(ctx context.Context, key fabric.Key) (*node.AddressInfo, error) {
-	return GetAddress.call(ctx, client, key)
+	return GetAddress.Call(ctx, client, key)
 }
 
 // GetLinks returns the links of a rack process.
 func (client *Client) GetLinks(ctx context.Context) ([]Link, error) {
-	return GetLinks.call(ctx, client, Empty{})
+	return GetLinks.Call(ctx, client, Empty{})
 }
 
-// WriteCheckpoint makes a lab node write a checkpoint of its tables to its history, and log every
-// later change.
-func (client *Client) WriteCheckpoint(ctx context.Context) error {
-	_, err := WriteCheckpoint.call(ctx, client, Empty{})
-	return err
-}
-
-// StartAnnouncing makes a lab's rack process announce its initial VMs.
-func (client *Client) StartAnnouncing(ctx context.Context) error {
-	_, err := StartAnnouncing.call(ctx, client, Empty{})
-	return err
-}
-
-// StartLoad makes a lab's rack process run the plan, with its times counted from at.
-// Every rack process must get the same wallClock, the wall-clock time of at.
-func (client *Client) StartLoad(ctx context.Context, request LoadRequest) error {
-	_, err := StartLoad.call(ctx, client, request)
-	return err
-}
-
-// LocateVM returns the rack of a lab's rack process that hosts vm, or fabric.NoRack.
-func (client *Client) LocateVM(ctx context.Context, vm topology.VMID) (fabric.RackID, error) {
-	return LocateVM.call(ctx, client, vm)
-}
-
-// MoveVM makes a lab's rack process do its part of a migration. Call it on the process that hosts
-// vm, and then on the one that hosts destination.
-func (client *Client) MoveVM(ctx context.Context, vm topology.VMID, destination fabric.RackID) error {
-	_, err := MoveVM.call(ctx, client, Placement{VM: vm, Rack: destination})
-	return err
-}
-
-// Ping makes the rack process that hosts source send one echo request, and waits up to timeout for
-// the reply. A timeout is not an error: IsAnswered is then false.
-func (client *Client) Ping(ctx context.Context, source, destination topology.VMID, timeout time.Duration) (workload.PingResult, error) {
-	return Ping.call(ctx, client, PingRequest{Source: source, Destination: destination, Timeout: timeout})
-}
-
-// GetCPUProfile profiles a lab node for duration, in whole seconds, and returns the pprof file.
-func (client *Client) GetCPUProfile(ctx context.Context, duration time.Duration) ([]byte, error) {
-	return client.post(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(duration/time.Second, 1)), Empty{})
-}
-
-// SnapshotStore makes a lab's reflector copy its store to directory, which must not exist.
-func (client *Client) SnapshotStore(ctx context.Context, directory string) error {
-	_, err := SnapshotStore.call(ctx, client, SnapshotRequest{Directory: directory})
-	return err
-}
-
-func (operation Operation[Request, Response]) call(ctx context.Context, client *Client, request Request) (Response, error) {
+// Call runs operation on the node of client.
+func (operation Operation[Request, Response]) Call(ctx context.Context, client *Client, request Request) (Response, error) {
 	var response Response
-	body, err := client.post(ctx, string(operation), request)
+	body, err := client.Post(ctx, string(operation), request)
 	if err == nil {
 		err = json.Unmarshal(body, &response)
 	}
 	return response, err
 }
 
-// post returns the body of a successful response.
-func (client *Client) post(ctx context.Context, path string, request any) (body []byte, err error) {
+// Post sends request as JSON to path, and returns the body of a successful response.
+func (client *Client) Post(ctx context.Context, path string, request any) (body []byte, err error) {
 	defer func() {
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err

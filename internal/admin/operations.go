@@ -106,7 +106,7 @@ const (
 // Bind returns a function that calls operation with request on any node.
 func (operation Operation[Request, Response]) Bind(request Request) func(*Client, context.Context) (Response, error) {
 	return func(client *Client, ctx context.Context) (Response, error) {
-		return operation.call(ctx, client, request)
+		return operation.Call(ctx, client, request)
 	}
 }
 

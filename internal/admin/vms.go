@@ -42,10 +42,10 @@ const (
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.
 func (client *Client) AttachVM(ctx context.Context, vm VM) (VM, error) {
-	return AttachVM.call(ctx, client, vm)
+	return AttachVM.Call(ctx, client, vm)
 }
 
 // DetachVM removes a VM from a rack, and returns it.
 func (client *Client) DetachVM(ctx context.Context, request DetachRequest) (VM, error) {
-	return DetachVM.call(ctx, client, request)
+	return DetachVM.Call(ctx, client, request)
 }

@@ -26,10 +26,7 @@ const (
 	KindESILabel          CommunityKind = 0x0601
 	KindESImport          CommunityKind = 0x0602
 	KindRouterMAC         CommunityKind = 0x0603
-	KindLayer2Attributes  CommunityKind = 0x0604
-	KindDFElection        CommunityKind = 0x0606
 	KindNeighborFlags     CommunityKind = 0x0608
-	KindCarvingTime       CommunityKind = 0x060f
 )
 
 // Tunnel types, the value of KindEncapsulation.

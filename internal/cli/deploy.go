@@ -15,8 +15,6 @@ import (
 	"bilvane.example/evpn/internal/deploy"
 )
 
-const readinessPollInterval = 100 * time.Millisecond
-
 func newDeployCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "deploy",
@@ -75,7 +73,7 @@ a rack process has a link. The exit code is 0 once it is, and 1 after --timeout.
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			reason := waitUntilReady(ctx, admin.NewClient(socketPath), mustSettle)
+			reason := admin.NewClient(socketPath).WaitUntilReady(ctx, admin.Readiness{MustSettle: mustSettle})
 			if err := result.Write(command, map[string]bool{"ready": reason == nil}, result.WriteNothing); err != nil || reason == nil {
 				return err
 			}
@@ -86,26 +84,4 @@ a rack process has a link. The exit code is 0 once it is, and 1 after --timeout.
 	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "how long to wait")
 	command.Flags().BoolVar(&mustSettle, "settled", false, "also wait until every session and link is up, and nothing is pending")
 	return command
-}
-
-// waitUntilReady returns, once ctx has ended, the last reason for which the node was not ready.
-func waitUntilReady(ctx context.Context, client *admin.Client, mustSettle bool) (reason error) {
-	for {
-		switch status, err := client.GetStatus(ctx); {
-		case err != nil && ctx.Err() != nil && reason != nil:
-		case err != nil:
-			reason = err
-		case !status.IsServing:
-			reason = errors.New("the node is not serving")
-		case mustSettle && !status.IsSettled:
-			reason = errors.New("the node is serving, but not settled")
-		default:
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return reason
-		case <-time.After(readinessPollInterval):
-		}
-	}
 }

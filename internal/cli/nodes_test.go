@@ -103,7 +103,7 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 		t.Errorf("show status --json printed %s (%v)", output, err)
 	}
 
-	client := admin.NewClient("switch.sock")
+	client := control.NodeClient{Client: admin.NewClient("switch.sock")}
 	if err := client.WriteCheckpoint(t.Context()); err == nil {
 		t.Error("a node outside a lab served a lab operation")
 	}

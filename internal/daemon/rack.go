@@ -77,11 +77,11 @@ func (process *process) handleRackQueries(host *rack.Host) {
 }
 
 func (process *process) handleWorkload(load *workload.Workload) {
-	handleCommand(process, admin.StartAnnouncing, func(now fabric.Instant, _ admin.Empty) error {
+	handleCommand(process, control.StartAnnouncing, func(now fabric.Instant, _ admin.Empty) error {
 		load.AnnounceAll(now)
 		return nil
 	})
-	handleCommand(process, admin.StartLoad, func(_ fabric.Instant, request admin.LoadRequest) error {
+	handleCommand(process, control.StartLoad, func(_ fabric.Instant, request control.LoadRequest) error {
 		if request.At <= 0 || request.WallClock <= 0 {
 			return fmt.Errorf("at (%d) and wall_clock (%d) must be positive", request.At, request.WallClock)
 		}
@@ -89,16 +89,15 @@ func (process *process) handleWorkload(load *workload.Workload) {
 		load.StartLoad(request.At, request.WallClock)
 		return nil
 	})
-	handleQuery(process, admin.LocateVM, load.LocateVM)
-	handleCommand(process, admin.MoveVM, func(now fabric.Instant, request admin.Placement) error {
+	handleCommand(process, control.MoveVM, func(now fabric.Instant, request control.Placement) error {
 		return load.MoveVM(now, request.VM, request.Rack)
 	})
-	admin.Ping.Handle(process.admin, func(ctx context.Context, request admin.PingRequest) (workload.PingResult, error) {
+	control.Ping.Handle(process.admin, func(ctx context.Context, request control.EchoRequest) (workload.PingResult, error) {
 		return process.runPing(ctx, load, request)
 	})
 }
 
-func (process *process) runPing(ctx context.Context, load *workload.Workload, request admin.PingRequest) (workload.PingResult, error) {
+func (process *process) runPing(ctx context.Context, load *workload.Workload, request control.EchoRequest) (workload.PingResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
 	defer cancel()
 	id, err := callOnLoop(process, func(now fabric.Instant) (workload.PingID, error) {

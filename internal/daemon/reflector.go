@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/store"
@@ -70,7 +71,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		return listPeerSessions(machine.GetPeers(now))
 	})
 	if process.lab != nil {
-		admin.SnapshotStore.Handle(process.admin, func(_ context.Context, request admin.SnapshotRequest) (admin.Empty, error) {
+		control.SnapshotStore.Handle(process.admin, func(_ context.Context, request control.SnapshotRequest) (admin.Empty, error) {
 			return admin.Empty{}, disk.Snapshot(request.Directory)
 		})
 	}

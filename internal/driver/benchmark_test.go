@@ -6,12 +6,13 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/node/nodetest"
 )
 
 // BenchmarkRelay circulates 64 datagrams through one relay: an operation is one receive and one send.
 func BenchmarkRelay(b *testing.B) {
 	driver := openDriver(b)
-	driver.machine = NewRelay(driver, driver.local)
+	driver.machine = nodetest.NewRelay(driver, driver.local)
 	for range 64 {
 		driver.Send(node.DataChannel, driver.local, make([]byte, 128))
 	}

@@ -13,6 +13,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/node/nodetest"
 )
 
 func TestNowReadsClockMonotonic(t *testing.T) {
@@ -139,7 +140,7 @@ func TestDoRunsOrFailsDuringShutdown(t *testing.T) {
 
 func TestRelayDoesNotAllocate(t *testing.T) {
 	driver := openDriver(t)
-	driver.machine = NewRelay(driver, driver.local)
+	driver.machine = nodetest.NewRelay(driver, driver.local)
 	driver.Send(node.DataChannel, driver.local, make([]byte, 100))
 	allocationCount := testing.AllocsPerRun(100, func() { requireNoError(t, driver.runIteration(Now())) })
 	if count := driver.GetCounters().DatagramsReceived; allocationCount != 0 || count == 0 {

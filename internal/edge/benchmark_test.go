@@ -15,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/node/nodetest"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -26,7 +27,7 @@ const (
 
 // trafficSource keeps benchmarkWindow datagrams circulating through the device under test.
 type trafficSource struct {
-	*driver.Relay
+	*nodetest.Relay
 	network             node.Network
 	target              fabric.Endpoint
 	datagrams           [][]byte
@@ -132,7 +133,7 @@ func BenchmarkForwarding(b *testing.B) {
 		b.Run(variant.name, func(b *testing.B) {
 			device, local := openBenchmarkDriver(b)
 			generator, peer := openBenchmarkDriver(b)
-			var machine node.Machine = driver.NewRelay(device, peer)
+			var machine node.Machine = nodetest.NewRelay(device, peer)
 			if variant.isSwitch {
 				machine = newIngressSwitch(device, local, peer)
 			}

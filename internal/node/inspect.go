@@ -23,7 +23,9 @@ type PeerInfo struct {
 	UptimeSeconds    float64 `json:"uptime_s"`
 	MessagesReceived uint64  `json:"messages_received"`
 	Malformed        uint64  `json:"malformed"`
-	BacklogBytes     int     `json:"backlog_bytes"`
+	// LastMalformed is why the last malformed message was dropped.
+	LastMalformed string `json:"last_malformed,omitempty"`
+	BacklogBytes  int    `json:"backlog_bytes"`
 }
 
 // EthernetSegmentInfo describes one rack as a node knows it.

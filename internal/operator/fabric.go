@@ -63,7 +63,7 @@ func OpenLab(timeouts Timeouts) (*Fabric, error) {
 	opened := &Fabric{Lab: directory, Timeouts: timeouts}
 	for _, member := range directory.Topology.Nodes {
 		opened.Nodes = append(opened.Nodes, &Node{
-			Name: member.Name, Role: roles[member.Role], RouterID: member.RouterID, Site: member.Site, Client: directory.NewClient(member.ID),
+			Name: member.Name, Role: roles[member.Role], RouterID: member.RouterID, Site: member.Site, Client: directory.NewClient(member.ID).Client,
 		})
 	}
 	return opened, nil

@@ -83,7 +83,7 @@ func (f *Fabric) RestartBatch(ctx context.Context, batch []*Node, restart Restar
 }
 
 func (f *Fabric) restartNode(ctx context.Context, target *Node, restart Restart) error {
-	if err := f.waitUntilSettled(ctx, target, restart.SettleTimeout, time.Time{}); err != nil {
+	if err := waitUntilSettled(ctx, target, restart.SettleTimeout, time.Time{}); err != nil {
 		return err
 	}
 	err := f.Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: restart.IsForced})
@@ -92,7 +92,7 @@ func (f *Fabric) restartNode(ctx context.Context, target *Node, restart Restart)
 		err = restart.RestartNode(ctx, target)
 	}
 	if err == nil {
-		err = f.waitUntilSettled(ctx, target, restart.SettleTimeout, stoppedAt)
+		err = waitUntilSettled(ctx, target, restart.SettleTimeout, stoppedAt)
 	}
 	if err != nil {
 		// The old process may still run. It was settled, so no one else had drained it.
@@ -103,23 +103,11 @@ func (f *Fabric) restartNode(ctx context.Context, target *Node, restart Restart)
 }
 
 // waitUntilSettled waits for an undrained process of target that started after startedAfter.
-func (f *Fabric) waitUntilSettled(ctx context.Context, target *Node, timeout time.Duration, startedAfter time.Time) error {
-	for deadline := time.Now().Add(timeout); ; {
-		status, err := AskNode(ctx, f, target, (*admin.Client).GetStatus)
-		switch {
-		case err != nil:
-		case status.UptimeSeconds > time.Since(startedAfter).Seconds():
-			err = fmt.Errorf("%s is still the old process %d", target.Name, status.PID)
-		case !status.IsSettled:
-			err = fmt.Errorf("%s is not settled: it is drained, or a session or link is down", target.Name)
-		default:
-			return nil
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("after %v: %w", timeout, err)
-		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
-			return err
-		}
+func waitUntilSettled(ctx context.Context, target *Node, timeout time.Duration, startedAfter time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := target.Client.WaitUntilReady(ctx, admin.Readiness{MustSettle: true, StartedAfter: startedAfter}); err != nil {
+		return fmt.Errorf("%s, after up to %v: %w", target.Name, timeout, err)
 	}
+	return nil
 }

@@ -171,4 +171,7 @@ func (p *Peering) Describe(now fabric.Instant, info *node.PeerInfo) {
 	info.RouterID, info.Address, info.BFD = p.Peer().RouterID, p.Endpoint, p.bfd.GetState().String()
 	info.UptimeSeconds, info.BacklogBytes = now.Sub(p.EstablishedAt).Seconds(), p.GetBacklog()
 	info.MessagesReceived, info.Malformed, info.IsLagging = counters.Messages, counters.Malformed, p.IsLagging()
+	if err := p.LastSkipError(); err != nil {
+		info.LastMalformed = err.Error()
+	}
 }

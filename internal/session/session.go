@@ -141,9 +141,6 @@ func New(config Config, network node.Network, connection node.ConnectionID, now 
 	return session
 }
 
-// State returns the current state.
-func (session *Session) State() State { return session.state }
-
 // IsEstablished reports whether Send transmits.
 func (session *Session) IsEstablished() bool { return session.state == Established }
 

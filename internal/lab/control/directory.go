@@ -1,4 +1,4 @@
-// Package control finds a running lab by its run directory, and sends commands to its supervisor.
+// Package control finds a running lab by its run directory, and sends commands to its supervisor and nodes.
 package control
 
 import (
@@ -101,8 +101,8 @@ func (directory *Directory) GetSocketPath(id topology.NodeID) string {
 }
 
 // NewClient returns an admin client of node id.
-func (directory *Directory) NewClient(id topology.NodeID) *admin.Client {
-	return admin.NewClient(directory.GetSocketPath(id))
+func (directory *Directory) NewClient(id topology.NodeID) NodeClient {
+	return NodeClient{admin.NewClient(directory.GetSocketPath(id))}
 }
 
 // GetNodePath returns the file of node id that has extension.

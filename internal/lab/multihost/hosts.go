@@ -30,8 +30,6 @@ type File struct {
 	PathAsymmetry *time.Duration `yaml:"path_asymmetry"`
 	Hosts         []Host         `yaml:"hosts"`
 
-	// Text is the content of the file.
-	Text     []byte `yaml:"-"`
 	document *config.Document
 }
 
@@ -47,7 +45,7 @@ type Host struct {
 
 // Parse decodes and validates a hosts file for a scenario with siteCount sites.
 func Parse(path string, data []byte, siteCount int) (*File, error) {
-	file := &File{Ports: [2]uint16{defaultFirstPort, defaultLastPort}, Text: data}
+	file := &File{Ports: [2]uint16{defaultFirstPort, defaultLastPort}}
 	document, err := config.Decode(path, data, file)
 	if err != nil {
 		return nil, err

@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/scenario"
@@ -61,7 +61,7 @@ func (instance *lab) waitForJoin(ctx context.Context) error {
 }
 
 // agreeOnStart returns the start of the load on this host's clock.
-func (instance *lab) agreeOnStart(ctx context.Context) (request admin.LoadRequest, err error) {
+func (instance *lab) agreeOnStart(ctx context.Context) (request control.LoadRequest, err error) {
 	host := instance.share
 	// The estimate must be recent, and the checkpoints of other hosts may take long.
 	if err := instance.waitForHosts(ctx, nil); err != nil {
@@ -81,7 +81,7 @@ func (instance *lab) agreeOnStart(ctx context.Context) (request admin.LoadReques
 		return request, err
 	}
 	host.record.Start, host.record.ClockBefore = start, clock
-	request = admin.LoadRequest{At: start.At.Add(-clock.Offset), WallClock: start.WallClock, ClockError: start.ClockError}
+	request = control.LoadRequest{At: start.At.Add(-clock.Offset), WallClock: start.WallClock, ClockError: start.ClockError}
 	if delay := driver.Now().Sub(request.At); delay > 0 {
 		return request, fmt.Errorf("learned of the start of the load %v after it", delay)
 	}

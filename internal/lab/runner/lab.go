@@ -20,7 +20,6 @@ import (
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/sync/errgroup"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
@@ -77,7 +76,7 @@ type lab struct {
 
 // member is the lab's state of one node.
 type member struct {
-	client *admin.Client
+	client control.NodeClient
 	// current is the most recent process, or nil before the first start.
 	current atomic.Pointer[machine.Process]
 	// addressCount is the size of the node's table before the load.

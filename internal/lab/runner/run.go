@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/report"
@@ -86,14 +86,14 @@ func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan, run *
 		return err
 	}
 
-	request := admin.LoadRequest{At: driver.Now().Add(loadLead), WallClock: fabric.Timestamp(time.Now().Add(loadLead).UnixNano())}
+	request := control.LoadRequest{At: driver.Now().Add(loadLead), WallClock: fabric.Timestamp(time.Now().Add(loadLead).UnixNano())}
 	if instance.share != nil {
 		if request, err = instance.agreeOnStart(ctx); err != nil {
 			return err
 		}
 	}
 	run.LoadStart, run.LoadEnd, run.SettledAt = request.At, request.At.Add(schedule.LoadEnd), request.At.Add(schedule.SettledAt)
-	err = instance.callNodes(ctx, instance.listLocalIDs(layout.RackHosts), func(client *admin.Client, ctx context.Context) error {
+	err = instance.callNodes(ctx, instance.listLocalIDs(layout.RackHosts), func(client control.NodeClient, ctx context.Context) error {
 		return client.StartLoad(ctx, request)
 	})
 	if err == nil && instance.share != nil {
@@ -106,7 +106,7 @@ func (instance *lab) executePlan(ctx context.Context, schedule *plan.Plan, run *
 }
 
 func (instance *lab) writeCheckpoints(ctx context.Context) error {
-	return instance.callNodes(ctx, instance.listLocalIDs(instance.Topology.Reflectors, instance.Topology.Switches), (*admin.Client).WriteCheckpoint)
+	return instance.callNodes(ctx, instance.listLocalIDs(instance.Topology.Reflectors, instance.Topology.Switches), control.NodeClient.WriteCheckpoint)
 }
 
 // executeLoad injects the faults of schedule, samples the resources, and ends with the final checkpoints.

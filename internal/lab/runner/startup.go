@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/topology"
 )
@@ -58,7 +59,7 @@ func (instance *lab) converge(ctx context.Context) error {
 	}
 	announce := func(ctx context.Context) error {
 		instance.printProgress("announcing %d VMs", len(layout.VMs))
-		return instance.callNodes(ctx, hosts, (*admin.Client).StartAnnouncing)
+		return instance.callNodes(ctx, hosts, control.NodeClient.StartAnnouncing)
 	}
 	if err := announce(ctx); err != nil {
 		return err
@@ -145,7 +146,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 }
 
 // callNodes makes the same admin call to each of nodes.
-func (instance *lab) callNodes(ctx context.Context, nodes []topology.NodeID, call func(*admin.Client, context.Context) error) error {
+func (instance *lab) callNodes(ctx context.Context, nodes []topology.NodeID, call func(control.NodeClient, context.Context) error) error {
 	return instance.forEachNode(ctx, nodes, getCallLimit(), func(ctx context.Context, id topology.NodeID) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()

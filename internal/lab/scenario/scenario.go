@@ -115,7 +115,7 @@ const (
 	ActionFullDisk      Action = "full_disk"
 )
 
-// Role is the kind of thing that a target selects.
+// Role is the kind of node or link that a target selects.
 type Role string
 
 // The roles. RoleAny means switches and reflectors.

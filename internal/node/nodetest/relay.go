@@ -1,4 +1,5 @@
-package driver
+// Package nodetest holds machines for tests and benchmarks.
+package nodetest
 
 import (
 	"bilvane.example/evpn/internal/fabric"
