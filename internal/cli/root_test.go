@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -14,15 +17,39 @@ func TestEveryCommandHasAnExampleWithValidFlags(t *testing.T) {
 			t.Errorf("%s has no example", command.CommandPath())
 		}
 		for line := range strings.Lines(command.Example) {
-			if index := strings.IndexAny(line, "#|&'"); index >= 0 {
-				line = line[:index] + "argument"
-			}
-			target, arguments, err := newRootCommand().Find(strings.Fields(line)[1:])
-			if err == nil {
-				err = target.ParseFlags(append(arguments, "--json"))
-			}
-			if err != nil {
-				t.Errorf("example %q: %v", line, err)
+			expectValidCommandLine(t, command.CommandPath(), line)
+		}
+	}
+}
+
+// expectValidCommandLine checks the subcommand and the flags of line, up to any shell syntax.
+func expectValidCommandLine(t *testing.T, origin, line string) {
+	t.Helper()
+	if index := strings.IndexAny(line, "#|&'\"$[\\>"); index >= 0 {
+		line = line[:index] + " 1"
+	}
+	target, arguments, err := newRootCommand().Find(strings.Fields(line)[1:])
+	if err == nil {
+		err = target.ParseFlags(append(arguments, "--json"))
+	}
+	if err != nil {
+		t.Errorf("%s: %q: %v", origin, line, err)
+	}
+}
+
+func TestDocumentedCommandsAndLinksExist(t *testing.T) {
+	paths, _ := filepath.Glob("../../docs/*.md")
+	for _, path := range append(paths, "../../README.md") {
+		page, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, match := range regexp.MustCompile(`(?m)^ *(?:\./)?(evpn .*)`).FindAllSubmatch(page, -1) {
+			expectValidCommandLine(t, path, string(match[1]))
+		}
+		for _, match := range regexp.MustCompile(`\]\(([\w./-]+)[#)]`).FindAllSubmatch(page, -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), string(match[1]))); err != nil {
+				t.Errorf("%s: %v", path, err)
 			}
 		}
 	}
