@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -15,8 +14,6 @@ const (
 	announcementPeriod = time.Second
 	// lastRoundAge lies between the last two of those rounds, at 450 ms and 800 ms.
 	lastRoundAge = 600 * time.Millisecond
-	// routeEchoTimeout is the time in which a reflector normally sends an advertised route back.
-	routeEchoTimeout = 100 * time.Millisecond
 	// minRestartAge is the age from which a probe that a migration has invalidated is replaced without
 	// waiting for its answer.
 	minRestartAge = 20 * time.Millisecond
@@ -115,45 +112,6 @@ func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, arp *packe
 		(!s.isServing || slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return !r.isReachable }))
 }
 
-// relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
-// which this switch's routes do not reach. The LAG sends it on one link only.
-func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
-	isSufficient := s.isMeshComplete() && !s.isLearningOverdue(now, l, tenant, key)
-	for index := range l.rack.members {
-		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
-			s.relayFrame(r, l, p)
-			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
-			s.requestEcho(now, r, s.config.BFDInterval)
-		}
-	}
-}
-
-// isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
-// may then be lost or delayed, while a sibling's are not.
-func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment, key fabric.Key) bool {
-	t := s.learner.tasks[localKey{key, l.Rack}]
-	if t == nil || s.isBacklogged(now) {
-		return false
-	}
-	record, _ := tenant.Get(key.MAC)
-	isUnanswered := t.purpose == purposeAdvertise && t.record.Supersedes(&record) && s.clock.Read(now) > fabric.Timestamp(t.record.Sequence).Add(routeEchoTimeout)
-	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
-}
-
-func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {
-	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, IsManaged: p.IsManaged, Frame: p.Frame})
-}
-
-// receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
-func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Packet) {
-	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
-	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
-		s.receiveProbeReply(now, l, p, false)
-	} else if s.hasTable && l.isWorking() && packet.IsValidKey(source) {
-		s.learnSource(now, l, source, p, &arp)
-	}
-}
-
 // startReclaim probes a VM whose address has left the rack of l.
 func (s *Switch) startReclaim(now fabric.Instant, l *link, tenant *segment, key fabric.Key, ip fabric.IPv4) {
 	if current := s.learner.tasks[localKey{key, l.Rack}]; !l.isWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
@@ -183,6 +141,8 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 			// The acknowledgement may wait for a disk, and the VM may have come back meanwhile.
 			s.endTask(t)
 			s.startReclaim(now, l, t.segment, t.Key, t.ip)
+		case t.purpose == purposeAdvertise && record.Sequence == t.record.Sequence:
+			s.relayRoute(now, t)
 		case t.purpose > purposeReclaim:
 		case t.ip == 0 && record.IP != 0:
 			t.ip, t.round = record.IP, 0

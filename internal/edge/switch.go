@@ -188,6 +188,8 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.receivePathReply(now, sender, p)
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, sender, p)
+	case packet.KindRouteRelay:
+		s.receiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:
 		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil && s.admitSegment(now, l, p.VNI) {
 			s.receiveRelayedFrame(now, l, p)

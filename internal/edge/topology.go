@@ -250,8 +250,8 @@ func (s *Switch) updateReachability(now fabric.Instant, r *remote) {
 	}
 	if r.isReachable = isReachable; isReachable {
 		r.tunnel.forgetFailure()
-	} else if r.tunnel.isVerified {
-		// The switch may have just died, so it must answer again.
+	} else if r.tunnel.isVerified || r.tunnel.unansweredAt != 0 && !r.tunnel.isFailed {
+		// The switch may have just died, so it must answer a new request.
 		r.tunnel.isVerified = false
 		r.tunnel.forgetFailure()
 		s.requestEcho(now, r, 0)

@@ -16,6 +16,7 @@
 //	Verdicts        rack(4)                                                        entries
 //	PathRequest     sender(4) rack(4) ingress(4) requested(8) relayed(8)           none
 //	PathReply       the same, quality(4)                                           none
+//	RouteRelay      sender(4) rack(4)                                              entries
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
@@ -55,6 +56,8 @@ const (
 	// KindPathReply returns the fields of a request, and Quality. With a RequestedAt of zero it
 	// answers a tunneled frame for a link that is not good.
 	KindPathReply
+	// KindRouteRelay passes the confirmed routes of unmanaged VMs to a sibling: Sender, Rack, Announcements.
+	KindRouteRelay
 )
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
@@ -121,6 +124,7 @@ var headerSizes = [...]int{
 	KindVerdicts:      linkHeaderSize,
 	KindPathRequest:   prefixSize + 28,
 	KindPathReply:     prefixSize + 32,
+	KindRouteRelay:    prefixSize + 8,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -197,6 +201,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		return appendEchoFields(buffer, packet)
 	case KindAnnouncements:
 		return appendAnnouncements(appendUint32(buffer, packet.Rack), packet.Announcements)
+	case KindRouteRelay:
+		return appendAnnouncements(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Announcements)
 	case KindVerdicts:
 		return appendVerdicts(appendUint32(buffer, packet.Rack), packet.Verdicts)
 	}
@@ -287,6 +293,9 @@ func Decode(payload []byte, packet *Packet) error {
 		decodeEchoFields(fields, packet)
 	case KindAnnouncements:
 		isValid, err = decodeRack(fields, &packet.Rack), decodeAnnouncements(body, packet)
+	case KindRouteRelay:
+		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
+		isValid, err = decodeRack(fields[4:], &packet.Rack), decodeAnnouncements(body, packet)
 	case KindVerdicts:
 		isValid, err = decodeRack(fields, &packet.Rack), decodeVerdicts(body, packet)
 	}

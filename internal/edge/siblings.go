@@ -1,0 +1,100 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// routeEchoTimeout is the time in which a reflector normally sends an advertised route back.
+	routeEchoTimeout = 100 * time.Millisecond
+	// maxRelayedRouteAge discards the routes that have waited in a socket. It is below the shortest
+	// tombstone retention, so none can outlive its own withdrawal.
+	maxRelayedRouteAge = 800 * time.Millisecond
+)
+
+// relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
+// which this switch's routes do not reach. The LAG sends it on one link only.
+func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
+	isSufficient := s.isMeshComplete() && !s.isLearningOverdue(now, l, tenant, key)
+	for index := range l.rack.members {
+		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
+			s.relayFrame(r, l, p)
+			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
+			s.requestEcho(now, r, s.config.BFDInterval)
+		}
+	}
+}
+
+// isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
+// may then be lost or delayed, while a sibling's are not.
+func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment, key fabric.Key) bool {
+	t := s.learner.tasks[localKey{key, l.Rack}]
+	if t == nil || s.isBacklogged(now) {
+		return false
+	}
+	record, _ := tenant.Get(key.MAC)
+	isUnanswered := t.purpose == purposeAdvertise && t.record.Supersedes(&record) && s.clock.Read(now) > fabric.Timestamp(t.record.Sequence).Add(routeEchoTimeout)
+	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
+}
+
+func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {
+	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, IsManaged: p.IsManaged, Frame: p.Frame})
+}
+
+// receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
+func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Packet) {
+	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
+	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
+		s.receiveProbeReply(now, l, p, false)
+	} else if s.hasTable && l.isWorking() && packet.IsValidKey(source) {
+		s.learnSource(now, l, source, p, &arp)
+	}
+}
+
+// relayRoute passes an unmanaged VM's route to each sibling that may have reflectors which this switch's
+// routes do not reach. Its own probe would fail if the VM has left, or if the rack does not send on its
+// link. This runs only once a reflector has returned the route, so an isolated switch leaks nothing, and
+// again at the acknowledgement, because a partition may only have been detected by then.
+func (s *Switch) relayRoute(now fabric.Instant, t *task) {
+	if t.isManaged || t.record.IsWithdrawn() {
+		return
+	}
+	isMeshComplete := s.isMeshComplete()
+	for index := range t.link.rack.members {
+		if r := t.link.rack.members[index].remote; r != s.topology.self && (!isMeshComplete || !r.isReachable) && !s.isBacklogged(now) {
+			s.send(node.DataChannel, r.endpoint, &packet.Packet{
+				Kind: packet.KindRouteRelay, Sender: s.config.RouterID, Rack: t.link.Rack,
+				Announcements: []packet.Announcement{{Key: t.Key, Sequence: t.record.Sequence, IP: t.record.IP}},
+			})
+		}
+	}
+}
+
+// receiveRelayedRoutes passes a sibling's routes to the active feeds. A switch without reflectors drops them.
+func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *packet.Packet) {
+	l := s.findLink(p.Rack)
+	if l == nil || l.rack.findMember(sender) == nil {
+		s.drops[node.DropUnknownSource]++
+		return
+	}
+	for _, route := range p.Announcements {
+		age := time.Duration(s.clock.Read(now) - fabric.Timestamp(route.Sequence))
+		if !s.isOnline || route.IsDeleted || age.Abs() > maxRelayedRouteAge || !s.admitSegment(now, l, route.VNI) {
+			continue
+		}
+		tenant := s.join(now, route.VNI)
+		record, _ := tenant.Get(route.MAC)
+		if record.Sequence >= route.Sequence || !s.admitAddress(now, l, tenant, record.Location()) {
+			continue
+		}
+		for _, f := range s.feeds {
+			if f.isActive {
+				f.copies = append(f.copies, fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP, Mobility: record.Mobility})
+			}
+		}
+	}
+}
