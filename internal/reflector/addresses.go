@@ -119,7 +119,7 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 	if p.neighbor != nil && r.isObsolete(p) {
 		return
 	}
-	if r.rejectStaleRoutes(now, p) {
+	if r.rejectStaleRoutes(now, p, message.IsBulk) {
 		return
 	}
 	isClaim := p.neighbor == nil && !message.IsBulk

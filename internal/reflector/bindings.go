@@ -56,7 +56,7 @@ func (r *Reflector) RestoreBindings(records []fabric.Binding) {
 }
 
 func (r *Reflector) receiveBindings(now fabric.Instant, p *peer, records []fabric.Binding) {
-	if p.neighbor != nil && r.isObsolete(p) || r.rejectStaleRoutes(now, p) {
+	if p.neighbor != nil && r.isObsolete(p) || r.rejectStaleRoutes(now, p, true) {
 		return
 	}
 	for index := range records {

@@ -24,7 +24,7 @@ const (
 	// maxParallelPulls bounds the peers that may send the same differences at the same time.
 	maxParallelPulls = 8
 	repairInterval   = 30 * time.Second
-	// staleRouteIntervals is the stall, in BFD intervals, after which buffered routes are rejected.
+	// staleRouteIntervals is the wait, in BFD intervals, after which routes are rejected.
 	staleRouteIntervals = 8
 )
 
@@ -45,8 +45,8 @@ type catchUp struct {
 	// stalledAt and meshLossAt are the last times that this process ran again after a stall, and
 	// that it lost a reflector.
 	stalledAt, meshLossAt fabric.Instant
-	// longStallAt is the last stalledAt of a stall of at least staleRouteIntervals.
-	longStallAt fabric.Instant
+	// stallStartedAt is the start of that stall, or of the first of several in close succession.
+	stallStartedAt fabric.Instant
 	// changes holds the first changes of this catch-up, for the peers that connect after them.
 	changes []fabric.Address
 }
@@ -82,10 +82,10 @@ func (r *Reflector) queueCatchUpChanges(p *peer) {
 
 func (c *catchUp) noteLateness(now fabric.Instant, lateness, bfdInterval time.Duration) {
 	if lateness >= (bfd.DetectMultiplier-1)*bfdInterval {
+		if startedAt := now.Add(-lateness); startedAt.Sub(c.stalledAt) > bfd.DetectMultiplier*bfdInterval {
+			c.stallStartedAt = startedAt
+		}
 		c.stalledAt = now
-	}
-	if lateness >= staleRouteIntervals*bfdInterval {
-		c.longStallAt = now
 	}
 }
 
@@ -99,15 +99,27 @@ func (r *Reflector) holdAfterStall(now fabric.Instant, p *peer) {
 	}
 }
 
-// rejectStaleRoutes closes a switch's session from before a long stall that BFD has not tested since,
-// and reports whether it did. Its routes may have waited for any time, and the switch checks them again.
-func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer) bool {
+// rejectStaleRoutes closes the session of a switch whose routes may have waited since it was cut off, and
+// reports whether it did. The switch checks them again. The stream of a suspended session has waited since
+// BFD last passed, and any stream during a stall that BFD has not tested since.
+func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer, isBulk bool) bool {
 	c, interval := &r.catchUp, r.config.BFDInterval
 	c.noteLateness(now, r.stall.GetLateness(now)-r.feed.slack, interval)
-	if p.neighbor != nil || p.EstablishedAt >= c.longStallAt || now.Sub(c.longStallAt) > (bfd.DetectMultiplier+1)*interval || node.IsSaturated(r.stall.Host, now) {
+	suspendedAt := p.GetSuspendedAt(now)
+	isUntested := p.EstablishedAt < c.stalledAt && suspendedAt.Sub(c.stalledAt) <= (bfd.DetectMultiplier+1)*interval
+	var wait time.Duration
+	switch {
+	case isUntested && p.IsSuspended():
+		wait = now.Sub(min(c.stallStartedAt, suspendedAt))
+	case isUntested:
+		wait = c.stalledAt.Sub(c.stallStartedAt)
+	case p.IsSuspended() && !isBulk:
+		wait = now.Sub(suspendedAt) + bfd.DetectMultiplier*interval
+	}
+	if p.neighbor != nil || wait < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
 		return false
 	}
-	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes arrived on a session from before a stall"))
+	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes may have waited for %v", wait))
 	return true
 }
 
