@@ -91,7 +91,8 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		return tenant
 	}
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
-		t.isObserved, t.hasLostReplies = true, current != nil && current.hasLostReplies
+		// A relayed frame may be older than the VM's next move.
+		t.isObserved, t.hasLostReplies = p.Kind != packet.KindProbeRelay, current != nil && current.hasLostReplies
 		s.startProbing(now, t)
 	}
 	return tenant

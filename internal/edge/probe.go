@@ -17,6 +17,9 @@ const (
 
 	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
 	lookupTimeout = 2 * time.Second
+	// maxObservationAge is how old a sign of the VM may be when its number is taken. Moves closer than
+	// that have no defined order.
+	maxObservationAge = 2 * time.Millisecond
 	// maxProbeDeferral bounds the wait for an answer on a saturated host.
 	maxProbeDeferral = 3 * time.Second
 )
@@ -36,7 +39,7 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 			f.queries = append(f.queries, t.Key)
 		}
 	}
-	t.round, t.isAwaitingIP = 1, true
+	t.round, t.isAwaitingIP, t.isObserved = 1, true, false
 	s.schedule(t, now.Add(lookupTimeout))
 }
 
@@ -73,8 +76,13 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 	if !t.isNumbered {
 		record, _ := t.segment.Get(t.MAC)
 		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
+		if t.isObservedByAnswer {
+			// Unlike an announcement, an answer may be the last thing that the VM sent here.
+			latest = latest.Add(-maxObservationAge)
+		}
 		t.sequences[t.round] = min(max(record.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
-		if t.isNumbered = passedAt > now; t.isNumbered {
+		// Any other round only shows that the VM is here, so its number need not have passed.
+		if t.isNumbered = passedAt > now && t.isObserved && t.round == 0; t.isNumbered {
 			s.schedule(t, passedAt)
 			return
 		}
@@ -163,7 +171,10 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		// A later record arrived during the probe, or the VM may have arrived after the number was
 		// taken. So this answer only shows that the VM is here before the next number.
 		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
-		next.isObserved, next.hasLostReplies = true, t.hasLostReplies || !s.isBacklogged(now)
+		// A slow relay may have held the answer. A burst of probes then gets one on this switch's own link.
+		next.isObserved = mayRelay || now.Sub(t.startedAt) <= maxObservationAge || t.hasLostReplies
+		next.isObservedByAnswer = true
+		next.hasLostReplies = t.hasLostReplies || !next.isObserved || !s.isBacklogged(now)
 		s.startProbing(now, next)
 	default:
 		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {
