@@ -17,9 +17,9 @@ const (
 
 	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
 	lookupTimeout = 2 * time.Second
-	// maxObservationAge is how old a sign of the VM may be when its number is taken. Moves closer than
-	// that have no defined order.
-	maxObservationAge = 2 * time.Millisecond
+	// minStayDuration is the shortest stay whose order is kept. The number that follows an announcement
+	// is that long before the VM's next move, and the number that follows an answer is backdated to match.
+	minStayDuration = 2 * time.Millisecond
 	// maxProbeDeferral bounds the wait for an answer on a saturated host.
 	maxProbeDeferral = 3 * time.Second
 )
@@ -76,11 +76,12 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 	if !t.isNumbered {
 		record, _ := t.segment.Get(t.MAC)
 		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
-		if t.isObservedByAnswer {
-			// Unlike an announcement, an answer may be the last thing that the VM sent here.
-			latest = latest.Add(-maxObservationAge)
+		observed := latest.Add(-t.observationAge)
+		if claimed := fabric.Timestamp(record.Sequence); observed <= claimed && claimed < latest && record.Rack != t.rack {
+			// The VM has been in another rack since it was observed.
+			t.isObserved = false
 		}
-		t.sequences[t.round] = min(max(record.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
+		t.sequences[t.round] = min(max(record.Sequence+1, fabric.Sequence(observed)), fabric.MaxSequence)
 		// Any other round only shows that the VM is here, so its number need not have passed.
 		if t.isNumbered = passedAt > now && t.isObserved && t.round == 0; t.isNumbered {
 			s.schedule(t, passedAt)
@@ -138,7 +139,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	}
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
-			s.relayFrame(r, l, p)
+			s.relayFrame(now, r, l, p)
 			if !r.isReachable || r.tunnel.isFailed || probe.Nonce/probesPerRound%nonceRounds > 0 {
 				s.learnFromSiblingProbe(now, l, p)
 			}
@@ -171,10 +172,12 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		// A later record arrived during the probe, or the VM may have arrived after the number was
 		// taken. So this answer only shows that the VM is here before the next number.
 		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
-		// A slow relay may have held the answer. A burst of probes then gets one on this switch's own link.
-		next.isObserved = mayRelay || now.Sub(t.startedAt) <= maxObservationAge || t.hasLostReplies
-		next.isObservedByAnswer = true
-		next.hasLostReplies = t.hasLostReplies || !next.isObserved || !s.isBacklogged(now)
+		next.isObserved, next.hasLostReplies = true, t.hasLostReplies || !s.isBacklogged(now)
+		if next.observationAge = minStayDuration; !mayRelay {
+			// The last probe bounds the age of its answer, whatever the sibling's clock says.
+			next.isObserved = int(round) == (t.round-1)%nonceRounds
+			next.observationAge += max(0, min(time.Duration(s.clock.Read(now)-p.ReceivedAt), now.Sub(t.startedAt)))
+		}
 		s.startProbing(now, next)
 	default:
 		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {

@@ -22,7 +22,7 @@ func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment,
 	isSufficient := s.isMeshComplete() && !s.isLearningOverdue(now, l, tenant, key)
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
-			s.relayFrame(r, l, p)
+			s.relayFrame(now, r, l, p)
 			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
 			s.requestEcho(now, r, s.config.BFDInterval)
 		}
@@ -41,8 +41,10 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
 }
 
-func (s *Switch) relayFrame(sibling *remote, l *link, p *packet.Packet) {
-	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, VNI: p.VNI, IsManaged: p.IsManaged, Frame: p.Frame})
+func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet) {
+	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{
+		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: s.clock.Read(now), VNI: p.VNI, IsManaged: p.IsManaged, Frame: p.Frame,
+	})
 }
 
 // receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.

@@ -53,8 +53,8 @@ type task struct {
 	isNumbered bool
 	// isObserved means that a frame of the VM preceded the number of round 0.
 	isObserved bool
-	// isObservedByAnswer means that this frame was the answer to a probe.
-	isObservedByAnswer bool
+	// observationAge is how long before that number the VM is known to have been here.
+	observationAge time.Duration
 	// isAwaitingIP means that the task started without any IP to probe.
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.

@@ -11,7 +11,7 @@
 //	Broadcast       ingress(4) source rack(4) sender(4) token(8) racks(4 each)     frame
 //	EchoRequest     sender(4) token(8)                                             none
 //	EchoReply       sender(4) token(8)                                             none
-//	ProbeRelay      sender(4) rack(4)                                              frame
+//	ProbeRelay      sender(4) rack(4) received(8)                                  frame
 //	Announcements   rack(4)                                                        entries
 //	Verdicts        rack(4)                                                        entries
 //	PathRequest     sender(4) rack(4) ingress(4) requested(8) relayed(8)           none
@@ -44,7 +44,8 @@ const (
 	KindEchoRequest
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
-	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, VNI, Frame.
+	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, ReceivedAt,
+	// VNI, Frame.
 	KindProbeRelay
 	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Announcements.
 	KindAnnouncements
@@ -119,7 +120,7 @@ var headerSizes = [...]int{
 	KindBroadcast:     broadcastHeaderSize,
 	KindEchoRequest:   prefixSize + 12,
 	KindEchoReply:     prefixSize + 12,
-	KindProbeRelay:    prefixSize + 8,
+	KindProbeRelay:    prefixSize + 16,
 	KindAnnouncements: linkHeaderSize,
 	KindVerdicts:      linkHeaderSize,
 	KindPathRequest:   prefixSize + 28,
@@ -164,6 +165,8 @@ type Packet struct {
 	Sender fabric.RouterID
 	// Sequence is the version of the destination's address record at the switch that chose Rack.
 	Sequence fabric.Sequence
+	// ReceivedAt is when the sender of a relayed frame got it from the rack.
+	ReceivedAt fabric.Timestamp
 	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
 	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
@@ -195,6 +198,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 		}
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt))
 	case KindPathRequest, KindPathReply:
 		return appendPathFields(buffer, packet)
 	case KindEchoRequest, KindEchoReply:
@@ -288,7 +292,8 @@ func Decode(payload []byte, packet *Packet) error {
 		isValid = decodePathFields(fields, packet)
 	case KindProbeRelay:
 		packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
-		isValid = decodeRack(fields[4:], &packet.Rack)
+		packet.ReceivedAt = fabric.Timestamp(binary.BigEndian.Uint64(fields[8:]))
+		isValid = decodeRack(fields[4:], &packet.Rack) && packet.ReceivedAt >= 0
 	case KindEchoRequest, KindEchoReply:
 		decodeEchoFields(fields, packet)
 	case KindAnnouncements:
@@ -337,7 +342,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
-	packet.Sequence, packet.EchoToken, packet.Frame = 0, 0, nil
+	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame = 0, 0, 0, nil
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
 	return headerSize, nil
 }
