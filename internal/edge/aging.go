@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -173,13 +174,19 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	if t.startedAt != 0 {
 		remaining = t.startedAt.Add(s.config.AddressTimeout).Sub(now)
 	}
-	if t.missedRoundCount >= agingRounds && remaining <= 0 {
+	if t.missedRoundCount >= agingRounds && remaining <= 0 && !s.mayHaveUnseenClaim(t.link) {
 		s.withdraw(now, t.link, t.segment, &record)
 		return
 	}
 	t.probedAt = now
 	s.sendProbes(now, t)
 	s.schedule(t, now.Add(max(remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)), agingReplyTimeout)))
+}
+
+// mayHaveUnseenClaim reports whether a sibling may have advertised the rack's VMs to reflectors that this
+// switch does not reach. Its numbers may be higher, and would bring back a withdrawn address.
+func (s *Switch) mayHaveUnseenClaim(l *link) bool {
+	return !s.isMeshComplete() && slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })
 }
 
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.
