@@ -70,13 +70,21 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	switch {
 	case older < 0:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d, where the VM has not been", current.rack)
-	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.stays[known.stay].start.Sub(c.vm.stays[older].start) < unmanagedOrderWindow:
+	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.hasCloseStay(older, c.vm.stays[known.stay].rack):
 		c.exempted[exemptUnmanagedOrder]++
 	case c.vm.stays[known.stay].rack == fabric.NoRack:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d again after the VM's deletion", current.rack)
 	default:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d after the newer rack %d", current.rack, c.vm.stays[known.stay].rack)
 	}
+}
+
+// hasCloseStay reports whether a stay in id starts within unmanagedOrderWindow of the stay index. A VM
+// that returns to id can confirm the claim of that stay long afterwards.
+func (v *vm) hasCloseStay(index int, id fabric.RackID) bool {
+	return slices.ContainsFunc(v.stays[1:], func(other stay) bool {
+		return other.rack == id && other.start.Sub(v.stays[index].start).Abs() < unmanagedOrderWindow
+	})
 }
 
 func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {

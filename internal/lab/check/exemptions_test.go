@@ -165,6 +165,15 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"claim of a short stay is confirmed after a return", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+		s.moveVM(1000, unmanagedVM, 2)
+		s.moveVM(choose[milliseconds](isBroken, 1002.5, 1001), unmanagedVM, 3)
+		s.moveVM(1015, unmanagedVM, 2)
+		s.joinSegment(1010, switch5, map[int]fabric.RackID{unmanagedVM: 3})
+		for index, rack := range []fabric.RackID{3, 2, 3, 2} {
+			s.setAddress(milliseconds(1020+index), append(list(switch5), holders...), unmanagedVM, rack)
+		}
+	}},
 	{"former rack times out early while the new one is cut off", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 2 * time.Second
 		s.isolate(500, 4000, importers[2:]...)
@@ -287,6 +296,19 @@ var copyCases = []violationCase{
 }
 
 var isolationCases = []violationCase{
+	{"lagging reflector gets an earlier route to the same rack", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.advertise(105, switch3, managedVM, 2, false)
+		s.setAddress(110, choose(isBroken, holders, exclude(holders, reflector2)), managedVM, 2)
+		s.moveVM(200, managedVM, 1)
+		s.setAddress(210, choose(isBroken, holders, exclude(holders, reflector2)), managedVM, 1)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(3000, list(reflector2), managedVM, 2)
+		s.advertise(4005, switch4, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"location of an isolated route is not that of an old disk", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)

@@ -92,7 +92,9 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 			}
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
-				at = min(at, current.start)
+				if current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) {
+					at = min(at, current.start)
+				}
 				break
 			}
 		}
@@ -106,6 +108,19 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 		return fabric.Never
 	}
 	return at
+}
+
+// mayBeEarlierRoute reports whether reflector, which gets the location of record at at, was still behind
+// an earlier stay in that rack which a connected switch had advertised.
+func (c *routerCheck) mayBeEarlierRoute(record *history.Record, reflector *router, at fabric.Instant) bool {
+	if record.Flag != 0 || int(record.Rack) >= len(c.racks) {
+		return false
+	}
+	earliest := c.findEarliestStay(reflector, at-1)
+	if earliest == 0 && c.vm.stays[0].rack == record.Rack {
+		return c.getHeldEntry(reflector, c.vmIndex, at-1).rack == fabric.NoRack
+	}
+	return c.hasAdvertisement(record, record.Rack, interval{c.vm.getStayEnd(earliest), record.Time})
 }
 
 // isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
