@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 )
 
@@ -104,9 +105,17 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 	}
 	// After a timeout, a location from before the deletion may still be news to this router.
 	deletion := c.vm.findNextStay(known.stay+1, fabric.NoRack, at)
-	if deletion == known.stay+1 || deletion > 0 && !c.mayHaveTimedOut(at, known.stay) {
+	if deletion == known.stay+1 && !c.wasWithdrawnDuringStay(known.stay, at) || deletion > known.stay+1 && !c.mayHaveTimedOut(at, known.stay) {
 		known.stay, known.stayIncarnation = deletion, c.entries[findEntry(c.entries, at-1)].getIncarnation()
 	}
+}
+
+// wasWithdrawnDuringStay reports whether a switch timed the address out during the given stay, after the
+// router had got the location that it removes at at. That removal need not be the later deletion.
+func (c *routerCheck) wasWithdrawnDuringStay(index int, at fabric.Instant) bool {
+	held := c.entries[findEntry(c.entries, at-1)]
+	withdrawal := history.Record{Key: c.truth.VMs[c.vmIndex].Key, Flag: 1}
+	return c.hasAdvertisement(&withdrawal, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
 }
 
 func (e entry) getIncarnation() int32 {

@@ -165,6 +165,19 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"resumed switch applies a timeout, a return and a deletion", report.StaleOverrides, "", func(s *script, isBroken bool) {
+		s.addFault(500, 3000, history.Fault{Action: history.ActionPause, Nodes: list(switch1)})
+		s.setNextHop(520, allSwitches[1:], history.Link{Rack: 1, Switch: switch1}, false)
+		s.setNextHop(3010, allSwitches[1:], history.Link{Rack: 1, Switch: switch1}, true)
+		if !isBroken {
+			s.advertise(1000, switch3, vmInRack2, 2, true)
+		}
+		s.moveVM(2000, vmInRack2, fabric.NoRack)
+		s.setAddress(2010, holders[1:], vmInRack2, fabric.NoRack)
+		for index, rack := range []fabric.RackID{fabric.NoRack, 2, fabric.NoRack} {
+			s.setAddress(milliseconds(3001+index), list(switch1), vmInRack2, rack)
+		}
+	}},
 	{"claim of a short stay is confirmed after a return", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(choose[milliseconds](isBroken, 1002.5, 1001), unmanagedVM, 3)
