@@ -156,3 +156,6 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A flow is exempt if the rack prefers an impaired link to a switch that has no tunnel but shares the destination rack (seeds 138828 and 146686 at 64697b7) | refused | The flow has a surviving path, and a design could use it. That this design would be worse for other flows makes it a trade-off, to be listed as a known violation. |
 | A join is timed from the move only while the switch is reachable from that rack | accepted | The deadline starts again when a path returns. The join's own second stays unconditional. |
 | The LAG may prefer a better connected switch during its 10 s after a restart | accepted | The 10 s allow a node to be late, and do not forbid it to serve. The same choice is required afterwards. |
+| A lagging reflector may get an earlier, connected advertisement of the isolated route's rack | accepted | Only if its own log shows it behind that advertisement. |
+| The 2 ms excuse also covers a claim of the short stay that the VM confirms after its return | narrowed | The log cannot show which visit a location stands for. As proposed it had no time limit; the return must now be within 1 s. |
+| A removal is not the deletion if a switch had timed the address out before | accepted | The switch applies true changes in order. As proposed it scanned the rack's logs for each deletion on each switch, so advertisements are now indexed by VM. |

@@ -71,7 +71,7 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	switch {
 	case older < 0:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d, where the VM has not been", current.rack)
-	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.hasCloseStay(older, c.vm.stays[known.stay].rack):
+	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.hasCloseStay(older, known.stay):
 		c.exempted[exemptUnmanagedOrder]++
 	case c.vm.stays[known.stay].rack == fabric.NoRack:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d again after the VM's deletion", current.rack)
@@ -80,11 +80,13 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	}
 }
 
-// hasCloseStay reports whether a stay in id starts within unmanagedOrderWindow of the stay index. A VM
-// that returns to id can confirm the claim of that stay long afterwards.
-func (v *vm) hasCloseStay(index int, id fabric.RackID) bool {
-	return slices.ContainsFunc(v.stays[1:], func(other stay) bool {
-		return other.rack == id && other.start.Sub(v.stays[index].start).Abs() < unmanagedOrderWindow
+// hasCloseStay reports whether the stay newer, or an earlier one in the same rack, starts within
+// unmanagedOrderWindow of the stay older. A VM that returns within moveDeadline can confirm the claim
+// of that earlier stay.
+func (v *vm) hasCloseStay(older, newer int) bool {
+	start := v.stays[older].start
+	return v.stays[newer].start.Sub(start) < moveDeadline && slices.ContainsFunc(v.stays[1:newer+1], func(other stay) bool {
+		return other.rack == v.stays[newer].rack && other.start.Sub(start).Abs() < unmanagedOrderWindow
 	})
 }
 
@@ -114,8 +116,7 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 // router had got the location that it removes at at. That removal need not be the later deletion.
 func (c *routerCheck) wasWithdrawnDuringStay(index int, at fabric.Instant) bool {
 	held := c.entries[findEntry(c.entries, at-1)]
-	withdrawal := history.Record{Key: c.truth.VMs[c.vmIndex].Key, Flag: 1}
-	return c.hasAdvertisement(&withdrawal, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
+	return c.hasAdvertisement(&history.Record{Flag: 1}, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
 }
 
 func (e entry) getIncarnation() int32 {

@@ -187,6 +187,16 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(1020+index), append(list(switch5), holders...), unmanagedVM, rack)
 		}
 	}},
+	{"short stay excuses an override after a late return", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+		s.moveVM(1000, unmanagedVM, 2)
+		s.moveVM(1001, unmanagedVM, 3)
+		s.joinSegment(1010, switch5, map[int]fabric.RackID{unmanagedVM: 3})
+		s.setAddress(1010, holders, unmanagedVM, 3)
+		s.moveVM(choose[milliseconds](isBroken, 2010, 1990), unmanagedVM, 2)
+		for index, rack := range []fabric.RackID{2, 3, 2} {
+			s.setAddress(milliseconds(2020+index), append(list(switch5), holders...), unmanagedVM, rack)
+		}
+	}},
 	{"former rack times out early while the new one is cut off", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 2 * time.Second
 		s.isolate(500, 4000, importers[2:]...)

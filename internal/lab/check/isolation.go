@@ -113,7 +113,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 // mayBeEarlierRoute reports whether reflector, which gets the location of record at at, was still behind
 // an earlier stay in that rack which a connected switch had advertised.
 func (c *routerCheck) mayBeEarlierRoute(record *history.Record, reflector *router, at fabric.Instant) bool {
-	if record.Flag != 0 || int(record.Rack) >= len(c.racks) {
+	if record.Flag != 0 {
 		return false
 	}
 	earliest := c.findEarliestStay(reflector, at-1)
@@ -146,9 +146,6 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 	for index > 0 && c.vm.stays[index].rack != record.Rack {
 		index--
 	}
-	if int(record.Rack) >= len(c.racks) {
-		return false
-	}
 	if c.hasAdvertisement(record, record.Rack, interval{c.vm.stays[index].start, until + 1}) {
 		return true
 	}
@@ -158,22 +155,16 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 	})
 }
 
-// hasAdvertisement reports whether a connected or buffered switch of id sent the route of record for
-// that rack during span.
+// hasAdvertisement reports whether a connected or buffered switch sent the route of record for the rack
+// id during span.
 func (c *routerCheck) hasAdvertisement(record *history.Record, id fabric.RackID, span interval) bool {
-	for _, l := range c.racks[id].links {
-		for _, process := range l.owner.incarnations {
-			for _, other := range process.routes {
-				if other.Kind != history.KindAdvertisement || other.Key != record.Key || other.Rack != id || other.Flag != record.Flag || !span.contains(other.Time) {
-					continue
-				}
-				if isolation, isIsolated := l.owner.findDetectableIsolation(other.Time); !isIsolated || l.owner != c.router && c.isBuffered(l.owner, other.Time, isolation) {
-					return true
-				}
-			}
+	return slices.ContainsFunc(c.vm.advertisements, func(other advertisement) bool {
+		if other.Rack != id || other.Flag != record.Flag || !span.contains(other.Time) {
+			return false
 		}
-	}
-	return false
+		isolation, isIsolated := other.sender.findDetectableIsolation(other.Time)
+		return !isIsolated || other.sender != c.router && c.isBuffered(other.sender, other.Time, isolation)
+	})
 }
 
 func (c *routerCheck) checkIsolatedLeave(s *segment, period *importPeriod) {

@@ -81,7 +81,7 @@ func (c *checker) scanLogs() error {
 		}
 		for _, process := range current.incarnations {
 			c.end = max(c.end, process.lastCheckpoint)
-			c.applyAcknowledgements(process)
+			c.indexRoutes(current, process)
 		}
 	}
 	return nil
@@ -132,20 +132,29 @@ func (c *checker) matchKills(r *router) error {
 	return nil
 }
 
-// applyAcknowledgements attributes each acknowledgement to the VM's latest stay in that rack.
-func (c *checker) applyAcknowledgements(process *incarnation) {
-	for _, record := range process.routes {
-		if record.Kind != history.KindAcknowledgement || record.Rack == fabric.NoRack {
+// indexRoutes files the advertisements and acknowledgements of one process of r by VM.
+func (c *checker) indexRoutes(r *router, process *incarnation) {
+	for position := range process.routes {
+		record := &process.routes[position]
+		if record.Kind == history.KindConfirmation || record.Rack == fabric.NoRack {
 			continue
 		}
-		if index, isKnown := c.vmsByKey[record.Key]; isKnown {
-			vm := &c.vms[index]
-			for position := vm.findStay(record.Time); position > 0; position-- {
-				if current := &vm.stays[position]; current.rack == record.Rack {
-					current.acknowledgedAt = min(current.acknowledgedAt, record.Time)
-					break
-				}
-			}
+		switch index, isKnown := c.vmsByKey[record.Key]; {
+		case !isKnown:
+		case record.Kind == history.KindAcknowledgement:
+			c.vms[index].applyAcknowledgement(record)
+		case r.hasRack(record.Rack):
+			c.vms[index].advertisements = append(c.vms[index].advertisements, advertisement{record, r})
+		}
+	}
+}
+
+// applyAcknowledgement attributes record to the VM's latest stay in that rack.
+func (v *vm) applyAcknowledgement(record *history.Record) {
+	for position := v.findStay(record.Time); position > 0; position-- {
+		if current := &v.stays[position]; current.rack == record.Rack {
+			current.acknowledgedAt = min(current.acknowledgedAt, record.Time)
+			return
 		}
 	}
 }

@@ -86,6 +86,13 @@ type vm struct {
 	segment *segment
 	// stays lists the true locations in order. The first starts at 0.
 	stays []stay
+	// advertisements holds the routes that switches sent for their own racks.
+	advertisements []advertisement
+}
+
+type advertisement struct {
+	*history.Record
+	sender *router
 }
 
 // stay is one true location of a VM. Its rack is NoRack while the VM does not exist.
