@@ -9,3 +9,5 @@ Reasoned, not measured: no alternative was built.
   only five times. Repeats for an address that has a task, and addresses already in the rack, cost no token.
 - A reflector cannot skip a record past its limit: the next barrier would acknowledge it as durable. It closes the session,
   which hurts the switch's other racks, so its limit is 16 times the switch's and only a faulty switch reaches it.
+- The address limit was the exception: one tenant segment could fill a rack, and every other tenant's move into it was refused. A full
+  rack now admits small tenant segments up to twice the limit. Reserving part of the limit instead would refuse a rack with one large tenant early.
