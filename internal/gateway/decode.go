@@ -92,10 +92,11 @@ func (g *Gateway) addSegmentRoute(id *routeKey, route *bgp.Route, best *rib.Best
 	if member == nil {
 		return fmt.Errorf("VTEP %v is not among the vteps of Ethernet segment %v", from.Address, rack.esi)
 	}
-	label, _ := best.ExtendedCommunities.Find(bgp.KindESILabel)
-	added := segmentRoute{attachment: member, isSingleActive: label.Value()&singleActiveFlag != 0}
-	g.importer.segmentRoutes[*id] = added
-	g.importer.countSegmentRoute(added, 1)
+	if label, _ := best.ExtendedCommunities.Find(bgp.KindESILabel); label.Value()&singleActiveFlag != 0 {
+		return fmt.Errorf("ESI %v is single-active: remove it from gateway.ethernet_segments", rack.esi)
+	}
+	g.importer.segmentRoutes[*id] = member
+	g.importer.countSegmentRoute(member, 1)
 	return nil
 }
 
@@ -121,7 +122,7 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath
 	case route.Tag != 0:
 		return fmt.Errorf("the Ethernet tag is %d, expected 0", route.Tag)
 	}
-	added := &path{key: key, vtep: from}
+	added := &path{key: key, vtep: from, rack: from.Rack}
 	if route.Type == bgp.RouteMulticast {
 		if pmsi.Endpoint != fabric.IPv4(from.Address).Addr() {
 			return fmt.Errorf("the PMSI tunnel has type %d and endpoint %v, expected ingress replication to %v", pmsi.TunnelType, pmsi.Endpoint, from.Address)
@@ -134,7 +135,7 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath
 		added.mobility, added.isSticky = best.ExtendedCommunities.GetMobility()
 		added.mobility, added.ip = min(added.mobility, fabric.MaxMobility), route.IP
 		if rack := g.importer.byESI[route.ESI]; rack != nil && rack.findAttachment(from) != nil {
-			added.segment = rack
+			added.rack = rack.id
 		}
 	}
 	g.importer.addPath(id, added)

@@ -19,7 +19,7 @@ type importer struct {
 	attachments []*attachment
 
 	macRoutes     map[routeKey]*path
-	segmentRoutes map[routeKey]segmentRoute
+	segmentRoutes map[routeKey]*attachment
 	paths         map[fabric.VNI]map[fabric.MAC][]*path
 
 	// changes holds the news from speakers, which takes effect at once.
@@ -39,8 +39,8 @@ type importer struct {
 type path struct {
 	key  fabric.Key
 	vtep *vtep
-	// segment is nil unless the route has the ESI of a configured Ethernet segment.
-	segment  *importedRack
+	// rack is that of the route's Ethernet segment if it is configured, and else that of vtep.
+	rack     fabric.RackID
 	ip       netip.Addr
 	mobility uint32
 	isSticky bool
@@ -61,7 +61,7 @@ type correction struct {
 func newImporter(settings *config.Gateway) importer {
 	im := importer{
 		vteps: map[fabric.RouterID]*vtep{}, racks: map[fabric.RackID]*importedRack{}, byESI: map[fabric.ESI]*importedRack{},
-		macRoutes: map[routeKey]*path{}, segmentRoutes: map[routeKey]segmentRoute{}, paths: map[fabric.VNI]map[fabric.MAC][]*path{},
+		macRoutes: map[routeKey]*path{}, segmentRoutes: map[routeKey]*attachment{}, paths: map[fabric.VNI]map[fabric.MAC][]*path{},
 		correctAt: map[fabric.Key]fabric.Instant{}, isTopologyStale: true,
 	}
 	for _, configured := range settings.VTEPs {
@@ -78,13 +78,6 @@ func newImporter(settings *config.Gateway) importer {
 	return im
 }
 
-func (p *path) getRack() fabric.RackID {
-	if p.segment == nil || p.segment.singleActiveCount > 0 {
-		return p.vtep.Rack
-	}
-	return p.segment.id
-}
-
 // comparePaths is negative if left is the better one (RFC 7432 section 15).
 func comparePaths(left, right *path) int {
 	if left.isSticky != right.isSticky {
@@ -93,7 +86,7 @@ func comparePaths(left, right *path) int {
 		}
 		return 1
 	}
-	return cmp.Or(cmp.Compare(right.mobility, left.mobility), cmp.Compare(left.vtep.Address, right.vtep.Address), cmp.Compare(left.getRack(), right.getRack()))
+	return cmp.Or(cmp.Compare(right.mobility, left.mobility), cmp.Compare(left.vtep.Address, right.vtep.Address), cmp.Compare(left.rack, right.rack))
 }
 
 func (im *importer) addPath(id *routeKey, added *path) {
@@ -103,13 +96,13 @@ func (im *importer) addPath(id *routeKey, added *path) {
 	}
 	im.macRoutes[*id], im.paths[key.VNI][key.MAC] = added, append(im.paths[key.VNI][key.MAC], added)
 	im.countRoute(added.vtep, 1)
-	im.changes.add(change{key, added.getRack(), false})
+	im.changes.add(change{key, added.rack, false})
 }
 
 func (im *importer) removeRoute(id *routeKey) {
-	if route, isImported := im.segmentRoutes[*id]; isImported {
+	if member := im.segmentRoutes[*id]; member != nil {
 		delete(im.segmentRoutes, *id)
-		im.countSegmentRoute(route, -1)
+		im.countSegmentRoute(member, -1)
 	} else if removed := im.macRoutes[*id]; removed != nil {
 		delete(im.macRoutes, *id)
 		byMAC, mac := im.paths[removed.key.VNI], removed.key.MAC
@@ -117,7 +110,7 @@ func (im *importer) removeRoute(id *routeKey) {
 			delete(byMAC, mac)
 		}
 		im.countRoute(removed.vtep, -1)
-		im.changes.add(change{removed.key, removed.getRack(), true})
+		im.changes.add(change{removed.key, removed.rack, true})
 	}
 }
 
@@ -132,8 +125,8 @@ func (im *importer) scheduleCorrection(now fabric.Instant, key fabric.Key) {
 func (g *Gateway) importChanges() fabric.Instant {
 	im := &g.importer
 	if im.isTopologyStale || g.now >= im.topologyAt {
-		im.topologyAt = g.importTopology()
 		im.isTopologyStale = false
+		im.topologyAt = g.importTopology()
 	}
 	for budget := workBudget; budget > 0; budget-- {
 		switch {
@@ -210,7 +203,7 @@ func (g *Gateway) auditSegment(vni fabric.VNI) int {
 // been withdrawn at another reflector, so it can keep the record where it is, but not move it.
 func (g *Gateway) selectPath(record *fabric.Address) (best *path) {
 	for _, candidate := range g.importer.paths[record.VNI][record.MAC] {
-		isUsable := candidate.vtep.session != rib.SourceDisconnected || candidate.getRack() == record.Location()
+		isUsable := candidate.vtep.session != rib.SourceDisconnected || candidate.rack == record.Location()
 		if isUsable && (best == nil || comparePaths(candidate, best) < 0) {
 			best = candidate
 		}
@@ -235,7 +228,7 @@ func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 	if best == nil {
 		expected.IP, expected.WithdrawnAt = 0, max(1, g.table.GetFabricTime(g.now).Seconds())
 	} else {
-		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.getRack(), best.mobility, g.selectIP(record, best), 0
+		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.rack, best.mobility, g.selectIP(record, best), 0
 		if expected == *record {
 			return
 		}
@@ -249,7 +242,7 @@ func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 // selectIP returns the lowest IPv4 address that the paths to the rack of best have, or zero.
 func (g *Gateway) selectIP(record *fabric.Address, best *path) (lowest fabric.IPv4) {
 	for _, candidate := range g.importer.paths[record.VNI][record.MAC] {
-		if ip := fabric.ConvertAddr(candidate.ip); ip != 0 && candidate.getRack() == best.getRack() && (lowest == 0 || ip < lowest) {
+		if ip := fabric.ConvertAddr(candidate.ip); ip != 0 && candidate.rack == best.rack && (lowest == 0 || ip < lowest) {
 			lowest = ip
 		}
 	}

@@ -27,8 +27,6 @@ type importedRack struct {
 	// esi is zero for the rack of a VTEP.
 	esi         fabric.ESI
 	attachments []*attachment
-	// singleActiveCount counts the per-ES routes that forbid aliasing (RFC 7432 section 8.4).
-	singleActiveCount int
 }
 
 type attachment struct {
@@ -39,12 +37,6 @@ type attachment struct {
 	hasChanged bool
 	// correctAt is when a record that contradicts the routes is replaced, or zero.
 	correctAt fabric.Instant
-}
-
-// segmentRoute is an imported per-ES route.
-type segmentRoute struct {
-	attachment     *attachment
-	isSingleActive bool
 }
 
 func (im *importer) addRack(id fabric.RackID, esi fabric.ESI, addresses ...fabric.RouterID) *importedRack {
@@ -68,14 +60,9 @@ func (im *importer) countRoute(from *vtep, delta int) {
 	im.isTopologyStale = im.isTopologyStale || from.routeCount <= 1
 }
 
-func (im *importer) countSegmentRoute(route segmentRoute, delta int) {
-	a := route.attachment
+func (im *importer) countSegmentRoute(a *attachment, delta int) {
 	im.countRoute(a.vtep, delta)
 	a.routeCount, a.hasChanged, im.isTopologyStale = a.routeCount+delta, true, true
-	if route.isSingleActive {
-		a.rack.singleActiveCount += delta
-		im.needsAudit = true
-	}
 }
 
 // NoteSession reports that a standard speaker's session has opened or closed.
