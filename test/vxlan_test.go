@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -24,9 +25,17 @@ type gatewayFabric struct {
 	reflector     *exec.Cmd
 	switches      [2]*exec.Cmd
 	reflectorText string
+	// otherReflectors continues the list of each switch.
+	otherReflectors string
 }
 
 func startGatewayFabric(t *testing.T, reflectorSettings string) *gatewayFabric {
+	nodes := newGatewayFabric(t, reflectorSettings)
+	nodes.startNodes()
+	return nodes
+}
+
+func newGatewayFabric(t *testing.T, reflectorSettings string) *gatewayFabric {
 	requirePrograms(t, "ping", "arping", "ethtool", "bridge", "sysctl")
 	nodes := &gatewayFabric{testFabric: newTestFabric(t), reflectorText: reflectorConfig + "insecure: true\n" + reflectorSettings}
 	nodes.address, nodes.underlay = "192.0.2.1", newNamespace(t)
@@ -36,13 +45,16 @@ func startGatewayFabric(t *testing.T, reflectorSettings string) *gatewayFabric {
 	nodes.underlay.runScript(`ip link add underlay up address 02:ff:00:00:00:01 type bridge; ip address add 192.0.2.1/24 dev underlay
 		ip address add 10.0.0.1/32 dev lo; ip address add 10.0.0.2/32 dev lo`)
 	nodes.writeFile("speakers.key", "example-key\n")
+	return nodes
+}
+
+func (nodes *gatewayFabric) startNodes() {
 	nodes.startReflector()
 	for index := range nodes.switches {
 		nodes.startVXLANSwitch(index)
 		nodes.startRack(index + 1)
 	}
 	nodes.waitUntilSettled("rack1", "rack2")
-	return nodes
 }
 
 func (nodes *gatewayFabric) startReflector() {
@@ -50,7 +62,8 @@ func (nodes *gatewayFabric) startReflector() {
 }
 
 func (nodes *gatewayFabric) startVXLANSwitch(index int) {
-	nodes.switches[index] = nodes.startSwitch(index+1, "insecure: true\nvxlan: true\n"+bothLinks)
+	settings := strings.Replace(formatSwitchConfig(index+1), "}]", "}"+nodes.otherReflectors+"]", 1) + "insecure: true\nvxlan: true\n" + bothLinks
+	nodes.switches[index] = nodes.startNode("switch", fmt.Sprint("switch", index+1), settings)
 }
 
 func killProcess(t *testing.T, command *exec.Cmd) {
@@ -69,10 +82,10 @@ func (nodes *gatewayFabric) addUnderlayHost(index int) *namespace {
 }
 
 // startFRRSwitch follows the manual.
-func (nodes *gatewayFabric) startFRRSwitch() *speaker {
+func (nodes *gatewayFabric) startFRRSwitch(configText string) *speaker {
 	host := nodes.addUnderlayHost(20)
 	host.runScript(readExample(nodes.t, "# Linux devices"))
-	frr := startFRR(host, readExample(nodes.t, "! frr.conf"))
+	frr := startFRR(host, configText)
 	nodes.waitForLocation(packet.GetRackMAC(900), 900)
 	return frr
 }
@@ -80,7 +93,7 @@ func (nodes *gatewayFabric) startFRRSwitch() *speaker {
 func startFabricWithFRR(t *testing.T) (*gatewayFabric, *speaker) {
 	requirePrograms(t, zebraPath, bgpdPath, "vtysh")
 	nodes := startGatewayFabric(t, readExample(t, "# reflector.yaml"))
-	return nodes, nodes.startFRRSwitch()
+	return nodes, nodes.startFRRSwitch(readExample(t, "! frr.conf"))
 }
 
 // addFabricGuest attaches a guest with 192.168.0.index, and waits until it is learned.
@@ -251,6 +264,44 @@ func TestRestartsLeaveNoThirdPartyAddressBehind(t *testing.T) {
 	nodes.waitForLocation(getGuestMAC(3), fabric.NoRack)
 	frr.startBGPD()
 	nodes.waitForLocation(getGuestMAC(3), 900)
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.3")
+}
+
+func TestEitherOfTwoGatewaysSuffices(t *testing.T) {
+	requirePrograms(t, zebraPath, bgpdPath, "vtysh")
+	const secondPeer = `{router_id: 10.255.0.2, address: "192.0.2.2:1790"}`
+	settings := readExample(t, "# reflector.yaml")
+	nodes := newGatewayFabric(t, settings+"mesh: ["+secondPeer+"]")
+	nodes.underlay.expectSuccess("ip address add 192.0.2.2/24 dev underlay")
+	second := nodes.startNode("reflector", "second", strings.NewReplacer("HOST:1790", "192.0.2.2:1790", "10.255.0.1", "10.255.0.2", "data_dir: data", "data_dir: second").
+		Replace(reflectorConfig)+settings+"insecure: true\nmesh: [{router_id: 10.255.0.1, address: \"HOST:1790\"}]")
+	nodes.otherReflectors = ", " + secondPeer
+	nodes.startNodes()
+	frrConfig := regexp.MustCompile(`.*neighbor.*\n`).ReplaceAllStringFunc(readExample(t, "! frr.conf"), func(line string) string {
+		return line + strings.Replace(line, "192.0.2.1", "192.0.2.2", 1)
+	})
+	frr := nodes.startFRRSwitch(frrConfig)
+	client, bridged := nodes.addFabricGuest(1, 1), addBridgedGuest(frr, 3)
+	bridged.runScript("arping -U -c 1 -I eth0 192.168.0.3")
+	waitUntil(t, "the IP is imported", func() bool { _, code := nodes.runCommand("locate 192.168.0.3" + adminFlags); return code == 0 })
+	nodes.waitForOutput("show status --admin second.sock", "heard_vteps: 1")
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.3")
+
+	// The pings outlast the delay after which a reflector corrects a record.
+	const ping = "ping -c 200 -i 0.01 -W 1 192.168.0.3"
+	frr.waitForOutput("configure terminal\nrouter bgp 65000\nneighbor 192.0.2.1 shutdown", nil)
+	nodes.waitForOutput("show status --admin reflector.sock", "heard_vteps: 0")
+	if output := client.expectSuccess(ping); !strings.Contains(output, " 0% packet loss") {
+		t.Errorf("with one session of FRR closed:\n%s", output)
+	}
+	addBridgedGuest(frr, 4).waitForSuccess("ping -c 1 -W 1 192.168.0.1")
+
+	frr.waitForOutput("configure terminal\nrouter bgp 65000\nno neighbor 192.0.2.1 shutdown", nil)
+	nodes.waitForOutput("show status --admin reflector.sock", "heard_vteps: 1")
+	killProcess(t, second)
+	addBridgedGuest(frr, 5).waitForSuccess("ping -c 1 -W 1 192.168.0.1")
+	frr.host.expectSuccess("ip link delete guest4")
+	nodes.waitForLocation(getGuestMAC(4), fabric.NoRack)
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.3")
 }
 

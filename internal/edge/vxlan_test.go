@@ -105,4 +105,7 @@ func TestFrameForThirdPartyIsSentOnce(t *testing.T) {
 	if count := sendFrame(thirdPartyMAC) + sendFrame(broadcastMAC); count != 0 || f.edge.drops[node.DropNoNextHop] != 1 {
 		t.Errorf("sent %d frames to an unreachable VTEP; drops %v", count, f.edge.drops)
 	}
+	if destinations := f.injectDatagram(node.VXLANChannel, vtepEndpoint, encodeVXLAN(localMAC)); len(destinations) > 0 {
+		t.Errorf("a frame of an unreachable VTEP went to %v", destinations)
+	}
 }

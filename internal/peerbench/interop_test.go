@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/config"
 )
 
@@ -84,21 +85,31 @@ func startFRRClient(t *testing.T, reflector *Reflector, neighborSettings string)
 		[]string{"vtysh", "--vty_socket", directory, "--config_dir", directory, "--daemon", "bgpd", "--command"})
 }
 
-// startGoBGPClient starts a client that uses RT constraint if hasConstraint is set.
-func startGoBGPClient(t *testing.T, reflector *Reflector, index int, hasConstraint bool) *speaker {
-	directory, families := t.TempDir(), "{config: {afi-safi-name: l2vpn-evpn}, mp-graceful-restart: {config: {enabled: true}}}"
-	if hasConstraint {
-		families += ", {config: {afi-safi-name: rtc}}"
-	}
+// The neighbor settings of a GoBGP client.
+const (
+	withRestart = `
+    graceful-restart: {config: {enabled: true, restart-time: 120}}
+    afi-safis:
+      - {config: {afi-safi-name: l2vpn-evpn}, mp-graceful-restart: {config: {enabled: true}}}`
+	withConstraint = withRestart + `
+      - {config: {afi-safi-name: rtc}}`
+	withLongLivedRestart = `
+    graceful-restart: {config: {enabled: true, restart-time: 1, long-lived-enabled: true}}
+    afi-safis:
+      - config: {afi-safi-name: l2vpn-evpn}
+        mp-graceful-restart: {config: {enabled: true}}
+        long-lived-graceful-restart: {config: {enabled: true, restart-time: 5}}`
+)
+
+func startGoBGPClient(t *testing.T, reflector *Reflector, index int, settings string) *speaker {
+	directory := t.TempDir()
 	configText := fmt.Sprintf(`global:
   config: {as: 65000, router-id: 10.2.0.%[1]d, port: -1}
 neighbors:
   - config: {neighbor-address: 127.0.0.1, peer-as: 65000}
     transport: {config: {local-address: 127.2.0.%[1]d, remote-port: %[2]d}}
-    timers: {config: {connect-retry: 1}}
-    graceful-restart: {config: {enabled: true, restart-time: 120}}
-    afi-safis: [%[3]s]
-`, index, reflector.Address.Port(), families)
+    timers: {config: {connect-retry: 1}}%[3]s
+`, index, reflector.Address.Port(), settings)
 	return startSpeaker(t, directory, configText, "gobgpd", listGoBGPArguments(directory),
 		[]string{"gobgp", "--target", "unix://" + filepath.Join(directory, "api")})
 }
@@ -119,15 +130,16 @@ func TestFRRWithTCPMD5(t *testing.T) {
 	frr.waitForOutput(t, "show bgp neighbors 127.0.0.1", []string{"BGP state = Established"})
 }
 
+const showFRR, showGoBGP = "show bgp l2vpn evpn", "global rib -a evpn"
+
 func TestFRRAndGoBGPAsClients(t *testing.T) {
 	requirePrograms(t, bgpdPath, "vtysh", "gobgpd", "gobgp")
 	const (
-		showFRR, showGoBGP = "show bgp l2vpn evpn", "global rib -a evpn"
 		esi, suffix        = " esi ARBITRARY 00:00:00:00:00:00:00:00:09 ", " rd 10.2.0.2:1 encap vxlan nexthop 10.2.0.2 rt 65000:"
 		firstMAC, otherMAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 	)
 	reflector := startOwnReflector(t, config.Reflector{})
-	frr, origin, constrained := startFRRClient(t, reflector, ""), startGoBGPClient(t, reflector, 2, false), startGoBGPClient(t, reflector, 3, true)
+	frr, origin, constrained := startFRRClient(t, reflector, ""), startGoBGPClient(t, reflector, 2, withRestart), startGoBGPClient(t, reflector, 3, withConstraint)
 	routes := []string{
 		"a-d" + esi + "etag 4294967295 label 0" + suffix + "1",
 		"macadv " + firstMAC + " 10.5.0.1 etag 0 label 1" + suffix + "1",
@@ -156,6 +168,55 @@ func TestFRRAndGoBGPAsClients(t *testing.T) {
 	<-origin.process.exited
 	constrained.waitForOutput(t, "vrf add other rd 10.2.0.3:2 rt import 65000:1", nil)
 	constrained.waitForOutput(t, showGoBGP, []string{firstMAC})
-	startGoBGPClient(t, reflector, 2, false)
+	startGoBGPClient(t, reflector, 2, withRestart)
 	frr.waitForOutput(t, showFRR, []string{"10.64.0.0"}, firstMAC)
+}
+
+// advertiseUnknownAttributes is a client of its own, because neither FRR nor GoBGP originates such attributes.
+func advertiseUnknownAttributes(t *testing.T, reflector *Reflector, mac [6]byte) {
+	var dialer net.Dialer
+	connection, err := dialer.DialTCP(t.Context(), "tcp4", netip.AddrPortFrom(getSourceAddress(0), 0), reflector.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { connection.Close() })
+	if err := new(client).exchangeOpen(&messageReader{connection: connection, buffer: make([]byte, readBufferLength)}, false); err != nil {
+		t.Fatal(err)
+	}
+	attributes := bgp.AppendExtendedCommunities(bgp.AppendInternalAttributes(nil), bgp.NewRouteTarget(asn, 1), bgp.NewExtendedCommunity(0x8fee, 0x123456))
+	attributes = bgp.Attribute{Flags: bgp.FlagOptional | bgp.FlagTransitive, Type: 240, Value: []byte{11, 12}}.AppendTo(attributes)
+	attributes = bgp.Attribute{Flags: bgp.FlagOptional, Type: 241, Value: []byte{13}}.AppendTo(attributes)
+	route := bgp.Route{Type: bgp.RouteMACIP, RD: bgp.NewASRD(asn, 1), MAC: mac, Label: 1}
+	if _, err := connection.Write(bgp.AppendReach(nil, bgp.FamilyEVPN, []byte{10, 2, 0, 9}, route.AppendTo(nil), attributes)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAttributesRefreshAndLongLivedRestartWithFRRAndGoBGP(t *testing.T) {
+	requirePrograms(t, bgpdPath, "vtysh", "gobgpd", "gobgp")
+	const staleMAC, unknownMAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
+	reflector := startOwnReflector(t, config.Reflector{})
+	frr := startFRRClient(t, reflector, "bgp long-lived-graceful-restart stale-time 60")
+	origin, observer := startGoBGPClient(t, reflector, 2, withLongLivedRestart), startGoBGPClient(t, reflector, 3, withRestart)
+	advertiseUnknownAttributes(t, reflector, [6]byte{2, 5: 2})
+	origin.waitForOutput(t, showGoBGP+" add macadv "+staleMAC+" 10.5.0.1 etag 0 label 1 rd 10.2.0.2:1 rt 65000:1 nexthop 10.2.0.2 community 65000:7 large-community 65000:8:9", nil)
+	frr.waitForOutput(t, showFRR+" route detail", []string{unknownMAC, "Community: 65000:7", "Large Community: 65000:8:9"})
+	observer.waitForOutput(t, showGoBGP, []string{staleMAC})
+	observer.waitForOutput(t, "--json "+showGoBGP, []string{`{"flags":224,"type":240,"value":"Cww="}`, `"type":143,"subtype":238`}, `"type":241`)
+
+	// FRR keeps no copy of a route that its policy denied, so only a route refresh brings that back.
+	const configure = "configure terminal\nroute-map none deny 1\nrouter bgp 65000\naddress-family l2vpn evpn\n%s neighbor 127.0.0.1 route-map none in"
+	frr.waitForOutput(t, fmt.Sprintf(configure, ""), nil)
+	frr.waitForOutput(t, showFRR, nil, staleMAC, unknownMAC)
+	frr.waitForOutput(t, fmt.Sprintf(configure, "no"), nil)
+	frr.waitForOutput(t, showFRR, []string{staleMAC, unknownMAC})
+	frr.waitForOutput(t, "show bgp neighbors 127.0.0.1", []string{"Connections established 1; dropped 0"})
+
+	// After the restart time, only a client with the capability keeps the route, until the stale time ends.
+	if err := origin.process.command.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	frr.waitForOutput(t, showFRR+" route detail", []string{staleMAC, "llgr-stale"})
+	observer.waitForOutput(t, showGoBGP, []string{unknownMAC}, staleMAC)
+	frr.waitForOutput(t, showFRR, []string{unknownMAC}, staleMAC)
 }
