@@ -173,6 +173,7 @@ func TestHostsBehindFRRReachTheFabric(t *testing.T) {
 	nodes.waitForLocation(getGuestMAC(3), 900)
 	nodes.expectCommand("show es"+adminFlags, 0, "192.0.2.20 up (VXLAN)")
 	nodes.expectCommand("show mac --vni 100"+adminFlags, 0, "192.0.2.20")
+	nodes.expectCommand("show routes --type 3"+adminFlags, 0, "[3]:[0]:[32]:[192.0.2.20]")
 	nodes.expectCommand("locate 02:00:00:00:00:03"+adminFlags, 0, "192.0.2.20 up (VXLAN)")
 	nodes.expectCommand("trace 192.168.0.1 02:00:00:00:00:03"+adminFlags, 0, "sends VXLAN to third-party switch 192.0.2.20")
 	nodes.expectCommand("trace 192.168.0.1"+adminFlags, 0, "racks reached: 2")
@@ -375,7 +376,9 @@ func TestAliasingAndMassWithdrawalOfThirdPartyEthernetSegment(t *testing.T) {
 	// Only the first switch advertises the address.
 	setRoute("add", 0, "macadv 02:00:00:00:00:02 192.168.0.2"+esi+" etag 0 label 100")
 	nodes.waitForLocation(getGuestMAC(2), 910)
-	nodes.expectCommand("locate 192.168.0.2 --admin reflector.sock", 0, "00:11:22:33:44:55:66:77:88:99")
+	for _, commandLine := range []string{"locate 192.168.0.2", "show mac --rack 910", "show routes --type 1"} {
+		nodes.expectCommand(commandLine+" --admin reflector.sock", 0, "00:11:22:33:44:55:66:77:88:99")
+	}
 
 	expectNextHops := func(nextHops string, isUsed ...bool) {
 		t.Helper()

@@ -54,7 +54,7 @@ type testReflector struct {
 	gateway *Gateway
 	rib     *rib.RIB
 	heard   []fabric.RouterID
-	// exported describes each of the gateway's routes, by its key.
+	// exported describes each of the gateway's routes, by its key, unless it is nil.
 	exported map[string]string
 	dueAt    fabric.Instant
 }
@@ -84,10 +84,12 @@ func (f *fixture) startReflector(index int) {
 	}}
 	r := &testReflector{fixture: f, exported: map[string]string{}}
 	r.rib = rib.New(rib.Config{RouterID: settings.RouterID, OnBestPath: func(best rib.BestPath) {
-		if key := string(best.NLRI.AppendKey(nil)); best.IsWithdrawn {
-			delete(r.exported, key)
-		} else if best.Source == settings.RouterID {
-			r.exported[key] = describeRoute(&best)
+		switch {
+		case r.exported == nil || best.Source != settings.RouterID:
+		case best.IsWithdrawn:
+			delete(r.exported, string(best.NLRI.AppendKey(nil)))
+		default:
+			r.exported[string(best.NLRI.AppendKey(nil))] = describeRoute(&best)
 		}
 		r.gateway.HandleBestPath(best)
 	}}, r)

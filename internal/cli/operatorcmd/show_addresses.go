@@ -12,18 +12,21 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // The EVPN route types of RFC 7432 that a node stores.
 const (
 	routeTypeAutoDiscovery   = 1
 	routeTypeMACIP           = 2
+	routeTypeMulticast       = 3
 	routeTypeEthernetSegment = 4
 )
 
 // macEntry is an address with the attachments that carry its traffic.
 type macEntry struct {
 	fabric.Address
+	ESI     string            `json:"esi"`
 	IsLocal bool              `json:"local"`
 	VTEPs   []fabric.RouterID `json:"vteps"`
 }
@@ -61,7 +64,7 @@ func listMACEntries(
 	reportTruncation(command, len(records), filter.Limit)
 	byRack := map[fabric.RackID]macEntry{}
 	for _, segment := range segments {
-		byRack[segment.Rack] = macEntry{IsLocal: segment.IsLocal, VTEPs: listVTEPs(segment.Members)}
+		byRack[segment.Rack] = macEntry{ESI: segment.ESI, IsLocal: segment.IsLocal, VTEPs: listVTEPs(segment.Members)}
 	}
 	for _, record := range records {
 		if entry := byRack[record.Rack]; !record.IsWithdrawn() {
@@ -154,13 +157,13 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 	var routeTypes []int
 	command := options.withFabric(&cobra.Command{
 		Use:     "routes",
-		Short:   "Show EVPN routes of types 1, 2 and 4",
+		Short:   "Show EVPN routes of types 1 to 4",
 		Example: "  evpn show routes --rack 1\n  evpn show routes --vni 3 --node switch-0\n  evpn show routes --type 1,4",
 		Args:    cobra.NoArgs,
 	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
 		for _, routeType := range routeTypes {
-			if routeType != routeTypeAutoDiscovery && routeType != routeTypeMACIP && routeType != routeTypeEthernetSegment {
-				return fmt.Errorf("--type: %d is not stored: expected 1, 2 or 4", routeType)
+			if routeType < routeTypeAutoDiscovery || routeType > routeTypeEthernetSegment {
+				return fmt.Errorf("--type: %d is not stored: expected 1 to 4", routeType)
 			}
 		}
 		targets, err := options.selectTable(command.Context(), nodes)
@@ -170,7 +173,7 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 		return showRows(command, nodes, targets, func(client *admin.Client, ctx context.Context) (routes []routeEntry, err error) {
 			var entries []macEntry
 			var segments []node.EthernetSegmentInfo
-			if slices.Contains(routeTypes, routeTypeMACIP) {
+			if slices.Contains(routeTypes, routeTypeMACIP) || slices.Contains(routeTypes, routeTypeMulticast) {
 				entries, segments, err = listMACEntries(ctx, command, client, filter)
 			} else {
 				segments, err = selectRack(filter.Rack)(client, ctx)
@@ -182,30 +185,41 @@ func newShowRoutesCommand(options *queryOptions) *cobra.Command {
 		}, formatRoute, errors.New("no route matches"))
 	})
 	addAddressFlags(command, &filter)
-	command.Flags().IntSliceVar(&routeTypes, "type", []int{routeTypeAutoDiscovery, routeTypeMACIP, routeTypeEthernetSegment}, "route `types` to list")
+	command.Flags().IntSliceVar(&routeTypes, "type", []int{routeTypeAutoDiscovery, routeTypeMACIP, routeTypeMulticast, routeTypeEthernetSegment}, "route `types` to list")
 	return command
 }
 
 func listRoutes(entries []macEntry, segments []node.EthernetSegmentInfo) (routes []routeEntry) {
 	for _, segment := range segments {
 		for _, member := range segment.Members {
-			if member.State == fabric.LinkDown.String() {
+			// The single-homed hosts of a third-party switch have no Ethernet segment.
+			if member.State == fabric.LinkDown.String() || segment.ESI == (fabric.ESI{}).String() {
 				continue
 			}
 			route := routeEntry{NextHops: []fabric.RouterID{member.Switch}, ESI: segment.ESI, Sequence: member.Sequence}
 			route.Type, route.Network = routeTypeAutoDiscovery, fmt.Sprintf("[1]:[4294967295]:[%s]:[32]:[%v]", segment.ESI, member.Switch)
-			routes = append(routes, route)
+			if routes = append(routes, route); member.IsThirdParty {
+				continue
+			}
 			route.Type, route.Network = routeTypeEthernetSegment, fmt.Sprintf("[4]:[%s]:[32]:[%v]", segment.ESI, member.Switch)
 			routes = append(routes, route)
 		}
 	}
 	for _, entry := range entries {
+		if entry.MAC == packet.GetRackMAC(entry.Rack) {
+			for _, vtep := range entry.VTEPs {
+				routes = append(routes, routeEntry{
+					Type: routeTypeMulticast, Network: fmt.Sprintf("[3]:[0]:[32]:[%v]", vtep), VNI: entry.VNI, NextHops: []fabric.RouterID{vtep}, Sequence: entry.Sequence,
+				})
+			}
+			continue
+		}
 		network := fmt.Sprintf("[2]:[0]:[48]:[%v]", entry.MAC)
 		if entry.IP != 0 {
 			network += fmt.Sprintf(":[32]:[%v]", entry.IP)
 		}
 		routes = append(routes, routeEntry{
-			Type: routeTypeMACIP, Network: network, VNI: entry.VNI, NextHops: entry.VTEPs, ESI: entry.Rack.ESI().String(), Sequence: entry.Sequence,
+			Type: routeTypeMACIP, Network: network, VNI: entry.VNI, NextHops: entry.VTEPs, ESI: entry.ESI, Sequence: entry.Sequence,
 		})
 	}
 	return routes
@@ -214,7 +228,7 @@ func listRoutes(entries []macEntry, segments []node.EthernetSegmentInfo) (routes
 func formatMACEntry(entry macEntry) []field {
 	return []field{
 		{"vni", entry.VNI}, {"mac", entry.MAC}, {"ip", entry.IP}, {"type", formatLocality(entry.IsLocal)},
-		{"rack", entry.Rack}, {"es", entry.Rack.ESI()}, {"vteps", joinValues(entry.VTEPs)}, {"seq", entry.Mobility},
+		{"rack", entry.Rack}, {"es", entry.ESI}, {"vteps", joinValues(entry.VTEPs)}, {"seq", entry.Mobility},
 	}
 }
 
