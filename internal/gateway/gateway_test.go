@@ -196,3 +196,21 @@ func FuzzSpeakerUpdate(f *testing.F) {
 		}
 	})
 }
+
+func TestRetainedPathDoesNotRestoreWithdrawnAddress(t *testing.T) {
+	f := newFixture(t, 2)
+	for _, r := range f.reflectors {
+		r.connect(lowVTEP, true)
+		r.receive(lowVTEP, bgp.AppendEndOfRIB(nil, bgp.FamilyEVPN))
+	}
+	route := newMACRoute(lowVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0))
+	f.advertiseRoutes(route)
+	f.reflectors[0].disconnect(lowVTEP)
+	f.runFor(3 * correctionDelay)
+	f.expectLocation(t, lowRack)
+	f.reflectors[1].receive(lowVTEP, route.encodeWithdrawal())
+	for range 10 {
+		f.runFor(correctionDelay / 2)
+		f.expectLocation(t, fabric.NoRack)
+	}
+}

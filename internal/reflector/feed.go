@@ -348,6 +348,8 @@ func (r *Reflector) sendChanges(p *peer, records *[]fabric.Address, isBulk bool)
 	}
 }
 
+func (r *Reflector) isMeshComplete() bool { return len(r.topology.component) > len(r.neighbors) }
+
 // sendStatus sends the status if it has changed. A switch learns its tenant segments first.
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
@@ -355,7 +357,7 @@ func (r *Reflector) sendStatus(p *peer) {
 		IsDrained:      r.isDrained && p.neighbor == nil,
 		IsComplete:     r.recovery.isComplete,
 		NeedsCopies:    r.recovery.needsCopies && p.neighbor == nil,
-		IsMeshComplete: len(r.topology.component) > len(r.neighbors),
+		IsMeshComplete: r.isMeshComplete(),
 		Component:      r.topology.component,
 	}
 	if p.neighbor != nil {

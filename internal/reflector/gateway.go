@@ -71,13 +71,10 @@ func (link *gatewayLink) GetAttachments(rack fabric.RackID) []fabric.Attachment 
 }
 
 func (link *gatewayLink) IsReachable(id fabric.RouterID) bool {
-	_, isReachable := slices.BinarySearch(link.reflector.topology.reachable, id)
-	return isReachable
+	return containsSorted(link.reflector.topology.reachable, id)
 }
 
-func (link *gatewayLink) IsMeshComplete() bool {
-	return len(link.reflector.topology.component) > len(link.reflector.neighbors)
-}
+func (link *gatewayLink) IsMeshComplete() bool { return link.reflector.isMeshComplete() }
 
 func (link *gatewayLink) GetFabricTime(now fabric.Instant) fabric.Timestamp {
 	return link.reflector.clock.Read(now)
