@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// relaySampleSize is the number of switches that one round tries as relays.
-	relaySampleSize = 8
 	// probeBudget bounds the path requests that a switch originates per BFD interval. A broadcast can
 	// lack a path to hundreds of racks, so broadcasts may use only half of it.
 	probeBudget = 128
@@ -25,8 +23,6 @@ type pathState struct {
 	// probeCount is the number of requests in the interval that ends at intervalEnd.
 	probeCount  int
 	intervalEnd fabric.Instant
-	// relayIndex is the index in topology.remoteList of the last switch that was tried as a relay.
-	relayIndex int
 	// lastRelay is the latest relayed answer for any rack.
 	lastRelay pathAnswer
 }
@@ -104,21 +100,21 @@ func (s *Switch) needsRelay(now fabric.Instant, rack *ethernetSegment, search *p
 	}) || now.Sub(search.pathlessSince) > s.echo.defaultRoundTrip+s.config.BFDInterval
 }
 
-// probeRelays asks the current relay, and unless that still answers, the next few switches in turn.
+// probeRelays asks the relay that last worked, and unless that still answers for rack, a random sample.
 func (s *Switch) probeRelays(now fabric.Instant, rack *ethernetSegment, search *pathSearch, request *packet.Packet) {
 	current, quality := search.relay.from, s.getQuality(now, &search.relay)
 	if quality == packet.LinkUnusable {
-		current = nil
-	} else if rack.findMember(current) == nil {
+		current = s.paths.lastRelay.from
+	}
+	if current != nil && rack.findMember(current) == nil {
 		s.sendPathRequest(current, request)
 	}
 	if quality == packet.LinkGood && now.Sub(search.relay.receivedAt) < 2*s.config.BFDInterval && !current.tunnel.isOverdue {
 		return
 	}
-	remotes := s.topology.remoteList
-	for range min(len(remotes), relaySampleSize) {
-		s.paths.relayIndex = (s.paths.relayIndex + 1) % len(remotes)
-		if r := remotes[s.paths.relayIndex]; r != current && r.endpoint.Port != 0 && rack.findMember(r) == nil {
+	var buffer [sampleSize]*remote
+	for _, r := range s.drawSample(buffer[:]) {
+		if r != current && rack.findMember(r) == nil {
 			s.sendPathRequest(r, request)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// surveySize is the number of witnesses that a survey samples.
-	surveySize = 8
+	// sampleSize is the number of witnesses of a survey, and of relays in one round of a path search.
+	sampleSize = 8
 	// surveyIntervals spaces the background echoes, and the surveys that no failed tunnel has caused.
 	surveyIntervals = 5
 	// alertSpacing is the minimum time between two alerts to the siblings.
@@ -84,22 +84,26 @@ func (v *survey) countAnswer(r *remote, sentAt fabric.Instant) {
 	v.reach, v.isRunning = min(v.reach, measured), v.isRunning && measured != reachTwoThirds
 }
 
+// drawSample overwrites buffer with up to sampleSize other switches, by Floyd's algorithm.
+func (s *Switch) drawSample(buffer []*remote) []*remote {
+	sample, remotes := buffer[:0], s.topology.remoteList
+	for limit := max(0, len(remotes)-sampleSize); limit < len(remotes); limit++ {
+		drawn := remotes[s.random.IntN(limit+1)]
+		if slices.Contains(sample, drawn) {
+			drawn = remotes[limit]
+		}
+		sample = append(sample, drawn)
+	}
+	return slices.DeleteFunc(sample, func(r *remote) bool { return r.endpoint.Port == 0 })
+}
+
 // startSurvey does nothing while a survey runs.
 func (s *Switch) startSurvey(now fabric.Instant) {
-	v, remotes := &s.survey, s.topology.remoteList
+	v := &s.survey
 	if v.isRunning {
 		return
 	}
-	v.silent = v.silent[:0]
-	// Floyd's algorithm draws a sample without repetition.
-	for limit := max(0, len(remotes)-surveySize); limit < len(remotes); limit++ {
-		witness := remotes[s.random.IntN(limit+1)]
-		if slices.Contains(v.silent, witness) {
-			witness = remotes[limit]
-		}
-		v.silent = append(v.silent, witness)
-	}
-	v.silent = slices.DeleteFunc(v.silent, func(r *remote) bool { return r.endpoint.Port == 0 })
+	v.silent = s.drawSample(v.silent)
 	v.witnessCount, v.isRunning, v.hasAnswer, v.round, v.startedAt, v.dueAt = len(v.silent), len(v.silent) > 0, false, 0, now, now
 }
 

@@ -111,7 +111,7 @@ func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace)
 			addLine("DROP %s: %s", reason, explainDrop(reason))
 		}
 		if hop.IsHeld {
-			addLine("HOLD: no reflector hears the rack's switches, so the packet waits for an echo")
+			addLine("HOLD: no path to the rack is known, so the packet waits while the switch searches for one")
 		}
 		if hop.Error != "" {
 			addLine("ERROR %s", hop.Error)
