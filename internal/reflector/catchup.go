@@ -99,6 +99,20 @@ func (r *Reflector) holdAfterStall(now fabric.Instant, p *peer) {
 	}
 }
 
+// holdStalledSessions keeps a reflector that was catching up during a long stall from listing its
+// switches until BFD has tested them. holdAfterStall would instead delay its catch-up.
+func (r *Reflector) holdStalledSessions(now fabric.Instant) {
+	c, interval := &r.catchUp, r.config.BFDInterval
+	if c.isServing || c.stalledAt != now || now.Sub(c.stallStartedAt) < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
+		return
+	}
+	for _, p := range r.clients {
+		if p.EstablishedAt < now {
+			p.heldUntil, r.topology.isLocalStale = now.Add((bfd.DetectMultiplier+1)*interval), true
+		}
+	}
+}
+
 // rejectStaleRoutes closes the session of a switch whose routes may have waited since it was cut off, and
 // reports whether it did. The switch checks them again. The stream of a suspended session has waited since
 // BFD last passed, and any stream during a stall that BFD has not tested since.

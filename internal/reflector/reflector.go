@@ -160,6 +160,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	deadline := now.Add(r.config.BFDInterval)
 	allowance := r.stall.Measure(now, r.config.BFDInterval)
 	r.catchUp.noteLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
+	r.holdStalledSessions(now)
 	if r.feed.slack = allowance.Slack; now < r.timersDueAt && allowance.Until == 0 {
 		r.pollClocks(now, r.mesh)
 		return r.timersDueAt
