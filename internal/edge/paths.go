@@ -138,13 +138,14 @@ func (s *Switch) selectPath(now fabric.Instant, rack *ethernetSegment, p *packet
 		}
 		hasNextHop = hasNextHop || score == scoreNextHop || score == scoreAnsweredNextHop
 	}
-	mayRelay := p.Ingress == s.config.RouterID && bestScore < scoreAnswered
-	if mayRelay && search != nil && scoreQuality(s.getQuality(now, &search.relay), scoreRelayed) > bestScore && !search.relay.from.tunnel.isOverdue {
+	isIngress := p.Ingress == s.config.RouterID
+	if isIngress && search != nil && scoreQuality(s.getQuality(now, &search.relay), scoreRelayed) > bestScore && !search.relay.from.tunnel.isOverdue {
 		best = path{via: search.relay.from, isRelay: true}
 	}
-	// If a partition has caused the missed echo, failing over one switch at a time would take too long.
-	if !hasNextHop || preferred != nil && preferred.tunnel.isOverdue && !preferred.tunnel.isFailed {
-		search = s.probePaths(now, rack, p, mayRelay && !isRetry)
+	// If a partition has caused a missed echo, failing over one switch at a time would take too long.
+	hasNewMiss := preferred != nil && preferred.tunnel.isOverdue && !preferred.tunnel.isFailed
+	if !hasNextHop || hasNewMiss {
+		search = s.probePaths(now, rack, p, isIngress && !isRetry && (bestScore < scoreAnswered || hasNewMiss))
 	}
 	if search != nil && best.via != nil {
 		search.pathlessSince = 0
