@@ -148,6 +148,7 @@ func (s *Switch) abandonAdvertisements(now fabric.Instant) {
 		}
 		if t.record.IsWithdrawn() {
 			s.endTask(t)
+			s.recheckTimeout(now, t)
 		} else {
 			s.schedule(s.startTask(t.link, t.segment, t.Key, purposeLearn, t.ip), now)
 		}

@@ -150,6 +150,20 @@ func (s *Switch) continueAsAging(now fabric.Instant, ended *task) {
 	s.schedule(t, now)
 }
 
+// recheckTimeout follows a withdrawal that was abandoned with the last session. After a short gap the
+// address timeout stays elapsed, and only the final rounds are repeated.
+func (s *Switch) recheckTimeout(now fabric.Instant, abandoned *task) {
+	record, _ := abandoned.segment.Get(abandoned.MAC)
+	if abandoned.isManaged || record.Location() != abandoned.rack || record.Sequence != abandoned.record.Sequence {
+		return
+	}
+	if t := s.startTask(abandoned.link, abandoned.segment, abandoned.Key, purposeAge, record.IP); t != nil {
+		t.record, t.isRecheck, t.round = record, true, 1
+		t.probedAt, t.startedAt = abandoned.probedAt, abandoned.probedAt.Add(-s.config.AddressTimeout)
+		s.schedule(t, now)
+	}
+}
+
 // runAgingTask withdraws an address whose VM has answered no probe for the address timeout. While the
 // rack does not send on the link, the timeout keeps running, but it can neither start nor end.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
@@ -175,6 +189,9 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 		remaining = t.startedAt.Add(s.config.AddressTimeout).Sub(now)
 	}
 	if t.missedRoundCount >= agingRounds && remaining <= 0 && !s.mayHaveUnseenClaim(t.link) {
+		if t.isRecheck {
+			s.observer.ObserveConfirmation(now, t.Key, t.rack)
+		}
 		s.withdraw(now, t.link, t.segment, &record)
 		return
 	}
@@ -196,6 +213,6 @@ func (s *Switch) withdraw(now fabric.Instant, l *link, tenant *segment, record *
 	s.counters.Expired++
 	s.advertise(now, l, tenant, &tombstone, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil {
-		t.ip = record.IP
+		t.ip, t.probedAt = record.IP, now
 	}
 }

@@ -63,6 +63,8 @@ type task struct {
 	// rounds whose replies would have arrived.
 	probedAt         fabric.Instant
 	missedRoundCount int
+	// isRecheck means that the aging task repeats an abandoned withdrawal.
+	isRecheck bool
 
 	// record is what is being advertised, and isManaged whether the rack awaits a verdict on it.
 	record    fabric.Address
