@@ -187,6 +187,9 @@ func (p *Poller) ShouldRequest(now fabric.Instant) bool {
 	return true
 }
 
+// Expedite makes the next request due.
+func (p *Poller) Expedite() { p.nextAt = 0 }
+
 // CountSample records a reply from an established clock.
 func (p *Poller) CountSample() { p.sampleCount++ }
 

@@ -37,7 +37,7 @@ type segment struct {
 	// previous is the table from before the last leave, or nil.
 	previous *leftSegment
 	// staged holds the records of a join during a partition of the mesh until every side has answered.
-	staged *table.Segment
+	staged *stagedSegment
 	// hostingRacks and owners are built by the first broadcast or ARP request that needs them.
 	hostingRacks []*ethernetSegment
 	owners       map[fabric.IPv4]ipv4Owner
@@ -239,7 +239,7 @@ func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address
 	if tenant == nil || tenant.state != node.SegmentComplete && tenant.subscribed&f.bit == 0 && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying) {
 		return nil
 	}
-	s.stageJoin(tenant)
+	s.stageJoin(now, tenant)
 	return tenant
 }
 

@@ -28,6 +28,8 @@ type feed struct {
 	syncedUntil fabric.Timestamp
 	// roundTrip is the shortest of the clock exchanges.
 	roundTrip time.Duration
+	// laggedUntil carries the lag of a closed session over to the next.
+	laggedUntil fabric.Instant
 	// lastFailure keeps a refused session from filling the log.
 	lastFailure string
 	feedSession
@@ -49,9 +51,10 @@ type feedSession struct {
 	// isIntroduced means that a Status has arrived, and hasStatus that the session is not suspended either.
 	isIntroduced, hasStatus bool
 	// isAbsent follows connection.IsSuspended.
-	isAbsent            bool
-	isActive, isLagging bool
-	phase               syncPhase
+	isAbsent bool
+	isActive bool
+	lag      peering.Lag
+	phase    syncPhase
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
 	// awaitedCount counts the unanswered subscriptions, of which the first syncCount belong to the
@@ -120,6 +123,9 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 	if s.sync.sweeper == f {
 		s.sync.sweeper = nil
 	}
+	if f.connection.IsLagging() {
+		f.laggedUntil = now.Add(peering.LagHoldDown)
+	}
 	f.feedSession = feedSession{}
 	s.selectFeeds(now)
 }
@@ -139,8 +145,12 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 		if deadline = min(deadline, next); f.status.IsServing {
 			f.connection.PollClock(now)
 		}
-		if f.isLagging != f.connection.IsLagging() {
-			f.isLagging = !f.isLagging
+		lag := f.connection.GetLag()
+		if now < f.laggedUntil {
+			lag = max(lag, peering.RecentLag)
+		}
+		if f.lag != lag {
+			f.lag = lag
 			s.selectFeeds(now)
 		}
 		s.updateSuspension(now, f)
@@ -267,7 +277,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		if isActive && f.status.IsServing {
 			viewMask |= f.bit
 		}
-		if f.isLagging {
+		if f.lag != peering.NoLag {
 			laggingMask |= f.bit
 		}
 		isServing, isOnline = isServing || f.isFollowed() && s.hasTable, isOnline || isActive && s.hasTable
@@ -317,8 +327,11 @@ func (f *feed) isPreferredTo(other *feed) bool {
 	switch {
 	case f.getProgress() != other.getProgress():
 		return f.getProgress() > other.getProgress()
-	case f.isLagging != other.isLagging:
-		return other.isLagging
+	case f.lag != other.lag:
+		return f.lag < other.lag
+	case f.lag != peering.NoLag && f.isActive != other.isActive:
+		// The other feed is no better, and its reachable set may be older.
+		return f.isActive
 	case f.status.IsDrained != other.status.IsDrained:
 		return other.status.IsDrained
 	}
@@ -338,5 +351,5 @@ func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
 		f.connection.Send(&wire.Addresses{IsBulk: true, Records: f.copies})
 	}
 	f.queries, f.copies = nil, nil
-	s.flushSubscriptions(f)
+	s.flushSubscriptions(now, f)
 }

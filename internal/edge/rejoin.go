@@ -4,9 +4,11 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -15,6 +17,8 @@ const (
 	maxLeftRecords = 1 << 14
 	// leftSegmentCost is the fixed memory of a leftSegment, in records.
 	leftSegmentCost = 16
+	// maxLaggingJoinWait is how long a staged join waits for a side whose feed lags.
+	maxLaggingJoinWait = 600 * time.Millisecond
 )
 
 // leftSegment is the last table of a tenant segment that the switch has left. Nothing is forwarded by
@@ -77,22 +81,29 @@ func (s *Switch) getAnsweringMask() (mask uint64) {
 	return mask
 }
 
+// stagedSegment holds the answers to a join since startedAt.
+type stagedSegment struct {
+	table.Segment
+	startedAt fabric.Instant
+}
+
 // stageJoin withholds the records of tenant if several sides answer. One of them may lack an address, or
 // have an older location than the switch held before a restart.
-func (s *Switch) stageJoin(tenant *segment) {
+func (s *Switch) stageJoin(now fabric.Instant, tenant *segment) {
 	if tenant.state == node.SegmentJoining && tenant.staged == nil && tenant.IsEmpty() && s.hasTable && bits.OnesCount64(s.getAnsweringMask()) > 1 {
-		tenant.staged = new(table.NewSegment(tenant.VNI()))
+		tenant.staged = &stagedSegment{table.NewSegment(tenant.VNI()), now}
 	}
 }
 
 // completeJoins puts the staged tenant segments into effect that every side has answered.
 func (s *Switch) completeJoins(now fabric.Instant) {
 	s.addresses.answered = slices.DeleteFunc(s.addresses.answered, func(tenant *segment) bool {
-		if s.getAnsweringMask()&^(tenant.subscribed&^tenant.awaited) != 0 {
+		unanswered, isOverdue := s.getAnsweringMask()&^(tenant.subscribed&^tenant.awaited), now.Sub(tenant.staged.startedAt) > maxLaggingJoinWait
+		if slices.ContainsFunc(s.feeds, func(f *feed) bool { return unanswered&f.bit != 0 && (!isOverdue || f.lag == peering.NoLag) }) {
 			return false
 		}
 		var everything table.Difference
-		records, _ := everything.AppendNext(tenant.staged, nil, math.MaxInt)
+		records, _ := everything.AppendNext(&tenant.staged.Segment, nil, math.MaxInt)
 		tenant.staged = nil
 		for index := range records {
 			s.mergeRecord(now, tenant, &records[index])

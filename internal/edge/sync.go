@@ -187,7 +187,7 @@ func (s *Switch) subscribeAgain(now fabric.Instant, f *feed) {
 		}
 	}
 	f.phase, f.unsubscribed, f.syncCount = phaseComparing, nil, len(segments)
-	s.subscribe(f, segments)
+	s.subscribe(now, f, segments)
 	if s.config.Import == config.ImportAll {
 		f.connection.Send(&wire.SubscribeAll{})
 	} else if len(segments) == 0 {
@@ -195,7 +195,7 @@ func (s *Switch) subscribeAgain(now fabric.Instant, f *feed) {
 	}
 }
 
-func (s *Switch) subscribe(f *feed, segments []*segment) {
+func (s *Switch) subscribe(now fabric.Instant, f *feed, segments []*segment) {
 	if len(f.left) > 0 {
 		f.connection.Send(&wire.Unsubscribe{VNIs: f.left})
 		f.left = nil
@@ -206,7 +206,7 @@ func (s *Switch) subscribe(f *feed, segments []*segment) {
 	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 0, len(segments))}
 	var digests []uint64
 	for _, tenant := range segments {
-		s.stageJoin(tenant)
+		s.stageJoin(now, tenant)
 		start := len(digests)
 		if s.sync.sweeper != f {
 			digests = tenant.AppendDigests(digests, wire.MaxDigestCount)
@@ -220,7 +220,7 @@ func (s *Switch) subscribe(f *feed, segments []*segment) {
 
 // flushSubscriptions subscribes to the tenant segments joined since the last flush. A standby feed
 // gets each only once it is complete, so that its addresses travel once.
-func (s *Switch) flushSubscriptions(f *feed) {
+func (s *Switch) flushSubscriptions(now fabric.Instant, f *feed) {
 	var due []*segment
 	f.unsubscribed = slices.DeleteFunc(f.unsubscribed, func(tenant *segment) bool {
 		isDue := tenant.state == node.SegmentComplete || f.isActive && tenant.state == node.SegmentJoining
@@ -229,7 +229,7 @@ func (s *Switch) flushSubscriptions(f *feed) {
 		}
 		return isDue || tenant.state == node.SegmentLeft
 	})
-	s.subscribe(f, due)
+	s.subscribe(now, f, due)
 }
 
 func (s *Switch) completeSegments(now fabric.Instant, f *feed, vnis []fabric.VNI) {

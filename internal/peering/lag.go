@@ -12,8 +12,8 @@ import (
 const (
 	// offsetSize is the length of the stream offset that follows the BFD control packet in its datagram.
 	offsetSize = 4
-	// lagHoldDown is how long a session counts as lagging after its last missed deadline.
-	lagHoldDown = 2 * time.Second
+	// LagHoldDown is how long a session counts as lagging after its last missed deadline.
+	LagHoldDown = 2 * time.Second
 	// maxRoundTripIntervals is the longest round trip, in BFD intervals, of a session that does not lag.
 	maxRoundTripIntervals = 4
 	// stallIntervals is the time without progress, in BFD intervals, after which TCP's first retransmission
@@ -22,6 +22,18 @@ const (
 	// With more than minBulkSize bytes outstanding the likely cause is congestion, which a new
 	// connection and its resynchronization would add to.
 	minBulkSize = 32 << 10
+)
+
+// Lag orders sessions by how late their messages arrive.
+type Lag uint8
+
+const (
+	// NoLag is a session that has been current for LagHoldDown.
+	NoLag Lag = iota
+	// RecentLag is a session that is current again.
+	RecentLag
+	// CurrentLag is a session that is behind, or whose round trip is too long.
+	CurrentLag
 )
 
 // streamOffset counts the bytes of one direction of a connection, modulo 2^32.
@@ -55,9 +67,9 @@ type lagMonitor struct {
 	// extendedUntil postpones expiry after a stall of this process.
 	extendedUntil fabric.Instant
 	heldUntil     fabric.Instant
-	// roundTrip is the shortest of the session, or zero. A large rise of the delay ends the session.
+	// roundTrip is the shortest since BFD last failed, which a large rise of the delay causes, or zero.
 	roundTrip time.Duration
-	isLagging bool
+	level     Lag
 }
 
 // recordPacket applies a BFD packet that the peer sent at stream offset written, and whose detection
@@ -94,17 +106,25 @@ func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allow
 	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))
 }
 
-// advance updates isLagging and returns the next deadline. A slow host gets the allowance of BFD.
+// advance updates level and returns the next deadline. A slow host gets the allowance of BFD.
 func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) fabric.Instant {
 	m.extendedUntil = max(m.extendedUntil, allowance.Until)
 	deadline := max(m.expiresAt.Add(allowance.Slack), m.extendedUntil)
+	isBehind := m.roundTrip > maxRoundTripIntervals*interval+allowance.Slack
 	switch {
 	case now < deadline:
 	case allowance.HasUnreadInput() || allowance.ShouldDefer(now, deadline):
 		deadline = now.Add(bfd.DeferralStep)
 	default:
-		m.heldUntil, deadline = now.Add(lagHoldDown), fabric.Never
+		isBehind, deadline = true, fabric.Never
 	}
-	m.isLagging = now < m.heldUntil || m.roundTrip > maxRoundTripIntervals*interval+allowance.Slack
+	switch {
+	case isBehind:
+		m.level, m.heldUntil = CurrentLag, now.Add(LagHoldDown)
+	case now < m.heldUntil:
+		m.level = RecentLag
+	default:
+		m.level = NoLag
+	}
 	return deadline
 }

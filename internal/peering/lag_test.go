@@ -23,7 +23,7 @@ func runMonitor(stepCount int, allowance bfd.Allowance, getReceivedCount func(st
 			monitor.recordProgress(received)
 		}
 		monitor.recordPacket(now, firstOffset+streamOffset(10*step), received, now.Add(bfd.DetectMultiplier*testInterval))
-		if monitor.advance(now, testInterval, allowance); monitor.isLagging {
+		if monitor.advance(now, testInterval, allowance); monitor.level != NoLag {
 			laggingSteps = append(laggingSteps, step)
 		}
 		if monitor.isStalled(now, testInterval, allowance) {
@@ -68,11 +68,11 @@ func TestShortestRoundTripDecidesLag(t *testing.T) {
 	monitor := lagMonitor{expiresAt: fabric.Instant(time.Hour)}
 	for _, sample := range []struct {
 		roundTrip time.Duration
-		isLagging bool
-	}{{300 * time.Millisecond, true}, {80 * time.Millisecond, false}, {time.Second, false}} {
+		expected  Lag
+	}{{300 * time.Millisecond, CurrentLag}, {80 * time.Millisecond, RecentLag}, {time.Second, RecentLag}} {
 		monitor.recordRoundTrip(sample.roundTrip)
-		if monitor.advance(1, testInterval, bfd.Allowance{}); monitor.isLagging != sample.isLagging {
-			t.Errorf("isLagging is %t after a round trip of %v", monitor.isLagging, sample.roundTrip)
+		if monitor.advance(1, testInterval, bfd.Allowance{}); monitor.level != sample.expected {
+			t.Errorf("level is %d after a round trip of %v, expected %d", monitor.level, sample.roundTrip, sample.expected)
 		}
 	}
 }

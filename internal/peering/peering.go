@@ -83,6 +83,11 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 func (p *Peering) applyTransition(now fabric.Instant, transition bfd.Transition) {
 	switch transition {
 	case bfd.CameUp:
+		if p.hasBeenUp {
+			// BFD may have failed because the delay rose.
+			p.lag.roundTrip = 0
+			p.clockPoller.Expedite()
+		}
 		p.hasBeenUp = true
 	case bfd.Failed, bfd.Disabled:
 		p.suspension.startedAt, p.suspension.hasRequested = p.GetSuspendedAt(now), false
@@ -124,9 +129,12 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	return min(deadline, p.bfd.GetDeadline()), nil
 }
 
-// IsLagging reports whether the peer's messages arrive late, or did so within lagHoldDown. Only
+// IsLagging reports whether the peer's messages arrive late, or did so within LagHoldDown. Only
 // RunTimers changes it.
-func (p *Peering) IsLagging() bool { return p.lag.isLagging }
+func (p *Peering) IsLagging() bool { return p.lag.level != NoLag }
+
+// GetLag refines IsLagging.
+func (p *Peering) GetLag() Lag { return p.lag.level }
 
 // GetBFDDeadline returns the latest instant for the next RunTimers as far as BFD is concerned.
 func (p *Peering) GetBFDDeadline() fabric.Instant { return p.bfd.GetDeadline() }
