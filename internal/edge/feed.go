@@ -163,11 +163,16 @@ func (f *feed) HandleEstablished(now fabric.Instant) {
 	s := f.edge
 	f.connection.Start(now, f.Address, s.config.BFDInterval, s.seed)
 	f.racks = s.listConfirmedRacks()
+	s.requestAttachments(f)
 	s.sendHello(f)
 }
 
 func (s *Switch) sendHello(f *feed) {
-	f.connection.Send(&wire.Hello{Racks: f.racks, Horizon: s.sync.heardHorizon, Attachments: s.topology.digest})
+	f.connection.Send(&wire.Hello{Racks: f.racks, Horizon: s.sync.heardHorizon})
+}
+
+func (s *Switch) requestAttachments(f *feed) {
+	f.connection.Send(&wire.AttachmentRequest{Digests: s.topology.digest})
 }
 
 // HandleMessage implements session.Handler.

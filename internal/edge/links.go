@@ -128,7 +128,9 @@ func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
 	return bfd.NoDiagnostic
 }
 
-func (s *Switch) isStandby() bool { return s.getLinkDiagnostic() != bfd.NoDiagnostic }
+// isStandby does not include the loss of the reflectors, which other switches learn as unreachability.
+// Otherwise a restart of all reflectors would change every attachment of the fabric twice.
+func (s *Switch) isStandby() bool { return s.survey.isMinority() || s.isDrained }
 
 func (s *Switch) updateLinkState(now fabric.Instant, l *link) {
 	state := fabric.LinkUp

@@ -65,13 +65,13 @@ func TestRemovalAndOlderRecordCommute(t *testing.T) {
 	restored.Sequence = 3
 	for _, records := range [][]fabric.Attachment{{older, removal}, {removal, older}, {older, removal, restored}, {restored, removal, older}} {
 		f := newConvergedFixture(t)
-		expectedDigest, expectedCount := f.edge.topology.digest, 0
+		expectedDigest, expectedCount := slices.Clone(f.edge.topology.digest), 0
 		if expectedDigest.Replace(otherRack, older.Switch, 0, removal.Sequence); slices.Contains(records, restored) {
 			expectedDigest.Replace(otherRack, older.Switch, removal.Sequence, restored.Sequence)
 			expectedCount = 1
 		}
 		f.send(&wire.Attachments{Records: records})
-		if members := f.edge.topology.racks[otherRack].members; len(members) != expectedCount || f.edge.topology.digest != expectedDigest {
+		if members := f.edge.topology.racks[otherRack].members; len(members) != expectedCount || !slices.Equal(f.edge.topology.digest, expectedDigest) {
 			t.Errorf("after %+v: %d members and digest %x, expected %d and %x", records, len(members), f.edge.topology.digest, expectedCount, expectedDigest)
 		}
 	}

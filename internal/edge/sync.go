@@ -160,6 +160,7 @@ func (s *Switch) startSync(now fabric.Instant, f *feed) {
 	f.needsSync = false
 	s.counters.Resyncs++
 	if !f.isSynced {
+		s.requestAttachments(f)
 		s.sendHello(f)
 	}
 	since := f.syncedUntil

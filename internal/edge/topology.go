@@ -19,7 +19,7 @@ type topology struct {
 	// viewMask has the bits of the feeds whose reachable sets count. While it is zero the last
 	// known reachability stays.
 	viewMask uint64
-	digest   fabric.AttachmentDigest
+	digest   fabric.AttachmentDigests
 	// removed holds the version of each link whose latest record is a removal.
 	removed map[attachmentKey]fabric.Sequence
 }

@@ -103,17 +103,31 @@ type Attachment struct {
 	IsRemoved bool
 }
 
-// AttachmentDigest is an order-independent digest of a set of attachment records. Zero is the empty set.
-type AttachmentDigest uint64
+// MaxAttachmentDigestCount is the number of groups into which AttachmentDigests splits the racks.
+const MaxAttachmentDigestCount = 1024
+
+// AttachmentDigests holds one order-independent digest of attachment records per group of racks, by
+// rack ID modulo MaxAttachmentDigestCount. An empty group has digest zero, and may be omitted at the end.
+type AttachmentDigests []uint32
+
+// Get returns the digest of the group of rack.
+func (digests AttachmentDigests) Get(rack RackID) uint32 {
+	if index := int(rack % MaxAttachmentDigestCount); index < len(digests) {
+		return digests[index]
+	}
+	return 0
+}
 
 // Replace accounts for a new version of the record of one link. A previous of zero means none.
-func (digest *AttachmentDigest) Replace(rack RackID, id RouterID, previous, current Sequence) {
+func (digests *AttachmentDigests) Replace(rack RackID, id RouterID, previous, current Sequence) {
 	multiplier := (uint64(rack)<<32|uint64(id))*0x9e3779b97f4a7c15 | 1
-	hash := func(sequence Sequence) AttachmentDigest {
+	hash := func(sequence Sequence) uint32 {
 		high, low := bits.Mul64(multiplier, uint64(sequence))
-		return AttachmentDigest(high ^ low)
+		return uint32((high ^ low) * 0x9e3779b97f4a7c15 >> 32)
 	}
-	*digest += hash(current) - hash(previous)
+	index := int(rack % MaxAttachmentDigestCount)
+	*digests = append(*digests, make([]uint32, max(0, index+1-len(*digests)))...)
+	(*digests)[index] += hash(current) - hash(previous)
 }
 
 // Supersedes reports whether attachment replaces other, a record of the same link.

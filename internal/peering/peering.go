@@ -19,7 +19,7 @@ const (
 	LazyInterval = 200 * time.Millisecond
 	// OpenTimeout bounds the OPEN exchange of a dialed connection.
 	OpenTimeout = 2 * time.Second
-	// handshakeIntervals is the silence after which a session fails while its BFD is not up yet.
+	// handshakeIntervals is the silence after which a session is suspended while its BFD is not up yet.
 	// It covers a round trip of 200 ms at the default interval.
 	handshakeIntervals = 6
 )
@@ -116,7 +116,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v", now.Sub(p.suspension.startedAt))
 	}
 	if !p.hasBeenUp && allowance.HasExpired(now, p.heardAt.Add(handshakeIntervals*p.interval)) {
-		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD is not up, and the peer has been silent for %v", now.Sub(p.heardAt))
+		p.applyTransition(now, bfd.Failed)
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
 		return deadline, p.Fail(bgp.CeaseReset, "BFD is up, but the stream has delivered nothing for %v", now.Sub(p.lag.stalledAt))

@@ -3,7 +3,6 @@ package reflector
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -16,6 +15,8 @@ type segment struct {
 	table.Segment
 	// subscribers has one bit per peer.slot.
 	subscribers []uint64
+	// changeCount is the change log's count after the latest change of this tenant segment.
+	changeCount uint64
 }
 
 // addressTable is the whole table.
@@ -152,13 +153,21 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 
 // applyAddress stores and distributes record if it is newer. source is nil for the gateway.
 func (r *Reflector) applyAddress(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk bool) {
+	digest := s.GetDigest()
 	previous, isApplied := s.Merge(record)
 	if !isApplied {
 		return
 	}
 	r.recordLocation(now, record.Key, previous, record.Location())
 	r.disk.markDirty(s, record.Key)
-	r.distribute(now, s, record, source, isBulk, previous == fabric.NoRack && !record.IsWithdrawn())
+	isNew := previous == fabric.NoRack && !record.IsWithdrawn()
+	isDeferred := r.catchUp.isServing && isNew && !r.feed.admitCreation(now)
+	if r.catchUp.isServing && !isDeferred {
+		r.recent.add(s, record, r.clock.Read(now), s.GetDigest()-digest)
+	} else if !isDeferred && (!isNew || !isBulk) {
+		r.recent.add(s, record, 0, s.GetDigest()-digest)
+	}
+	r.distribute(now, s, record, source, isBulk, isDeferred)
 }
 
 // completeClaim fills in the fields of a switch's advertisement that the reflector owns, and reports
@@ -190,60 +199,4 @@ func (r *Reflector) sendCurrentRecords(p *peer, keys []fabric.Key) {
 	if len(r.scratch.Records) > 0 {
 		p.Send(&r.scratch)
 	}
-}
-
-const (
-	changeLogSize = 1 << 16
-	// replayMargin covers the changes that were in flight or batched when a session failed.
-	replayMargin = time.Second
-)
-
-// changeLog holds the latest changes. After an interruption they reach a peer in a fraction of the
-// time of a digest exchange, in which each of them would cost a whole bucket.
-type changeLog struct {
-	entries []loggedChange
-	count   uint64
-}
-
-type loggedChange struct {
-	record    fabric.Address
-	appliedAt fabric.Timestamp
-}
-
-// replay is a position in a changeLog. It runs from the newest change backwards, so that the peer
-// applies no intermediate location.
-type replay struct {
-	isRunning bool
-	position  uint64
-	since     fabric.Timestamp
-}
-
-func (l *changeLog) add(record *fabric.Address, appliedAt fabric.Timestamp) {
-	if len(l.entries) < changeLogSize {
-		l.entries = append(l.entries, loggedChange{})
-	}
-	l.entries[l.count%changeLogSize] = loggedChange{*record, appliedAt}
-	l.count++
-}
-
-func (l *changeLog) startReplay(since fabric.Timestamp) replay {
-	return replay{isRunning: true, position: l.count, since: since.Add(-replayMargin)}
-}
-
-// appendNext skips what was applied before horizon, because its tombstone may have been collected.
-func (l *changeLog) appendNext(cursor *replay, records []fabric.Address, limit int, horizon fabric.Timestamp) []fabric.Address {
-	for len(records) < limit {
-		if cursor.position <= l.count-uint64(len(l.entries)) {
-			cursor.isRunning = false
-			break
-		}
-		cursor.position--
-		entry := &l.entries[cursor.position%changeLogSize]
-		if entry.appliedAt < max(cursor.since, horizon) {
-			cursor.isRunning = false
-			break
-		}
-		records = append(records, entry.record)
-	}
-	return records
 }

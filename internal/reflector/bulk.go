@@ -47,6 +47,7 @@ type transfers struct {
 type segmentTransfer struct {
 	segment    *segment
 	difference table.Difference
+	hasRewound bool
 	// peerBindingDigests is compared once the addresses have been sent, which sets hasCompared.
 	peerBindingDigests []uint64
 	hasCompared        bool
@@ -174,10 +175,14 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 	for ; !isReplay && len(t.segments) > 0 && len(records) < bulkChunk && cost < bulkChunk; cost += segmentCost {
 		transfer := &t.segments[0]
 		var isDone bool
+		var visitedCount int
+		if !transfer.hasRewound {
+			records, visitedCount = transfer.difference.AppendRecent(&transfer.segment.Segment, records, r.recent.listChanges(transfer.segment))
+			cost, transfer.hasRewound = cost+visitedCount/4, true
+		}
 		if records, isDone = transfer.difference.AppendNext(&transfer.segment.Segment, records, bulkChunk); !isDone {
 			continue
 		}
-		var visitedCount int
 		bindings, visitedCount, isDone = transfer.appendBindings(bindings, bulkChunk-cost)
 		if cost += visitedCount; isDone {
 			records = r.addresses.deferred.AppendSegment(records, transfer.segment.VNI())

@@ -317,5 +317,6 @@ func (r *Reflector) restartCatchUp(now fabric.Instant, reason string) {
 			r.closePeer(now, p, p.Fail(bgp.CeaseReset, "catching up again: %s", reason))
 		}
 	}
-	r.catchUp, r.recent = catchUp{startedAt: now, hasServed: r.catchUp.isServing || r.catchUp.hasServed}, changeLog{}
+	r.recent.endReplays()
+	r.catchUp = catchUp{startedAt: now, hasServed: r.catchUp.isServing || r.catchUp.hasServed}
 }

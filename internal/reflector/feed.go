@@ -168,14 +168,12 @@ func (f *feed) removeRacks(p *peer) {
 }
 
 // distribute queues a change that source caused for every peer that needs it.
-func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk, isNew bool) {
-	isDeferred := r.catchUp.isServing && isNew && !r.feed.admitCreation(now)
+func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk, isDeferred bool) {
 	switch {
 	case isDeferred:
 		r.deferCreation(now)
 	case r.catchUp.isServing:
 		r.feed.changeCount++
-		r.recent.add(record, r.clock.Read(now))
 		r.feedSubscribers(now, s, record)
 	case isBulk:
 		// Every peer compares digests with this reflector once it serves.

@@ -91,7 +91,7 @@ func (link *gatewayLink) WriteAddress(now fabric.Instant, record *fabric.Address
 }
 
 func (link *gatewayLink) WriteAttachment(record *fabric.Attachment) {
-	link.reflector.applyAttachment(nil, record, false)
+	link.reflector.applyAttachment(nil, record)
 }
 
 func (link *gatewayLink) SetHeardVTEPs(addresses []fabric.RouterID) {

@@ -194,7 +194,7 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	p.neighbor.connection = p
 	p.neighbor.estimate.Restart()
 	r.mesh = append(r.mesh, p)
-	p.Send(&wire.Attachments{Records: r.listAttachments()})
+	p.Send(&wire.AttachmentRequest{Digests: r.attachmentDigest})
 	r.topology.sendAll(p)
 	r.sendStatus(p)
 }
@@ -213,6 +213,8 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		r.receiveBindings(now, p, message.Records)
 	case *wire.Attachments:
 		r.receiveAttachments(p, message.Records)
+	case *wire.AttachmentRequest:
+		r.sendAttachments(p, message.Digests)
 	case *wire.Subscribe:
 		r.subscribe(now, p, message.Subscriptions)
 	case *wire.SubscribeAll:
@@ -287,11 +289,10 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 		r.grantRacks(p)
 	}
 	if p.hasSentHello {
-		r.sendAttachments(p, hello.Attachments, false)
 		return
 	}
 	p.hasSentHello = true
-	r.sendAttachments(p, hello.Attachments, node.IsSaturated(r.stall.Host, now))
+	r.sendOwnAttachments(p)
 	r.flushPeer(now, p)
 }
 

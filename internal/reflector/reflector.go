@@ -49,7 +49,7 @@ type Reflector struct {
 	addresses        addressTable
 	bindings         bindingState
 	attachments      map[fabric.RackID][]fabric.Attachment
-	attachmentDigest fabric.AttachmentDigest
+	attachmentDigest fabric.AttachmentDigests
 	// attachmentList caches the contents of attachments.
 	attachmentList []fabric.Attachment
 	feed           feed

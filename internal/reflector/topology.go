@@ -1,7 +1,6 @@
 package reflector
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -192,82 +191,4 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 		r.floodAdjacency(nil, local)
 	}
 	t.isLocalStale, t.isSuperseded = false, false
-}
-
-// maxAttachmentChanges is the length up to which a list of attachments is taken to be changes.
-const maxAttachmentChanges = 64
-
-// sendAttachments sends a switch every record unless it has them. While this table may be incomplete,
-// or with mayPostpone, a switch that has any gets only its own. It asks again when it synchronizes.
-func (r *Reflector) sendAttachments(p *peer, digest fabric.AttachmentDigest, mayPostpone bool) {
-	switch p.needsAttachments = digest == 0; {
-	case digest == r.attachmentDigest:
-	case r.catchUp.isServing && !mayPostpone || p.needsAttachments:
-		p.Send(&wire.Attachments{Records: r.listAttachments()})
-	default:
-		var own wire.Attachments
-		for _, rack := range p.racks.List() {
-			own.Records = append(own.Records, r.attachments[rack]...)
-		}
-		p.Send(&own)
-	}
-}
-
-func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment) {
-	// What a starting reflector copies from the mesh is no news to the peers that have a table.
-	isCopy := source.neighbor != nil && !r.catchUp.isServing && len(records) > maxAttachmentChanges
-	for _, record := range records {
-		isOwn := record.Switch == source.id && (source.racks.Contains(record.Rack) || record.IsRemoved &&
-			slices.ContainsFunc(r.attachments[record.Rack], func(known fabric.Attachment) bool { return known.Switch == source.id }))
-		if source.neighbor == nil && !isOwn {
-			r.counters.RefusedRoutes++
-			continue
-		}
-		r.applyAttachment(source, &record, isCopy)
-	}
-}
-
-// applyAttachment stores and distributes record if it is newer. source is nil for the gateway.
-func (r *Reflector) applyAttachment(source *peer, record *fabric.Attachment, isCopy bool) {
-	if !r.mergeAttachment(record) {
-		return
-	}
-	if r.gateway != nil {
-		r.gateway.NoteAttachment(record.Rack)
-	}
-	for _, p := range r.connections {
-		if p != source && p.IsStarted() && (!isCopy || p.needsAttachments || p.neighbor != nil && !p.status.IsServing) {
-			p.queue.attachments = append(p.queue.attachments, *record)
-			p.queue.isUrgent = p.queue.isUrgent || p.neighbor == nil || r.topology.needsRelay(source, p)
-		}
-	}
-}
-
-func (r *Reflector) mergeAttachment(record *fabric.Attachment) bool {
-	members := r.attachments[record.Rack]
-	index, isFound := slices.BinarySearchFunc(members, record.Switch, func(member fabric.Attachment, id fabric.RouterID) int {
-		return cmp.Compare(member.Switch, id)
-	})
-	switch {
-	case !isFound:
-		r.attachmentDigest.Replace(record.Rack, record.Switch, 0, record.Sequence)
-		r.attachments[record.Rack] = slices.Insert(members, index, *record)
-	case record.Supersedes(&members[index]):
-		r.attachmentDigest.Replace(record.Rack, record.Switch, members[index].Sequence, record.Sequence)
-		members[index] = *record
-	default:
-		return false
-	}
-	r.attachmentList = nil
-	return true
-}
-
-// listAttachments returns every record, ordered by rack and switch.
-func (r *Reflector) listAttachments() []fabric.Attachment {
-	if r.attachmentList == nil {
-		for _, rack := range slices.Sorted(maps.Keys(r.attachments)) {
-			r.attachmentList = append(r.attachmentList, r.attachments[rack]...)
-		}
-	}
-	return r.attachmentList
 }

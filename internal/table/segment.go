@@ -31,6 +31,7 @@ type Segment struct {
 	// Bindings is nil while the tenant segment has none.
 	Bindings       *Bindings
 	buckets        []bucket
+	digest         uint64
 	vni            fabric.VNI
 	bits           uint8
 	count          int32
@@ -111,7 +112,8 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 
 // account adds (sign 1) or subtracts (sign -1) an entry's share of the digest and the counts.
 func (s *Segment) account(b *bucket, e *entry, sign int32) {
-	b.digest += uint64(int64(sign)) * e.computeDigest()
+	delta := uint64(int64(sign)) * e.computeDigest()
+	b.digest, s.digest = b.digest+delta, s.digest+delta
 	s.count += sign
 	if e.isWithdrawn() {
 		s.tombstoneCount += sign

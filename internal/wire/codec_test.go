@@ -72,7 +72,7 @@ func listMessages(count int) []Message {
 		&Bindings{Records: makeList(count, makeBinding)},
 		&SubscribeAll{},
 		&Unsubscribe{VNIs: makeIDs[fabric.VNI](count)},
-		&Hello{Racks: makeIDs[fabric.RackID](3), Horizon: 9},
+		&Hello{Racks: makeIDs[fabric.RackID](3), Horizon: 9}, &AttachmentRequest{Digests: makeIDs[uint32](3)},
 		&Status{IsServing: true, IsDrained: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}},
 		&FeedMode{IsActive: true},
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},

@@ -32,6 +32,7 @@ const (
 	subtypeReachability
 	subtypeClockStep
 	subtypeRangeSizes
+	subtypeAttachmentRequest
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
@@ -84,7 +85,9 @@ func appendControl(buffer []byte, message Message) []byte {
 	switch message := message.(type) {
 	case *Hello:
 		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
-		output = output.putInteger(uint64(message.Horizon), 8).putInteger(uint64(message.Attachments), 8)
+		output = output.putInteger(uint64(message.Horizon), 8)
+	case *AttachmentRequest:
+		output, _ = putList(output.begin(subtypeAttachmentRequest), message.Digests, fabric.MaxAttachmentDigestCount)
 	case *Status:
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
 			putBool(message.IsComplete).putBool(message.NeedsCopies).
@@ -198,22 +201,23 @@ func isValidRouterID(id fabric.RouterID) bool { return id != 0 }
 
 // controlStorage holds the last decoded message of each type.
 type controlStorage struct {
-	hello            Hello
-	status           Status
-	feedMode         FeedMode
-	rackSegments     RackSegments
-	segmentsComplete SegmentsComplete
-	rangeSizes       RangeSizes
-	query            Query
-	replay           Replay
-	signal           Signal
-	barrier          Barrier
-	barrierAck       BarrierAck
-	clockRequest     ClockRequest
-	clockReply       ClockReply
-	clockStep        ClockStep
-	adjacency        Adjacency
-	reachability     Reachability
+	hello             Hello
+	attachmentRequest AttachmentRequest
+	status            Status
+	feedMode          FeedMode
+	rackSegments      RackSegments
+	segmentsComplete  SegmentsComplete
+	rangeSizes        RangeSizes
+	query             Query
+	replay            Replay
+	signal            Signal
+	barrier           Barrier
+	barrierAck        BarrierAck
+	clockRequest      ClockRequest
+	clockReply        ClockReply
+	clockStep         ClockStep
+	adjacency         Adjacency
+	reachability      Reachability
 }
 
 func (storage *controlStorage) decode(body []byte) (Message, error) {
@@ -282,8 +286,11 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 	case subtypeHello:
 		hello := &storage.hello
 		hello.Racks, hello.Horizon = readList(input, hello.Racks, isValidRack), input.readTimestamp()
-		hello.Attachments = fabric.AttachmentDigest(input.readInteger(8))
 		return hello
+	case subtypeAttachmentRequest:
+		request := &storage.attachmentRequest
+		request.Digests = readList(input, request.Digests, func(uint32) bool { return true })
+		return request
 	case subtypeRackSegments:
 		segments := &storage.rackSegments
 		segments.VNIs, segments.IsFinal = readList(input, segments.VNIs, isValidVNI), input.readBool()

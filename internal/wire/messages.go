@@ -74,14 +74,15 @@ type SubscribeAll struct{}
 // Unsubscribe withdraws RT constraint routes. A long list is encoded as several UPDATEs.
 type Unsubscribe struct{ VNIs []fabric.VNI }
 
-// Hello is a switch's first message, sent again before its first synchronization.
+// Hello follows a switch's first AttachmentRequest. It is sent again when the racks change.
 type Hello struct {
 	Racks []fabric.RackID
 	// Horizon is the latest collection horizon that the switch has heard of.
 	Horizon fabric.Timestamp
-	// Attachments covers the switch's records. The reflector sends all of its own if they differ.
-	Attachments fabric.AttachmentDigest
 }
+
+// AttachmentRequest asks a reflector for the attachment records of each group whose digest differs.
+type AttachmentRequest struct{ Digests fabric.AttachmentDigests }
 
 // Status is a reflector's first message to a reflector, and its answer to Hello. It is sent again
 // whenever a field changes.
@@ -215,24 +216,25 @@ type Adjacency struct {
 // The set is empty at the start of a BGP session. A long list is encoded as several messages.
 type Reachability struct{ Added, Removed []fabric.RouterID }
 
-func (*Addresses) isMessage()        {}
-func (*Attachments) isMessage()      {}
-func (*Subscribe) isMessage()        {}
-func (*SubscribeAll) isMessage()     {}
-func (*Unsubscribe) isMessage()      {}
-func (*Hello) isMessage()            {}
-func (*Status) isMessage()           {}
-func (*FeedMode) isMessage()         {}
-func (*RackSegments) isMessage()     {}
-func (*SegmentsComplete) isMessage() {}
-func (*RangeSizes) isMessage()       {}
-func (*Query) isMessage()            {}
-func (*Replay) isMessage()           {}
-func (*Signal) isMessage()           {}
-func (*Barrier) isMessage()          {}
-func (*BarrierAck) isMessage()       {}
-func (*ClockRequest) isMessage()     {}
-func (*ClockReply) isMessage()       {}
-func (*ClockStep) isMessage()        {}
-func (*Adjacency) isMessage()        {}
-func (*Reachability) isMessage()     {}
+func (*Addresses) isMessage()         {}
+func (*Attachments) isMessage()       {}
+func (*Subscribe) isMessage()         {}
+func (*SubscribeAll) isMessage()      {}
+func (*Unsubscribe) isMessage()       {}
+func (*AttachmentRequest) isMessage() {}
+func (*Hello) isMessage()             {}
+func (*Status) isMessage()            {}
+func (*FeedMode) isMessage()          {}
+func (*RackSegments) isMessage()      {}
+func (*SegmentsComplete) isMessage()  {}
+func (*RangeSizes) isMessage()        {}
+func (*Query) isMessage()             {}
+func (*Replay) isMessage()            {}
+func (*Signal) isMessage()            {}
+func (*Barrier) isMessage()           {}
+func (*BarrierAck) isMessage()        {}
+func (*ClockRequest) isMessage()      {}
+func (*ClockReply) isMessage()        {}
+func (*ClockStep) isMessage()         {}
+func (*Adjacency) isMessage()         {}
+func (*Reachability) isMessage()      {}

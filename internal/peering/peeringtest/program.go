@@ -81,7 +81,7 @@ func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []
 		&wire.Adjacency{Reflector: attachment.Switch, Sequence: 1, Reflectors: ids, Switches: ids},
 		&wire.ClockRequest{SentAt: 1}, &wire.ClockReply{SentAt: fabric.Instant(2 * time.Second), Time: WallClock, IsEstablished: true},
 		&wire.ClockStep{Step: time.Second}, &wire.Addresses{IsBulk: true, Records: []fabric.Address{tombstone}},
-		&wire.Unsubscribe{VNIs: vnis}, &wire.Hello{Racks: []fabric.RackID{address.Rack}, Horizon: 1},
+		&wire.AttachmentRequest{Digests: []uint32{0, 1}}, &wire.Unsubscribe{VNIs: vnis}, &wire.Hello{Racks: []fabric.RackID{address.Rack}, Horizon: 1},
 		&wire.Status{IsServing: true, Component: ids, Retention: retention},
 	}
 }
