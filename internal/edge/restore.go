@@ -9,8 +9,12 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
-// maxRestoredRecords bounds the records of other racks that a switch sends to one reflector.
-const maxRestoredRecords = 1 << 14
+const (
+	// maxRestoredRecords bounds the records of other racks that a switch sends to one reflector.
+	maxRestoredRecords = 1 << 14
+	// maxFabricCopies bounds the sum over all switches of those sent without a comparison.
+	maxFabricCopies = 1 << 21
+)
 
 // offerCopies follows a Status. A switch that no reflector serves does not wait to be asked: its last
 // reflectors may have acknowledged addresses that no other has.
@@ -34,10 +38,11 @@ func (s *Switch) uploadCopies(f *feed) {
 	segments := s.addresses.listSegments()
 	slices.SortStableFunc(segments, func(left, right *segment) int { return cmp.Compare(left.CountLive(), right.CountLive()) })
 	var upload []fabric.Address
+	limit := min(maxRestoredRecords, maxFabricCopies/(1+len(s.topology.remoteList)))
 	for _, tenant := range segments {
 		var everything table.Difference
 		var isDone bool
-		if upload, isDone = everything.AppendNext(&tenant.Segment, upload, maxRestoredRecords); !isDone {
+		if upload, isDone = everything.AppendNext(&tenant.Segment, upload, limit); !isDone {
 			break
 		}
 	}

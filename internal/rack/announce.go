@@ -32,8 +32,9 @@ const (
 	firstBulkRetryRound = 2
 )
 
-// maxRepeatedArrivals bounds the VMs that a rack announces again when it stops sending on a link.
-const maxRepeatedArrivals = 64
+// recentArrivalAge bounds the VMs that a rack announces again when its choice of links changes. Every
+// rack's changes when all reflectors restart, and announcing all VMs would then overload the fabric.
+const recentArrivalAge = 5 * time.Second
 
 // learningTime is how long after an announcement a switch may still be learning the VM.
 const learningTime = time.Second
@@ -94,10 +95,23 @@ func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) 
 // repeatUnmanaged follows the failure or standby of a link, which may have been the only one that an unmanaged VM's
 // announcement took. Shortly after a restart of all announcements, that is true of every VM.
 func (rack *rack) repeatUnmanaged(now fabric.Instant) {
-	lastArrivalOrder := rack.vms.arrivalCount - min(rack.vms.arrivalCount, maxRepeatedArrivals)
 	rack.repeatAnnouncements(now, func(entry *vm) bool {
-		return !entry.isManaged && (entry.arrivalOrder > lastArrivalOrder || now < rack.restartEndsAt)
+		return !entry.isManaged && (entry.isRecent(now) || now < rack.restartEndsAt)
 	})
+}
+
+func (entry *vm) isRecent(now fabric.Instant) bool {
+	return entry.arrivedAt != 0 && now.Sub(entry.arrivedAt) < recentArrivalAge
+}
+
+// repeatUnheard follows a rise of the best preference. The switches still have the VMs that they
+// learned before it fell.
+func (rack *rack) repeatUnheard(now fabric.Instant) {
+	for index := range rack.vms.entries {
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && (entry.isPending || entry.wasAnnouncedOnStandby || entry.isRecent(now) || entry.isRetained) {
+			rack.startTimer(now, slot(index), entry.isPending && entry.isUrgent)
+		}
+	}
 }
 
 func (rack *rack) repeatAnnouncements(now fabric.Instant, shouldRepeat func(*vm) bool) {
@@ -181,7 +195,7 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 	if entry.generation != due.generation {
 		return 1
 	}
-	if entry.isManaged {
+	if entry.wasAnnouncedOnStandby = rack.bestPreference < preferenceActive; entry.isManaged {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
 	}

@@ -42,6 +42,9 @@ type rack struct {
 	id             fabric.RackID
 	links          []link
 	bestPreference preference
+	// hasNewLink means that since the rack last had an active link, one has come up whose switch may
+	// have restarted or aged out addresses.
+	hasNewLink bool
 	// detachedAt is when the rack last lost all links, and detachedArrivalOrder that of its latest VM then.
 	detachedAt           fabric.Instant
 	detachedArrivalOrder uint32

@@ -15,6 +15,8 @@ type link struct {
 	number     int
 	session    bfd.Session
 	hasCarrier bool
+	// failedAt is when the link last failed. It is zero if the switch has had no table since.
+	failedAt fabric.Instant
 	// isDistributing means that the link is up and has the best preference.
 	isDistributing bool
 	// lastArrivalOrder is that of the rack's latest VM when the link last came up or went down.
@@ -192,6 +194,7 @@ func (host *Host) signalDistribution(rack *rack) (hasLostLink bool) {
 // applyTransition updates rack after an input to the BFD session of changed.
 func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link, transition bfd.Transition) {
 	if transition == bfd.Failed {
+		changed.failedAt = now
 		host.counters.LinkFailures++
 		host.environment.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: changed.peer.RouterID, Rack: rack.id})
 		host.environment.Logger.Info("link failed", "rack", rack.id, "switch", changed.peer.RouterID, "has_carrier", changed.hasCarrier)
@@ -205,6 +208,11 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	for index := range rack.links {
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
+	if changed.session.GetRemoteState() == bfd.AdminDown {
+		changed.failedAt = 0
+	}
+	isNewLink := transition == bfd.CameUp && (changed.failedAt == 0 || now.Sub(changed.failedAt) >= minExpiryTime)
+	rack.hasNewLink = rack.hasNewLink && previous < preferenceActive || isNewLink
 	hasLostLink := host.signalDistribution(rack)
 	rack.vms.expireDeletions(now)
 	if previous != preferenceDown && rack.bestPreference == preferenceDown {
@@ -217,7 +225,11 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		// The first link to return restarts every bulk timer.
 		rack.bulk = nil
 	case rack.bestPreference > previous && (!previous.hasReflector() || !wasDistributing) && !host.isHeld:
-		rack.restartAnnouncements(now)
+		if rack.hasNewLink {
+			rack.restartAnnouncements(now)
+		} else {
+			rack.repeatUnheard(now)
+		}
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)
 	case hasLostLink && !host.isHeld:

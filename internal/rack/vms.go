@@ -33,7 +33,9 @@ const (
 type vm struct {
 	key      fabric.Key
 	sequence fabric.Sequence
-	ip       fabric.IPv4
+	// arrivedAt is zero for a configured VM.
+	arrivedAt fabric.Instant
+	ip        fabric.IPv4
 	// generation rises whenever the slot's timer is canceled, and survives reuse of the slot.
 	generation uint32
 	// arrivalOrder is zero for a configured VM, and higher for each later arrival in the rack.
@@ -54,6 +56,8 @@ type vm struct {
 	isUrgent bool
 	// isRetained is set for a deleted VM that is in vmTable.deletions.
 	isRetained bool
+	// wasAnnouncedOnStandby is set if no link was active at the last announcement.
+	wasAnnouncedOnStandby bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
@@ -177,7 +181,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	}
 	rack.vms.arrivalCount++
 	entry := &rack.vms.entries[index]
-	entry.arrivalOrder, entry.isMigration = rack.vms.arrivalCount, arrival.IsMigration
+	entry.arrivalOrder, entry.arrivedAt, entry.isMigration = rack.vms.arrivalCount, now, arrival.IsMigration
 	if entry.hasPort = arrival.Port != nil; entry.hasPort {
 		rack.addPort(entry.key, arrival.Port)
 	}
