@@ -17,10 +17,11 @@ const (
 
 // canLearnStay reports whether a reachable router held the given stay or a later one at at.
 func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
-	return c.findReachableCopy(c.recovery.getNetwork(at), at, c.getTransitTime(at), func(held fabric.RackID, source *router) bool {
+	transitTime := c.getTransitTime(at)
+	return c.findReachableCopy(c.recovery.getNetwork(at), at, transitTime, func(held fabric.RackID, source *router) bool {
 		// Only a reflector's lack of an address means deletion: a switch may not import it.
 		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0 &&
-			(held != fabric.NoRack && c.vm.findNextStay(0, held, at) >= first || c.findEarliestStay(source, at) >= first)
+			(held != fabric.NoRack && c.vm.findNextStay(0, held, at) >= first || c.findEarliestStay(source, at.Add(-transitTime)) >= first)
 	}) != nil
 }
 

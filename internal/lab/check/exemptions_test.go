@@ -165,6 +165,17 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"kept disk lacks the last move", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(1010, holders, managedVM, 2)
+		s.partition(1100, 3900, "all", list(switch1, reflector1), nil)
+		s.moveVM(1200, managedVM, 1)
+		s.setAddress(1210, exclude(holders, switch1, reflector1), managedVM, 1)
+		s.restart(choose[milliseconds](isBroken, 2100, 1900), reflector1, nil)
+		s.restart(3000, switch1, nil)
+		s.setAddress(3910, list(switch1, reflector1), managedVM, 2)
+		s.setAddress(3920, holders, managedVM, 1)
+	}},
 	{"resumed switch applies a timeout, a return and a deletion", report.StaleOverrides, "", func(s *script, isBroken bool) {
 		s.addFault(500, 3000, history.Fault{Action: history.ActionPause, Nodes: list(switch1)})
 		s.setNextHop(520, allSwitches[1:], history.Link{Rack: 1, Switch: switch1}, false)

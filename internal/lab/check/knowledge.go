@@ -18,8 +18,13 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 		if current.period == nil || current.rack == fabric.NoRack && current.cause == causeJoin {
 			continue
 		}
-		if current.getIncarnation() != previous.getIncarnation() && c.hasLostTable(source, previous.getIncarnation(), current.getIncarnation()) {
+		if first, last := previous.getIncarnation(), current.getIncarnation(); first != last {
 			earliest, previous = 0, entry{}
+			// A kept disk lacks the changes that were not committed yet.
+			commit := interval{source.incarnations[first].end.Add(-commitAllowance), source.incarnations[last].start}
+			if source.isReflector && !slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.mayLoseWrite(commit) }) {
+				earliest, previous = c.findEarliestStay(source, commit.start), entries[findEntry(entries, commit.start)]
+			}
 		}
 		match := c.vm.findNextStay(earliest, current.rack, current.start)
 		if current.rack == fabric.NoRack && previous.rack == fabric.NoRack {
