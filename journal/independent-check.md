@@ -159,3 +159,5 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A lagging reflector may get an earlier, connected advertisement of the isolated route's rack | accepted | Only if its own log shows it behind that advertisement. |
 | The 2 ms excuse also covers a claim of the short stay that the VM confirms after its return | narrowed | The log cannot show which visit a location stands for. As proposed it had no time limit; the return must now be within 1 s. |
 | A removal is not the deletion if a switch had timed the address out before | accepted | The switch applies true changes in order. As proposed it scanned the rack's logs for each deletion on each switch, so advertisements are now indexed by VM. |
+| A kept disk does not stand for the changes of its last second | accepted | The same rule as for a copy on a disk. Its recursion was exponential in a reflector's restarts, and is linear now. |
+| A switch logs a confirmation when it repeats an abandoned timeout | accepted | It probes again after the reconnection, which is the check that the promise asks for. |

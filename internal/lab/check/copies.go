@@ -93,7 +93,7 @@ func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.R
 		return c.vm.stays[0].rack
 	}
 	commit := interval{killedAt.Add(-commitAllowance), process.start}
-	if slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.mayLoseWrite(commit) }) {
+	if c.mayHaveLostWrite(source, commit) {
 		return fabric.NoRack
 	}
 	// A later change may have replaced the location on the disk.
@@ -109,15 +109,17 @@ func (c *checker) hasOldDisk(source *router, process *incarnation) bool {
 	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.Disk == "old" && f.UndoneAt == process.start })
 }
 
-// mayLoseWrite reports whether f can keep a write before commit from reaching the next process.
-func (f *fault) mayLoseWrite(commit interval) bool {
-	switch f.Action {
-	case history.ActionKill:
-		return f.erasesDisk() && f.possible.overlaps(commit)
-	case history.ActionPause, history.ActionSlowDisk, history.ActionFullDisk:
-		return f.possible.extend(f.Delay).overlaps(commit)
-	}
-	return false
+// mayHaveLostWrite reports whether a fault of source can keep a write before commit from reaching its next process.
+func (c *checker) mayHaveLostWrite(source *router, commit interval) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool {
+		switch f.Action {
+		case history.ActionKill:
+			return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(commit)
+		case history.ActionPause, history.ActionSlowDisk, history.ActionFullDisk:
+			return f.isTarget[source.index] && f.possible.extend(f.Delay).overlaps(commit)
+		}
+		return false
+	})
 }
 
 // erasesDisk reports whether the kill f replaces or damages a reflector's disk.

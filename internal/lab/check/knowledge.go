@@ -14,18 +14,22 @@ import (
 func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earliest int) {
 	var previous entry
 	entries := source.getTable().appendEntries(nil, c.vmIndex, c.vm)
-	for _, current := range entries[:findEntry(entries, at)+1] {
-		if current.period == nil || current.rack == fabric.NoRack && current.cause == causeJoin {
-			continue
+	held := slices.DeleteFunc(slices.Clone(entries[:findEntry(entries, at)+1]), func(current entry) bool {
+		return current.period == nil || current.rack == fabric.NoRack && current.cause == causeJoin
+	})
+	if len(held) == 0 {
+		return 0
+	}
+	last := held[len(held)-1].getIncarnation()
+	start := slices.IndexFunc(held, func(current entry) bool { return current.getIncarnation() == last })
+	if start > 0 && source.isReflector {
+		// A kept disk lacks the changes that were not committed yet.
+		commit := interval{source.incarnations[held[start-1].getIncarnation()].end.Add(-commitAllowance), source.incarnations[last].start}
+		if !c.mayHaveLostWrite(source, commit) {
+			earliest, previous = c.findEarliestStay(source, commit.start), entries[findEntry(entries, commit.start)]
 		}
-		if first, last := previous.getIncarnation(), current.getIncarnation(); first != last {
-			earliest, previous = 0, entry{}
-			// A kept disk lacks the changes that were not committed yet.
-			commit := interval{source.incarnations[first].end.Add(-commitAllowance), source.incarnations[last].start}
-			if source.isReflector && !slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.mayLoseWrite(commit) }) {
-				earliest, previous = c.findEarliestStay(source, commit.start), entries[findEntry(entries, commit.start)]
-			}
-		}
+	}
+	for _, current := range held[start:] {
 		match := c.vm.findNextStay(earliest, current.rack, current.start)
 		if current.rack == fabric.NoRack && previous.rack == fabric.NoRack {
 			match = earliest
