@@ -18,7 +18,7 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 			return fmt.Errorf("rack %d has VMs with TAP devices: detach them first", current.id)
 		}
 	}
-	previous := host.racksByID
+	previous, previousRacks := host.racksByID, host.racks
 	host.racks, host.racksByID = make([]rack, len(settings.Racks)), make(map[fabric.RackID]*rack, len(settings.Racks))
 	for index, configured := range settings.Racks {
 		current := &host.racks[index]
@@ -29,6 +29,11 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 		}
 		host.racksByID[current.id] = current
 		host.replaceLinks(now, current, configured.Switches)
+	}
+	for index := range previousRacks {
+		if removed := &previousRacks[index]; host.racksByID[removed.id] == nil {
+			host.replaceLinks(now, removed, nil)
+		}
 	}
 	host.linksDueAt, host.nextBulkRack = 0, 0
 	return nil
