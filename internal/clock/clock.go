@@ -19,6 +19,8 @@ const (
 	maxDisagreement = 5 * Tolerance
 	// maxLag is the one-way delay of the slowest path on which a session comes up.
 	maxLag = 150 * time.Millisecond
+	// maxWallClockError is the assumed difference of a provisional clock from the rest of the fabric.
+	maxWallClockError = 100 * time.Millisecond
 	// minStep is the smallest correction of an established clock, because each one is announced.
 	minStep = 100 * time.Microsecond
 	// initialSampleCount samples are taken quickly at the start of a BGP session and after a step.
@@ -92,6 +94,8 @@ type Clock struct {
 	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
 	localRoundTrip time.Duration
 	isEstablished  bool
+	// isConfirmed means that no unreached reflector can have an independent clock.
+	isConfirmed bool
 }
 
 // New returns a clock that equals the wall clock.
@@ -107,6 +111,12 @@ func (c *Clock) IsEstablished() bool { return c.isEstablished }
 
 // Establish declares this clock to be fabric time. From then on Align never sets it back.
 func (c *Clock) Establish() { c.isEstablished = true }
+
+// IsProvisional reports whether the clock may be as far from the fabric's as a wall clock is.
+func (c *Clock) IsProvisional() bool { return !c.isConfirmed }
+
+// SetProvisional sets the result of IsProvisional, which is true for a new clock.
+func (c *Clock) SetProvisional(isProvisional bool) { c.isConfirmed = !isProvisional }
 
 // AdvanceTo sets the clock forward if it is behind timestamp.
 func (c *Clock) AdvanceTo(now fabric.Instant, timestamp fabric.Timestamp) {
@@ -165,8 +175,11 @@ func (c *Clock) GetLag() time.Duration { return c.lag }
 // Two sites' reflectors differ by at most half of siteRoundTrip, and once aligned by well under
 // maxDisagreement. The wait covers that too, and before the alignment the rest of the lag.
 func (c *Clock) ReadLatest(now fabric.Instant, siteRoundTrip time.Duration) (latest fabric.Timestamp, passedAt fabric.Instant) {
-	excessLag := max(0, c.lag-maxDisagreement/2)
-	return c.Read(now).Add(c.uncertainty + excessLag), now.Add(2*c.uncertainty + excessLag + min(siteRoundTrip/2, maxDisagreement))
+	uncertainty, excessLag := c.uncertainty, max(0, c.lag-maxDisagreement/2)
+	if c.IsProvisional() {
+		uncertainty += maxWallClockError
+	}
+	return c.Read(now).Add(uncertainty + excessLag), now.Add(2*uncertainty + excessLag + min(siteRoundTrip/2, maxDisagreement))
 }
 
 // Poller schedules the requests of one BGP session. The zero value is due at once.

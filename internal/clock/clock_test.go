@@ -63,3 +63,26 @@ func TestReadLatestBracketsTrueTimeOnAsymmetricPath(t *testing.T) {
 		}
 	}
 }
+
+// Whichever of two clocks is behind, a number taken after the other's wait must be the higher one.
+func TestReadLatestOrdersClaimsOfUnalignedClocks(t *testing.T) {
+	const roundTrip = 80 * time.Millisecond
+	exact := New(start, trueTime)
+	exact.SetProvisional(false)
+	lagging, estimate := New(start, trueTime.Add(-time.Hour)), &Estimate{}
+	addSamples(estimate, start, roundTrip/2, roundTrip/2, func(e *Estimate) { lagging.Align(e, false) })
+	lagging.SetLag(lagging.MeasureLag(estimate))
+	lagging.SetProvisional(false)
+	for name, other := range map[string]Clock{
+		"lagging":            lagging,
+		"provisional ahead":  New(start, trueTime.Add(maxWallClockError)),
+		"provisional behind": New(start, trueTime.Add(-maxWallClockError)),
+	} {
+		for _, pair := range [][2]Clock{{exact, other}, {other, exact}} {
+			earlier, passedAt := pair[0].ReadLatest(start, roundTrip)
+			if later, _ := pair[1].ReadLatest(passedAt, roundTrip); later <= earlier {
+				t.Errorf("%s: the later claim is %v below the earlier one", name, time.Duration(earlier-later))
+			}
+		}
+	}
+}

@@ -44,8 +44,9 @@ type feedSession struct {
 	awaitsRackSegments bool
 	// hasUploadedCopies and wasAskedForCopies limit offerCopies to one upload and one answer.
 	hasUploadedCopies, wasAskedForCopies bool
-	// clockLag is the Lag of the last ClockReply.
-	clockLag time.Duration
+	// clockLag and isClockProvisional are from the last ClockReply.
+	clockLag           time.Duration
+	isClockProvisional bool
 	// servingAt is when the reflector was first seen serving.
 	servingAt fabric.Instant
 	// isIntroduced means that a Status has arrived, and hasStatus that the session is not suspended either.
@@ -246,7 +247,8 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 	s.estimate.Add(sample)
 	s.clock.Follow(&s.estimate)
 	s.isClockStale = false
-	f.clockLag = reply.Lag
+	f.clockLag, f.isClockProvisional = reply.Lag, reply.IsProvisional
+	s.clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
 	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
 	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
 		f.roundTrip, s.echo.defaultRoundTrip = elapsed, 0

@@ -148,7 +148,9 @@ func (p *Peering) PollClock(now fabric.Instant) {
 
 // AnswerClock replies to request with the local fabric time.
 func (p *Peering) AnswerClock(now fabric.Instant, request *wire.ClockRequest, local *clock.Clock) {
-	p.Send(&wire.ClockReply{SentAt: request.SentAt, Time: local.Read(now), IsEstablished: local.IsEstablished(), Lag: local.GetLag()})
+	p.Send(&wire.ClockReply{
+		SentAt: request.SentAt, Time: local.Read(now), IsEstablished: local.IsEstablished(), IsProvisional: local.IsProvisional(), Lag: local.GetLag(),
+	})
 }
 
 // ConvertClockReply returns the sample in reply, unless it is not from an established clock.

@@ -314,11 +314,8 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 			r.saturatedAt = now
 		}
 		r.announceClockStep(r.clock.Align(estimate, r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod))
-		var lag time.Duration
-		for _, n := range r.neighbors {
-			lag = max(lag, r.clock.MeasureLag(&n.estimate))
-		}
-		r.clock.SetLag(lag)
+		// An established clock may be ahead of the peer's, whose switches need time to follow the step.
+		r.updateClockError(!reply.IsProvisional && (!r.clock.IsEstablished() || p.HasClockSamples()))
 	}
 }
 

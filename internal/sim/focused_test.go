@@ -63,6 +63,15 @@ func (draw focusedDraw) addRacingMoves() {
 	draw.Load.Duration, draw.Load.MovesPerSecond, draw.Load.RacingMoves, draw.Load.CrossSiteMoves = time.Second, 200, 0.5, 0.5
 }
 
+// addRestartDuringPartition races unmanaged VMs while one side has only its own wall clocks.
+func (draw focusedDraw) addRestartDuringPartition() {
+	draw.addRacingMoves()
+	draw.Load.Duration, draw.Load.MovesPerSecond = 4*time.Second, 100
+	site := draw.drawSite()
+	draw.addFault(scenario.ActionPartition, site, 100*time.Millisecond, 3700*time.Millisecond)
+	draw.addFault(scenario.ActionKill, site, 200*time.Millisecond, 100*time.Millisecond)
+}
+
 // addTimeoutsDuringPartition times addresses out on one side while VMs return to the other.
 func (draw focusedDraw) addTimeoutsDuringPartition() {
 	draw.Topology.AddressTimeout = draw.drawMilliseconds(1000, 1300)
@@ -101,6 +110,7 @@ func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 		"partition-during-pause":    focusedDraw.addPartitionDuringPause,
 		"racing-moves":              focusedDraw.addRacingMoves,
 		"timeouts-during-partition": focusedDraw.addTimeoutsDuringPartition,
+		"restart-during-partition":  focusedDraw.addRestartDuringPartition,
 		"disk-loss":                 focusedDraw.addDiskLoss,
 	} {
 		t.Run(name, func(t *testing.T) {

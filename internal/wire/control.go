@@ -109,7 +109,7 @@ func appendControl(buffer []byte, message Message) []byte {
 		output = output.begin(subtypeClockRequest).putInteger(uint64(message.SentAt), 8)
 	case *ClockReply:
 		output = output.begin(subtypeClockReply).putInteger(uint64(message.SentAt), 8).
-			putInteger(uint64(message.Time), 8).putBool(message.IsEstablished).putInteger(uint64(message.Lag), 8)
+			putInteger(uint64(message.Time), 8).putBool(message.IsEstablished).putBool(message.IsProvisional).putInteger(uint64(message.Lag), 8)
 	case *ClockStep:
 		output = output.begin(subtypeClockStep).putInteger(uint64(message.Step), 8)
 	case *Adjacency:
@@ -269,7 +269,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 	case subtypeClockReply:
 		reply := &storage.clockReply
 		reply.SentAt, reply.Time, reply.IsEstablished = fabric.Instant(input.readInteger(8)), input.readTimestamp(), input.readBool()
-		reply.Lag = time.Duration(input.readInteger(8))
+		reply.IsProvisional, reply.Lag = input.readBool(), time.Duration(input.readInteger(8))
 		input.require(reply.Lag >= 0)
 		return reply
 	case subtypeClockStep:

@@ -190,6 +190,8 @@ type ClockReply struct {
 	Time   fabric.Timestamp
 	// IsEstablished is false while the sender has only its own wall clock.
 	IsEstablished bool
+	// IsProvisional means that Time comes from a wall clock, and that unreached reflectors may have another.
+	IsProvisional bool
 	// Lag is how far Time may be behind another reflector's clock.
 	Lag time.Duration
 }
