@@ -209,7 +209,7 @@ func (s *Switch) mayHaveUnseenClaim(l *link) bool {
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.
 func (s *Switch) withdraw(now fabric.Instant, l *link, tenant *segment, record *fabric.Address) {
 	tombstone := *record
-	tombstone.IP, tombstone.WithdrawnAt = 0, s.clock.Read(now).Seconds()
+	tombstone.Withdraw(s.clock.Read(now), true)
 	s.counters.Expired++
 	s.advertise(now, l, tenant, &tombstone, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil {

@@ -6,11 +6,15 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// deferTombstone postpones another rack's withdrawal of an address, because the VM may have returned to
+// deferTombstone postpones another rack's timeout of an address, because the VM may have returned to
 // the rack that the table has, and reports whether it did. If that rack is this switch's, it probes the VM.
+// It also reports true for a live record that such a timeout has superseded.
 func (s *Switch) deferTombstone(now fabric.Instant, tenant *segment, record *fabric.Address) bool {
+	if !record.IsWithdrawn() {
+		return s.addresses.deferred.Hides(record)
+	}
 	// A first table may have the live record from a lagging feed, and must not take effect with it.
-	if !record.IsWithdrawn() || !s.hasTable || record.IsCollectable(s.sync.heardHorizon) {
+	if !record.IsTimeout() || !s.hasTable || record.IsCollectable(s.sync.heardHorizon) {
 		return false
 	}
 	isDeferred, isNew := s.addresses.deferred.Add(now, &tenant.Segment, record)

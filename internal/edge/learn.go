@@ -166,7 +166,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
 	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
 	if announcement.IsDeleted {
-		claim.IP, claim.WithdrawnAt = 0, s.clock.Read(now).Seconds()
+		claim.Withdraw(s.clock.Read(now), false)
 	}
 	record, isKnown := tenant.Get(local.MAC)
 	claim.Mobility = record.Mobility

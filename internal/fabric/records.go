@@ -35,12 +35,23 @@ type Address struct {
 	// Mobility is the MAC Mobility sequence number that standard speakers see (RFC 7432 section 15).
 	Mobility uint32 `json:"mobility"`
 	// WithdrawnAt is zero for a live record. In a tombstone it is the fabric time of the withdrawal
-	// in seconds, which decides only when the tombstone is collected.
+	// in seconds, which decides only when the tombstone is collected. It is rounded up to an even number
+	// for a timeout, and to an odd one for a deletion.
 	WithdrawnAt uint32 `json:"withdrawn_at,omitempty"`
 }
 
 // IsWithdrawn reports whether address is a tombstone.
 func (address *Address) IsWithdrawn() bool { return address.WithdrawnAt != 0 }
+
+// Withdraw makes address a tombstone from the fabric time at. Only after a timeout may the VM still exist.
+func (address *Address) Withdraw(at Timestamp, isTimeout bool) {
+	if address.IP, address.WithdrawnAt = 0, max(1, at.Seconds()); address.IsTimeout() != isTimeout {
+		address.WithdrawnAt++
+	}
+}
+
+// IsTimeout reports whether address is the tombstone of a VM that stopped answering in its rack.
+func (address *Address) IsTimeout() bool { return address.IsWithdrawn() && address.WithdrawnAt%2 == 0 }
 
 // IsCollectable reports whether address is a tombstone from before horizon. Its sequence number must be
 // below horizon too, because a node that missed the collection discards only such records.

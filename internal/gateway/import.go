@@ -226,7 +226,7 @@ func (g *Gateway) isLaterLocation(best *path, record *fabric.Address) bool {
 func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 	expected := *record
 	if best == nil {
-		expected.IP, expected.WithdrawnAt = 0, max(1, g.table.GetFabricTime(g.now).Seconds())
+		expected.Withdraw(g.table.GetFabricTime(g.now), false)
 	} else {
 		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.rack, best.mobility, g.selectIP(record, best), 0
 		if expected == *record {

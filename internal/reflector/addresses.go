@@ -174,7 +174,7 @@ func (r *Reflector) applyAddress(now fabric.Instant, s *segment, record *fabric.
 // whether the advertisement is newer than the current record.
 func (r *Reflector) completeClaim(now fabric.Instant, s *segment, claim *fabric.Address) bool {
 	if claim.IsWithdrawn() {
-		claim.WithdrawnAt = max(1, r.clock.Read(now).Seconds())
+		claim.Withdraw(r.clock.Read(now), claim.IsTimeout())
 	}
 	current, isKnown := s.Get(claim.MAC)
 	if claim.Mobility = current.Mobility; !isKnown {

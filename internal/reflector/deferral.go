@@ -6,11 +6,15 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// deferTombstone keeps serving a location that another rack's withdrawal would remove, because the VM may
+// deferTombstone keeps serving a location that another rack's timeout would remove, because the VM may
 // have returned there, and reports whether it does. The tombstone is stored and distributed at once, so
 // that rack's switches probe the VM. A disk's location that has never been served is not kept.
+// It also reports true for a live record that such a timeout has superseded.
 func (r *Reflector) deferTombstone(now fabric.Instant, s *segment, record *fabric.Address, source *peer, isBulk bool) bool {
-	if !record.IsWithdrawn() || !r.catchUp.isServing && !r.catchUp.hasServed {
+	if !record.IsWithdrawn() {
+		return r.addresses.deferred.Hides(record)
+	}
+	if !record.IsTimeout() || !r.catchUp.isServing && !r.catchUp.hasServed {
 		return false
 	}
 	isDeferred, isNew := r.addresses.deferred.Add(now, &s.Segment, record)

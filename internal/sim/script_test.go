@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ const (
 var scriptSeed = flag.Uint64("script-seed", 1, "seed of the scripted simulations")
 
 // script drives a converged simulation step by step, for the cases that a scenario cannot express.
-// Its fabric has two sites, each with one reflector and two switches that import everything.
+// Its fabric has two sites, each with one reflector and two switches that by default import everything.
 type script struct {
 	*simulation
 	tb testing.TB
@@ -40,8 +41,11 @@ type script struct {
 // startScript adds extraTopology, which is empty or starts with a comma, to the topology's keys.
 func startScript(tb testing.TB, extraTopology string) *script {
 	tb.Helper()
+	if !strings.Contains(extraTopology, "import:") {
+		extraTopology += ", import: all"
+	}
 	source, err := scenario.Parse("script", fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 1, switches: 4, racks: 4,
-		links_per_rack: [2, 2], segments: 2, vms: 8, import: all, site_rtt: 10ms%s}}`, *scriptSeed, extraTopology))
+		links_per_rack: [2, 2], segments: 2, vms: 8, site_rtt: 10ms%s}}`, *scriptSeed, extraTopology))
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -17,7 +17,7 @@ const (
 	deferralStepMinimum = 100 * time.Millisecond
 )
 
-// Deferrals holds the tombstones that would remove a live record of another rack. Such a tombstone
+// Deferrals holds the timeouts that would remove a live record of another rack. Such a tombstone
 // shows that the VM left that rack, not that it has stayed away. It takes effect once the rack has been
 // reachable for long enough to advertise a VM that has returned. The zero value is empty.
 type Deferrals struct {
@@ -66,6 +66,11 @@ func (d *Deferrals) Add(now fabric.Instant, s *Segment, tombstone *fabric.Addres
 	d.byVNI[tombstone.VNI] = append(d.byVNI[tombstone.VNI], added)
 	d.count++
 	return true, true
+}
+
+// Hides reports whether a deferred tombstone supersedes the live record.
+func (d *Deferrals) Hides(record *fabric.Address) bool {
+	return d.count > 0 && d.GetLatest(*record) != *record
 }
 
 // GetLatest returns the deferred tombstone that supersedes record, or else record.

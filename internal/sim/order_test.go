@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/topology"
+)
+
+// partitionControl returns the function that heals the partition.
+func (s *script) partitionControl(targets ...topology.Node) func() {
+	return s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, targets...)
+}
+
+func (s *script) checkNeverRemoved(vm config.VM, targets ...topology.Node) {
+	s.tb.Helper()
+	for _, target := range targets {
+		if locations := s.listLocations(target, vm); slices.Contains(locations, fabric.NoRack) {
+			s.tb.Errorf("%s held %v in rack IDs %v, expected no removal", target.Name, getKey(vm), locations)
+		}
+	}
+}
+
+func TestTimeoutInInterimRackKeepsAReturnedVM(t *testing.T) {
+	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
+		s, vm := startScript(t, ", address_timeout: 1s"), newVM(100, 0, isManaged)
+		s.createVM(vm, rackA)
+		s.waitForLocation(moveDeadline, vm, rackA)
+		reflector, switches := s.layout.Reflectors[0], []topology.Node{s.layout.Switches[0], s.layout.Switches[2]}
+		healSwitches, healReflector := s.partitionControl(switches...), s.partitionControl(reflector)
+		s.runFor(3 * time.Second)
+		s.moveVM(vm, rackA, rackB)
+		s.waitForLocation(moveDeadline, vm, rackB, s.layout.Reflectors[1])
+		s.moveVM(vm, rackB, rackA)
+		s.waitForLocation(restartDeadline, vm, fabric.NoRack, s.layout.Reflectors[1])
+		healReflector()
+		s.runFor(3 * time.Second)
+		healSwitches()
+		s.waitForLocation(moveDeadline, vm, rackA)
+		s.runFor(3 * time.Second)
+		s.checkNeverRemoved(vm, append(switches, reflector)...)
+	})
+}
+
+func TestTimeoutInInterimRackRemovesAVMThatIsGone(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ", address_timeout: 1s"), newVM(100, 0, false)
+	s.createVM(vm, rackA)
+	s.waitForLocation(moveDeadline, vm, rackA)
+	heal := s.partitionControl(s.layout.Switches[0], s.layout.Switches[2])
+	s.runFor(3 * time.Second)
+	s.moveVM(vm, rackA, rackB)
+	s.waitForLocation(moveDeadline, vm, rackB, s.layout.Reflectors...)
+	s.deleteVM(vm, rackB)
+	s.waitForLocation(restartDeadline, vm, fabric.NoRack, s.layout.Reflectors...)
+	heal()
+	s.waitForLocation(2*moveDeadline, vm, fabric.NoRack)
+}
+
+func TestClaimOfSiblingBeyondPartitionDoesNotOutliveTimeout(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, ", address_timeout: 1s")
+	// Switch 2 keeps only the reflector of the other site.
+	farSide := []topology.Node{s.layout.Reflectors[1], s.layout.Switches[2]}
+	heal := s.partitionControl(farSide...)
+	s.runFor(3 * time.Second)
+	// Which sibling has the higher number, and which one times the address out, differs by VM.
+	var vms []config.VM
+	for index := range 16 {
+		vms = append(vms, newVM(fabric.VNI(100+index), index, false))
+		s.createVM(vms[index], rackA)
+	}
+	s.runFor(2 * moveDeadline)
+	for _, vm := range vms {
+		s.deleteVM(vm, rackA)
+	}
+	s.runFor(restartDeadline)
+	heal()
+	s.runFor(restartDeadline)
+	for _, vm := range vms {
+		s.checkLocations(vm, rackA, fabric.NoRack)
+	}
+}
+
+func TestRejoinFromOldDisksKeepsTheLaterLocation(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, ", import: local, segment_hold_down: 100ms")
+	vm, visitor, observer := newVM(100, 0, true), newVM(100, 1, true), s.layout.Switches[0]
+	s.createVM(vm, rackB)
+	s.createVM(visitor, rackA)
+	s.runFor(2 * moveDeadline)
+	oldDisk := s.members[s.layout.Reflectors[0].ID].disk.clone()
+	s.moveVM(vm, rackB, rackD)
+	s.waitForLocation(moveDeadline, vm, rackD, observer)
+	s.moveVM(visitor, rackA, rackB)
+	s.waitUntil(restartDeadline, "the observer has left the tenant segment", func() bool {
+		_, isKnown := s.getRecord(observer, vm)
+		return !isKnown
+	})
+	s.killNodes(slices.Concat(s.layout.Reflectors, []topology.Node{s.layout.Switches[1], s.layout.Switches[3]})...)
+	for _, target := range s.layout.Reflectors {
+		s.members[target.ID].disk = oldDisk.clone()
+	}
+	s.startNodes(s.layout.Reflectors...)
+	s.waitForLocation(restartDeadline, visitor, rackB, observer)
+	s.waitForLocation(moveDeadline, vm, rackD, observer, s.layout.Reflectors[0])
+	if locations := s.listLocations(observer, vm); !slices.Equal(locations, []fabric.RackID{rackB, rackD}) {
+		t.Errorf("%s held rack IDs %v, expected %v", observer.Name, locations, []fabric.RackID{rackB, rackD})
+	}
+}
+
+// The switches that hold the copy are served by the other reflector, so they do not upload it unasked.
+func TestEmptyReflectorBeyondPartitionGetsCopiesBeforeItServes(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ""), newVM(100, 0, true)
+	s.createVM(vm, rackB)
+	s.waitForLocation(moveDeadline, vm, rackB)
+	restarted := s.layout.Reflectors[0]
+	farSide := []fabric.RouterID{s.layout.Reflectors[1].RouterID, s.layout.Switches[1].RouterID, s.layout.Switches[3].RouterID}
+	s.addCondition(conditions.Fault{Kind: conditions.Partition, From: farSide}, restarted)
+	s.killNodes(restarted)
+	s.members[restarted.ID].disk = disk{}
+	s.startNodes(restarted)
+	// The steps are shorter than the round trip of a synchronization, which would also restore the address.
+	for deadline := s.now.Add(restartDeadline); s.now < deadline && !s.getReflectorStatus(restarted).IsServing; {
+		s.runFor(10 * time.Microsecond)
+	}
+	if record, _ := s.getRecord(restarted, vm); record.Location() != rackB {
+		t.Errorf("%s began to serve with rack ID %d, expected %d", restarted.Name, record.Location(), rackB)
+	}
+}
+
+func TestOldDisksDoNotRestoreACollectedAddress(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ", tombstone_retention: 1s"), newVM(100, 0, true)
+	s.createVM(vm, rackA)
+	s.runFor(2 * moveDeadline)
+	oldDisk := s.members[s.layout.Reflectors[0].ID].disk.clone()
+	s.deleteVM(vm, rackA)
+	s.runFor(restartDeadline)
+	heal := s.partitionControl(s.layout.Reflectors...)
+	s.killNodes(s.layout.Reflectors...)
+	for _, target := range s.layout.Reflectors {
+		s.members[target.ID].disk = oldDisk.clone()
+	}
+	s.startNodes(s.layout.Reflectors...)
+	s.runFor(restartDeadline)
+	heal()
+	s.runFor(restartDeadline)
+	s.checkLocations(vm, rackA, fabric.NoRack)
+}
