@@ -95,6 +95,13 @@ var reachabilityCases = []violationCase{
 		s.send(4000, fabric.BroadcastMAC)
 		s.send(6000, fabric.BroadcastMAC)
 	}},
+	{"rack keeps using a lossy link that has a path", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.truth.Racks[1].Switches = list(switch1, switch3, switch4)
+		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Loss: 0.2, Links: []history.Link{{Rack: 1, Switch: switch2}}})
+		s.partition(1000, 3000, "data", list(switch1), nil)
+		s.partition(1000, 3000, "data", choose(isBroken, list(switch5), list(switch2, switch5)), importers[2:])
+		s.addFlow(2, 1000, 3000)
+	}},
 	{"rack keeps using a switch without tunnels", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), nil)
 		s.addFlow(2, 1000, 3000)

@@ -78,6 +78,8 @@ func (c *checker) hasDeadEnd(state *network, route path) bool {
 // destination, directly or through one other switch. A LAG knows no destinations: it can only avoid a
 // switch that is clearly worse connected than another of its switches.
 func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
+	// Loss on a link that leads nowhere does not oblige the rack to leave it: BFD may stay up.
+	state = state.removeLoss(ingress)
 	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(c.racks[destination].links, func(egress *link) bool {
 		return state.isLinkWorking(egress, flagUnsynchronized) && c.canForward(state, ingress.owner, egress.owner)
 	}) {

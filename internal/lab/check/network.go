@@ -46,6 +46,8 @@ func (total *impairment) add(source *fault) {
 	total.loss += source.Loss
 }
 
+func (total impairment) isLossy() bool { return total.loss > maxHopLoss && total.loss < 1 }
+
 type routerState struct {
 	impairment
 	// sessions has bit i set if the session to router.reflectors[i] works.
@@ -196,13 +198,38 @@ func (n *network) areJoined(a, b *router) bool {
 	return false
 }
 
-// isLinkWorking reports whether l carries frames both ways, and its switch has none of excluded.
-func (n *network) isLinkWorking(l *link, excluded routerFlags) bool {
+// removeLoss returns n, or if l loses over maxHopLoss of its frames but not all, a copy in which
+// l and every such lossy router are not impaired.
+func (n *network) removeLoss(l *link) *network {
+	if !n.sumImpairment(l).isLossy() {
+		return n
+	}
+	result := *n
+	result.routers, result.links = slices.Clone(n.routers), slices.Clone(n.links)
+	for index := range result.routers {
+		if state := &result.routers[index]; state.isLossy() || index == l.owner.index {
+			state.impairment = impairment{}
+		}
+	}
+	if result.links != nil {
+		result.links[l.index] = impairment{}
+	}
+	return &result
+}
+
+// sumImpairment returns that of l and of its switch.
+func (n *network) sumImpairment(l *link) impairment {
 	total := n.routers[l.owner.index].impairment
 	if n.links != nil {
 		total.delay += n.links[l.index].delay
 		total.loss += n.links[l.index].loss
 	}
+	return total
+}
+
+// isLinkWorking reports whether l carries frames both ways, and its switch has none of excluded.
+func (n *network) isLinkWorking(l *link, excluded routerFlags) bool {
+	total := n.sumImpairment(l)
 	return !n.hasFlags(l.owner, flagStopped|excluded) && total.delay <= maxHopDelay && total.loss <= maxHopLoss
 }
 
