@@ -161,3 +161,4 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A removal is not the deletion if a switch had timed the address out before | accepted | The switch applies true changes in order. As proposed it scanned the rack's logs for each deletion on each switch, so advertisements are now indexed by VM. |
 | A kept disk does not stand for the changes of its last second | accepted | The same rule as for a copy on a disk. Its recursion was exponential in a reflector's restarts, and is linear now. |
 | A switch logs a confirmation when it repeats an abandoned timeout | accepted | It probes again after the reconnection, which is the check that the promise asks for. |
+| A dead end stays exempt when its link also loses packets | narrowed | The LAG may still choose that link: 10 BFD packets do not reveal 6% to 20% loss. As proposed it also erased the link's delay. |

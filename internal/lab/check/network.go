@@ -199,7 +199,7 @@ func (n *network) areJoined(a, b *router) bool {
 }
 
 // removeLoss returns n, or if l loses over maxHopLoss of its frames but not all, a copy in which
-// l and every such lossy router are not impaired.
+// l and every such lossy router lose none.
 func (n *network) removeLoss(l *link) *network {
 	if !n.sumImpairment(l).isLossy() {
 		return n
@@ -208,11 +208,11 @@ func (n *network) removeLoss(l *link) *network {
 	result.routers, result.links = slices.Clone(n.routers), slices.Clone(n.links)
 	for index := range result.routers {
 		if state := &result.routers[index]; state.isLossy() || index == l.owner.index {
-			state.impairment = impairment{}
+			state.loss = 0
 		}
 	}
 	if result.links != nil {
-		result.links[l.index] = impairment{}
+		result.links[l.index].loss = 0
 	}
 	return &result
 }
