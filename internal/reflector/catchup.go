@@ -99,11 +99,11 @@ func (r *Reflector) holdAfterStall(now fabric.Instant, p *peer) {
 	}
 }
 
-// holdStalledSessions keeps a reflector that was catching up during a long stall from listing its
-// switches until BFD has tested them. holdAfterStall would instead delay its catch-up.
+// holdStalledSessions neither lists nor feeds the switches from before a long stall until BFD has
+// tested them. They may have failed or been cut off meanwhile. The others have suspended their sessions.
 func (r *Reflector) holdStalledSessions(now fabric.Instant) {
 	c, interval := &r.catchUp, r.config.BFDInterval
-	if c.isServing || c.stalledAt != now || now.Sub(c.stallStartedAt) < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
+	if c.stalledAt != now || now.Sub(c.stallStartedAt) < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
 		return
 	}
 	for _, p := range r.clients {
