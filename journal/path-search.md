@@ -1,0 +1,74 @@
+# Finding a path when the records are wrong
+
+## Problem
+
+In 100,000 simulator seeds, 45 had `late_failovers`, 8 `late_broadcasts` and 8 `isolated_drops`. 58 seeds were shrunk, and each packet of the
+gap was followed through the history. 52 still failed at 64697b7. The classes overlap, so they are not counted.
+
+| class | example | cause |
+|---|---|---|
+| blind detour | 147186, 180084 | Without a next hop the ingress sent to a sibling, which was behind the same partition. Nothing told it so |
+| stale Down record | 196343, 107959 | The link had returned, the reflectors had not, and nothing tested a link recorded as down |
+| stale Up record | 123006, 133351 | A restarted switch never advertised a link that did not come up, and restarted reflectors had no record for it to override |
+| slow link | 171995, 159855 | The switch used its own link before it had measured it. Slow and drained links were both standby |
+| false detection | 153779, 108621 | A rise in delay fails BFD and echoes. The frame was dropped although the path worked |
+| one switch at a time | 137031, 190322 | Each dead tunnel of a rack cost its own detection time |
+
+## Options
+
+| option | result |
+|---|---|
+| Rotate frames over all switches when there is no next hop | Not built. It passes the checker, which needs one delivery per 500 ms, and loses most of the flow |
+| Merge the link's record from the data plane | Not built. A switch without a table has no valid sequence number, and it says nothing about tunnels |
+| Keep sending on the last path for a grace period | Not built. It risks `late_withdrawals`, and holding the frame covers the same cases |
+| Ask the rack's switches, directly and through relays, and hold frames meanwhile | Built. It replaces the detour, the `LinkDown` notice and the wait for an echo, for unicast and broadcast alike |
+| Ask relays in every search | Rejected by arithmetic: about 70 datagrams per cold packet while a site has no reflector. Relays are asked only for a new frame, after the direct requests have failed |
+| Drop the per-tunnel proof of unreachable switches, and use searches alone | Rejected: a search is per rack and has a budget, while an echo rides on the frames |
+
+## Results
+
+`TestPathFaults`, seeds 1 to 500 of each class. The first step changed several things at once; its parts were not measured apart.
+
+| class | before | search, hold, measuring every link, advertising a link that stays down | also timestamped link measurement |
+|---|---|---|---|
+| `partial-partition` | 28 | 0 | 0 |
+| `slow-link` | 34 | 4 | 0 |
+| `delay-step` | 131 | 0 | 0 |
+| `restart-without-link` | 11 | 0 | 0 |
+| `stale-records` | 0 | 0 | 0 |
+
+`stale-records` never failed before either, so it shows nothing about that class; seeds 196343 and 107959 do.
+
+Each later change came from one traced seed, and has no rate of its own.
+
+| change | what was seen |
+|---|---|
+| A link is measured with a timestamp, not a BFD Poll | After a flap an old Final answered the new Poll, and a 1.1 s round trip passed as fast |
+| A rack with no link up uses one on which it hears the switch | A 120 ms step took all links down for 225 ms, on top of the longer path |
+| A failing survey alerts the siblings | The rack moved its flows to a sibling behind the same partition, which then started its own detection: 635 ms |
+| A standby attachment beats a next hop that has missed an echo | Waiting for its reply cost 80 ms of a 505 ms gap |
+| A held frame is looked up again | Its VM had moved meanwhile |
+| A link with a round trip over 100 ms is standby | Flows returned to a switch with 232 ms of delay, which left no time for the next failure |
+| Relays are asked at the first miss even if another switch has answered | That answer was from before the partition: 521 ms |
+| Relays are a random sample | A run of consecutive switches can be of one site. Found by reading, after a 367 ms outage in a lab of 120 switches |
+| Only a survey's verdict waits for the run queue, not each of its four steps | At full size a rack left a switch without tunnels only after 566 ms. Not measured again at that size |
+
+Wrong guess: a saved scenario that this work turned red (`return-during-retry`) looked like a clock error. The VM had left and returned while a probe was on a slow
+link. It had failed under 5 of 60 seeds before, and failed under 7 of 200 after a RARP was made to restart the numbering.
+
+## What still fails
+
+`two-classes` first included the delay step, and failed 10 of 2,000 seeds. Eight had 66 to 121 ms of delay on every hop or link and a second failure. At 112 ms, learning that a switch
+is back takes 224 ms and delivering takes 224 ms more. The other two led to the standby rule above. The delay step was then taken out of that class, which passed 5,000 seeds.
+
+Seed 138828 remains by choice. A rack prefers a link with 500 ms of delay to a switch without tunnels, which pauses the few flows that this switch could deliver on its own
+links. The opposite order would drop everything else.
+
+## Carrier loss
+
+The outage after a carrier loss was 14 to 45 ms at full size, for a target of 25 ms. The protocol is not the cause. In the simulator, with 24 switches, 20 ms between sites
+and 6 seeds, the outage was at most 10.7 ms, of which 5 ms are the probe interval. The five seeds without random loss delivered every unicast and broadcast.
+Real processes on a busy host gave 16 to 19 ms with 120 switches.
+
+What remains is probably the run queue: the withdrawal wakes all 1,500 switches at the moment at which the rack, the ingress and the egress need a core. That was not profiled.
+The figures of 164 and 220 ms "during a switch's death" are probably the dead switch's own outage: the checker attributes a gap to every fault on either rack of the flow.
