@@ -51,6 +51,9 @@ func (source *generator) drawFaults() []scenario.Fault {
 			fault.Repeat, fault.Every = source.drawInt(2, 4), source.drawDuration(fault.For/2, 3*fault.For)
 		}
 	}
+	if source.drawLongFaults != nil {
+		faults = slices.Concat(faults, source.drawLongFaults(source))
+	}
 	slices.SortStableFunc(faults, func(first, second scenario.Fault) int { return cmp.Compare(first.At, second.At) })
 	return faults
 }

@@ -21,12 +21,18 @@ const (
 	FocusRecovery Focus = "recovery"
 	// FocusExtreme draws topology and load keys from the ends of their ranges.
 	FocusExtreme Focus = "extreme"
+	// FocusLoss stops switches and moves VMs while routers lose or delay packets.
+	FocusLoss Focus = "loss"
+	// FocusSplit moves unmanaged VMs while a partition separates the switches of their racks.
+	FocusSplit Focus = "split"
 )
 
 // bias is how a Focus changes the general distribution.
 type bias struct {
 	actions        []scenario.Action
 	adjustScenario func(*generator, *scenario.Scenario)
+	// drawLongFaults, if set, returns faults that the others are added to.
+	drawLongFaults func(*generator) []scenario.Fault
 	// wideTargetShare is the share of kills and clock skews that hit a whole site, role or fabric.
 	wideTargetShare float64
 }
@@ -48,6 +54,8 @@ var biases = map[Focus]bias{
 		adjustScenario: (*generator).adjustForRecovery, wideTargetShare: 0.5,
 	},
 	FocusExtreme: {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
+	FocusLoss:    {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
+	FocusSplit:   {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
 }
 
 func (focus Focus) String() string { return string(focus) }
@@ -100,6 +108,42 @@ func (source *generator) adjustForExtremes(drawn *scenario.Scenario) {
 	load.CrossSiteMoves = drawChoice(source, 0, 0.1, 1)
 	load.RacingMoves = drawChoice(source, 0, 0.05, 1)
 	load.ChurnPerSecond *= drawChoice(source, 0, 1, 10.0)
+}
+
+func (source *generator) adjustForMoves(drawn *scenario.Scenario) {
+	drawn.Topology.UnmanagedVMs = drawChoice(source, 0.5, 1)
+	drawn.Load.MovesPerSecond *= 2
+}
+
+// drawLongFault returns a fault that starts in the first quarter of the load and lasts for half of it.
+func (source *generator) drawLongFault(action scenario.Action, target scenario.Target) scenario.Fault {
+	at := time.Duration(source.Int64N(int64(source.duration / 4))).Truncate(time.Millisecond)
+	return scenario.Fault{Action: action, Target: target, At: at, For: source.duration / 2}
+}
+
+func (source *generator) drawLossFaults() []scenario.Fault {
+	rack := source.IntN(source.topology.Racks)
+	role := drawChoice(source, scenario.RoleReflector, scenario.RoleReflector, scenario.RoleSwitch, scenario.RoleAny)
+	impairment := source.drawLongFault(scenario.ActionImpair, source.drawTarget(role, rack))
+	if source.drawImpairment(&impairment); source.drawBool(0.75) {
+		impairment.Loss = drawChoice(source, 0.05, 0.2, 0.5, 0.5)
+	} else {
+		impairment.Delay = source.drawDuration(50*time.Millisecond, 500*time.Millisecond)
+	}
+	stop := source.drawLongFault(drawChoice(source, scenario.ActionKill, scenario.ActionPause), source.drawTarget(scenario.RoleSwitch, rack))
+	stop.At += impairment.At
+	return []scenario.Fault{impairment, stop}
+}
+
+func (source *generator) drawSplitFaults() []scenario.Fault {
+	size := source.topology
+	role, count := scenario.RoleSwitch, size.Switches
+	if source.drawBool(0.5) {
+		role, count = scenario.RoleAny, min(size.Switches, size.Sites*size.ReflectorsPerSite)
+	}
+	partition := source.drawLongFault(scenario.ActionPartition, scenario.Target{Role: role, Index: source.Perm(count)[:source.drawInt(1, max(1, count-1))]})
+	partition.Plane, partition.IsOneWay = drawChoice(source, scenario.PlaneAll, scenario.PlaneAll, scenario.PlaneControl), source.drawBool(0.3)
+	return []scenario.Fault{partition}
 }
 
 // drawWideTarget returns every node of one site, of one role or of the fabric.
