@@ -125,6 +125,21 @@ var reachabilityCases = []violationCase{
 		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
+	{"move into a split rack is confirmed only while cut off", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.splitRack2()
+		s.isolate(choose[milliseconds](isBroken, 1020, 1005), 1200, switch4)
+		s.moveVM(1000, unmanagedVM, 2)
+		s.addStep(1010, list(switch4), func(n *fakeNode, now fabric.Instant) { n.ObserveConfirmation(now, s.truth.VMs[unmanagedVM].Key, 2) })
+		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
+	{"announcement goes to a switch whose reflector has just restarted", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.restart(0, reflector1, nil)
+		s.partition(500, 5000, "all", choose(isBroken, list(switch3), list(switch3, reflector1)), nil)
+		s.partition(500, 5000, "data", list(switch4), nil)
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
 	{"move stays unknown after the far link of a split rack fails", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.moveVM(1000, unmanagedVM, 2)

@@ -145,19 +145,24 @@ func (c *routerCheck) mayMissAnnouncement(state *network, origin *rack) bool {
 			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
 				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, c.router) &&
 					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner) ||
-						!state.hasSession(chosen.owner) && !c.mayPreferLink(state, chosen, sibling))
+						!state.mayHaveSession(chosen.owner) && !c.mayPreferLink(state, chosen, sibling))
 			})
 	})
 }
 
 // hasJoinedConfirmation reports whether a switch of the move's rack that is joined to the checked one
-// had confirmed the move half a deadline before at, and has not restarted since.
+// had confirmed the move half a deadline before at, and has not restarted since. Promise 5 forbids
+// advertising what it confirmed while cut off.
 func (c *routerCheck) hasJoinedConfirmation(state *network, move *stay, at fabric.Instant) bool {
 	window, key := interval{move.start, at.Add(-moveDeadline / 2)}, c.truth.VMs[c.vmIndex].Key
-	isConfirmation := func(record history.Record) bool {
-		return record.Kind == history.KindConfirmation && record.Key == key && record.Rack == move.rack && window.contains(record.Time)
-	}
 	return slices.ContainsFunc(c.racks[move.rack].links, func(l *link) bool {
+		isConfirmation := func(record history.Record) bool {
+			if record.Kind != history.KindConfirmation || record.Key != key || record.Rack != move.rack || !window.contains(record.Time) {
+				return false
+			}
+			_, isIsolated := l.owner.findIsolation(record.Time)
+			return !isIsolated
+		}
 		return state.isLinkWorking(l, flagCatchingUp) && state.areJoined(l.owner, c.router) &&
 			slices.ContainsFunc(l.owner.incarnations, func(process *incarnation) bool {
 				return process.end > at && slices.ContainsFunc(process.routes, isConfirmation)

@@ -185,6 +185,11 @@ func (n *network) hasFlags(r *router, flags routerFlags) bool {
 
 func (n *network) hasSession(r *router) bool { return n.routers[r.index].sessions != 0 }
 
+// mayHaveSession is hasSession if restarted reflectors serve before they have to.
+func (n *network) mayHaveSession(r *router) bool {
+	return slices.ContainsFunc(r.reflectors, func(reflector *router) bool { return n.canExchange(r, reflector) })
+}
+
 // areJoined reports whether a chain of live reflectors joins a and b.
 func (n *network) areJoined(a, b *router) bool {
 	for first, near := range a.reflectors {
