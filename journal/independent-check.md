@@ -162,3 +162,5 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A kept disk does not stand for the changes of its last second | accepted | The same rule as for a copy on a disk. Its recursion was exponential in a reflector's restarts, and is linear now. |
 | A switch logs a confirmation when it repeats an abandoned timeout | accepted | It probes again after the reconnection, which is the check that the promise asks for. |
 | A dead end stays exempt when its link also loses packets | narrowed | The LAG may still choose that link: 10 BFD packets do not reveal 6% to 20% loss. As proposed it also erased the link's delay. |
+| A confirmation made while cut off does not end the split-rack exemption | accepted | Promise 5 forbids advertising it unchecked, and outranks promise 3. |
+| The LAG cannot avoid a switch whose reflector restarted less than 10 s ago | accepted | That reflector may already serve. |
