@@ -47,3 +47,10 @@ reflector, rack, scenario, inventory, hosts and external-fault files, and 11 eac
 was misread. A no-break space was rejected without naming the cause, which the error now does. Reading the code for the
 same cases showed that a byte order mark became part of a TCP-MD5 key, which is now refused. An empty scenario is valid,
 since every key is optional.
+
+## Without root
+
+Every test ran twice as `nobody` with `-race` on two cores of a shared host, each top-level end-to-end test by itself. None
+failed for lack of a privilege; those that need network namespaces skipped. Three failures were regressions of the day: two
+outdated expectations, and a `trace` that reported a held packet instead of its drop. The second pass took about 420 s in
+the end-to-end package without the skipped tests, so `.ci/run` now raises the 10-minute limit of `go test`.

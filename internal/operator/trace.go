@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,9 @@ import (
 
 // maxHops is one more than the longest path: ingress, egress and one redirection.
 const maxHops = 4
+
+// maxHeldTime exceeds the 500 ms for which a switch holds a packet that has no path.
+const maxHeldTime = 700 * time.Millisecond
 
 // Flow is the UDP datagram to trace.
 type Flow struct {
@@ -176,6 +180,16 @@ func (f *Fabric) listVXLANReceivers(ctx context.Context, source *Node, destinati
 	return slices.Compact(switches), err
 }
 
+// traceHop repeats the trace while target would hold the packet, and so returns the result of its search for a path.
+func (f *Fabric) traceHop(ctx context.Context, target *Node, datagram []byte) (node.TraceStep, error) {
+	for deadline := time.Now().Add(maxHeldTime); ; {
+		step, err := AskNode(ctx, f, target, admin.TracePacket.Bind(admin.TraceRequest{Datagram: datagram}))
+		if err != nil || !step.IsHeld || time.Now().After(deadline) || sleepFor(ctx, pollInterval/2) != nil {
+			return step, err
+		}
+	}
+}
+
 func (f *Fabric) traceCopies(ctx context.Context, copies []node.TracedCopy, depth int) []Hop {
 	hops := make([]Hop, len(copies))
 	var group errgroup.Group
@@ -186,7 +200,7 @@ func (f *Fabric) traceCopies(ctx context.Context, copies []node.TracedCopy, dept
 			hop.Depth, hop.Switch = depth, f.GetName(traced.To)
 			err := fmt.Errorf("no admin socket of switch %v was given", traced.To)
 			if target := f.FindRouter(traced.To); target != nil {
-				hop.TraceStep, err = AskNode(ctx, f, target, admin.TracePacket.Bind(admin.TraceRequest{Datagram: traced.Datagram}))
+				hop.TraceStep, err = f.traceHop(ctx, target, traced.Datagram)
 			}
 			if err != nil {
 				hop.Error = err.Error()
