@@ -173,7 +173,6 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
 			continue
 		}
 		s.endTask(t)
-		s.relayRoute(now, t)
 		winner, _ := t.segment.Get(t.MAC)
 		hasLost := winner.Supersedes(&t.record) && winner.Location() != t.record.Location()
 		if t.isManaged && (!hasLost || t.record.IsWithdrawn()) {

@@ -143,7 +143,7 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 			s.endTask(t)
 			s.startReclaim(now, l, t.segment, t.Key, t.ip)
 		case t.purpose == purposeAdvertise && record.Sequence == t.record.Sequence:
-			s.relayRoute(now, t)
+			s.rememberRoute(t)
 		case t.purpose > purposeReclaim:
 		case t.ip == 0 && record.IP != 0:
 			t.ip, t.round = record.IP, 0

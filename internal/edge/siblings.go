@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -14,6 +15,7 @@ const (
 	// maxRelayedRouteAge discards the routes that have waited in a socket. It is below the shortest
 	// tombstone retention, so none can outlive its own withdrawal.
 	maxRelayedRouteAge = 800 * time.Millisecond
+	maxUnrelayedRoutes = 32
 )
 
 // relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
@@ -57,23 +59,44 @@ func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Pack
 	}
 }
 
-// relayRoute passes an unmanaged VM's route to each sibling that may have reflectors which this switch's
-// routes do not reach. Its own probe would fail if the VM has left, or if the rack does not send on its
-// link. This runs only once a reflector has returned the route, so an isolated switch leaks nothing, and
-// again at the acknowledgement, because a partition may only have been detected by then.
-func (s *Switch) relayRoute(now fabric.Instant, t *task) {
-	if t.isManaged || t.record.IsWithdrawn() {
+// rememberRoute runs when a reflector has returned the route of t, so an isolated switch relays nothing.
+func (s *Switch) rememberRoute(t *task) {
+	if !t.isManaged && !t.record.IsWithdrawn() && len(s.unrelayed) < maxUnrelayedRoutes {
+		s.unrelayed = append(s.unrelayed, t.record)
+	}
+}
+
+// relayRoutes passes each recent route to the siblings, once they may have reflectors that it has not
+// reached. A partition is detected only after some routes have been sent into it, and a sibling's own
+// probe fails if the VM has left or the rack does not send on its link.
+func (s *Switch) relayRoutes(now fabric.Instant) {
+	if len(s.unrelayed) == 0 {
 		return
 	}
 	isMeshComplete := s.isMeshComplete()
-	for index := range t.link.rack.members {
-		if r := t.link.rack.members[index].remote; r != s.topology.self && (!isMeshComplete || !r.isReachable) && !s.isBacklogged(now) {
-			s.send(node.DataChannel, r.endpoint, &packet.Packet{
-				Kind: packet.KindRouteRelay, Sender: s.config.RouterID, Rack: t.link.Rack,
-				Announcements: []packet.Announcement{{Key: t.Key, Sequence: t.record.Sequence, IP: t.record.IP}},
-			})
+	s.unrelayed = slices.DeleteFunc(s.unrelayed, func(route fabric.Address) bool {
+		l := s.findLink(route.Rack)
+		if l == nil || !s.isRecentRoute(now, route.Sequence) {
+			return true
 		}
-	}
+		if isMeshComplete && !slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable }) {
+			return false
+		}
+		relay := packet.Packet{
+			Kind: packet.KindRouteRelay, Sender: s.config.RouterID, Rack: l.Rack,
+			Announcements: []packet.Announcement{{Key: route.Key, Sequence: route.Sequence, IP: route.IP}},
+		}
+		for index := range l.rack.members {
+			if r := l.rack.members[index].remote; r != s.topology.self && !s.isBacklogged(now) {
+				s.send(node.DataChannel, r.endpoint, &relay)
+			}
+		}
+		return true
+	})
+}
+
+func (s *Switch) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
+	return time.Duration(s.clock.Read(now)-fabric.Timestamp(sequence)).Abs() <= maxRelayedRouteAge
 }
 
 // receiveRelayedRoutes passes a sibling's routes to the active feeds. A switch without reflectors drops them.
@@ -84,8 +107,7 @@ func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *pac
 		return
 	}
 	for _, route := range p.Announcements {
-		age := time.Duration(s.clock.Read(now) - fabric.Timestamp(route.Sequence))
-		if !s.isOnline || route.IsDeleted || age.Abs() > maxRelayedRouteAge || !s.admitSegment(now, l, route.VNI) {
+		if !s.isOnline || route.IsDeleted || !s.isRecentRoute(now, route.Sequence) || !s.admitSegment(now, l, route.VNI) {
 			continue
 		}
 		tenant := s.join(now, route.VNI)

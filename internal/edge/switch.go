@@ -57,12 +57,14 @@ type Switch struct {
 	survey     survey
 	learner    learner
 	advertiser advertiser
-	prober     prober
-	aging      aging
-	paths      pathState
-	held       holdQueue
-	flood      floodScratch
-	frozen     map[localKey]frozenAddress
+	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
+	unrelayed []fabric.Address
+	prober    prober
+	aging     aging
+	paths     pathState
+	held      holdQueue
+	flood     floodScratch
+	frozen    map[localKey]frozenAddress
 
 	addressLatency, withdrawalLatency node.LatencyHistogram
 
@@ -252,6 +254,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.advertiseStaticSegments(now)
 	s.leaveIdleSegments(now)
 	s.flushAdvertisements(now)
+	s.relayRoutes(now)
 	for _, f := range s.feeds {
 		s.flushFeed(now, f)
 		s.continueBindingUpload(now, f)
