@@ -64,11 +64,11 @@ func TestTimeoutInInterimRackRemovesAVMThatIsGone(t *testing.T) {
 func TestClaimOfSiblingBeyondPartitionDoesNotOutliveTimeout(t *testing.T) {
 	t.Parallel()
 	s := startScript(t, ", address_timeout: 1s")
-	// Switch 2 keeps only the reflector of the other site.
+	// Switch 2 keeps only the reflector of the other site. It hears its sibling's relays, but its own are lost.
 	farSide := []topology.Node{s.layout.Reflectors[1], s.layout.Switches[2]}
-	heal := s.partitionControl(farSide...)
+	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition, IsOneWay: true}, farSide...)
 	s.runFor(3 * time.Second)
-	// Which sibling has the higher number, and which one times the address out, differs by VM.
+	// Which sibling has the higher number differs by VM.
 	var vms []config.VM
 	for index := range 16 {
 		vms = append(vms, newVM(fabric.VNI(100+index), index, false))
@@ -78,8 +78,10 @@ func TestClaimOfSiblingBeyondPartitionDoesNotOutliveTimeout(t *testing.T) {
 	for _, vm := range vms {
 		s.deleteVM(vm, rackA)
 	}
+	s.pauseNode(farSide[1].ID)
 	s.runFor(restartDeadline)
 	heal()
+	s.resumeNode(farSide[1].ID)
 	s.runFor(restartDeadline)
 	for _, vm := range vms {
 		s.checkLocations(vm, rackA, fabric.NoRack)
