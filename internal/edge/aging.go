@@ -63,6 +63,10 @@ func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
 func (s *Switch) advanceAging(now fabric.Instant) {
 	for _, l := range s.links {
 		s.updateProbePath(now, l)
+		// A sibling's link may have returned unseen.
+		if !s.isServing || s.stall.GetLateness(now) >= bfd.DetectMultiplier*s.config.BFDInterval {
+			l.unattachedAt = 0
+		}
 	}
 	a, interval := &s.aging, max(s.config.AddressTimeout/agingPasses/agingSteps, 1)
 	step := int64(s.clock.Read(now).Add(time.Duration(a.phase*float64(interval)))) / int64(interval)

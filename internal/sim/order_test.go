@@ -64,27 +64,49 @@ func TestTimeoutInInterimRackRemovesAVMThatIsGone(t *testing.T) {
 func TestClaimOfSiblingBeyondPartitionDoesNotOutliveTimeout(t *testing.T) {
 	t.Parallel()
 	s := startScript(t, ", address_timeout: 1s")
-	// Switch 2 keeps only the reflector of the other site. It hears its sibling's relays, but its own are lost.
+	// Switch 2 keeps only the reflector of the other site.
 	farSide := []topology.Node{s.layout.Reflectors[1], s.layout.Switches[2]}
-	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition, IsOneWay: true}, farSide...)
+	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition}, farSide...)
 	s.runFor(3 * time.Second)
-	// Which sibling has the higher number differs by VM.
-	var vms []config.VM
-	for index := range 16 {
-		vms = append(vms, newVM(fabric.VNI(100+index), index, false))
-		s.createVM(vms[index], rackA)
+	vm := newVM(100, 0, false)
+	// Each sibling in turn has the rack's only link, so switch 2 takes the higher number.
+	for index, failed := range []topology.Node{s.layout.Switches[2], s.layout.Switches[0]} {
+		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: failed.RouterID}}})
+		if s.runFor(moveDeadline); index == 0 {
+			s.createVM(vm, rackA)
+		}
+		s.waitForLocation(2*moveDeadline, vm, rackA, s.layout.Reflectors[index])
+		repair()
+		s.runFor(moveDeadline)
 	}
-	s.runFor(2 * moveDeadline)
-	for _, vm := range vms {
-		s.deleteVM(vm, rackA)
-	}
+	s.deleteVM(vm, rackA)
 	s.pauseNode(farSide[1].ID)
 	s.runFor(restartDeadline)
 	heal()
 	s.resumeNode(farSide[1].ID)
 	s.runFor(restartDeadline)
-	for _, vm := range vms {
-		s.checkLocations(vm, rackA, fabric.NoRack)
+	s.checkLocations(vm, rackA, fabric.NoRack)
+}
+
+func TestResumedSwitchKeepsARackThatWasReattachedDuringThePause(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ", address_timeout: 2s"), newVM(100, 0, true)
+	s.createVM(vm, rackA)
+	s.waitForLocation(moveDeadline, vm, rackA)
+	paused, sibling := s.layout.Switches[0], s.layout.Switches[2]
+	s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: paused.RouterID}}})
+	repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: sibling.RouterID}}})
+	s.runFor(time.Second)
+	s.pauseNode(paused.ID)
+	// The switch must not see its sessions close.
+	s.partitionControl(paused)
+	s.runFor(3 * time.Second)
+	repair()
+	s.runFor(time.Second)
+	s.resumeNode(paused.ID)
+	s.runFor(3 * time.Second)
+	if expiredCount := s.getSwitchStatus(paused).Counters.Expired; expiredCount > 0 {
+		t.Errorf("%s withdrew %d addresses of an attached rack", paused.Name, expiredCount)
 	}
 }
 
