@@ -76,10 +76,12 @@ func TestClaimOfSiblingBeyondPartitionDoesNotOutliveTimeout(t *testing.T) {
 			s.createVM(vm, rackA)
 		}
 		s.waitForLocation(2*moveDeadline, vm, rackA, s.layout.Reflectors[index])
+		if index == 1 {
+			s.deleteVM(vm, rackA)
+		}
 		repair()
 		s.runFor(moveDeadline)
 	}
-	s.deleteVM(vm, rackA)
 	s.pauseNode(farSide[1].ID)
 	s.runFor(restartDeadline)
 	heal()
