@@ -57,11 +57,26 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 			c.loadSwitchTables()
 		}
 		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) &&
-			(held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack || isCopy(fabric.NoRack, source)) {
+			(held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack || isCopy(fabric.NoRack, source)) &&
+			!c.mayHaveMissedCollection(source, at.Add(-minAge)) {
 			return source
 		}
 	}
 	return nil
+}
+
+// mayHaveMissedCollection reports whether the switch source has not been served since an absence of at
+// least the tombstone retention. As on an old disk, nothing tells its live addresses from its deleted ones.
+func (c *routerCheck) mayHaveMissedCollection(source *router, at fabric.Instant) bool {
+	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(at) })
+	if source.isReflector || index < 0 || at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention || c.truth.TombstoneRetention == 0 {
+		return false
+	}
+	absences := c.current.listIntervals(func(state *network) bool { return !state.hasSession(source) })
+	return slices.ContainsFunc(absences, func(absence interval) bool {
+		isServedSince := slices.ContainsFunc(source.incarnations[index].servingStarts, interval{absence.start, at}.contains)
+		return !isServedSince && min(absence.end, at).Sub(absence.start) >= c.truth.TombstoneRetention
+	})
 }
 
 // classifyAbsence returns the exemption of an address that no reachable router has at at.

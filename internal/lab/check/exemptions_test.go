@@ -187,6 +187,13 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"only a switch that was away for long has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.truth.TombstoneRetention = choose(isBroken, 4*time.Second, 2*time.Second)
+		s.isolate(100, 3000, importers[:2]...)
+		s.partition(500, 6000, "control", list(reflector1), list(reflector2, switch3, switch4))
+		s.restartWithLoss(5000, reflector1, "empty")
+		s.setAddress(6100, list(reflector1), vmInRack2, 2)
+	}},
 	{"kept disk lacks the last move", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
