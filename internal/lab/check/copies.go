@@ -58,7 +58,7 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 		}
 		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) &&
 			(held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack || isCopy(fabric.NoRack, source)) &&
-			!c.mayHaveMissedCollection(source, at.Add(-minAge)) {
+			(source.hasRack(held.rack) || !c.mayHaveMissedCollection(source, at.Add(-minAge))) {
 			return source
 		}
 	}
@@ -69,13 +69,13 @@ func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAg
 // least the tombstone retention. As on an old disk, nothing tells its live addresses from its deleted ones.
 func (c *routerCheck) mayHaveMissedCollection(source *router, at fabric.Instant) bool {
 	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(at) })
-	if source.isReflector || index < 0 || at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention || c.truth.TombstoneRetention == 0 {
+	if source.isReflector || index < 0 || at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention {
 		return false
 	}
 	absences := c.current.listIntervals(func(state *network) bool { return !state.hasSession(source) })
 	return slices.ContainsFunc(absences, func(absence interval) bool {
 		isServedSince := slices.ContainsFunc(source.incarnations[index].servingStarts, interval{absence.start, at}.contains)
-		return !isServedSince && min(absence.end, at).Sub(absence.start) >= c.truth.TombstoneRetention
+		return !isServedSince && absence.extend(restartDeadline).contains(at) && min(absence.end, at).Sub(absence.start) >= c.truth.TombstoneRetention
 	})
 }
 
