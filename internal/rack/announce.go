@@ -36,6 +36,9 @@ const (
 // rack's changes when all reflectors restart, and announcing all VMs would then overload the fabric.
 const recentArrivalAge = 5 * time.Second
 
+// maxUnpacedArrivals bounds the arrivals without a link that a rack announces ahead of its other VMs.
+const maxUnpacedArrivals = 128
+
 // learningTime is how long after an announcement a switch may still be learning the VM.
 const learningTime = time.Second
 
@@ -61,10 +64,15 @@ func (host *Host) AnnounceAll(now fabric.Instant) {
 // restartAnnouncements starts the announcement of every VM from its first round.
 func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	rack.bulk, rack.restartEndsAt = make(timerQueue, 0, len(rack.vms.entries)), now.Add(learningTime)
+	// The second round of a VM that arrived without a link must not wait for the first of all others.
+	lastBulkOrder := rack.vms.arrivalCount
+	if rack.detachedAt != 0 {
+		lastBulkOrder = max(rack.detachedArrivalOrder, lastBulkOrder-min(lastBulkOrder, maxUnpacedArrivals))
+	}
 	for index := range rack.vms.entries {
 		switch entry := &rack.vms.entries[index]; {
 		case entry.state == slotFree:
-		case entry.isPending && entry.isUrgent:
+		case entry.isPending && entry.isUrgent, entry.arrivalOrder > lastBulkOrder && !entry.isRetained:
 			rack.startTimer(now, slot(index), true)
 		default:
 			// The latest arrivals are due first: only they can have moved here during an outage.

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/rack"
 )
 
 func TestAbandonedWithdrawalDoesNotRestartTheTimeout(t *testing.T) {
@@ -27,4 +28,27 @@ func TestAbandonedWithdrawalDoesNotRestartTheTimeout(t *testing.T) {
 	s.waitForLocation(0, vm, rackA)
 	heal()
 	s.waitForLocation(4*time.Second, vm, fabric.NoRack)
+}
+
+// No record supplies the VM's IP, so only its second round, a gratuitous ARP, lets a switch probe it.
+func TestArrivalInDetachedLargeRackIsLearnedFirst(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ""), newVM(100, 0, false)
+	var links []conditions.Link
+	for _, id := range s.layout.GetRack(rackA).Switches {
+		links = append(links, conditions.Link{Rack: rackA, Switch: s.layout.Nodes[id].RouterID})
+	}
+	for index := range 16_000 {
+		s.createVM(newVM(101, 1+index, false), rackA)
+		if index%100 == 99 {
+			s.runFor(10 * time.Millisecond)
+		}
+	}
+	s.runFor(2 * time.Second)
+	repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: links})
+	s.runFor(time.Second)
+	s.requireNoError(s.wakeRackHost(rackA).AddVM(s.now, rackA, rack.Arrival{VM: vm, IsMigration: true}))
+	s.runFor(2 * time.Second)
+	repair()
+	s.waitForLocation(moveDeadline, vm, rackA)
 }
