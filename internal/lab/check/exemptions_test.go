@@ -158,6 +158,20 @@ var reachabilityCases = []violationCase{
 		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
+	{"acknowledgement of an earlier stay arrives during a short return", report.LateMoves, exemptMoveSuperseded, func(s *script, isBroken bool) {
+		s.moveVM(1000, unmanagedVM, 2)
+		s.advertise(1005, switch3, unmanagedVM, 2, false)
+		s.setAddress(1010, holders, unmanagedVM, 2)
+		s.moveVM(1020, unmanagedVM, 1)
+		s.setAddress(1030, holders, unmanagedVM, 1)
+		s.moveVM(1100, unmanagedVM, 2)
+		if isBroken {
+			s.advertise(1101, switch3, unmanagedVM, 2, false)
+		}
+		s.moveVM(1102, unmanagedVM, fabric.NoRack)
+		s.addStep(1110, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[unmanagedVM].Key, 2) })
+		s.setAddress(3000, holders, unmanagedVM, fabric.NoRack)
+	}},
 	{"announcement goes to an avoidable switch without reflectors", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
 		s.isolate(0, 5000, switch4)
 		s.partition(0, 5000, "data", list(switch3), choose(isBroken, list(switch4), nil))

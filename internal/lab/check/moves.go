@@ -99,7 +99,7 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, at) {
 		return exemptMoveUnreachable
 	}
-	if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) {
+	if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) && !c.vm.isUnadvertisedReturn(index, at) {
 		return ""
 	}
 	for _, later := range c.vm.stays[index+1:] {
@@ -111,6 +111,16 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 		}
 	}
 	return ""
+}
+
+// isUnadvertisedReturn reports whether the given stay is in an earlier stay's rack, and no switch has
+// advertised that rack from its start until at. Any acknowledgement is then of the earlier stay.
+func (v *vm) isUnadvertisedReturn(index int, at fabric.Instant) bool {
+	move := &v.stays[index]
+	return slices.ContainsFunc(v.stays[1:index], func(earlier stay) bool { return earlier.rack == move.rack }) &&
+		!slices.ContainsFunc(v.advertisements, func(sent advertisement) bool {
+			return sent.Rack == move.rack && sent.Flag == 0 && interval{move.start, at}.contains(sent.Time)
+		})
 }
 
 // findFirstDue returns the first instant of overdue at which isDue holds, or Never. The deadline of
