@@ -67,6 +67,9 @@ Its check took 126 s at a load average of 135: 2,310 CPU seconds, 18 of them ser
 the mapped logs. It has no restarts, because its kills were replaced by pauses. The packet records were never the
 problem: the lookup from address to VM is the largest item, 523 CPU seconds, and the check needed no redesign.
 
+A repeat at a load average of 43 to 90 got 11 cores, and was stopped after 204 s and 2,281 CPU seconds. A run on a
+tenth of the switches then showed no serial tail, and the same CPU time per switch. It was never timed on an idle machine.
+
 The tables that several workers share were parsed by whichever worker needed them first, one after another. At about
 0.8 CPU seconds a switch, one search for a copy could have taken 20 minutes. They are now parsed in parallel.
 

@@ -99,14 +99,14 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, at) {
 		return exemptMoveUnreachable
 	}
-	if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) && !c.vm.isUnadvertisedReturn(index, at) {
-		return ""
-	}
 	for _, later := range c.vm.stays[index+1:] {
 		if later.start > at {
 			break
 		}
 		if !state.isReachable(c.router, &c.racks[later.rack]) || c.isAnnouncementMissed(state, &later, at) {
+			if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) && !c.vm.isUnadvertisedReturn(index, at) {
+				return ""
+			}
 			return exemptMoveSuperseded
 		}
 	}
