@@ -51,6 +51,10 @@ Each later change came from one traced seed, and has no rate of its own.
 | A link with a round trip over 100 ms is standby | Flows returned to a switch with 232 ms of delay, which left no time for the next failure |
 | Relays are asked at the first miss even if another switch has answered | That answer was from before the partition: 521 ms |
 | Relays are a random sample | A run of consecutive switches can be of one site. Found by reading, after a 367 ms outage in a lab of 120 switches |
+| A link that is unmeasured, or slow on an isolated switch, has the lowest rank at the rack | The rack left an isolated switch that shared the destination for 500 ms of delay: 11 and 31 of 40 seeds of two scenarios, then none |
+| A link that was never measured is flapping only for 250 ms after it came up | Delayed BFD packets brought up a link that had been cut: `late_withdrawals` in 2 of 40 seeds, then none |
+| A cut-off switch defers the input of a suspended session | A retransmission crossed a one-way partition and removed an address: 4 of 40 seeds, then none |
+| After a long stall a reflector neither lists nor feeds a switch until BFD has tested it | One that was paused while catching up listed dead switches: 112 of 200 seeds, then none |
 | Only a survey's verdict waits for the run queue, not each of its four steps | At full size a rack left a switch without tunnels only after 566 ms. Not measured again at that size |
 
 Wrong guess: a saved scenario that this work turned red (`return-during-retry`) looked like a clock error. The VM had left and returned while a probe was on a slow
@@ -61,8 +65,11 @@ link. It had failed under 5 of 60 seeds before, and failed under 7 of 200 after 
 `two-classes` first included the delay step, and failed 10 of 2,000 seeds. Eight had 66 to 121 ms of delay on every hop or link and a second failure. At 112 ms, learning that a switch
 is back takes 224 ms and delivering takes 224 ms more. The other two led to the standby rule above. The delay step was then taken out of that class, which passed 5,000 seeds.
 
-Seed 138828 remains by choice. A rack prefers a link with 500 ms of delay to a switch without tunnels, which pauses the few flows that this switch could deliver on its own
+One case remains by choice. A rack prefers a slow link of a connected switch to a switch without tunnels, which pauses the few flows that the latter could deliver on its own
 links. The opposite order would drop everything else.
+
+The checker was corrected in four points, each reviewed separately: a switch without a rack is no relay, a switch without a table is no witness, a switch that joins a tenant
+segment while cut off knows none of its racks, and loss on a dead end does not end its exemption. An exemption for the case above was refused.
 
 ## Carrier loss
 

@@ -35,6 +35,7 @@ type Diagnostic uint8
 // The diagnostic codes in use. In state Up, a switch's code marks a rack link as standby, and tells
 // what the switch reaches. From worst to best:
 //
+//	MisconnectivityDefect        anything, over an unmeasured link, or no switch, over a slow one
 //	EchoFunctionFailed           no switch and no reflector
 //	DetectionTimeExpired         a reflector and no switch
 //	ForwardingPlaneReset         anything, but the link is slow
@@ -42,7 +43,7 @@ type Diagnostic uint8
 //	ReverseConcatenatedPathDown  a reflector and under 1/3 of the switches
 //	ConcatenatedPathDown         no reflector and at least 2/3 of the switches
 //	NeighborSignaledDown         a reflector and under half of the switches
-//	AdministrativelyDown         more than that, but it is drained
+//	AdministrativelyDown         more than that, but it is drained or the link has a long round trip
 //
 // From a rack, ConcatenatedPathDown means that it sends no frames on the link.
 const (
@@ -55,6 +56,8 @@ const (
 	ConcatenatedPathDown        Diagnostic = 6
 	AdministrativelyDown        Diagnostic = 7
 	ReverseConcatenatedPathDown Diagnostic = 8
+	// MisconnectivityDefect is from RFC 6428.
+	MisconnectivityDefect Diagnostic = 9
 )
 
 // Discriminator identifies a session at one of its ends. It is never zero.

@@ -39,6 +39,8 @@ type feed struct {
 type feedSession struct {
 	connection *peering.Peering
 	status     wire.Status
+	// deferredInput is what the stream has delivered while the switch was cut off.
+	deferredInput []byte
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
 	racks              []fabric.RackID
 	awaitsRackSegments bool
@@ -154,7 +156,9 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 			f.lag = lag
 			s.selectFeeds(now)
 		}
-		s.updateSuspension(now, f)
+		if s.updateSuspension(now, f); len(f.deferredInput) > 0 {
+			s.receiveStream(now, f, nil)
+		}
 	}
 	return deadline
 }

@@ -16,11 +16,11 @@ const flappingIntervals = 5
 // link is this switch's end of the cable to one rack.
 type link struct {
 	config.Link
-	rack       *ethernetSegment
-	bfd        bfd.Session
-	delay      delayMonitor
-	failedAt   fabric.Instant
-	hasCarrier bool
+	rack          *ethernetSegment
+	bfd           bfd.Session
+	delay         delayMonitor
+	flappingSince fabric.Instant
+	hasCarrier    bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
 	isUnsent   bool
@@ -55,7 +55,7 @@ func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality 
 		return packet.LinkSlow
 	case l.isWorking():
 		return packet.LinkUnmeasured
-	case l.hasCarrier && l.failedAt != 0 && now.Sub(l.failedAt) < flappingIntervals*s.config.BFDInterval:
+	case l.hasCarrier && l.flappingSince != 0 && now.Sub(l.flappingSince) < flappingIntervals*s.config.BFDInterval:
 		return packet.LinkFlapping
 	}
 	return packet.LinkUnusable
@@ -99,7 +99,10 @@ func (s *Switch) SetDrained(_ fabric.Instant, isDrained bool) { s.isDrained = is
 
 func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Transition) {
 	if transition == bfd.Failed {
-		l.failedAt = now
+		if l.flappingSince = now; !l.delay.isUsable {
+			// Delayed packets can bring up a link that has since been cut.
+			l.flappingSince = l.delay.firstRequestedAt
+		}
 		l.delay = delayMonitor{}
 		s.logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.config.RouterID, Rack: l.Rack})
@@ -182,8 +185,10 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 	for _, l := range s.links {
 		s.enableLink(now, l, allowance)
 		switch s.measureDelay(now, l, allowance); {
-		case !l.delay.isUsable && !s.survey.isIsolated():
-			// The rack avoids the link until it is measured. Other switches hear only of a late one.
+		case !l.delay.isUsable && (!l.delay.isLate || s.survey.isIsolated()):
+			// The lowest rank: even an isolated sibling serves its own racks in time.
+			l.bfd.SetDiagnostic(bfd.MisconnectivityDefect)
+		case !l.delay.isUsable:
 			l.bfd.SetDiagnostic(bfd.ForwardingPlaneReset)
 		case (l.isDrained || l.delay.isLate) && diagnostic == bfd.NoDiagnostic:
 			l.bfd.SetDiagnostic(bfd.AdministrativelyDown)

@@ -7,7 +7,35 @@ import (
 	"bilvane.example/evpn/internal/node"
 )
 
-var errUnconfirmedRoutes = errors.New("no reflector answers, and routes are unacknowledged")
+const (
+	// cutOffIntervals is the length of a suspension, in BFD intervals, after which a switch without
+	// another reflector defers the session's input, up to maxDeferredInput bytes.
+	cutOffIntervals  = 4
+	maxDeferredInput = 1 << 20
+)
+
+var (
+	errUnconfirmedRoutes = errors.New("no reflector answers, and routes are unacknowledged")
+	errDeferredInput     = errors.New("a suspended session has delivered more than 1 MiB")
+)
+
+// receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
+// direction then, and the table must stay as it is until the reflector answers.
+func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
+	isCutOff := !s.isOnline && f.connection.IsSilent() && now.Sub(f.connection.GetSuspendedAt(now)) >= cutOffIntervals*s.config.BFDInterval
+	if isCutOff || len(f.deferredInput) > 0 {
+		data = append(f.deferredInput, data...)
+	}
+	switch {
+	case !isCutOff:
+		f.deferredInput = nil
+		s.checkError(now, f, f.connection.ReceiveStream(now, data, f))
+	case len(data) > maxDeferredInput:
+		s.closeFeed(now, f, errDeferredInput)
+	default:
+		f.deferredInput = data
+	}
+}
 
 // updateSuspension follows the suspension of f's session. A suspended feed has no status, so nothing
 // is sent to it or expected of it. Its subscriptions stay.

@@ -220,7 +220,7 @@ func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID,
 func (s *Switch) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
 	for _, f := range s.feeds {
 		if f.connection != nil && f.connection.Connection == connection {
-			s.checkError(now, f, f.connection.ReceiveStream(now, data, f))
+			s.receiveStream(now, f, data)
 		}
 	}
 }

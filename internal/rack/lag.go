@@ -30,6 +30,7 @@ type preference uint8
 
 const (
 	preferenceDown preference = iota
+	preferenceUnmeasured
 	preferenceIsolatedWithoutReflector
 	preferenceIsolated
 	preferenceSlow
@@ -51,6 +52,8 @@ func (link *link) getPreference() preference {
 		return preferenceDown
 	}
 	switch link.session.GetRemoteDiagnostic() {
+	case bfd.MisconnectivityDefect:
+		return preferenceUnmeasured
 	case bfd.EchoFunctionFailed:
 		return preferenceIsolatedWithoutReflector
 	case bfd.DetectionTimeExpired:
