@@ -81,6 +81,15 @@ func (s *Switch) getAnsweringMask() (mask uint64) {
 	return mask
 }
 
+// isAwaitingOtherSide reports whether a reflector has just begun to serve a table that may be incomplete,
+// while another is still catching up and may have the rest.
+func (s *Switch) isAwaitingOtherSide(now fabric.Instant) bool {
+	isIncomplete := func(f *feed) bool {
+		return f.isActive && f.status.IsServing && f.status.NeedsCopies && now.Sub(f.servingAt) < catchUpGrace
+	}
+	return slices.ContainsFunc(s.feeds, isIncomplete) && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.hasStatus && !f.status.IsServing })
+}
+
 // stagedSegment holds the answers to a join since startedAt.
 type stagedSegment struct {
 	table.Segment
@@ -90,7 +99,8 @@ type stagedSegment struct {
 // stageJoin withholds the records of tenant if several sides answer. One of them may lack an address, or
 // have an older location than the switch held before a restart.
 func (s *Switch) stageJoin(now fabric.Instant, tenant *segment) {
-	if tenant.state == node.SegmentJoining && tenant.staged == nil && tenant.IsEmpty() && s.hasTable && bits.OnesCount64(s.getAnsweringMask()) > 1 {
+	if tenant.state == node.SegmentJoining && tenant.staged == nil && tenant.IsEmpty() && s.hasTable &&
+		(bits.OnesCount64(s.getAnsweringMask()) > 1 || s.isAwaitingOtherSide(now)) {
 		tenant.staged = &stagedSegment{table.NewSegment(tenant.VNI()), now}
 	}
 }
@@ -99,7 +109,7 @@ func (s *Switch) stageJoin(now fabric.Instant, tenant *segment) {
 func (s *Switch) completeJoins(now fabric.Instant) {
 	s.addresses.answered = slices.DeleteFunc(s.addresses.answered, func(tenant *segment) bool {
 		unanswered, isOverdue := s.getAnsweringMask()&^(tenant.subscribed&^tenant.awaited), now.Sub(tenant.staged.startedAt) > maxLaggingJoinWait
-		if slices.ContainsFunc(s.feeds, func(f *feed) bool { return unanswered&f.bit != 0 && (!isOverdue || f.lag == peering.NoLag) }) {
+		if s.isAwaitingOtherSide(now) || slices.ContainsFunc(s.feeds, func(f *feed) bool { return unanswered&f.bit != 0 && (!isOverdue || f.lag == peering.NoLag) }) {
 			return false
 		}
 		var everything table.Difference

@@ -102,6 +102,18 @@ func (draw focusedDraw) addDiskLoss() {
 	draw.addFault(action, draw.drawReflectors(), min(at+duration+draw.drawMilliseconds(-1200, 300), 4900*time.Millisecond), draw.drawMilliseconds(300, 3000))
 }
 
+// addDiskLossDuringMeshPartition restarts every reflector, a few twice, while switches bridge the mesh.
+func (draw focusedDraw) addDiskLossDuringMeshPartition() {
+	draw.Load.Duration, draw.Load.CrossSiteMoves = 5*time.Second, 0.5
+	draw.Topology.Sites, draw.Topology.Import, draw.Topology.SegmentHoldDown = 2, config.ImportLocal, draw.drawMilliseconds(10, 800)
+	side := scenario.Target{Role: []scenario.Role{scenario.RoleReflector, scenario.RoleAny}[draw.IntN(2)], Site: new(0)}
+	partition := draw.addFault(scenario.ActionPartition, side, draw.drawMilliseconds(100, 1500), 0)
+	partition.From = &scenario.Target{Role: scenario.RoleReflector, Site: new(1)}
+	at, disks := draw.drawMilliseconds(1000, 2000), []scenario.Disk{scenario.DiskOld, scenario.DiskEmpty}
+	draw.addFault(scenario.ActionKill, allReflectors, at, draw.drawMilliseconds(20, 300)).Disk = disks[draw.IntN(2)]
+	draw.addFault(scenario.ActionKill, draw.drawReflectors(), at+draw.drawMilliseconds(400, 1200), draw.drawMilliseconds(20, 300)).Disk = disks[draw.IntN(2)]
+}
+
 // Each generator makes one cause of a wrong location, a lost address or an isolated advertisement frequent.
 func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 	t.Parallel()
@@ -111,6 +123,7 @@ func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 		"racing-moves":              focusedDraw.addRacingMoves,
 		"timeouts-during-partition": focusedDraw.addTimeoutsDuringPartition,
 		"restart-during-partition":  focusedDraw.addRestartDuringPartition,
+		"mesh-partition-disk-loss":  focusedDraw.addDiskLossDuringMeshPartition,
 		"disk-loss":                 focusedDraw.addDiskLoss,
 	} {
 		t.Run(name, func(t *testing.T) {
