@@ -53,6 +53,8 @@ in between. Passes follow fabric time, so an address keeps its turn when its for
 | a site restarts beyond a partition, 10 minutes ahead | at the heal a switch added the clock step to its uncertainty, and a claim waited that long | a step above 50 ms waits for the next sample: 2 of 150 seeds before, none after |
 | all but one switch restart 1 h in the past | tombstones were collected although their numbers were above the horizon, which sweeps assume not to happen | collection needs both, and a reflector's clock advances to a horizon: 41 of 150 seeds before, none after |
 | a changed schedule of the `disk-loss` test | empty reflectors that reached only each other served | they wait for a switch: 31 of 200 seeds before, none after |
+| `--focus recovery` 32381, after racks stopped announcing every VM on a short flap | a switch restarted while its link was down for under 1 s, so the rack never saw AdminDown | a new BFD discriminator per start: 577 of 600 seeds before, none after |
+| seed 420776 | 50% loss took all five rounds of a new VM, and the link failures between them restarted nothing | they restart the rounds: 3 of 600 seeds before, none after |
 
 For the address that only a switch holds, the first idea was that the reflector sends its digests back and the switch answers with the
 buckets that differ. It was not built: a reflector that is ahead, as after a storm of creations, would be sent most of each
@@ -63,6 +65,8 @@ a large rack that returns would send 10,000 changes to every switch.
 
 ## Open
 
+- An unmanaged VM whose five rounds are all lost, with no link event afterwards, stays unknown until it sends a frame. Repeating until it is probed
+  would fix that, but a stock hypervisor does not.
 - If a whole component restarts with wrong wall clocks, its unmanaged moves are misordered against the other side's: 133 of 150 seeds
   of that scenario have `stale_overrides`. Tables still converge. No node of the component has a source of the old time. If one switch
   or reflector survives in it, 720 seeds of 12 such scenarios had none.

@@ -63,8 +63,11 @@ const (
 // Discriminator identifies a session at one of its ends. It is never zero.
 type Discriminator uint32
 
-// MakeSwitchDiscriminator returns the discriminator of a switch's end of its link to rack.
-func MakeSwitchDiscriminator(rack fabric.RackID) Discriminator { return Discriminator(rack) }
+// MakeSwitchDiscriminator returns the discriminator of a switch's end of its link to rack. A new
+// incarnation tells the rack that the switch has restarted.
+func MakeSwitchDiscriminator(rack fabric.RackID, incarnation uint8) Discriminator {
+	return Discriminator(incarnation)<<24 | Discriminator(rack)
+}
 
 // MakeRackDiscriminator returns the discriminator of a rack's end of the link at linkIndex.
 func MakeRackDiscriminator(rack fabric.RackID, linkIndex int) Discriminator {

@@ -54,7 +54,7 @@ func TestDecodeDiscardsInvalidPackets(t *testing.T) {
 func TestLinkDiscriminatorsNameTheRack(t *testing.T) {
 	const rack = fabric.MaxRackID
 	first, last := MakeRackDiscriminator(rack, 0), MakeRackDiscriminator(rack, fabric.MaxLinksPerRack-1)
-	if first == last || first.GetRack() != rack || last.GetRack() != rack || MakeSwitchDiscriminator(rack).GetRack() != rack {
+	if first == last || first.GetRack() != rack || last.GetRack() != rack || MakeSwitchDiscriminator(rack, 255).GetRack() != rack {
 		t.Errorf("discriminators %#x and %#x must differ and name rack %#x", first, last, rack)
 	}
 }

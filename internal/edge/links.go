@@ -64,7 +64,7 @@ func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality 
 func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 	l := &link{
 		Link: configured, rack: s.topology.getOrCreateRack(configured.Rack), hasCarrier: true,
-		bfd:        bfd.NewSession(bfd.MakeSwitchDiscriminator(configured.Rack), s.config.BFDInterval),
+		bfd:        bfd.NewSession(bfd.MakeSwitchDiscriminator(configured.Rack, uint8(packet.Mix(uint64(s.clock.Read(now))))), s.config.BFDInterval),
 		attachment: fabric.Attachment{Rack: configured.Rack, Switch: s.config.RouterID, Endpoint: s.config.Listen},
 	}
 	if sequence, isRemoved := s.topology.removed[attachmentKey{l.Rack, s.config.RouterID}]; isRemoved {

@@ -15,8 +15,11 @@ type link struct {
 	number     int
 	session    bfd.Session
 	hasCarrier bool
-	// failedAt is when the link last failed. It is zero if the switch has had no table since.
-	failedAt fabric.Instant
+	failedAt   fabric.Instant
+	// hasRestarted means that since the link last came up, the switch has had no table or has changed
+	// peerDiscriminator. The latter shows a restart during which the link was down.
+	hasRestarted      bool
+	peerDiscriminator bfd.Discriminator
 	// isDistributing means that the link is up and has the best preference.
 	isDistributing bool
 	// lastArrivalOrder is that of the rack's latest VM when the link last came up or went down.
@@ -151,6 +154,7 @@ func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, payload []
 		return
 	}
 	if rack, link := host.findIngressLink(control.MyDiscriminator.GetRack(), from); link != nil {
+		link.hasRestarted, link.peerDiscriminator = link.hasRestarted || control.MyDiscriminator != link.peerDiscriminator, control.MyDiscriminator
 		host.applyTransition(now, rack, link, link.session.Receive(now, &control))
 	}
 }
@@ -211,10 +215,8 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	for index := range rack.links {
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
-	if changed.session.GetRemoteState() == bfd.AdminDown {
-		changed.failedAt = 0
-	}
-	isNewLink := transition == bfd.CameUp && (changed.failedAt == 0 || now.Sub(changed.failedAt) >= minExpiryTime)
+	isNewLink := transition == bfd.CameUp && (changed.hasRestarted || now.Sub(changed.failedAt) >= minExpiryTime)
+	changed.hasRestarted = changed.hasRestarted && transition != bfd.CameUp || changed.session.GetRemoteState() == bfd.AdminDown
 	rack.hasNewLink = rack.hasNewLink && previous < preferenceActive || isNewLink
 	hasLostLink := host.signalDistribution(rack)
 	rack.vms.expireDeletions(now)

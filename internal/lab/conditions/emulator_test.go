@@ -133,7 +133,7 @@ func TestPartitionHoldsTheBytesOfAnOpenConnection(t *testing.T) {
 func TestLinkFaultsSelectRackAndDirection(t *testing.T) {
 	encodeLink := func(channel node.Channel, rack fabric.RackID) []byte {
 		if channel == node.LivenessChannel {
-			session := bfd.NewSession(bfd.MakeSwitchDiscriminator(rack), 50*time.Millisecond)
+			session := bfd.NewSession(bfd.MakeSwitchDiscriminator(rack, 0), 50*time.Millisecond)
 			return session.AppendPacket(1, nil)
 		}
 		return packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, VNI: 1, Rack: rack, Frame: packet.AppendRARP(nil, 2)})

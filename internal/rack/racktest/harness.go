@@ -57,7 +57,7 @@ func NewHarness(t testing.TB, settings config.RackHost) *Harness {
 	harness := &Harness{t: t, Now: Start, byRack: make(map[fabric.RackID][]*Link)}
 	for _, rack := range settings.Racks {
 		for _, peer := range rack.Switches {
-			link := &Link{Peer: peer, Rack: rack.ID, Session: bfd.NewSession(bfd.MakeSwitchDiscriminator(rack.ID), settings.BFDInterval)}
+			link := &Link{Peer: peer, Rack: rack.ID, Session: bfd.NewSession(bfd.MakeSwitchDiscriminator(rack.ID, 0), settings.BFDInterval)}
 			harness.Links, harness.byRack[rack.ID] = append(harness.Links, link), append(harness.byRack[rack.ID], link)
 		}
 	}
