@@ -104,7 +104,7 @@ func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.R
 		return fabric.NoRack
 	}
 	// Once a tombstone may have been collected, nothing tells an old disk's live addresses from its deleted ones.
-	if len(c.vm.stays) == 1 && at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasOldDisk(source, process) {
+	if len(c.vm.stays) == 1 && at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasOldDisk(source, process) && c.hasLoadedAddress(source, index) {
 		return c.vm.stays[0].rack
 	}
 	commit := interval{killedAt.Add(-commitAllowance), process.start}
@@ -117,6 +117,15 @@ func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.R
 		return fabric.NoRack
 	}
 	return held.rack
+}
+
+// hasLoadedAddress reports whether the given incarnation of source had the address at any time of its
+// startup. An old disk lacks the initial addresses that were not committed when it was copied.
+func (c *routerCheck) hasLoadedAddress(source *router, incarnation int) bool {
+	return slices.ContainsFunc(source.getTable().imports[c.vm.segment.index], func(period *importPeriod) bool {
+		changes := period.findChanges(c.vmIndex)
+		return int(period.incarnation) == incarnation && len(changes) > 0 && changes[0].isDeferred && changes[0].rack != fabric.NoRack
+	})
 }
 
 // hasOldDisk reports whether process, an incarnation of source, started with the disk from before the load.

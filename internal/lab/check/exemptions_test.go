@@ -329,7 +329,15 @@ var copyCases = []violationCase{
 	{"reflector's old disk has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.truth.TombstoneRetention = choose(isBroken, 2*time.Second, time.Second)
+		s.restartWithOldDisk(1000, reflector1)
+		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
+		s.setAddress(2100, list(reflector1), vmInRack2, 2)
+	}},
+	{"old disk was copied after the address was committed", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, "old")
+		s.setAddress(1150, choose(isBroken, list(reflector1), nil), vmInRack2, 2)
+		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
 	{"address stays absent after its copy becomes reachable", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
