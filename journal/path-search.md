@@ -55,6 +55,9 @@ Each later change came from one traced seed, and has no rate of its own.
 | A link that was never measured is flapping only for 250 ms after it came up | Delayed BFD packets brought up a link that had been cut: `late_withdrawals` in 2 of 40 seeds, then none |
 | A cut-off switch defers the input of a suspended session | A retransmission crossed a one-way partition and removed an address: 4 of 40 seeds, then none |
 | After a long stall a reflector neither lists nor feeds a switch until BFD has tested it | One that was paused while catching up listed dead switches: 112 of 200 seeds, then none |
+| Until a relay answers, frames take the last relay of any rack | A flow failed over to an ingress that needed a relay, at 80 ms between sites: 31 of 400 seeds of that scenario, then 12. Searching at once on every untested tunnel after any miss gave 26 alone and 10 in addition, and was dropped for its load |
+| A switch that knows no other, behind an incomplete mesh, counts as isolated | It had restarted beside an empty reflector, and had no witness to ask: 2 of 60 seeds, then none |
+| A reflector that has served does not wait for a suspended peer when it catches up again | It waited 2 s for a paused one: `late_withdrawals` in 2 of 100 seeds, then none |
 | Only a survey's verdict waits for the run queue, not each of its four steps | At full size a rack left a switch without tunnels only after 566 ms. Not measured again at that size |
 
 Wrong guess: a saved scenario that this work turned red (`return-during-retry`) looked like a clock error. The VM had left and returned while a probe was on a slow

@@ -79,8 +79,8 @@ func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethe
 		s.nameRack(p, rack, s.topology.self, false)
 		return
 	}
-	isIngress, excluded := p.Ingress == s.config.RouterID, p.Ingress
-	if isIngress {
+	excluded := p.Ingress
+	if excluded == s.config.RouterID {
 		excluded = 0
 	}
 	elected := rack.elect(p.VNI, excluded)
@@ -94,11 +94,9 @@ func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethe
 		if s.holdPacket(now, p, rack, arrivedAt) {
 			return
 		}
-	// The remaining cases are beyond the budget of requests, and so are guesses.
 	case elected != nil && elected != s.topology.self && !elected.tunnel.isFailed:
+		// The budget of requests is spent.
 		selected.via = elected
-	case isIngress && s.getQuality(now, &s.paths.lastRelay) != packet.LinkUnusable:
-		selected = path{via: s.paths.lastRelay.from, isRelay: true}
 	}
 	if selected.isRelay {
 		s.counters.Detours++

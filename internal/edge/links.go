@@ -112,7 +112,12 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 
 // getLinkDiagnostic returns the worst reason for standby, by which a rack ranks its standby links.
 func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
-	switch reach := s.survey.reach; {
+	reach := s.survey.reach
+	if len(s.topology.remoteList) == 0 && !s.isMeshComplete() {
+		// The table is from a reflector that is cut off too, and there is no witness to ask.
+		reach = reachNone
+	}
+	switch {
 	case !s.isServing && reach == reachNone:
 		return bfd.EchoFunctionFailed
 	case reach == reachNone:

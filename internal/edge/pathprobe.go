@@ -50,7 +50,7 @@ func (s *Switch) expireSearches(now fabric.Instant) {
 
 // probePaths sends a round of requests for rack, if one is due and the budget allows it. It asks every
 // member, whatever its record says. It returns the search, which may be nil.
-func (s *Switch) probePaths(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, mayRelay bool) *pathSearch {
+func (s *Switch) probePaths(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, includesRelays bool) *pathSearch {
 	interval, search := s.config.BFDInterval, s.paths.searches[rack.id]
 	spacing, budget := interval*3/4, probeBudget
 	if p.Kind == packet.KindBroadcast {
@@ -68,7 +68,7 @@ func (s *Switch) probePaths(now fabric.Instant, rack *ethernetSegment, p *packet
 	search.probedAt = now
 	request := packet.Packet{
 		Kind: packet.KindPathRequest, Sender: s.config.RouterID, Ingress: s.config.RouterID, Rack: rack.id, RequestedAt: now,
-		IsRelayed: mayRelay && s.needsRelay(now, rack, search),
+		IsRelayed: includesRelays,
 	}
 	for index := range rack.members {
 		m := &rack.members[index]
@@ -97,7 +97,7 @@ func (search *pathSearch) hasFailed(now fabric.Instant) bool {
 func (s *Switch) needsRelay(now fabric.Instant, rack *ethernetSegment, search *pathSearch) bool {
 	return len(rack.members) == 0 || slices.ContainsFunc(rack.members, func(m member) bool {
 		return m.remote.tunnel.isOverdue || m.remote != s.topology.self && search.findAnswer(m.remote) != nil
-	}) || now.Sub(search.pathlessSince) > s.echo.defaultRoundTrip+s.config.BFDInterval
+	}) || search != nil && search.pathlessSince != 0 && now.Sub(search.pathlessSince) > s.echo.defaultRoundTrip+s.config.BFDInterval
 }
 
 // probeRelays asks the relay that last worked, and unless that still answers for rack, a random sample.

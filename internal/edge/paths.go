@@ -145,10 +145,13 @@ func (s *Switch) selectPath(now fabric.Instant, rack *ethernetSegment, p *packet
 	// If a partition has caused a missed echo, failing over one switch at a time would take too long.
 	hasNewMiss := preferred != nil && preferred.tunnel.isOverdue && !preferred.tunnel.isFailed
 	if !hasNextHop || hasNewMiss {
-		search = s.probePaths(now, rack, p, isIngress && !isRetry && (bestScore < scoreAnswered || hasNewMiss))
+		search = s.probePaths(now, rack, p, isIngress && !isRetry && (hasNewMiss || bestScore < scoreAnswered && s.needsRelay(now, rack, search)))
 	}
 	if search != nil && best.via != nil {
 		search.pathlessSince = 0
+	}
+	if isIngress && bestScore <= scoreOverdue && !best.isRelay && s.mayGuessRelay(now, rack) {
+		return path{via: s.paths.lastRelay.from, isRelay: true}
 	}
 	return best
 }
@@ -159,6 +162,14 @@ func (s *Switch) isTrusted(rack *ethernetSegment, r *remote) bool {
 		return rack.link.isGood()
 	}
 	return r != nil && !r.tunnel.isOverdue && (r.isReachable || r.tunnel.isVerified)
+}
+
+// mayGuessRelay reports whether a frame for rack should take the last relay of any rack, because a tunnel
+// has failed. One partition usually affects many racks, and waiting for a reply costs two round trips.
+func (s *Switch) mayGuessRelay(now fabric.Instant, rack *ethernetSegment) bool {
+	last := &s.paths.lastRelay
+	return s.getQuality(now, last) == packet.LinkGood && !last.from.tunnel.isOverdue && rack.findMember(last.from) == nil &&
+		slices.ContainsFunc(rack.members, func(m member) bool { return m.remote.tunnel.isOverdue })
 }
 
 // computeFlowWeight is the rendezvous hash of a flow, by which the loss of a switch moves no other flow.

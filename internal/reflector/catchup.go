@@ -264,7 +264,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		c.hasPeer = false
 		return
 	}
-	hasServingPeer := slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isClosed && p.status.IsServing })
+	hasServingPeer := slices.ContainsFunc(r.mesh, func(p *peer) bool { return c.mayAwait(p) && p.status.IsServing })
 	hasRackUploads := c.hasUploads || r.hasAllUploads(now, hasServingPeer)
 	if r.updateCopyRequest(now, hasRackUploads || r.recovery.needsCopies); r.isAwaitingCopies() {
 		return
@@ -275,7 +275,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	}
 	isPending := func(p *peer) bool {
 		isSource := p.status.IsServing || !p.hasStatus || !c.hasServed || !hasServingPeer && p.status.HasUploads
-		return !p.isClosed && isSource && !p.isSynchronized()
+		return c.mayAwait(p) && isSource && !p.isSynchronized()
 	}
 	if !r.isAwaitingSwitches(now, hasServingPeer) && c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes, c.meshLossAt = true, nil, 0
@@ -286,6 +286,10 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.observer.ObserveServing(now, true)
 	}
 }
+
+// mayAwait is false for a suspended peer of a process that has served, to which the deadlines of moves
+// and withdrawals apply.
+func (c *catchUp) mayAwait(p *peer) bool { return !p.isClosed && (!c.hasServed || !p.isAbsent) }
 
 // hasAllUploads reports whether every peer that can be expected has connected, and every connected
 // switch has sent its racks' addresses.
@@ -304,7 +308,7 @@ func (r *Reflector) isEveryoneConnected() bool {
 }
 
 func (r *Reflector) isAwaitingUploads() bool {
-	return slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasUploaded })
+	return slices.ContainsFunc(r.clients, func(p *peer) bool { return r.catchUp.mayAwait(p) && !p.hasUploaded })
 }
 
 // restartCatchUp stops serving. Every session restarts, so a peer sees one catch-up per session.
