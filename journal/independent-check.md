@@ -167,3 +167,5 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A switch that was away for `tombstone_retention` is no copy until it is served again | narrowed | No design with bounded tombstones can tell its live addresses from deleted ones. But a switch of the VM's own rack can probe, so it still counts, and the exemption ends 10 s after the return. |
 | The acknowledgement of an earlier stay is not that of a return which nobody advertised | accepted | The VM left before a probe could confirm it. The test now runs only for a superseded move, because it scans all of the VM's stays. |
 | An old disk may lack initial addresses | accepted: the reviewer's own rule was wrong | The lab copies a disk while a few records may be uncommitted. The restart's log must now show the address. |
+| A heavily impaired peer may still answer a dead end's echoes | accepted | The switch then cannot know that it is worse connected. Total loss still counts as no tunnel. |
+| Injected loss of up to 5% can drop both broadcasts that a rack gets in 1 s | narrowed, and counted | Nothing retransmits a broadcast. Only 3 in a row are exempt, and probe flows not at all. |

@@ -49,6 +49,18 @@ func (s *script) requireRelays(isOneRelay bool) {
 }
 
 var reachabilityCases = []violationCase{
+	{"more broadcasts are lost than injected loss explains", report.LateBroadcasts, exemptInjectedLoss, func(s *script, isBroken bool) {
+		s.addFault(0, 9000, history.Fault{Action: history.ActionImpair, Loss: 0.05, Nodes: list(switch1)})
+		for index := range choose(isBroken, 4, 3) {
+			s.send(milliseconds(2000+1100*index), fabric.BroadcastMAC)
+		}
+	}},
+	{"only peer of a dead end loses every packet", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.partition(1000, 3000, "data", list(switch1), importers[1:])
+		s.partition(1000, 3000, "data", list(switch2), list(switch4))
+		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.2), Nodes: list(switch5)})
+		s.addFlow(2, 1000, 3000)
+	}},
 	{"failed link returns earlier than the clock error explains", report.LateWithdrawals, "", func(s *script, isBroken bool) {
 		s.failLink(1000, 4000, rack2Link3)
 		s.run.Faults[0].UndoMargin = 10 * time.Millisecond

@@ -90,14 +90,16 @@ func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.Ra
 
 // mustPreferLink reports whether preferred works, and its switch is clearly better connected than avoided's.
 func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool {
-	// A switch without a table may or may not answer, because it knows no tunnel endpoint yet.
-	higher, lower := c.measureReach(state, preferred.owner, flagUnsynchronized), c.measureReach(state, avoided.owner, 0)
+	higher, _ := c.measureReach(state, preferred.owner)
+	_, lower := c.measureReach(state, avoided.owner)
 	return state.isLinkWorking(preferred, flagCatchingUp) && isClearlyHigher(higher, lower)
 }
 
-// mayPreferLink is mustPreferLink if every restarted switch serves and answers before it has to.
+// mayPreferLink is mustPreferLink if every switch that need not answer favors preferred.
 func (c *checker) mayPreferLink(state *network, preferred, avoided *link) bool {
-	return isClearlyHigher(c.measureReach(state, preferred.owner, 0), c.measureReach(state, avoided.owner, flagUnsynchronized))
+	_, higher := c.measureReach(state, preferred.owner)
+	lower, _ := c.measureReach(state, avoided.owner)
+	return isClearlyHigher(higher, lower)
 }
 
 func isClearlyHigher(higher, lower float64) bool {
@@ -130,19 +132,22 @@ func (c *checker) needsSeveralRelays(state *network, route path) bool {
 	return isJoined
 }
 
-// measureReach returns the share of the other switches with a rack that r has a tunnel to, and that
-// have none of excluded.
-func (c *checker) measureReach(state *network, r *router, excluded routerFlags) float64 {
-	count, endpointCount := 0, 0
+// measureReach bounds the share of the other switches with a rack that answer r. One without a table
+// may know no tunnel endpoint yet, and a heavily impaired one may answer too late.
+func (c *checker) measureReach(state *network, r *router) (minimum, maximum float64) {
+	endpointCount := 0.0
 	for _, other := range c.switches {
 		if other == r || len(other.links) == 0 {
 			continue
 		}
-		if endpointCount++; !state.hasFlags(other, excluded) && state.canExchange(r, other) {
-			count++
+		if endpointCount++; state.mayExchange(r, other) {
+			maximum++
+		}
+		if !state.hasFlags(other, flagUnsynchronized) && state.canExchange(r, other) {
+			minimum++
 		}
 	}
-	return float64(count) / float64(max(1, endpointCount))
+	return minimum / max(1, endpointCount), maximum / max(1, endpointCount)
 }
 
 // isLastKnownPath reports whether egress has worked, and ingress has kept its table, since the two

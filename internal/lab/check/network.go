@@ -176,7 +176,17 @@ func (n *network) canExchange(a, b *router) bool {
 	if delay > maxHopDelay || max(first.loss, second.loss) > maxHopLoss {
 		return false
 	}
-	return !slices.ContainsFunc(n.partitions, func(partition *fault) bool { return partition.separates(a, b) })
+	return !n.isPartitioned(a, b)
+}
+
+// mayExchange is canExchange for the packets that an impairment happens to let through.
+func (n *network) mayExchange(a, b *router) bool {
+	return !n.hasFlags(a, flagStopped) && !n.hasFlags(b, flagStopped) && max(n.routers[a.index].loss, n.routers[b.index].loss) < 1 &&
+		!n.isPartitioned(a, b)
+}
+
+func (n *network) isPartitioned(a, b *router) bool {
+	return slices.ContainsFunc(n.partitions, func(partition *fault) bool { return partition.separates(a, b) })
 }
 
 func (n *network) hasFlags(r *router, flags routerFlags) bool {

@@ -15,6 +15,9 @@ import (
 // flightAllowance is how long a packet may be in flight, apart from the delay between sites.
 const flightAllowance = 200 * time.Millisecond
 
+// maxRandomLosses is how many consecutive broadcasts a share of maxHopLoss can plausibly drop.
+const maxRandomLosses = 3
+
 // packet is a test packet as its rack sent it.
 type packet struct {
 	id          history.PacketID
@@ -233,6 +236,15 @@ func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt)
 	return actual == expected.owner.Name
 }
 
+// hasInjectedLoss reports whether a link or switch of the source or destination rack of sent drops a share of its frames.
+func (c *checker) hasInjectedLoss(sent *packet, destination fabric.RackID) bool {
+	state := c.current.getNetwork(sent.sentAt)
+	return slices.ContainsFunc(slices.Concat(c.racks[sent.source].links, c.racks[destination].links), func(l *link) bool {
+		loss := state.sumImpairment(l).loss
+		return loss > 0 && loss <= maxHopLoss
+	})
+}
+
 // checkBroadcastLosses reports each interval between a rack's broadcast arrivals that contains
 // losses more than broadcastDeadline apart.
 func (w *worker) checkBroadcastLosses(id fabric.RackID, losses []*packet, arrivals []fabric.Instant) {
@@ -241,11 +253,16 @@ func (w *worker) checkBroadcastLosses(id fabric.RackID, losses []*packet, arriva
 	}
 	slices.SortStableFunc(losses, func(a, b *packet) int { return cmp.Compare(a.sentAt, b.sentAt) })
 	slices.Sort(arrivals)
-	firstLostAt, previousArrivalCount := fabric.Never, -1
+	firstLostAt, previousArrivalCount, lossCount := fabric.Never, -1, 0
 	for _, lost := range losses {
 		if arrivalCount, _ := slices.BinarySearch(arrivals, lost.sentAt); arrivalCount != previousArrivalCount {
-			firstLostAt, previousArrivalCount = lost.sentAt, arrivalCount
-		} else if lost.sentAt.Sub(firstLostAt) > broadcastDeadline {
+			firstLostAt, previousArrivalCount, lossCount = lost.sentAt, arrivalCount, 0
+		}
+		if lossCount++; lost.sentAt.Sub(firstLostAt) > broadcastDeadline {
+			if lossCount <= maxRandomLosses && w.hasInjectedLoss(lost, id) {
+				w.exempted[exemptInjectedLoss]++
+				continue
+			}
 			w.addViolation(report.LateBroadcasts, finding{at: lost.sentAt, vm: noVM, links: w.racks[id].links},
 				"rack %d received no broadcast from %s s up to and including %s", id, w.formatTime(firstLostAt), lost.format())
 			firstLostAt = fabric.Never
