@@ -48,6 +48,8 @@ type segment struct {
 type addressTable struct {
 	segments  map[fabric.VNI]*segment
 	liveCount int
+	// rackDigests tracks the local racks.
+	rackDigests table.RackDigests
 	// idle holds the tenant segments that may have no local address, in the order of checkAt.
 	idle []idleSegment
 	// left is in the order of leaving, and leftCost is the sum of its costs.
@@ -98,7 +100,7 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 		tenant.usedAt = now
 		return tenant
 	}
-	tenant = &segment{Segment: table.NewSegment(vni), state: node.SegmentJoining, usedAt: now, previous: s.addresses.findLeftSegment(vni)}
+	tenant = &segment{Segment: s.addresses.rackDigests.NewSegment(vni), state: node.SegmentJoining, usedAt: now, previous: s.addresses.findLeftSegment(vni)}
 	s.addresses.segments[vni] = tenant
 	if s.config.Import == config.ImportAll {
 		// The default subscription already covers it.

@@ -71,6 +71,8 @@ type feedSession struct {
 	upload        upload
 	bindingUpload bindingUpload
 	lazyAt        fabric.Instant
+	// rackDigests describes the records that the reflector has reported or has been sent, by local rack.
+	rackDigests map[fabric.RackID]fabric.RackDigest
 	// surplusCount counts the records of uploadSurplus.
 	surplusCount int
 }
@@ -203,6 +205,8 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 			s.join(now, vni)
 		}
 		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
+	case *wire.RackDigest:
+		s.receiveRackDigest(f, message)
 	case *wire.RangeSizes:
 		s.uploadSurplus(f, message)
 	case *wire.SegmentsComplete:

@@ -67,6 +67,7 @@ func (s *Switch) removeLink(now fabric.Instant, l *link) {
 // countLocalAddresses adds the addresses in the rack of l to the local counts, or with a sign of -1 subtracts them.
 func (s *Switch) countLocalAddresses(now fabric.Instant, l *link, sign int32) {
 	for _, tenant := range s.addresses.listSegments() {
+		s.addresses.rackDigests.AccountRack(&tenant.Segment, l.Rack, sign)
 		previousCount := tenant.localCount
 		tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
 			if rack == l.Rack {

@@ -90,6 +90,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		topology:      newTopology(settings.RouterID, settings.Listen),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
+	s.addresses.rackDigests.Tracked = &s.localRacks
 	s.aging.phase = s.random.Float64()
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 // upload is the progress of sending this switch's racks' addresses to one reflector.
 type upload struct {
 	segments []*segment
+	// groups has, by rack, the bit of each group of tenant segments that is to be sent.
+	groups map[fabric.RackID]uint64
 	// unsent holds the records that have been found and wait for the window.
 	unsent []fabric.Address
 	nextAt fabric.Instant
@@ -27,9 +30,41 @@ type upload struct {
 	isAwaited, areCopiesAwaited bool
 }
 
+func (s *Switch) receiveRackDigest(f *feed, message *wire.RackDigest) {
+	if !s.localRacks.Contains(message.Rack) {
+		return
+	}
+	if f.rackDigests == nil {
+		f.rackDigests = map[fabric.RackID]fabric.RackDigest{}
+	}
+	f.rackDigests[message.Rack] = message.Digest
+}
+
+// uploadAddresses starts to send the groups that differ from f.rackDigests, and those of an unfinished upload.
 func (s *Switch) uploadAddresses(f *feed) {
+	u := &f.upload
+	if u.groups == nil {
+		u.groups = map[fabric.RackID]uint64{}
+	}
+	var anyRackGroups uint64
+	for _, rack := range s.localRacks.List() {
+		if held, isKnown := f.rackDigests[rack]; isKnown {
+			own := s.addresses.rackDigests.Get(rack)
+			u.groups[rack] |= own.FindDifferingGroups(&held)
+			f.rackDigests[rack] = own
+		} else {
+			u.groups[rack] = math.MaxUint64
+		}
+		anyRackGroups |= u.groups[rack]
+	}
 	f.bindingUpload = bindingUpload{segments: s.listBindingSegments()}
-	f.upload.segments = s.addresses.listSegmentsFunc(func(tenant *segment) bool { return tenant.localCount > 0 || tenant.CountTombstones() > 0 })
+	u.segments = s.addresses.listSegmentsFunc(func(tenant *segment) bool {
+		return hasGroup(anyRackGroups, tenant.VNI()) && (tenant.localCount > 0 || tenant.CountTombstones() > 0)
+	})
+}
+
+func hasGroup(groups uint64, vni fabric.VNI) bool {
+	return groups>>(vni%fabric.RackDigestGroupCount)&1 != 0
 }
 
 func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
@@ -58,8 +93,11 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 			scanned += tenant.CountLive() + tenant.CountTombstones()
 		}
 	}
+	records = slices.DeleteFunc(records, func(record fabric.Address) bool { return !hasGroup(u.groups[record.Rack], record.VNI) })
 	if horizon := max(f.status.Retention.Horizon, s.sync.heardHorizon); s.sync.retention.VerifiedAt < horizon {
 		records = slices.DeleteFunc(records, func(record fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) })
+		// The reflector may lack a deleted record that survives the sweep.
+		f.rackDigests = nil
 	}
 	if u.unsent = records; !f.sendUnsent() || len(u.segments) > 0 {
 		u.nextAt = now.Add(uploadStepInterval)

@@ -21,10 +21,11 @@ type segment struct {
 
 // addressTable is the whole table.
 type addressTable struct {
-	segments  map[fabric.VNI]*segment
-	byRack    map[fabric.RackID]*rackIndex
-	liveCount int
-	deferred  table.Deferrals
+	segments    map[fabric.VNI]*segment
+	byRack      map[fabric.RackID]*rackIndex
+	rackDigests table.RackDigests
+	liveCount   int
+	deferred    table.Deferrals
 	// sortedVNIs caches the keys of segments, which are never deleted.
 	sortedVNIs []fabric.VNI
 }
@@ -36,7 +37,7 @@ func newAddressTable() addressTable {
 func (t *addressTable) getOrCreate(vni fabric.VNI) *segment {
 	s := t.segments[vni]
 	if s == nil {
-		s = &segment{Segment: table.NewSegment(vni)}
+		s = &segment{Segment: t.rackDigests.NewSegment(vni)}
 		t.segments[vni] = s
 	}
 	return s
@@ -187,6 +188,13 @@ func (r *Reflector) completeClaim(now fabric.Instant, s *segment, claim *fabric.
 		claim.Mobility = min(claim.Mobility+1, fabric.MaxMobility)
 	}
 	return true
+}
+
+// sendRackDigests lets a switch leave out of its uploads what this table already holds.
+func (r *Reflector) sendRackDigests(p *peer) {
+	for _, rack := range p.racks.List() {
+		p.Send(&wire.RackDigest{Rack: rack, Digest: r.addresses.rackDigests.Get(rack)})
+	}
 }
 
 func (r *Reflector) sendCurrentRecords(p *peer, keys []fabric.Key) {

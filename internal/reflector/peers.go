@@ -293,6 +293,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	}
 	p.hasSentHello = true
 	r.sendOwnAttachments(p)
+	r.sendRackDigests(p)
 	r.flushPeer(now, p)
 }
 

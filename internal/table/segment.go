@@ -29,7 +29,9 @@ type bucket struct {
 // Segment holds the live records and tombstones of one tenant segment. Create it with NewSegment.
 type Segment struct {
 	// Bindings is nil while the tenant segment has none.
-	Bindings       *Bindings
+	Bindings *Bindings
+	// rackDigests is nil unless RackDigests.NewSegment created the table.
+	rackDigests    *RackDigests
 	buckets        []bucket
 	digest         uint64
 	vni            fabric.VNI
@@ -115,6 +117,9 @@ func (s *Segment) account(b *bucket, e *entry, sign int32) {
 	delta := uint64(int64(sign)) * e.computeDigest()
 	b.digest, s.digest = b.digest+delta, s.digest+delta
 	s.count += sign
+	if s.rackDigests != nil {
+		s.rackDigests.accountEntry(s.vni, e, sign)
+	}
 	if e.isWithdrawn() {
 		s.tombstoneCount += sign
 	}

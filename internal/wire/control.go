@@ -33,6 +33,7 @@ const (
 	subtypeClockStep
 	subtypeRangeSizes
 	subtypeAttachmentRequest
+	subtypeRackDigest
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
@@ -88,6 +89,11 @@ func appendControl(buffer []byte, message Message) []byte {
 		output = output.putInteger(uint64(message.Horizon), 8)
 	case *AttachmentRequest:
 		output, _ = putList(output.begin(subtypeAttachmentRequest), message.Digests, fabric.MaxAttachmentDigestCount)
+	case *RackDigest:
+		output = output.begin(subtypeRackDigest).putInteger(uint64(message.Rack), 4)
+		for _, sum := range message.Digest {
+			output = output.putInteger(uint64(sum), 4)
+		}
 	case *Status:
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
 			putBool(message.IsComplete).putBool(message.NeedsCopies).
@@ -203,6 +209,7 @@ func isValidRouterID(id fabric.RouterID) bool { return id != 0 }
 type controlStorage struct {
 	hello             Hello
 	attachmentRequest AttachmentRequest
+	rackDigest        RackDigest
 	status            Status
 	feedMode          FeedMode
 	rackSegments      RackSegments
@@ -291,6 +298,14 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 		request := &storage.attachmentRequest
 		request.Digests = readList(input, request.Digests, func(uint32) bool { return true })
 		return request
+	case subtypeRackDigest:
+		digest := &storage.rackDigest
+		digest.Rack = fabric.RackID(input.readInteger(4))
+		input.require(isValidRack(digest.Rack))
+		for group := range digest.Digest {
+			digest.Digest[group] = uint32(input.readInteger(4))
+		}
+		return digest
 	case subtypeRackSegments:
 		segments := &storage.rackSegments
 		segments.VNIs, segments.IsFinal = readList(input, segments.VNIs, isValidVNI), input.readBool()

@@ -84,6 +84,12 @@ type Hello struct {
 // AttachmentRequest asks a reflector for the attachment records of each group whose digest differs.
 type AttachmentRequest struct{ Digests fabric.AttachmentDigests }
 
+// RackDigest describes a reflector's records of one rack. It precedes the Status that answers Hello.
+type RackDigest struct {
+	Rack   fabric.RackID
+	Digest fabric.RackDigest
+}
+
 // Status is a reflector's first message to a reflector, and its answer to Hello. It is sent again
 // whenever a field changes.
 type Status struct {
@@ -224,6 +230,7 @@ func (*Subscribe) isMessage()         {}
 func (*SubscribeAll) isMessage()      {}
 func (*Unsubscribe) isMessage()       {}
 func (*AttachmentRequest) isMessage() {}
+func (*RackDigest) isMessage()        {}
 func (*Hello) isMessage()             {}
 func (*Status) isMessage()            {}
 func (*FeedMode) isMessage()          {}

@@ -1,0 +1,55 @@
+package table
+
+import "bilvane.example/evpn/internal/fabric"
+
+// RackDigests sums the records of any number of tenant segments by rack, tombstones included.
+// The zero value tracks every rack.
+type RackDigests struct {
+	// Tracked limits the racks unless it is nil. Its owner calls AccountRack when it changes.
+	Tracked *RackSet
+	byRack  map[fabric.RackID]*fabric.RackDigest
+}
+
+// Get returns the digest of rack, which is all zeros if it has no record.
+func (d *RackDigests) Get(rack fabric.RackID) fabric.RackDigest {
+	if digest := d.byRack[rack]; digest != nil {
+		return *digest
+	}
+	return fabric.RackDigest{}
+}
+
+// NewSegment returns an empty table whose changes update d.
+func (d *RackDigests) NewSegment(vni fabric.VNI) Segment {
+	s := NewSegment(vni)
+	s.rackDigests = d
+	return s
+}
+
+// AccountRack adds (sign 1) or subtracts (sign -1) the records of s in rack, tracked or not.
+func (d *RackDigests) AccountRack(s *Segment, rack fabric.RackID, sign int32) {
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			if e := &b.entries[index]; fabric.RackID(e.location&rackMask) == rack {
+				d.add(rack, s.vni, e, sign)
+			}
+		}
+	}
+}
+
+func (d *RackDigests) accountEntry(vni fabric.VNI, e *entry, sign int32) {
+	if rack := fabric.RackID(e.location & rackMask); d.Tracked == nil || d.Tracked.Contains(rack) {
+		d.add(rack, vni, e, sign)
+	}
+}
+
+func (d *RackDigests) add(rack fabric.RackID, vni fabric.VNI, e *entry, sign int32) {
+	digest := d.byRack[rack]
+	if digest == nil {
+		if digest = new(fabric.RackDigest); d.byRack == nil {
+			d.byRack = map[fabric.RackID]*fabric.RackDigest{}
+		}
+		d.byRack[rack] = digest
+	}
+	// An entry's digest does not cover the VNI, and a group has many.
+	digest[vni%fabric.RackDigestGroupCount] += uint32(sign) * uint32(mix(e.computeDigest(), uint64(vni)^0x9e3779b97f4a7c15))
+}
