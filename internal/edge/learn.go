@@ -64,7 +64,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	if tenant.taskCount > 0 {
 		current = s.learner.tasks[local]
 	}
-	if record.Location() == l.Rack && !s.isReturn(now, &record, arp) && (arp.SenderIP == 0 || record.IP != 0) {
+	if record.Location() == l.Rack && !s.isReturn(now, &record, p, arp) && (arp.SenderIP == 0 || record.IP != 0) {
 		if current != nil && current.purpose == purposeAge {
 			s.endTask(current)
 		}
@@ -80,7 +80,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip &&
 			(!isMigration || current.round == 0 || now.Sub(current.startedAt) < minRestartAge)
 		// An acknowledgement can take longer than a move away and back.
-		isClaimed := current.purpose == purposeAdvertise && !current.record.IsWithdrawn() && (current.isManaged || !s.isReturn(now, &current.record, arp))
+		isClaimed := current.purpose == purposeAdvertise && !current.record.IsWithdrawn() && (current.isManaged || !s.isReturn(now, &current.record, p, arp))
 		if isClaimed || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {
 			return tenant
 		}
@@ -100,8 +100,8 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 
 // isReturn reports whether arp announces a VM that may have been in another rack since record, which
 // has it in this one. The record then needs a number above that rack's claim.
-func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, arp *packet.ARP) bool {
-	if !arp.IsGratuitous() {
+func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, p *packet.Packet, arp *packet.ARP) bool {
+	if !arp.IsGratuitous() || p.IsRepeat {
 		return false
 	}
 	age := time.Duration(s.clock.Read(now) - fabric.Timestamp(record.Sequence))

@@ -21,7 +21,8 @@ const (
 // relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
 // which this switch's routes do not reach. The LAG sends it on one link only.
 func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
-	isSufficient := s.isMeshComplete() && !s.isLearningOverdue(now, l, tenant, key)
+	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
+	isSufficient := (s.isMeshComplete() || p.IsRepeat) && !s.isLearningOverdue(now, l, tenant, key)
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
 			s.relayFrame(now, r, l, p)
@@ -45,7 +46,7 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 
 func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet) {
 	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{
-		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: s.clock.Read(now), VNI: p.VNI, IsManaged: p.IsManaged, Frame: p.Frame,
+		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: s.clock.Read(now), VNI: p.VNI, IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, Frame: p.Frame,
 	})
 }
 

@@ -32,7 +32,7 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, Frame.
@@ -105,6 +105,7 @@ const (
 	flagForced     = 0x04
 	flagRelayed    = 0x08
 	flagAlert      = 0x10
+	flagRepeat     = 0x20
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -146,6 +147,8 @@ type Packet struct {
 	Kind Kind
 	// IsManaged marks a frame that a managed VM sent. A switch never numbers such a VM.
 	IsManaged bool
+	// IsRepeat marks the announcement of an unmanaged VM that has not left since an earlier one was complete.
+	IsRepeat bool
 	// IsRedirected marks a packet that must not be tunneled again.
 	IsRedirected bool
 	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
@@ -223,7 +226,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	if packet.Kind.HasFrame() {
 		geneve = optionWords<<56 | geneveCritical<<48 | protocolEthernet<<32 | uint64(packet.VNI&fabric.MaxVNI)<<8
 	}
-	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRedirected, flagRedirected) |
+	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRepeat, flagRepeat) | selectFlag(packet.IsRedirected, flagRedirected) |
 		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert)
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
@@ -233,7 +236,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 // getFlagMask returns the flags that kind defines.
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
-		KindLinkFrame: flagManaged, KindProbeRelay: flagManaged, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+		KindLinkFrame: flagManaged | flagRepeat, KindProbeRelay: flagManaged | flagRepeat, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 		KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 	}[kind]
 }
@@ -340,6 +343,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	flags := payload[13] & getFlagMask(kind)
 	packet.Kind = kind
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
+	packet.IsRepeat = flags&flagRepeat != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame = 0, 0, 0, nil

@@ -23,7 +23,7 @@ func makeSamples() []Packet {
 	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true, MayHaveExpired: true}
 	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, IsAccepted: true}
 	return []Packet{
-		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, Frame: sampleFrame},
+		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, IsRepeat: true, Frame: sampleFrame},
 		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, Sequence: 5, IsRedirected: true, Sender: 6, EchoToken: 7, Frame: sampleFrame},
 		{
 			Kind: KindBroadcast, VNI: fabric.MaxVNI, Ingress: 2, SourceRack: 3, Racks: []fabric.RackID{4, 5, 6, 7, 8, 9, 10, fabric.MaxRackID},

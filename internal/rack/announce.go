@@ -207,13 +207,14 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
 	}
-	host.sendUnmanagedRound(rack, entry)
+	host.sendUnmanagedRound(now, rack, entry)
 	if int(entry.round) < len(roundDelays) {
 		rack.scheduleRound(now.Add(roundDelays[entry.round]), due.slot)
 		entry.round++
 	} else {
 		// A migration is announced as one until a switch with a reflector has had the chance to learn it.
-		entry.isMigration = entry.isMigration && rack.bestPreference < preferenceDrained
+		entry.wasHeard = entry.wasHeard || rack.bestPreference >= preferenceDrained
+		entry.isMigration = entry.isMigration && !entry.wasHeard
 		rack.vms.setPending(entry, false)
 	}
 	return datagramCost
@@ -257,14 +258,15 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 
 // sendUnmanagedRound sends the hypervisor's RARP after a migration, and the guest's gratuitous ARP.
 // The guest of a migrated VM misses the first round, and one without an IP address has only RARP.
-func (host *Host) sendUnmanagedRound(rack *rack, entry *vm) {
+func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, entry *vm) {
+	isRepeat := entry.wasHeard && !entry.isRecent(now)
 	if entry.isMigration || entry.ip == 0 {
 		host.frame = packet.AppendRARP(host.frame[:0], entry.key.MAC)
-		host.sendFrame(rack, entry, host.frame)
+		host.sendMarkedFrame(rack, entry, host.frame, isRepeat)
 	}
 	if entry.ip != 0 && (!entry.isMigration || entry.round > 0) {
 		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, entry.ip)
-		host.sendFrame(rack, entry, host.frame)
+		host.sendMarkedFrame(rack, entry, host.frame, isRepeat)
 	}
 }
 

@@ -63,6 +63,11 @@ func (host *Host) SendFrame(id fabric.RackID, vni fabric.VNI, frame []byte) (fab
 
 // sendFrame returns the link that it used, or nil if it dropped frame.
 func (host *Host) sendFrame(rack *rack, source *vm, frame []byte) *link {
+	return host.sendMarkedFrame(rack, source, frame, false)
+}
+
+// sendMarkedFrame also sets packet.Packet.IsRepeat.
+func (host *Host) sendMarkedFrame(rack *rack, source *vm, frame []byte, isRepeat bool) *link {
 	link := rack.selectLink(frame)
 	if link == nil {
 		host.counters.NoLink++
@@ -70,7 +75,7 @@ func (host *Host) sendFrame(rack *rack, source *vm, frame []byte) *link {
 	}
 	host.counters.FramesSent++
 	host.sendPacket(link, &packet.Packet{
-		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, Frame: frame,
+		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: isRepeat, Frame: frame,
 	})
 	return link
 }

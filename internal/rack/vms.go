@@ -58,6 +58,8 @@ type vm struct {
 	isRetained bool
 	// wasAnnouncedOnStandby is set if no link was active at the last announcement.
 	wasAnnouncedOnStandby bool
+	// wasHeard is set once a switch with a reflector has had the chance to learn this stay of an unmanaged VM.
+	wasHeard bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
