@@ -100,6 +100,10 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 		c.exempted[c.classifyAbsence(at)]++
 		return
 	}
+	if known.isExcused && c.mayHaveTimedOut(at, known.processStay) && !c.canLearnStay(known.stay, at) {
+		c.exempted[exemptTimeoutAfterMove]++
+		return
+	}
 	if c.isDurable(at, known.stay) {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "removed the address")
 	} else if c.vm.findNextStay(known.stay, fabric.NoRack, at) < 0 && c.vm.getRackAt(at) != c.vm.stays[known.stay].rack && c.mayHaveTimedOut(at, known.stay) {

@@ -213,6 +213,15 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"location from an old disk times out early", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(1010, holders, unmanagedVM, 2)
+		s.isolate(1500, 4000, reflector1)
+		s.restartWithOldDisk(2000, reflector1)
+		s.setAddress(choose[milliseconds](isBroken, 2900, 3100), list(reflector1), unmanagedVM, fabric.NoRack)
+		s.setAddress(4100, list(reflector1), unmanagedVM, 2)
+	}},
 	{"only a switch that was away for long has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		s.truth.TombstoneRetention = choose(isBroken, 4*time.Second, 2*time.Second)
 		s.isolate(100, 3000, importers[:2]...)
@@ -393,6 +402,15 @@ var copyCases = []violationCase{
 }
 
 var isolationCases = []violationCase{
+	{"route is repeated after a later isolation is detectable", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.isolate(1000, 2000, importers[2:]...)
+		s.moveVM(1100, managedVM, 2)
+		s.advertise(1110, switch3, managedVM, 2, false)
+		s.addFault(2100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: true})
+		s.advertise(choose[milliseconds](isBroken, 2610, 2590), switch3, managedVM, 2, false)
+		s.setAddress(2620, exclude(holders, switch3, switch4), managedVM, 2)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"lagging reflector gets an earlier route to the same rack", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.advertise(105, switch3, managedVM, 2, false)

@@ -103,7 +103,13 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 		return fabric.Never
 	}
 	// Before it can detect the isolation, a switch's message may still pass a one-way partition.
-	if record.Time < isolation.start.Add(detectionAllowance) && at < isolation.end || c.isBuffered(c.router, record.Time, isolation) {
+	// The appearance may also be that of the same route in a later isolation.
+	mayHavePassed := func(other advertisement) bool {
+		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
+		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
+			isIsolated && other.Time < span.start.Add(detectionAllowance) && at < span.end
+	}
+	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[exemptIsolationUndetected]++
 		return fabric.Never
 	}
