@@ -20,6 +20,8 @@ interim rack, a sibling's claim, a resumed switch, an empty reflector and a coll
 | The interim rack's timeout arrived before the return was claimed | 130710, 40890 | Switches and reflectors defer it until the known rack has been reachable for 1.5 s. |
 | A starting reflector ignored peers that were catching up, and got no copies from switches that others served | 141137, 151274, 72594 | It merges every connected peer, and asks for copies unless one is complete. |
 | A number was taken on a relayed frame, after the VM had left | none; `return-during-retry` under other seeds | Only a frame on the own link, or a reply with the sibling's time of receipt, dates a number. |
+| A site's reflectors failed with a move in flight, and its rack's switch restarted | 806363 of a later range | A switch that fails over returns its last 128 changes. Accepting them widens what a compromised switch can write. |
+| After the loss of every disk, one side of the mesh served before the other | none; a scenario of 16 switches | A join waits up to 2 s for a reflector that is catching up. |
 | A resumed switch timed out a rack that was attached again | none; a scenario of 16 switches | A stall restarts that timeout. |
 
 ## Each fix by itself
@@ -39,6 +41,8 @@ Failing seeds of one generator. Other changes landed between the rows.
 | | confirmed only after 8 samples, and the checker's rule for kept disks | 1 of 2,000, an error of the checker |
 | `timeouts-during-partition`, `lost_addresses` only | none | 4 of 1,000 |
 | | deferral | 0 of 3,000 |
+| `mesh-partition-disk-loss` | none | 59 of 600 |
+| | a join waits for the other side | 1 of 1,500, whose old disk lacked an address that the checker expected on it |
 | `return-during-retry` | none | 62 of 800 |
 | | a relayed announcement dates no number | 6 of 800 |
 | | a reply's number is backdated by 2 ms | 6 of 1,200 |

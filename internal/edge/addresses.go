@@ -58,6 +58,7 @@ type addressTable struct {
 	// answered holds the staged tenant segments that some feed has sent whole.
 	answered []*segment
 	deferred table.Deferrals
+	latest   latestChanges
 	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
 	// replaces the five cache misses of finding that out in the table. A leave or a sweep clears it.
 	recent [512]uint64
@@ -200,12 +201,20 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			if s.bridgeRecord(f, record); slot != nil {
 				*slot = fingerprint
 			}
-			if !message.IsBulk && tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
-				s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
+			if !message.IsBulk {
+				s.recordChange(now, tenant, record)
 			}
 		} else if f.phase == phaseComparing || tenant.CountTombstones() > 0 {
 			f.correctRecord(tenant, record)
 		}
+	}
+}
+
+// recordChange accounts for an applied record that is no copy of a table.
+func (s *Switch) recordChange(now fabric.Instant, tenant *segment, record *fabric.Address) {
+	s.addresses.latest.add(record.Key)
+	if tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
+		s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
 	}
 }
 

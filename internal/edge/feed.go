@@ -44,6 +44,8 @@ type feedSession struct {
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
 	racks              []fabric.RackID
 	awaitsRackSegments bool
+	// isReplacement means that returnLatestChanges has run for the current failure of the site.
+	isReplacement bool
 	// hasUploadedCopies and wasAskedForCopies limit offerCopies to one upload and one answer.
 	hasUploadedCopies, wasAskedForCopies bool
 	// clockLag and isClockProvisional are from the last ClockReply.
@@ -295,6 +297,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		if f.lag != peering.NoLag {
 			laggingMask |= f.bit
 		}
+		s.returnLatestChanges(f)
 		isServing, isOnline = isServing || f.isFollowed() && s.hasTable, isOnline || isActive && s.hasTable
 	}
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))

@@ -74,9 +74,13 @@ func (v *recovery) acceptsCorrections(now fabric.Instant) bool {
 // lost. Once this reflector serves, the address must be known or p must have been asked for it, so that a
 // collected one cannot return.
 func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addresses, record *fabric.Address) bool {
-	if !message.IsBulk || !r.recovery.acceptsCorrections(now) {
+	if !message.IsBulk {
 		return false
 	}
 	_, isKnown := r.addresses.get(record.Key)
+	if !r.recovery.acceptsCorrections(now) {
+		// The reflectors of the switch's own site may have failed with a change in flight.
+		return isKnown && p.isActive && p.Peer().Capability.Site != r.config.Site && len(r.topology.component) <= len(r.neighbors)
+	}
 	return isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes || p.wasAskedForCopies && !p.hasSentCopies
 }

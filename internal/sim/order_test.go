@@ -179,3 +179,22 @@ func TestOldDisksDoNotRestoreACollectedAddress(t *testing.T) {
 	s.runFor(restartDeadline)
 	s.checkLocations(vm, rackA, fabric.NoRack)
 }
+
+func TestMoveSurvivesOnASwitchOfAnotherRackWhenItsSiteFails(t *testing.T) {
+	t.Parallel()
+	// Each rack has one switch, so the witness shares no rack with the switch that advertises.
+	s, vm := startScript(t, ", links_per_rack: [1, 1]"), newVM(100, 0, true)
+	s.createVM(vm, rackB)
+	// After a minute the reflectors accept no other corrections.
+	s.runFor(62 * time.Second)
+	local, remote, origin := s.layout.Reflectors[0], s.layout.Reflectors[1], s.layout.Nodes[s.layout.GetRack(rackA).Switches[0]]
+	witness := s.layout.Switches[2]
+	if witness.ID == origin.ID {
+		witness = s.layout.Switches[0]
+	}
+	s.addCondition(conditions.Fault{Kind: conditions.Partition, From: []fabric.RouterID{remote.RouterID}}, local, origin)
+	s.moveVM(vm, rackB, rackA)
+	s.waitForLocation(moveDeadline, vm, rackA, witness)
+	s.killNodes(local, origin)
+	s.waitForLocation(moveDeadline, vm, rackA, remote)
+}

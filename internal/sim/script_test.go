@@ -41,11 +41,13 @@ type script struct {
 // startScript adds extraTopology, which is empty or starts with a comma, to the topology's keys.
 func startScript(tb testing.TB, extraTopology string) *script {
 	tb.Helper()
-	if !strings.Contains(extraTopology, "import:") {
-		extraTopology += ", import: all"
+	for _, setting := range []string{"import: all", "links_per_rack: [2, 2]"} {
+		if key, _, _ := strings.Cut(setting, " "); !strings.Contains(extraTopology, key) {
+			extraTopology += ", " + setting
+		}
 	}
 	source, err := scenario.Parse("script", fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 1, switches: 4, racks: 4,
-		links_per_rack: [2, 2], segments: 2, vms: 8, site_rtt: 10ms%s}}`, *scriptSeed, extraTopology))
+		segments: 2, vms: 8, site_rtt: 10ms%s}}`, *scriptSeed, extraTopology))
 	if err != nil {
 		tb.Fatal(err)
 	}
