@@ -77,6 +77,8 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 		record, _ := t.segment.Get(t.MAC)
 		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
 		observed := latest.Add(-t.observationAge)
+		// The next rack may backdate its number, so this one must be that much older than the probe.
+		passedAt = max(passedAt, now.Add(minStayDuration-t.observationAge))
 		if claimed := fabric.Timestamp(record.Sequence); observed <= claimed && claimed < latest && record.Rack != t.rack {
 			// The VM has been in another rack since it was observed.
 			t.isObserved = false
