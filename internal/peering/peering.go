@@ -58,6 +58,9 @@ func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval t
 	p.lag.expiresAt = now.Add(handshakeIntervals * interval)
 }
 
+// HasBeenUp reports whether BFD has ever been up on this connection.
+func (p *Peering) HasBeenUp() bool { return p.hasBeenUp }
+
 // IsStarted reports whether Start was called.
 func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
 

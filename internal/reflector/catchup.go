@@ -127,7 +127,8 @@ func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer, isBulk bool) 
 		wait = now.Sub(min(c.stallStartedAt, suspendedAt))
 	case isUntested:
 		wait = c.stalledAt.Sub(c.stallStartedAt)
-	case p.IsSuspended() && !isBulk:
+	case p.IsSuspended() && (!isBulk || !p.HasBeenUp()):
+		// Without BFD the switch may not have noticed that only its own direction failed.
 		wait = now.Sub(suspendedAt) + bfd.DetectMultiplier*interval
 	}
 	if p.neighbor != nil || wait < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
