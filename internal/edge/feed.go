@@ -30,6 +30,8 @@ type feed struct {
 	roundTrip time.Duration
 	// laggedUntil carries the lag of a closed session over to the next.
 	laggedUntil fabric.Instant
+	// wasSeparate means that the reflector was last synchronized on one side of a partition of the mesh.
+	wasSeparate bool
 	// lastFailure keeps a refused session from filling the log.
 	lastFailure string
 	feedSession

@@ -16,10 +16,10 @@ const (
 	maxFabricCopies = 1 << 21
 )
 
-// offerCopies follows a Status. A switch that no reflector serves does not wait to be asked: its last
-// reflectors may have acknowledged addresses that no other has.
+// offerCopies follows a Status. A switch does not wait to be asked if no reflector serves it, or if f was
+// separate from the others. Its last reflectors may then have acknowledged addresses that no other has.
 func (s *Switch) offerCopies(f *feed, isFirstStatus bool) {
-	if !f.hasUploadedCopies && (f.status.NeedsCopies || isFirstStatus && !f.status.IsServing && !s.isServing) {
+	if !f.hasUploadedCopies && (f.status.NeedsCopies || isFirstStatus && !f.status.IsServing && (!s.isServing || f.wasSeparate)) {
 		f.hasUploadedCopies = true
 		s.uploadCopies(f)
 	}

@@ -97,6 +97,9 @@ func (s *Switch) sendAttachments(f *feed) {
 // updateBridging uploads to each side of a new partition what the other may have received last.
 func (s *Switch) updateBridging() {
 	sides := slices.DeleteFunc(slices.Clone(s.feeds), func(f *feed) bool { return !f.isActive || !f.isSynced })
+	for _, f := range s.feeds {
+		f.wasSeparate = len(sides) > 1 && slices.Contains(sides, f) || f.wasSeparate && (!f.isSynced || !f.status.IsMeshComplete)
+	}
 	wasBridge := s.sync.isBridge
 	if s.sync.isBridge = len(sides) > 1; s.sync.isBridge && !wasBridge {
 		for _, f := range sides {
