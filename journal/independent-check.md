@@ -171,3 +171,21 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | Injected loss of up to 5% can drop both broadcasts that a rack gets in 1 s | narrowed, and counted | Nothing retransmits a broadcast. Only 3 in a row are exempt, and probe flows not at all. |
 | An appearance may belong to the same route sent again in a later, undetected isolation | accepted | That later route is exempt by the existing rule, and a reflector's log cannot tell the two apart. |
 | An excused location from an old disk may time out in its own rack | accepted, and counted | Only while no reachable node has the newer location. |
+
+### Does the corrected checker still find the old defects?
+
+The nodes of 64697b7 ran the seeds of `fault-campaign.md` twice: with their own checker, and with the corrected one.
+
+| counter | seeds that fail with the old checker | of those, with the new one | no longer failing |
+|---|---|---|---|
+| `late_moves` | 105 | 96 | a join into an unattached rack: 118943, 129909, 150796, 173385, 196979. A split rack with a restarted node: 104099, 147105, 151019, 193489 |
+| `late_withdrawals` | 39 | 39 | |
+| `late_failovers` | 42 | 41 | a sibling that reaches only switches without a table: 145125 |
+| `late_broadcasts` | 6 | 4 | the same seed, and a tenant segment never imported: 108375 |
+| `final_mismatches` | 38 | 38 | |
+| `stale_overrides` | 16 | 9 | an old disk matched to a later stay: 100179, 131614, 136123, 136971, 160875, 167491, 185375 |
+| `lost_addresses` | 3 | 2 | the same: 128119 |
+| `isolated_advertisements` | 10 | 6 | a disk or a starting reflector: 114906, 173742. A later stay's withdrawal: 152595, 172383 |
+| `isolated_drops` | 7 | 7 | |
+
+Each seed that no longer fails belongs to an accepted correction above. So part of the fall in failing seeds is due to the checker, not the nodes.
