@@ -55,6 +55,7 @@ in between. Passes follow fabric time, so an address keeps its turn when its for
 | a changed schedule of the `disk-loss` test | empty reflectors that reached only each other served | they wait for a switch: 31 of 200 seeds before, none after |
 | `--focus recovery` 32381, after racks stopped announcing every VM on a short flap | a switch restarted while its link was down for under 1 s, so the rack never saw AdminDown | a new BFD discriminator per start: 577 of 600 seeds before, none after |
 | seed 420776 | 50% loss took all five rounds of a new VM, and the link failures between them restarted nothing | they restart the rounds: 3 of 600 seeds before, none after |
+| `address_timeout: 500ms`, after the same change of the racks | a rack timed out within a flap of 700 ms, and announced nothing afterwards | an unattached rack times out after at least 1.5 s: 95 of 100 seeds before, none after |
 
 For the address that only a switch holds, the first idea was that the reflector sends its digests back and the switch answers with the
 buckets that differ. It was not built: a reflector that is ahead, as after a storm of creations, would be sent most of each

@@ -22,6 +22,8 @@ const (
 	// agingGapIntervals is the longest loss of the link or the reflectors, in BFD intervals, that does not
 	// restart the address timeout.
 	agingGapIntervals = 20
+	// minUnattachedTime exceeds the 1 s without links after which a rack announces all its VMs again.
+	minUnattachedTime = 1500 * time.Millisecond
 )
 
 // aging is the position in the passes. Steps follow fabric time, so an address keeps its turn when
@@ -124,7 +126,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	isBusy := current != nil && (current.purpose != purposeAdvertise || current.isManaged || current.record.Supersedes(record))
 	switch {
 	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isBusy:
-	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= s.config.AddressTimeout && l.rack.members[0].remote == s.topology.self:
+	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
 	case s.shouldProbe(l, record.VNI):
 		if t := s.startTask(l, tenant, record.Key, purposeAge, record.IP); t != nil {
