@@ -59,3 +59,19 @@ One of those exceptions waits 2 s if over 32 KB are outstanding, which is true o
 Congestion looks the same to the receiver, and a shorter timeout was not measured under overload.
 
 A new session takes five round trips before a join completes. With 100 ms or more of injected delay at both ends, that alone exceeds 1 s.
+
+When a switch changes feeds, the new one's reachable set can be older, and brings a failed switch back for up to a few hundred milliseconds. That is the probable cause of
+2 failures in 22 simulated runs of the scenario of `lab chaos --switches 50 --duration 30s --seed 60`, and of one of its two runs on real processes. It was not traced.
+
+## Result
+
+Together with `split-racks.md` and every other change between the two commits:
+
+| seeds | counter | before | at c8fd3f4 |
+|---|---|---|---|
+| `--focus loss`, 1 to 1,500 | `late_withdrawals`, `late_moves` | 72, 34 at 0ea315b | 0, 3 |
+| `--focus split`, 1 to 1,500 | `late_moves` | 81 at 0ea315b | 1 |
+| the campaign's 161 seeds, shrunk | either | 161 at dc9bf96 | 2 |
+| 100,001 to 105,299 | `late_withdrawals`, `late_moves` | 2, 4 at dc9bf96 | 0, 1 |
+
+Any change shifts the schedules, so a saved scenario may pass by chance. The first two rows are the better evidence.
