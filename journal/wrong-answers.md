@@ -74,3 +74,23 @@ their traces; the others were replayed on the old system with the corrected chec
 
 A move that needs a lookup or a relay takes one more round trip to the rack. A probe that only looks for the VM no longer waits 5 ms.
 Addresses of a rack do not age while both a reflector and one of its switches are away. None of this was measured at full size.
+
+## Found later
+
+| seed | cause | fix |
+|---|---|---|
+| 426199 | The backdating was itself a defect with one site, where a claim waited for nothing. | Every number is 2 ms older than its probe. That adds up to 2 ms to an unmanaged move in one site. |
+| 422514 | In a one-way partition a switch kept a session whose BFD never came up. | The reflector refuses that session's copies too. The switch still counts itself online meanwhile. |
+| 33195 (`--focus recovery`) | A reflector had acknowledged an address alone, restarted, and trusted a complete peer. | Its switches upload their copies unasked after a partition of the mesh. |
+
+## Open
+
+Each was seen once. Seeds shift with any change of timing.
+
+| generator | violation | cause |
+|---|---|---|
+| `--focus recovery`, 34255 | `lost_addresses` for about 25 ms | After the loss of every disk, the only copy is on a restarted switch whose first table is incomplete. It uploads nothing. |
+| `--focus recovery`, 12 switches, 30128 | `lost_addresses` for 3 ms | Probably a join that races with the rack's new announcement, after the loss of every disk and switch. |
+| the same, 30379 | `stale_overrides` | Probably a sibling's higher claim on a reflector that is still away. The hold on aging ends when the siblings are reachable. |
+| the same, 30623 | `stale_overrides` | Probably a switch that missed a collection uploads its own rack's deleted address to a reflector that has discarded its table, and so sends no horizon. |
+| `disk-loss`, 50532 | `lost_addresses` for 19 ms | Reflectors serve old disks, then hear of a collection and discard them before the restarted rack has announced its VM. |
