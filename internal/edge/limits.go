@@ -16,21 +16,11 @@ const (
 	refusalLogInterval = 10 * time.Second
 )
 
-// tokenBucket is the instant at which the bucket is full again. The zero value is full.
-type tokenBucket fabric.Instant
-
-// take returns the bucket without one token, and whether it had one.
-func (bucket tokenBucket) take(now fabric.Instant, rate, burst int) (tokenBucket, bool) {
-	interval := time.Second / time.Duration(rate)
-	fullAt := max(fabric.Instant(bucket), now).Add(interval)
-	return tokenBucket(fullAt), fullAt.Sub(now) <= time.Duration(burst)*interval
-}
-
 // takeTokens charges both buckets or neither, so that refused input of one tenant segment costs the
 // others of its rack nothing.
-func takeTokens(now fabric.Instant, tenant, rack *tokenBucket, rate, burst int) bool {
-	tenantAfter, hasTenantToken := tenant.take(now, rate, burst)
-	rackAfter, hasRackToken := rack.take(now, rackShare*rate, rackShare*burst)
+func takeTokens(now fabric.Instant, tenant, rack *fabric.TokenBucket, rate, burst int) bool {
+	tenantAfter, hasTenantToken := tenant.Take(now, rate, burst)
+	rackAfter, hasRackToken := rack.Take(now, rackShare*rate, rackShare*burst)
 	if !hasTenantToken || !hasRackToken {
 		return false
 	}
@@ -50,7 +40,7 @@ const (
 )
 
 // rateBuckets belongs to a link or a tenant segment.
-type rateBuckets struct{ learning, broadcast tokenBucket }
+type rateBuckets struct{ learning, broadcast fabric.TokenBucket }
 
 // linkLimits is what a rack has used of its limits.
 type linkLimits struct {

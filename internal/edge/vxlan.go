@@ -109,7 +109,7 @@ func (vtep *remote) findFloodedRack(tenant *segment) *ethernetSegment {
 // floodFromThirdParty has no ingress to name the racks, so this switch's own election decides.
 func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *packet.Packet) {
 	if !isTracing(s.network) {
-		bucket, hasToken := tenant.buckets.broadcast.take(now, s.config.Limits.BroadcastRate, s.config.Limits.BroadcastRate)
+		bucket, hasToken := tenant.buckets.broadcast.Take(now, s.config.Limits.BroadcastRate, s.config.Limits.BroadcastRate)
 		if !hasToken {
 			s.drops[node.DropRateLimit]++
 			return

@@ -48,8 +48,9 @@ const (
 
 // queue holds the changes that a peer has not been sent yet.
 type queue struct {
-	attachments []fabric.Attachment
-	adjacencies []fabric.RouterID
+	attachments     []fabric.Attachment
+	adjacencies     []fabric.RouterID
+	adjacencyRelays fabric.TokenBucket
 	// eager holds all changes for a switch, and for a reflector those that it may have no other
 	// source of. relayed holds the rest for a reflector.
 	eager, relayed []fabric.Address
@@ -76,6 +77,7 @@ type feed struct {
 	// wildcards has the bit of each switch that imports every tenant segment.
 	wildcards                []uint64
 	clientPacing, meshPacing pacing
+	topologyUpdates          fabric.TokenBucket
 	// slack is the host's overload, which lengthens every pause.
 	slack time.Duration
 	// creationsUntil is the token bucket of new addresses, as the instant at which it is full again.
@@ -255,6 +257,10 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.isStale) {
 		r.updateTopology(now)
 		r.topologyAt = now.Add(time.Duration(len(r.mesh))*meshWakeUpCost + f.slack/4)
+		var hasToken bool
+		if f.topologyUpdates, hasToken = f.topologyUpdates.Take(now, topologyUpdateRate, topologyUpdateBurst); !hasToken {
+			r.topologyAt = r.topologyAt.Add(time.Second / topologyUpdateRate)
+		}
 	}
 	if !r.topology.isLocalStale && !r.topology.isStale {
 		deadline = fabric.Never
@@ -316,7 +322,7 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	if len(q.attachments) > 0 {
 		p.Send(&wire.Attachments{Records: q.attachments})
 	}
-	r.topology.sendChanges(p)
+	r.topology.sendChanges(now, p)
 	q.attachments, q.isUrgent = nil, false
 	r.sendChanges(p, &q.eager, false)
 	p.sendBindings(q.bindings)

@@ -8,6 +8,14 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
+const (
+	// Every reflector relays each record to every other. While sessions flap, that is bounded per peer by
+	// adjacencyRelayRate records per second after adjacencyRelayBurst, and later versions replace waiting ones.
+	adjacencyRelayRate, adjacencyRelayBurst = 40, 64
+	// After topologyUpdateBurst updates of the topology, topologyUpdateRate per second follow.
+	topologyUpdateRate, topologyUpdateBurst = 100, 32
+)
+
 // topology is the link-state database of the mesh. A record counts only while its reflector is
 // connected to this one through adjacencies that both ends report, so no record needs a lifetime.
 type topology struct {
@@ -52,11 +60,19 @@ func (t *topology) sendAll(p *peer) {
 }
 
 // sendChanges sends a reflector the changed records, or a switch the changes of the reachable set.
-func (t *topology) sendChanges(p *peer) {
-	for _, id := range p.queue.adjacencies {
+func (t *topology) sendChanges(now fabric.Instant, p *peer) {
+	q := &p.queue
+	q.adjacencies = slices.DeleteFunc(q.adjacencies, func(id fabric.RouterID) bool {
+		if id != t.self && !p.OwesResumption() {
+			remainder, hasToken := q.adjacencyRelays.Take(now, adjacencyRelayRate, adjacencyRelayBurst)
+			if !hasToken {
+				return false
+			}
+			q.adjacencyRelays = remainder
+		}
 		p.Send(t.adjacencies[id])
-	}
-	p.queue.adjacencies = p.queue.adjacencies[:0]
+		return true
+	})
 	if p.neighbor != nil || p.reachableVersion == t.reachableVersion {
 		return
 	}
