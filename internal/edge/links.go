@@ -24,6 +24,7 @@ type link struct {
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
 	isUnsent   bool
+	damping    damping
 	// isAnnounced is false while the link has never been up and no record says otherwise.
 	isAnnounced bool
 	// disabledAt is the last instant at which BFD was held in AdminDown.
@@ -156,6 +157,7 @@ func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkStat
 	if !l.isWorking() && state != fabric.LinkDown {
 		s.resumeTasks(now)
 	}
+	l.damping.recordChange(now, l.attachment.State, state)
 	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
 	if l.attachment.Sequence++; s.clock.IsEstablished() {
 		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.clock.Read(now)))
@@ -200,7 +202,8 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 		default:
 			l.bfd.SetDiagnostic(diagnostic)
 		}
-		if s.updateLinkState(now, l); l.isUnsent {
+		if s.updateLinkState(now, l); l.isUnsent && !s.isDamped(now, l) {
+			l.damping.sentState = l.attachment.State
 			changed, l.isUnsent = append(changed, l.attachment), false
 		}
 		if l.bfd.ShouldSend(now) {

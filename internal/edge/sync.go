@@ -89,6 +89,7 @@ func (s *Switch) sendAttachments(f *feed) {
 	for _, l := range s.links {
 		if l.isAnnounced {
 			attachments.Records = append(attachments.Records, l.attachment)
+			l.damping.sentState = max(l.damping.sentState, l.attachment.State)
 		}
 	}
 	f.connection.Send(&attachments)

@@ -149,7 +149,7 @@ func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachm
 			s.advertiseRemoval(now, *record)
 		} else if record.Supersedes(&l.attachment) {
 			// The record is from before a restart, so the present state must go above it.
-			l.attachment.Sequence = record.Sequence
+			l.attachment.Sequence, l.damping.endsAt = record.Sequence, 0
 			s.setLinkState(now, l, l.attachment.State)
 		}
 	}
