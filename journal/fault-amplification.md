@@ -32,4 +32,27 @@ possible return from beyond a partition, and took a new number. The switch canno
 | a site resumes: changes sent by reflectors | over 32 MB | 1.9 MB |
 | a site's links return while one reflector is down: relayed announcements | 43,257 | under 250 |
 
-Every "before" figure was counted behind the fault hooks, which hide the sender of delayed traffic, so it is a lower bound.
+Every "before" figure above was counted behind the fault hooks, which hide the sender of delayed traffic, so it is a lower bound.
+
+## Adjacency records
+
+This run and those marked * had 144 switches in 12 sites, 57,600 VMs and 40 moves/s. With 300 ms of delay and 100 ms of jitter on all 24 reflectors, sessions flap and each reflector changes its record without pause.
+Every reflector relayed every version to 22 others, because an urgent flush took the waiting relays along. Adjacencies and changes together peaked at 115 MB/s, against 2.6 MB/s without a fault.
+
+Relays to one peer now have a token bucket, and so have the updates of the topology. Neither limits a single failure. Together they left 23 MB/s, and halved the reflectors' wake-ups. They were not measured apart.
+A fixed subset of relays per pair was rejected: it would be chosen from the records that are out of date.
+
+## Flapping links
+
+A link with 50% loss changes state about 3 times a second, and each record goes to every session. The profile gave roughly 1 µs per record and session. For one site of the reference fabric
+that extrapolates to 10 million records a second. The table shows attachment records in MB/s, from the second to the fifth second of the fault.
+
+| fault | no damping | no rise while a sibling is as good | also no rise that is younger than 400 ms |
+|---|---|---|---|
+| 50% loss on a site's racks* | 17.5 | 7.8 to 10.3 | 6.4 to 7.9 |
+| 200 ms delay and jitter on a site | 5.4 to 6.1 | 5.7 to 6.6 | 2.5 to 3.3 |
+| 50% loss on a site | 1.4 to 1.6 | 1.4 to 1.8 | 1.4 to 2.0 |
+| a site paused for 300 ms every 900 ms* | 9.1 | 9.0 | 9.3 |
+
+The gain is small, and it has a cost: under the delay, switches woke 71,000 to 84,000 times a second instead of 68,000 to 71,000, mostly for path searches. Holding every rise for seconds would gain more, but
+after the fault a whole site would have no next hops, and a broadcast may search only about 20 racks. What remains is the fan-out itself: one failure and repair of a site's 750 links is 6.75 million records.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/topology"
 )
@@ -38,13 +39,17 @@ func (s *script) countAdvertisements() (count int) {
 	return count
 }
 
+func (s *script) countReflectorInput(byteCount *int) {
+	for _, target := range s.layout.Reflectors {
+		running := s.hosts[target.ID].process
+		running.machine = byteCounter{running.machine, byteCount}
+	}
+}
+
 func TestReconnectionUploadsOnlyDifferences(t *testing.T) {
 	t.Parallel()
 	s, byteCount := startScriptWithIdleVMs(t), 0
-	for _, target := range s.layout.Reflectors {
-		running := s.hosts[target.ID].process
-		running.machine = byteCounter{running.machine, &byteCount}
-	}
+	s.countReflectorInput(&byteCount)
 	s.runFor(6 * time.Second)
 	idleByteCount := byteCount
 	s.pauseNodes(3*time.Second, s.layout.Reflectors...)
@@ -65,5 +70,37 @@ func TestRepeatedAnnouncementsRenumberNothing(t *testing.T) {
 	s.runFor(3 * time.Second)
 	if count := s.countAdvertisements() - previousCount; count > idleVMCount/100 {
 		t.Errorf("the switches advertised %d routes, expected at most %d", count, idleVMCount/100)
+	}
+}
+
+func TestFlappingMeshBoundsAdjacencyRelays(t *testing.T) {
+	t.Parallel()
+	s := startScenarioScript(t, []byte(`{seed: 1, topology: {sites: 10, reflectors_per_site: 2, switches: 40, racks: 20,
+		links_per_rack: [2, 2], segments: 2, vms: 40, site_rtt: 20ms}}`))
+	byteCount := 0
+	s.countReflectorInput(&byteCount)
+	impairment := conditions.Impairment{Delay: 300 * time.Millisecond, Jitter: 100 * time.Millisecond}
+	s.addCondition(conditions.Fault{Kind: conditions.Impair, Impairment: impairment}, s.layout.Reflectors...)
+	s.runFor(3 * time.Second)
+	if limit := 16 << 20; byteCount > limit {
+		t.Errorf("the reflectors received %d bytes, expected at most %d", byteCount, limit)
+	}
+}
+
+func TestFlappingLinkIsDamped(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, "")
+	observer := s.layout.Switches[1]
+	previousCount := len(s.listRecords(observer, history.KindNextHop))
+	for range 10 {
+		repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: []conditions.Link{{Rack: rackA, Switch: s.layout.Switches[0].RouterID}}})
+		s.runFor(100 * time.Millisecond)
+		repair()
+		s.runFor(600 * time.Millisecond)
+	}
+	s.runFor(3 * time.Second)
+	// The first two failures, the first repair and the last.
+	if count := len(s.listRecords(observer, history.KindNextHop)) - previousCount; count != 4 {
+		t.Errorf("%s changed its next hops %d times, expected 4", observer.Name, count)
 	}
 }

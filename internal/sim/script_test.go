@@ -46,8 +46,14 @@ func startScript(tb testing.TB, extraTopology string) *script {
 			extraTopology += ", " + setting
 		}
 	}
-	source, err := scenario.Parse("script", fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 1, switches: 4, racks: 4,
+	return startScenarioScript(tb, fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 1, switches: 4, racks: 4,
 		segments: 2, vms: 8, site_rtt: 10ms%s}}`, *scriptSeed, extraTopology))
+}
+
+// startScenarioScript starts the topology of the scenario in text.
+func startScenarioScript(tb testing.TB, text []byte) *script {
+	tb.Helper()
+	source, err := scenario.Parse("script", text)
 	if err != nil {
 		tb.Fatal(err)
 	}
