@@ -58,12 +58,19 @@ Each later change came from one traced seed, and has no rate of its own.
 | Until a relay answers, frames take the last relay of any rack | A flow failed over to an ingress that needed a relay, at 80 ms between sites: 31 of 400 seeds of that scenario, then 12. Searching at once on every untested tunnel after any miss gave 26 alone and 10 in addition, and was dropped for its load |
 | A switch that knows no other, behind an incomplete mesh, counts as isolated | It had restarted beside an empty reflector, and had no witness to ask: 2 of 60 seeds, then none |
 | A reflector that has served does not wait for a suspended peer when it catches up again | It waited 2 s for a paused one: `late_withdrawals` in 2 of 100 seeds, then none |
+| Every echo reply can lower the round trip estimate | A resumed switch's oldest reply had inflated it, which delayed the next detection: 5 of 40 seeds, then none |
 | Only a survey's verdict waits for the run queue, not each of its four steps | At full size a rack left a switch without tunnels only after 566 ms. Not measured again at that size |
 
 Wrong guess: a saved scenario that this work turned red (`return-during-retry`) looked like a clock error. The VM had left and returned while a probe was on a slow
 link. It had failed under 5 of 60 seeds before, and failed under 7 of 200 after a RARP was made to restart the numbering.
 
 ## What still fails
+
+At 1f8c9e2, seeds 8,000,001 to 8,030,000 had one `late_failovers` (the round trip estimate above, since fixed), no `late_broadcasts`, no `isolated_drops`, and two `late_withdrawals`.
+In both of those, probably, BFD packets delayed by over 500 ms brought up a link that had just been cut in one direction. Counting a link as up only once it has returned a
+`PathRequest` would end that. It was not built.
+
+At 80 ms between sites, a flow that fails over to an ingress that needs a relay can still miss the deadline (12 of 400 seeds of that scenario).
 
 `two-classes` first included the delay step, and failed 10 of 2,000 seeds. Eight had 66 to 121 ms of delay on every hop or link and a second failure. At 112 ms, learning that a switch
 is back takes 224 ms and delivering takes 224 ms more. The other two led to the standby rule above. The delay step was then taken out of that class, which passed 5,000 seeds.

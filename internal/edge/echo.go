@@ -101,11 +101,13 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 		return
 	}
 	s.survey.countAnswer(r, sentAt)
-	if t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
+	// A resumed switch answers its oldest request first, so the later replies must correct the estimate.
+	elapsed := max(1, now.Sub(sentAt))
+	if t.roundTrip = min(t.roundTrip, elapsed); t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
 		return
 	}
 	// A reply after a failure replaces the estimate, in case the path has only become slower.
-	if elapsed := max(1, now.Sub(sentAt)); t.roundTrip == 0 || elapsed < t.roundTrip || t.isFailed {
+	if t.roundTrip == 0 || t.isFailed {
 		t.roundTrip = elapsed
 	}
 	wasUsable := t.isVerified && !t.isFailed
