@@ -64,7 +64,7 @@ func (s *Switch) snoopIPv6(now fabric.Instant, l *link, tenant *segment, frame [
 
 // listProbeTargets returns the IPs besides t.ip at which the VM of t may answer.
 func (s *Switch) listProbeTargets(t *task) []fabric.IP {
-	targets := slices.Clone(t.segment.Bindings.ListByMAC(t.MAC))
+	targets := t.segment.Bindings.ListByMAC(t.MAC)
 	for _, pending := range s.prober.byMAC[t.localKey] {
 		if !slices.Contains(targets, pending.ip) {
 			targets = append(targets, pending.ip)

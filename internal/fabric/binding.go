@@ -57,14 +57,14 @@ func (key BindingKey) Compare(other BindingKey) int {
 // MAC. It takes effect while its MAC has a live Address, so a migration changes no Binding.
 type Binding struct {
 	BindingKey
+	// Rack is where the MAC last confirmed the IP. Only its switches may write this version.
+	Rack     RackID   `json:"rack"`
 	MAC      MAC      `json:"mac"`
 	Sequence Sequence `json:"sequence"`
-	// Rack is where the MAC last confirmed the IP. Only its switches may write this version.
-	Rack RackID `json:"rack"`
-	// IsRouter is the R flag of the owner's neighbor advertisements (RFC 4861).
-	IsRouter bool `json:"router,omitempty"`
 	// WithdrawnAt is as in Address.
 	WithdrawnAt uint32 `json:"withdrawn_at,omitempty"`
+	// IsRouter is the R flag of the owner's neighbor advertisements (RFC 4861).
+	IsRouter bool `json:"router,omitempty"`
 }
 
 // IsWithdrawn reports whether binding is a tombstone.

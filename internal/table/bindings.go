@@ -1,7 +1,9 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"math/bits"
 	"slices"
 
@@ -12,16 +14,17 @@ const (
 	// MaxBindingDigestCount is the number of hash classes of a tenant segment's bindings.
 	MaxBindingDigestCount = 64
 	bindingsPerDigest     = 16
+	minBindingGrowth      = 8
 )
 
 // Bindings holds the live bindings and tombstones of one tenant segment. Most tenant segments have
 // none, so nil is the empty set.
 type Bindings struct {
 	records []fabric.Binding
-	indexes map[fabric.IP]int32
-	// liveByMAC lists each MAC's IPs in the order of their arrival.
-	liveByMAC map[fabric.MAC][]fabric.IP
-	digests   [MaxBindingDigestCount]uint64
+	// byIP has every record, and byMAC the live ones. Tenants choose the keys, so the hashes are seeded.
+	byIP, byMAC chainIndex
+	seed        maphash.Seed
+	digests     [MaxBindingDigestCount]uint64
 }
 
 func hashIP(ip fabric.IP) uint64 {
@@ -49,12 +52,27 @@ func (b *Bindings) List() []fabric.Binding {
 	return b.records
 }
 
-// ListByMAC returns the IPs whose live record names mac, under the rules of List.
-func (b *Bindings) ListByMAC(mac fabric.MAC) []fabric.IP {
+// ListByMAC returns, in a new slice and in ascending order, the IPs whose live record names mac.
+func (b *Bindings) ListByMAC(mac fabric.MAC) (ips []fabric.IP) {
 	if b == nil {
 		return nil
 	}
-	return b.liveByMAC[mac]
+	for index := b.byMAC.getFirst(maphash.Comparable(b.seed, mac)); index >= 0; index = b.byMAC.getNext(index) {
+		if b.records[index].MAC == mac {
+			ips = append(ips, b.records[index].IP)
+		}
+	}
+	slices.SortFunc(ips, func(left, right fabric.IP) int { return bytes.Compare(left[:], right[:]) })
+	return ips
+}
+
+// findIndex returns a negative index if ip has no record.
+func (b *Bindings) findIndex(ip fabric.IP) int {
+	index := b.byIP.getFirst(maphash.Comparable(b.seed, ip))
+	for index >= 0 && b.records[index].IP != ip {
+		index = b.byIP.getNext(index)
+	}
+	return index
 }
 
 // Get returns the record of ip, which may be a tombstone.
@@ -62,44 +80,58 @@ func (b *Bindings) Get(ip fabric.IP) (binding fabric.Binding, isFound bool) {
 	if b == nil {
 		return binding, false
 	}
-	index, isFound := b.indexes[ip]
-	if isFound {
-		binding = b.records[index]
+	if index := b.findIndex(ip); index >= 0 {
+		return b.records[index], true
 	}
-	return binding, isFound
+	return binding, false
 }
 
-func (b *Bindings) addToSummaries(binding *fabric.Binding) {
+func (b *Bindings) addToSummaries(index int) {
+	binding := &b.records[index]
 	b.digests[hashIP(binding.IP)%MaxBindingDigestCount] += computeBindingDigest(binding)
-	if !binding.IsWithdrawn() {
-		b.liveByMAC[binding.MAC] = append(b.liveByMAC[binding.MAC], binding.IP)
+	if b.byIP.insert(maphash.Comparable(b.seed, binding.IP), index); !binding.IsWithdrawn() {
+		b.byMAC.insert(maphash.Comparable(b.seed, binding.MAC), index)
 	}
 }
 
-func (b *Bindings) removeFromSummaries(binding *fabric.Binding) {
+func (b *Bindings) removeFromSummaries(index int) {
+	binding := &b.records[index]
 	b.digests[hashIP(binding.IP)%MaxBindingDigestCount] -= computeBindingDigest(binding)
-	if remaining := slices.DeleteFunc(b.liveByMAC[binding.MAC], func(ip fabric.IP) bool { return ip == binding.IP }); len(remaining) > 0 {
-		b.liveByMAC[binding.MAC] = remaining
-	} else {
-		delete(b.liveByMAC, binding.MAC)
+	if b.byIP.remove(maphash.Comparable(b.seed, binding.IP), index); !binding.IsWithdrawn() {
+		b.byMAC.remove(maphash.Comparable(b.seed, binding.MAC), index)
+	}
+}
+
+// grow adds a quarter to the capacity, and rebuilds the indexes.
+func (b *Bindings) grow() {
+	capacity := len(b.records) + len(b.records)/4 + minBindingGrowth
+	b.records = append(make([]fabric.Binding, 0, capacity), b.records...)
+	b.byIP, b.byMAC, b.digests = newChainIndex(capacity), newChainIndex(capacity), [MaxBindingDigestCount]uint64{}
+	for index := range b.records {
+		b.addToSummaries(index)
 	}
 }
 
 // MergeBinding stores binding if it supersedes the current record, and returns that, or the zero value.
 func (s *Segment) MergeBinding(binding *fabric.Binding) (previous fabric.Binding, isApplied bool) {
 	if s.Bindings == nil {
-		s.Bindings = &Bindings{indexes: map[fabric.IP]int32{}, liveByMAC: map[fabric.MAC][]fabric.IP{}}
+		s.Bindings = &Bindings{seed: maphash.MakeSeed()}
+		s.Bindings.grow()
 	}
 	b := s.Bindings
-	if index, isFound := b.indexes[binding.IP]; !isFound {
-		b.indexes[binding.IP], b.records = int32(len(b.records)), append(b.records, *binding)
+	index := b.findIndex(binding.IP)
+	if index < 0 {
+		if index = len(b.records); index == cap(b.records) {
+			b.grow()
+		}
+		b.records = append(b.records, *binding)
 	} else if previous = b.records[index]; binding.Supersedes(&previous) {
-		b.removeFromSummaries(&previous)
+		b.removeFromSummaries(index)
 		b.records[index] = *binding
 	} else {
 		return previous, false
 	}
-	b.addToSummaries(binding)
+	b.addToSummaries(index)
 	return previous, true
 }
 
@@ -108,12 +140,16 @@ func (s *Segment) MergeBinding(binding *fabric.Binding) (previous fabric.Binding
 func (s *Segment) DeleteBindingsFunc(shouldDelete func(*fabric.Binding) bool) {
 	b := s.Bindings
 	for index := len(b.List()) - 1; index >= 0; index-- {
-		if binding, last := &b.records[index], len(b.records)-1; shouldDelete(binding) {
-			b.removeFromSummaries(binding)
-			b.indexes[b.records[last].IP] = int32(index)
-			delete(b.indexes, binding.IP)
-			*binding, b.records = b.records[last], b.records[:last]
+		if !shouldDelete(&b.records[index]) {
+			continue
 		}
+		last := len(b.records) - 1
+		if b.removeFromSummaries(index); index != last {
+			b.removeFromSummaries(last)
+			b.records[index] = b.records[last]
+			b.addToSummaries(index)
+		}
+		b.records = b.records[:last]
 	}
 	if len(b.List()) == 0 {
 		s.Bindings = nil
