@@ -164,7 +164,8 @@ func AppendBindingAnnouncement(buffer []byte, binding *fabric.Binding) []byte {
 // flag. Its source IP depends on the tag alone, so a switch takes one entry of the VM's neighbor cache.
 func AppendIPProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabric.IP) []byte {
 	if ip := targetIP.ToIPv4(); ip != 0 {
-		return AppendProbe(buffer, probe, target, ip)
+		// TargetMAC tells a rack that the announcement of a managed VM does not answer this probe.
+		return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), TargetMAC: target, TargetIP: ip})
 	}
 	sourceIP := fabric.IP{0: 0xfe, 1: 0x80, 8: probeMACPrefix, 14: byte(probe.Tag >> 8), 15: byte(probe.Tag)}
 	return AppendND(buffer, target, probe.getMAC(), &ND{SourceIP: sourceIP, DestinationIP: getSolicitedNodeIP(targetIP), TargetIP: targetIP, LinkMAC: probe.getMAC()})

@@ -82,6 +82,9 @@ func (host *Host) sendMarkedFrame(rack *rack, source *vm, frame []byte, isRepeat
 
 func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, vni fabric.VNI, frame []byte) {
 	host.counters.FramesReceived++
+	if source := packet.GetSource(frame); isVirtualMAC(source) {
+		rack.releaseVirtualMAC(fabric.Key{VNI: vni, MAC: source})
+	}
 	destination := packet.GetDestination(frame)
 	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
 	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
@@ -115,7 +118,7 @@ func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, targ
 // answerARP answers a request that reached target over ingress.
 func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *packet.ARP, isProbe bool) {
 	switch {
-	case isProbe && target.isManaged:
+	case isProbe && target.isManaged && request.TargetMAC == 0:
 		// The guest does not know the sequence number, so its own reply confirms only its IP.
 		host.queueAnnouncement(rack, ingress, target)
 	case request.TargetIP == target.ip && !target.hasPort:

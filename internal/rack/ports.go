@@ -20,16 +20,26 @@ type Port interface {
 type attachedPort struct {
 	mac  fabric.MAC
 	port Port
+	// virtualMACs holds the VRRP addresses that the port has sent from last.
+	virtualMACs []fabric.MAC
 }
 
 func (rack *rack) addPort(key fabric.Key, port Port) {
 	if rack.ports == nil {
 		rack.ports = map[fabric.VNI][]attachedPort{}
 	}
-	rack.ports[key.VNI] = append(rack.ports[key.VNI], attachedPort{key.MAC, port})
+	rack.ports[key.VNI] = append(rack.ports[key.VNI], attachedPort{mac: key.MAC, port: port})
 }
 
 func (rack *rack) removePort(key fabric.Key) {
+	rack.unlistVirtualMAC(key)
+	for _, attached := range rack.ports[key.VNI] {
+		if attached.mac == key.MAC {
+			for _, mac := range slices.Clone(attached.virtualMACs) {
+				rack.releaseVirtualMAC(fabric.Key{VNI: key.VNI, MAC: mac})
+			}
+		}
+	}
 	if ports := slices.DeleteFunc(rack.ports[key.VNI], func(attached attachedPort) bool { return attached.mac == key.MAC }); len(ports) > 0 {
 		rack.ports[key.VNI] = ports
 	} else {
@@ -57,21 +67,27 @@ func (host *Host) HandlePortFrame(id fabric.RackID, key fabric.Key, frame []byte
 	if rack == nil {
 		return
 	}
-	_, source := rack.vms.findHosted(key)
-	switch {
-	case len(frame) < packet.EthernetHeaderSize || len(frame) > packet.MaxFrameSize:
+	if len(frame) < packet.EthernetHeaderSize || len(frame) > packet.MaxFrameSize {
 		host.counters.PortFrameSize++
-	case source == nil || packet.GetSource(frame) != key.MAC:
+		return
+	}
+	var source *vm
+	if mac := packet.GetSource(frame); mac == key.MAC {
+		_, source = rack.vms.findHosted(key)
+	} else if isVirtualMAC(mac) {
+		source = rack.claimVirtualMAC(key, mac)
+	}
+	if source == nil {
 		host.counters.PortSource++
-	default:
-		destination := packet.GetDestination(frame)
-		_, target := rack.vms.findHosted(fabric.Key{VNI: key.VNI, MAC: destination})
-		if target == nil {
-			host.sendFrame(rack, source, frame)
-		}
-		if target != nil || destination.IsMulticast() {
-			host.deliverLocally(rack, nil, key.VNI, target, frame)
-		}
+		return
+	}
+	destination := packet.GetDestination(frame)
+	_, target := rack.vms.findHosted(fabric.Key{VNI: key.VNI, MAC: destination})
+	if target == nil {
+		host.sendFrame(rack, source, frame)
+	}
+	if target != nil || destination.IsMulticast() {
+		host.deliverLocally(rack, nil, key.VNI, target, frame)
 	}
 }
 
@@ -80,7 +96,7 @@ func (host *Host) HandlePortFrame(id fabric.RackID, key fabric.Key, frame []byte
 func (host *Host) writeToPorts(rack *rack, vni fabric.VNI, frame []byte) (hasPort bool) {
 	source, destination := packet.GetSource(frame), packet.GetDestination(frame)
 	for _, attached := range rack.ports[vni] {
-		if attached.mac == destination || destination.IsMulticast() && attached.mac != source {
+		if attached.hasMAC(destination) || destination.IsMulticast() && !attached.hasMAC(source) {
 			if hasPort = true; attached.port.WriteFrame(frame) != nil {
 				host.counters.PortWrite++
 			}
