@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -161,35 +160,6 @@ func TestKeepalivedMovesVirtualIPs(t *testing.T) {
 	nodes.attachGuest(primary, 2, "--vni 100 --ip 192.168.0.2")
 	nodes.attachGuest(backup, 1, "--vni 100 --ip 192.168.0.3")
 	primary.waitForSuccess("ping -c 1 -W 1 192.168.0.3")
-	startKeepalived := func(guest *namespace, priority int) (stop func()) {
-		nodes.writeFile(guest.name+".conf", fmt.Sprintf(`
-global_defs {
-  vrrp_version 3
-}
-vrrp_instance service {
-  interface eth0
-  virtual_router_id 1
-  priority %d
-  advert_int 0.5
-  virtual_ipaddress {
-    192.168.0.100/24
-  }
-  virtual_ipaddress_excluded {
-    fd00::100/64 nodad
-  }
-}
-`, priority))
-		path := filepath.Join(nodes.directory, guest.name)
-		command := guest.newCommand(fmt.Sprintf("keepalived --dont-fork --no-syslog --vrrp --use-file %s.conf --pid %[1]s.pid --vrrp_pid %[1]s.vrrp.pid", path))
-		startProcess(t, command)
-		stop = func() {
-			// Both fail if the process has been stopped before. SIGKILL would leave its child running.
-			_ = command.Process.Signal(syscall.SIGTERM)
-			_ = command.Wait()
-		}
-		t.Cleanup(stop)
-		return stop
-	}
 	ips := []string{"192.168.0.100", "fd00::100"}
 	expectOwner := func(index int) {
 		t.Helper()
@@ -197,15 +167,15 @@ vrrp_instance service {
 			nodes.expectOwner(client, ip, getGuestMAC(index))
 		}
 	}
-	stopPrimary := startKeepalived(primary, 200)
+	stopPrimary := nodes.startKeepalived(primary, 200, dualStackVirtualIPs)
 	for _, ip := range ips {
 		client.waitForSuccess("ping -c 1 -W 1 " + ip)
 	}
-	startKeepalived(backup, 100)
+	nodes.startKeepalived(backup, 100, dualStackVirtualIPs)
 	expectOwner(2)
 	stopPrimary()
 	expectOwner(3)
-	startKeepalived(primary, 200)
+	nodes.startKeepalived(primary, 200, dualStackVirtualIPs)
 	expectOwner(2)
 }
 

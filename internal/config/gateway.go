@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -24,8 +25,26 @@ type VTEP struct {
 	Rack fabric.RackID `yaml:"rack"`
 	// Speakers holds the router IDs that may advertise its routes. Nil means Address.
 	Speakers []fabric.RouterID `yaml:"speakers,omitempty"`
+	// Sources lists where its speakers may connect from. Nil means Address, or the speaker's own router ID.
+	Sources []netip.Prefix `yaml:"sources,omitempty"`
 	// Segments lists the shared tenant segments that it may use. Nil permits all.
 	Segments VNIRanges `yaml:"segments,omitempty"`
+}
+
+// CheckSpeaker returns an error if routerID is a speaker of a VTEP that does not permit source. gateway may be nil.
+func (gateway *Gateway) CheckSpeaker(routerID fabric.RouterID, source fabric.IPv4) error {
+	if gateway == nil {
+		return nil
+	}
+	for index, vtep := range gateway.VTEPs {
+		isSpeaker := slices.Contains(vtep.Speakers, routerID) || vtep.Speakers == nil && vtep.Address == routerID
+		isPermitted := vtep.Sources == nil && (source == fabric.IPv4(vtep.Address) || source == fabric.IPv4(routerID)) ||
+			slices.ContainsFunc(vtep.Sources, func(prefix netip.Prefix) bool { return prefix.Contains(source.Addr()) })
+		if isSpeaker && !isPermitted {
+			return fmt.Errorf("router ID %v is a speaker of VTEP %v, and %v is not in gateway.vteps[%d].sources", routerID, vtep.Address, source, index)
+		}
+	}
+	return nil
 }
 
 // EthernetSegment is a multihomed Ethernet segment of third-party switches.
@@ -78,6 +97,10 @@ func (check *validator) requireGateway(reflector *Reflector) {
 		check.requireRackID(path+".rack", vtep.Rack)
 		check.requireUnique("gateway", path+".rack", vtep.Rack)
 		check.requireVNIRanges(path+".segments", vtep.Segments)
+		check.require(vtep.Sources == nil || len(vtep.Sources) > 0, path+".sources", "empty list: expected IPv4 prefixes, or no key for the default")
+		for sourceIndex, prefix := range vtep.Sources {
+			check.require(prefix.Addr().Is4(), fmt.Sprintf("%s.sources[%d]", path, sourceIndex), "expected an IPv4 prefix")
+		}
 		check.require(vtep.Speakers == nil || len(vtep.Speakers) > 0, path+".speakers", "empty list: expected router IDs, or no key for %v", vtep.Address)
 	}
 	for index, segment := range gateway.EthernetSegments {

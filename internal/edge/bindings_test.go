@@ -51,7 +51,8 @@ func (f *fixture) expectAnswer(t *testing.T, description string, request []byte,
 			answer = packet.GetSource(frame)
 		}
 	}
-	if isFlooded := len(f.takeFrames(remoteSwitch.Address)) > 0; answer != expected || isFlooded != (expected == 0) {
+	isFlooded := slices.ContainsFunc(f.takeFrames(remoteSwitch.Address), func(frame []byte) bool { return packet.GetDestination(frame).IsMulticast() })
+	if answer != expected || isFlooded != (expected == 0) {
 		t.Errorf("%s: answered with %v and flooded %t, expected %v", description, answer, isFlooded, expected)
 	}
 }

@@ -40,7 +40,7 @@ const (
 )
 
 // rateBuckets belongs to a link or a tenant segment.
-type rateBuckets struct{ learning, broadcast fabric.TokenBucket }
+type rateBuckets struct{ learning, broadcast, verification fabric.TokenBucket }
 
 // linkLimits is what a rack has used of its limits.
 type linkLimits struct {

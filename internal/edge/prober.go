@@ -31,6 +31,8 @@ const (
 	bindingReclaim
 	// bindingRefresh checks that a MAC still has an IP.
 	bindingRefresh
+	// bindingVerify does the same within a second, after a request for the IP was not flooded.
+	bindingVerify
 )
 
 // bindingTask is the work in progress on one IP of one localKey.
@@ -185,7 +187,7 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	binding, _ := t.segment.Bindings.Get(t.ip)
 	isHere, isBound := owner.Location() == t.rack, binding.MAC == t.MAC && !binding.IsWithdrawn()
 	interval, count := min(firstClaimInterval<<min(t.round, 8), maxClaimInterval), 1
-	if t.round > 0 && t.purpose == bindingRefresh || t.round > 2 && t.purpose == bindingConfirm {
+	if t.round > 0 && t.purpose >= bindingRefresh || t.round > 2 && t.purpose == bindingConfirm {
 		// The rack hashes each reply to any of its links, as in sendProbes.
 		count = probesPerRound
 	}
@@ -196,7 +198,13 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 		interval = max(s.config.AddressTimeout/agingRounds, agingReplyTimeout)
 		t.isFinished = !isHere || t.link.probePath.distributingSince == 0 || !isBound && owner.IP.ToIP() != t.ip
 		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
-			s.expireIP(now, t, &binding, isBound)
+			s.expireIP(now, t, isBound)
+		}
+	case t.purpose == bindingVerify:
+		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
+		t.isFinished = !isHere || isRebound || !s.isOnline || !t.link.isWorking()
+		if t.round == verificationRounds {
+			t.purpose, t.expiresAt = bindingRefresh, now.Add(s.config.AddressTimeout)
 		}
 	case !s.isOnline || !t.link.isWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
@@ -223,6 +231,9 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	for index := range count {
 		s.sendIPProbe(t.link, t.Key, packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.nonce | uint32(index)}, t.ip)
 	}
+	if t.purpose == bindingVerify && t.round >= unicastVerificationRounds {
+		s.searchOwner(now, t)
+	}
 	t.round, t.dueAt, t.isNumbered = t.round+1, now.Add(interval), false
 	return true
 }
@@ -239,11 +250,10 @@ func (s *Switch) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric
 }
 
 // expireIP withdraws a binding under its own number, or learns an address again without its IP.
-func (s *Switch) expireIP(now fabric.Instant, t *bindingTask, binding *fabric.Binding, isBound bool) {
+func (s *Switch) expireIP(now fabric.Instant, t *bindingTask, isBound bool) {
 	if t.isFinished = true; isBound {
-		binding.Rack, binding.WithdrawnAt = t.rack, s.clock.Read(now).Seconds()
 		s.counters.Expired++
-		s.sendBindings(*binding)
+		s.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	} else if s.learner.tasks[t.localKey] == nil {
 		if relearning := s.startTask(t.link, t.segment, t.Key, purposeLearn, 0); relearning != nil {
 			s.startProbing(now, relearning)
@@ -271,7 +281,7 @@ func (s *Switch) receiveBindingReply(now fabric.Instant, l *link, p *packet.Pack
 	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
 	isFull := !isBound && len(t.segment.Bindings.ListByMAC(t.MAC))+s.prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
 	switch {
-	case t.purpose == bindingRefresh && (!isBound || current.Rack == claim.Rack && current.IsRouter == claim.IsRouter):
+	case t.purpose == bindingVerify, t.purpose == bindingRefresh && (!isBound || current.Rack == claim.Rack && current.IsRouter == claim.IsRouter):
 		t.isFinished = true
 		return
 	case isFull || isND && !nd.IsOverride:

@@ -91,7 +91,7 @@ func (tenant *segment) resolveIP(ip fabric.IP) (binding fabric.Binding, location
 // answerRequest answers a multicast ARP request or neighbor solicitation from the table, and reports
 // whether it needs no flooding. Duplicate address detection is always flooded: an answer for a former
 // owner would make the new one give up the address.
-func (s *Switch) answerRequest(l *link, tenant *segment, frame []byte, arp *packet.ARP) bool {
+func (s *Switch) answerRequest(now fabric.Instant, l *link, tenant *segment, frame []byte, arp *packet.ARP) bool {
 	target, requester := arp.TargetIP.ToIP(), arp.SenderMAC
 	nd, isND := packet.DecodeND(frame)
 	switch {
@@ -110,6 +110,9 @@ func (s *Switch) answerRequest(l *link, tenant *segment, frame []byte, arp *pack
 	case binding.Sequence != 0 && s.topology.getOrCreateRack(location).isThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
+	}
+	s.requestVerification(now, l, tenant, binding.MAC, location, target)
+	switch {
 	case location == l.Rack:
 		return true
 	case isND:

@@ -18,6 +18,10 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 		s.drops[node.DropMalformed]++
 		return
 	}
+	if isSearchMAC(destination) {
+		s.receiveSearchReply(now, l, source, p)
+		return
+	}
 	if _, isProbeReply := packet.DecodeProbeMAC(destination); isProbeReply {
 		s.receiveProbeReply(now, l, p, true)
 		return
@@ -34,7 +38,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	}
 	switch {
 	case destination.IsMulticast():
-		if !s.answerRequest(l, tenant, p.Frame, &arp) && s.admitBroadcast(now, l, tenant) {
+		if !s.answerRequest(now, l, tenant, p.Frame, &arp) && s.admitBroadcast(now, l, tenant) {
 			s.floodFrame(now, tenant, p)
 		}
 	default:
@@ -56,8 +60,9 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	s.reportBadLink(now, sender, p.Rack)
-	s.updateDestination(p)
-	s.forwardUnicast(now, p, now)
+	if s.updateDestination(p); !s.receiveVerificationRequest(now, p) {
+		s.forwardUnicast(now, p, now)
+	}
 }
 
 // updateDestination overrides the rack of p if this switch has a newer record.

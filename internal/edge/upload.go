@@ -57,6 +57,7 @@ func (s *Switch) uploadAddresses(f *feed) {
 		}
 		anyRackGroups |= u.groups[rack]
 	}
+	s.uploadThirdPartyAttachments(f)
 	f.bindingUpload = bindingUpload{segments: s.listBindingSegments()}
 	u.segments = s.addresses.listSegmentsFunc(func(tenant *segment) bool {
 		return hasGroup(anyRackGroups, tenant.VNI()) && (tenant.localCount > 0 || tenant.CountTombstones() > 0)

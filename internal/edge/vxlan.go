@@ -4,6 +4,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
 )
 
 // A third-party switch gets and sends plain VXLAN, which names no rack and has no echo. No frame that
@@ -76,6 +77,9 @@ func (s *Switch) receiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload 
 func (s *Switch) forwardFromThirdParty(now fabric.Instant, vtep *remote, p *packet.Packet) {
 	tenant := s.addresses.segments[p.VNI]
 	source := vtep.findFloodedRack(tenant)
+	if source != nil {
+		s.snoopThirdParty(now, tenant, p.Frame)
+	}
 	switch destination := packet.GetDestination(p.Frame); {
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
@@ -137,4 +141,20 @@ func (s *Switch) traceFromThirdParty(now fabric.Instant, rack *ethernetSegment, 
 		}
 	}
 	s.forwardFromThirdParty(now, vtep, p)
+}
+
+// uploadThirdPartyAttachments restores what no disk holds and, once a VTEP has left the gateway's
+// configuration, no reflector writes again. Only these records show that its addresses must be withdrawn.
+func (s *Switch) uploadThirdPartyAttachments(f *feed) {
+	var records []fabric.Attachment
+	for _, vtep := range s.topology.remoteList {
+		for index := 0; vtep.endpoint.IsThirdParty() && index < len(vtep.racks); index++ {
+			if m := vtep.racks[index].findMember(vtep); m != nil {
+				records = append(records, fabric.Attachment{Rack: vtep.racks[index].id, Switch: vtep.id, Sequence: m.sequence, Endpoint: vtep.endpoint, State: m.state})
+			}
+		}
+	}
+	if len(records) > 0 {
+		f.connection.Send(&wire.Attachments{Records: records})
+	}
 }

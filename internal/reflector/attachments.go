@@ -34,10 +34,14 @@ func (r *Reflector) sendOwnAttachments(p *peer) {
 	p.Send(&own)
 }
 
-func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment) {
+func (r *Reflector) receiveAttachments(now fabric.Instant, source *peer, records []fabric.Attachment) {
 	for _, record := range records {
 		isOwn := record.Switch == source.id && (source.racks.Contains(record.Rack) || record.IsRemoved &&
 			slices.ContainsFunc(r.attachments[record.Rack], func(known fabric.Attachment) bool { return known.Switch == source.id }))
+		if source.neighbor == nil && record.Endpoint.IsThirdParty() {
+			r.restoreThirdPartyAttachment(now, source, &record)
+			continue
+		}
 		if source.neighbor == nil && !isOwn {
 			r.counters.RefusedRoutes++
 			continue
@@ -81,6 +85,7 @@ func (r *Reflector) mergeAttachment(record *fabric.Attachment) bool {
 		return false
 	}
 	r.attachmentList = nil
+	r.orphans.noteAttachment(record)
 	return true
 }
 

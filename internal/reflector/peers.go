@@ -212,7 +212,7 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	case *wire.Bindings:
 		r.receiveBindings(now, p, message.Records)
 	case *wire.Attachments:
-		r.receiveAttachments(p, message.Records)
+		r.receiveAttachments(now, p, message.Records)
 	case *wire.AttachmentRequest:
 		r.sendAttachments(p, message.Digests)
 	case *wire.Subscribe:

@@ -77,6 +77,7 @@ type Reflector struct {
 	// standard holds the routes of speakers without the fabric capability.
 	standard *rib.RIB
 	gateway  *gatewayLink
+	orphans  orphanState
 	// scratch is reused for the records of one message.
 	scratch wire.Addresses
 }
@@ -149,6 +150,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.compactPeers()
 	r.mergeDeferredTombstones(now)
 	r.advanceRetention(now)
+	r.withdrawOrphans(now)
 	r.startPulls(now)
 	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	deadline = min(deadline, r.getGatewayDeadline(now))

@@ -18,11 +18,12 @@ const refusalLogInterval = time.Second
 const _ = uint(wire.MaxListLength - config.MaxListLength)
 
 // authenticate checks the OPEN of a switch or reflector against its certificate. The kernel has
-// checked the TCP-MD5 of a standard speaker, whose key does not entitle it to be a switch.
+// checked the TCP-MD5 of a standard speaker, whose key does not entitle it to be a switch, or to another
+// address's router ID in the gateway's configuration.
 func (p *peer) authenticate(id fabric.RouterID, capability *wire.Capability) error {
 	r := p.reflector
-	if capability == nil {
-		return nil
+	if err := r.config.Gateway.CheckSpeaker(id, p.remote.IP); err != nil || capability == nil {
+		return err
 	}
 	claimed := node.Identity{Role: node.CertifiedSwitch, RouterID: id}
 	if capability.Role == wire.RoleReflector {

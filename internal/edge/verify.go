@@ -1,0 +1,129 @@
+package edge
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// An IP can move to a MAC that sends nothing. So each request that a switch does not flood makes a switch
+// of the owner's rack probe the IP, and broadcast the probe if the owner does not answer.
+
+const (
+	// verificationRate bounds the verifications per second that one tenant segment causes at one ingress.
+	verificationRate = 100
+	// The owner gets unicastVerificationRounds rounds of probes. The rest, up to verificationRounds, are also broadcast.
+	unicastVerificationRounds = 2
+	verificationRounds        = 5
+)
+
+// searchProbe is the source of a request for verification, and of a broadcast probe. Any switch handles its reply.
+var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
+
+func isSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
+
+// requestVerification follows a request from the rack of l that the table has resolved to owner.
+func (s *Switch) requestVerification(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
+	if s.topology.getOrCreateRack(location).isThirdParty() || isTracing(s.network) ||
+		!takeTokens(now, &tenant.buckets.verification, &l.limits.verification, verificationRate, verificationRate) {
+		return
+	}
+	if ownerLink := s.findLink(location); ownerLink != nil && ownerLink.isWorking() {
+		s.startVerification(now, ownerLink, tenant, owner, ip)
+	} else if location != l.Rack {
+		s.routeUnicast(now, tenant, s.newSearchPacket(l, tenant, owner, ip))
+	}
+}
+
+func (s *Switch) newSearchPacket(l *link, tenant *segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
+	return &packet.Packet{VNI: tenant.VNI(), Ingress: s.config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
+}
+
+// receiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
+func (s *Switch) receiveVerificationRequest(now fabric.Instant, p *packet.Packet) bool {
+	if !isSearchMAC(packet.GetSource(p.Frame)) {
+		return false
+	}
+	l, tenant := s.findLink(p.Rack), s.addresses.segments[p.VNI]
+	if l == nil || tenant == nil || !l.isWorking() {
+		return false
+	}
+	arp, _ := packet.DecodeARP(p.Frame)
+	ip := arp.TargetIP.ToIP()
+	if nd, isND := packet.DecodeND(p.Frame); isND {
+		ip = nd.TargetIP
+	}
+	s.startVerification(now, l, tenant, packet.GetDestination(p.Frame), ip)
+	return true
+}
+
+func (s *Switch) startVerification(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
+	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
+	switch {
+	case !ip.IsUnicast() || current != nil && current.purpose < bindingRefresh:
+	case current == nil || current.isFinished || current.purpose == bindingRefresh && current.round < unicastVerificationRounds:
+		s.startBindingTask(now, l, tenant, owner, ip, bindingVerify)
+	case current.purpose == bindingRefresh:
+		// The owner has missed probes, and its address timeout keeps running.
+		s.searchOwner(now, current)
+	}
+}
+
+// searchOwner broadcasts a probe for the IP of t. It also ends the answers for an IPv4 address.
+// An IPv6 binding stays, because a paused VM may have no other IP at which it can be probed.
+func (s *Switch) searchOwner(now fabric.Instant, t *bindingTask) {
+	if t.ip.ToIPv4() != 0 {
+		s.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
+	}
+	if s.admitBroadcast(now, t.link, t.segment) {
+		p := s.newSearchPacket(t.link, t.segment, fabric.BroadcastMAC, t.ip)
+		s.deliver(t.link, t.VNI, p.Frame)
+		s.floodFrame(now, t.segment, p)
+	}
+}
+
+// withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
+// The tombstone has the lowest number that replaces the current record, so any later claim wins.
+func (s *Switch) withdrawIP(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
+	binding, isKnown := tenant.Bindings.Get(ip)
+	if !isKnown {
+		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
+	}
+	if binding.MAC == owner && !binding.IsWithdrawn() {
+		binding.Rack, binding.WithdrawnAt = l.Rack, s.clock.Read(now).Seconds()
+		s.sendBindings(binding)
+	}
+}
+
+// getClaimedIP returns the IP that the sender of an ARP or neighbor discovery frame uses, or the zero value.
+func getClaimedIP(frame []byte) (ip fabric.IP) {
+	if arp, isARP := packet.DecodeARP(frame); isARP && arp.SenderIP != 0 {
+		return arp.SenderIP.ToIP()
+	}
+	nd, isND := packet.DecodeND(frame)
+	if isND && nd.IsAdvertisement {
+		return nd.TargetIP
+	}
+	return nd.SourceIP
+}
+
+// receiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it.
+func (s *Switch) receiveSearchReply(now fabric.Instant, l *link, source fabric.Key, p *packet.Packet) {
+	arp, _ := packet.DecodeARP(p.Frame)
+	tenant, ip := s.learnSource(now, l, source, p, &arp), getClaimedIP(p.Frame)
+	if binding, _ := tenant.resolveIP(ip); binding.MAC != source.MAC {
+		s.confirmBinding(now, l, tenant, source.MAC, ip)
+	}
+}
+
+// snoopThirdParty ends the answers for an IP of a local VM that a host behind a third-party switch uses.
+// No switch can probe that host, so the IP gets no new binding.
+func (s *Switch) snoopThirdParty(now fabric.Instant, tenant *segment, frame []byte) {
+	ip := getClaimedIP(frame)
+	if !ip.IsUnicast() || isTracing(s.network) {
+		return
+	}
+	binding, location := tenant.resolveIP(ip)
+	if l := s.findLink(location); l != nil && binding.MAC != packet.GetSource(frame) && s.admitLearning(now, l, tenant) {
+		s.withdrawIP(now, l, tenant, binding.MAC, ip)
+	}
+}
