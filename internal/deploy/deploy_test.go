@@ -120,3 +120,39 @@ func FuzzRender(f *testing.F) {
 		}
 	})
 }
+
+func TestGatewayAndVXLANReachTheirNodes(t *testing.T) {
+	text := strings.NewReplacer("site: 0}", "site: 0, speakers: true}", `"192.0.2.12:4789",`, `"192.0.2.12:4789", vxlan: true,`).Replace(testInventory) + `allow: [192.0.2.16/28]
+tcp_md5: [{prefix: 192.0.2.16/28, key_file: /etc/evpn/speakers.key}]
+filters: [{router_id: 192.0.2.22, route_targets: ["65000:101"]}]
+gateway:
+  segments: [100]
+  vteps: [{address: 192.0.2.20, rack: 900, sources: [192.0.2.21/32]}]
+  ethernet_segments: [{esi: "00:11:22:33:44:55:66:77:88:99", rack: 910, vteps: [192.0.2.20]}]
+`
+	directory := t.TempDir()
+	if _, err := renderText(t, directory, text); err != nil {
+		t.Fatal(err)
+	}
+	gateway, err := config.LoadReflector(filepath.Join(directory, "192.0.2.1/rr-1.yaml"))
+	if err != nil || len(gateway.MD5Keys) != 1 || len(gateway.Filters) != 1 || len(gateway.Gateway.VTEPs[0].Sources) != 1 || gateway.Gateway.EthernetSegments[0].ESI[9] != 0x99 {
+		t.Errorf("error %v, reflector %+v", err, gateway)
+	}
+	if other, err := config.LoadReflector(filepath.Join(directory, "192.0.2.2/rr-2.yaml")); err != nil || other.Gateway != nil || other.Allow != nil {
+		t.Errorf("error %v, reflector without speakers %+v", err, other)
+	}
+	if edge, err := config.LoadSwitch(filepath.Join(directory, "192.0.2.12/leaf-2.yaml")); err != nil || !edge.HasVXLAN {
+		t.Errorf("error %v, switch %+v", err, edge)
+	}
+	for _, test := range [][3]string{
+		{", speakers: true", "", "reflectors: allow, tcp_md5, filters and gateway need"},
+		{"rack: 900", "rack: 2", ":21: gateway.vteps[0].rack: 2 is already used by rack_processes[0].racks[1].id"},
+		{"vteps: [192.0.2.20]", "vteps: [192.0.2.9]", ":22: gateway.ethernet_segments[0].vteps[0]: 192.0.2.9 is not in"},
+		{"allow: [192.0.2.16/28]", "allow: [192.0.2.32/28]", ":16: allow[0]:"},
+		{"/etc/evpn/speakers.key", "speakers.key", ":17: tcp_md5[0].key_file: expected an absolute path"},
+	} {
+		if _, err := renderFiles("inventory.yaml", []byte(strings.Replace(text, test[0], test[1], 1))); err == nil || !strings.Contains(err.Error(), test[2]) {
+			t.Errorf("%s: error is %v, expected %q", test[1], err, test[2])
+		}
+	}
+}

@@ -4,6 +4,7 @@ package deploy
 
 import (
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -30,9 +31,15 @@ type inventory struct {
 	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
 
-	Reflectors    []router      `yaml:"reflectors"`
-	Switches      []edgeSwitch  `yaml:"switches"`
-	RackProcesses []rackProcess `yaml:"rack_processes"`
+	// These four apply to each reflector with HasSpeakers.
+	Allow   []netip.Prefix  `yaml:"allow"`
+	MD5Keys []config.MD5Key `yaml:"tcp_md5"`
+	Filters []config.Filter `yaml:"filters"`
+	Gateway *config.Gateway `yaml:"gateway"`
+
+	Reflectors    []routeReflector `yaml:"reflectors"`
+	Switches      []edgeSwitch     `yaml:"switches"`
+	RackProcesses []rackProcess    `yaml:"rack_processes"`
 
 	document *config.Document
 	// reflectorIndexes and switchIndexes are keyed by name.
@@ -46,8 +53,14 @@ type router struct {
 	Site     fabric.SiteID   `yaml:"site"`
 }
 
+type routeReflector struct {
+	Router      router `yaml:",inline"`
+	HasSpeakers bool   `yaml:"speakers"`
+}
+
 type edgeSwitch struct {
-	Router router `yaml:",inline"`
+	Router   router `yaml:",inline"`
+	HasVXLAN bool   `yaml:"vxlan"`
 	// Reflectors overrides the default choice, by name and in order of preference.
 	Reflectors []string `yaml:"reflectors"`
 }
@@ -83,8 +96,8 @@ func parseInventory(path string, data []byte) (*inventory, error) {
 	check := validator{document: document, firstPaths: map[any]string{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
 	check.requireSettings(source)
 	for index, node := range source.Reflectors {
-		check.requireRouter(fmt.Sprintf("reflectors[%d]", index), node)
-		source.reflectorIndexes[node.Name] = index
+		check.requireRouter(fmt.Sprintf("reflectors[%d]", index), node.Router)
+		source.reflectorIndexes[node.Router.Name] = index
 	}
 	for index, node := range source.Switches {
 		prefix := fmt.Sprintf("switches[%d]", index)
@@ -101,7 +114,29 @@ func parseInventory(path string, data []byte) (*inventory, error) {
 			check.requireReferences(rackPrefix+".switches", current.Switches, source.switchIndexes, "switch")
 		}
 	}
+	check.requireSpeakers(source)
 	return source, check.err
+}
+
+// requireSpeakers runs after the racks are known. A reflector checks only the racks of its own switches.
+func (check *validator) requireSpeakers(source *inventory) {
+	hasReflector := slices.ContainsFunc(source.Reflectors, func(entry routeReflector) bool { return entry.HasSpeakers })
+	hasSettings := source.Allow != nil || source.MD5Keys != nil || source.Filters != nil || source.Gateway != nil
+	check.require(hasReflector || !hasSettings, "reflectors", "allow, tcp_md5, filters and gateway need a reflector with speakers: true")
+	check.require(!hasReflector || len(source.Allow) > 0, "allow", "required with speakers: true: expected the prefixes of the standard speakers")
+	for index, key := range source.MD5Keys {
+		check.require(filepath.IsAbs(key.KeyFile), fmt.Sprintf("tcp_md5[%d].key_file", index), "expected an absolute path, got %q", key.KeyFile)
+	}
+	if source.Gateway == nil {
+		return
+	}
+	for index, vtep := range source.Gateway.VTEPs {
+		check.requireUnique(fmt.Sprintf("gateway.vteps[%d].address", index), vtep.Address)
+		check.requireUnique(fmt.Sprintf("gateway.vteps[%d].rack", index), vtep.Rack)
+	}
+	for index, segment := range source.Gateway.EthernetSegments {
+		check.requireUnique(fmt.Sprintf("gateway.ethernet_segments[%d].rack", index), segment.Rack)
+	}
 }
 
 // validator keeps the first error.

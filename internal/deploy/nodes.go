@@ -54,12 +54,12 @@ func (source *inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 		return selected
 	}
 	computeRank := func(index int) uint64 {
-		hash := (uint64(entry.Router.RouterID)<<32 | uint64(source.Reflectors[index].RouterID)) * 0x9e3779b97f4a7c15
+		hash := (uint64(entry.Router.RouterID)<<32 | uint64(source.Reflectors[index].Router.RouterID)) * 0x9e3779b97f4a7c15
 		return (hash ^ hash>>32) * 0xbf58476d1ce4e5b9
 	}
 	var remote []int
 	for index, reflector := range source.Reflectors {
-		if reflector.Site == entry.Router.Site {
+		if reflector.Router.Site == entry.Router.Site {
 			selected = append(selected, index)
 		} else {
 			remote = append(remote, index)
@@ -75,14 +75,18 @@ func (source *inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 func (source *inventory) buildNodes() []node {
 	var nodes []node
 	reflectors, switches := make([]config.Reflector, len(source.Reflectors)), make([]config.Switch, len(source.Switches))
-	for index, entry := range source.Reflectors {
+	for index, current := range source.Reflectors {
+		entry := current.Router
 		reflectors[index] = config.Reflector{
 			Process: source.buildProcess(entry.Name, entry.Listen), Router: source.buildRouter("reflector", entry),
 			DataDir: filepath.Join("/var/lib/evpn", entry.Name), TombstoneRetention: source.TombstoneRetention,
 		}
+		if settings := &reflectors[index]; current.HasSpeakers {
+			settings.Allow, settings.MD5Keys, settings.Filters, settings.Gateway = source.Allow, source.MD5Keys, source.Filters, source.Gateway
+		}
 		reflectors[index].ApplyDefaults()
 		for _, other := range slices.Concat(source.Reflectors[:index], source.Reflectors[index+1:]) {
-			reflectors[index].Mesh = append(reflectors[index].Mesh, other.buildPeer())
+			reflectors[index].Mesh = append(reflectors[index].Mesh, other.Router.buildPeer())
 		}
 		nodes = append(nodes, node{Name: entry.Name, Role: "reflector", listen: entry.Listen, keyPath: fmt.Sprintf("reflectors[%d]", index), settings: &reflectors[index]})
 	}
@@ -90,7 +94,7 @@ func (source *inventory) buildNodes() []node {
 		entry := current.Router
 		switches[index] = config.Switch{
 			Process: source.buildProcess(entry.Name, entry.Listen), Router: source.buildRouter("switch", entry),
-			Import: source.Import, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown,
+			Import: source.Import, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
 		}
 		switches[index].ApplyDefaults()
 		nodes = append(nodes, node{Name: entry.Name, Role: "switch", listen: entry.Listen, keyPath: fmt.Sprintf("switches[%d]", index), settings: &switches[index]})
@@ -116,7 +120,7 @@ func (source *inventory) buildNodes() []node {
 			client.Racks = append(client.Racks, link.Rack)
 		}
 		for _, target := range source.selectReflectors(entry) {
-			switches[index].Reflectors = append(switches[index].Reflectors, source.Reflectors[target].buildPeer())
+			switches[index].Reflectors = append(switches[index].Reflectors, source.Reflectors[target].Router.buildPeer())
 			reflectors[target].Switches = append(reflectors[target].Switches, client)
 		}
 	}
@@ -134,8 +138,9 @@ func (source *inventory) validateNodes(nodes []node) error {
 			var link int
 			_, scanErr := fmt.Sscanf(path, "links[%d]", &link)
 			_, linkKey, _ := strings.Cut(path, ".")
+			rootKey := path[:strings.IndexAny(path+".", ".[")]
 			switch {
-			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention"}, path):
+			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
 			case path == "listen" || path == "router_id" || current.Role == "rack":
 				path = current.keyPath + "." + path
 			case scanErr == nil && strings.HasPrefix(linkKey, "segments"):
