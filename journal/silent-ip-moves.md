@@ -1,0 +1,51 @@
+# IPs that move without an announcement
+
+## Problem
+
+A switch answers ARP from its table, so the new owner of an IP never sees a request. If it sends nothing, the old MAC was
+answered until it aged out. The same held when the new owner was behind a third-party switch, where no switch can probe it.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+|---|---|
+| Flood the first request for each target | most requests are the first at their switch, so little would be suppressed |
+| Flood a repeated request | Linux keeps the wrong answer for about 30 s before it asks again, and it needs state per requester |
+| Probe more often | steady-state datagrams for every address |
+| **Answer, and have the owner's switch verify** | one tunneled probe, one probe and one reply per answered request, at most 100 a second per tenant segment and ingress. An idle fabric pays nothing |
+
+- The first answer is still wrong. The announcement of the new binding corrects the cache.
+- A failed verification withdraws only an IPv4 address. An IPv6 binding may be the only target at which a paused VM can be probed.
+- Found by reading before any run: a verification that replaced the aging task would let requests keep a deleted IP alive, so a failed one
+  continues as aging. And a rack answers a probe of an emulated managed VM by an announcement, which proves nothing about the IP, so
+  probes of an IP now carry a target MAC and get an ARP reply.
+
+## No acknowledgement of bindings
+
+A barrier would have to cover a second kind of key in the claims, the replica's copy and the disk position, and no caller
+waits for it: a guest announces an IP and gets no verdict. The harm of a lost binding is an answer with the former owner.
+Verification repairs that at the first request (`TestOneRequestRepairsLostBinding`), so the barrier was not built.
+
+## Memory of a binding
+
+Two Go maps and a slice per MAC became two chained hash indexes of 32-bit links, and reordering the fields made the record 48 bytes.
+The two changes were measured only together. `go test ./internal/table -bench MergeBindings -count 3`, three runs of one and then
+of the other, on a 32-core AMD EPYC VM with a load average of 74 to 90:
+
+| | bytes per binding | ns per merge |
+|---|---|---|
+| maps | 157 | 942 to 996 |
+| chained indexes | 69 | 799 to 928 |
+
+## Virtual MACs
+
+A rack hosts a VRRP MAC on the port that last sent from it, and forgets it when a link delivers a frame from it. The switches see an
+unmanaged VM, so they did not change.
+
+## Addresses of a removed VTEP
+
+Any reflector withdraws them, because the last gateway may be gone too. The first version failed with one reflector: attachments are not
+stored, so after its restart nothing marked the rack as a third party's. Switches now upload those attachments. A tenant segment that leaves `gateway.segments` is not cleaned
+up: during a rolling restart that adds one, a gateway with the old list would withdraw what one with the new list imports.
