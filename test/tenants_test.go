@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/rack"
 )
 
 // The nodes start in the reverse of the manual's order, with TLS among them and TCP-MD5 to FRR. Two tenant
@@ -69,5 +72,38 @@ func TestTwoTenantsBehindFRRWithTLSSurviveRestarts(t *testing.T) {
 		if leakCount := bridged[1-index].readCounter("IpInReceives") + guests[1-index].readCounter("IpInReceives") - otherCount; leakCount != 0 {
 			t.Errorf("%d packets of tenant segment %d reached the other", leakCount, 100+index)
 		}
+	}
+}
+
+// The VM has only an IPv6 address, and boots behind FRR.
+func TestIPv6OnlyVMMovesBetweenFRRAndTheFabric(t *testing.T) {
+	requirePrograms(t, "nstat")
+	for name, flags := range map[string]string{"unmanaged": "", "managed": " --managed"} {
+		t.Run(name, func(t *testing.T) {
+			nodes, frr := startFabricWithFRR(t)
+			clients, vm := []*namespace{nodes.addFabricGuest(1, 1), addBridgedGuest(frr, 3)}, newNamespace(t)
+			frr.host.expectSuccess("ip link add vm up master br100 type veth peer name veth netns " + vm.name)
+			vm.runScript(fmt.Sprintf(`ip link add vm up address %v mtu %d type bridge mcast_snooping 0; ip address add fd00::2/64 dev vm nodad
+				ip tuntap add eth0 mode tap; sysctl net.ipv6.conf.eth0.disable_ipv6=1 net.ipv6.conf.veth.disable_ipv6=1
+				ip link set eth0 mtu %[2]d master vm up; ip link set veth mtu %[2]d up`, getGuestMAC(2), rack.MaxMTU))
+			expectLocation := func(rackID fabric.RackID) {
+				t.Helper()
+				vm.waitForSuccess("ping -c 1 -W 0.5 fd00::1")
+				nodes.waitForLocation(getGuestMAC(2), rackID)
+				for _, client := range clients {
+					client.expectSuccess("ip neighbor flush dev eth0")
+					waitForEcho(client, vm, "fd00::2")
+				}
+			}
+			const address = " --vni 100 --mac 02:00:00:00:00:02"
+			for range 2 {
+				vm.expectSuccess("ip link set veth master vm")
+				expectLocation(900)
+				vm.expectSuccess("ip link set veth nomaster")
+				nodes.attachGuest(vm, 2, address+flags)
+				expectLocation(2)
+				nodes.expectCommand("vm detach --admin rack2.sock --rack 2"+address, 0, "detached")
+			}
+		})
 	}
 }

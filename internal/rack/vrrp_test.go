@@ -1,0 +1,43 @@
+package rack
+
+import (
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+func TestVirtualMACFollowsItsLastSender(t *testing.T) {
+	const virtualMAC fabric.MAC = 0x00005e000107
+	f, virtualKey := newFixture(t, nil), fabric.Key{VNI: testVNI, MAC: virtualMAC}
+	var ports [3]recordingPort
+	for index := range ports {
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(1+index, false), Port: &ports[index]}))
+	}
+	encodeFrame := func(source, destination fabric.MAC) []byte {
+		return packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: destination})
+	}
+	expectDelivery := func(description string, senderIndex int, source, destination fabric.MAC, expected [3]int) {
+		t.Helper()
+		ports = [3]recordingPort{}
+		f.host.HandlePortFrame(testRack, getKey(makeVM(1+senderIndex, false)), encodeFrame(source, destination))
+		if counts := [3]int{len(ports[0].frames), len(ports[1].frames), len(ports[2].frames)}; counts != expected {
+			t.Errorf("%s: the ports got %v frames, expected %v", description, counts, expected)
+		}
+	}
+	client := makeVM(3, false).MAC
+	expectDelivery("MAC outside the VRRP ranges", 0, virtualMAC+0x200, fabric.BroadcastMAC, [3]int{})
+	expectDelivery("first advertisement", 0, virtualMAC, fabric.BroadcastMAC, [3]int{0, 1, 1})
+	expectDelivery("unicast to the first master", 2, client, virtualMAC, [3]int{1, 0, 0})
+	expectDelivery("advertisement of another port", 1, virtualMAC, fabric.BroadcastMAC, [3]int{1, 0, 1})
+	expectDelivery("unicast to the second master", 2, client, virtualMAC, [3]int{0, 1, 0})
+	f.deliverFrame(0, testVNI, encodeFrame(virtualMAC, fabric.BroadcastMAC))
+	expectDelivery("unicast to a master in another rack", 2, client, virtualMAC, [3]int{})
+
+	for _, deleted := range []fabric.Key{virtualKey, getKey(makeVM(1, false))} {
+		expectDelivery("advertisement before a deletion", 0, virtualMAC, fabric.BroadcastMAC, [3]int{0, 1, 1})
+		if f.requireNoError(f.host.DeleteVM(f.Now, testRack, deleted)); f.host.HasVM(testRack, virtualKey) {
+			t.Errorf("the rack hosts the virtual MAC after the deletion of %v", deleted)
+		}
+	}
+}
