@@ -94,3 +94,6 @@ Each was seen once. Seeds shift with any change of timing.
 | the same, 30379 | `stale_overrides` | Probably a sibling's higher claim on a reflector that is still away. The hold on aging ends when the siblings are reachable. |
 | the same, 30623 | `stale_overrides` | Probably a switch that missed a collection uploads its own rack's deleted address to a reflector that has discarded its table, and so sends no horizon. |
 | `disk-loss`, 50532 | `lost_addresses` for 19 ms | Reflectors serve old disks, then hear of a collection and discard them before the restarted rack has announced its VM. |
+| default, 1105542 | `lost_addresses` | Probably the checker. A restarted reflector beyond a partition removes the VM from a rack that it had left 5.4 s before, with a timeout of 3.3 s. |
+
+That was the only one of these three counters in seeds 1,100,001 to 1,110,000, after the last fix.
