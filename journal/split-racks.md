@@ -40,3 +40,6 @@ Each was reviewed by the checker's maintainer, and has a test in which the count
 
 An answer to a retry only starts a second probe. If the link becomes standby before that one is answered, the rack sends nothing more on it, and this side of the
 partition does not learn the move until the heal. Advertising on the first answer would risk a wrong order.
+
+A relayed RARP still replaced the outstanding probe, although it entitles no number. With slow siblings relaying to each other, no answer arrived in time. Ignoring one that predates the
+number took three such scenarios from 20 to 3 failures in 120 seeds. RARPs that a flapping link repeats faster than its round trip still starve learning.

@@ -17,6 +17,9 @@ const (
 	// minRestartAge is the age from which a probe that a migration has invalidated is replaced without
 	// waiting for its answer.
 	minRestartAge = 20 * time.Millisecond
+	// maxSiblingClockError is the margin by which a sibling must have received an announcement before a
+	// number was taken, for that number to stay valid.
+	maxSiblingClockError = 20 * time.Millisecond
 	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
 	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
 	freeReclaimCount  = 3
@@ -75,6 +78,12 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	}
 	ip := cmp.Or(arp.SenderIP, record.IP, packet.GetSourceIP(p.Frame))
 	if current != nil {
+		if p.Kind == packet.KindProbeRelay && current.purpose == purposeLearn && current.ip == ip && ip != 0 && current.round > 0 && current.round <= 2 {
+			// A relayed announcement entitles no number, so a new probe would only discard the outstanding answer.
+			numberedAt := min(fabric.Timestamp(current.sequences[0]), s.clock.Read(now).Add(current.startedAt.Sub(now)))
+			current.isObserved = current.isObserved && (!isMigration || p.ReceivedAt < numberedAt.Add(-maxSiblingClockError))
+			return tenant
+		}
 		// The VM may have been in another rack since the number of the outstanding probe was taken.
 		current.isObserved = current.isObserved && !isMigration
 		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip &&
