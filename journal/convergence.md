@@ -75,3 +75,14 @@ a large rack that returns would send 10,000 changes to every switch.
 - With `address_timeout: 10s`, 100 switches, a 20,000-VM rack detached for 16 s and another evacuated during a 16 s partition, real processes had 3,702
   `late_moves` and no wrong answer. A few were arrivals in the detached rack, whose second round waited for the bulk announcement; that is fixed. The others followed
   the heal, in 1 of 4 simulated seeds too. Probably the addresses that had timed out on one side count as a storm of creations. That was not traced.
+
+## Fresh seeds
+
+| commit | seeds | `final_mismatches` | other failures |
+|---|---|---|---|
+| 4344231 | 430,001 to 435,000 | 0 | 1 `late_moves` |
+| 1f8c9e2 | 440,001 to 455,000 | 0 | 2 `late_moves` |
+| a517b33 | 460,001 to 465,000 | 0 | 1 `late_moves`, 1 `late_withdrawals` |
+| 4344231, 1f8c9e2 | 10,000 of `--focus recovery` | 0 | none |
+| 4344231, a517b33 | 7,000 of `--focus aging` | 0 | 9 seeds: 5 `late_moves`, 2 `isolated_advertisements`, 1 `isolated_drops`, 1 `late_withdrawals` |
+| 4344231, a517b33 | 5,000 of `--focus extreme` | 0 | 4 `late_failovers` |
