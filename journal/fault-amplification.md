@@ -56,3 +56,14 @@ that extrapolates to 10 million records a second. The table shows attachment rec
 
 The gain is small, and it has a cost: under the delay, switches woke 71,000 to 84,000 times a second instead of 68,000 to 71,000, mostly for path searches. Holding every rise for seconds would gain more, but
 after the fault a whole site would have no next hops, and a broadcast may search only about 20 racks. What remains is the fan-out itself: one failure and repair of a site's 750 links is 6.75 million records.
+
+Both limits were compared with a build without them on 24 reflectors, which random seeds of the default size never have: 4 scenarios of overlapping faults, 16 seeds each, no violation with or without.
+
+## Tried and dropped
+
+| change | result |
+|---|---|
+| Fresh rack digests before a changed Status, at most every 5 s | Uploads in the first 2 s of the loss: 8.5 MB instead of 8.1 MB. The heal of a site: 0.5 MB in one run and 1.6 MB in another, instead of 1.7 MB |
+| No new survey at a tunnel failure if one has started since its first missed echo | A third fewer survey requests under a site's delay, but only about 5% fewer wake-ups. Not worth a later detection |
+
+Managed VMs are still advertised, replicated and acknowledged again by each switch when their rack announces everything: 0.6 MB of each for a site here. That is linear, and verdicts pace it.
