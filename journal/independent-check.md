@@ -170,7 +170,7 @@ Counts are failing simulator seeds from 100001 on, with the nodes of 64697b7.
 | A heavily impaired peer may still answer a dead end's echoes | accepted | The switch then cannot know that it is worse connected. Total loss still counts as no tunnel. |
 | Injected loss of up to 5% can drop both broadcasts that a rack gets in 1 s | narrowed, and counted | Nothing retransmits a broadcast. Only 3 in a row are exempt, and probe flows not at all. |
 | An appearance may belong to the same route sent again in a later, undetected isolation | accepted | That later route is exempt by the existing rule, and a reflector's log cannot tell the two apart. |
-| An excused location from an old disk may time out in its own rack | accepted, and counted | Only while no reachable node has the newer location. |
+| An excused location from an old disk may time out in its own rack | accepted, and counted | Only while no reachable node has the newer location, or if a later stay in that rack has timed out too. |
 
 ### Does the corrected checker still find the old defects?
 

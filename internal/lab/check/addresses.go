@@ -100,7 +100,7 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 		c.exempted[c.classifyAbsence(at)]++
 		return
 	}
-	if known.isExcused && c.mayHaveTimedOut(at, known.processStay) && !c.canLearnStay(known.stay, at) {
+	if known.isExcused && c.mayExcusedLocationTimeOut(at, known) {
 		c.exempted[exemptTimeoutAfterMove]++
 		return
 	}
@@ -114,6 +114,13 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 	if deletion == known.stay+1 && !c.wasWithdrawnDuringStay(known.stay, at) || deletion > known.stay+1 && !c.mayHaveTimedOut(at, known.stay) {
 		known.stay, known.stayIncarnation = deletion, c.entries[findEntry(c.entries, at-1)].getIncarnation()
 	}
+}
+
+// mayExcusedLocationTimeOut reports whether the excused location of a restarted router may time out at at.
+// It stands for processStay while nothing newer is reachable, and otherwise for a later stay in that rack.
+func (c *routerCheck) mayExcusedLocationTimeOut(at fabric.Instant, known *knowledge) bool {
+	later := c.vm.findNextStay(known.stay, c.vm.stays[known.processStay].rack, at)
+	return later >= 0 && c.mayHaveTimedOut(at, later) || c.mayHaveTimedOut(at, known.processStay) && !c.canLearnStay(known.stay, at)
 }
 
 // wasWithdrawnDuringStay reports whether a switch timed the address out during the given stay, after the

@@ -213,6 +213,20 @@ var reachabilityCases = []violationCase{
 }
 
 var copyCases = []violationCase{
+	{"excused location is also a later stay that times out early", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(1010, holders, unmanagedVM, 2)
+		s.isolate(1100, 1700, reflector1)
+		s.partition(1250, 5000, "all", list(switch1, switch2, reflector1), nil)
+		s.moveVM(1200, unmanagedVM, 1)
+		s.setAddress(1210, exclude(holders, reflector1), unmanagedVM, 1)
+		s.restartWithOldDisk(1300, reflector1)
+		s.moveVM(1400, unmanagedVM, 2)
+		s.setAddress(1410, list(switch3, switch4, reflector2), unmanagedVM, 2)
+		s.setAddress(choose[milliseconds](isBroken, 3300, 3500), list(reflector1), unmanagedVM, fabric.NoRack)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
 	{"location from an old disk times out early", report.LostAddresses, exemptTimeoutAfterMove, func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 2 * time.Second
 		s.moveVM(1000, unmanagedVM, 2)
