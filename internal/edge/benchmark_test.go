@@ -115,11 +115,11 @@ func generateLinkFrames(sizeCount int) (datagrams [][]byte) {
 
 func getThreadCPUTime(b *testing.B) time.Duration {
 	b.Helper()
-	var usage unix.Rusage
-	if err := unix.Getrusage(unix.RUSAGE_THREAD, &usage); err != nil {
+	var elapsed unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &elapsed); err != nil {
 		b.Fatal(err)
 	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(elapsed.Nano())
 }
 
 // BenchmarkForwarding reports packets per CPU second of a switch's ingress path, and of a bare relay
