@@ -46,7 +46,7 @@ type segment struct {
 
 // addressTable changes only by what reflectors send, also for this switch's own racks.
 type addressTable struct {
-	segments  map[fabric.VNI]*segment
+	segments  table.Index[fabric.VNI, segment]
 	liveCount int
 	// rackDigests tracks the local racks.
 	rackDigests table.RackDigests
@@ -85,7 +85,7 @@ func (t *addressTable) listSegments() []*segment {
 }
 
 func (t *addressTable) listSegmentsFunc(isMatch func(*segment) bool) (list []*segment) {
-	for _, tenant := range t.segments {
+	for tenant := range t.segments.Values() {
 		if isMatch(tenant) {
 			list = append(list, tenant)
 		}
@@ -96,13 +96,13 @@ func (t *addressTable) listSegmentsFunc(isMatch func(*segment) bool) (list []*se
 
 // join imports vni if it is not imported, and restarts its hold-down.
 func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
-	tenant := s.addresses.segments[vni]
+	tenant := s.addresses.segments.Get(vni)
 	if tenant != nil {
 		tenant.usedAt = now
 		return tenant
 	}
 	tenant = &segment{Segment: s.addresses.rackDigests.NewSegment(vni), state: node.SegmentJoining, usedAt: now, previous: s.addresses.findLeftSegment(vni)}
-	s.addresses.segments[vni] = tenant
+	s.addresses.segments.Set(vni, tenant)
 	if s.config.Import == config.ImportAll {
 		// The default subscription already covers it.
 		if s.hasTable {
@@ -154,7 +154,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 			}
 		}
 		s.rememberSegment(tenant)
-		delete(t.segments, tenant.VNI())
+		t.segments.Delete(tenant.VNI())
 		clear(t.recent[:])
 		t.liveCount -= tenant.CountLive()
 		tenant.state = node.SegmentLeft
@@ -243,7 +243,7 @@ func (f *feed) correctRecord(tenant *segment, record *fabric.Address) {
 // racks joins its tenant segment. A tenant segment that is still filling takes records only from the
 // feeds that fill it: a lagging feed or a replay could hold a location older than one held before a leave.
 func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address) *segment {
-	tenant := s.addresses.segments[record.VNI]
+	tenant := s.addresses.segments.Get(record.VNI)
 	if tenant == nil && (s.config.Import == config.ImportAll || s.localRacks.Contains(record.Location())) {
 		tenant = s.join(now, record.VNI)
 	}

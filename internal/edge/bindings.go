@@ -25,7 +25,7 @@ func (s *Switch) receiveBindings(now fabric.Instant, f *feed, records []fabric.B
 	var bridged, corrections []fabric.Binding
 	for index := range records {
 		record := &records[index]
-		tenant := s.addresses.segments[record.VNI]
+		tenant := s.addresses.segments.Get(record.VNI)
 		if tenant == nil && s.config.Import == config.ImportAll {
 			tenant = s.join(now, record.VNI)
 		}

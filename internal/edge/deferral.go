@@ -49,7 +49,7 @@ func (s *Switch) mergeDeferredTombstones(now fabric.Instant, isForced bool) {
 	}
 	getLocation := func(key fabric.Key) fabric.RackID {
 		var current fabric.Address
-		if tenant := t.segments[key.VNI]; tenant != nil {
+		if tenant := t.segments.Get(key.VNI); tenant != nil {
 			current, _ = tenant.Get(key.MAC)
 		}
 		return current.Location()
@@ -59,7 +59,7 @@ func (s *Switch) mergeDeferredTombstones(now fabric.Instant, isForced bool) {
 		return rack != nil && slices.ContainsFunc(rack.members, func(m member) bool { return m.getRank() >= rankStandby })
 	}
 	for _, record := range t.deferred.RemoveDue(now, isForced, s.sync.heardHorizon, getLocation, isReachable) {
-		if tenant := t.segments[record.VNI]; tenant != nil {
+		if tenant := t.segments.Get(record.VNI); tenant != nil {
 			s.mergeRecord(now, tenant, &record)
 		}
 	}

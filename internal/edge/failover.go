@@ -26,7 +26,7 @@ func (s *Switch) returnLatestChanges(f *feed) {
 	}
 	message := wire.Addresses{IsBulk: true}
 	for _, key := range s.addresses.latest.keys {
-		if tenant := s.addresses.segments[key.VNI]; tenant != nil && s.sync.retention.VerifiedAt >= s.sync.heardHorizon {
+		if tenant := s.addresses.segments.Get(key.VNI); tenant != nil && s.sync.retention.VerifiedAt >= s.sync.heardHorizon {
 			if record, isKnown := tenant.Get(key.MAC); isKnown {
 				message.Records = append(message.Records, s.addresses.deferred.GetLatest(record))
 			}

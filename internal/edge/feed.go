@@ -125,7 +125,7 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 		f.syncedUntil = s.clock.Read(now).Add(f.connection.GetSuspendedAt(now).Sub(now) - s.stall.GetLateness(now))
 	}
 	if f.phase >= phaseComparing || f.isSynced {
-		for _, tenant := range s.addresses.segments {
+		for tenant := range s.addresses.segments.Values() {
 			tenant.subscribed, tenant.awaited = tenant.subscribed&^f.bit, tenant.awaited&^f.bit
 		}
 	}

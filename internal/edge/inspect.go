@@ -61,7 +61,7 @@ type Status struct {
 func (s *Switch) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated(),
-		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: len(s.addresses.segments),
+		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
 		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
 		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
 		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0,
@@ -138,7 +138,7 @@ func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) (racks []node.Et
 
 // GetAddress returns the record of key, which may be a tombstone.
 func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
-	if tenant := s.addresses.segments[key.VNI]; tenant != nil {
+	if tenant := s.addresses.segments.Get(key.VNI); tenant != nil {
 		info.Address, isKnown = tenant.Get(key.MAC)
 	}
 	if rack := s.topology.racks[info.Rack]; rack != nil {
@@ -159,7 +159,7 @@ func (s *Switch) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
 
 // VisitAddresses implements node.TableReader.
 func (s *Switch) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.RackID)) {
-	if tenant := s.addresses.segments[vni]; tenant != nil {
+	if tenant := s.addresses.segments.Get(vni); tenant != nil {
 		tenant.VisitLive(visit)
 	}
 }

@@ -85,7 +85,7 @@ func TestRackUsesOnlyPermittedSegments(t *testing.T) {
 	fixture.expectState(6, node.DropSegmentDenied, 8)
 	fixture.deliver(fixture.links[0], 12, make([]byte, 60))
 	fixture.expectState(6, node.DropSegmentDenied, 9)
-	if count := len(fixture.addresses.segments); count != 3 {
+	if count := fixture.addresses.segments.Count(); count != 3 {
 		t.Errorf("imported %d tenant segments, expected 3", count)
 	}
 	fixture.expectOneLogLine("not in the link's segments")

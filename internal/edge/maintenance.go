@@ -58,7 +58,7 @@ func (s *Switch) GetLinkSessions() (sessions []node.BFDSessionInfo) {
 
 // GetTable returns the records of vni for reading until the next input, or nil.
 func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
-	if tenant := s.addresses.segments[vni]; tenant != nil {
+	if tenant := s.addresses.segments.Get(vni); tenant != nil {
 		return &tenant.Segment
 	}
 	return nil
@@ -112,7 +112,7 @@ func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabri
 	if keptRack != fabric.NoRack && len(s.frozen)+len(racks) > maxFrozenAddresses {
 		return fmt.Errorf("switch %v is at its limit of %d frozen addresses", s.config.RouterID, maxFrozenAddresses)
 	}
-	tenant := s.addresses.segments[key.VNI]
+	tenant := s.addresses.segments.Get(key.VNI)
 	var record fabric.Address
 	if tenant != nil {
 		record, _ = tenant.Get(key.MAC)

@@ -26,7 +26,7 @@ func TestAddedLinkWaitsForTheSegmentsOfItsRack(t *testing.T) {
 		t.Fatal(err)
 	}
 	added := f.edge.findLink(remoteRack)
-	if added.limits.addressCount != 1 || f.edge.addresses.segments[testVNI].localCount != 2 {
+	if added.limits.addressCount != 1 || f.edge.addresses.segments.Get(testVNI).localCount != 2 {
 		t.Errorf("the link counts %d addresses, expected the one that the table had in its rack", added.limits.addressCount)
 	}
 	f.reflector.OnMessage = nil

@@ -46,7 +46,7 @@ func (s *Switch) rememberSegment(tenant *segment) {
 			return false
 		}
 		t.leftCost -= left.getCost()
-		if rejoined := t.segments[left.VNI()]; rejoined != nil {
+		if rejoined := t.segments.Get(left.VNI()); rejoined != nil {
 			rejoined.previous = nil
 		}
 		return true

@@ -59,7 +59,7 @@ func (s *Switch) uploadCopies(f *feed) {
 // uploadSurplus sends a restarted reflector the hash ranges in which this switch has an address that
 // it lacks. Nothing else would restore that address, or age it out if its VM is gone.
 func (s *Switch) uploadSurplus(f *feed, sent *wire.RangeSizes) {
-	tenant := s.addresses.segments[sent.VNI]
+	tenant := s.addresses.segments.Get(sent.VNI)
 	if tenant == nil || !s.hasTable || s.sync.retention.VerifiedAt < s.sync.heardHorizon {
 		return
 	}

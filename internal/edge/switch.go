@@ -86,7 +86,6 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		stall:         bfd.StallDetector{Host: environment.Host},
 		random:        rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
 		clock:         clock.New(environment.Now, environment.WallClock),
-		addresses:     addressTable{segments: map[fabric.VNI]*segment{}},
 		topology:      newTopology(settings.RouterID, settings.Listen),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}

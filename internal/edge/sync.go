@@ -145,7 +145,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 	}
 	if !s.hasTable && s.clock.IsEstablished() && s.topology.viewMask != 0 && !slices.ContainsFunc(s.feeds, isIncomplete) {
 		s.hasTable = true
-		s.logger.Info("table complete", "addresses", s.addresses.liveCount, "segments", len(s.addresses.segments))
+		s.logger.Info("table complete", "addresses", s.addresses.liveCount, "segments", s.addresses.segments.Count())
 		s.selectFeeds(now)
 	}
 }
@@ -239,7 +239,7 @@ func (s *Switch) flushSubscriptions(now fabric.Instant, f *feed) {
 
 func (s *Switch) completeSegments(now fabric.Instant, f *feed, vnis []fabric.VNI) {
 	for _, vni := range vnis {
-		tenant := s.addresses.segments[vni]
+		tenant := s.addresses.segments.Get(vni)
 		if tenant == nil || tenant.awaited&f.bit == 0 {
 			continue
 		}
@@ -316,7 +316,7 @@ func (s *Switch) followRetention(f *feed) {
 		return
 	}
 	own.Horizon = theirs.Horizon
-	for _, tenant := range s.addresses.segments {
+	for tenant := range s.addresses.segments.Values() {
 		if tenant.CountTombstones() > 0 {
 			tenant.DeleteFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(own.Horizon) })
 		}

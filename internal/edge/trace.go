@@ -93,7 +93,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 		return err
 	}
 	p.Ingress, p.SourceRack = s.config.RouterID, p.Rack
-	switch tenant := s.addresses.segments[p.VNI]; {
+	switch tenant := s.addresses.segments.Get(p.VNI); {
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case !l.isPermitted(p.VNI):

@@ -67,7 +67,7 @@ func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Pa
 
 // updateDestination overrides the rack of p if this switch has a newer record.
 func (s *Switch) updateDestination(p *packet.Packet) {
-	if tenant := s.addresses.segments[p.VNI]; tenant != nil && s.hasTable {
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Sequence > p.Sequence && !record.IsWithdrawn() {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 		}

@@ -89,7 +89,7 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	var records []fabric.Address
 	for scanned := 0; len(u.segments) > 0 && scanned < uploadStepRecords; u.segments = u.segments[1:] {
 		// A tenant segment that was left meanwhile has stopped receiving changes.
-		if tenant := u.segments[0]; s.addresses.segments[tenant.VNI()] == tenant {
+		if tenant := u.segments[0]; s.addresses.segments.Get(tenant.VNI()) == tenant {
 			records = tenant.AppendAtRacks(records, &s.localRacks)
 			scanned += tenant.CountLive() + tenant.CountTombstones()
 		}

@@ -75,7 +75,7 @@ func (s *Switch) receiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload 
 // forwardFromThirdParty delivers p into this switch's own racks. The sender may have given every switch
 // a copy, also of a unicast frame, so another rack's copy is not passed on.
 func (s *Switch) forwardFromThirdParty(now fabric.Instant, vtep *remote, p *packet.Packet) {
-	tenant := s.addresses.segments[p.VNI]
+	tenant := s.addresses.segments.Get(p.VNI)
 	source := vtep.findFloodedRack(tenant)
 	if source != nil {
 		s.snoopThirdParty(now, tenant, p.Frame)
