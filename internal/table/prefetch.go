@@ -1,0 +1,59 @@
+package table
+
+import (
+	"unsafe"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// PrefetchBatchSize is the number of lookups whose cache misses a Prefetcher overlaps.
+const PrefetchBatchSize = 64
+
+// Prefetcher loads into the cache what later lookups will read. A lookup is a chain of dependent
+// loads, so it takes each step for all lookups before the next. It changes no table. The zero value is empty.
+type Prefetcher struct {
+	lookups [PrefetchBatchSize]struct {
+		segment *Segment
+		hash    uint64
+	}
+	count int
+}
+
+// Add queues the lookup of mac in s, unless PrefetchBatchSize lookups are queued.
+func (p *Prefetcher) Add(s *Segment, mac fabric.MAC) {
+	if p.count < PrefetchBatchSize {
+		Prefetch(s)
+		p.lookups[p.count].segment, p.lookups[p.count].hash = s, hashMAC(mac)
+		p.count++
+	}
+}
+
+// Flush prefetches the buckets and the entries of the queued lookups.
+func (p *Prefetcher) Flush() {
+	lookups := p.lookups[:p.count]
+	for _, lookup := range lookups {
+		Prefetch(&lookup.segment.buckets[lookup.segment.getBucketIndex(lookup.hash)])
+	}
+	for _, lookup := range lookups {
+		s := lookup.segment
+		if b := &s.buckets[s.getBucketIndex(lookup.hash)]; len(b.entries) > 0 {
+			first := min(b.getStart(s.getSliceIndex(lookup.hash)), len(b.entries)-1)
+			prefetchRange(unsafe.Pointer(&b.entries[first]), uintptr(min(prefetchedEntryCount, len(b.entries)-first))*unsafe.Sizeof(entry{}))
+		}
+	}
+	clear(lookups)
+	p.count = 0
+}
+
+// prefetchedEntryCount covers the slice of a bucket in about 19 of 20 lookups.
+const prefetchedEntryCount = 5
+
+// Prefetch starts to load *value into the cache.
+func Prefetch[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
+// PrefetchKey starts to load the slot that Get(key) reads first.
+func (x *Index[Key, Value]) PrefetchKey(key Key) {
+	if x.count > 0 {
+		Prefetch(&x.slots[x.getHome(key)])
+	}
+}
