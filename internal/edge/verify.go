@@ -43,7 +43,7 @@ func (s *Switch) receiveVerificationRequest(now fabric.Instant, p *packet.Packet
 	if !isSearchMAC(packet.GetSource(p.Frame)) {
 		return false
 	}
-	l, tenant := s.findLink(p.Rack), s.addresses.segments[p.VNI]
+	l, tenant := s.findLink(p.Rack), s.addresses.segments.Get(p.VNI)
 	if l == nil || tenant == nil || !l.isWorking() {
 		return false
 	}
