@@ -58,7 +58,7 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 	s.observer.ObserveFrame(now, p.Frame)
 	for _, id := range p.Racks {
 		s.reportBadLink(now, sender, id)
-		rack := s.topology.racks[id]
+		rack := s.topology.racks.Get(id)
 		switch {
 		case rack == nil || id == p.SourceRack || rack.isThirdParty():
 		case p.IsForced && rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:

@@ -28,7 +28,7 @@ func TestAttachmentFromBeforeFabricTimeWentBackIsReplaced(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	record.Sequence, record.State = fabric.Sequence(f.GetFabricTime()), fabric.LinkUp
 	f.send(&wire.Attachments{Records: []fabric.Attachment{record}})
-	if !f.edge.topology.racks[remoteRack].members[0].isNextHop {
+	if !f.edge.topology.racks.Get(remoteRack).members[0].isNextHop {
 		t.Error("the attachment is not a next hop, expected the record of the present fabric time to apply")
 	}
 }

@@ -55,7 +55,7 @@ func (s *Switch) mergeDeferredTombstones(now fabric.Instant, isForced bool) {
 		return current.Location()
 	}
 	isReachable := func(id fabric.RackID) bool {
-		rack := s.topology.racks[id]
+		rack := s.topology.racks.Get(id)
 		return rack != nil && slices.ContainsFunc(rack.members, func(m member) bool { return m.getRank() >= rankStandby })
 	}
 	for _, record := range t.deferred.RemoveDue(now, isForced, s.sync.heardHorizon, getLocation, isReachable) {

@@ -61,7 +61,7 @@ func (s *Switch) releaseHeld(now fabric.Instant) {
 			s.updateDestination(p)
 			s.forwardUnicast(now, p, heldAt)
 		} else {
-			s.routeBroadcast(now, p, s.topology.racks[p.Rack], heldAt)
+			s.routeBroadcast(now, p, s.topology.racks.Get(p.Rack), heldAt)
 			s.sendCopies(now, p)
 		}
 	}

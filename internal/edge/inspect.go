@@ -1,9 +1,6 @@
 package edge
 
 import (
-	"maps"
-	"slices"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -124,8 +121,8 @@ func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
 
 // GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
 func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
-	for _, id := range node.SelectRacks(s.topology.racks, selected) {
-		rack := s.topology.racks[id]
+	for _, id := range node.SelectRacks(s.topology.racks.ListKeys(), selected) {
+		rack := s.topology.racks.Get(id)
 		if len(rack.members) == 0 {
 			continue
 		}
@@ -141,7 +138,7 @@ func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool
 	if tenant := s.addresses.segments.Get(key.VNI); tenant != nil {
 		info.Address, isKnown = tenant.Get(key.MAC)
 	}
-	if rack := s.topology.racks[info.Rack]; rack != nil {
+	if rack := s.topology.racks.Get(info.Rack); rack != nil {
 		info.ESI, info.Members = rack.formatESI(), rack.describeMembers()
 		if forwarder := rack.elect(key.VNI, 0); forwarder != nil && !rack.isThirdParty() {
 			info.DesignatedForwarder = forwarder.id
@@ -166,8 +163,8 @@ func (s *Switch) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.Ra
 
 // VisitNextHops implements node.TableReader.
 func (s *Switch) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) {
-	for _, id := range slices.Sorted(maps.Keys(s.topology.racks)) {
-		for _, m := range s.topology.racks[id].members {
+	for _, id := range s.topology.racks.ListKeys() {
+		for _, m := range s.topology.racks.Get(id).members {
 			if m.isNextHop {
 				visit(id, m.remote.id)
 			}

@@ -82,7 +82,7 @@ func (s *Switch) findLink(rack fabric.RackID) *link {
 	if !s.localRacks.Contains(rack) {
 		return nil
 	}
-	return s.topology.racks[rack].link
+	return s.topology.racks.Get(rack).link
 }
 
 // SetCarrier reports the physical state of the link to rack.

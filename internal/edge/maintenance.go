@@ -69,7 +69,7 @@ func (r rank) String() string { return [...]string{"down", "unreachable", "stand
 // ExplainElection returns the designated forwarder of vni on rack id, with the inputs of its election.
 func (s *Switch) ExplainElection(id fabric.RackID, vni fabric.VNI) node.Election {
 	election := node.Election{VNI: vni, Reason: "no attachment is usable"}
-	rack := s.topology.racks[id]
+	rack := s.topology.racks.Get(id)
 	if rack == nil {
 		return election
 	}

@@ -129,7 +129,7 @@ func (s *Switch) sendPathRequest(r *remote, request *packet.Packet) {
 // receivePathRequest answers for the local link. If that is not good and the ingress has asked for a
 // relay, it passes the request to the other members, once.
 func (s *Switch) receivePathRequest(now fabric.Instant, sender *remote, p *packet.Packet) {
-	rack := s.topology.racks[p.Rack]
+	rack := s.topology.racks.Get(p.Rack)
 	if rack == nil {
 		return
 	}
@@ -162,7 +162,7 @@ func (s *Switch) reportBadLink(now fabric.Instant, sender *remote, rack fabric.R
 
 // receivePathReply records an answer. A relay also passes it on, if it offers a path.
 func (s *Switch) receivePathReply(now fabric.Instant, sender *remote, p *packet.Packet) {
-	rack, isOwn := s.topology.racks[p.Rack], p.Ingress == s.config.RouterID
+	rack, isOwn := s.topology.racks.Get(p.Rack), p.Ingress == s.config.RouterID
 	answer := pathAnswer{from: sender, quality: p.Quality, requestedAt: p.RelayedAt, receivedAt: now}
 	if isOwn {
 		answer.requestedAt = p.RequestedAt

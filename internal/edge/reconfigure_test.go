@@ -71,7 +71,7 @@ func TestRemovalAndOlderRecordCommute(t *testing.T) {
 			expectedCount = 1
 		}
 		f.send(&wire.Attachments{Records: records})
-		if members := f.edge.topology.racks[otherRack].members; len(members) != expectedCount || !slices.Equal(f.edge.topology.digest, expectedDigest) {
+		if members := f.edge.topology.racks.Get(otherRack).members; len(members) != expectedCount || !slices.Equal(f.edge.topology.digest, expectedDigest) {
 			t.Errorf("after %+v: %d members and digest %x, expected %d and %x", records, len(members), f.edge.topology.digest, expectedCount, expectedDigest)
 		}
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
 // topology holds every rack and switch of the fabric. An address points to a rack, and the rack to
 // its attachments, so one attachment record redirects all of a rack's addresses.
 type topology struct {
-	racks   map[fabric.RackID]*ethernetSegment
+	racks   table.Index[fabric.RackID, ethernetSegment]
 	remotes map[fabric.RouterID]*remote
 	// remoteList holds the other switches in the order in which they became known.
 	remoteList []*remote
@@ -97,17 +98,17 @@ func (m *member) getUnicastRank() rank {
 
 func newTopology(id fabric.RouterID, endpoint fabric.Endpoint) topology {
 	return topology{
-		racks: map[fabric.RackID]*ethernetSegment{}, remotes: map[fabric.RouterID]*remote{},
-		self: &remote{id: id, endpoint: endpoint, isReachable: true},
+		remotes: map[fabric.RouterID]*remote{},
+		self:    &remote{id: id, endpoint: endpoint, isReachable: true},
 	}
 }
 
 func (t *topology) getOrCreateRack(id fabric.RackID) *ethernetSegment {
-	rack := t.racks[id]
+	rack := t.racks.Get(id)
 	if rack == nil {
 		rack = &ethernetSegment{id: id}
 		rack.members = rack.inlineMembers[:0]
-		t.racks[id] = rack
+		t.racks.Set(id, rack)
 	}
 	return rack
 }

@@ -84,7 +84,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	default:
 		return errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
 	}
-	if rack := s.topology.racks[p.Rack]; rack != nil && rack.isThirdParty() {
+	if rack := s.topology.racks.Get(p.Rack); rack != nil && rack.isThirdParty() {
 		s.traceFromThirdParty(now, rack, p)
 		return nil
 	}

@@ -77,7 +77,7 @@ func (s *Switch) updateDestination(p *packet.Packet) {
 // forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunneled by its ingress
 // and redirected at most once, never back to the ingress, so no path visits a switch twice.
 func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) {
-	rack := s.topology.racks[p.Rack]
+	rack := s.topology.racks.Get(p.Rack)
 	switch {
 	case p.Rack == p.SourceRack:
 		s.dropUnicast(now, p, node.DropSplitHorizon)

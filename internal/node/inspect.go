@@ -1,7 +1,6 @@
 package node
 
 import (
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -39,13 +38,14 @@ type EthernetSegmentInfo struct {
 	Settings string `json:"settings,omitempty"`
 }
 
-// SelectRacks returns, in ascending order, the keys of known that are in selected, or all if selected is empty.
-func SelectRacks[Value any](known map[fabric.RackID]Value, selected []fabric.RackID) []fabric.RackID {
+// SelectRacks returns the racks of known that are in selected, or all if selected is empty. known and
+// the result are in ascending order.
+func SelectRacks(known, selected []fabric.RackID) []fabric.RackID {
 	if len(selected) == 0 {
-		return slices.Sorted(maps.Keys(known))
+		return known
 	}
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(selected))), func(rack fabric.RackID) bool {
-		_, isKnown := known[rack]
+		_, isKnown := slices.BinarySearch(known, rack)
 		return !isKnown
 	})
 }

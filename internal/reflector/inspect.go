@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -115,7 +116,7 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 
 // GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
 func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
-	for _, rack := range node.SelectRacks(r.attachments, selected) {
+	for _, rack := range node.SelectRacks(slices.Sorted(maps.Keys(r.attachments)), selected) {
 		if members := r.describeMembers(rack); len(members) > 0 {
 			racks = append(racks, node.EthernetSegmentInfo{Rack: rack, ESI: r.formatESI(rack), Members: members})
 		}
