@@ -50,6 +50,21 @@ func (t *addressTable) get(key fabric.Key) (fabric.Address, bool) {
 	return fabric.Address{}, false
 }
 
+// prefetchBatch overlaps the cache misses of the batch of keys that starts at index, if one does.
+func (t *addressTable) prefetchBatch(index, keyCount int, getKey func(index int) fabric.Key) {
+	if index%table.PrefetchBatchSize != 0 {
+		return
+	}
+	var prefetcher table.Prefetcher
+	for end := min(keyCount, index+table.PrefetchBatchSize); index < end; index++ {
+		key := getKey(index)
+		if s := t.segments[key.VNI]; s != nil {
+			prefetcher.Add(&s.Segment, key.MAC)
+		}
+	}
+	prefetcher.Flush()
+}
+
 // listVNIs returns an immutable list in ascending order.
 func (t *addressTable) listVNIs() []fabric.VNI {
 	if len(t.sortedVNIs) != len(t.segments) {
@@ -127,6 +142,10 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 	isClaim := p.neighbor == nil && !message.IsBulk
 	var s *segment
 	for index := range message.Records {
+		// A neighbor's bulk copy is in hash order.
+		if !message.IsBulk || p.neighbor == nil {
+			r.addresses.prefetchBatch(index, len(message.Records), func(index int) fabric.Key { return message.Records[index].Key })
+		}
 		record := &message.Records[index]
 		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(now, p, message, record) {
 			r.counters.RefusedRoutes++

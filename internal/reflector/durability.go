@@ -120,7 +120,8 @@ func (r *Reflector) buildBatch(now fabric.Instant) {
 	d.batchKeyCount = min(len(d.dirty), maxBatchRecords)
 	d.batch = node.StoreBatch{Clear: d.needsClear, Addresses: make([]fabric.Address, 0, d.batchKeyCount), Metadata: d.metadata}
 	d.needsClear = false
-	for _, key := range d.dirty[:d.batchKeyCount] {
+	for index, key := range d.dirty[:d.batchKeyCount] {
+		r.addresses.prefetchBatch(index, d.batchKeyCount, func(index int) fabric.Key { return d.dirty[index] })
 		s := r.addresses.segments[key.VNI]
 		if record, isKnown := s.Get(key.MAC); isKnown {
 			s.SetMark(key.MAC, false)

@@ -41,7 +41,6 @@ func (p *Prefetcher) Flush() {
 			prefetchRange(unsafe.Pointer(&b.entries[first]), uintptr(min(prefetchedEntryCount, len(b.entries)-first))*unsafe.Sizeof(entry{}))
 		}
 	}
-	clear(lookups)
 	p.count = 0
 }
 

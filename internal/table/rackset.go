@@ -23,7 +23,13 @@ func (s *RackSet) Add(rack fabric.RackID) {
 
 // Contains reports whether rack is in the set.
 func (s *RackSet) Contains(rack fabric.RackID) bool {
-	return s.filter[rack>>6&15]>>(rack&63)&1 != 0 && slices.Contains(s.racks, rack)
+	return s.filter[rack>>6&15]>>(rack&63)&1 != 0 && s.search(rack)
+}
+
+// search is separate so that Contains is inlined.
+func (s *RackSet) search(rack fabric.RackID) bool {
+	_, isFound := slices.BinarySearch(s.racks, rack)
+	return isFound
 }
 
 // List returns the racks in ascending order. The caller must not modify the slice.

@@ -136,6 +136,27 @@ func TestDeleteFuncRestoresDigestAndKeepsMarks(t *testing.T) {
 	}
 }
 
+func TestCollidingMACsAreFoundInABucketOfOver255Entries(t *testing.T) {
+	const recordCount, bucketWidth = 1000, hashLimit >> maxEagerBits
+	records := make([]fabric.Address, recordCount)
+	for index, rank := range rand.New(rand.NewPCG(3, 3)).Perm(recordCount) {
+		mac := fabric.MAC(uint64(rank) * (bucketWidth / recordCount) * hashInverse & hashMask)
+		records[index] = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: mac}, Rack: fabric.RackID(1 + index), Sequence: 1}
+	}
+	segment := buildSegment(records)
+	for _, keptCount := range []int{recordCount, 400, 100, 0} {
+		segment.DeleteFunc(func(address *fabric.Address, _ bool) bool { return int(address.Rack) > keptCount })
+		var prefetcher Prefetcher
+		for index, record := range records {
+			prefetcher.Add(segment, record.MAC)
+			if actual, isFound := segment.Get(record.MAC); isFound != (index < keptCount) || isFound && actual != record {
+				t.Fatalf("with %d records kept, Get of record %d = %+v, %t", keptCount, index, actual, isFound)
+			}
+		}
+		prefetcher.Flush()
+	}
+}
+
 func generateDistinctRecords(count int) []fabric.Address {
 	records := make([]fabric.Address, count)
 	for index := range records {
