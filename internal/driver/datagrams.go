@@ -99,6 +99,9 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 				size = int(binary.NativeEndian.Uint32(batch.options[index].value[:]))
 			}
 			message.attachOption(&batch.options[index])
+			if size < len(data) && channel == node.DataChannel && driver.Prefetcher != nil {
+				driver.Prefetcher.PrefetchDatagrams(data, size)
+			}
 			for isFirst := true; isFirst || len(data) > 0; isFirst = false {
 				size = min(size, len(data))
 				driver.machine.HandleDatagram(now, channel, from, data[:size:size])

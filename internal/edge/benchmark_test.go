@@ -135,7 +135,8 @@ func BenchmarkForwarding(b *testing.B) {
 			generator, peer := openBenchmarkDriver(b)
 			var machine node.Machine = nodetest.NewRelay(device, peer)
 			if variant.isSwitch {
-				machine = newIngressSwitch(device, local, peer)
+				ingress := newIngressSwitch(device, local, peer)
+				machine, device.Prefetcher = ingress, ingress
 			}
 			ctx, stop := context.WithTimeout(b.Context(), time.Minute)
 			defer stop()

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -23,4 +24,42 @@ func (t *addressTable) prefetchChanges(records []fabric.Address) {
 		}
 	}
 	prefetcher.Flush()
+}
+
+// frameLookup is the progress of one frame through PrefetchDatagrams.
+type frameLookup struct {
+	tenant      *segment
+	destination fabric.MAC
+	rack        *ethernetSegment
+}
+
+// PrefetchDatagrams implements node.DatagramPrefetcher, for the addresses, the destination's rack and
+// its switches. It covers the first table.PrefetchBatchSize frames.
+func (s *Switch) PrefetchDatagrams(payloads []byte, size int) {
+	var sources, destinations table.Prefetcher
+	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
+	for ; len(payloads) >= size && len(lookups) < cap(lookups); payloads = payloads[size:] {
+		vni, frame := packet.PeekFrame(payloads[:size])
+		if tenant := s.addresses.segments.Get(vni); tenant != nil && frame != nil {
+			lookups = append(lookups, frameLookup{tenant: tenant, destination: packet.GetDestination(frame)})
+			sources.Add(&tenant.Segment, packet.GetSource(frame))
+			destinations.Add(&tenant.Segment, packet.GetDestination(frame))
+		}
+	}
+	destinations.Flush()
+	sources.Flush()
+	for index := range lookups {
+		lookup := &lookups[index]
+		record, _ := lookup.tenant.Get(lookup.destination)
+		if lookup.rack = s.topology.racks.Get(record.Rack); lookup.rack != nil {
+			table.Prefetch(lookup.rack)
+		}
+	}
+	for _, lookup := range lookups {
+		if lookup.rack != nil {
+			for index := range lookup.rack.members {
+				table.Prefetch(lookup.rack.members[index].remote)
+			}
+		}
+	}
 }

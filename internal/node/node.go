@@ -47,6 +47,13 @@ type Machine interface {
 	Advance(now fabric.Instant) fabric.Instant
 }
 
+// DatagramPrefetcher is a Machine that can overlap the cache misses of several datagrams.
+type DatagramPrefetcher interface {
+	// PrefetchDatagrams precedes the HandleDatagram calls for payloads, which holds datagrams of the
+	// data channel with size bytes each, except that the last may be shorter. It changes no state.
+	PrefetchDatagrams(payloads []byte, size int)
+}
+
 // Network carries a Machine's output. No method blocks. Output leaves at the latest when the
 // following Advance returns.
 type Network interface {

@@ -313,6 +313,19 @@ func Decode(payload []byte, packet *Packet) error {
 	return err
 }
 
+// PeekFrame returns the VNI and the frame that Decode would return, or a nil frame for a datagram
+// without one. It validates only the length, so the result is a hint.
+func PeekFrame(payload []byte) (vni fabric.VNI, frame []byte) {
+	if len(payload) < prefixSize || binary.BigEndian.Uint16(payload[2:]) != protocolEthernet {
+		return 0, nil
+	}
+	headerSize := geneveHeaderSize + 4*int(payload[0])
+	if len(payload) < headerSize+EthernetHeaderSize {
+		return 0, nil
+	}
+	return fabric.VNI(binary.BigEndian.Uint32(payload[4:]) >> 8), payload[headerSize:]
+}
+
 // decodePrefix resets packet, sets its kind and flags, and returns the size of the whole header.
 func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	if len(payload) < prefixSize {
