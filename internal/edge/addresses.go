@@ -171,9 +171,7 @@ func (s *Switch) hasLocalTombstone(tenant *segment) bool {
 func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Addresses) {
 	var tenant *segment
 	for index := range message.Records {
-		if !message.IsBulk && index%table.PrefetchBatchSize == 0 {
-			s.addresses.prefetchChanges(message.Records[index:])
-		}
+		s.addresses.prefetchChanges(message, index)
 		record := &message.Records[index]
 		var slot *uint64
 		var fingerprint uint64

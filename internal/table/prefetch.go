@@ -36,16 +36,17 @@ func (p *Prefetcher) Flush() {
 	}
 	for _, lookup := range lookups {
 		s := lookup.segment
-		if b := &s.buckets[s.getBucketIndex(lookup.hash)]; len(b.entries) > 0 {
-			first := min(b.getStart(s.getSliceIndex(lookup.hash)), len(b.entries)-1)
-			prefetchRange(unsafe.Pointer(&b.entries[first]), uintptr(min(prefetchedEntryCount, len(b.entries)-first))*unsafe.Sizeof(entry{}))
+		if entries := s.buckets[s.getBucketIndex(lookup.hash)].entries; len(entries) > 0 {
+			index := s.estimateIndex(lookup.hash, len(entries))
+			entries = entries[max(index-prefetchRadius, 0):min(index+prefetchRadius+1, len(entries))]
+			prefetchRange(unsafe.Pointer(&entries[0]), uintptr(len(entries))*unsafe.Sizeof(entry{}))
 		}
 	}
 	p.count = 0
 }
 
-// prefetchedEntryCount covers the slice of a bucket in about 19 of 20 lookups.
-const prefetchedEntryCount = 5
+// prefetchRadius is in entries. The error of estimateIndex has a standard deviation of 3 to 4.
+const prefetchRadius = 6
 
 // Prefetch starts to load *value into the cache.
 func Prefetch[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }

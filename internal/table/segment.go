@@ -20,6 +20,12 @@ const (
 	maxEagerBits    = 12
 )
 
+type bucket struct {
+	entries []entry
+	// digest is the sum of the entries' digests.
+	digest uint64
+}
+
 // Segment holds the live records and tombstones of one tenant segment. Create it with NewSegment.
 type Segment struct {
 	// Bindings is nil while the tenant segment has none.
@@ -51,21 +57,31 @@ func (s *Segment) IsEmpty() bool { return s.count == 0 && s.Bindings == nil }
 
 func (s *Segment) getBucketIndex(hash uint64) int { return int(hash >> (hashBits - s.bits)) }
 
-// getSliceIndex returns the index in bucket.starts of hash.
-func (s *Segment) getSliceIndex(hash uint64) uint {
-	return uint(hash<<s.bits>>(hashBits-sliceBits)) % sliceCount
+// estimateIndex interpolates in a bucket of size entries. Hashes are uniform, so it lands within a few entries.
+func (s *Segment) estimateIndex(hash uint64, size int) int {
+	fraction := hash << s.bits & hashMask >> 24
+	return int(fraction * uint64(size) >> 24)
 }
 
 // search returns the bucket of hash and the index of the first entry that is not below it.
 func (s *Segment) search(hash uint64) (b *bucket, index int, isFound bool) {
 	b = &s.buckets[s.getBucketIndex(hash)]
 	entries := b.entries
-	for index = b.getStart(s.getSliceIndex(hash)); index < len(entries); index++ {
-		if current := entries[index].getHash(); current >= hash {
-			return b, index, current == hash
+	// A copy in hash order appends to buckets that Reserve left mostly empty. In any other bucket
+	// this test would cost a cache miss.
+	if size := len(entries); size == 0 || cap(entries)-size > size/4 && entries[size-1].getHash() < hash {
+		return b, size, false
+	}
+	index = s.estimateIndex(hash, len(entries))
+	for entries[index].getHash() < hash {
+		if index++; index == len(entries) {
+			return b, index, false
 		}
 	}
-	return b, len(entries), false
+	for index > 0 && entries[index-1].getHash() >= hash {
+		index--
+	}
+	return b, index, entries[index].getHash() == hash
 }
 
 // Get returns the record of mac, which may be a tombstone.
@@ -123,7 +139,6 @@ func (s *Segment) insert(b *bucket, index int, packed entry) {
 		copy(b.entries[index+1:], b.entries[index:])
 	}
 	b.entries[index] = packed
-	b.shiftStarts(s.getSliceIndex(packed.getHash()))
 	s.account(b, &packed, 1)
 	if int(s.count) > maxMeanBucketSize<<s.bits || size >= maxBucketSize && s.bits < maxEagerBits {
 		s.split()
@@ -145,10 +160,8 @@ func (s *Segment) split() {
 			lowDigest += b.entries[boundary].computeDigest()
 		}
 		low, high := b.entries[:boundary], b.entries[boundary:]
-		s.buckets[2*index] = bucket{entries: copyEntries(low, len(low)), digest: lowDigest}
-		s.buckets[2*index+1] = bucket{entries: copyEntries(high, len(high)), digest: b.digest - lowDigest}
-		s.computeStarts(&s.buckets[2*index])
-		s.computeStarts(&s.buckets[2*index+1])
+		s.buckets[2*index] = bucket{copyEntries(low, len(low)), lowDigest}
+		s.buckets[2*index+1] = bucket{copyEntries(high, len(high)), b.digest - lowDigest}
 	}
 }
 
@@ -202,7 +215,6 @@ func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked
 	var address fabric.Address
 	for index := range s.buckets {
 		b := &s.buckets[index]
-		size := len(b.entries)
 		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool {
 			e.unpack(s.vni, &address)
 			if !shouldDelete(&address, e.location&markFlag != 0) {
@@ -211,9 +223,6 @@ func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked
 			s.account(b, &e, -1)
 			return true
 		})
-		if len(b.entries) < size {
-			s.computeStarts(b)
-		}
 	}
 }
 

@@ -136,7 +136,7 @@ func TestDeleteFuncRestoresDigestAndKeepsMarks(t *testing.T) {
 	}
 }
 
-func TestCollidingMACsAreFoundInABucketOfOver255Entries(t *testing.T) {
+func TestCollidingMACsAreFoundInOneLargeBucket(t *testing.T) {
 	const recordCount, bucketWidth = 1000, hashLimit >> maxEagerBits
 	records := make([]fabric.Address, recordCount)
 	for index, rank := range rand.New(rand.NewPCG(3, 3)).Perm(recordCount) {
