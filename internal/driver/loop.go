@@ -31,8 +31,9 @@ const (
 	maxPollAge = 20 * time.Millisecond
 	// yieldInterval is the longest time for which a busy loop keeps other goroutines from running.
 	yieldInterval = 10 * time.Millisecond
-	// maxInputTime is how long the loop handles the events of one poll before it calls Advance.
-	maxInputTime = 3 * time.Millisecond
+	// The loop handles the events of one poll for as long as the last Advance took, within these
+	// bounds, before it calls Advance again. A fixed time would let a slow Advance starve the input.
+	minInputTime, maxInputTime = 3 * time.Millisecond, 25 * time.Millisecond
 )
 
 type loopState struct {
@@ -141,16 +142,17 @@ func (driver *Driver) pollInput() error {
 		driver.loop.hasPendingWork = true
 	}
 	driver.loop.hasUnreadInput = true
-	startedAt := fabric.Instant(0)
+	startedAt, inputTime := fabric.Instant(0), minInputTime
 	for index := range eventCount {
 		// A burst on many connections must not keep the timers from running.
 		if now := Now(); index == 0 {
 			startedAt = now
-		} else if now.Sub(startedAt) > maxInputTime {
+		} else if now.Sub(startedAt) > inputTime {
 			driver.collectWrites()
 			driver.runTasks()
 			driver.advanceMachine(driver.drainLiveness())
 			driver.loop.hasPendingWork, startedAt = true, Now()
+			inputTime = min(max(minInputTime, startedAt.Sub(now)), maxInputTime)
 		}
 		event := &driver.loop.events[index]
 		switch token := getToken(event); token {

@@ -80,6 +80,11 @@ func (r *Reflector) queueCatchUpChanges(p *peer) {
 	slices.Reverse(p.queue.eager)
 }
 
+// isMeshStarting reports whether this reflector has peers, and none of them serves.
+func (r *Reflector) isMeshStarting() bool {
+	return len(r.mesh) > 0 && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.status.IsServing })
+}
+
 func (c *catchUp) noteLateness(now fabric.Instant, lateness, bfdInterval time.Duration) {
 	if lateness >= (bfd.DetectMultiplier-1)*bfdInterval {
 		if startedAt := now.Add(-lateness); startedAt.Sub(c.stalledAt) > bfd.DetectMultiplier*bfdInterval {

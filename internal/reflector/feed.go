@@ -183,8 +183,12 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 	default:
 		// Switches that already have a table need not wait for the end of the catch-up.
 		r.catchUp.noteChange(record)
+		isMeshStarting := r.isMeshStarting()
 		for _, p := range r.clients {
-			r.enqueueForClient(now, p, record)
+			// No subscription filters these changes, so while every reflector starts a switch gets them once.
+			if p.isActive || !isMeshStarting {
+				r.enqueueForClient(now, p, record)
+			}
 		}
 	}
 	for _, p := range r.mesh {

@@ -258,7 +258,9 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 	case *wire.Hello:
 		r.receiveHello(now, p, message)
 	case *wire.FeedMode:
-		p.isActive = message.IsActive
+		if p.isActive = message.IsActive; p.isActive && !r.catchUp.isServing && r.isMeshStarting() {
+			r.queueCatchUpChanges(p)
+		}
 		r.flushPeer(now, p)
 	case *wire.Unsubscribe:
 		r.unsubscribe(p, message.VNIs)

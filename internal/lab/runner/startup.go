@@ -98,6 +98,11 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 	pending := slices.Clone(current.nodes)
 	statuses, failures := make([]admin.Status, len(instance.members)), make([]error, len(instance.members))
 	progressAt, retriedAt, printedAt := time.Now(), time.Now(), time.Now()
+	timeout := stallTimeout
+	if instance.share != nil {
+		// A host with few switches sees no progress while the reflectors serve those of other hosts.
+		timeout = max(timeout, instance.share.JoinTimeout)
+	}
 	for lastMissingCount := -1; ; {
 		err := instance.forEachNode(ctx, pending, getCallLimit(), func(ctx context.Context, id topology.NodeID) error {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -123,12 +128,12 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 		summary := fmt.Sprintf("%d of %d %s; %s has %d of %d addresses", len(current.nodes)-len(pending), len(current.nodes), current.description,
 			instance.Topology.Nodes[first].Name, statuses[first].AddressCount, instance.members[first].addressCount)
 		switch {
-		case time.Since(progressAt) > stallTimeout:
+		case time.Since(progressAt) > timeout:
 			detail := string(statuses[first].Detail)
 			if failures[first] != nil {
 				detail = failures[first].Error()
 			}
-			return fmt.Errorf("startup made no progress for %v: %s. Its status: %s\nIts log:\n%s", stallTimeout, summary, detail, readLogTail(instance.GetNodePath(first, ".log")))
+			return fmt.Errorf("startup made no progress for %v: %s. Its status: %s\nIts log:\n%s", timeout, summary, detail, readLogTail(instance.GetNodePath(first, ".log")))
 		case current.retry != nil && statuses[first].AddressCount < instance.members[first].addressCount && time.Since(retriedAt) > reannounceDelay:
 			instance.reportStall()
 			if err := current.retry(ctx); err != nil {
