@@ -28,3 +28,11 @@ The first three changes stay. With them the attachments of a heal are 13 MB per 
 A bucket's digest is a sum, so a change adds a known amount to it. The change log keeps that amount, linked per tenant segment. For a bucket that differs, the reflector subtracts its changes, newest first,
 until it reaches the peer's digest, and then sends only those keys. Otherwise each change in flight costs a bucket of 70 records, and the longer a peer waits for its turn, the more differ.
 A peer that is ahead, or that has applied the changes in another order, gets the whole bucket as before.
+
+## Announcing without feedback
+
+On 96 machines, with each site's racks on 2 cores, the start collapsed in another way. A rack process sent 110,000 datagrams a second, its pacing being only the local run queue and the verdicts of managed VMs.
+Its host dropped 27,000 to 55,000 a second, BFD among them. Links stayed down for over a second, so the racks announced everything again: 32,477 link failures on one host in 345 s, and no end.
+
+A rack process hears about 360 links every 50 ms, which makes it a good sensor of its own path. It now halves its rate while more than one link in 64 is overdue, and otherwise raises it slowly.
+The same host then dropped nothing, had 404 link failures, and had announced every VM within 20 s.

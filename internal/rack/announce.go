@@ -14,10 +14,9 @@ const (
 	bulkStepInterval = 5 * time.Millisecond
 	// maxBulkPause is how long the steps wait for a saturated host, or for more than maxInFlight
 	// verdicts. Verdicts follow the reflectors' disks, so they pace the host to the whole fabric.
-	maxInFlight    = 8192
-	maxBulkPause   = 250 * time.Millisecond
-	datagramCost   = 8
-	hostStepBudget = 500 * datagramCost
+	maxInFlight  = 8192
+	maxBulkPause = 250 * time.Millisecond
+	datagramCost = 8
 	// rackStepBudget keeps one step's burst well inside the socket buffer of a single switch.
 	rackStepBudget = 64 * datagramCost
 )
@@ -171,12 +170,15 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 		host.nextBulkStepAt = now.Add(bulkStepInterval)
 		return
 	}
-	hostCost := 0
-	for visitCount := 0; visitCount < len(host.racks) && hostCost < hostStepBudget; visitCount++ {
+	if !hasWork {
+		return
+	}
+	hostCost, budget := 0, host.updateStepBudget(now)
+	for visitCount := 0; visitCount < len(host.racks) && hostCost < budget; visitCount++ {
 		rack := &host.racks[host.nextBulkRack]
 		host.nextBulkRack = (host.nextBulkRack + 1) % len(host.racks)
 		rackCost := 0
-		for rackCost < rackStepBudget && rack.bulk.getDeadline() <= now {
+		for rackCost < min(rackStepBudget, budget) && rack.bulk.getDeadline() <= now {
 			rackCost += host.runTimer(now, rack, rack.bulk.pop())
 		}
 		if hostCost += rackCost; rackCost > 0 && now < rack.restartEndsAt {

@@ -252,7 +252,7 @@ func TestBulkWaitsForVerdicts(t *testing.T) {
 	f := newFixture(t, makeRacks(40, 1000)...)
 	f.host.AnnounceAll(f.Now)
 	f.RunFor(100 * bulkStepInterval)
-	if count := f.host.countInFlight(); count <= maxInFlight || count > maxInFlight+hostStepBudget {
+	if count := f.host.countInFlight(); count <= maxInFlight || count > maxInFlight+maxStepBudget {
 		t.Errorf("%d of 20,000 managed VMs were announced without a verdict, expected just over %d", count, maxInFlight)
 	}
 }
@@ -297,5 +297,22 @@ func BenchmarkAnnounceAll(b *testing.B) {
 	f := newFixture(b, makeRacks(125, 600)...)
 	for b.Loop() {
 		f.host.AnnounceAll(f.Now)
+	}
+}
+
+func TestBulkSlowsDownWhileLinksAreOverdue(t *testing.T) {
+	countOutputs := func(mutedCount int) int {
+		f := newFixture(t, makeRacks(40, 2000)...)
+		f.host.AnnounceAll(f.Now)
+		for _, link := range f.Links[:mutedCount] {
+			link.IsMuted = true
+		}
+		f.RunFor(250 * time.Millisecond)
+		f.TakeOutputs()
+		f.RunFor(100 * time.Millisecond)
+		return len(f.TakeOutputs())
+	}
+	if normal, oneFailure, congested := countOutputs(0), countOutputs(1), countOutputs(10); oneFailure < normal*3/4 || congested > normal/4 {
+		t.Errorf("datagrams in 100 ms: %d normally, %d with one silent link, %d with ten", normal, oneFailure, congested)
 	}
 }

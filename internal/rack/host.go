@@ -29,6 +29,7 @@ type Host struct {
 	isHeld     bool
 	// nextBulkStepAt and nextBulkRack are when, and at which index of racks, bulk announcing continues.
 	nextBulkStepAt fabric.Instant
+	pacer          pacer
 	nextBulkRack   int
 	lastBulkStepAt fabric.Instant
 

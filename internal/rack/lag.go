@@ -15,6 +15,7 @@ type link struct {
 	number     int
 	session    bfd.Session
 	hasCarrier bool
+	heardAt    fabric.Instant
 	failedAt   fabric.Instant
 	// hasRestarted means that since the link last came up, the switch has had no table or has changed
 	// peerDiscriminator. The latter shows a restart during which the link was down.
@@ -154,6 +155,7 @@ func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, payload []
 		return
 	}
 	if rack, link := host.findIngressLink(control.MyDiscriminator.GetRack(), from); link != nil {
+		link.heardAt = now
 		link.hasRestarted, link.peerDiscriminator = link.hasRestarted || control.MyDiscriminator != link.peerDiscriminator, control.MyDiscriminator
 		host.applyTransition(now, rack, link, link.session.Receive(now, &control))
 	}

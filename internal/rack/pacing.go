@@ -1,0 +1,56 @@
+package rack
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	// The budget of one bulk step starts at firstStepBudget, and stays within these bounds.
+	minStepBudget, firstStepBudget, maxStepBudget = 8 * datagramCost, 64 * datagramCost, 500 * datagramCost
+	// stepBudgetIncrease is added per pacingInterval without congestion.
+	stepBudgetIncrease = 6 * datagramCost
+	pacingInterval     = 25 * time.Millisecond
+	// One overdue link may have failed. More than one in overdueShare means congestion.
+	overdueShare = 64
+)
+
+// pacer is the congestion control of bulk announcing: additive increase, multiplicative decrease.
+// Announcements share their path with BFD, and a link that they make fail causes more of them. So
+// overdue BFD packets are the signal (journal/mass-reconnection.md).
+type pacer struct {
+	budget    int
+	updatedAt fabric.Instant
+}
+
+// updateStepBudget returns the budget of the bulk step at now.
+func (host *Host) updateStepBudget(now fabric.Instant) int {
+	p := &host.pacer
+	switch elapsed := now.Sub(p.updatedAt); {
+	case elapsed < pacingInterval:
+		return p.budget
+	case p.updatedAt == 0 || elapsed > learningTime:
+		p.budget = firstStepBudget
+	case host.isCongested(now):
+		p.budget = max(minStepBudget, p.budget/2)
+	default:
+		p.budget = min(maxStepBudget, p.budget+stepBudgetIncrease)
+	}
+	p.updatedAt = now
+	return p.budget
+}
+
+func (host *Host) isCongested(now fabric.Instant) bool {
+	linkCount, overdueCount := 0, 0
+	for rackIndex := range host.racks {
+		for index := range host.racks[rackIndex].links {
+			link := &host.racks[rackIndex].links[index]
+			linkCount++
+			if silence := now.Sub(link.heardAt); link.hasCarrier && silence > host.bfdInterval*3/2 && silence < learningTime {
+				overdueCount++
+			}
+		}
+	}
+	return overdueCount > 1+linkCount/overdueShare
+}
