@@ -38,6 +38,8 @@ type syncState struct {
 	// retention is this table's. heardHorizon is the latest horizon of any reflector.
 	retention    node.Retention
 	heardHorizon fabric.Timestamp
+	// collectAt is when the tombstones before a reflector's later horizon are collected, or zero.
+	collectAt fabric.Instant
 	// sweeper is the feed whose synchronization deletes what it does not send, which is needed only
 	// if tombstones from before sweepHorizon were collected while this switch was away.
 	sweeper      *feed
@@ -129,7 +131,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 			continue
 		}
 		if !f.needsSync && !needsSweep {
-			s.followRetention(f)
+			s.followRetention(now, f)
 			continue
 		}
 		isAnotherDue := slices.ContainsFunc(s.feeds, func(other *feed) bool {
@@ -303,23 +305,4 @@ func (s *Switch) completeSync(now fabric.Instant, f *feed) {
 		f.needsSync = true
 	}
 	s.selectFeeds(now)
-}
-
-// followRetention collects the tombstones that a synchronized reflector has collected.
-func (s *Switch) followRetention(f *feed) {
-	own, theirs := &s.sync.retention, f.status.Retention
-	if theirs.Horizon == 0 && own.Horizon != 0 {
-		// The reflector has discarded its table, and may lack tombstones that this switch has missed.
-		return
-	}
-	if own.VerifiedAt = max(own.VerifiedAt, theirs.VerifiedAt); theirs.Horizon <= own.Horizon {
-		return
-	}
-	own.Horizon = theirs.Horizon
-	for tenant := range s.addresses.segments.Values() {
-		if tenant.CountTombstones() > 0 {
-			tenant.DeleteFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(own.Horizon) })
-		}
-		tenant.collectBindings(own.Horizon)
-	}
 }

@@ -42,13 +42,14 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 		r.restartCatchUp(now, "the table is older than the last tombstone collection")
 		r.catchUp.hasServed, r.recovery = false, recovery{uploaded: map[fabric.RouterID]struct{}{}}
 		for _, vni := range r.addresses.listVNIs() {
-			r.deleteRecords(now, r.addresses.segments[vni], isOld)
+			r.addresses.segments[vni].DeleteFunc(r.makeDeleter(now, isOld))
 		}
 	}
 }
 
-func (r *Reflector) deleteRecords(now fabric.Instant, s *segment, shouldDelete func(*fabric.Address) bool) {
-	s.DeleteFunc(func(record *fabric.Address, isDirty bool) bool {
+// makeDeleter returns a callback for a table's DeleteFunc that also accounts for each deleted record.
+func (r *Reflector) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
+	return func(record *fabric.Address, isDirty bool) bool {
 		if !shouldDelete(record) {
 			return false
 		}
@@ -57,7 +58,7 @@ func (r *Reflector) deleteRecords(now fabric.Instant, s *segment, shouldDelete f
 			r.disk.enqueue(record.Key)
 		}
 		return true
-	})
+	}
 }
 
 // inheritRetention follows a complete pull: this table now holds whatever the peer's did.
@@ -115,10 +116,9 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		return
 	}
 	r.retention.Horizon = horizon
+	collect := r.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(horizon) })
 	for _, vni := range r.addresses.listVNIs() {
-		if s := r.addresses.segments[vni]; s.CountTombstones() > 0 {
-			r.deleteRecords(now, s, func(record *fabric.Address) bool { return record.IsCollectable(horizon) })
-		}
+		r.addresses.segments[vni].DeleteTombstonesFunc(collect)
 	}
 	r.deleteBindings(func(s *segment, record *fabric.Binding) bool { return s.IsBindingCollectable(record, horizon) })
 }

@@ -212,17 +212,37 @@ func (s *Segment) MarkAll() {
 
 // DeleteFunc removes each record for which shouldDelete returns true.
 func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked bool) bool) {
-	var address fabric.Address
 	for index := range s.buckets {
-		b := &s.buckets[index]
-		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool {
-			e.unpack(s.vni, &address)
-			if !shouldDelete(&address, e.location&markFlag != 0) {
-				return false
+		s.deleteEntries(&s.buckets[index], shouldDelete)
+	}
+}
+
+func (s *Segment) deleteEntries(b *bucket, shouldDelete func(address *fabric.Address, isMarked bool) bool) {
+	var address fabric.Address
+	b.entries = slices.DeleteFunc(b.entries, func(e entry) bool {
+		e.unpack(s.vni, &address)
+		if !shouldDelete(&address, e.location&markFlag != 0) {
+			return false
+		}
+		s.account(b, &e, -1)
+		return true
+	})
+}
+
+// DeleteTombstonesFunc is DeleteFunc for the tombstones only. It unpacks only the buckets that have one.
+func (s *Segment) DeleteTombstonesFunc(shouldDelete func(address *fabric.Address, isMarked bool) bool) {
+	for index, remaining := 0, s.tombstoneCount; remaining > 0; index++ {
+		b, previous := &s.buckets[index], remaining
+		for position := range b.entries {
+			if b.entries[position].isWithdrawn() {
+				remaining--
 			}
-			s.account(b, &e, -1)
-			return true
-		})
+		}
+		if remaining < previous {
+			s.deleteEntries(b, func(address *fabric.Address, isMarked bool) bool {
+				return address.IsWithdrawn() && shouldDelete(address, isMarked)
+			})
+		}
 	}
 }
 

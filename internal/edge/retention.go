@@ -1,0 +1,35 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// A collection scans the table, and every switch hears of a new horizon at the same time. So each waits a
+// random time of up to collectionSpread per address, which is about 1,000 times the cost of its scan.
+const collectionSpread, maxCollectionDelay = 10 * time.Microsecond, 20 * time.Second
+
+// followRetention collects the tombstones that a synchronized reflector has collected.
+func (s *Switch) followRetention(now fabric.Instant, f *feed) {
+	own, theirs := &s.sync.retention, f.status.Retention
+	if theirs.Horizon == 0 && own.Horizon != 0 {
+		// The reflector has discarded its table, and may lack tombstones that this switch has missed.
+		return
+	}
+	if own.VerifiedAt = max(own.VerifiedAt, theirs.VerifiedAt); theirs.Horizon <= own.Horizon {
+		return
+	}
+	if s.sync.collectAt == 0 {
+		spread := min(time.Duration(s.addresses.liveCount)*collectionSpread, maxCollectionDelay)
+		s.sync.collectAt = now.Add(time.Duration(s.aging.phase * float64(spread)).Truncate(s.config.BFDInterval))
+	}
+	if now < s.sync.collectAt {
+		return
+	}
+	own.Horizon, s.sync.collectAt = theirs.Horizon, 0
+	for tenant := range s.addresses.segments.Values() {
+		tenant.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(own.Horizon) })
+		tenant.collectBindings(own.Horizon)
+	}
+}

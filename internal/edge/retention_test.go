@@ -1,0 +1,42 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestCollectionIsDelayedInProportionToTheTable(t *testing.T) {
+	const horizon = fabric.Timestamp(time.Hour)
+	for _, step := range []struct {
+		addressCount  int
+		expectedDelay time.Duration
+	}{{100, 0}, {200_000, time.Second}} {
+		records := make([]fabric.Address, step.addressCount)
+		for index := range records {
+			records[index] = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + fabric.MAC(index)}, Rack: remoteRack, Sequence: 1}
+		}
+		records[0].Withdraw(horizon/2, false)
+		status := wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}, Retention: node.Retention{VerifiedAt: horizon}}
+		f := newFixture(t, &wire.Addresses{IsBulk: true, Records: records}, &status)
+		f.edge.aging.phase, status.Retention.Horizon = 0.5, horizon
+		f.reflector.Send(&status)
+
+		startedAt, tenant := f.Now, f.edge.addresses.segments.Get(testVNI)
+		if tenant.CountTombstones() != 1 && step.expectedDelay > 0 {
+			t.Fatalf("%d addresses: %d tombstones before the collection, expected 1", step.addressCount, tenant.CountTombstones())
+		}
+		for tenant.CountTombstones() > 0 && f.Now.Sub(startedAt) < maxCollectionDelay {
+			f.RunFor(settleTime)
+		}
+		if delay := f.Now.Sub(startedAt); (delay - step.expectedDelay).Abs() > 2*settleTime {
+			t.Errorf("%d addresses: the tombstone was collected after %v, expected %v", step.addressCount, delay, step.expectedDelay)
+		}
+		if tenant.CountLive() != step.addressCount {
+			t.Errorf("%d live addresses remain, expected %d", tenant.CountLive(), step.addressCount)
+		}
+	}
+}
