@@ -22,7 +22,7 @@ type labHooks struct {
 // joinLab puts the fault hooks and the history between the state machine and the driver.
 func (process *process) joinLab(routerID fabric.RouterID) error {
 	lab, environment := process.settings.Lab, &process.environment
-	subscriber, err := conditions.Subscribe(lab.Directory)
+	subscriber, err := conditions.Subscribe(lab.Directory, process.settings.Listen)
 	if err != nil {
 		return err
 	}

@@ -82,3 +82,16 @@ func (directory *Directory) GetNodesToWake(fault Fault) []fabric.Endpoint {
 	}
 	return endpoints
 }
+
+// listAffectedIndexes returns the indexes of the nodes whose effects may depend on fault.
+func (directory *Directory) listAffectedIndexes(fault *Fault) (indexes []int) {
+	isFabricWide := fault.Kind == Partition && len(fault.From) == 0
+	for index := range directory.nodes {
+		member := &directory.nodes[index]
+		isNamed := member.isRouter() && (isFabricWide || slices.Contains(fault.Nodes, member.RouterID) || slices.Contains(fault.From, member.RouterID))
+		if isNamed || !member.isRouter() && len(fault.Racks) > 0 || slices.ContainsFunc(fault.Links, member.isEndOf) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}

@@ -94,8 +94,8 @@ type Source interface {
 
 // FaultList is a Source in memory. It is not safe for concurrent use.
 type FaultList struct {
-	Generation uint64  `json:"generation"`
-	Faults     []Fault `json:"faults"`
+	Generation uint64
+	Faults     []Fault
 }
 
 // Add activates fault.

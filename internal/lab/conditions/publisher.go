@@ -5,99 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// The files in a lab's directory. A publisher replaces faultsFile atomically, then raises the
-// counter in generationFile, which every node has mapped: noticing a change costs one memory load,
-// and publishing one wakes nobody.
-const (
-	directoryFile  = "conditions-nodes.json"
-	faultsFile     = "conditions-faults.json"
-	generationFile = "conditions-generation"
-	generationSize = 8
-)
-
-type directoryDocument struct {
-	SiteRTT time.Duration `json:"site_rtt"`
-	Nodes   []Node        `json:"nodes"`
-}
-
-// Subscriber is the Source of a node in a running lab.
-type Subscriber struct {
-	labDirectory string
-	directory    *Directory
-	file         *os.File
-	mapping      []byte
-}
-
-// Subscribe opens the conditions that CreatePublisher wrote to labDirectory.
-func Subscribe(labDirectory string) (*Subscriber, error) {
-	var document directoryDocument
-	if err := readDocument(filepath.Join(labDirectory, directoryFile), &document); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(filepath.Join(labDirectory, generationFile), os.O_RDWR, 0)
-	if err != nil {
-		return nil, fmt.Errorf("open lab conditions: %w", err)
-	}
-	mapping, err := mapGeneration(file)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("map %s: %w", file.Name(), err), file.Close())
-	}
-	return &Subscriber{labDirectory, NewDirectory(document.Nodes, document.SiteRTT), file, mapping}, nil
-}
-
-func mapGeneration(file *os.File) ([]byte, error) {
-	information, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if information.Size() != generationSize {
-		return nil, fmt.Errorf("size is %d bytes, expected %d", information.Size(), generationSize)
-	}
-	return unix.Mmap(int(file.Fd()), 0, generationSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-}
-
-// GetDirectory returns the lab's nodes.
-func (subscriber *Subscriber) GetDirectory() *Directory { return subscriber.directory }
-
-func (subscriber *Subscriber) getCounter() *atomic.Uint64 {
-	return (*atomic.Uint64)(unsafe.Pointer(&subscriber.mapping[0]))
-}
-
-// GetGeneration implements Source.
-func (subscriber *Subscriber) GetGeneration() uint64 { return subscriber.getCounter().Load() }
-
-// GetFaults implements Source.
-func (subscriber *Subscriber) GetFaults() ([]Fault, error) {
-	list, err := subscriber.readFaults()
-	return list.Faults, err
-}
-
-func (subscriber *Subscriber) readFaults() (list FaultList, err error) {
-	err = readDocument(filepath.Join(subscriber.labDirectory, faultsFile), &list)
-	return list, err
-}
-
-// Close unmaps the counter. No Emulator may use the subscriber afterwards.
-func (subscriber *Subscriber) Close() error {
-	return errors.Join(unix.Munmap(subscriber.mapping), subscriber.file.Close())
-}
-
 // Publisher changes the faults of a running lab. Several goroutines and processes may do so at once.
 type Publisher struct {
-	*Subscriber
+	*labFiles
 	// mutex excludes other goroutines, which a file lock on a shared descriptor does not.
 	mutex sync.Mutex
 	// LocalIP, if set, limits wake-ups to the nodes at that address. Other hosts wake their own.
@@ -106,10 +25,11 @@ type Publisher struct {
 
 // CreatePublisher writes directory and an empty list of faults to labDirectory, before nodes start.
 func CreatePublisher(labDirectory string, directory *Directory) (*Publisher, error) {
-	err := errors.Join(
-		writeDocument(filepath.Join(labDirectory, directoryFile), directoryDocument{directory.siteRTT, directory.nodes}),
-		writeDocument(filepath.Join(labDirectory, faultsFile), FaultList{}),
-		replaceFile(filepath.Join(labDirectory, generationFile), make([]byte, generationSize)))
+	nodes, err := json.Marshal(directoryDocument{directory.siteRTT, directory.nodes})
+	err = errors.Join(err,
+		replaceFile(filepath.Join(labDirectory, directoryFile), nodes),
+		replaceFile(filepath.Join(labDirectory, faultsFile), nil),
+		replaceFile(filepath.Join(labDirectory, generationFile), make([]byte, directory.getGenerationFileSize())))
 	if err != nil {
 		return nil, fmt.Errorf("create lab conditions: %w", err)
 	}
@@ -118,11 +38,11 @@ func CreatePublisher(labDirectory string, directory *Directory) (*Publisher, err
 
 // OpenPublisher opens the conditions of a lab that another process created.
 func OpenPublisher(labDirectory string) (*Publisher, error) {
-	subscriber, err := Subscribe(labDirectory)
+	files, err := openLabFiles(labDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return &Publisher{Subscriber: subscriber}, nil
+	return &Publisher{labFiles: files}, nil
 }
 
 // Add activates fault. When it returns, no node sends or receives a packet that fault drops.
@@ -153,21 +73,25 @@ func (publisher *Publisher) updateFaults(update func(list *FaultList) (changed F
 		return fmt.Errorf("lock %s: %w", publisher.file.Name(), err)
 	}
 	defer func() { err = errors.Join(err, unix.Flock(descriptor, unix.LOCK_UN)) }()
-	list, err := publisher.readFaults()
-	if err != nil {
+	latest := publisher.getCounter(len(publisher.directory.nodes))
+	list := FaultList{Generation: latest.Load()}
+	if list.Faults, err = publisher.GetFaults(); err != nil {
 		return err
 	}
 	changed, err := update(&list)
 	if err != nil {
 		return err
 	}
-	if err := writeDocument(filepath.Join(publisher.labDirectory, faultsFile), list); err != nil {
+	if err := publisher.writeFaults(list.Faults); err != nil {
 		return fmt.Errorf("publish faults: %w", err)
 	}
 	endpoints := slices.DeleteFunc(publisher.directory.GetNodesToWake(changed), func(endpoint fabric.Endpoint) bool {
 		return publisher.LocalIP != 0 && endpoint.IP != publisher.LocalIP
 	})
-	publisher.getCounter().Store(list.Generation)
+	latest.Store(list.Generation)
+	for _, index := range publisher.directory.listAffectedIndexes(&changed) {
+		publisher.getCounter(index).Store(list.Generation)
+	}
 	return wakeNodes(endpoints)
 }
 
@@ -184,31 +108,4 @@ func wakeNodes(endpoints []fabric.Endpoint) error {
 		err = errors.Join(err, sendErr)
 	}
 	return errors.Join(err, socket.Close())
-}
-
-func readDocument(path string, document any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return fmt.Errorf("read lab conditions: %w", err)
-	}
-	if err := json.Unmarshal(data, document); err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
-	}
-	return nil
-}
-
-func writeDocument(path string, document any) error {
-	data, err := json.Marshal(document)
-	if err != nil {
-		return err
-	}
-	return replaceFile(path, data)
-}
-
-// replaceFile is atomic for readers. It does not sync, because conditions end with the lab.
-func replaceFile(path string, data []byte) error {
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
 }

@@ -50,7 +50,7 @@ func openLiveNode(test *testing.T) *liveNode {
 }
 
 func (live *liveNode) startNode(labDirectory string) {
-	subscriber, err := Subscribe(labDirectory)
+	subscriber, err := Subscribe(labDirectory, live.endpoint)
 	requireNoError(live.test, err)
 	live.emulator = NewEmulator(Options{Directory: subscriber.GetDirectory(), Source: subscriber, Self: live.endpoint, Network: live.driver})
 	live.emulator.Attach(&live.log, Callbacks{SetCarrier: func(_ fabric.Instant, _ Link, isUp bool) { live.carrier <- isUp }})
@@ -157,8 +157,8 @@ func TestConcurrentPublishersLoseNoFault(t *testing.T) {
 	}
 	writers.Wait()
 	faults, err := first.GetFaults()
-	if err != nil || len(faults) != 60 || second.GetGeneration() != 60 {
-		t.Errorf("%d faults at generation %d with error %v, expected 60 at 60", len(faults), second.GetGeneration(), err)
+	if err != nil || len(faults) != 60 || faults[59].ID != 60 {
+		t.Errorf("the faults are %v with error %v, expected IDs 1 to 60", faults, err)
 	}
 	if first.Remove(61) == nil {
 		t.Error("Remove accepted a fault that is not active")
@@ -169,8 +169,43 @@ func TestSubscribeRejectsDamagedFiles(t *testing.T) {
 	for _, name := range []string{directoryFile, generationFile} {
 		labDirectory, _ := createLab(t)
 		requireNoError(t, os.Truncate(filepath.Join(labDirectory, name), 0))
-		if _, err := Subscribe(labDirectory); err == nil {
+		if _, err := Subscribe(labDirectory, fabric.Endpoint{}); err == nil {
 			t.Errorf("Subscribe accepted an empty %s", name)
+		}
+	}
+}
+
+func TestOnlyAffectedNodesSeeANewGeneration(t *testing.T) {
+	nodes := []Node{
+		{Role: Switch, RouterID: 1}, {Role: Switch, RouterID: 2}, {Role: Reflector, RouterID: 3}, {Role: RackHost, Racks: []fabric.RackID{7}},
+	}
+	for index := range nodes {
+		nodes[index].Endpoint = fabric.Endpoint{IP: 0x7f000001, Port: uint16(index + 1)}
+	}
+	labDirectory, publisher := createLab(t, nodes...)
+	for _, test := range []struct {
+		fault    Fault
+		expected []int
+	}{
+		{Fault{Kind: LinkBlackhole, Links: []Link{{Rack: 7, Switch: 2}}}, []int{1, 3}},
+		{Fault{Kind: Impair, Racks: []fabric.RackID{7}}, []int{3}},
+		{Fault{Kind: SlowDisk, Nodes: []fabric.RouterID{3}}, []int{2}},
+		{Fault{Kind: Partition, Nodes: []fabric.RouterID{1}, From: []fabric.RouterID{3}}, []int{0, 2}},
+		{Fault{Kind: Partition, Nodes: []fabric.RouterID{1}}, []int{0, 1, 2}},
+	} {
+		id, err := publisher.Add(test.fault)
+		requireNoError(t, err)
+		var actual []int
+		for index, member := range nodes {
+			subscriber, err := Subscribe(labDirectory, member.Endpoint)
+			requireNoError(t, err)
+			if subscriber.GetGeneration() == uint64(id) {
+				actual = append(actual, index)
+			}
+			requireNoError(t, subscriber.Close())
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%+v reached nodes %v, expected %v", test.fault, actual, test.expected)
 		}
 	}
 }

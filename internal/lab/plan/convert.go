@@ -32,6 +32,10 @@ func (fault *Fault) ConvertToCondition(layout *topology.Topology) (conditions.Fa
 		Impairment: conditions.Impairment{Delay: fault.Delay, Jitter: fault.Jitter, Loss: fault.Loss, Reorder: fault.Reorder},
 		Offset:     fault.Offset,
 	}
+	if len(condition.Nodes)+len(condition.From) == len(layout.Reflectors)+len(layout.Switches) {
+		// An empty list means the same, and every node parses this fault.
+		condition.From = nil
+	}
 	if len(fault.Racks) > 0 && (fault.Action == scenario.ActionImpair || fault.Action == scenario.ActionClockSkew) {
 		condition.Racks = fault.Racks
 		return condition, true
