@@ -2,7 +2,6 @@ package peering
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// offsetSize is the length of the stream offset that follows the BFD control packet in its datagram.
-	offsetSize = 4
 	// LagHoldDown is how long a session counts as lagging after its last missed deadline.
 	LagHoldDown = 2 * time.Second
 	// maxRoundTripIntervals is the longest round trip, in BFD intervals, of a session that does not lag.
@@ -19,8 +16,8 @@ const (
 	// stallIntervals is the time without progress, in BFD intervals, after which TCP's first retransmission
 	// has failed too. A new connection is then faster than the backoff, which outlasts the loss.
 	stallIntervals = 5
-	// With more than minBulkSize bytes outstanding the likely cause is congestion, which a new
-	// connection and its resynchronization would add to.
+	// With more than minBulkSize bytes outstanding on a path that loses no datagrams, the likely cause is
+	// congestion, which a new connection and its resynchronization would add to.
 	minBulkSize = 32 << 10
 )
 
@@ -36,23 +33,6 @@ const (
 	CurrentLag
 )
 
-// streamOffset counts the bytes of one direction of a connection, modulo 2^32.
-type streamOffset uint32
-
-func (offset streamOffset) hasReached(target streamOffset) bool { return int32(offset-target) >= 0 }
-
-func appendOffset(packet []byte, offset streamOffset) []byte {
-	return binary.BigEndian.AppendUint32(packet, uint32(offset))
-}
-
-// decodeOffset returns the stream offset of a datagram that bfd.Decode accepted.
-func decodeOffset(datagram []byte) (offset streamOffset, isPresent bool) {
-	if len(datagram) != bfd.PacketSize+offsetSize {
-		return 0, false
-	}
-	return streamOffset(binary.BigEndian.Uint32(datagram[bfd.PacketSize:])), true
-}
-
 // lagMonitor detects a stream that delivers late while BFD stays up: it waits for a retransmission, or
 // its path is slow. It is a second detection timer, which a BFD packet restarts only once the bytes that
 // were written before that packet have arrived.
@@ -64,6 +44,7 @@ type lagMonitor struct {
 	// stalledAt is the first BFD packet that was ahead of the stream since its last progress, or zero.
 	stalledAt fabric.Instant
 	isBulk    bool
+	loss      lossDetector
 	// extendedUntil postpones expiry after a stall of this process.
 	extendedUntil fabric.Instant
 	heldUntil     fabric.Instant
@@ -72,16 +53,15 @@ type lagMonitor struct {
 	level     Lag
 }
 
-// recordPacket applies a BFD packet that the peer sent at stream offset written, and whose detection
-// time ends at expiresAt.
-func (m *lagMonitor) recordPacket(now fabric.Instant, written, received streamOffset, expiresAt fabric.Instant) {
-	if received.hasReached(written) {
-		m.expiresAt = expiresAt
+// recordPacket applies a BFD packet whose detection time ends at expiresAt.
+func (m *lagMonitor) recordPacket(now fabric.Instant, sent trailer, received streamOffset, expiresAt fabric.Instant) {
+	if m.loss.recordDatagram(now, sent.number); received.hasReached(sent.written) {
+		m.expiresAt, m.stalledAt = expiresAt, 0
 		return
 	}
-	m.isBulk = written-received > minBulkSize
+	m.isBulk = sent.written-received > minBulkSize
 	if m.stalledAt = cmp.Or(m.stalledAt, now); m.pendingExpiresAt == 0 {
-		m.pendingOffset, m.pendingExpiresAt = written, expiresAt
+		m.pendingOffset, m.pendingExpiresAt = sent.written, expiresAt
 	}
 }
 
@@ -100,7 +80,7 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 // isStalled reports whether bytes have been outstanding for stallIntervals without any progress.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
 	timeout := stallIntervals * interval
-	if m.isBulk {
+	if m.isBulk && !m.loss.isLossy(now) {
 		timeout = maxSuspensionIntervals * interval
 	}
 	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))

@@ -22,7 +22,7 @@ func runMonitor(stepCount int, allowance bfd.Allowance, getReceivedCount func(st
 			received = next
 			monitor.recordProgress(received)
 		}
-		monitor.recordPacket(now, firstOffset+streamOffset(10*step), received, now.Add(bfd.DetectMultiplier*testInterval))
+		monitor.recordPacket(now, trailer{firstOffset + streamOffset(10*step), datagramNumber(step)}, received, now.Add(bfd.DetectMultiplier*testInterval))
 		if monitor.advance(now, testInterval, allowance); monitor.level != NoLag {
 			laggingSteps = append(laggingSteps, step)
 		}
@@ -77,13 +77,41 @@ func TestShortestRoundTripDecidesLag(t *testing.T) {
 	}
 }
 
-func FuzzDecodeOffset(f *testing.F) {
-	f.Add(make([]byte, bfd.PacketSize+offsetSize))
+func TestStalledBulkIsClosedEarlyOnlyOnLossyPath(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isLost       func(step int) bool
+		expectedStep int
+	}{
+		"busy peer":     {func(int) bool { return false }, 40},
+		"one long gap":  {func(step int) bool { return step >= 2 && step < 10 }, 40},
+		"one loss in 5": {func(step int) bool { return step%5 == 4 }, 10},
+		"one loss in 2": {func(step int) bool { return step%2 == 1 }, 5},
+	} {
+		var monitor lagMonitor
+		step := 0
+		for now := fabric.Instant(time.Second); ; now, step = now.Add(testInterval), step+1 {
+			if !test.isLost(step) {
+				// The numbers wrap around during the run.
+				monitor.recordPacket(now, trailer{2 * minBulkSize, datagramNumber(250 + step)}, 0, now.Add(time.Second))
+			}
+			if monitor.isStalled(now, testInterval, bfd.Allowance{}) {
+				break
+			}
+		}
+		if step != test.expectedStep {
+			t.Errorf("%s: stalled at step %d, expected %d", name, step, test.expectedStep)
+		}
+	}
+}
+
+func FuzzDecodeTrailer(f *testing.F) {
+	f.Add(make([]byte, bfd.PacketSize+trailerSize))
 	f.Add(make([]byte, bfd.PacketSize))
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		if offset, isPresent := decodeOffset(datagram); isPresent {
-			if encoded := appendOffset(nil, offset); string(encoded) != string(datagram[bfd.PacketSize:]) {
-				t.Errorf("offset %d of %x encodes as %x", offset, datagram, encoded)
+		if decoded, isPresent := decodeTrailer(datagram); isPresent {
+			if encoded := appendTrailer(nil, decoded); string(encoded) != string(datagram[bfd.PacketSize:]) {
+				t.Errorf("trailer %v of %x encodes as %x", decoded, datagram, encoded)
 			}
 		}
 	})

@@ -42,7 +42,8 @@ type Peering struct {
 	suspension  suspension
 	clockPoller clock.Poller
 	lag         lagMonitor
-	packet      [bfd.PacketSize + offsetSize]byte
+	lastNumber  datagramNumber
+	packet      [bfd.PacketSize + trailerSize]byte
 }
 
 // New starts the BGP session on a connected transport.
@@ -77,8 +78,8 @@ func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session
 // ReceiveBFD applies the peer's control packet, decoded from datagram.
 func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) {
 	p.heardAt = now
-	if written, isPresent := decodeOffset(datagram); isPresent && p.bfd.IsFromPeer(packet) {
-		p.lag.recordPacket(now, written, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
+	if sent, isPresent := decodeTrailer(datagram); isPresent && p.bfd.IsFromPeer(packet) {
+		p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
 	}
 	p.applyTransition(now, p.bfd.Receive(now, packet))
 }
@@ -126,7 +127,9 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	}
 	if p.requestResumption(); p.bfd.ShouldSend(now) {
 		// The backlog waits for the peer's window, which is flow control and not loss.
-		datagram := appendOffset(p.bfd.AppendPacket(now, p.packet[:0]), streamOffset(p.Counters().SentBytes)-streamOffset(p.GetBacklog()))
+		written := streamOffset(p.Counters().SentBytes) - streamOffset(p.GetBacklog())
+		p.lastNumber++
+		datagram := appendTrailer(p.bfd.AppendPacket(now, p.packet[:0]), trailer{written, p.lastNumber})
 		p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
 	}
 	return min(deadline, p.bfd.GetDeadline()), nil

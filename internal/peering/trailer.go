@@ -1,0 +1,67 @@
+package peering
+
+import (
+	"encoding/binary"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	trailerSize = 5
+	// lossWindow is the longest time between two gaps that show loss, and how long that verdict lasts.
+	lossWindow = 2 * time.Second
+)
+
+// streamOffset counts the bytes of one direction of a connection, modulo 2^32.
+type streamOffset uint32
+
+func (offset streamOffset) hasReached(target streamOffset) bool { return int32(offset-target) >= 0 }
+
+// datagramNumber counts the BFD datagrams of one direction of a session, modulo 2^8.
+type datagramNumber uint8
+
+// trailer follows the BFD control packet in its datagram.
+type trailer struct {
+	// written is what the sender's transport has taken.
+	written streamOffset
+	number  datagramNumber
+}
+
+func appendTrailer(packet []byte, value trailer) []byte {
+	return append(binary.BigEndian.AppendUint32(packet, uint32(value.written)), byte(value.number))
+}
+
+// decodeTrailer returns the trailer of a datagram that bfd.Decode accepted.
+func decodeTrailer(datagram []byte) (value trailer, isPresent bool) {
+	if len(datagram) != bfd.PacketSize+trailerSize {
+		return trailer{}, false
+	}
+	return trailer{streamOffset(binary.BigEndian.Uint32(datagram[bfd.PacketSize:])), datagramNumber(datagram[len(datagram)-1])}, true
+}
+
+// lossDetector tells a lossy path from a busy peer, which sends its datagrams late but skips no number.
+// A single gap of any length is not loss: a partition causes one, and so does a full socket.
+type lossDetector struct {
+	last              datagramNumber
+	isStarted         bool
+	gapAt, lossyUntil fabric.Instant
+}
+
+func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber) {
+	step := int8(number - d.last)
+	if d.isStarted && step <= 0 {
+		// A reordered or duplicated datagram. A suspension ends the session before a gap reaches 128.
+		return
+	}
+	if d.isStarted && step > 1 {
+		if d.gapAt != 0 && now.Sub(d.gapAt) < lossWindow {
+			d.lossyUntil = now.Add(lossWindow)
+		}
+		d.gapAt = now
+	}
+	d.last, d.isStarted = number, true
+}
+
+func (d *lossDetector) isLossy(now fabric.Instant) bool { return now < d.lossyUntil }
