@@ -119,6 +119,7 @@ func (page *browser) saveScreenshot(name string) {
 }
 
 func TestReportShowsViolationsAndKeepsTextAsText(t *testing.T) {
+	t.Parallel()
 	const markup = `</script><b id="markup">x</b>`
 	result := report.New()
 	result.Violations[report.Loops] = 2

@@ -94,6 +94,7 @@ func describeRack(id int, switches string) string {
 }
 
 func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
+	t.Parallel()
 	d := &deployment{newTestFabric(t), map[string]*exec.Cmd{}}
 	d.expectCommand("cert --dir pki --reflector 10.255.0.1,10.255.0.2,10.255.0.3 --switch 10.0.0.1,10.0.0.2,10.0.0.3", 0, "")
 	firstRack := describeRack(1, "leaf-1")

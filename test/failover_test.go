@@ -53,6 +53,7 @@ func waitForEcho(client, owner *namespace, ip string) {
 }
 
 func TestVRRPWithVirtualMAC(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "keepalived", "nstat")
 	for name, test := range map[string]struct {
 		ip  string
@@ -94,6 +95,7 @@ func TestVRRPWithVirtualMAC(t *testing.T) {
 }
 
 func TestIPMovesToHostThatSendsNothing(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "arping", "ndisc6", "nstat")
 	client, first, second := newGuest(t, 1), newGuest(t, 2), newGuest(t, 3)
 	nodes := newTestFabric(t)
@@ -120,6 +122,7 @@ func TestIPMovesToHostThatSendsNothing(t *testing.T) {
 }
 
 func TestIPFailsOverToHostBehindFRRAndBack(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "keepalived", "ndisc6", "nstat")
 	nodes, frr := startFabricWithFRR(t)
 	client, primary := nodes.addFabricGuest(1, 1), nodes.addFabricGuest(2, 2)
@@ -153,6 +156,7 @@ func TestIPFailsOverToHostBehindFRRAndBack(t *testing.T) {
 }
 
 func TestAddressesOfRemovedVTEPAreWithdrawn(t *testing.T) {
+	t.Parallel()
 	for name, settings := range map[string]string{"without the VTEP": "allow: [192.0.2.16/28]\ngateway: {segments: [100]}", "without the gateway": ""} {
 		t.Run(name, func(t *testing.T) {
 			nodes, frr := startFabricWithFRR(t)
@@ -170,6 +174,7 @@ func TestAddressesOfRemovedVTEPAreWithdrawn(t *testing.T) {
 }
 
 func TestRouterIDOfVTEPIsRefusedFromAnotherAddress(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "gobgpd", "gobgp")
 	nodes := startGatewayFabric(t, `allow: [192.0.2.16/28]
 gateway: {segments: [100], vteps: [{address: 192.0.2.20, rack: 900}, {address: 192.0.2.21, rack: 901, sources: [192.0.2.23/32]}]}`)

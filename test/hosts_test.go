@@ -67,6 +67,7 @@ func (host *hostProcess) expectExit(expectedCode int, expectedText string) {
 }
 
 func TestHostsRunOneFabric(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology+`
 load: {duration: 6s, moves_per_second: 20, racing_moves: 0.3, cross_site_moves: 0.5, churn_per_second: 3, unicast_pps: 50, broadcast_pps: 5}
@@ -105,6 +106,7 @@ faults:
 }
 
 func TestHostsRunOneFabricWithTLS(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", strings.Replace(smallTopology, "sites:", "tls: true, sites:", 1)+`
 load: {duration: 3s, moves_per_second: 20, cross_site_moves: 0.5, unicast_pps: 50}
@@ -122,6 +124,7 @@ faults:
 }
 
 func TestHostOfEveryReflectorResumesAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology+"load: {duration: 10s, moves_per_second: 20, unicast_pps: 50}")
 	space.writeHostsFile("roles: [switch, rack]", "roles: [reflector]")
@@ -150,6 +153,7 @@ func TestHostOfEveryReflectorResumesAfterPowerLoss(t *testing.T) {
 }
 
 func TestHostRefusesBadInput(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology)
 	space.writeHostsFile("site: 0", "site: 2")

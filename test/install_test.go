@@ -30,6 +30,7 @@ func (space *workspace) expectWorkingLab(scenarioPath string) {
 }
 
 func TestLabStartsFromReleaseArchive(t *testing.T) {
+	t.Parallel()
 	space := runInstallation(t, `
 		"$SOURCE/scripts/release" 1.2.3 .
 		sha256sum --check evpn-1.2.3-linux-*.sha256
@@ -41,6 +42,7 @@ func TestLabStartsFromReleaseArchive(t *testing.T) {
 }
 
 func TestLabStartsFromGitURL(t *testing.T) {
+	t.Parallel()
 	findProgram(t, "git")
 	// The origin is a commit of the working tree, so a file that .gitignore hides fails the build.
 	space := runInstallation(t, `

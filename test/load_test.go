@@ -22,6 +22,7 @@ func (space *workspace) runDuringLoad(load, script string) (*report.Report, stri
 }
 
 func TestMaintenanceLosesNoUnicastPacket(t *testing.T) {
+	t.Parallel()
 	result, _ := newWorkspace(t).runDuringLoad("{duration: 18s, unicast_pps: 500, broadcast_pps: 5}", `
 evpn drain switch-0 --rack 1
 evpn lab fault link_down --role link --rack 0 --index $(evpn show links | awk '$2 == 1 { if ($3 == "172.17.0.1") print count + 0; count++ }')
@@ -37,6 +38,7 @@ evpn restart reflector-0`)
 }
 
 func TestRollingUpgradeUnderLoadKeepsPromises(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags", "-X bilvane.example/evpn/internal/release.linkedVersion=upgraded", "-o", filepath.Join(space.directory, "next"), "../cmd/evpn")
 	if output, err := build.CombinedOutput(); err != nil {
@@ -50,6 +52,7 @@ func TestRollingUpgradeUnderLoadKeepsPromises(t *testing.T) {
 }
 
 func TestCommandDuringLoadMustSucceedInTime(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology+"load: {duration: 7s}")
 	for script, expected := range map[string]string{"sleep 60": "raise load.duration", binaryPath + " lab move 0 1": "only the scenario moves VMs"} {

@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -20,6 +22,8 @@ import (
 const (
 	commandTimeout = 3 * time.Minute
 	waitTimeout    = 30 * time.Second
+	// coresPerTest sets the default of -parallel. Each test runs about 10 processes with real deadlines.
+	coresPerTest = 4
 )
 
 var binaryPath string
@@ -33,6 +37,9 @@ func TestMain(m *testing.M) {
 
 // buildAndRun gives the binary the race detector if the tests have it.
 func buildAndRun(m *testing.M) error {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "evpn-test-")
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 )
 
 func TestManualCommands(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology)
 	space.expectCommand("lab ping 0", 2, "no lab is running")

@@ -67,6 +67,7 @@ func newIPv6Guest(t *testing.T, index int) *namespace {
 }
 
 func TestSwitchesAnswerForEveryIPOfHost(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "arping", "ndisc6", "tc")
 	for name, flags := range map[string]string{"unmanaged": "", "managed": "--managed"} {
 		t.Run(name, func(t *testing.T) {
@@ -102,6 +103,7 @@ func TestSwitchesAnswerForEveryIPOfHost(t *testing.T) {
 }
 
 func TestIPv6OnlyHostMigratesAndAges(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "ndisc6", "tc")
 	client, server := newIPv6Guest(t, 1), newIPv6Guest(t, 2)
 	// Without a link-local address, DAD and router solicitations, the guest sends no frame that names an IP.
@@ -152,6 +154,7 @@ func (nodes *testFabric) expectOwner(client *namespace, ip string, expected fabr
 }
 
 func TestKeepalivedMovesVirtualIPs(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "arping", "ndisc6", "keepalived")
 	client, primary, backup := newGuest(t, 1), newGuest(t, 2), newGuest(t, 3)
 	nodes := newTestFabric(t)
@@ -180,6 +183,7 @@ func TestKeepalivedMovesVirtualIPs(t *testing.T) {
 }
 
 func TestIPMovesWithoutAnnouncement(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "arping", "ndisc6")
 	client, first, second := newGuest(t, 1), newGuest(t, 2), newGuest(t, 3)
 	nodes := newTestFabric(t)
@@ -215,6 +219,7 @@ func TestIPMovesWithoutAnnouncement(t *testing.T) {
 }
 
 func TestIPsPastLimitStayReachable(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping")
 	client, server := newGuest(t, 1), newGuest(t, 2)
 	nodes := newTestFabric(t)
@@ -238,6 +243,7 @@ func TestIPsPastLimitStayReachable(t *testing.T) {
 }
 
 func TestBindingsSurviveRestarts(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping")
 	client, server := newIPv6Guest(t, 1), newIPv6Guest(t, 2)
 	nodes := newTestFabric(t)
@@ -269,6 +275,7 @@ func TestBindingsSurviveRestarts(t *testing.T) {
 }
 
 func TestMulticastReachesEachMemberOnce(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping")
 	sender := newGuest(t, 1)
 	nodes := newTestFabric(t)
@@ -281,6 +288,8 @@ func TestMulticastReachesEachMemberOnce(t *testing.T) {
 		member := newGuest(t, index)
 		member.expectSuccess("sysctl net.ipv4.icmp_echo_ignore_broadcasts=0")
 		nodes.attachGuest(member, min(1+offset, 2), fmt.Sprintf("--vni %d --ip 192.168.0.%d", vni, index))
+		// Once an autojoin address has passed DAD, Linux replies with the group as its source, which the sender drops.
+		member.expectSuccess("sysctl net.ipv6.conf.eth0.dad_transmits=200")
 		for group, prefix := range groups {
 			member.expectSuccess("ip address add dev eth0 autojoin " + group)
 			if vni == 100 {
@@ -300,6 +309,7 @@ func TestMulticastReachesEachMemberOnce(t *testing.T) {
 }
 
 func TestSilentHostOnStaticSegment(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping")
 	client, silent := newGuest(t, 1), newGuest(t, 2)
 	silent.expectSuccess("sysctl net.ipv6.conf.eth0.disable_ipv6=1")

@@ -31,6 +31,7 @@ type operatedLab struct {
 
 // TestOperations shares one lab between its subtests. Each leaves VMs 0 and 1 where it found them.
 func TestOperations(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology)
 	t.Cleanup(func() { space.runCommand("lab down") })

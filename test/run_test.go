@@ -29,6 +29,7 @@ func (space *workspace) readReport(name string) *report.Report {
 }
 
 func TestRunKeepsPromisesAndCheckAgrees(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology+`
 load: {duration: 7s, moves_per_second: 20, racing_moves: 0.1, cross_site_moves: 0.3, churn_per_second: 3, unicast_pps: 50, broadcast_pps: 5}
@@ -61,6 +62,7 @@ faults:
 }
 
 func TestRunRefusesBadInput(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("typo.yaml", "seed: 1\ntopology:\n  switch_count: 4\n")
 	space.expectCommand("lab run typo.yaml", 2, "typo.yaml:3: topology.switch_count: unknown key")
@@ -104,6 +106,7 @@ func (space *workspace) findNode(name string) (int, string) {
 }
 
 func TestKilledLabLeavesNoProcessAndNextRunCleansUp(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	command, _ := space.startPausedRun()
 	_, staleDirectory := space.findNode("switch-0")
@@ -131,6 +134,7 @@ func TestKilledLabLeavesNoProcessAndNextRunCleansUp(t *testing.T) {
 }
 
 func TestNodeThatExitsFailsTheRun(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	command, reader := space.startPausedRun()
 	pid, _ := space.findNode("switch-1")

@@ -31,6 +31,7 @@ reflectors: [{router_id: 10.255.0.1, address: "HOST:1790"}]
 }
 
 func TestRunWithTLSKeepsPromises(t *testing.T) {
+	t.Parallel()
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", strings.Replace(smallTopology, "sites:", "tls: true, sites:", 1)+`
 load: {duration: 4s, moves_per_second: 20, cross_site_moves: 0.3, unicast_pps: 50, broadcast_pps: 5}
@@ -43,6 +44,7 @@ faults:
 }
 
 func TestReflectorRefusesSwitchWithoutCertificate(t *testing.T) {
+	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.expectCommand("cert --reflector 10.255.0.1", 0, "pki/reflector-10.255.0.1.pem")
 	nodes.expectCommand("cert --switch 10.0.0.1", 0, "pki/switch-10.0.0.1.pem")
@@ -59,6 +61,7 @@ func TestReflectorRefusesSwitchWithoutCertificate(t *testing.T) {
 }
 
 func TestSwitchRefusesReflectorOfAnotherRouterID(t *testing.T) {
+	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.expectCommand("cert --reflector 10.255.0.2 --switch 10.0.0.1", 0, "")
 	nodes.startNode("reflector", "reflector", strings.ReplaceAll(reflectorConfig+reflectorTLS, "10.255.0.1", "10.255.0.2"))
@@ -67,6 +70,7 @@ func TestSwitchRefusesReflectorOfAnotherRouterID(t *testing.T) {
 }
 
 func TestReflectorClosesSessionOfSwitchThatOverfillsRack(t *testing.T) {
+	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startNode("reflector", "reflector", reflectorConfig+"limits: {addresses_per_rack: 1}")
 	nodes.startNode("switch", "switch", formatSwitchConfig(1)+`links: [{rack: 1, address: "HOST:1900"}]`)
@@ -83,6 +87,7 @@ racks:
 }
 
 func TestTenantPastLimitsSparesOthersInItsRack(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "arping")
 	client, server, flooder := newGuest(t, 1), newGuest(t, 2), newGuest(t, 3)
 	nodes := newTestFabric(t)
@@ -114,6 +119,7 @@ func TestTenantPastLimitsSparesOthersInItsRack(t *testing.T) {
 }
 
 func TestRackCannotUseForbiddenSegment(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping")
 	client, server := newGuest(t, 1), newGuest(t, 2)
 	nodes := newTestFabric(t)
@@ -130,6 +136,7 @@ func TestRackCannotUseForbiddenSegment(t *testing.T) {
 }
 
 func TestWebBeyondLoopbackNeedsToken(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "curl")
 	host, nodes := newNamespace(t), newTestFabric(t)
 	host.expectSuccess("ip address add 192.0.2.1/32 dev lo")

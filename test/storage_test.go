@@ -49,6 +49,7 @@ func (space *workspace) moveAndPing(rackIndex int) {
 }
 
 func TestStorageFaults(t *testing.T) {
+	t.Parallel()
 	const addressCount = 200
 	space := newWorkspace(t)
 	space.writeFile("scenario.yaml", smallTopology)

@@ -59,6 +59,7 @@ func (nodes *testFabric) waitForLocation(mac fabric.MAC, expected fabric.RackID)
 }
 
 func TestHypervisorAgentExample(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "curl", "jq")
 	script, err := filepath.Abs("../examples/hypervisor-agent.sh")
 	if err != nil {
@@ -126,6 +127,7 @@ func startIperfServer(guest *namespace) {
 }
 
 func TestLinuxHostsCommunicate(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "arping", "iperf3")
 	client, remote, neighbor, otherTenant := newGuest(t, 1), newGuest(t, 2), newGuest(t, 3), newGuest(t, 4)
 	nodes := newTestFabric(t)
@@ -180,6 +182,7 @@ func startTransfer(client, server *namespace) (waitForProgress func(after string
 }
 
 func TestTCPConnectionSurvivesFailuresAndMigration(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "ping", "iperf3")
 	client, server := newGuest(t, 1), newGuest(t, 2)
 	nodes := newTestFabric(t)
@@ -224,6 +227,7 @@ func TestTCPConnectionSurvivesFailuresAndMigration(t *testing.T) {
 }
 
 func TestRARPAloneMovesSilentHost(t *testing.T) {
+	t.Parallel()
 	guest := newGuest(t, 1)
 	requirePrograms(t, "arping")
 	// An MTU below 1280 disables IPv6, so the guest sends nothing when its carrier returns.

@@ -12,6 +12,7 @@ import (
 // The nodes start in the reverse of the manual's order, with TLS among them and TCP-MD5 to FRR. Two tenant
 // segments use the same MAC and IP addresses.
 func TestTwoTenantsBehindFRRWithTLSSurviveRestarts(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, zebraPath, bgpdPath, "vtysh", "nstat")
 	nodes := newGatewayFabric(t, "")
 	nodes.expectCommand("cert --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2", 0, "")
@@ -77,6 +78,7 @@ func TestTwoTenantsBehindFRRWithTLSSurviveRestarts(t *testing.T) {
 
 // The VM has only an IPv6 address, and boots behind FRR.
 func TestIPv6OnlyVMMovesBetweenFRRAndTheFabric(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "nstat")
 	for name, flags := range map[string]string{"unmanaged": "", "managed": " --managed"} {
 		t.Run(name, func(t *testing.T) {

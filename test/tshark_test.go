@@ -81,6 +81,7 @@ func findPortRange(t *testing.T, path string) string {
 }
 
 func TestTsharkDecodesRun(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "tshark", "dumpcap")
 	path := captureRun(t)
 	ports := findPortRange(t, path)
@@ -121,6 +122,7 @@ func TestTsharkDecodesRun(t *testing.T) {
 }
 
 func TestTsharkDecodesExtendedMessagesAndBindings(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "tshark", "dumpcap", "ping", "ndisc6")
 	client, server := newGuest(t, 1), newGuest(t, 2)
 	nodes := newTestFabric(t)

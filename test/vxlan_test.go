@@ -152,6 +152,7 @@ func expectEachBroadcastOnce(t *testing.T, guests ...*namespace) {
 }
 
 func TestHostsBehindFRRReachTheFabric(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "iperf3", "tshark", "dumpcap")
 	nodes, frr := startFabricWithFRR(t)
 	stopCapture := nodes.startCapture(nodes.underlay, "underlay")
@@ -205,6 +206,7 @@ func TestHostsBehindFRRReachTheFabric(t *testing.T) {
 }
 
 func TestVMMovesBetweenFRRAndTheFabric(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "iperf3")
 	nodes, frr := startFabricWithFRR(t)
 	client, observer, vm := nodes.addFabricGuest(1, 1), addBridgedGuest(frr, 3), newNamespace(t)
@@ -247,6 +249,7 @@ func TestVMMovesBetweenFRRAndTheFabric(t *testing.T) {
 }
 
 func TestRestartsLeaveNoThirdPartyAddressBehind(t *testing.T) {
+	t.Parallel()
 	nodes, frr := startFabricWithFRR(t)
 	client := nodes.addFabricGuest(1, 1)
 	for _, index := range []int{2, 3} {
@@ -269,6 +272,7 @@ func TestRestartsLeaveNoThirdPartyAddressBehind(t *testing.T) {
 }
 
 func TestEitherOfTwoGatewaysSuffices(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, zebraPath, bgpdPath, "vtysh")
 	const secondPeer = `{router_id: 10.255.0.2, address: "192.0.2.2:1790"}`
 	settings := readExample(t, "# reflector.yaml")
@@ -325,6 +329,7 @@ func (nodes *gatewayFabric) getDropCount(reason string) uint64 {
 }
 
 func TestVXLANOfUnknownSourceOrTenantSegmentIsDropped(t *testing.T) {
+	t.Parallel()
 	nodes, frr := startFabricWithFRR(t)
 	shared, private := nodes.addFabricGuest(1, 1), newGuest(t, 2)
 	nodes.attachGuest(private, 1, "--vni 101 --managed")
@@ -357,6 +362,7 @@ const (
 )
 
 func TestAliasingAndMassWithdrawalOfThirdPartyEthernetSegment(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "gobgpd", "gobgp")
 	nodes := startGatewayFabric(t, "allow: [192.0.2.16/28]"+readExample(t, "# An Ethernet segment"))
 	client, vteps := nodes.addFabricGuest(1, 1), []*namespace{nodes.addUnderlayHost(21), nodes.addUnderlayHost(22)}
@@ -415,6 +421,7 @@ func TestAliasingAndMassWithdrawalOfThirdPartyEthernetSegment(t *testing.T) {
 }
 
 func TestGoBGPSeesTheFabricAsStandardRoutes(t *testing.T) {
+	t.Parallel()
 	requirePrograms(t, "gobgpd", "gobgp")
 	nodes := startGatewayFabric(t, `allow: [192.0.2.16/28]
 filters: [{router_id: 192.0.2.22, route_targets: ["65000:101"]}]
