@@ -31,6 +31,9 @@ func (d *damping) recordChange(now fabric.Instant, previous, current fabric.Link
 	}
 }
 
+// clear forgets the falls so far. The end of a drain calls it, because the operator expects the link back at once.
+func (d *damping) clear() { d.fellAt, d.endsAt = 0, 0 }
+
 // isDamped reports whether the changed record of l must wait. One below sentState never does.
 func (s *Switch) isDamped(now fabric.Instant, l *link) bool {
 	d, state := &l.damping, l.attachment.State

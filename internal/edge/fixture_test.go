@@ -71,14 +71,18 @@ func newFixture(tb testing.TB, messages ...wire.Message) *fixture {
 // connectReflector accepts the switch's Dial, and serves localAddress.
 func (f *fixture) connectReflector() {
 	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
-	f.reflector.OnMessage = func(message wire.Message) {
+	answerSubscriptions(f.reflector)
+	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Addresses{Records: []fabric.Address{localAddress}})
+}
+
+func answerSubscriptions(reflector *peeringtest.Peer) {
+	reflector.OnMessage = func(message wire.Message) {
 		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
 			for _, subscription := range request.Subscriptions {
-				f.reflector.Send(&wire.SegmentsComplete{VNIs: []fabric.VNI{subscription.VNI}})
+				reflector.Send(&wire.SegmentsComplete{VNIs: []fabric.VNI{subscription.VNI}})
 			}
 		}
 	}
-	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Addresses{Records: []fabric.Address{localAddress}})
 }
 
 func newConvergedFixture(tb testing.TB) *fixture {

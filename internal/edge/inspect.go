@@ -36,7 +36,7 @@ type Counters struct {
 type Status struct {
 	RouterID  fabric.RouterID `json:"router_id"`
 	IsServing bool            `json:"serving"`
-	// IsSettled means that every feed is synchronized, every link is up and no route is pending.
+	// IsSettled means that every feed is synchronized, every link is advertised as up and no route is pending.
 	IsSettled      bool              `json:"settled"`
 	IsDrained      bool              `json:"drained"`
 	IsIsolated     bool              `json:"isolated"`
@@ -78,7 +78,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		}
 	}
 	for _, l := range s.links {
-		status.IsSettled = status.IsSettled && l.attachment.State == fabric.LinkUp
+		status.IsSettled = status.IsSettled && l.attachment.State == fabric.LinkUp && !l.isUnsent
 	}
 	return status
 }

@@ -96,7 +96,14 @@ func (s *Switch) SetCarrier(now fabric.Instant, rack fabric.RackID, isUp bool) {
 
 // SetDrained starts or ends planned maintenance. A drained switch forwards what still reaches it,
 // while racks and other switches prefer any other attachment.
-func (s *Switch) SetDrained(_ fabric.Instant, isDrained bool) { s.isDrained = isDrained }
+func (s *Switch) SetDrained(_ fabric.Instant, isDrained bool) {
+	if s.isDrained && !isDrained {
+		for _, l := range s.links {
+			l.damping.clear()
+		}
+	}
+	s.isDrained = isDrained
+}
 
 func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Transition) {
 	if transition == bfd.Failed {

@@ -39,10 +39,14 @@ func (s *Switch) ListLastLinks() (racks []fabric.RackID) {
 // SetLinkDrained is SetDrained for the link to rack alone.
 func (s *Switch) SetLinkDrained(rack fabric.RackID, isDrained bool) error {
 	l, err := s.getLink(rack)
-	if err == nil {
-		l.isDrained = isDrained
+	if err != nil {
+		return err
 	}
-	return err
+	if l.isDrained && !isDrained {
+		l.damping.clear()
+	}
+	l.isDrained = isDrained
+	return nil
 }
 
 // GetLinkSessions describes the BFD session of each rack link.

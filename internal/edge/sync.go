@@ -156,7 +156,8 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 // saturated. When a partition heals, the mesh soon brings the same changes at a fraction of the cost.
 func (s *Switch) shouldPostpone(now fabric.Instant, f *feed) bool {
 	limit := maxStandbyPostponement
-	if f.isActive {
+	// A drained reflector stays active until another feed is synchronized.
+	if f.isActive || slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isActive && other.status.IsDrained }) {
 		limit = maxActivePostponement
 	}
 	return s.isServing && !f.isSynced && f.status.IsServing && now.Sub(f.servingAt) < limit && node.IsSaturated(s.stall.Host, now)

@@ -21,19 +21,16 @@ const propagationTime = 500 * time.Millisecond
 var ErrRefused = errors.New("refused")
 
 // Drain applies request to target. For a switch it returns once a reflector has the new state and
-// the other switches have had propagationTime to follow.
-func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest) error {
-	if _, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request)); err != nil {
-		if _, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage); isLastLink {
-			return fmt.Errorf("%w: %s has the last active link%s; --force drains it anyway", ErrRefused, target.Name, racks)
-		}
+// the other switches have had propagationTime to follow. A reflector's switches get feedTimeout to leave it.
+func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest, feedTimeout time.Duration) error {
+	if err := f.requestDrain(ctx, target, request); err != nil {
 		return err
 	}
 	if !request.IsDrained {
 		return sleepFor(ctx, propagationTime)
 	}
 	if target.Role == admin.RoleReflector {
-		return f.finishReflectorDrain(ctx, target, request.IsForced)
+		return f.finishReflectorDrain(ctx, target, request.IsForced, feedTimeout)
 	}
 	source, err := f.SelectSource(ctx)
 	// The first answer has every rack, and the later ones only those that are still up.
@@ -64,10 +61,31 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 	return fmt.Errorf("%s is drained, but other switches may still use it: %w", target.Name, err)
 }
 
+// requestDrain repeats a request that is refused for a rack's last link during propagationTime, because
+// target may not have heard yet of a sibling's link that has just come up.
+func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.DrainRequest) error {
+	for deadline := time.Now().Add(propagationTime); ; {
+		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
+		if err == nil {
+			return nil
+		}
+		_, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage)
+		if !isLastLink {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %s has the last active link%s; --force drains it anyway", ErrRefused, target.Name, racks)
+		}
+		if err := sleepFor(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
 // finishReflectorDrain waits until no switch has target as its active feed. Unless isForced, it undoes
-// the drain if a switch still does after the fabric's timeout.
-func (f *Fabric) finishReflectorDrain(ctx context.Context, target *Node, isForced bool) error {
-	for deadline := time.Now().Add(f.Timeout); ; {
+// the drain if a switch still does after timeout.
+func (f *Fabric) finishReflectorDrain(ctx context.Context, target *Node, isForced bool, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); ; {
 		if err := sleepFor(ctx, propagationTime); err != nil {
 			return err
 		}

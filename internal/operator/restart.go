@@ -18,7 +18,7 @@ import (
 type Restart struct {
 	// RestartNode ends the process of a node and starts a new one.
 	RestartNode func(context.Context, *Node) error
-	// SettleTimeout limits each wait for a node to be settled.
+	// SettleTimeout limits each wait for a node to be settled, and for the switches to leave a drained reflector.
 	SettleTimeout time.Duration
 	// IsForced also restarts a switch that has the last link of a rack.
 	IsForced bool
@@ -86,7 +86,12 @@ func (f *Fabric) restartNode(ctx context.Context, target *Node, restart Restart)
 	if err := waitUntilSettled(ctx, target, restart.SettleTimeout, time.Time{}); err != nil {
 		return err
 	}
-	err := f.Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: restart.IsForced})
+	// The switches may still be synchronizing with the reflector that restarted before target.
+	feedTimeout := restart.SettleTimeout
+	if restart.IsForced {
+		feedTimeout = f.Timeout
+	}
+	err := f.Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: restart.IsForced}, feedTimeout)
 	stoppedAt := time.Now()
 	if err == nil {
 		err = restart.RestartNode(ctx, target)

@@ -48,7 +48,7 @@ reflector; 2 after any other error.`,
 		if request.Rack != fabric.NoRack {
 			subject = fmt.Sprintf("The link of %s to rack %d", target.Name, request.Rack)
 		}
-		if err := nodes.Drain(command.Context(), target, request); err != nil {
+		if err := nodes.Drain(command.Context(), target, request, nodes.Timeout); err != nil {
 			return err
 		}
 		return result.Write(command, nodeAnswer[admin.DrainRequest]{Node: target.Name, Result: request}, result.FormatLine("%s %s.", subject, outcome))
