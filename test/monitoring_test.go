@@ -2,7 +2,9 @@ package test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -99,6 +101,18 @@ func testMonitoring(lab operatedLab) {
 	runPromtool(t, metrics, "check", "metrics")
 	runPromtool(t, "", "check", "rules", "../deploy/alerts.yaml")
 	runPromtool(t, "", "test", "rules", "../deploy/alerts_test.yaml")
+}
+
+func TestNodeLogsJSON(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startNode("reflector --json", "reflector", reflectorConfig)
+	nodes.waitForLog("reflector", "\n")
+	line, _, _ := bytes.Cut(nodes.readFile("reflector.log"), []byte("\n"))
+	var entry struct{ Level, Msg, Role string }
+	if err := json.Unmarshal(line, &entry); err != nil || entry.Level != "INFO" || entry.Msg != "started" || entry.Role != "reflector" {
+		t.Errorf("the first line of the log is %s (error: %v), expected the start of a reflector", line, err)
+	}
 }
 
 func testLivePage(lab operatedLab) {

@@ -136,6 +136,9 @@ func testShow(lab operatedLab) {
 	lab.expectCommand("show routes --rack 1", 0, "[2]:[0]:[48]:[02:00:00:00:00:01]:[32]:[10.0.0.1]")
 	lab.expectCommand("show routes --type 4", 0, "[4]:[03:02:45:56:00:00:01:00:00:01]:[32]:[172.17.0.1]")
 	lab.expectCommand("show bfd --node 172.17.0.1", 0, "rack 1")
+	for _, shell := range []string{"bash", "zsh", "fish"} {
+		lab.expectCommand("completion "+shell, 0, "__complete")
+	}
 	lab.expectCommand("__complete drain sw", 0, "switch-3")
 	lab.expectCommand("lab fault pause --role switch --index 3", 0, "")
 	lab.expectCommand("show status", 1, "no answer within 600ms")

@@ -69,6 +69,23 @@ func TestBadDatagramIsCountedAndHasNoEffect(t *testing.T) {
 	}
 }
 
+func TestEveryKindFromUnknownSourceIsDropped(t *testing.T) {
+	for _, kind := range []packet.Kind{
+		packet.KindBroadcast, packet.KindEchoRequest, packet.KindEchoReply, packet.KindProbeRelay,
+		packet.KindPathRequest, packet.KindPathReply, packet.KindRouteRelay,
+	} {
+		f := newConvergedFixture(t)
+		destinations := f.injectDatagram(node.DataChannel, stranger.Address, packet.Append(nil, &packet.Packet{
+			Kind: kind, Sender: remoteSwitch.RouterID, Ingress: remoteSwitch.RouterID, EchoToken: 1, VNI: testVNI,
+			SourceRack: remoteRack, Rack: localRack, Racks: []fabric.RackID{localRack}, Frame: newFrame(remoteMAC, broadcastMAC),
+			Announcements: []packet.Announcement{{Key: remoteAddress.Key, Sequence: 2, IP: 2}},
+		}))
+		if drops := f.edge.GetStatus(f.Now).Drops; len(destinations) > 0 || drops[node.DropUnknownSource.String()] != 1 {
+			t.Errorf("kind %d: sent to %v, drops %v, expected one of reason %v", kind, destinations, drops, node.DropUnknownSource)
+		}
+	}
+}
+
 func TestBroadcastEntersOnlyANamedRackThatIsNotItsSource(t *testing.T) {
 	for _, test := range []struct {
 		sourceRack, namedRack fabric.RackID

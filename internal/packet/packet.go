@@ -90,7 +90,7 @@ const (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	optionClass   = 0xff45
 
 	geneveControl  = 0x80
@@ -136,7 +136,7 @@ func (kind Kind) HasFrame() bool { return kind <= KindBroadcast || kind == KindP
 var (
 	ErrLength  = errors.New("packet: a length does not match the datagram or its kind")
 	ErrHeader  = errors.New("packet: expected a Geneve version 0 header with one option of class 0xff45")
-	ErrVersion = errors.New("packet: format version is not 1")
+	ErrVersion = errors.New("packet: format version is not 2: run the same release on both nodes")
 	ErrKind    = errors.New("packet: unknown option type")
 	ErrValue   = errors.New("packet: a VNI, rack ID, MAC address, sequence number or link quality is out of range")
 )

@@ -99,7 +99,7 @@ func TestDecodeRejectsInvalidFields(t *testing.T) {
 		"option type":          {KindLinkFrame, 10, []byte{0xff}, ErrKind},
 		"size of another kind": {KindLinkFrame, 10, []byte{0x82}, ErrLength},
 		"option length":        {KindLinkFrame, 11, []byte{9}, ErrHeader},
-		"format version":       {KindLinkFrame, 12, []byte{2}, ErrVersion},
+		"format version":       {KindLinkFrame, 12, []byte{1}, ErrVersion},
 		"zero rack":            {KindLinkFrame, 19, []byte{0}, ErrValue},
 		"rack above 24 bits":   {KindBroadcast, 40, []byte{1}, ErrValue},
 		"unicast sequence":     {KindUnicast, 40, []byte{0x80}, ErrValue},
