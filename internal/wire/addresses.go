@@ -8,7 +8,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// Every address of every switch passes through the loops of this file at startup, so they treat a
+// Every move passes through the loops of this file once per session, so they treat a
 // type 2 route as 8-byte words at fixed offsets instead of using bgp.Route:
 //
 //	 0  type, length
@@ -26,7 +26,7 @@ const (
 
 	// AddressLength is the largest number of bytes that one record adds to an UPDATE.
 	AddressLength = macIPRouteLength + addressEntryLength
-	// MaxAddressCount is the number of records after which Append starts another UPDATE.
+	// MaxAddressCount is the number of records after which Append starts another message.
 	MaxAddressCount = maxPayloadLength / AddressLength
 )
 
@@ -43,6 +43,10 @@ func (encoder *Encoder) appendAddresses(buffer []byte, message *Addresses) []byt
 	}
 	rdPrefix := uint64(bgp.NewASRD(bgp.ConvertToTwoOctetAS(encoder.asn), 0))
 	for records := range slices.Chunk(message.Records, MaxAddressCount) {
+		if len(records) >= minPackedAddressCount {
+			buffer = appendPackedAddresses(buffer, records, message.IsBulk)
+			continue
+		}
 		start := len(buffer)
 		buffer = slices.Grow(buffer, bgp.MaxExtendedLength-maxPayloadLength+len(records)*AddressLength)
 		buffer = bgp.BeginReach(buffer, bgp.FamilyEVPN, encoder.nextHop[:])

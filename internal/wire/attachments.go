@@ -21,6 +21,10 @@ const (
 
 func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment) []byte {
 	for records := range slices.Chunk(all, maxAttachmentCount) {
+		if len(records) >= minPackedAttachmentCount {
+			buffer = appendPackedAttachments(buffer, records)
+			continue
+		}
 		start := len(buffer)
 		buffer = bgp.BeginReach(buffer, bgp.FamilyEVPN, encoder.nextHop[:])
 		for _, record := range records {
@@ -29,15 +33,25 @@ func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment
 		buffer = beginParallel(buffer, start, encoder.routeAttributes, kindAttachments, len(records)*attachmentEntryLength)
 		for _, record := range records {
 			buffer = binary.BigEndian.AppendUint64(buffer, uint64(record.Sequence))
-			state := byte(record.State)
-			if record.IsRemoved {
-				state = removedState
-			}
-			buffer = append(appendEndpoint(buffer, record.Endpoint), state)
+			buffer = append(appendEndpoint(buffer, record.Endpoint), encodeLinkState(&record))
 		}
 		bgp.EndUpdate(buffer[start:])
 	}
 	return buffer
+}
+
+func encodeLinkState(record *fabric.Attachment) byte {
+	if record.IsRemoved {
+		return removedState
+	}
+	return byte(record.State)
+}
+
+func decodeLinkState(encoded byte) (state fabric.LinkState, isRemoved bool) {
+	if encoded == removedState {
+		return fabric.LinkDown, true
+	}
+	return fabric.LinkState(encoded), false
 }
 
 func appendAttachmentRoutes(buffer []byte, rack fabric.RackID, switchID fabric.RouterID) []byte {
@@ -62,11 +76,8 @@ func (decoder *Decoder) decodeAttachments(nlri, entries []byte) (Message, error)
 			Switch:   fabric.RouterID(binary.BigEndian.Uint32(routes[attachmentRoutesLength-4:])),
 			Sequence: fabric.Sequence(binary.BigEndian.Uint64(entry)),
 			Endpoint: decodeEndpoint(entry[8:]),
-			State:    fabric.LinkState(entry[14]),
 		}
-		if record.State == removedState {
-			record.State, record.IsRemoved = fabric.LinkDown, true
-		}
+		record.State, record.IsRemoved = decodeLinkState(entry[14])
 		if !bytes.Equal(routes, appendAttachmentRoutes(expected[:0], record.Rack, record.Switch)) {
 			return nil, classifyRouteError(nlri, "attachment is not a type 1 per-ES route and a type 4 route of one link")
 		}

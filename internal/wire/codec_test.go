@@ -59,6 +59,7 @@ func listMessages(count int) []Message {
 		&Attachments{Records: makeList(count, func(index int) fabric.Attachment {
 			return fabric.Attachment{
 				Rack: fabric.RackID(index + 1), Switch: 0x0a000002, Sequence: 5, Endpoint: fabric.Endpoint{IP: 6, Port: 7}, State: fabric.LinkState(index % 3),
+				IsRemoved: index%6 == 3,
 			}
 		})},
 		&Subscribe{Subscriptions: makeList(count, func(index int) Subscription {
@@ -129,7 +130,7 @@ func requireRoundTrip(t testing.TB, message Message) {
 }
 
 func TestRoundTrip(t *testing.T) {
-	for _, count := range []int{1, 3, MaxAddressCount, MaxListLength, MaxListLength + 1} {
+	for _, count := range []int{1, 3, minPackedAttachmentCount, minPackedAddressCount, MaxAddressCount, MaxListLength, MaxListLength + 1} {
 		for _, message := range listMessages(count) {
 			requireRoundTrip(t, message)
 		}
@@ -137,18 +138,31 @@ func TestRoundTrip(t *testing.T) {
 	requireRoundTrip(t, &RackSegments{IsFinal: true})
 }
 
+func drawAddress(property *rapid.T) fabric.Address {
+	return fabric.Address{
+		Key: fabric.Key{
+			VNI: fabric.VNI(rapid.Uint32Range(1, uint32(fabric.MaxVNI)).Draw(property, "vni")),
+			MAC: fabric.MAC(rapid.Uint64Max(uint64(fabric.BroadcastMAC)).Draw(property, "mac") &^ (1 << 40)),
+		},
+		Sequence: fabric.Sequence(rapid.Uint64Max(uint64(fabric.MaxSequence)).Draw(property, "sequence")),
+		Rack:     fabric.RackID(rapid.Uint32Range(1, uint32(fabric.MaxRackID)).Draw(property, "rack")),
+		IP:       fabric.IPv4(rapid.Uint32().Draw(property, "ip")),
+		Mobility: rapid.Uint32Max(fabric.MaxMobility).Draw(property, "mobility"), WithdrawnAt: rapid.Uint32().Draw(property, "withdrawn_at"),
+	}
+}
+
+func TestPackedAddressesRoundTrip(t *testing.T) {
+	rapid.Check(t, func(property *rapid.T) {
+		// Few distinct records give columns of every width, zero included.
+		distinct := rapid.SliceOfN(rapid.Custom(drawAddress), 1, 4).Draw(property, "distinct")
+		records := rapid.SliceOfN(rapid.SampledFrom(distinct), minPackedAddressCount, 2*minPackedAddressCount).Draw(property, "records")
+		requireRoundTrip(t, &Addresses{IsBulk: rapid.Bool().Draw(property, "is_bulk"), Records: records})
+	})
+}
+
 func TestAddressesMatchStandardCodec(t *testing.T) {
 	rapid.Check(t, func(property *rapid.T) {
-		address := fabric.Address{
-			Key: fabric.Key{
-				VNI: fabric.VNI(rapid.Uint32Range(1, uint32(fabric.MaxVNI)).Draw(property, "vni")),
-				MAC: fabric.MAC(rapid.Uint64Max(uint64(fabric.BroadcastMAC)).Draw(property, "mac") &^ (1 << 40)),
-			},
-			Sequence: fabric.Sequence(rapid.Uint64Max(uint64(fabric.MaxSequence)).Draw(property, "sequence")),
-			Rack:     fabric.RackID(rapid.Uint32Range(1, uint32(fabric.MaxRackID)).Draw(property, "rack")),
-			IP:       fabric.IPv4(rapid.Uint32().Draw(property, "ip")),
-			Mobility: rapid.Uint32Max(fabric.MaxMobility).Draw(property, "mobility"), WithdrawnAt: rapid.Uint32().Draw(property, "withdrawn_at"),
-		}
+		address := drawAddress(property)
 		message := &Addresses{Records: []fabric.Address{address}}
 		requireRoundTrip(t, message)
 		expected := bgp.Route{
@@ -166,16 +180,21 @@ func TestAddressesMatchStandardCodec(t *testing.T) {
 }
 
 func TestInvalidMessagesAreSkipped(t *testing.T) {
+	t.Run("NLRI", func(t *testing.T) { testInvalidMessagesAreSkipped(t, 3) })
+	t.Run("packed", func(t *testing.T) { testInvalidMessagesAreSkipped(t, minPackedAddressCount) })
+}
+
+func testInvalidMessagesAreSkipped(t *testing.T, recordCount int) {
 	encodeAddress := func(change func(*fabric.Address)) []byte {
-		records := makeList(3, makeAddress)
+		records := makeList(recordCount, makeAddress)
 		change(&records[1])
 		return testEncoder.Append(nil, &Addresses{Records: records})
 	}
 	encodeAttachment := func(record fabric.Attachment) []byte {
-		return testEncoder.Append(nil, &Attachments{Records: []fabric.Attachment{record}})
+		return testEncoder.Append(nil, &Attachments{Records: slices.Repeat([]fabric.Attachment{record}, recordCount)})
 	}
 	route := (&bgp.Route{Type: bgp.RouteMACIP, ESI: fabric.RackID(1).ESI(), Label: 1}).AppendTo(nil)
-	barrier := testEncoder.Append(nil, &Barrier{})
+	barrier, rows := testEncoder.Append(nil, &Barrier{}), testEncoder.Append(nil, listMessages(minPackedAddressCount)[0])
 	for name, encoded := range map[string][]byte{
 		"VNI zero":               encodeAddress(func(address *fabric.Address) { address.VNI = 0 }),
 		"rack zero":              encodeAddress(func(address *fabric.Address) { address.Rack = 0 }),
@@ -189,6 +208,7 @@ func TestInvalidMessagesAreSkipped(t *testing.T) {
 		"VNI above the range":    testEncoder.Append(nil, &Unsubscribe{VNIs: []fabric.VNI{fabric.MaxVNI + 1}}),
 		"signal kind":            testEncoder.Append(nil, &Signal{Kind: signalKindLimit}),
 		"unsorted adjacency":     testEncoder.Append(nil, &Adjacency{Reflector: 1, Switches: []fabric.RouterID{2, 1}}),
+		"truncated rows":         rows[:len(rows)-1],
 		"truncated barrier":      barrier[:len(barrier)-1],
 		"unversioned route":      bgp.AppendReach(nil, bgp.FamilyEVPN, []byte{1, 1, 1, 1}, route, bgp.AppendInternalAttributes(nil)),
 		"unversioned withdrawal": bgp.AppendUnreach(nil, bgp.FamilyEVPN, route),
@@ -225,7 +245,7 @@ func TestCodecDoesNotAllocate(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, message := range listMessages(2) {
+	for _, message := range slices.Concat(listMessages(2), listMessages(minPackedAddressCount)[:2]) {
 		encoded := testEncoder.Append(nil, message)
 		f.Add(encoded[bgp.HeaderLength-1], encoded[bgp.HeaderLength:])
 	}

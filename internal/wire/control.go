@@ -34,6 +34,8 @@ const (
 	subtypeRangeSizes
 	subtypeAttachmentRequest
 	subtypeRackDigest
+	subtypePackedAddresses
+	subtypePackedAttachments
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
@@ -207,6 +209,8 @@ func isValidRouterID(id fabric.RouterID) bool { return id != 0 }
 
 // controlStorage holds the last decoded message of each type.
 type controlStorage struct {
+	addresses         Addresses
+	attachments       Attachments
 	hello             Hello
 	attachmentRequest AttachmentRequest
 	rackDigest        RackDigest
@@ -290,6 +294,12 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 // readLists returns nil unless kind is a message with a list.
 func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 	switch kind {
+	case subtypePackedAddresses:
+		readPackedAddresses(input, &storage.addresses)
+		return &storage.addresses
+	case subtypePackedAttachments:
+		readPackedAttachments(input, &storage.attachments)
+		return &storage.attachments
 	case subtypeHello:
 		hello := &storage.hello
 		hello.Racks, hello.Horizon = readList(input, hello.Racks, isValidRack), input.readTimestamp()

@@ -1,7 +1,7 @@
 // Package wire encodes the messages that two nodes exchange after both announced the fabric
 // capability. Addresses, attachments and subscriptions are BGP UPDATEs with standard EVPN or RT
-// constraint NLRI and one attribute that is parallel to the NLRI. The others use the FABRIC
-// message type.
+// constraint NLRI and one attribute that is parallel to the NLRI. The others, and long lists of
+// addresses or attachments, use the FABRIC message type.
 package wire
 
 import (
@@ -36,7 +36,7 @@ type Capability struct {
 type Message interface{ isMessage() }
 
 // Addresses carries type 2 routes of any tenant segments, tombstones included.
-// A long list is encoded as several UPDATEs.
+// A long list is encoded as packed rows.
 type Addresses struct {
 	// IsBulk marks copies of table contents, as opposed to changes.
 	IsBulk  bool
@@ -44,7 +44,7 @@ type Addresses struct {
 }
 
 // Attachments carries each record as a type 1 per-ES route and a type 4 route.
-// A long list is encoded as several UPDATEs.
+// A long list is encoded as packed rows.
 type Attachments struct{ Records []fabric.Attachment }
 
 // Subscription is one RT constraint route with the digests of the subscriber's copy.

@@ -17,8 +17,15 @@ import (
 // updateTypeCount is the number of leading entries of listMessages that are UPDATEs.
 const updateTypeCount = 7
 
+// listLongestUpdates shortens the two lists that would be packed.
+func listLongestUpdates(count int) []Message {
+	messages := listMessages(count)[:updateTypeCount]
+	messages[0], messages[1] = listMessages(minPackedAddressCount - 1)[0], listMessages(minPackedAttachmentCount - 1)[1]
+	return messages
+}
+
 func TestGoBGPParsesUpdates(t *testing.T) {
-	for _, message := range listMessages(2000)[:updateTypeCount] {
+	for _, message := range listLongestUpdates(2000) {
 		for _, encoded := range splitMessages(t, testEncoder.Append(nil, message)) {
 			if _, err := gobgp.ParseBGPMessage(encoded, &gobgp.MarshallingOption{ExtendedMessage: true}); err != nil {
 				t.Errorf("%T: %v", message, err)
@@ -86,17 +93,18 @@ func TestTsharkDecodesExtendedMessages(t *testing.T) {
 	}
 	const isMalformed = `_ws.malformed || _ws.expert.severity == "Error"`
 	var stream []byte
-	for _, message := range listMessages(count) {
+	for _, message := range slices.Concat(listLongestUpdates(count), listMessages(count)) {
 		stream = testEncoder.Append(stream, message)
 	}
 	if messages := decodeField(stream, isMalformed, "_ws.expert.message"); len(messages) > 0 {
 		t.Errorf("malformed packets: %.500s", strings.Join(messages, " "))
 	}
 	// Each address and binding is one route, and each attachment two.
-	if routes := decodeField(stream, "bgp", "bgp.evpn.nlri.rt"); len(routes) != 4*count {
-		t.Errorf("tshark decoded %d EVPN routes, expected %d", len(routes), 4*count)
+	const routeCount = minPackedAddressCount - 1 + 2*(minPackedAttachmentCount-1) + 2*count
+	if routes := decodeField(stream, "bgp", "bgp.evpn.nlri.rt"); len(routes) != routeCount {
+		t.Errorf("tshark decoded %d EVPN routes, expected %d", len(routes), routeCount)
 	}
-	first := splitMessages(t, stream)[0]
+	first := testEncoder.Append(nil, &Bindings{Records: makeList(600, makeBinding)})
 	routeOffset := bytes.Index(first, makeAddress(500).MAC.AppendTo(nil)) - 25
 	first[routeOffset+1]++
 	if len(decodeField(first, isMalformed, "frame.number")) == 0 {
