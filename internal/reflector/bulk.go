@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -135,14 +136,12 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 }
 
 // sendSynchronizations finishes a few switches before it starts on the next. A switch merges three
-// times faster with warm caches, and each one being served is a runnable process.
+// times faster with warm caches, and each one being served is a runnable process. Active feeds go
+// first, because a switch's joins wait for their synchronization.
 func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.Instant {
 	freeSlots, deadline := maxSynchronizations, fabric.Never
-	for _, p := range r.clients {
+	for p := range r.listSynchronizations(now) {
 		t := &p.transfers
-		if !t.isLong() || !r.hasBulk(now, p) {
-			continue
-		}
 		if freeSlots == 0 || now.Sub(r.feed.bulkAt) < maxBulkPause && node.IsSaturated(r.stall.Host, now) {
 			return now.Add(bulkRetryInterval)
 		}
@@ -160,6 +159,18 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 		}
 	}
 	return deadline
+}
+
+func (r *Reflector) listSynchronizations(now fabric.Instant) iter.Seq[*peer] {
+	return func(yield func(*peer) bool) {
+		for _, isActive := range [...]bool{true, false} {
+			for _, p := range r.clients {
+				if p.isActive == isActive && p.transfers.isLong() && r.hasBulk(now, p) && !yield(p) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // sendChunk sends about one UPDATE, and returns its cost in records.
