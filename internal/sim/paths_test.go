@@ -100,11 +100,10 @@ func (g pathGenerator) drawSiblingPartition() []scenario.Fault {
 	return []scenario.Fault{fault}
 }
 
-// drawTwoClasses overlaps the faults of two classes. A delay step is not among them: over 100 ms on
-// every hop leave no time to detect a second failure and to deliver within 500 ms.
+// drawTwoClasses overlaps the faults of two classes.
 func (g pathGenerator) drawTwoClasses() []scenario.Fault {
 	classes := []func() []scenario.Fault{
-		g.drawPartialPartition, g.drawSlowLink, g.drawStaleRecords, g.drawRestartWithoutLink, g.drawSiblingPartition,
+		g.drawPartialPartition, g.drawSlowLink, g.drawDelayStep, g.drawStaleRecords, g.drawRestartWithoutLink, g.drawSiblingPartition,
 	}
 	order := g.Perm(len(classes))
 	return slices.Concat(classes[order[0]](), classes[order[1]]())
