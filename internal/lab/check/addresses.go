@@ -12,6 +12,8 @@ import (
 type knowledge struct {
 	// stay is the earliest stay that explains the sequence of held locations.
 	stay int
+	// previousStay is the value of stay before it was last raised.
+	previousStay int
 	// stayIncarnation is the incarnation that raised stay.
 	stayIncarnation int32
 	// processStay is the earliest stay that explains the locations of processIncarnation alone.
@@ -19,6 +21,10 @@ type knowledge struct {
 	processIncarnation int32
 	// isExcused means that the last location is that of processStay, because a restart has lost stay.
 	isExcused bool
+}
+
+func (known *knowledge) raiseStay(stay int, incarnation int32) {
+	known.previousStay, known.stay, known.stayIncarnation = known.stay, stay, incarnation
 }
 
 // checkEntries finds the stale overrides and losses of one address.
@@ -58,7 +64,7 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 		return
 	}
 	if match > known.stay {
-		known.stay, known.stayIncarnation = match, current.period.incarnation
+		known.raiseStay(match, current.period.incarnation)
 	}
 	if match >= 0 || c.router.isReflector {
 		return
@@ -71,7 +77,7 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	switch {
 	case older < 0:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d, where the VM has not been", current.rack)
-	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.hasCloseStay(older, known.stay):
+	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.hasCloseStay(older, known):
 		c.exempted[exemptUnmanagedOrder]++
 	case c.vm.stays[known.stay].rack == fabric.NoRack:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d again after the VM's deletion", current.rack)
@@ -80,14 +86,15 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	}
 }
 
-// hasCloseStay reports whether the stay newer, or an earlier one in the same rack, starts within
-// unmanagedOrderWindow of the stay older. A VM that returns within moveDeadline can confirm the claim
-// of that earlier stay.
-func (v *vm) hasCloseStay(older, newer int) bool {
-	start := v.stays[older].start
-	return v.stays[newer].start.Sub(start) < moveDeadline && slices.ContainsFunc(v.stays[1:newer+1], func(other stay) bool {
-		return other.rack == v.stays[newer].rack && other.start.Sub(start).Abs() < unmanagedOrderWindow
-	})
+// hasCloseStay reports whether known.stay, or an earlier stay in the same rack, starts within
+// unmanagedOrderWindow of the stay older, and the router has held no location in between. A VM that
+// returns within moveDeadline can confirm the claim of that earlier stay.
+func (v *vm) hasCloseStay(older int, known *knowledge) bool {
+	start, newer := v.stays[older].start, v.stays[known.stay]
+	return newer.start.Sub(start) < moveDeadline && v.stays[known.previousStay].start.Sub(start) < unmanagedOrderWindow &&
+		slices.ContainsFunc(v.stays[1:known.stay+1], func(other stay) bool {
+			return other.rack == newer.rack && other.start.Sub(start).Abs() < unmanagedOrderWindow
+		})
 }
 
 func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
@@ -112,7 +119,7 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 	// After a timeout, a location from before the deletion may still be news to this router.
 	deletion := c.vm.findNextStay(known.stay+1, fabric.NoRack, at)
 	if deletion == known.stay+1 && !c.wasWithdrawnDuringStay(known.stay, at) || deletion > known.stay+1 && !c.mayHaveTimedOut(at, known.stay) {
-		known.stay, known.stayIncarnation = deletion, c.entries[findEntry(c.entries, at-1)].getIncarnation()
+		known.raiseStay(deletion, c.entries[findEntry(c.entries, at-1)].getIncarnation())
 	}
 }
 

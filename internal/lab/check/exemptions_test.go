@@ -276,6 +276,18 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(1020+index), append(list(switch5), holders...), unmanagedVM, rack)
 		}
 	}},
+	{"short stay overrides a third rack", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+		s.moveVM(1000, unmanagedVM, 2)
+		s.moveVM(1001, unmanagedVM, 3)
+		s.moveVM(1100, unmanagedVM, 1)
+		s.moveVM(1200, unmanagedVM, 2)
+		s.joinSegment(1010, switch5, map[int]fabric.RackID{unmanagedVM: 3})
+		s.setAddress(1010, holders, unmanagedVM, 3)
+		s.setAddress(1110, choose(isBroken, holders, nil), unmanagedVM, 1)
+		for index, rack := range []fabric.RackID{2, 3, 2} {
+			s.setAddress(milliseconds(1210+index), append(list(switch5), holders...), unmanagedVM, rack)
+		}
+	}},
 	{"short stay excuses an override after a late return", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(1001, unmanagedVM, 3)
@@ -435,6 +447,20 @@ var isolationCases = []violationCase{
 		s.moveVM(2000, managedVM, 2)
 		s.advertise(2010, switch3, managedVM, 2, false)
 		s.setAddress(3000, list(reflector2), managedVM, 2)
+		s.advertise(4005, switch4, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"isolated route appears before a disk with its location is read", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.restart(3000, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.run.Faults[0].StartedAt, s.run.Faults[0].AppliedAt = milliseconds(150).toInstant(), milliseconds(150).toInstant()
+		s.moveVM(200, managedVM, 1)
+		s.setAddress(210, exclude(holders, reflector1), managedVM, 1)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(choose[milliseconds](isBroken, 2900, 3200), list(reflector2), managedVM, 2)
 		s.advertise(4005, switch4, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},

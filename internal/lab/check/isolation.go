@@ -76,14 +76,14 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	}
 	// An empty disk lacks every address, and an old disk may hold the location that the switch holds
 	// or the initial one.
-	needsChange := isHeld || location == fabric.NoRack
+	needsChange, reloadedAt := isHeld || location == fabric.NoRack, fabric.Never
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
 		if next := first + 1; entries[first].cause == causeKill && first > 0 && next < len(entries) && entries[first-1].rack == location &&
 			!c.hasLostTable(reflector, entries[first-1].getIncarnation(), entries[next].getIncarnation()) {
 			// The disk of the killed reflector already has this location, from an earlier stay.
-			return fabric.Never
+			reloadedAt = min(reloadedAt, reflector.incarnations[entries[first-1].getIncarnation()+1].start)
 		}
 		for _, current := range entries[first:] {
 			if current.period != nil && current.start == current.period.start && current.start > record.Time && location == c.vm.stays[0].rack &&
@@ -99,7 +99,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 			}
 		}
 	}
-	if at <= record.Time || at == fabric.Never || c.hasConnectedAdvertisement(record, at) {
+	if at <= record.Time || at >= reloadedAt || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
 	}
 	// Before it can detect the isolation, a switch's message may still pass a one-way partition.
