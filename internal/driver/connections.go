@@ -31,7 +31,9 @@ type connection struct {
 	// isBlocked means that EPOLLOUT is armed, and that no write is attempted until it fires.
 	isBlocked bool
 	// isDirty means that the connection is in streamTable.dirty.
-	isDirty  bool
+	isDirty bool
+	// isBulk means that the connection is in streamTable.bulkReads.
+	isBulk   bool
 	isClosed bool
 }
 
@@ -42,6 +44,7 @@ type streamTable struct {
 	dirty []*connection
 	// failed lists the connections whose failure could not be reported from where it was seen.
 	failed            []*connection
+	bulkReads         bulkReadQueue
 	hasDrainedBacklog bool
 	vectors           []unix.Iovec
 }
@@ -135,12 +138,16 @@ func (driver *Driver) handleStreamEvent(id node.ConnectionID, events uint32) {
 			driver.machine.HandleConnect(Now(), id, stream.remote)
 		}
 	}
-	if events&^unix.EPOLLOUT != 0 && !stream.isClosed {
-		driver.readConnection(stream, events)
+	if events&^unix.EPOLLOUT != 0 && !stream.isClosed && !stream.isBulk {
+		// A short read empties the socket, unless the end of the stream is still to be read.
+		if events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
+			driver.loop.hasPendingWork = true
+		}
+		driver.readConnection(stream)
 	}
 }
 
-func (driver *Driver) readConnection(stream *connection, events uint32) {
+func (driver *Driver) readConnection(stream *connection) {
 	buffer := driver.receiver.getSlot(0)[:maxReadSize]
 	count, errno := readStream(stream.socket, buffer)
 	switch {
@@ -150,8 +157,8 @@ func (driver *Driver) readConnection(stream *connection, events uint32) {
 	case count == 0:
 		driver.reportDisconnect(stream)
 	default:
-		// A short read emptied the socket, unless the end of the stream is still to be read.
-		if count == maxReadSize || events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
+		if count == maxReadSize {
+			driver.streams.bulkReads.addConnection(stream)
 			driver.loop.hasPendingWork = true
 		}
 		driver.counters.streamBytesReceived.Add(uint64(count))

@@ -41,10 +41,13 @@ type loopState struct {
 	// deadline is the last result of Advance, and armedDeadline is the setting of the timerfd.
 	deadline, armedDeadline fabric.Instant
 	livenessReadAt          fabric.Instant
+	// advanceTime is how long the last iteration that left bulk input spent after its poll.
+	advanceTime time.Duration
 	// hasPendingWork forbids parking. The network poller is edge-triggered, so it never reports
 	// input that an iteration left in a socket.
 	hasPendingWork bool
-	// hasUnreadInput means that the last poll was truncated, or that its events are still being handled.
+	// hasUnreadInput means that the last poll was truncated, or that its events or a round of bulk
+	// reads are still being handled.
 	hasUnreadInput bool
 }
 
@@ -120,6 +123,9 @@ func (driver *Driver) runIteration(startedAt fabric.Instant) error {
 		// Usually the flush took everything, and the machine has nothing to add: no poll is needed.
 		driver.advanceMachine(driver.drainLiveness())
 	}
+	if len(driver.streams.bulkReads.connections) > 0 {
+		driver.loop.advanceTime = Now().Sub(now)
+	}
 	if driver.streams.hasUnfinishedWork() {
 		driver.loop.hasPendingWork = true
 	}
@@ -142,6 +148,7 @@ func (driver *Driver) pollInput() error {
 		driver.loop.hasPendingWork = true
 	}
 	driver.loop.hasUnreadInput = true
+	driver.streams.bulkReads.continueRound()
 	startedAt, inputTime := fabric.Instant(0), minInputTime
 	for index := range eventCount {
 		// A burst on many connections must not keep the timers from running.
@@ -152,7 +159,7 @@ func (driver *Driver) pollInput() error {
 			driver.runTasks()
 			driver.advanceMachine(driver.drainLiveness())
 			driver.loop.hasPendingWork, startedAt = true, Now()
-			inputTime = min(max(minInputTime, startedAt.Sub(now)), maxInputTime)
+			inputTime = clampInputTime(startedAt.Sub(now))
 		}
 		event := &driver.loop.events[index]
 		switch token := getToken(event); token {
@@ -178,9 +185,14 @@ func (driver *Driver) pollInput() error {
 			}
 		}
 	}
-	driver.loop.hasUnreadInput = eventCount == maxEventsPerPoll
+	driver.readBulkConnections(clampInputTime(driver.loop.advanceTime))
+	driver.loop.hasUnreadInput = eventCount == maxEventsPerPoll || driver.streams.bulkReads.roundLength > 0
 	driver.reportFailures()
 	return nil
+}
+
+func clampInputTime(advanceTime time.Duration) time.Duration {
+	return min(max(minInputTime, advanceTime), maxInputTime)
 }
 
 // drainLiveness reads the liveness socket if node.LivenessChannel requires it, and returns the
