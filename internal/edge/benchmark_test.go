@@ -100,13 +100,13 @@ func newIngressSwitch(network node.Network, local, peer fabric.Endpoint) *Switch
 
 // generateLinkFrames draws Zipf-distributed destinations. Datagrams of one size are coalesced by the
 // driver, and those of sizeCount > 1 sizes mostly are not.
-func generateLinkFrames(sizeCount int) (datagrams [][]byte) {
+func generateLinkFrames(minPayloadSize, sizeCount int) (datagrams [][]byte) {
 	random := rand.New(rand.NewPCG(1, 1))
 	destinations := rand.NewZipf(random, 1.1, 1, benchmarkAddresses-1)
 	for range 1 << 15 {
 		index := int(destinations.Uint64())
 		frame := packet.AppendUDP(nil, &packet.UDP{
-			DestinationMAC: fabric.MAC(0x020000000000 + index), SourceMAC: benchmarkSource, Payload: make([]byte, 64+random.IntN(sizeCount)),
+			DestinationMAC: fabric.MAC(0x020000000000 + index), SourceMAC: benchmarkSource, Payload: make([]byte, minPayloadSize+random.IntN(sizeCount)),
 		})
 		datagrams = append(datagrams, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: 1, VNI: fabric.VNI(1 + index%benchmarkSegments), Frame: frame}))
 	}
@@ -126,10 +126,14 @@ func getThreadCPUTime(b *testing.B) time.Duration {
 // on the same driver. Every packet must come back, or the benchmark fails.
 func BenchmarkForwarding(b *testing.B) {
 	for _, variant := range []struct {
-		name      string
-		sizeCount int
-		isSwitch  bool
-	}{{"mixed/relay", 256, false}, {"mixed/switch", 256, true}, {"equal/relay", 1, false}, {"equal/switch", 1, true}} {
+		name                      string
+		minPayloadSize, sizeCount int
+		isSwitch                  bool
+	}{
+		{"mixed/relay", 64, 256, false}, {"mixed/switch", 64, 256, true},
+		{"small/relay", 64, 1, false}, {"small/switch", 64, 1, true},
+		{"large/relay", 1350, 1, false}, {"large/switch", 1350, 1, true},
+	} {
 		b.Run(variant.name, func(b *testing.B) {
 			device, local := openBenchmarkDriver(b)
 			generator, peer := openBenchmarkDriver(b)
@@ -140,7 +144,7 @@ func BenchmarkForwarding(b *testing.B) {
 			}
 			ctx, stop := context.WithTimeout(b.Context(), time.Minute)
 			defer stop()
-			source := &trafficSource{network: generator, target: local, datagrams: generateLinkFrames(variant.sizeCount), end: b.N, stop: stop}
+			source := &trafficSource{network: generator, target: local, datagrams: generateLinkFrames(variant.minPayloadSize, variant.sizeCount), end: b.N, stop: stop}
 			results := make(chan error)
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
