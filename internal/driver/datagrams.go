@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -15,6 +16,8 @@ const (
 	// slotSize holds any UDP payload. It is not a multiple of the page size, so that the first
 	// bytes of the slots do not compete for one cache set.
 	slotSize = 64<<10 + 64
+	// minPrefetchCount is the fewest datagrams whose cache misses are worth overlapping.
+	minPrefetchCount = 4
 )
 
 // socketAddress is struct sockaddr_in with the port as big-endian bytes.
@@ -51,6 +54,9 @@ type receiveBatch struct {
 	vectors   [receiveBatchSize]unix.Iovec
 	addresses [receiveBatchSize]socketAddress
 	options   [receiveBatchSize]segmentOption
+	// payloads and senders describe the datagrams that are prefetched and delivered together.
+	payloads [maxSegmentCount][]byte
+	senders  [maxSegmentCount]fabric.Endpoint
 }
 
 func newReceiveBatch() (*receiveBatch, error) {
@@ -88,30 +94,47 @@ func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatc
 			driver.counters.receiveErrors.Add(1)
 			continue
 		}
-		now, datagramCount := Now(), 0
-		for index := range count {
-			source := &batch.addresses[index]
-			from := makeEndpoint(source.address, binary.BigEndian.Uint16(source.port[:]))
-			message := &batch.messages[index]
-			data := batch.getSlot(index)[:message.length]
-			size := len(data)
-			if message.header.Controllen != 0 {
-				size = int(binary.NativeEndian.Uint32(batch.options[index].value[:]))
-			}
-			message.attachOption(&batch.options[index])
-			if size < len(data) && channel == node.DataChannel && driver.Prefetcher != nil {
-				driver.Prefetcher.PrefetchDatagrams(data, size)
-			}
-			for isFirst := true; isFirst || len(data) > 0; isFirst = false {
-				size = min(size, len(data))
-				driver.machine.HandleDatagram(now, channel, from, data[:size:size])
-				data, datagramCount = data[size:], datagramCount+1
-			}
-		}
-		driver.counters.datagramsReceived.Add(uint64(datagramCount))
+		driver.splitMessages(channel, count)
 		if count < receiveBatchSize {
 			return true
 		}
 	}
 	return false
+}
+
+// splitMessages delivers the datagrams of the first count messages of the receive batch.
+func (driver *Driver) splitMessages(channel node.Channel, count int) {
+	batch, now, datagramCount := driver.receiver, Now(), 0
+	for index := range count {
+		source := &batch.addresses[index]
+		from := makeEndpoint(source.address, binary.BigEndian.Uint16(source.port[:]))
+		message := &batch.messages[index]
+		data := batch.getSlot(index)[:message.length]
+		size := len(data)
+		if message.header.Controllen != 0 {
+			size = int(binary.NativeEndian.Uint32(batch.options[index].value[:]))
+		}
+		message.attachOption(&batch.options[index])
+		for isFirst := true; isFirst || len(data) > 0; isFirst = false {
+			if datagramCount == len(batch.payloads) {
+				driver.deliverDatagrams(now, channel, datagramCount)
+				datagramCount = 0
+			}
+			size = min(size, len(data))
+			batch.payloads[datagramCount], batch.senders[datagramCount] = data[:size:size], from
+			data, datagramCount = data[size:], datagramCount+1
+		}
+	}
+	driver.deliverDatagrams(now, channel, datagramCount)
+}
+
+func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int) {
+	batch := driver.receiver
+	if count >= minPrefetchCount && channel == node.DataChannel && driver.Prefetcher != nil {
+		driver.Prefetcher.PrefetchDatagrams(batch.payloads[:count])
+	}
+	for index, payload := range batch.payloads[:count] {
+		driver.machine.HandleDatagram(now, channel, batch.senders[index], payload)
+	}
+	driver.counters.datagramsReceived.Add(uint64(count))
 }

@@ -45,7 +45,7 @@ const noDescriptor = -1
 // Driver owns a node's sockets. Do, GetCounters and Release are safe from any goroutine; the
 // node.Network methods may be called only before Run or from the loop.
 type Driver struct {
-	// Prefetcher, if set before Run, is given each message that the kernel has coalesced.
+	// Prefetcher, if set before Run, is given the datagrams that arrive together.
 	Prefetcher node.DatagramPrefetcher
 
 	local   fabric.Endpoint

@@ -42,11 +42,11 @@ type frameLookup struct {
 
 // PrefetchDatagrams implements node.DatagramPrefetcher, for the addresses, the destination's rack and
 // its switches. It covers the first table.PrefetchBatchSize frames.
-func (s *Switch) PrefetchDatagrams(payloads []byte, size int) {
+func (s *Switch) PrefetchDatagrams(payloads [][]byte) {
 	var sources, destinations table.Prefetcher
 	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
-	for ; len(payloads) >= size && len(lookups) < cap(lookups); payloads = payloads[size:] {
-		vni, frame := packet.PeekFrame(payloads[:size])
+	for _, payload := range payloads[:min(len(payloads), cap(lookups))] {
+		vni, frame := packet.PeekFrame(payload)
 		if tenant := s.addresses.segments.Get(vni); tenant != nil && frame != nil {
 			lookups = append(lookups, frameLookup{tenant: tenant, destination: packet.GetDestination(frame)})
 			sources.Add(&tenant.Segment, packet.GetSource(frame))

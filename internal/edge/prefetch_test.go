@@ -10,11 +10,15 @@ import (
 func TestPrefetchDatagramsNeitherSendsNorAllocates(t *testing.T) {
 	f := newConvergedFixture(t)
 	known, unknown := encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)), encodeLinkFrame(localRack, newFrame(localMAC+7, remoteMAC+7))
-	payloads := slices.Repeat(slices.Concat(known, unknown, make([]byte, len(known))), table.PrefetchBatchSize)
+	var payloads [][]byte
+	for size := range len(known) + 1 {
+		payloads = append(payloads, known[:size], unknown[:size], make([]byte, size))
+	}
+	payloads = append(payloads, slices.Repeat([][]byte{known}, 2*table.PrefetchBatchSize)...)
 	f.Datagrams = nil
 	allocationCount := testing.AllocsPerRun(1, func() {
-		for size := 1; size <= len(known); size++ {
-			f.edge.PrefetchDatagrams(payloads[:len(payloads)-1], size)
+		for start := range payloads {
+			f.edge.PrefetchDatagrams(payloads[start:])
 		}
 	})
 	if allocationCount != 0 || len(f.Datagrams) != 0 || len(f.edge.learner.tasks) != 0 {

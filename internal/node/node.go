@@ -49,9 +49,9 @@ type Machine interface {
 
 // DatagramPrefetcher is a Machine that can overlap the cache misses of several datagrams.
 type DatagramPrefetcher interface {
-	// PrefetchDatagrams precedes the HandleDatagram calls for payloads, which holds datagrams of the
-	// data channel with size bytes each, except that the last may be shorter. It changes no state.
-	PrefetchDatagrams(payloads []byte, size int)
+	// PrefetchDatagrams precedes the HandleDatagram calls for payloads, which are datagrams of the
+	// data channel. It changes no state.
+	PrefetchDatagrams(payloads [][]byte)
 }
 
 // Network carries a Machine's output. No method blocks. Output leaves at the latest when the
