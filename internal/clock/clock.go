@@ -93,7 +93,10 @@ type Clock struct {
 	lag time.Duration
 	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
 	localRoundTrip time.Duration
-	isEstablished  bool
+	// floor is the highest lower bound of any peer's offset before the clock was established, if hasFloor.
+	floor         time.Duration
+	hasFloor      bool
+	isEstablished bool
 	// isConfirmed means that no unreached reflector can have an independent clock.
 	isConfirmed bool
 }
@@ -136,14 +139,19 @@ func (c *Clock) AddLocalRoundTrip(roundTrip time.Duration) {
 
 // Align corrects a reflector's clock by an established peer's, and returns the step. Established
 // reflectors converge on the latest of their clocks. A starting one also steps back, so its wall
-// clock moves nobody.
+// clock moves nobody, but not below the lower bound of another peer, whose path may be much faster.
 //
 // Stepping to a lower bound never passes the peer. Stepping to a midpoint may, and the peer would
 // follow, without end. So midpoints count only with isQuiet, and only beyond their own noise.
 func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
 	previous, width := c.offset, estimate.high-estimate.low
-	if c.offset < estimate.low-minStep || !c.isEstablished && c.offset > estimate.high {
+	if !c.isEstablished && (!c.hasFloor || estimate.low > c.floor) {
+		c.floor, c.hasFloor = estimate.low, true
+	}
+	if c.offset < estimate.low-minStep {
 		c.offset = estimate.low
+	} else if !c.isEstablished && c.offset > estimate.high {
+		c.offset = c.floor
 	}
 	// The midpoint assumes a symmetric path. One that has become slower need not be, and this host's
 	// own delay may all be outbound.

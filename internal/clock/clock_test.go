@@ -86,3 +86,13 @@ func TestReadLatestOrdersClaimsOfUnalignedClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestStartingClockStepsBackOnlyToTheBestLowerBound(t *testing.T) {
+	local := New(start, trueTime.Add(time.Hour))
+	addSamples(&Estimate{}, start, 0, 0, func(e *Estimate) { local.Align(e, false) })
+	local.AdvanceTo(start, trueTime.Add(time.Second))
+	addSamples(&Estimate{}, start, 75*time.Millisecond, 75*time.Millisecond, func(e *Estimate) { local.Align(e, false) })
+	if actual := local.Read(start); actual != trueTime {
+		t.Fatalf("error = %v, expected 0", time.Duration(actual-trueTime))
+	}
+}

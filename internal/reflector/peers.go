@@ -316,7 +316,9 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 		if node.IsSaturated(r.stall.Host, now) {
 			r.saturatedAt = now
 		}
-		r.announceClockStep(r.clock.Align(estimate, r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod))
+		// The path to a switch of this site is short, so any delay on it may be in one direction only.
+		mayBeSymmetric := p.neighbor != nil || p.Peer().Capability.Site != r.config.Site
+		r.announceClockStep(r.clock.Align(estimate, mayBeSymmetric && (r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod)))
 		// An established clock may be ahead of the peer's, whose switches need time to follow the step.
 		r.updateClockError(!reply.IsProvisional && (!r.clock.IsEstablished() || p.HasClockSamples()))
 	}
