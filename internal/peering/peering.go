@@ -3,6 +3,7 @@
 package peering
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -22,6 +23,9 @@ const (
 	// handshakeIntervals is the silence after which a session is suspended while its BFD is not up yet.
 	// It covers a round trip of 200 ms at the default interval.
 	handshakeIntervals = 6
+	// oneWayIntervals is the time from the peer's first BFD packet after which a session is suspended
+	// unless BFD has come up. The peer does not hear this end then.
+	oneWayIntervals = 8
 )
 
 // Peering is one connection to a switch or reflector.
@@ -36,7 +40,9 @@ type Peering struct {
 	bfd      bfd.Session
 	interval time.Duration
 	// heardAt is the last input of any kind.
-	heardAt     fabric.Instant
+	heardAt fabric.Instant
+	// firstBFDAt is the arrival of the peer's first BFD packet, or zero.
+	firstBFDAt  fabric.Instant
 	isBFDActive bool
 	hasBeenUp   bool
 	suspension  suspension
@@ -62,6 +68,14 @@ func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval t
 // HasBeenUp reports whether BFD has ever been up on this connection.
 func (p *Peering) HasBeenUp() bool { return p.hasBeenUp }
 
+// GetDetectionTime returns the silence that precedes a suspension.
+func (p *Peering) GetDetectionTime() time.Duration {
+	if p.hasBeenUp {
+		return bfd.DetectMultiplier * p.interval
+	}
+	return handshakeIntervals * p.interval
+}
+
 // IsStarted reports whether Start was called.
 func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
 
@@ -77,7 +91,7 @@ func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session
 
 // ReceiveBFD applies the peer's control packet, decoded from datagram.
 func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) {
-	p.heardAt = now
+	p.heardAt, p.firstBFDAt = now, cmp.Or(p.firstBFDAt, now)
 	if sent, isPresent := decodeTrailer(datagram); isPresent && p.bfd.IsFromPeer(packet) {
 		p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
 	}
@@ -119,7 +133,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if p.IsSuspended() && !p.bfd.IsUp() && allowance.HasExpired(now, p.suspension.startedAt.Add(maxSuspensionIntervals*p.interval)) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v", now.Sub(p.suspension.startedAt))
 	}
-	if !p.hasBeenUp && allowance.HasExpired(now, p.heardAt.Add(handshakeIntervals*p.interval)) {
+	if !p.hasBeenUp && allowance.HasExpired(now, min(p.heardAt.Add(p.GetDetectionTime()), cmp.Or(p.firstBFDAt, now).Add(oneWayIntervals*p.interval))) {
 		p.applyTransition(now, bfd.Failed)
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {

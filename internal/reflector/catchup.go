@@ -134,7 +134,7 @@ func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer, isBulk bool) 
 		wait = c.stalledAt.Sub(c.stallStartedAt)
 	case p.IsSuspended() && (!isBulk || !p.HasBeenUp()):
 		// Without BFD the switch may not have noticed that only its own direction failed.
-		wait = now.Sub(suspendedAt) + bfd.DetectMultiplier*interval
+		wait = now.Sub(suspendedAt) + p.GetDetectionTime()
 	}
 	if p.neighbor != nil || wait < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
 		return false
