@@ -24,6 +24,11 @@ const (
 	agingGapIntervals = 20
 	// minUnattachedTime exceeds the 1 s without links after which a rack announces all its VMs again.
 	minUnattachedTime = 1500 * time.Millisecond
+	// maxUnclaimedReturnAge is the age of a record up to which its VM can leave and return without a new
+	// claim: announcementPeriod, plus the longest interval between two announcements.
+	maxUnclaimedReturnAge = announcementPeriod + 350*time.Millisecond
+	// meshMergeTime is the time in which a reflector that has returned passes on its records.
+	meshMergeTime = 1500 * time.Millisecond
 )
 
 // aging is the position in the passes. Steps follow fabric time, so an address keeps its turn when
@@ -32,6 +37,8 @@ type aging struct {
 	step int64
 	// phase is a random share of one step, which spreads the switches' probes.
 	phase float64
+	// meshIncompleteAt is the last time that this switch had a table and did not reach every reflector, or zero.
+	meshIncompleteAt fabric.Instant
 }
 
 // probePath is the record of when an unanswered probe on a link meant that the VM was silent.
@@ -63,8 +70,12 @@ func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
 
 // advanceAging probes the addresses whose turn has come.
 func (s *Switch) advanceAging(now fabric.Instant) {
+	if s.hasTable && !s.isMeshComplete() {
+		s.aging.meshIncompleteAt = now
+	}
 	for _, l := range s.links {
 		s.updateProbePath(now, l)
+		s.updateSeenClaims(now, l)
 		// A sibling's link may have returned unseen.
 		if !s.isServing || s.stall.GetLateness(now) >= bfd.DetectMultiplier*s.config.BFDInterval {
 			l.unattachedAt = 0
@@ -176,7 +187,7 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
 	path := &t.link.probePath
 	switch {
-	case record != t.record || now.Sub(path.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < path.workingSince:
+	case !s.isSilenceValid(now, t, &record) || now.Sub(path.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < path.workingSince:
 		s.endTask(t)
 		return
 	case path.distributingSince == 0 || t.round > 0 && s.isBacklogged(now):
@@ -193,8 +204,11 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	var remaining time.Duration
 	if t.startedAt != 0 {
 		remaining = t.startedAt.Add(s.config.AddressTimeout).Sub(now)
+		if age := time.Duration(s.clock.Read(now) - fabric.Timestamp(record.Sequence)); age >= 0 {
+			remaining = max(remaining, maxUnclaimedReturnAge+s.config.AddressTimeout-age)
+		}
 	}
-	if t.missedRoundCount >= agingRounds && remaining <= 0 && !s.mayHaveUnseenClaim(t.link) {
+	if t.missedRoundCount >= agingRounds && remaining <= 0 && t.link.hasSeenAllClaims {
 		if t.isRecheck {
 			s.observer.ObserveConfirmation(now, t.Key, t.rack)
 		}
@@ -206,10 +220,24 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	s.schedule(t, now.Add(max(remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)), agingReplyTimeout)))
 }
 
-// mayHaveUnseenClaim reports whether a sibling may have advertised the rack's VMs to reflectors that this
-// switch does not reach. Its numbers may be higher, and would bring back a withdrawn address.
-func (s *Switch) mayHaveUnseenClaim(l *link) bool {
-	return !s.isMeshComplete() && slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })
+// isSilenceValid reports whether the unanswered probes of t also count against record. A claim that
+// arrives late restarts nothing if it precedes them, and the link would have carried a managed VM's return.
+func (s *Switch) isSilenceValid(now fabric.Instant, t *task, record *fabric.Address) bool {
+	if record.Location() != t.rack || record.IP != t.record.IP {
+		return false
+	}
+	since, silentAt := t.link.probePath.distributingSince, s.clock.Read(now).Add(t.startedAt.Sub(now)-2*agingReplyTimeout)
+	return record.Sequence == t.record.Sequence || since != 0 && since < t.startedAt && record.Sequence < fabric.Sequence(silentAt)
+}
+
+// updateSeenClaims tracks whether a reflector that is away may have the only copy of a claim of the rack:
+// a sibling's, or one from before this switch started. Its number would bring back a withdrawn address.
+func (s *Switch) updateSeenClaims(now fabric.Instant, l *link) {
+	if since := s.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= meshMergeTime {
+		l.hasSeenAllClaims = s.hasTable
+	} else if since == now && slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable }) {
+		l.hasSeenAllClaims = false
+	}
 }
 
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.

@@ -32,9 +32,11 @@ type link struct {
 	verdicts   []packet.Verdict
 	// unattachedAt is since when every link of the rack is known to be down.
 	unattachedAt fabric.Instant
-	probePath    probePath
-	limits       linkLimits
-	isDrained    bool
+	// hasSeenAllClaims permits timeouts. updateSeenClaims sets it.
+	hasSeenAllClaims bool
+	probePath        probePath
+	limits           linkLimits
+	isDrained        bool
 	// isPending keeps a link that was added at run time out of use until advanceRacks clears it.
 	isPending bool
 	// capture is nil unless an operator is capturing the link.
