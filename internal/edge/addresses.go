@@ -222,7 +222,7 @@ func (s *Switch) recordChange(now fabric.Instant, tenant *segment, record *fabri
 // bridgeRecord passes a change in one of this switch's racks to the other components of the mesh.
 // The sibling that advertised it may have no session into them.
 func (s *Switch) bridgeRecord(source *feed, record *fabric.Address) {
-	if !s.sync.isBridge || !s.localRacks.Contains(record.Rack) {
+	if !s.sync.isBridge() || !s.localRacks.Contains(record.Rack) {
 		return
 	}
 	for _, f := range s.feeds {

@@ -41,7 +41,7 @@ func (s *Switch) receiveBindings(now fabric.Instant, f *feed, records []fabric.B
 			continue
 		}
 		s.applyBinding(now, tenant, record, previous.MAC)
-		if s.sync.isBridge && s.localRacks.Contains(record.Rack) {
+		if s.sync.isBridge() && s.localRacks.Contains(record.Rack) {
 			// The sibling that advertised it may have no session into the other components of the mesh.
 			bridged = append(bridged, *record)
 		}

@@ -32,9 +32,6 @@ func (s *Switch) offerCopies(f *feed, isFirstStatus bool) {
 // have been lost together with those racks' switches, or they may be beyond a partition.
 // The smallest tenant segments go first, because they have the fewest copies.
 func (s *Switch) uploadCopies(f *feed) {
-	if !s.hasTable {
-		return
-	}
 	segments := s.addresses.listSegments()
 	slices.SortStableFunc(segments, func(left, right *segment) int { return cmp.Compare(left.CountLive(), right.CountLive()) })
 	var upload []fabric.Address

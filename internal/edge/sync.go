@@ -44,9 +44,11 @@ type syncState struct {
 	// if tombstones from before sweepHorizon were collected while this switch was away.
 	sweeper      *feed
 	sweepHorizon fabric.Timestamp
-	// isBridge means that synchronized feeds lead into several components of the mesh.
-	isBridge bool
+	// sideCount counts the components of the mesh that synchronized feeds lead into.
+	sideCount int
 }
+
+func (state *syncState) isBridge() bool { return state.sideCount > 1 }
 
 func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 	isFirst := !f.isIntroduced
@@ -97,19 +99,22 @@ func (s *Switch) sendAttachments(f *feed) {
 	f.connection.Send(&attachments)
 }
 
-// updateBridging uploads to each side of a new partition what the other may have received last.
+// updateBridging uploads to each side of a new partition what the other may have received last. If a side
+// is lost, the others synchronize again: this switch may hold the only reachable copies of its changes.
 func (s *Switch) updateBridging() {
 	sides := slices.DeleteFunc(slices.Clone(s.feeds), func(f *feed) bool { return !f.isActive || !f.isSynced })
 	for _, f := range s.feeds {
 		f.wasSeparate = len(sides) > 1 && slices.Contains(sides, f) || f.wasSeparate && (!f.isSynced || !f.status.IsMeshComplete)
 	}
-	wasBridge := s.sync.isBridge
-	if s.sync.isBridge = len(sides) > 1; s.sync.isBridge && !wasBridge {
-		for _, f := range sides {
+	isNewPartition := len(sides) > 1 && !s.sync.isBridge()
+	hasLostSide := len(sides) < s.sync.sideCount && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.wasSeparate && !f.hasStatus })
+	s.sync.sideCount = len(sides)
+	for _, f := range sides {
+		if isNewPartition {
 			s.uploadAddresses(f)
-			// The digests show which of the other side's addresses the reflector lacks.
-			f.needsSync = f.needsSync || f.status.NeedsCopies
 		}
+		// The digests show which of the other side's addresses the reflector lacks.
+		f.needsSync = f.needsSync || isNewPartition && f.status.NeedsCopies || hasLostSide && !f.status.IsMeshComplete
 	}
 }
 

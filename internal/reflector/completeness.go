@@ -39,12 +39,14 @@ func (r *Reflector) isAwaitingCopies() bool {
 
 // isAwaitingSwitches holds back a starting reflector that reaches only some other starting ones. It would
 // answer its first switch before any copy had arrived, so it waits for one, and then for the others.
+// So does one whose disk may be older than a collection that only the switches have heard of.
 func (r *Reflector) isAwaitingSwitches(now fabric.Instant, hasServingPeer bool) bool {
 	c := &r.catchUp
 	if c.hasServed || hasServingPeer || len(r.config.Switches) == 0 {
 		return false
 	}
-	if len(r.clients) == 0 && len(r.mesh) < len(r.neighbors) {
+	mayBeObsolete := r.addresses.liveCount > 0 && r.retention.VerifiedAt.Add(r.config.TombstoneRetention) < r.clock.Read(now)
+	if len(r.clients) == 0 && (len(r.mesh) < len(r.neighbors) || mayBeObsolete) {
 		c.switchlessAt = now
 	}
 	return c.switchlessAt > c.startedAt && (!r.isEveryoneConnected() && now.Sub(c.switchlessAt) < connectGrace || r.isAwaitingUploads())

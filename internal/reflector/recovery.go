@@ -79,8 +79,8 @@ func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addr
 	}
 	_, isKnown := r.addresses.get(record.Key)
 	if !r.recovery.acceptsCorrections(now) {
-		// The reflectors of the switch's own site may have failed with a change in flight.
-		return isKnown && p.isActive && p.Peer().Capability.Site != r.config.Site && len(r.topology.component) <= len(r.neighbors)
+		// A reflector that is away may have fed a change to its switches only.
+		return isKnown && p.isActive && !r.isMeshComplete()
 	}
 	return isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes || p.wasAskedForCopies && !p.hasSentCopies
 }
