@@ -61,6 +61,7 @@ func (r *Reflector) applyAttachment(source *peer, record *fabric.Attachment) {
 	if r.gateway != nil {
 		r.gateway.NoteAttachment(record.Rack)
 	}
+	r.feed.isVisitDue = true
 	for _, p := range r.connections {
 		if p != source && p.IsStarted() && (!isCopy || p.needsAttachments || p.neighbor != nil && (!p.status.IsServing || r.topology.needsRelay(source, p))) {
 			p.queue.attachments = append(p.queue.attachments, *record)

@@ -40,7 +40,9 @@ type transfers struct {
 	listed map[fabric.VNI]struct{}
 	// isSyncRequested means that SyncComplete follows the last of segments.
 	isSyncRequested bool
-	servedAt        fabric.Instant
+	// isListed means that the peer is in feed.transferring.
+	isListed bool
+	servedAt fabric.Instant
 	// hasSentSizes means that the switch was asked for the records that this reflector lacks.
 	hasSentSizes bool
 }
@@ -109,28 +111,47 @@ func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
 // hasBulk holds back a switch's subscriptions until the table is complete and no storm
 // would make the answers obsolete.
 func (r *Reflector) hasBulk(now fabric.Instant, p *peer) bool {
-	t := &p.transfers
-	return (t.replay.isRunning || len(t.segments) > 0 || t.isSyncRequested) && !p.isClosed &&
-		(p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now))
+	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now))
+}
+
+func (t *transfers) isPending() bool {
+	return t.replay.isRunning || len(t.segments) > 0 || t.isSyncRequested
 }
 
 // isLong tells a synchronization from the joins that moves cause.
 func (t *transfers) isLong() bool { return len(t.segments) > maxJoinCount }
 
-// sendBulk serves joins and reflectors in turn, then a few switches' synchronizations. It returns
-// now if the budget ended before the work did.
+// listTransfer follows each request of p for bulk data.
+func (f *feed) listTransfer(p *peer) {
+	if !p.transfers.isListed {
+		p.transfers.isListed, f.transferring = true, append(f.transferring, p)
+	}
+}
+
+// sendBulk serves joins and replays in turn, then reflectors, then a few switches' synchronizations. It
+// returns now if the budget ended before the work did.
 func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
-	budget := bulkBudget
-	for idleCount := 0; idleCount < len(r.connections); idleCount++ {
-		r.feed.bulkTurn = (r.feed.bulkTurn + 1) % len(r.connections)
-		p := r.connections[r.feed.bulkTurn]
-		if !r.hasBulk(now, p) || p.neighbor == nil && p.transfers.isLong() || p.GetBacklog() >= bulkWindow {
-			continue
+	f, budget := &r.feed, bulkBudget
+	f.transferring = slices.DeleteFunc(f.transferring, func(p *peer) bool {
+		p.transfers.isListed = p.transfers.isPending() && !p.isClosed
+		return !p.transfers.isListed
+	})
+	canSend := func(p *peer) bool { return budget > bulkBudget/4 && r.hasBulk(now, p) && p.GetBacklog() < bulkWindow }
+	for idleCount := 0; idleCount < len(f.transferring) && budget > bulkBudget/4; idleCount++ {
+		f.bulkTurn = (f.bulkTurn + 1) % len(f.transferring)
+		if p := f.transferring[f.bulkTurn]; !p.transfers.isLong() && canSend(p) {
+			idleCount, budget = -1, budget-r.sendChunk(now, p)
 		}
-		idleCount = -1
-		if budget -= r.sendChunk(now, p); budget <= bulkBudget/4 {
-			return min(now, r.sendSynchronizations(now, bulkBudget/4))
+	}
+	// A reflector that has just caught up is a component of its own until one pull from it has ended, and
+	// its switches' joins wait for it meanwhile. So pulls run in the order of their requests, not in turn.
+	for _, p := range f.transferring {
+		for p.neighbor != nil && canSend(p) {
+			budget -= r.sendChunk(now, p)
 		}
+	}
+	if budget <= bulkBudget/4 {
+		return min(now, r.sendSynchronizations(now, bulkBudget/4))
 	}
 	return r.sendSynchronizations(now, budget)
 }
@@ -164,8 +185,8 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 func (r *Reflector) listSynchronizations(now fabric.Instant) iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
 		for _, isActive := range [...]bool{true, false} {
-			for _, p := range r.clients {
-				if p.isActive == isActive && p.transfers.isLong() && r.hasBulk(now, p) && !yield(p) {
+			for _, p := range r.feed.transferring {
+				if p.neighbor == nil && p.isActive == isActive && p.transfers.isLong() && r.hasBulk(now, p) && !yield(p) {
 					return
 				}
 			}

@@ -77,7 +77,12 @@ type feed struct {
 	// wildcards has the bit of each switch that imports every tenant segment.
 	wildcards                []uint64
 	clientPacing, meshPacing pacing
-	topologyUpdates          fabric.TokenBucket
+	// isVisitDue means that some switch may have more than moves due. unvisitedCount counts the changes since
+	// the last visit of the switches, which returned clientsDueAt.
+	isVisitDue      bool
+	unvisitedCount  int
+	clientsDueAt    fabric.Instant
+	topologyUpdates fabric.TokenBucket
 	// slack is the host's overload, which lengthens every pause.
 	slack time.Duration
 	// creationsUntil is the token bucket of new addresses, as the instant at which it is full again.
@@ -88,8 +93,10 @@ type feed struct {
 	isBusy      bool
 	// isDeferring means that every peer has been marked for resynchronization since the last Advance.
 	isDeferring bool
-	// bulkTurn is the index in Reflector.connections that was last offered bulk data.
-	bulkTurn int
+	// transferring holds the peers that have asked for bulk data, in the order of their requests. bulkTurn
+	// is the index that was last offered some.
+	transferring []*peer
+	bulkTurn     int
 	// bulkAt is when a whole bulk budget was last spent.
 	bulkAt fabric.Instant
 }
@@ -176,6 +183,7 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 		r.deferCreation(now)
 	case r.catchUp.isServing:
 		r.feed.changeCount++
+		r.feed.unvisitedCount++
 		r.feedSubscribers(now, s, record)
 	case isBulk:
 		// Every peer compares digests with this reflector once it serves.
@@ -269,7 +277,21 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	if !r.topology.isLocalStale && !r.topology.isStale {
 		deadline = fabric.Never
 	}
-	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost), r.flushGroup(now, r.clients, &f.clientPacing, wakeUpCost))
+	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost), r.flushClients(now))
+}
+
+// flushClients visits the switches during a pause only if something may be due. The mesh wakes a
+// reflector about 30 times per pause.
+func (r *Reflector) flushClients(now fabric.Instant) fabric.Instant {
+	f := &r.feed
+	if now >= f.clientPacing.movesAt || f.isVisitDue || f.unvisitedCount >= wire.MaxAddressCount || !r.catchUp.isServing {
+		f.isVisitDue, f.unvisitedCount = false, 0
+		f.clientsDueAt = r.flushGroup(now, r.clients, &f.clientPacing, wakeUpCost)
+		f.isVisitDue = f.isVisitDue || f.clientsDueAt < f.clientPacing.movesAt
+	} else if f.unvisitedCount > 0 {
+		f.clientsDueAt = f.clientPacing.movesAt
+	}
+	return f.clientsDueAt
 }
 
 // flushGroup flushes the peers that have something due.
@@ -395,6 +417,7 @@ func (r *Reflector) sendRackSegments(p *peer) {
 
 // announceStatus makes every peer's flush due, standby feeds included.
 func (r *Reflector) announceStatus() {
+	r.feed.isVisitDue = true
 	for _, p := range r.connections {
 		p.queue.lazyAt = 0
 	}

@@ -43,6 +43,8 @@ type peer struct {
 	heldUntil fabric.Instant
 	isLagging bool
 	refusal   error
+	// isActive belongs to a switch. It shares a cache line with queue.
+	isActive  bool
 	queue     queue
 	transfers transfers
 	// sentStatus is the last Status sent, once hasSentStatus is set.
@@ -74,7 +76,6 @@ type peer struct {
 	wasAskedForCopies bool
 	hasSentCopies     bool
 	isReady           bool
-	isActive          bool
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID
 	reachableVersion uint64
@@ -217,10 +218,13 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		r.sendAttachments(p, message.Digests)
 	case *wire.Subscribe:
 		r.subscribe(now, p, message.Subscriptions)
+		r.feed.listTransfer(p)
 	case *wire.SubscribeAll:
 		r.subscribeAll(p)
+		r.feed.listTransfer(p)
 	case *wire.Replay:
 		p.transfers.replay = r.recent.startReplay(message.Since)
+		r.feed.listTransfer(p)
 	case *wire.Barrier:
 		r.receiveBarrier(p, message.ID)
 	case *wire.ClockRequest:

@@ -150,6 +150,7 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	if reachable := t.listReachable(); !slices.Equal(reachable, t.reachable) {
 		t.reachable = reachable
 		t.reachableVersion++
+		r.feed.isVisitDue = true
 		for _, p := range r.clients {
 			p.queue.isUrgent = true
 		}

@@ -1,0 +1,39 @@
+package reflector
+
+import (
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {
+	f, other := newFixture(t), peeringtest.NewIdentity(0)
+	r := f.reflector
+	r.config.Mesh = append(r.config.Mesh, other)
+	r.neighbors = append(r.neighbors, &neighbor{Peer: other})
+	f.send(f.Connect(meshPeer, wire.RoleReflector))
+	f.send(f.Connect(other, wire.RoleReflector))
+
+	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 4*bulkBudget/segmentCost)}
+	for index := range request.Subscriptions {
+		request.Subscriptions[index].VNI = fabric.VNI(index + 1)
+	}
+	first, second, client := r.mesh[1], r.mesh[0], r.clients[0]
+	first.HandleMessage(f.Now, &request)
+	second.HandleMessage(f.Now, &request)
+	client.HandleMessage(f.Now, &wire.Subscribe{Subscriptions: request.Subscriptions[:1]})
+	if r.Advance(f.Now); client.transfers.isPending() {
+		t.Error("a join waits for the pulls")
+	}
+	for len(first.transfers.segments) > bulkBudget/segmentCost {
+		r.Advance(f.Now)
+	}
+	if remaining := len(second.transfers.segments); remaining != len(request.Subscriptions) {
+		t.Errorf("the second pull has %d tenant segments left before the first has ended, expected %d", remaining, len(request.Subscriptions))
+	}
+	if f.send(f.first); len(r.feed.transferring) != 0 {
+		t.Errorf("%d transfers remain, expected none", len(r.feed.transferring))
+	}
+}
