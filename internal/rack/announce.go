@@ -1,7 +1,6 @@
 package rack
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -165,7 +164,10 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 	if now < host.nextBulkStepAt {
 		return
 	}
-	hasWork := slices.ContainsFunc(host.racks, func(rack rack) bool { return rack.bulk.getDeadline() <= now })
+	hasWork := false
+	for index := range host.racks {
+		hasWork = hasWork || host.racks[index].bulk.getDeadline() <= now
+	}
 	if hasWork && now.Sub(host.lastBulkStepAt) < maxBulkPause && (host.countInFlight() > maxInFlight || node.IsSaturated(host.environment.Host, now)) {
 		host.nextBulkStepAt = now.Add(bulkStepInterval)
 		return
@@ -273,6 +275,7 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, entry *vm) 
 }
 
 func (host *Host) queueAnnouncement(rack *rack, link *link, entry *vm) {
+	rack.hasBatch = true
 	link.batch = append(link.batch, packet.Announcement{
 		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
 	})

@@ -53,6 +53,8 @@ type rack struct {
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue
+	// hasBatch means that some link may have unsent announcements.
+	hasBatch bool
 	// restartEndsAt is learningTime after the last announcement that restartAnnouncements caused.
 	restartEndsAt fabric.Instant
 	// ports holds the interfaces of the VMs that are real hosts.
@@ -138,8 +140,11 @@ func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 	host.runBulkStep(now)
 	for index := range host.racks {
 		rack := &host.racks[index]
-		for linkIndex := range rack.links {
-			host.flushAnnouncements(rack, &rack.links[linkIndex])
+		if rack.hasBatch {
+			for linkIndex := range rack.links {
+				host.flushAnnouncements(rack, &rack.links[linkIndex])
+			}
+			rack.hasBatch = false
 		}
 		deadline = min(deadline, rack.urgent.getDeadline(), max(rack.bulk.getDeadline(), host.nextBulkStepAt))
 	}

@@ -126,14 +126,14 @@ func (emulator *Emulator) findLink(peer *Node, channel node.Channel, payload []b
 // Send implements node.Network.
 func (emulator *Emulator) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	current := emulator.refreshEffects()
-	peer := emulator.options.Directory.findNode(to)
-	link := emulator.findLink(peer, channel, payload)
+	peer := emulator.findPeer(to)
+	link := emulator.findLink(peer.node, channel, payload)
 	linkEffect := current.links[link]
-	if linkEffect.isOutbound || current.partitioned[peer].isOutbound {
+	if linkEffect.isOutbound || current.partitioned[peer.node].isOutbound {
 		return
 	}
 	delay, isLost := drawDatagramDelay(emulator.random, current.impairments, linkEffect.impairments, current.rackImpairments[link.Rack])
-	delay += emulator.getOutboundDelay(peer)
+	delay += peer.outboundDelay
 	switch {
 	case isLost:
 	case delay > 0:
@@ -147,20 +147,19 @@ func (emulator *Emulator) Send(channel node.Channel, to fabric.Endpoint, payload
 // were in flight when a fault began.
 func (emulator *Emulator) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	emulator.reportChanges(now)
-	peer := emulator.options.Directory.findNode(from)
-	if string(payload) == wakePayload || emulator.current.partitioned[peer].isInbound ||
-		emulator.current.links[emulator.findLink(peer, channel, payload)].isInbound {
+	peer := emulator.findPeer(from)
+	if string(payload) == wakePayload || emulator.current.partitioned[peer.node].isInbound ||
+		emulator.current.links[emulator.findLink(peer.node, channel, payload)].isInbound {
 		return
 	}
-	delay := emulator.getInboundDelay(peer)
-	if delay == 0 {
+	if peer.inboundDelay == 0 {
 		emulator.machine.HandleDatagram(now, channel, from, payload)
 		return
 	}
 	// Only BFD goes from a switch to a reflector. It may have waited in the socket since the last
 	// Advance, and that wait counts: after a pause it must arrive before the detection timers run.
 	// Like any liveness datagram, it sets no deadline.
-	emulator.inbound.addDatagram(delay, channel, from, payload)
+	emulator.inbound.addDatagram(peer.inboundDelay, channel, from, payload)
 	emulator.inbound.scheduleDatagrams(emulator.advancedAt)
 }
 

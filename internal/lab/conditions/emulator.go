@@ -57,6 +57,7 @@ type Emulator struct {
 	// linkPacket and bfdPacket are decoding buffers.
 	linkPacket packet.Packet
 	bfdPacket  bfd.Packet
+	peers      [1 << peerCacheBits]cachedPeer
 }
 
 var (
