@@ -8,7 +8,6 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -59,19 +58,8 @@ type addressTable struct {
 	answered []*segment
 	deferred table.Deferrals
 	latest   latestChanges
-	// recent holds fingerprints of applied changes. Every feed repeats each change, and one look here
-	// replaces the five cache misses of finding that out in the table. A leave or a sweep clears it.
-	recent [512]uint64
-}
-
-func (t *addressTable) findRecent(record *fabric.Address) (slot *uint64, fingerprint uint64) {
-	fingerprint = packet.Mix(uint64(record.MAC) ^ uint64(record.VNI)<<40)
-	// The slot depends on the key alone, so a tombstone evicts the live record, which correctRecord must see.
-	slot = &t.recent[fingerprint%uint64(len(t.recent))]
-	for _, word := range [...]uint64{uint64(record.Sequence), uint64(record.Rack)<<32 | uint64(record.IP), uint64(record.Mobility)<<32 | uint64(record.WithdrawnAt)} {
-		fingerprint = packet.Mix(fingerprint + word)
-	}
-	return slot, fingerprint
+	// recent also gets the tombstones of a bulk copy, because correctRecord must see the records that they replace.
+	recent table.RecentFilter
 }
 
 type idleSegment struct {
@@ -173,12 +161,9 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 	for index := range message.Records {
 		s.addresses.prefetchChanges(message, index)
 		record := &message.Records[index]
-		var slot *uint64
-		var fingerprint uint64
-		if !message.IsBulk || record.IsWithdrawn() {
-			if slot, fingerprint = s.addresses.findRecent(record); *slot == fingerprint && s.sync.sweeper == nil {
-				continue
-			}
+		isFiltered := !message.IsBulk || record.IsWithdrawn()
+		if isFiltered && s.sync.sweeper == nil && s.addresses.recent.Contains(record) {
+			continue
 		}
 		if tenant == nil || tenant.VNI() != record.VNI {
 			if tenant = s.admitRecord(now, f, record); tenant == nil {
@@ -199,8 +184,8 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			continue
 		}
 		if s.mergeRecord(now, tenant, record) {
-			if s.bridgeRecord(f, record); slot != nil {
-				*slot = fingerprint
+			if s.bridgeRecord(f, record); isFiltered {
+				s.addresses.recent.Add(record)
 			}
 			if !message.IsBulk {
 				s.recordChange(now, tenant, record)

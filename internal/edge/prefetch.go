@@ -22,7 +22,7 @@ func (t *addressTable) prefetchRecords(records []fabric.Address) {
 	var prefetcher table.Prefetcher
 	for index := range records {
 		record := &records[index]
-		if slot, fingerprint := t.findRecent(record); *slot == fingerprint {
+		if t.recent.Contains(record) {
 			continue
 		}
 		if tenant := t.segments.Get(record.VNI); tenant != nil {

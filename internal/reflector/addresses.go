@@ -26,6 +26,7 @@ type addressTable struct {
 	rackDigests table.RackDigests
 	liveCount   int
 	deferred    table.Deferrals
+	applied     table.RecentFilter
 	// sortedVNIs caches the keys of segments, which are never deleted.
 	sortedVNIs []fabric.VNI
 }
@@ -147,6 +148,9 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 			r.addresses.prefetchBatch(index, len(message.Records), func(index int) fabric.Key { return message.Records[index].Key })
 		}
 		record := &message.Records[index]
+		if p.neighbor != nil && r.addresses.applied.Contains(record) {
+			continue
+		}
 		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(now, p, message, record) {
 			r.counters.RefusedRoutes++
 			continue
@@ -178,6 +182,7 @@ func (r *Reflector) applyAddress(now fabric.Instant, s *segment, record *fabric.
 	if !isApplied {
 		return
 	}
+	r.addresses.applied.Add(record)
 	r.recordLocation(now, record.Key, previous, record.Location())
 	r.disk.markDirty(s, record.Key)
 	isNew := previous == fabric.NoRack && !record.IsWithdrawn()

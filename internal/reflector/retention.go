@@ -49,6 +49,7 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 
 // makeDeleter returns a callback for a table's DeleteFunc that also accounts for each deleted record.
 func (r *Reflector) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
+	clear(r.addresses.applied[:])
 	return func(record *fabric.Address, isDirty bool) bool {
 		if !shouldDelete(record) {
 			return false
