@@ -17,11 +17,14 @@ const (
 	// within one BFD interval, so a busy switch needs no wake-up of its own for BFD.
 	wakeUpCost      = 750 * time.Microsecond
 	maxMoveInterval = 42 * time.Millisecond
+	// The mesh has meshFlushCredit flushes without a pause, so it waits only at a sustained high rate.
+	meshWakeUpCost, meshFlushCredit = 600 * time.Microsecond, 2
+	// topologyCost is the pause after an update of the topology, per reflector.
+	topologyCost = 50 * time.Microsecond
 	// Attachment changes skip that pause, urgentBurst times in a row and then once per
 	// urgentInterval. Beyond that rate they go with the moves.
 	urgentBurst         = 2
 	urgentInterval      = 100 * time.Millisecond
-	meshWakeUpCost      = 50 * time.Microsecond
 	standbyMoveInterval = 500 * time.Millisecond
 	// relayInterval batches the changes that the mesh has most likely received from their origin.
 	relayInterval = 100 * time.Millisecond
@@ -268,7 +271,7 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	deadline := r.topologyAt
 	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.isStale) {
 		r.updateTopology(now)
-		r.topologyAt = now.Add(time.Duration(len(r.mesh))*meshWakeUpCost + f.slack/4)
+		r.topologyAt = now.Add(time.Duration(len(r.mesh))*topologyCost + f.slack/4)
 		var hasToken bool
 		if f.topologyUpdates, hasToken = f.topologyUpdates.Take(now, topologyUpdateRate, topologyUpdateBurst); !hasToken {
 			r.topologyAt = r.topologyAt.Add(time.Second / topologyUpdateRate)
@@ -277,7 +280,7 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	if !r.topology.isLocalStale && !r.topology.isStale {
 		deadline = fabric.Never
 	}
-	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost), r.flushClients(now))
+	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost, meshFlushCredit), r.flushClients(now))
 }
 
 // flushClients visits the switches during a pause only if something may be due. The mesh wakes a
@@ -286,7 +289,7 @@ func (r *Reflector) flushClients(now fabric.Instant) fabric.Instant {
 	f := &r.feed
 	if now >= f.clientPacing.movesAt || f.isVisitDue || f.unvisitedCount >= wire.MaxAddressCount || !r.catchUp.isServing {
 		f.isVisitDue, f.unvisitedCount = false, 0
-		f.clientsDueAt = r.flushGroup(now, r.clients, &f.clientPacing, wakeUpCost)
+		f.clientsDueAt = r.flushGroup(now, r.clients, &f.clientPacing, wakeUpCost, 0)
 		f.isVisitDue = f.isVisitDue || f.clientsDueAt < f.clientPacing.movesAt
 	} else if f.unvisitedCount > 0 {
 		f.clientsDueAt = f.clientPacing.movesAt
@@ -295,7 +298,7 @@ func (r *Reflector) flushClients(now fabric.Instant) fabric.Instant {
 }
 
 // flushGroup flushes the peers that have something due.
-func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, cost time.Duration) fabric.Instant {
+func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, cost time.Duration, credit int) fabric.Instant {
 	isMoveDue, isUrgentDue := now >= pace.movesAt, now >= pace.getUrgentAt()
 	flushCount := 0
 	hasWaitingMoves, hasWaitingUrgent := false, false
@@ -319,7 +322,8 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 		if !isMoveDue {
 			pace.urgentUntil = max(pace.urgentUntil, now).Add(urgentInterval)
 		}
-		pace.movesAt = max(pace.movesAt, now.Add(min(time.Duration(flushCount)*cost, maxMoveInterval)+r.feed.slack/4))
+		pause := min(time.Duration(flushCount)*cost, maxMoveInterval) + r.feed.slack/4
+		pace.movesAt = max(pace.movesAt, max(min(pace.movesAt, now), now.Add(-time.Duration(credit)*pause)).Add(pause))
 	}
 	switch {
 	case hasWaitingUrgent:
@@ -338,7 +342,7 @@ func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {
 	return backlog < changeWindow && !p.isClosed
 }
 
-// flushPeer sends p's queue, attachments first. Relayed changes go only when they are due, so that
+// flushPeer sends p's queue, attachments first. Relayed changes wait for their interval, so that
 // they do not multiply the work of the mesh at the rate of the eager ones.
 func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	q := &p.queue
@@ -353,7 +357,8 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	r.sendChanges(p, &q.eager, false)
 	p.sendBindings(q.bindings)
 	q.bindings = nil
-	if now >= q.lazyAt {
+	// Relayed changes that are half due save a write of their own.
+	if now >= q.lazyAt || p.neighbor != nil && now >= q.lazyAt.Add(-relayInterval/2) {
 		r.sendChanges(p, &q.relayed, true)
 		if q.lazyAt = now.Add(peering.LazyInterval); p.neighbor != nil {
 			q.lazyAt = now.Add(relayInterval)
