@@ -141,7 +141,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	}
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
-			s.relayFrame(now, r, l, p)
+			s.relayFrame(now, r, l, p, false)
 			if !r.isReachable || r.tunnel.isFailed || probe.Nonce/probesPerRound%nonceRounds > 0 {
 				s.learnFromSiblingProbe(now, l, p)
 			}

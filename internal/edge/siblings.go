@@ -22,10 +22,11 @@ const (
 // which this switch's routes do not reach. The LAG sends it on one link only.
 func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
 	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
-	isSufficient := (s.isMeshComplete() || p.IsRepeat) && !s.isLearningOverdue(now, l, tenant, key)
+	isOverdue := s.isLearningOverdue(now, l, tenant, key)
+	isSufficient := (s.isMeshComplete() || p.IsRepeat) && !isOverdue
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
-			s.relayFrame(now, r, l, p)
+			s.relayFrame(now, r, l, p, s.isServing && r.isReachable && !isOverdue)
 			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
 			s.requestEcho(now, r, s.config.BFDInterval)
 		}
@@ -44,20 +45,30 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
 }
 
-func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet) {
+func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet, isOptional bool) {
 	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{
-		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: s.clock.Read(now), VNI: p.VNI, IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, Frame: p.Frame,
+		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: s.clock.Read(now), VNI: p.VNI,
+		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsOptional: isOptional, Frame: p.Frame,
 	})
 }
 
 // receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
 func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Packet) {
+	if p.IsOptional && s.isHeardOnEverySide(s.topology.remotes[p.Sender]) {
+		// Each sibling would take a number of its own, and every number goes to the whole fabric.
+		return
+	}
 	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
 	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
 		s.receiveProbeReply(now, l, p, false)
 	} else if s.hasTable && l.isWorking() && packet.IsValidKey(source) {
 		s.learnSource(now, l, source, p, &arp)
 	}
+}
+
+// isHeardOnEverySide reports whether the routes of sibling reach every reflector that this switch's would.
+func (s *Switch) isHeardOnEverySide(sibling *remote) bool {
+	return s.isServing && !slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && sibling.heardBy&f.bit == 0 })
 }
 
 // rememberRoute runs when a reflector has returned the route of t, so an isolated switch relays nothing.

@@ -45,7 +45,7 @@ const (
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
 	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, ReceivedAt,
-	// VNI, Frame.
+	// VNI, IsManaged, IsRepeat, IsOptional, Frame.
 	KindProbeRelay
 	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Announcements.
 	KindAnnouncements
@@ -106,6 +106,7 @@ const (
 	flagRelayed    = 0x08
 	flagAlert      = 0x10
 	flagRepeat     = 0x20
+	flagOptional   = 0x80
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -149,6 +150,8 @@ type Packet struct {
 	IsManaged bool
 	// IsRepeat marks the announcement of an unmanaged VM that has not left since an earlier one was complete.
 	IsRepeat bool
+	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
+	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
 	IsRedirected bool
 	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
@@ -227,7 +230,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		geneve = optionWords<<56 | geneveCritical<<48 | protocolEthernet<<32 | uint64(packet.VNI&fabric.MaxVNI)<<8
 	}
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRepeat, flagRepeat) | selectFlag(packet.IsRedirected, flagRedirected) |
-		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert)
+		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert) |
+		selectFlag(packet.IsOptional, flagOptional)
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
@@ -236,7 +240,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 // getFlagMask returns the flags that kind defines.
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
-		KindLinkFrame: flagManaged | flagRepeat, KindProbeRelay: flagManaged | flagRepeat, KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+		KindLinkFrame: flagManaged | flagRepeat, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
+		KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 		KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 	}[kind]
 }
@@ -356,7 +361,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	flags := payload[13] & getFlagMask(kind)
 	packet.Kind = kind
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
-	packet.IsRepeat = flags&flagRepeat != 0
+	packet.IsRepeat, packet.IsOptional = flags&flagRepeat != 0, flags&flagOptional != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame = 0, 0, 0, nil

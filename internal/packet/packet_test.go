@@ -31,7 +31,7 @@ func makeSamples() []Packet {
 		},
 		{Kind: KindEchoRequest, Sender: 1, EchoToken: 2, IsAlert: true},
 		{Kind: KindEchoReply, Sender: 3, EchoToken: 4},
-		{Kind: KindProbeRelay, Sender: 1, Rack: 2, ReceivedAt: 4, VNI: 3, Frame: sampleFrame},
+		{Kind: KindProbeRelay, IsOptional: true, Sender: 1, Rack: 2, ReceivedAt: 4, VNI: 3, Frame: sampleFrame},
 		{Kind: KindAnnouncements, Rack: 1, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
 		{Kind: KindVerdicts, Rack: 1, Verdicts: slices.Repeat([]Verdict{verdict}, MaxVerdicts)},
 		{Kind: KindPathRequest, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true},

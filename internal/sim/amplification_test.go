@@ -104,3 +104,21 @@ func TestFlappingLinkIsDamped(t *testing.T) {
 		t.Errorf("%s changed its next hops %d times, expected 4", observer.Name, count)
 	}
 }
+
+func TestDeadReflectorDoesNotMultiplyMoves(t *testing.T) {
+	t.Parallel()
+	const moveCount = 20
+	s := startScript(t, "")
+	s.createVMs(4*moveCount, func(index int) config.VM { return newVM(100, index, false) })
+	s.runFor(2 * time.Second)
+	s.killNodes(s.layout.Reflectors[1])
+	s.runFor(2 * time.Second)
+	previousCount := s.countAdvertisements()
+	for index := range moveCount {
+		s.moveVM(newVM(100, 4*index, false), rackA, rackC)
+	}
+	s.runFor(2 * time.Second)
+	if count := s.countAdvertisements() - previousCount; count > moveCount*3/2 {
+		t.Errorf("%d moves caused %d advertisements, expected at most %d", moveCount, count, moveCount*3/2)
+	}
+}
