@@ -73,7 +73,7 @@ func (l *changeLog) startReplay(since fabric.Timestamp) replay {
 	return replay{isRunning: true, position: l.count, since: since.Add(-replayMargin)}
 }
 
-// appendNext skips what was applied before horizon, because its tombstone may have been collected.
+// appendNext skips what was applied or numbered before horizon, because its tombstone may have been collected.
 func (l *changeLog) appendNext(cursor *replay, records []fabric.Address, limit int, horizon fabric.Timestamp) []fabric.Address {
 	for len(records) < limit {
 		if cursor.position <= l.count-uint64(len(l.entries)) {
@@ -86,7 +86,9 @@ func (l *changeLog) appendNext(cursor *replay, records []fabric.Address, limit i
 			cursor.isRunning = false
 			break
 		}
-		records = append(records, entry.record)
+		if entry.record.IsWithdrawn() || entry.record.Sequence >= fabric.Sequence(horizon) {
+			records = append(records, entry.record)
+		}
 	}
 	return records
 }
