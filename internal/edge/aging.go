@@ -54,7 +54,7 @@ func (s *Switch) getMaxAgingGap() time.Duration { return agingGapIntervals * s.c
 
 func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
 	path := &l.probePath
-	if !s.isServing || !l.isWorking() {
+	if !s.isServing || !s.isOnline || !l.isWorking() {
 		path.distributingSince = 0
 		return
 	}
@@ -190,7 +190,7 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	case !s.isSilenceValid(now, t, &record) || now.Sub(path.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < path.workingSince:
 		s.endTask(t)
 		return
-	case path.distributingSince == 0 || t.round > 0 && s.isBacklogged(now):
+	case path.distributingSince == 0 || t.round == 1 && now.Sub(t.probedAt) < maxProbeDeferral && s.isBacklogged(now):
 		s.schedule(t, now.Add(2*agingReplyTimeout))
 		return
 	case t.round <= 1 || t.probedAt < path.distributingSince:

@@ -166,6 +166,7 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 			s.receiveStream(now, f, nil)
 		}
 	}
+	s.updateOnline(now)
 	return deadline
 }
 
@@ -275,7 +276,7 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 // other is connected, and its view of the switches never counts.
 func (s *Switch) selectFeeds(now fabric.Instant) {
 	var viewMask, laggingMask uint64
-	isServing, isOnline := false, false
+	isServing, hasReflector := false, false
 	for _, f := range s.feeds {
 		isActive := f.hasStatus
 		for _, other := range s.feeds {
@@ -300,7 +301,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 			laggingMask |= f.bit
 		}
 		s.returnLatestChanges(f)
-		isServing, isOnline = isServing || f.isFollowed() && s.hasTable, isOnline || isActive && s.hasTable
+		isServing, hasReflector = isServing || f.isFollowed() && s.hasTable, hasReflector || isActive && s.hasTable
 	}
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
 	s.updateBridging()
@@ -308,10 +309,9 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		s.isServing = isServing
 		s.observer.ObserveServing(now, isServing)
 	}
-	wasOnline := s.isOnline
-	if s.isOnline = isOnline; isOnline && !wasOnline {
-		s.resumeTasks(now)
-	} else if wasOnline && !isOnline && len(s.advertiser.open)+len(s.advertiser.batches) > 0 {
+	hadReflector := s.hasReflector
+	s.hasReflector = hasReflector
+	if s.updateOnline(now); hadReflector && !hasReflector && len(s.advertiser.open)+len(s.advertiser.batches) > 0 {
 		s.abandonAdvertisements(now)
 		s.closeSuspendedFeeds(now)
 	}
@@ -322,7 +322,7 @@ func (f *feed) isFollowed() bool { return f.isSynced && f.hasStatus }
 
 // isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
 func (s *Switch) isMeshComplete() bool {
-	return s.isServing && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isFollowed() && f.status.IsMeshComplete })
+	return s.isServing && s.isOnline && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isFollowed() && f.status.IsMeshComplete })
 }
 
 // sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -12,6 +13,8 @@ const (
 	// another reflector defers the session's input, up to maxDeferredInput bytes.
 	cutOffIntervals  = 4
 	maxDeferredInput = 1 << 20
+	// maxSilenceIntervals is the silence of every reflector, in BFD intervals, after which a switch acts as cut off.
+	maxSilenceIntervals = 7
 )
 
 var (
@@ -19,10 +22,22 @@ var (
 	errDeferredInput     = errors.New("a suspended session has delivered more than 1 MiB")
 )
 
+// updateOnline stops new routes while every reflector is silent. A saturated host postpones the suspension
+// of their sessions, which saves work, but must not let a switch that is cut off originate routes.
+func (s *Switch) updateOnline(now fabric.Instant) {
+	wasOnline := s.isOnline
+	s.isOnline = s.hasReflector && slices.ContainsFunc(s.feeds, func(f *feed) bool {
+		return f.hasStatus && f.connection.GetSilence(now) < maxSilenceIntervals*s.config.BFDInterval
+	})
+	if s.isOnline && !wasOnline {
+		s.resumeTasks(now)
+	}
+}
+
 // receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
-	isCutOff := !s.isOnline && f.connection.IsSilent() && now.Sub(f.connection.GetSuspendedAt(now)) >= cutOffIntervals*s.config.BFDInterval
+	isCutOff := !s.hasReflector && f.connection.IsSilent() && now.Sub(f.connection.GetSuspendedAt(now)) >= cutOffIntervals*s.config.BFDInterval
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}

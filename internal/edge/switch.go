@@ -39,9 +39,9 @@ type Switch struct {
 	hasTable bool
 	// isServing means that some feed is synchronized.
 	isServing bool
-	// isOnline means that there is a table and a reflector to advertise to.
-	isOnline  bool
-	isDrained bool
+	// hasReflector means that there is a table and an active feed, and isOnline that new routes may go to it.
+	hasReflector, isOnline bool
+	isDrained              bool
 	// isClockStale means that a reflector's clock has taken a large step since the last sample.
 	isClockStale bool
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
