@@ -156,6 +156,8 @@ type pull struct {
 	state        pullState
 	isNeeded     bool
 	hasCompleted bool
+	// isPostponed is a pull that waits for the end of a catch-up in which every reflector takes part.
+	isPostponed bool
 	// status is the peer's at the start of the running or last pull.
 	status wire.Status
 }
@@ -163,8 +165,11 @@ type pull struct {
 func (r *Reflector) receiveStatus(now fabric.Instant, p *peer, status *wire.Status) {
 	previous, wasObsolete := p.status, r.isObsolete(p)
 	p.status, p.hasStatus = status.Clone(), true
-	if status.IsServing && !previous.IsServing || status.HasUploads && !previous.HasUploads || wasObsolete && !r.isObsolete(p) {
+	if status.HasUploads && !previous.HasUploads || wasObsolete && !r.isObsolete(p) {
 		p.pull.isNeeded = true
+	} else if status.IsServing && !previous.IsServing {
+		// A peer that started with this reflector has merged the tables that this one merges.
+		p.pull.isPostponed = true
 	}
 	r.checkHorizon(now, status.Retention.Horizon)
 }
@@ -179,7 +184,12 @@ func (r *Reflector) startPulls(now fabric.Instant) {
 		r.nextRepairAt = now.Add(repairInterval + time.Duration(r.seed%uint64(repairInterval/4)))
 	}
 	capacity, isServingPeerPending := 1, false
+	isStartingWithAll := !r.catchUp.isServing && !r.catchUp.hasServed && len(r.mesh) == len(r.neighbors) &&
+		!slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.isAbsent })
 	for _, p := range r.mesh {
+		if p.pull.isPostponed && !isStartingWithAll {
+			p.pull.isNeeded, p.pull.isPostponed = true, false
+		}
 		// A serving peer may have been cut off from the switches whose uploads the others have.
 		isServingPeerPending = isServingPeerPending || p.status.IsServing && (r.catchUp.hasServed || !p.pull.hasCompleted)
 		if p.pull.hasCompleted || r.catchUp.isServing {
@@ -205,7 +215,7 @@ func (r *Reflector) startPulls(now fabric.Instant) {
 }
 
 func (r *Reflector) startPull(p *peer) {
-	p.pull.isNeeded, p.pull.status = false, p.status
+	p.pull.isNeeded, p.pull.isPostponed, p.pull.status = false, false, p.status
 	r.counters.Resyncs++
 	if !p.pull.hasCompleted && p.neighbor.syncedUntil != 0 {
 		p.pull.state = pullReplaying

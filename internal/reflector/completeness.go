@@ -19,7 +19,7 @@ func (r *Reflector) updateCompleteness(storedByAll fabric.Timestamp) {
 }
 
 func (r *Reflector) isMeshSynchronized() bool {
-	return len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isSynchronized() })
+	return len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isSynchronized() || p.pull.isPostponed })
 }
 
 // updateCopyRequest asks the switches for other racks' addresses if no complete table is within reach.

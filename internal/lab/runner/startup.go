@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"runtime"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/machine"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/rack"
 )
 
 const (
@@ -119,7 +121,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 		}
 		missingCount := len(pending)
 		for _, id := range pending {
-			missingCount += instance.members[id].addressCount - statuses[id].AddressCount
+			missingCount += instance.members[id].addressCount - statuses[id].AddressCount + countPendingVMs(&statuses[id])
 		}
 		if missingCount != lastMissingCount {
 			lastMissingCount, progressAt, retriedAt = missingCount, time.Now(), time.Now()
@@ -157,4 +159,13 @@ func (instance *lab) callNodes(ctx context.Context, nodes []topology.NodeID, cal
 		defer cancel()
 		return call(instance.members[id].client, ctx)
 	})
+}
+
+// countPendingVMs returns the VMs that a rack process has yet to announce, and zero for other nodes.
+func countPendingVMs(status *admin.Status) int {
+	var detail rack.Status
+	if status.Role != admin.RoleRack || json.Unmarshal(status.Detail, &detail) != nil {
+		return 0
+	}
+	return detail.PendingCount
 }
