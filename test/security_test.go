@@ -3,6 +3,7 @@ package test
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -58,6 +59,17 @@ func TestReflectorRefusesSwitchWithoutCertificate(t *testing.T) {
 
 	nodes.startNode("switch", "mismatched", strings.Replace(formatSwitchConfig(2), "1802", "1804", 1)+switchTLS)
 	nodes.waitForLog("mismatched", "it is of switch 10.0.0.1, expected switch 10.0.0.2")
+}
+
+func TestReflectorLogsRefusedOpen(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startNode("reflector", "reflector", reflectorConfig)
+	nodes.startNode("switch", "switch", strings.Replace(formatSwitchConfig(1), "65000", "65001", 1))
+	nodes.waitForLog("reflector", "65001")
+	if output, _ := nodes.runCommand("show status --admin reflector.sock"); !regexp.MustCompile(`refused_connections: [1-9]`).MatchString(output) {
+		t.Errorf("the refusal is not counted:\n%s", output)
+	}
 }
 
 func TestSwitchRefusesReflectorOfAnotherRouterID(t *testing.T) {

@@ -45,6 +45,9 @@ var errorClassNames = [...]string{
 	"state machine error", "cease", "ROUTE-REFRESH message error", "send hold timer expired",
 }
 
+// IsOpenError reports whether code rejects an OPEN message.
+func (code ErrorCode) IsOpenError() bool { return code>>8 == ErrorMalformedOpen>>8 }
+
 func (code ErrorCode) String() string {
 	name := errorClassNames[0]
 	if int(code>>8) < len(errorClassNames) {

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -362,6 +363,11 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	if p.isStandard() {
 		r.removeStandardPeer(now, p, cause)
 		return
+	}
+	if notification, isLocal := errors.AsType[*bgp.Notification](cause); isLocal && p.refusal == nil && notification.Code.IsOpenError() {
+		// The session refused the OPEN before admit, as for another protocol version or AS number.
+		p.refusal = cause
+		r.counters.RefusedConnections++
 	}
 	if p.refusal != nil {
 		r.logRefusal(now, p)
