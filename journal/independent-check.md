@@ -189,3 +189,65 @@ The nodes of 64697b7 ran the seeds of `fault-campaign.md` twice: with their own 
 | `isolated_drops` | 7 | 7 | |
 
 Each seed that no longer fails belongs to an accepted correction above. So part of the fall in failing seeds is due to the checker, not the nodes.
+
+## Third review
+
+By a reviewer that wrote neither the nodes nor the checker. The second reviewer had written its own corrections, so nobody else had read them.
+
+### Changes of the checker and the fault tests since 64697b7
+
+| change | verdict | evidence and action |
+|---|---|---|
+| The 2 ms excuse covers a return within 1 s | narrowed | With true racks A, B (1 ms later), C, A, it excused a switch that held C, A, B: there B overrides C, which is 100 ms newer. The switch must now have held no later location in between |
+| A killed reflector's disk explains an isolated route's location | narrowed | It applied even if another reflector got the route before that disk was read. It now applies from the restart |
+| `drawTwoClasses` lost its delay steps (0cfbe6c) | restored | The promises apply at those delays. The test's 12 seeds pass; 2 of 400 fail with `late_failovers` (37, 325) |
+| The emulated TCP drops the unacknowledged bytes of a closed, dialed connection | kept | The driver sets a zero linger time on those. The black-box run below confirms it on the kernel's TCP |
+| Three rewrites of the test of a sibling's unseen claim | kept | They force the order of numbers that the first version left to chance |
+| `dad_transmits` in the multicast test | kept | The assertions are unchanged, and its author reproduced the loss on a plain veth pair |
+| The other corrections in "Requested corrections" | kept | Read against the promises. Those that stay looser are listed below |
+| 8141fed keeps a probe's number if a sibling's relay predates it by 20 ms | kept | It trusts the sibling's clock to 20 ms, which `docs/guarantees.md` lists as a limit. 400 seeds of racing unmanaged moves with jitter, a split mesh and a reflector restarted 80 ms behind had no violation, with or without it. That does not exclude a failure |
+
+Each narrowing has a history on which the old checker was silent.
+
+### Black-box check
+
+The earlier checks read the lab's histories. This one shares no code with the project and uses no fault hook.
+It deploys 4 reflectors, 8 switches and 8 rack processes with `evpn deploy render` and TLS, each in its own network namespace behind one router.
+Partitions are blackhole rules on that router, so TCP is the kernel's. The guests are raw sockets on 24 TAP devices, in two tenant segments with the same MACs and IPs.
+The load is 12,000 idle VMs, about 110 migrations/s through the admin API, 48 unicast flows at 100 packets/s, 4 broadcast flows, and two virtual IPs that change owner.
+
+| promise | record |
+|---|---|
+| No loop, duplicate, echo or tenant leak | every datagram on the router, and every frame at a guest |
+| Gaps below 500 ms and 1 s; nothing sent to a dead attachment | the same |
+| Moves within 1 s and in order; no lost address; convergence | each node's table, read every 40 ms. Shorter errors can be missed |
+| Nothing advertised while cut off | the reflectors' tables while all switches of a rack are cut off: both ways, and each one way |
+| Drains, `restart --all`, `config apply` (a link and a reflector added and removed), suspended sessions and reflector failures lose no unicast packet | every packet of the stationary flows |
+| Path search | flows with all direct tunnels between two racks cut, and with a switch paused while no reflector runs |
+| ARP and neighbor discovery give the present owner | every answer, from 1 s after a change |
+| TLS | no BGP marker in any TCP segment |
+
+Four runs before the last fixes had 1.7 million packets and 36,735 moves. They found no loop, duplicate, echo, leak, late move, lost address or isolated advertisement, and no loss during maintenance.
+
+| finding | outcome |
+|---|---|
+| After all nodes were killed 12 ms after a move, 7 switches held the previous rack | excused: no node had kept the newer location |
+| A resumed switch answered 4 buffered requests with the former owner of a virtual IP | as documented: in the three timed cases it announced the right owner 13 to 19 ms later |
+| In a trial with a host load average of 242, unicast gaps reached 591 ms | overload: see below |
+
+### Unseen scenarios
+
+Twelve scenarios of 2 to 150 switches were written from the lab's interface alone, and 60 small ones tested unusual keys and targets.
+A generator of its own drew 1,199 long scenarios for the simulator (20 to 40 s, faults up to 15 s), because the default 3 to 6 s end inside a restarted node's 10 s.
+
+Other work overloaded the machine, and 8 of the 12 failed at load averages of 97 to 350. A wrong guess: `nice` would separate the two.
+With `sched_autogroup_enabled` it has no effect between sessions. With a high weight for the lab's own session and a private `/proc/loadavg`, those rerun that way passed.
+
+| finding | evidence |
+|---|---|
+| Aging stopped while the host's run queue was long, whoever caused it | 9,400 `final_mismatches` on 16 switches with a `/proc/loadavg` that showed 160 runnable threads, and none without |
+| On such a host a slow startup was reported as no progress | 48 switches with a rack of 20,000 VMs, exit status 2 |
+| A starved switch detects its isolation after more than 500 ms | 40 `isolated_advertisements` and 21 `isolated_drops` in one run at a load average of 167 to 270 |
+| A partition whose `from` lay inside its `target` was skipped | a rack's switches from each other: 0 faults, exit status 0 |
+| A VM that returned to a rack for 0.5 ms timed out there early | 1 of the 1,199 |
+| Arrivals announced only to cut-off switches were not announced again after 5 s | 1 of the 1,199 |
