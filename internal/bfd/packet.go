@@ -64,10 +64,13 @@ const (
 type Discriminator uint32
 
 // MakeSwitchDiscriminator returns the discriminator of a switch's end of its link to rack. A new
-// incarnation tells the rack that the switch has restarted.
+// incarnation, other than the successor, tells the rack that the switch has restarted.
 func MakeSwitchDiscriminator(rack fabric.RackID, incarnation uint8) Discriminator {
 	return Discriminator(incarnation)<<24 | Discriminator(rack)
 }
+
+// GetSuccessor returns the discriminator that replaces a switch's when its link fails.
+func (discriminator Discriminator) GetSuccessor() Discriminator { return discriminator + 1<<24 }
 
 // MakeRackDiscriminator returns the discriminator of a rack's end of the link at linkIndex.
 func MakeRackDiscriminator(rack fabric.RackID, linkIndex int) Discriminator {

@@ -105,6 +105,12 @@ func (session *Session) Reset() Transition {
 	return session.goDown(PathDown, Failed)
 }
 
+// RenewDiscriminator follows a failure. The session then ignores the peer's delayed packets, and comes up
+// only once the peer has heard it again. RFC 5880 section 6.3 permits the change.
+func (session *Session) RenewDiscriminator() {
+	session.discriminator = session.discriminator.GetSuccessor()
+}
+
 // Allow applies the result of StallDetector.Measure. The slack is also advertised, as a longer
 // Desired Min TX Interval, so that the peer waits as long. The real transmit rate stays.
 func (session *Session) Allow(now fabric.Instant, allowance Allowance) {

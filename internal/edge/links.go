@@ -114,6 +114,7 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 			l.flappingSince = l.delay.firstRequestedAt
 		}
 		l.delay = delayMonitor{}
+		l.bfd.RenewDiscriminator()
 		s.logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.config.RouterID, Rack: l.Rack})
 	}

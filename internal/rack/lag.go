@@ -156,7 +156,10 @@ func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, payload []
 	}
 	if rack, link := host.findIngressLink(control.MyDiscriminator.GetRack(), from); link != nil {
 		link.heardAt = now
-		link.hasRestarted, link.peerDiscriminator = link.hasRestarted || control.MyDiscriminator != link.peerDiscriminator, control.MyDiscriminator
+		current, previous := control.MyDiscriminator, link.peerDiscriminator
+		// Packets from before and after the switch's detection of a failure may arrive in either order.
+		isSameProcess := current == previous || current == previous.GetSuccessor() || current.GetSuccessor() == previous
+		link.hasRestarted, link.peerDiscriminator = link.hasRestarted || !isSameProcess, current
 		host.applyTransition(now, rack, link, link.session.Receive(now, &control))
 	}
 }
