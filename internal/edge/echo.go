@@ -25,6 +25,8 @@ const (
 // only while there is traffic. A request's token is the instant at which it was sent.
 type tunnel struct {
 	requestedAt, usedAt fabric.Instant
+	// verifiedAt is the latest request that was answered.
+	verifiedAt fabric.Instant
 	// unansweredAt is the oldest request without a reply, and requestCount the requests since then.
 	unansweredAt fabric.Instant
 	// roundTrip is the shortest seen, or zero. It includes the wait for the liveness socket's poll.
@@ -112,7 +114,7 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	}
 	wasUsable := t.isVerified && !t.isFailed
 	t.forgetFailure()
-	if t.isVerified = true; sentAt < t.requestedAt {
+	if t.isVerified, t.verifiedAt = true, sentAt; sentAt < t.requestedAt {
 		t.unansweredAt, t.requestCount = min(t.requestedAt, sentAt.Add(s.config.BFDInterval)), 1
 	}
 	if !wasUsable {
@@ -133,6 +135,11 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
 func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *remote) fabric.Instant {
 	t, interval := &r.tunnel, s.config.BFDInterval
+	if t.isVerified && !r.isReachable && now.Sub(t.verifiedAt) >= answerLifetime+allowance.Slack {
+		// No reflector will report this switch's failure, and sparse traffic detects it too late.
+		t.isVerified = false
+		s.updateRacksOf(now, r)
+	}
 	if t.isFailed || t.unansweredAt == 0 {
 		lifetime := proofLifetime
 		if t.isFailed {

@@ -138,7 +138,9 @@ func (s *Switch) selectNextHop(rack *ethernetSegment, p *packet.Packet) (nextHop
 
 // tunnelFrame sends p to r, with an echo request if none was sent within echoInterval.
 func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet, echoInterval time.Duration) {
-	r.tunnel.usedAt = now
+	if r.tunnel.usedAt = now; !r.isReachable {
+		echoInterval = s.config.BFDInterval
+	}
 	p.Sender, p.IsRedirected, p.IsManaged = s.config.RouterID, p.Ingress != s.config.RouterID, false
 	if p.EchoToken = s.takeEchoToken(now, r, echoInterval); p.IsRedirected {
 		s.counters.Redirected++
