@@ -309,12 +309,16 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		s.isServing = isServing
 		s.observer.ObserveServing(now, isServing)
 	}
-	hadReflector := s.hasReflector
 	s.hasReflector = hasReflector
-	if s.updateOnline(now); hadReflector && !hasReflector && len(s.advertiser.open)+len(s.advertiser.batches) > 0 {
+	if s.updateOnline(now); !hasReflector && len(s.advertiser.open)+len(s.advertiser.batches) > 0 && !slices.ContainsFunc(s.feeds, (*feed).isAnswering) {
 		s.abandonAdvertisements(now)
 		s.closeSuspendedFeeds(now)
 	}
+}
+
+// isAnswering reports whether the path to the reflector works both ways, even if no Status has arrived yet.
+func (f *feed) isAnswering() bool {
+	return f.connection != nil && f.connection.HasBeenUp() && !f.isAbsent
 }
 
 // isFollowed reports whether the switch has the reflector's table and receives its changes.
