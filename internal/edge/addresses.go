@@ -279,6 +279,8 @@ func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.
 		s.addresses.liveCount--
 	}
 	if l := s.findLink(current); l != nil {
+		// A claim shows that the rack is attached, even while the record of that link is damped.
+		l.unattachedAt = 0
 		l.limits.addressCount++
 		tenant.localCount++
 	}
