@@ -99,10 +99,11 @@ func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) 
 }
 
 // repeatUnmanaged follows the failure or standby of a link, which may have been the only one that an unmanaged VM's
-// announcement took. Shortly after a restart of all announcements, that is true of every VM.
+// announcement took. Shortly after a restart of all announcements, that is true of every VM. An older
+// arrival is repeated if only switches without a reflector may have heard it.
 func (rack *rack) repeatUnmanaged(now fabric.Instant) {
 	rack.repeatAnnouncements(now, func(entry *vm) bool {
-		return !entry.isManaged && (entry.isRecent(now) || now < rack.restartEndsAt)
+		return !entry.isManaged && (entry.isRecent(now) || entry.arrivedAt != 0 && !entry.wasHeard || now < rack.restartEndsAt)
 	})
 }
 
