@@ -81,11 +81,14 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		if p.Kind == packet.KindProbeRelay && current.purpose == purposeLearn && current.ip == ip && ip != 0 && current.round > 0 && current.round <= 2 {
 			// A relayed announcement entitles no number, so a new probe would only discard the outstanding answer.
 			numberedAt := min(fabric.Timestamp(current.sequences[0]), s.clock.Read(now).Add(current.startedAt.Sub(now)))
-			current.isObserved = current.isObserved && (!isMigration || p.ReceivedAt < numberedAt.Add(-maxSiblingClockError))
+			if isMigration && p.ReceivedAt >= numberedAt.Add(-maxSiblingClockError) {
+				current.invalidateAttempt()
+			}
 			return tenant
 		}
-		// The VM may have been in another rack since the number of the outstanding probe was taken.
-		current.isObserved = current.isObserved && !isMigration
+		if isMigration {
+			current.invalidateAttempt()
+		}
 		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip &&
 			(!isMigration || current.round == 0 || now.Sub(current.startedAt) < minRestartAge)
 		// An acknowledgement can take longer than a move away and back.
@@ -101,7 +104,9 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	}
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
 		// A relayed frame may be older than the VM's next move.
-		t.isObserved, t.hasLostReplies = p.Kind != packet.KindProbeRelay, current != nil && current.hasLostReplies
+		if t.isObserved = p.Kind != packet.KindProbeRelay; current != nil {
+			t.hasLostReplies, t.invalidated = current.hasLostReplies, current.invalidated
+		}
 		s.startProbing(now, t)
 	}
 	return tenant

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A nonce is a random base, the round modulo nonceRounds, and the index within the round.
+	// A nonce is a base from takeNonce, the round modulo nonceRounds, and the index within the round.
 	nonceRounds    = 4
 	probesPerRound = 8
 	nonceBaseMask  = packet.MaxProbeNonce &^ (nonceRounds*probesPerRound - 1)
@@ -26,6 +26,16 @@ const (
 
 // roundIntervals holds the wait after each round of a learning or reclaiming task.
 var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond, 700 * time.Millisecond}
+
+// takeNonce counts up from a random start. A random base would now and then equal that of the attempt
+// before, whose late answers would then confirm a number that they precede.
+func (s *Switch) takeNonce() uint32 {
+	if s.learner.lastNonce == 0 {
+		s.learner.lastNonce = s.random.Uint32()
+	}
+	s.learner.lastNonce += nonceRounds * probesPerRound
+	return s.learner.lastNonce & nonceBaseMask
+}
 
 // startProbing sends the first probe without waiting for the pacing of runTasks, which one frame per
 // probe replaces. A VM that has sent only RARP has no known IP, so its record is fetched first.
@@ -53,7 +63,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	case !s.isOnline || !t.link.isWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.isNumbered, t.isObserved, t.sequences = 0, false, false, [nonceRounds]fabric.Sequence{}
-		t.nonce = s.random.Uint32() & nonceBaseMask
+		t.nonce, t.invalidated = s.takeNonce(), nil
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))
@@ -149,7 +159,8 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	}
 	s.receiveBindingReply(now, l, p, probe)
 	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]
-	if t == nil || p.IsManaged || t.purpose == purposeAdvertise || probe.Tag != getProbeTag(s.config.RouterID) || probe.Nonce&nonceBaseMask != t.nonce {
+	if t == nil || p.IsManaged || t.purpose == purposeAdvertise || probe.Tag != getProbeTag(s.config.RouterID) ||
+		s.confirmInvalidatedAttempt(now, t, probe, p) || probe.Nonce&nonceBaseMask != t.nonce {
 		return
 	}
 	if t.purpose == purposeAge {
@@ -167,6 +178,10 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		// An answer at another IP does not confirm t.ip.
 		t.ip = record.IP
 	}
+	if round == 1 && t.isObserved && t.purpose == purposeLearn && t.sequences[0] > record.Sequence {
+		// The VM was here before the first number and after it. The rack may not send another answer on this link.
+		round, sequence = 0, t.sequences[0]
+	}
 	switch {
 	case record.Location() == l.Rack && (t.purpose == purposeReclaim || record.Sequence >= sequence):
 		s.endTask(t)
@@ -180,6 +195,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 			next.isObserved = int(round) == (t.round-1)%nonceRounds
 			next.observationAge += max(0, min(time.Duration(s.clock.Read(now)-p.ReceivedAt), now.Sub(t.startedAt)))
 		}
+		next.invalidated = t.invalidated
 		s.startProbing(now, next)
 	default:
 		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {

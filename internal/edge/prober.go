@@ -225,7 +225,7 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	if !t.isNumbered {
 		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
 		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
-		t.nonce, t.dueAt, t.isNumbered = s.random.Uint32()&nonceBaseMask, passedAt, true
+		t.nonce, t.dueAt, t.isNumbered = s.takeNonce(), passedAt, true
 		return false
 	}
 	for index := range count {

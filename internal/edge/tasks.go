@@ -53,6 +53,8 @@ type task struct {
 	isNumbered bool
 	// isObserved means that a frame of the VM preceded the number of round 0.
 	isObserved bool
+	// invalidated holds the earlier attempts of a learning task, oldest first.
+	invalidated []attempt
 	// observationAge is how long before that number the VM is known to have been here.
 	observationAge time.Duration
 	// isAwaitingIP means that the task started without any IP to probe.
@@ -85,6 +87,7 @@ type learner struct {
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt  fabric.Instant
 	peakCount int
+	lastNonce uint32
 }
 
 func (l *learner) getFilterSlot(key fabric.Key) *uint32 {
@@ -124,7 +127,7 @@ func (s *Switch) startTask(l *link, tenant *segment, key fabric.Key, purpose pur
 		s.counters.LearningRefused++
 		return nil
 	}
-	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.random.Uint32() & nonceBaseMask}
+	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.takeNonce()}
 	s.learner.tasks[local] = t
 	s.learner.peakCount = max(s.learner.peakCount, len(s.learner.tasks))
 	tenant.taskCount++
