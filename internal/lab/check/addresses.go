@@ -153,7 +153,15 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	isCopy := func(held fabric.RackID, _ *router) bool {
 		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
 	}
-	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, c.getTransitTime(at), isCopy); source != nil {
+	// A location from before a deletion is no copy of the address that was created afterwards.
+	created := c.vm.findStay(at)
+	for created > 0 && c.vm.stays[created-1].rack != fabric.NoRack {
+		created--
+	}
+	isCurrentCopy := func(held fabric.RackID, source *router) bool {
+		return isCopy(held, source) && c.vm.findNextStay(created, held, at) >= 0
+	}
+	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, c.getTransitTime(at), isCurrentCopy); source != nil {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}

@@ -243,6 +243,18 @@ var copyCases = []violationCase{
 		s.restartWithLoss(5000, reflector1, "empty")
 		s.setAddress(6100, list(reflector1), vmInRack2, 2)
 	}},
+	{"only copy is from before a deletion and a new creation", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		if !isBroken {
+			s.moveVM(1000, managedVM, fabric.NoRack)
+		}
+		s.moveVM(1100, managedVM, 2)
+		s.setAddress(1110, holders, managedVM, 2)
+		s.partition(1500, 4500, "all", list(switch1, reflector1), nil)
+		s.addStep(1120, list(reflector2), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[managedVM].Key, 2) })
+		s.restart(3900, switch1, map[int]fabric.RackID{managedVM: fabric.NoRack})
+		s.restartWithOldDisk(3600, reflector1)
+		s.setAddress(4600, holders, managedVM, 2)
+	}},
 	{"kept disk lacks the last move", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
@@ -492,6 +504,20 @@ var isolationCases = []violationCase{
 		s.moveVM(2000, managedVM, 2)
 		s.restart(1990, reflector1, map[int]fabric.RackID{managedVM: 2})
 		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"empty disk gets the location of an isolated route from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.advertise(105, switch4, managedVM, 2, false)
+		s.setAddress(110, holders, managedVM, 2)
+		s.moveVM(200, managedVM, 1)
+		s.setAddress(210, holders, managedVM, 1)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.restart(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.run.Faults[len(s.run.Faults)-1].Disk = choose(isBroken, "keep", "empty")
+		s.advertise(4005, switch4, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
 	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {

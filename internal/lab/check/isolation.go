@@ -122,8 +122,12 @@ func (c *routerCheck) mayBeEarlierRoute(record *history.Record, reflector *route
 	if record.Flag != 0 {
 		return false
 	}
-	earliest := c.findEarliestStay(reflector, at-1)
-	if earliest == 0 && c.vm.stays[0].rack == record.Rack {
+	earliest, entries := c.findEarliestStay(reflector, at-1), reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
+	if index := findEntry(entries, at-1); index > 0 && entries[index].cause == causeKill &&
+		c.hasLostTable(reflector, entries[index-1].getIncarnation(), entries[findEntry(entries, at)].getIncarnation()) {
+		// This is the first table after the loss of a disk, which may be behind what the reflector held before.
+		earliest = 0
+	} else if earliest == 0 && c.vm.stays[0].rack == record.Rack {
 		return c.getHeldEntry(reflector, c.vmIndex, at-1).rack == fabric.NoRack
 	}
 	return c.hasAdvertisement(record, record.Rack, interval{c.vm.getStayEnd(earliest), record.Time})
