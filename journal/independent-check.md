@@ -251,3 +251,10 @@ With `sched_autogroup_enabled` it has no effect between sessions. With a high we
 | A partition whose `from` lay inside its `target` was skipped | a rack's switches from each other: 0 faults, exit status 0 |
 | A VM that returned to a rack for 0.5 ms timed out there early | 1 of the 1,199 |
 | Arrivals announced only to cut-off switches were not announced again after 5 s | 1 of the 1,199 |
+
+### Corrections requested in the third review
+
+| request | verdict | reason |
+|---|---|---|
+| A location from before a deletion is no copy of the address that was created afterwards | accepted | Every copy of the new address was lost, which the promises excuse |
+| A reflector that lost its disk may get an isolated route's location from an earlier stay | narrowed | As proposed, any earlier advertisement of that rack excused it, even if no node held it any more. A switch must now hold it when the reflector starts |

@@ -507,18 +507,10 @@ var isolationCases = []violationCase{
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
 	{"empty disk gets the location of an isolated route from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.advertise(105, switch4, managedVM, 2, false)
-		s.setAddress(110, holders, managedVM, 2)
-		s.moveVM(200, managedVM, 1)
-		s.setAddress(210, holders, managedVM, 1)
-		s.isolate(1000, 4000, importers[2:]...)
-		s.moveVM(2000, managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.restart(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.run.Faults[len(s.run.Faults)-1].Disk = choose(isBroken, "keep", "empty")
-		s.advertise(4005, switch4, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
+		s.restoreIsolatedLocation(choose(isBroken, "keep", "empty"), switch4)
+	}},
+	{"no switch holds the earlier stay that an empty disk gets", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.restoreIsolatedLocation("empty", choose(isBroken, nil, list(switch4))...)
 	}},
 	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
 		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
@@ -584,4 +576,21 @@ var isolationCases = []violationCase{
 		frame := s.send(2000, 2)
 		s.addStep(2001, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropNoNextHop) })
 	}},
+}
+
+// restoreIsolatedLocation restarts reflector 1 with the location of an isolated route, which is also
+// that of an earlier stay. The switches in lagging still hold that stay.
+func (s *script) restoreIsolatedLocation(disk string, lagging ...fabric.RouterID) {
+	s.moveVM(100, managedVM, 2)
+	s.advertise(105, switch4, managedVM, 2, false)
+	s.setAddress(110, holders, managedVM, 2)
+	s.moveVM(200, managedVM, 1)
+	s.setAddress(210, exclude(holders, lagging...), managedVM, 1)
+	s.isolate(1000, 4000, importers[2:]...)
+	s.moveVM(2000, managedVM, 2)
+	s.advertise(2010, switch3, managedVM, 2, false)
+	s.restart(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
+	s.run.Faults[len(s.run.Faults)-1].Disk = disk
+	s.advertise(4005, switch4, managedVM, 2, false)
+	s.setAddress(4010, holders, managedVM, 2)
 }

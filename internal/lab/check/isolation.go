@@ -122,15 +122,24 @@ func (c *routerCheck) mayBeEarlierRoute(record *history.Record, reflector *route
 	if record.Flag != 0 {
 		return false
 	}
-	earliest, entries := c.findEarliestStay(reflector, at-1), reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
-	if index := findEntry(entries, at-1); index > 0 && entries[index].cause == causeKill &&
-		c.hasLostTable(reflector, entries[index-1].getIncarnation(), entries[findEntry(entries, at)].getIncarnation()) {
-		// This is the first table after the loss of a disk, which may be behind what the reflector held before.
+	earliest := c.findEarliestStay(reflector, at-1)
+	if c.mayBeRestoredCopy(reflector, record.Rack, at) {
 		earliest = 0
 	} else if earliest == 0 && c.vm.stays[0].rack == record.Rack {
 		return c.getHeldEntry(reflector, c.vmIndex, at-1).rack == fabric.NoRack
 	}
 	return c.hasAdvertisement(record, record.Rack, interval{c.vm.getStayEnd(earliest), record.Time})
+}
+
+// mayBeRestoredCopy reports whether reflector has its first table after the loss of its disk at at, and
+// some switch pointed to id when that process started. The table may then be behind the lost one.
+func (c *routerCheck) mayBeRestoredCopy(reflector *router, id fabric.RackID, at fabric.Instant) bool {
+	entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
+	index, incarnation := findEntry(entries, at-1), entries[findEntry(entries, at)].getIncarnation()
+	return index > 0 && entries[index].cause == causeKill && c.hasLostTable(reflector, entries[index-1].getIncarnation(), incarnation) &&
+		slices.ContainsFunc(c.switches, func(source *router) bool {
+			return c.getHeldEntry(source, c.vmIndex, reflector.incarnations[incarnation].start).rack == id
+		})
 }
 
 // isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
