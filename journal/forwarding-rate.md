@@ -22,8 +22,10 @@ cores. The relay took 6,769 to 8,858, 311 to 507 and 558 to 814 in the same runs
 | that, and no scan of the watched tunnels (incorrect, a bound) | 7,555-8,500 | 1,107-1,247 | 1,054-1,612 |
 | the first row with one destination, so without cache misses (a bound) | 7,412-8,779 | 677-813 | 903-1,186 |
 
-Only the prefetch across the batch was kept. It was faster than the first row in each of the three pairs of mixed runs, by 3% to 22%. The kernel's work between
+Only the prefetch across the batch was kept. In the three pairs of mixed runs it took 22% less, 2% more and 18% less than the first row. The kernel's work between
 two batches evicts the table, so uncoalesced traffic has cold lookups too. The other two changes are a few lines each and were not committed.
+
+With mixed sizes the switch sometimes beats the relay. The likely cause, not confirmed, is that a slower reader finds larger batches and wakes less often.
 
 ## Why coalesced traffic misses 70%
 

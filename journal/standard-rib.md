@@ -55,12 +55,42 @@ in the write system call, 7% in receiving routes, and 6% in `Advance`. The remai
 In the receive path the largest item is the cache miss of the hash index. It is not prefetched: with one or two routes per
 UPDATE there is no batch to prefetch for.
 
-The storm's move p99 (23 to 36 ms at 64 clients) is the same in every variant above, including the smaller window, so it
-is not output queueing. The likely cause, not confirmed by an experiment, is input: the restarting clients
-send their tables again, and one iteration of the driver reads 64 KiB from each before `Advance` runs.
+## The storm waited for input
+
+The storm's move p99 (23 to 36 ms at 64 clients) was the same in every variant above, so it was not output queueing. At 125 clients and
+1.8 million routes it was 109 ms, and 158 ms for withdrawals. Timing the driver's iterations on a loaded machine showed up to 77 ms
+during the storm and 450 ms during the load. One iteration read 64 KiB from each of the 31 clients that were sending their tables again. `Advance` ran
+every 3 ms, but the next poll came only at the end. So a move waited for the rest of one iteration and for its turn in the next.
+
+Now a connection whose read fills the buffer joins a queue (`internal/driver/bulkreads.go`). Each iteration reads the other connections, then
+that queue for 3 ms or as long as the last `Advance` took, and polls again. `HasUnreadInput` is false at the end of each round of the queue, so a stalled
+stream is detected as before. Seeds 21 to 23, alternately, on an otherwise idle machine:
+
+| 125 clients, 1.8 million routes | storm move p99, ms | storm withdrawal p99, ms | load, s | resync, s |
+|---|---|---|---|---|
+| read in the order of the poll | 63, 59, 56 | 102, 103, 127 | 2.62, 2.62, 2.35 | 1.00, 1.12, 1.02 |
+| **bulk input last** (68296a8) | 15, 19, 12 | 23, 28, 16 | 2.99, 2.91, 2.78 | 1.28, 1.18, 1.22 |
+
+It costs the load 11% to 18%, with no more CPU time. The second row was built 25 minutes later from the main branch; a single pair of runs with only
+this change gave 77 and 139 ms against 19 and 27 ms. A lab of 48 switches (`scenarios/reflector-outage.yaml`) passed with and without it, with the same
+resynchronization time. An earlier run of that lab with the change, at a load average above 100, missed 477 deadlines.
+
+A wrong guess: that `peerbench`'s own scheduler delayed the steady clients behind the busy ones. `GOMAXPROCS=160` raised the move p99
+outside the storm from 4.5 to 103 ms. The reflector inherited the variable, so that run does not say which of the two suffered. With that setting, reads of 16 KiB
+left the move p99 at 91 ms against 90, and were not pursued.
+
+A client that is slower than the reflector still queues in its own receive buffer, which the kernel grew to 14 MB and more on the loaded machine.
+No priority at the sender overtakes those bytes.
+
+## Moves are system calls
+
+With 16 clients, 75% of the reflector's CPU time in the moves and the storm is in system calls, and 58% in `sendmsg`, which on loopback includes the receiver's TCP
+input. Only batching would lower that, at the cost of latency, and it is already below a quarter of GoBGP's.
 
 ## Peering notes
 
 - GoBGP 4.9.0 as the reflector left stale routes at 3 of 16 clients after a storm with 8,000 routes, which `peerbench` reported.
 - Debian's BIRD 2.0.12 predates EVPN support and conda-forge has no BIRD. 2.20.1 and 3.4.1 were built from the upstream tags.
 - The clients set `TCP_QUICKACK` before every read, for all reflectors alike. BIRD 2.20.1's move p99 was then 2.3 ms.
+- With 200,000 routes, FRR 8.4.4 and GoBGP 4.9.0 still had wrong tables 60 s after each of three storms: FRR lacked 180 to 336 routes in all at 12 clients,
+  and GoBGP had 7 to 386 too many at 3 or 4.

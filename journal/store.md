@@ -40,3 +40,18 @@ on a shared 32-core AMD EPYC VM. Three runs each; each row builds on the one abo
 Two guesses were wrong. A threshold of 12 was meant to avoid compaction during a resync, but compaction
 was still 30% of the profile. Sorting was 17% of the profile and looked removable, but it halves the cost.
 Disabling compression gains nothing measurable, so it stays on.
+
+## Ten times the addresses
+
+`BenchmarkTableSize` loads 18 million addresses in 9.4 to 10.0 times the wall time of 1.8 million, and 15 to 16 times the CPU time. The excess is compaction:
+the small table fits in L0 and has none, and the large one spends a third of the whole benchmark's profile there, on other cores than the reflector's loop.
+
+CPU time of the load, one run each, at the same time on a loaded machine:
+
+| variant | CPU, s |
+|---|---|
+| **as committed** | 89.0 |
+| `L0CompactionFileThreshold` 5,000 instead of 500 | 86.9 |
+| `LBaseMaxBytes` 1 GiB, L0 files of 32 MiB | 87.4 |
+
+Neither matters. Not tried: a deeper L0, which lengthens the scan at every restart, and larger memtables, which every reflector would pay for in memory.
