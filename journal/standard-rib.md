@@ -94,3 +94,5 @@ input. Only batching would lower that, at the cost of latency, and it is already
 - The clients set `TCP_QUICKACK` before every read, for all reflectors alike. BIRD 2.20.1's move p99 was then 2.3 ms.
 - With 200,000 routes, FRR 8.4.4 and GoBGP 4.9.0 still had wrong tables 60 s after each of three storms: FRR lacked 180 to 336 routes in all at 12 clients,
   and GoBGP had 7 to 386 too many at 3 or 4.
+- BIRD 2.20.1's move p99 was 0.9 ms in three runs, and evpn's 0.9 to 2.1 ms, but other reflectors' clients were loading their tables on the same cores during
+  evpn's runs. Alternating the two with 8,000 routes at a load average of 200 gave 4.9 to 7.9 ms for evpn and 4.6 to 6.1 ms for BIRD. Their medians and CPU times are equal.

@@ -50,8 +50,8 @@ CPU time of the load, one run each, at the same time on a loaded machine:
 
 | variant | CPU, s |
 |---|---|
-| **as committed** | 89.0 |
+| **as committed** | 87.4 |
 | `L0CompactionFileThreshold` 5,000 instead of 500 | 86.9 |
-| `LBaseMaxBytes` 1 GiB, L0 files of 32 MiB | 87.4 |
+| `LBaseMaxBytes` 1 GiB, L0 files of 32 MiB | 89.0 |
 
 Neither matters. Not tried: a deeper L0, which lengthens the scan at every restart, and larger memtables, which every reflector would pay for in memory.
