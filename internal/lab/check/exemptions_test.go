@@ -122,6 +122,29 @@ var reachabilityCases = []violationCase{
 		s.partition(1000, 3000, "data", list(switch1, switch5), nil)
 		s.addFlow(2, 1000, choose[milliseconds](isBroken, 3600, 3400))
 	}},
+	{"flow to a VM that has moved into a split rack fails", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		vm := choose(isBroken, managedVM, unmanagedVM)
+		s.partition(0, 5000, "all", list(switch3, reflector1), nil)
+		s.moveVM(1000, vm, 2)
+		s.setAddress(1020, choose(isBroken, holders, list(switch3, reflector1)), vm, 2)
+		s.setAddress(5100, holders, vm, 2)
+		s.addFlow(s.truth.VMs[vm].Key.MAC, 0, 5000)
+	}},
+	{"flow stays down after its cut-off ingress has stopped", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.isolate(0, 5000, switch1)
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(120, exclude(holders, switch1), managedVM, 2)
+		s.setAddress(5100, list(switch1), managedVM, 2)
+		s.failLink(3000, 8000, history.Link{Rack: 1, Switch: switch1})
+		s.setNextHop(3020, allSwitches, history.Link{Rack: 1, Switch: switch1}, false)
+		s.addFlow(3, 0, choose[milliseconds](isBroken, 3600, 3400))
+	}},
+	{"far link of a split rack loses packets", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+		s.splitRack2()
+		s.addFault(500, 5000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.2), Links: []history.Link{rack2Link3}})
+		s.moveVM(1000, unmanagedVM, 2)
+		s.setAddress(5100, holders, unmanagedVM, 2)
+	}},
 	{"managed move into a split rack is late", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
 		vm := choose(isBroken, managedVM, unmanagedVM)
 		s.splitRack2()

@@ -40,8 +40,23 @@ func (g *gap) merge(other gap) {
 	}
 }
 
-func newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
-	return path{sent.source, destination, host.start, host.initialUntil}
+func (c *checker) newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
+	return c.postponeArrival(path{sent.source, destination, host.start, host.initialUntil}, host.isUnmanaged)
+}
+
+// postponeArrival dates an unmanaged VM's arrival from when no ingress can miss its announcement any more.
+func (c *checker) postponeArrival(route path, isUnmanaged bool) path {
+	for isUnmanaged && route.arrivedAt != fabric.Never {
+		state := c.current.getNetwork(route.arrivedAt)
+		if !slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
+			return state.isLinkWorking(ingress, flagUnsynchronized) && c.mayMissAnnouncement(state, &c.racks[route.destination], ingress.owner)
+		}) {
+			break
+		}
+		route.arrivedAt = state.end
+	}
+	route.arrivedAt = min(route.arrivedAt, fabric.Never.Add(-moveDeadline))
+	return route
 }
 
 // hasSurvivingPath reports whether working links, and tunnels through at most one relay, join the two
@@ -72,6 +87,13 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Inst
 
 func (c *checker) hasDeadEnd(state *network, route path) bool {
 	return slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool { return c.isDeadEnd(state, ingress, route.destination) })
+}
+
+// hasUninformedIngress reports whether the source may choose a switch that no reflector joins to the destination.
+func (c *checker) hasUninformedIngress(state *network, route path) bool {
+	return slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
+		return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, &c.racks[route.destination])
+	})
 }
 
 // isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
@@ -184,7 +206,8 @@ func (w *worker) checkUnicastFlow(probes *flow) {
 	for position, current := range vm.stays {
 		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
 		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
-			w.checkGaps(probes, span, path{probes.first.source, current.rack, current.start, vm.getStayEnd(0)}, rule)
+			route := path{probes.first.source, current.rack, current.start, vm.getStayEnd(0)}
+			w.checkGaps(probes, span, w.postponeArrival(route, position > 0 && !w.truth.VMs[index].IsManaged), rule)
 		}
 	}
 }
@@ -193,7 +216,7 @@ func (w *worker) checkBroadcastFlow(probes *flow, destination fabric.RackID, hos
 	span := interval{max(probes.start, host.start), min(probes.end, host.end)}
 	if span.start < span.end && destination != probes.first.source {
 		rule := gapRule{report.LateBroadcasts, broadcastDeadline, w.move, exemptBroadcastGap, w.broadcastGaps}
-		w.checkGaps(probes, span, newBroadcastPath(probes.first, destination, host), rule)
+		w.checkGaps(probes, span, w.newBroadcastPath(probes.first, destination, host), rule)
 	}
 }
 
@@ -256,7 +279,9 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
 		start = max(start, route.arrivedAt.Add(moveDeadline))
 	}
 	// The deadline starts again when a dead end disappears, as it does when a path returns.
-	deadEnds := w.current.listIntervals(func(state *network) bool { return state.overlaps(current.interval) && w.hasDeadEnd(state, route) })
+	deadEnds := w.current.listIntervals(func(state *network) bool {
+		return state.overlaps(current.interval) && (w.hasDeadEnd(state, route) || max(state.start, current.start) >= route.initialUntil && w.hasUninformedIngress(state, route))
+	})
 	at := fabric.Never
 	for _, deadEnd := range append(deadEnds, interval{current.end, current.end}) {
 		at = min(at, rule.networks.findFirst(interval{addSaturating(start, rule.deadline), deadEnd.start}, func(_ *network, at fabric.Instant) bool {

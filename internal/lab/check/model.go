@@ -68,6 +68,8 @@ type hosting struct {
 	segment *segment
 	// initialUntil is when the last VM that the rack had before the load leaves, or 0.
 	initialUntil fabric.Instant
+	// isUnmanaged means that the arrival of an unmanaged VM starts the interval.
+	isUnmanaged bool
 }
 
 type segment struct {
@@ -211,8 +213,10 @@ func (m *model) indexHostings(current *segment, loadStart fabric.Instant, occupa
 		vm, position := m.findEventStay(index)
 		at, from, to := loadStart.Add(m.truth.Events[index].At), vm.stays[position-1].rack, &vm.stays[position]
 		if to.rack != fabric.NoRack {
-			addVM(to.rack, at)
-			to.isJoin = occupancy[to.rack].count == 1
+			entry := addVM(to.rack, at)
+			if to.isJoin = occupancy[to.rack].count == 1; to.isJoin {
+				entry.isUnmanaged = !m.truth.VMs[m.truth.Events[index].VM].IsManaged
+			}
 		}
 		if occupancy[from].count--; from != fabric.NoRack && occupancy[from].count == 0 {
 			hostings := m.racks[from].hostings

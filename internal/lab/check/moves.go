@@ -143,17 +143,19 @@ func (c *routerCheck) findFirstDue(overdue interval, move *stay, isDue func(*net
 
 // isAnnouncementMissed reports whether an unmanaged move may be known only beyond a partition at at.
 func (c *routerCheck) isAnnouncementMissed(state *network, move *stay, at fabric.Instant) bool {
-	return !c.truth.VMs[c.vmIndex].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack]) && !c.hasJoinedConfirmation(state, move, at)
+	return !c.truth.VMs[c.vmIndex].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack], c.router) && !c.hasJoinedConfirmation(state, move, at)
 }
 
 // mayMissAnnouncement reports whether the LAG may hash an unmanaged VM's announcement to a switch that
-// has neither a control path to the checked switch nor a tunnel to a sibling with one. The LAG can
+// has neither a control path to target nor a tunnel to a sibling with one. The LAG can
 // avoid a switch without reflectors, unless failover makes it prefer that one to each such sibling.
-func (c *routerCheck) mayMissAnnouncement(state *network, origin *rack) bool {
+func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *router) bool {
 	return slices.ContainsFunc(origin.links, func(chosen *link) bool {
-		return state.isLinkWorking(chosen, flagUnsynchronized) && !state.areJoined(chosen.owner, c.router) &&
+		// Loss on the chosen link does not oblige the rack to leave it: BFD may stay up.
+		state := state.removeLoss(chosen)
+		return state.isLinkWorking(chosen, flagUnsynchronized) && !state.areJoined(chosen.owner, target) &&
 			!slices.ContainsFunc(origin.links, func(sibling *link) bool {
-				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, c.router) &&
+				return state.isLinkWorking(sibling, flagCatchingUp) && state.areJoined(sibling.owner, target) &&
 					(state.canExchange(chosen.owner, sibling.owner) || state.areJoined(chosen.owner, sibling.owner) ||
 						!state.mayHaveSession(chosen.owner) && !c.mayPreferLink(state, chosen, sibling))
 			})

@@ -196,7 +196,7 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []*pack
 			isMismatched = isMismatched || (len(receipts) > 0 || arrivalLimit < w.end) && !w.verifyForwarder(target, sent, receipts)
 		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
 			state := w.current.getNetwork(arrivalLimit)
-			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, newBroadcastPath(sent, id, host), sent.sentAt) {
+			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, w.newBroadcastPath(sent, id, host), sent.sentAt) {
 				if w.mustKnowSegment(sent, host.segment) {
 					losses = append(losses, sent)
 				} else {
