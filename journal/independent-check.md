@@ -258,3 +258,6 @@ With `sched_autogroup_enabled` it has no effect between sessions. With a high we
 |---|---|---|
 | A location from before a deletion is no copy of the address that was created afterwards | accepted | Every copy of the new address was lost, which the promises excuse |
 | A reflector that lost its disk may get an isolated route's location from an earlier stay | narrowed | As proposed, any earlier advertisement of that rack excused it, even if no node held it any more. A switch must now hold it when the reflector starts |
+| A flow to an unmanaged VM is timed from when its announcement can no longer be missed | narrowed | As proposed the exemption outlasted that of the move, which ends once a joined sibling has confirmed it. Both now use one rule |
+| A flow's deadline starts again when its cut-off ingress stops | accepted | The flow had no path that promise 5 lets it use until then |
+| Loss on the far link of a split rack does not end a move's exemption | accepted | The LAG may keep that link, as for a dead end |

@@ -130,6 +130,15 @@ var reachabilityCases = []violationCase{
 		s.setAddress(5100, holders, vm, 2)
 		s.addFlow(s.truth.VMs[vm].Key.MAC, 0, 5000)
 	}},
+	{"flow fails although a joined switch of the split rack has confirmed the move", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.partition(0, 5000, "all", list(switch3, reflector1), nil)
+		s.moveVM(1000, unmanagedVM, 2)
+		s.addStep(1010, list(choose(isBroken, switch4, switch3)), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveConfirmation(now, s.truth.VMs[unmanagedVM].Key, 2)
+		})
+		s.setAddress(1020, holders, unmanagedVM, 2)
+		s.addFlow(s.truth.VMs[unmanagedVM].Key.MAC, 0, 5000)
+	}},
 	{"flow stays down after its cut-off ingress has stopped", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.isolate(0, 5000, switch1)
 		s.moveVM(100, managedVM, 2)

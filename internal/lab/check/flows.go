@@ -41,15 +41,16 @@ func (g *gap) merge(other gap) {
 }
 
 func (c *checker) newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
-	return c.postponeArrival(path{sent.source, destination, host.start, host.initialUntil}, host.isUnmanaged)
+	return c.postponeArrival(path{sent.source, destination, host.start, host.initialUntil}, host.arrival)
 }
 
 // postponeArrival dates an unmanaged VM's arrival from when no ingress can miss its announcement any more.
-func (c *checker) postponeArrival(route path, isUnmanaged bool) path {
-	for isUnmanaged && route.arrivedAt != fabric.Never {
+// move is nil for a location from before the load.
+func (c *checker) postponeArrival(route path, move *stay) path {
+	for move != nil && route.arrivedAt != fabric.Never {
 		state := c.current.getNetwork(route.arrivedAt)
 		if !slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
-			return state.isLinkWorking(ingress, flagUnsynchronized) && c.mayMissAnnouncement(state, &c.racks[route.destination], ingress.owner)
+			return state.isLinkWorking(ingress, flagUnsynchronized) && c.isAnnouncementMissed(state, move, ingress.owner, route.arrivedAt.Add(moveDeadline))
 		}) {
 			break
 		}
@@ -207,7 +208,10 @@ func (w *worker) checkUnicastFlow(probes *flow) {
 		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
 		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
 			route := path{probes.first.source, current.rack, current.start, vm.getStayEnd(0)}
-			w.checkGaps(probes, span, w.postponeArrival(route, position > 0 && !w.truth.VMs[index].IsManaged), rule)
+			if position > 0 {
+				route = w.postponeArrival(route, &current)
+			}
+			w.checkGaps(probes, span, route, rule)
 		}
 	}
 }

@@ -68,8 +68,8 @@ type hosting struct {
 	segment *segment
 	// initialUntil is when the last VM that the rack had before the load leaves, or 0.
 	initialUntil fabric.Instant
-	// isUnmanaged means that the arrival of an unmanaged VM starts the interval.
-	isUnmanaged bool
+	// arrival is the stay that starts the interval, or nil if it starts before the load.
+	arrival *stay
 }
 
 type segment struct {
@@ -215,7 +215,7 @@ func (m *model) indexHostings(current *segment, loadStart fabric.Instant, occupa
 		if to.rack != fabric.NoRack {
 			entry := addVM(to.rack, at)
 			if to.isJoin = occupancy[to.rack].count == 1; to.isJoin {
-				entry.isUnmanaged = !m.truth.VMs[m.truth.Events[index].VM].IsManaged
+				entry.arrival = to
 			}
 		}
 		if occupancy[from].count--; from != fabric.NoRack && occupancy[from].count == 0 {

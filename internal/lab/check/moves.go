@@ -96,14 +96,14 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 // findMoveExemption returns why the switch need not know the given stay at at, or "".
 func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant) string {
 	move := &c.vm.stays[index]
-	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, at) {
+	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, c.router, at) {
 		return exemptMoveUnreachable
 	}
 	for _, later := range c.vm.stays[index+1:] {
 		if later.start > at {
 			break
 		}
-		if !state.isReachable(c.router, &c.racks[later.rack]) || c.isAnnouncementMissed(state, &later, at) {
+		if !state.isReachable(c.router, &c.racks[later.rack]) || c.isAnnouncementMissed(state, &later, c.router, at) {
 			if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) && !c.vm.isUnadvertisedReturn(index, at) {
 				return ""
 			}
@@ -132,7 +132,7 @@ func (c *routerCheck) findFirstDue(overdue interval, move *stay, isDue func(*net
 			return at
 		}
 		missedAt := c.current.findFirst(interval{max(move.start, at.Add(-moveDeadline)), at}, func(state *network, _ fabric.Instant) bool {
-			return c.isAnnouncementMissed(state, move, at)
+			return c.isAnnouncementMissed(state, move, c.router, at)
 		})
 		if missedAt == fabric.Never {
 			return at
@@ -141,9 +141,10 @@ func (c *routerCheck) findFirstDue(overdue interval, move *stay, isDue func(*net
 	}
 }
 
-// isAnnouncementMissed reports whether an unmanaged move may be known only beyond a partition at at.
-func (c *routerCheck) isAnnouncementMissed(state *network, move *stay, at fabric.Instant) bool {
-	return !c.truth.VMs[c.vmIndex].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack], c.router) && !c.hasJoinedConfirmation(state, move, at)
+// isAnnouncementMissed reports whether an unmanaged move may be known only beyond a partition from target at at.
+func (c *checker) isAnnouncementMissed(state *network, move *stay, target *router, at fabric.Instant) bool {
+	return !c.truth.VMs[c.truth.Events[move.event].VM].IsManaged && c.mayMissAnnouncement(state, &c.racks[move.rack], target) &&
+		!c.hasJoinedConfirmation(state, move, target, at)
 }
 
 // mayMissAnnouncement reports whether the LAG may hash an unmanaged VM's announcement to a switch that
@@ -162,11 +163,11 @@ func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *rout
 	})
 }
 
-// hasJoinedConfirmation reports whether a switch of the move's rack that is joined to the checked one
+// hasJoinedConfirmation reports whether a switch of the move's rack that is joined to target
 // had confirmed the move half a deadline before at, and has not restarted since. Promise 5 forbids
 // advertising what it confirmed while cut off.
-func (c *routerCheck) hasJoinedConfirmation(state *network, move *stay, at fabric.Instant) bool {
-	window, key := interval{move.start, at.Add(-moveDeadline / 2)}, c.truth.VMs[c.vmIndex].Key
+func (c *checker) hasJoinedConfirmation(state *network, move *stay, target *router, at fabric.Instant) bool {
+	window, key := interval{move.start, at.Add(-moveDeadline / 2)}, c.truth.VMs[c.truth.Events[move.event].VM].Key
 	return slices.ContainsFunc(c.racks[move.rack].links, func(l *link) bool {
 		isConfirmation := func(record history.Record) bool {
 			if record.Kind != history.KindConfirmation || record.Key != key || record.Rack != move.rack || !window.contains(record.Time) {
@@ -175,7 +176,7 @@ func (c *routerCheck) hasJoinedConfirmation(state *network, move *stay, at fabri
 			_, isIsolated := l.owner.findIsolation(record.Time)
 			return !isIsolated
 		}
-		return state.isLinkWorking(l, flagCatchingUp) && state.areJoined(l.owner, c.router) &&
+		return state.isLinkWorking(l, flagCatchingUp) && state.areJoined(l.owner, target) &&
 			slices.ContainsFunc(l.owner.incarnations, func(process *incarnation) bool {
 				return process.end > at && slices.ContainsFunc(process.routes, isConfirmation)
 			})
