@@ -134,12 +134,21 @@ func TestTsharkDecodesExtendedMessagesAndBindings(t *testing.T) {
 	client.waitForSuccess("ping -c 1 -W 1 fd00::2")
 	nodes.waitForOwner("fd00::2", getGuestMAC(2))
 	client.waitForResolution("fd00::2", getGuestMAC(2))
-	const vmCount = 200
+	var ips []string
+	for index := range 96 {
+		// Its DAD makes a switch probe the address.
+		ips = append(ips, fmt.Sprint("fd00::", 100+index))
+		[]*namespace{client, server}[index%2].expectSuccess("ip address add dev eth0 " + ips[index] + "/64")
+	}
+	for index, ip := range ips {
+		nodes.waitForOwner(ip, getGuestMAC(1+index%2))
+	}
+	const vmCount = 600
 	for index := range vmCount {
 		nodes.attachEmulatedVM(1, 100, 1000+index)
 	}
 	nodes.waitForLocation(getGuestMAC(1000+vmCount-1), 1)
-	// A restarted switch gets the whole tenant segment in one UPDATE.
+	// A restarted switch gets the bindings in one UPDATE, and the addresses in one message of packed rows.
 	nodes.killNode("switch1")
 	nodes.startSwitch(1, bothLinks)
 	nodes.waitUntilSettled("switch1")
@@ -156,11 +165,15 @@ func TestTsharkDecodesExtendedMessagesAndBindings(t *testing.T) {
 	if messages := decodeField("(tcp || udp.dstport in {1900, 1902}) && ("+isMalformed+" || icmpv6.checksum.status == 0)", "_ws.expert.message"); len(messages) > 0 {
 		t.Errorf("malformed packets: %v", messages)
 	}
-	macs := decodeField("bgp-extended.length > 4096", "bgp.evpn.nlri.mac_addr")
-	for index := range vmCount {
-		if mac := getGuestMAC(1000 + index); !slices.Contains(macs, mac.String()) {
-			t.Fatalf("no extended message has a type 2 route of %v", mac)
+	decodedIPs := decodeField("bgp-extended.length > 4096", "bgp.evpn.nlri.ipv6.addr")
+	for _, ip := range ips {
+		if !slices.Contains(decodedIPs, ip) {
+			t.Fatalf("no extended message has a type 2 route of %s", ip)
 		}
+	}
+	// The script passes a longer message of type 200 on in parts of 4,000 bytes, plus the header.
+	if len(decodeField("bgp.type == 200 && bgp.length == 4019", "frame.number")) == 0 {
+		t.Error("no extended message has packed rows")
 	}
 	if !slices.Contains(decodeField("bgp", "bgp.type"), "3") {
 		t.Error("the unconfigured switch got no NOTIFICATION")
