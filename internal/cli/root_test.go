@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -44,7 +45,8 @@ func TestDocumentedCommandsAndLinksExist(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, match := range regexp.MustCompile(`(?m)^ *(?:\./)?(evpn .*)`).FindAllSubmatch(page, -1) {
+		code := slices.Concat(regexp.MustCompile("(?s)```.*?```").FindAll(page, -1)...)
+		for _, match := range regexp.MustCompile(`(?m)^ *(?:\./)?(evpn .*)`).FindAllSubmatch(code, -1) {
 			expectValidCommandLine(t, path, string(match[1]))
 		}
 		for _, match := range regexp.MustCompile(`\]\(([\w./-]+)[#)]`).FindAllSubmatch(page, -1) {
