@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
@@ -32,7 +34,8 @@ func (fault *Fault) ConvertToCondition(layout *topology.Topology) (conditions.Fa
 		Impairment: conditions.Impairment{Delay: fault.Delay, Jitter: fault.Jitter, Loss: fault.Loss, Reorder: fault.Reorder},
 		Offset:     fault.Offset,
 	}
-	if len(condition.Nodes)+len(condition.From) == len(layout.Reflectors)+len(layout.Switches) {
+	if len(condition.From) > 0 && !slices.Contains(condition.Nodes, condition.From[0]) &&
+		len(condition.Nodes)+len(condition.From) == len(layout.Reflectors)+len(layout.Switches) {
 		// An empty list means the same, and every node parses this fault.
 		condition.From = nil
 	}

@@ -59,7 +59,7 @@ type Fault struct {
 	// Nodes is set for every action on switches or reflectors. A node that is killed at Start is
 	// left out.
 	Nodes []topology.NodeID `json:"nodes,omitempty"`
-	// FromNodes is the other side of a partition. It is disjoint from Nodes.
+	// FromNodes is the other side of a partition. It is disjoint from Nodes, or a subset of them.
 	FromNodes []topology.NodeID `json:"from_nodes,omitempty"`
 	// Links is set for link_down and link_blackhole, whatever the role, and for impair of links
 	// (both directions) or of racks (only what the rack sends).

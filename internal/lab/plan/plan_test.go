@@ -114,6 +114,16 @@ faults:
 	}
 }
 
+func TestPartitionInsideItsTargetCutsEveryPair(t *testing.T) {
+	schedule := buildPlan(t, `
+faults:
+  - {at: 1s, action: partition, target: {role: reflector}, from: {role: reflector}, for: 1s}
+  - {at: 3s, action: partition, target: {role: switch, index: 0}, from: {role: switch, index: 0}, for: 1s}`)
+	if faults := schedule.Faults; len(faults) != 1 || len(faults[0].Nodes) != 4 || len(faults[0].FromNodes) != 4 {
+		t.Errorf("the faults are %+v, expected one with 4 reflectors on both sides", faults)
+	}
+}
+
 func loadReference(t testing.TB) *topology.Topology {
 	source, err := scenario.LoadFile("../../../scenarios/bilvane.yaml")
 	if err != nil {
