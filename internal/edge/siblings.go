@@ -26,7 +26,7 @@ func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment,
 	isSufficient := (s.isMeshComplete() || p.IsRepeat) && !isOverdue
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
-			s.relayFrame(now, r, l, p, s.isServing && r.isReachable && !isOverdue)
+			s.relayFrame(now, r, l, p, s.isOnline && r.isReachable && !isOverdue)
 			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
 			s.requestEcho(now, r, s.config.BFDInterval)
 		}
@@ -66,9 +66,20 @@ func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Pack
 	}
 }
 
-// isHeardOnEverySide reports whether the routes of sibling reach every reflector that this switch's would.
+// isHeardOnEverySide reports whether the routes of sibling reach every serving reflector that this switch's would.
+// Those that are catching up each count as a side, and merge their tables before they serve.
 func (s *Switch) isHeardOnEverySide(sibling *remote) bool {
-	return s.isServing && !slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && sibling.heardBy&f.bit == 0 })
+	isHeard := false
+	for _, f := range s.feeds {
+		switch {
+		case !f.isActive:
+		case sibling.heardBy&f.bit != 0:
+			isHeard = true
+		case f.status.IsServing:
+			return false
+		}
+	}
+	return isHeard
 }
 
 // rememberRoute runs when a reflector has returned the route of t, so an isolated switch relays nothing.
