@@ -65,12 +65,14 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	// The second round of a VM that arrived without a link must not wait for the first of all others.
 	lastBulkOrder := rack.vms.arrivalCount
 	if rack.detachedAt != 0 {
-		lastBulkOrder = max(rack.detachedArrivalOrder, lastBulkOrder-min(lastBulkOrder, maxUnpacedArrivals))
+		lastBulkOrder -= min(lastBulkOrder, maxUnpacedArrivals)
 	}
+	// Links fail some time before the rack knows, and learning takes time too.
+	unheardSince := max(1, rack.detachedAt.Add(-learningTime))
 	for index := range rack.vms.entries {
 		switch entry := &rack.vms.entries[index]; {
 		case entry.state == slotFree:
-		case entry.isPending && entry.isUrgent, entry.arrivalOrder > lastBulkOrder && !entry.isRetained:
+		case entry.isPending && entry.isUrgent, entry.arrivalOrder > lastBulkOrder && entry.arrivedAt >= unheardSince && !entry.isRetained:
 			rack.startTimer(now, slot(index), true)
 		default:
 			// The latest arrivals are due first: only they can have moved here during an outage.

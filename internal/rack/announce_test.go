@@ -269,6 +269,17 @@ func TestArrivalDuringAnOutageIsAnnouncedFirst(t *testing.T) {
 	}
 }
 
+func TestArrivalJustBeforeAnOutageIsNotPaced(t *testing.T) {
+	f, arrived := newFixture(t, makeRacks(1, 10)...), makeVM(1<<20, false)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: arrived, IsMigration: true}))
+	rack := f.host.racksByID[testRack]
+	rack.detachedAt, rack.detachedArrivalOrder = f.Now.Add(time.Millisecond), rack.vms.arrivalCount
+	f.RunFor(2 * time.Second)
+	if rack.restartAnnouncements(f.Now); !rack.vms.entries[rack.vms.byKey[getKey(arrived)]].isUrgent {
+		t.Error("the VM waits for the bulk announcements")
+	}
+}
+
 func TestTimerQueuePopsInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var queue timerQueue
