@@ -51,6 +51,8 @@ type lagMonitor struct {
 	// roundTrip is the shortest since BFD last failed, which a large rise of the delay causes, or zero.
 	roundTrip time.Duration
 	level     Lag
+	// hasExpired means that expiresAt has passed, after every allowance.
+	hasExpired bool
 }
 
 // recordPacket applies a BFD packet whose detection time ends at expiresAt.
@@ -91,12 +93,12 @@ func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowan
 	m.extendedUntil = max(m.extendedUntil, allowance.Until)
 	deadline := max(m.expiresAt.Add(allowance.Slack), m.extendedUntil)
 	isBehind := m.roundTrip > maxRoundTripIntervals*interval+allowance.Slack
-	switch {
+	switch m.hasExpired = false; {
 	case now < deadline:
 	case allowance.HasUnreadInput() || allowance.ShouldDefer(now, deadline):
 		deadline = now.Add(bfd.DeferralStep)
 	default:
-		isBehind, deadline = true, fabric.Never
+		isBehind, m.hasExpired, deadline = true, true, fabric.Never
 	}
 	switch {
 	case isBehind:

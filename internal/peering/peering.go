@@ -83,7 +83,7 @@ func (p *Peering) IsStarted() bool { return p.EstablishedAt != 0 }
 // as BFD does. An error has closed the connection.
 func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session.Handler) error {
 	p.heardAt = now
-	p.bfd.Extend(now.Add(bfd.DetectMultiplier * p.interval))
+	p.extendDetection(now)
 	err := p.Receive(now, data, handler)
 	p.lag.recordProgress(streamOffset(p.Counters().Bytes))
 	return err
@@ -96,6 +96,18 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 		p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
 	}
 	p.applyTransition(now, p.bfd.Receive(now, packet))
+	p.extendDetection(now)
+}
+
+// extendDetection lets the session outlast a rise of the delay by up to 2.6 intervals. After a failure,
+// recovering over the slower path would take longer than the deadline of a move. IsOverdue is not postponed.
+func (p *Peering) extendDetection(now fabric.Instant) {
+	p.bfd.Extend(now.Add(bfd.DetectMultiplier*p.interval + p.interval*3/5))
+}
+
+// IsOverdue reports whether the peer had been silent for BFD's detection time at the last RunTimers, and still is.
+func (p *Peering) IsOverdue(now fabric.Instant) bool {
+	return p.lag.hasExpired && now.Sub(p.heardAt) >= bfd.DetectMultiplier*p.interval
 }
 
 func (p *Peering) applyTransition(now fabric.Instant, transition bfd.Transition) {

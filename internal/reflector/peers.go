@@ -43,6 +43,8 @@ type peer struct {
 	// heldUntil is set while a session that began after a stall must not learn the reachable switches.
 	heldUntil fabric.Instant
 	isLagging bool
+	// isOverdue keeps a silent switch out of the adjacency until its session is suspended.
+	isOverdue bool
 	refusal   error
 	// isActive belongs to a switch. It shares a cache line with queue.
 	isActive  bool

@@ -19,6 +19,9 @@ func containsSorted(list []fabric.RouterID, id fabric.RouterID) bool {
 // updateLag follows the lag monitor of the session with p.
 func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
 	isLagging := p.IsLagging() || p.neighbor != nil && now.Sub(p.EstablishedAt) < probationIntervals*r.config.BFDInterval
+	if isOverdue := p.neighbor == nil && p.IsOverdue(now); isOverdue != p.isOverdue {
+		p.isOverdue, r.topology.isLocalStale = isOverdue, true
+	}
 	if isLagging != p.isLagging {
 		p.isLagging = isLagging
 		r.topology.isLocalStale = r.topology.isLocalStale || r.topology.shouldReportLag(p)

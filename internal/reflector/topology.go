@@ -183,7 +183,7 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	}
 	for _, p := range r.connections {
 		switch {
-		case p.isClosed || p.isAbsent || p.heldUntil != 0:
+		case p.isClosed || p.isAbsent || p.isOverdue || p.heldUntil != 0:
 			continue
 		case p.pull.hasCompleted:
 			local.Reflectors = append(local.Reflectors, p.id)
