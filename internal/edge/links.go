@@ -13,6 +13,8 @@ import (
 // no other path. A rise in its delay fails BFD too, which then needs a round trip to come up.
 const flappingIntervals = 5
 
+const maxScannedLinks = 12
+
 // link is this switch's end of the cable to one rack.
 type link struct {
 	config.Link
@@ -83,6 +85,12 @@ func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 func (s *Switch) findLink(rack fabric.RackID) *link {
 	if !s.localRacks.Contains(rack) {
 		return nil
+	}
+	// Each Advance visits the links, so a few of them are in the cache, and the racks are not.
+	for _, l := range s.links[:min(len(s.links), maxScannedLinks)] {
+		if l.Rack == rack {
+			return l
+		}
 	}
 	return s.topology.racks.Get(rack).link
 }
