@@ -304,7 +304,7 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 	hasWaitingMoves, hasWaitingUrgent := false, false
 	for _, p := range peers {
 		q := &p.queue
-		isEager := p.isActive || p.neighbor != nil || p.Peer().Capability.Site == r.config.Site
+		isEager := p.isActive || p.neighbor != nil
 		hasMoves, hasUrgent := isEager && len(q.eager) > 0, isEager && q.isUrgent
 		switch {
 		case !hasMoves && !hasUrgent && now < q.getLazyAt(isEager):
