@@ -74,11 +74,18 @@ func (s *Switch) restoreLaterVersion(f *feed, tenant *segment, record *fabric.Ad
 // getAnsweringMask returns the bits of the feeds that answer a join, one per side of a partition.
 func (s *Switch) getAnsweringMask() (mask uint64) {
 	for _, f := range s.feeds {
-		if f.isActive && f.status.IsServing {
+		if f.isActive && f.status.IsServing && !s.isRejoiningMesh(f) {
 			mask |= f.bit
 		}
 	}
 	return mask
+}
+
+// isRejoiningMesh reports whether f has just caught up from a complete table, while another feed serves. It is
+// a component of its own until a reflector has pulled from it, but no other side, and it is busy.
+func (s *Switch) isRejoiningMesh(f *feed) bool {
+	return s.sync.caughtUpMask&f.bit != 0 && !f.isSynced && f.status.IsComplete && len(f.status.Component) == 1 &&
+		slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isActive && other.isSynced })
 }
 
 // isAwaitingOtherSide reports whether a reflector has just begun to serve a table that may be incomplete,

@@ -35,6 +35,8 @@ type syncState struct {
 	// hasSeenCatchUp means that a reflector was catching up while none served. They may all have old
 	// disks, which the switches that have tables correct within startupGrace.
 	hasSeenCatchUp bool
+	// caughtUpMask has the bit of each feed whose reflector began to serve during the session.
+	caughtUpMask uint64
 	// retention is this table's. heardHorizon is the latest horizon of any reflector.
 	retention    node.Retention
 	heardHorizon fabric.Timestamp
@@ -54,7 +56,10 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	isFirst := !f.isIntroduced
 	f.needsSync = f.needsSync || status.IsServing && !f.status.IsServing
 	if status.IsServing && !f.status.IsServing {
-		f.servingAt = now
+		f.servingAt, s.sync.caughtUpMask = now, s.sync.caughtUpMask|f.bit
+	}
+	if isFirst {
+		s.sync.caughtUpMask &^= f.bit
 	}
 	f.status, f.isIntroduced, f.hasStatus = status.Clone(), true, !f.isAbsent
 	s.sync.hasSeenCatchUp = s.sync.hasSeenCatchUp || !status.IsServing && s.sync.firstServingAt == 0
