@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
@@ -14,6 +15,8 @@ const (
 	maxRestoredRecords = 1 << 14
 	// maxFabricCopies bounds the sum over all switches of those sent without a comparison.
 	maxFabricCopies = 1 << 21
+	// maxUnverifiedProbeTime bounds the wait of an upload for probeUnverified.
+	maxUnverifiedProbeTime = time.Second
 )
 
 // offerCopies follows a Status. A switch does not wait to be asked if no reflector serves it, or if f was
@@ -43,14 +46,44 @@ func (s *Switch) uploadCopies(f *feed) {
 			break
 		}
 	}
-	// A reflector that has discarded its table shows that horizon only as its VerifiedAt.
-	horizon := max(cmp.Or(f.status.Retention.Horizon, f.status.Retention.VerifiedAt), s.sync.heardHorizon)
 	for _, record := range upload {
-		mayBeCollected := s.sync.retention.VerifiedAt < horizon && record.Sequence < fabric.Sequence(horizon)
-		if !mayBeCollected && !s.localRacks.Contains(record.Rack) {
+		if !s.mayBeCollected(record) && !s.localRacks.Contains(record.Rack) {
 			f.upload.unsent = append(f.upload.unsent, s.addresses.deferred.GetLatest(record))
 		}
 	}
+}
+
+// mayBeCollected reports whether this switch may have missed a tombstone of record that has been collected since.
+func (s *Switch) mayBeCollected(record fabric.Address) bool {
+	return s.sync.retention.VerifiedAt < s.sync.heardHorizon && record.Sequence < fabric.Sequence(s.sync.heardHorizon)
+}
+
+// probeUnverified learns anew the VMs of the live records that may have been collected, in place of
+// their upload. The reflector has discarded its table, so nothing else tells which of them still exist.
+func (s *Switch) probeUnverified(now fabric.Instant, u *upload, records []fabric.Address) {
+	for _, record := range records {
+		l := s.findLink(record.Rack)
+		if record.IsWithdrawn() || !s.mayBeCollected(record) || !l.isWorking() {
+			continue
+		}
+		key := localKey{record.Key, l.Rack}
+		if current := s.learner.tasks[key]; current == nil || current.purpose == purposeAge {
+			if t := s.startTask(l, s.addresses.segments.Get(key.VNI), key.Key, purposeLearn, record.IP); t != nil {
+				s.schedule(t, now)
+			}
+		}
+		u.probed, u.probedAt = append(u.probed, key), now
+	}
+}
+
+// isProbingUnverified reports whether a VM of probeUnverified may still answer its first two rounds.
+func (s *Switch) isProbingUnverified(now fabric.Instant, u *upload) bool {
+	for ; len(u.probed) > 0 && now.Sub(u.probedAt) < maxUnverifiedProbeTime; u.probed = u.probed[1:] {
+		if t := s.learner.tasks[u.probed[0]]; t != nil && t.purpose == purposeLearn && t.round <= 2 {
+			return true
+		}
+	}
+	return false
 }
 
 // uploadSurplus sends a restarted reflector the hash ranges in which this switch has an address that

@@ -13,7 +13,7 @@ const collectionSpread, maxCollectionDelay = 10 * time.Microsecond, 20 * time.Se
 // followRetention collects the tombstones that a synchronized reflector has collected.
 func (s *Switch) followRetention(now fabric.Instant, f *feed) {
 	own, theirs := &s.sync.retention, f.status.Retention
-	if theirs.Horizon == 0 && own.Horizon != 0 {
+	if theirs.Horizon == 0 && own.Horizon != 0 || own.VerifiedAt < f.status.DiscardedHorizon {
 		// The reflector has discarded its table, and may lack tombstones that this switch has missed.
 		return
 	}

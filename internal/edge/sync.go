@@ -69,12 +69,15 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	if isFirst {
 		s.introduce(f)
 	}
-	s.offerCopies(f, isFirst)
-	if status.Retention.Horizon > s.sync.heardHorizon {
-		s.sync.heardHorizon = status.Retention.Horizon
+	if horizon := max(status.Retention.Horizon, status.DiscardedHorizon); horizon > s.sync.heardHorizon {
+		if s.sync.heardHorizon = horizon; !s.hasTable && s.addresses.liveCount == 0 {
+			// An empty table has no address whose tombstone it could have missed.
+			s.sync.retention.VerifiedAt = max(s.sync.retention.VerifiedAt, horizon)
+		}
 		// An upload must not restore an address whose tombstone has been collected.
 		s.mergeDeferredTombstones(now, true)
 	}
+	s.offerCopies(f, isFirst)
 	for _, other := range s.feeds {
 		// The next Hello tells such a reflector to discard its table.
 		if other.isIntroduced && other.status.Retention.VerifiedAt < s.sync.heardHorizon {

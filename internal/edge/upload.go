@@ -26,6 +26,9 @@ type upload struct {
 	// unsent holds the records that have been found and wait for the window.
 	unsent []fabric.Address
 	nextAt fabric.Instant
+	// probed holds the addresses that probeUnverified has started to learn, the last at probedAt.
+	probed   []localKey
+	probedAt fabric.Instant
 	// isAwaited means that the reflector waits for UploadComplete, and areCopiesAwaited for CopiesComplete.
 	isAwaited, areCopiesAwaited bool
 }
@@ -95,12 +98,15 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 		}
 	}
 	records = slices.DeleteFunc(records, func(record fabric.Address) bool { return !hasGroup(u.groups[record.Rack], record.VNI) })
-	if horizon := max(f.status.Retention.Horizon, s.sync.heardHorizon); s.sync.retention.VerifiedAt < horizon {
-		records = slices.DeleteFunc(records, func(record fabric.Address) bool { return record.Sequence < fabric.Sequence(horizon) })
+	if s.sync.retention.VerifiedAt < s.sync.heardHorizon {
+		if f.status.Retention.Horizon < f.status.DiscardedHorizon {
+			s.probeUnverified(now, u, records)
+		}
+		records = slices.DeleteFunc(records, s.mayBeCollected)
 		// The reflector may lack a deleted record that survives the sweep.
 		f.rackDigests = nil
 	}
-	if u.unsent = records; !f.sendUnsent() || len(u.segments) > 0 {
+	if u.unsent = records; !f.sendUnsent() || len(u.segments) > 0 || s.isProbingUnverified(now, u) {
 		u.nextAt = now.Add(uploadStepInterval)
 		return u.nextAt
 	}

@@ -388,7 +388,7 @@ func (r *Reflector) isMeshComplete() bool { return len(r.topology.component) > l
 // sendStatus sends the status if it has changed. A switch learns its tenant segments first.
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
-		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention,
+		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention, DiscardedHorizon: r.discardedHorizon,
 		IsDrained:      r.isDrained && p.neighbor == nil,
 		IsComplete:     r.recovery.isComplete,
 		NeedsCopies:    r.recovery.needsCopies && p.neighbor == nil,

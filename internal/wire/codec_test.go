@@ -75,7 +75,7 @@ func listMessages(count int) []Message {
 		&Unsubscribe{VNIs: makeIDs[fabric.VNI](count)},
 		&Hello{Racks: makeIDs[fabric.RackID](3), Horizon: 9}, &AttachmentRequest{Digests: makeIDs[uint32](3)},
 		&RackDigest{Rack: 7, Digest: fabric.RackDigest{0: 1, 63: 1 << 31}},
-		&Status{IsServing: true, IsDrained: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}},
+		&Status{IsServing: true, IsDrained: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}, DiscardedHorizon: 2},
 		&FeedMode{IsActive: true},
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},
 		&RangeSizes{VNI: 7, Sizes: []uint32{0, 1<<32 - 1, 70, 1}},

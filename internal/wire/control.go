@@ -99,7 +99,7 @@ func appendControl(buffer []byte, message Message) []byte {
 	case *Status:
 		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
 			putBool(message.IsComplete).putBool(message.NeedsCopies).
-			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8)
+			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8).putInteger(uint64(message.DiscardedHorizon), 8)
 		output, _ = putList(output, message.Component, MaxListLength)
 	case *RangeSizes:
 		output, _ = putList(output.begin(subtypeRangeSizes).putInteger(uint64(message.VNI), 3), message.Sizes, MaxDigestCount)
@@ -256,6 +256,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		status.HasUploads, status.IsMeshComplete, status.IsDrained = input.readBool(), input.readBool(), input.readBool()
 		status.IsComplete, status.NeedsCopies = input.readBool(), input.readBool()
 		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
+		status.DiscardedHorizon = input.readTimestamp()
 		status.Component = readList(input, status.Component, isValidRouterID)
 		return status
 	case subtypeFeedMode:

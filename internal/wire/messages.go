@@ -109,6 +109,9 @@ type Status struct {
 	// with, directly or through others.
 	Component []fabric.RouterID
 	Retention node.Retention
+	// DiscardedHorizon is the last horizon that made the sender discard its table. Unlike with
+	// Retention.Horizon, an older address that the sender lacks may still be live.
+	DiscardedHorizon fabric.Timestamp
 }
 
 // Clone returns a copy that outlives the decoder's storage.
@@ -123,7 +126,7 @@ func (status *Status) Equal(other *Status) bool {
 	return status.IsServing == other.IsServing && status.IsDrained == other.IsDrained &&
 		status.HasUploads == other.HasUploads && status.IsMeshComplete == other.IsMeshComplete &&
 		status.IsComplete == other.IsComplete && status.NeedsCopies == other.NeedsCopies &&
-		status.Retention == other.Retention && slices.Equal(status.Component, other.Component)
+		status.Retention == other.Retention && status.DiscardedHorizon == other.DiscardedHorizon && slices.Equal(status.Component, other.Component)
 }
 
 // FeedMode tells a reflector to send changes at once, or in infrequent batches.
