@@ -8,6 +8,7 @@ import (
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	agingGapIntervals = 20
 	// minUnattachedTime exceeds the 1 s without links after which a rack announces all its VMs again.
 	minUnattachedTime = 1500 * time.Millisecond
+	// reattachmentTime is how long a link may work before its switch's siblings know: BFD, damping and the feeds.
+	reattachmentTime = 750 * time.Millisecond
 	// maxUnclaimedReturnAge is the age of a record up to which its VM can leave and return without a new
 	// claim: announcementPeriod, plus the longest interval between two announcements.
 	maxUnclaimedReturnAge = announcementPeriod + 350*time.Millisecond
@@ -137,12 +140,26 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	isBusy := current != nil && (current.purpose != purposeAdvertise || current.isManaged || current.record.Supersedes(record))
 	switch {
 	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isBusy:
-	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
+	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
 	case s.shouldProbe(l, record.VNI):
 		if t := s.startTask(l, tenant, record.Key, purposeAge, record.IP); t != nil {
 			t.record = *record
 			s.schedule(t, now)
+		}
+	}
+}
+
+// restartSiblingsAging follows the unanswered first probe of a VM that was in the rack just before. If the
+// table has it there, no new claim will end the siblings' address timeout, so a repeated announcement does.
+func (s *Switch) restartSiblingsAging(now fabric.Instant, t *task) {
+	if record, _ := t.segment.Get(t.MAC); record.Location() != t.rack {
+		return
+	}
+	s.frame = packet.AppendRARP(s.frame[:0], t.MAC)
+	for index := range t.link.rack.members {
+		if r := t.link.rack.members[index].remote; r != s.topology.self {
+			s.relayFrame(now, r, t.link, &packet.Packet{VNI: t.VNI, IsRepeat: true, Frame: s.frame}, false)
 		}
 	}
 }

@@ -76,6 +76,9 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	case s.isClockStale && !t.isNumbered:
 		s.schedule(t, now.Add(staleClockRetry))
 	default:
+		if t.round == 1 && t.purpose == purposeLearn && t.isObserved {
+			s.restartSiblingsAging(now, t)
+		}
 		s.runClaimingTask(now, t)
 	}
 }

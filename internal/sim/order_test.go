@@ -198,3 +198,49 @@ func TestMoveSurvivesOnASwitchOfAnotherRackWhenItsSiteFails(t *testing.T) {
 	s.killNodes(local, origin)
 	s.waitForLocation(moveDeadline, vm, rackA, remote)
 }
+
+// The announcement of the return takes one link, which for some of the VMs is not the forwarder's.
+func TestReturnWithoutAnswerRestartsTheTimeout(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, ", address_timeout: 4s")
+	var vms []config.VM
+	for index := range 8 {
+		vms = append(vms, newVM(100, index, false))
+		s.createVM(vms[index], rackA)
+	}
+	s.runFor(2 * moveDeadline)
+	s.partitionControl(s.layout.Switches[1], s.layout.Switches[3])
+	s.runFor(moveDeadline)
+	for _, vm := range vms {
+		s.moveVM(vm, rackA, rackB)
+	}
+	s.runFor(3 * time.Second)
+	for _, vm := range vms {
+		s.moveVM(vm, rackB, rackA)
+		s.runFor(100 * time.Microsecond)
+		s.moveVM(vm, rackA, rackB)
+	}
+	s.runFor(3900 * time.Millisecond)
+	for _, vm := range vms {
+		s.checkNeverRemoved(vm, s.layout.Reflectors...)
+	}
+}
+
+func TestRackThatIsReattachedJustInTimeKeepsItsAddresses(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, ", address_timeout: 2s")
+	var vms []config.VM
+	for index := range 32 {
+		vms = append(vms, newVM(fabric.VNI(100+index), 0, true))
+		s.createVM(vms[index], rackA)
+	}
+	s.runFor(2 * moveDeadline)
+	links := []conditions.Link{{Rack: rackA, Switch: s.layout.Switches[0].RouterID}, {Rack: rackA, Switch: s.layout.Switches[2].RouterID}}
+	repair := s.addCondition(conditions.Fault{Kind: conditions.LinkDown, Links: links})
+	s.runFor(1999 * time.Millisecond)
+	repair()
+	s.runFor(moveDeadline)
+	for _, vm := range vms {
+		s.checkNeverRemoved(vm, s.layout.Reflectors...)
+	}
+}
