@@ -51,6 +51,8 @@ type probePath struct {
 	// distributingSince is zero unless the rack sends on the link. Only then do replies arrive without
 	// a sibling's relay, which a partition may block.
 	distributingSince fabric.Instant
+	// memberUnheardAt is the last time that a switch of the rack may have had no reflector.
+	memberUnheardAt fabric.Instant
 }
 
 func (s *Switch) getMaxAgingGap() time.Duration { return agingGapIntervals * s.config.BFDInterval }
@@ -62,7 +64,7 @@ func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
 		return
 	}
 	if now.Sub(path.workingUntil) > s.getMaxAgingGap() {
-		*path = probePath{workingSince: now}
+		path.workingSince, path.distributingSince = now, 0
 	}
 	if path.workingUntil = now; l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
 		path.distributingSince = 0
@@ -248,11 +250,15 @@ func (s *Switch) isSilenceValid(now fabric.Instant, t *task, record *fabric.Addr
 }
 
 // updateSeenClaims tracks whether a reflector that is away may have the only copy of a claim of the rack:
-// a sibling's, or one from before this switch started. Its number would bring back a withdrawn address.
+// one from before this switch started, or of a switch that lost its reflectors before they returned it.
+// Its number would bring back a withdrawn address.
 func (s *Switch) updateSeenClaims(now fabric.Instant, l *link) {
+	if s.hasTable && (!s.isServing || slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })) {
+		l.probePath.memberUnheardAt = now
+	}
 	if since := s.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= meshMergeTime {
 		l.hasSeenAllClaims = s.hasTable
-	} else if since == now && slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable }) {
+	} else if since == now && now.Sub(l.probePath.memberUnheardAt) < meshMergeTime {
 		l.hasSeenAllClaims = false
 	}
 }

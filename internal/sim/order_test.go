@@ -244,3 +244,27 @@ func TestRackThatIsReattachedJustInTimeKeepsItsAddresses(t *testing.T) {
 		s.checkNeverRemoved(vm, s.layout.Reflectors...)
 	}
 }
+
+func TestAbandonedClaimOnAnAbsentReflectorDoesNotOutliveTimeout(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ", address_timeout: 1s"), newVM(100, 0, false)
+	s.createVM(vm, rackA)
+	s.runFor(3 * moveDeadline)
+	// Reflector 1 stores the claim of the return, and can pass it to nobody.
+	absent := s.layout.Reflectors[1]
+	healOthers := s.partitionControl(s.layout.Reflectors[0])
+	s.runFor(moveDeadline)
+	healAbsent := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane, IsOneWay: true}, absent)
+	s.moveVM(vm, rackA, rackB)
+	s.moveVM(vm, rackB, rackA)
+	s.runFor(50 * time.Millisecond)
+	s.deleteVM(vm, rackA)
+	s.runFor(moveDeadline)
+	s.killNodes(absent)
+	healAbsent()
+	healOthers()
+	s.runFor(restartDeadline)
+	s.startNodes(absent)
+	s.runFor(restartDeadline)
+	s.checkLocations(vm, rackA, fabric.NoRack)
+}
