@@ -64,9 +64,10 @@ type feedSession struct {
 	phase    syncPhase
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
-	// awaitedCount counts the unanswered subscriptions, of which the first syncCount belong to the
-	// running synchronization. The reflector answers in order.
+	// awaitedCount counts the unanswered subscriptions, of which syncCount belong to the running
+	// synchronization. laterJoins holds the others meanwhile, which the reflector may answer first.
 	awaitedCount, syncCount int
+	laterJoins              []*segment
 	// The output that waits for the next flush, which for a standby feed is at lazyAt.
 	unsubscribed  []*segment
 	left          []fabric.VNI

@@ -208,7 +208,10 @@ func (s *Switch) subscribeAgain(now fabric.Instant, f *feed) {
 		}
 	}
 	f.phase, f.unsubscribed, f.syncCount = phaseComparing, nil, len(segments)
-	s.subscribe(now, f, segments)
+	// The joins go last and by themselves, so that the reflector lets them overtake the rest.
+	isJoining := func(tenant *segment) bool { return s.hasTable && tenant.state == node.SegmentJoining }
+	s.subscribe(now, f, slices.DeleteFunc(slices.Clone(segments), isJoining))
+	s.subscribe(now, f, s.addresses.listSegmentsFunc(isJoining))
 	if s.config.Import == config.ImportAll {
 		f.connection.Send(&wire.SubscribeAll{})
 	} else if len(segments) == 0 {
@@ -246,7 +249,9 @@ func (s *Switch) flushSubscriptions(now fabric.Instant, f *feed) {
 	f.unsubscribed = slices.DeleteFunc(f.unsubscribed, func(tenant *segment) bool {
 		isDue := tenant.state == node.SegmentComplete || f.isActive && tenant.state == node.SegmentJoining
 		if isDue {
-			due = append(due, tenant)
+			if due = append(due, tenant); f.phase == phaseComparing && tenant.awaited&f.bit == 0 {
+				f.laterJoins = append(f.laterJoins, tenant)
+			}
 		}
 		return isDue || tenant.state == node.SegmentLeft
 	})
@@ -269,7 +274,9 @@ func (s *Switch) completeSegments(now fabric.Instant, f *feed, vnis []fabric.VNI
 		} else if !slices.Contains(s.addresses.answered, tenant) {
 			s.addresses.answered = append(s.addresses.answered, tenant)
 		}
-		if f.syncCount--; f.syncCount == 0 && f.phase == phaseComparing && s.config.Import != config.ImportAll {
+		if index := slices.Index(f.laterJoins, tenant); index >= 0 {
+			f.laterJoins = slices.Delete(f.laterJoins, index, index+1)
+		} else if f.syncCount--; f.syncCount == 0 && f.phase == phaseComparing && s.config.Import != config.ImportAll {
 			s.completeSync(now, f)
 		}
 	}

@@ -36,6 +36,8 @@ const (
 type transfers struct {
 	replay   replay
 	segments []segmentTransfer
+	// joinCount is the number of segments at the front that have overtaken a synchronization.
+	joinCount int
 	// listed holds the tenant segments of each Subscribe since the last SubscribeAll.
 	listed map[fabric.VNI]struct{}
 	// isSyncRequested means that SyncComplete follows the last of segments.
@@ -63,6 +65,8 @@ func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.
 		r.closePeer(now, p, p.Fail(bgp.CeaseOutOfResources, "more than %d subscriptions are outstanding", maxQueuedSegments))
 		return
 	}
+	// A move waits for its join, and a synchronization may wait seconds for its turn.
+	shouldOvertake := p.neighbor == nil && len(t.segments) > maxJoinCount && t.joinCount+len(subscriptions) <= maxJoinCount
 	for _, subscription := range subscriptions {
 		s := r.addresses.getOrCreate(subscription.VNI)
 		if p.neighbor == nil {
@@ -73,7 +77,11 @@ func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.
 			}
 			t.listed[subscription.VNI] = struct{}{}
 		}
-		t.segments = append(t.segments, segmentTransfer{
+		index := len(t.segments)
+		if shouldOvertake {
+			index, t.joinCount = t.joinCount, t.joinCount+1
+		}
+		t.segments = slices.Insert(t.segments, index, segmentTransfer{
 			segment: s, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
 		})
 	}
@@ -119,7 +127,7 @@ func (t *transfers) isPending() bool {
 }
 
 // isLong tells a synchronization from the joins that moves cause.
-func (t *transfers) isLong() bool { return len(t.segments) > maxJoinCount }
+func (t *transfers) isLong() bool { return len(t.segments) > maxJoinCount && t.joinCount == 0 }
 
 // listTransfer follows each request of p for bulk data.
 func (f *feed) listTransfer(p *peer) {
@@ -223,7 +231,7 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 				sizes = append(sizes, wire.RangeSizes{VNI: transfer.segment.VNI(), Sizes: sent})
 				t.hasSentSizes = true
 			}
-			*transfer, t.segments = segmentTransfer{}, t.segments[1:]
+			*transfer, t.segments, t.joinCount = segmentTransfer{}, t.segments[1:], max(0, t.joinCount-1)
 		}
 	}
 	if r.scratch = (wire.Addresses{IsBulk: true, Records: records}); len(records) > 0 {

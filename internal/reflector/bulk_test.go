@@ -37,3 +37,23 @@ func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {
 		t.Errorf("%d transfers remain, expected none", len(r.feed.transferring))
 	}
 }
+
+func TestJoinOvertakesASynchronization(t *testing.T) {
+	const joinedVNI = fabric.VNI(9000)
+	f := newFixture(t)
+	var completed []fabric.VNI
+	f.first.OnMessage = func(message wire.Message) {
+		if complete, isComplete := message.(*wire.SegmentsComplete); isComplete {
+			completed = append(completed, complete.VNIs...)
+		}
+	}
+	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 2*maxJoinCount)}
+	for index := range request.Subscriptions {
+		request.Subscriptions[index].VNI = fabric.VNI(index + 1)
+	}
+	f.first.Send(&request)
+	f.send(f.first, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: joinedVNI}}})
+	if len(completed) != len(request.Subscriptions)+1 || completed[0] != joinedVNI {
+		t.Errorf("the completed tenant segments are %v, expected %d and then the %d others", completed, joinedVNI, len(request.Subscriptions))
+	}
+}
