@@ -148,6 +148,11 @@ var reachabilityCases = []violationCase{
 		s.setNextHop(3020, allSwitches, history.Link{Rack: 1, Switch: switch1}, false)
 		s.addFlow(3, 0, choose[milliseconds](isBroken, 3600, 3400))
 	}},
+	{"flow fails before a switch that knows no path restarts", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.isolate(0, 5000, switch3, switch4)
+		s.restart(2000, switch1, nil)
+		s.addFlow(2, choose[milliseconds](isBroken, 1700, 2200), 4000)
+	}},
 	{"far link of a split rack loses packets", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.addFault(500, 5000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.2), Links: []history.Link{rack2Link3}})

@@ -91,9 +91,12 @@ func (c *checker) hasDeadEnd(state *network, route path) bool {
 }
 
 // hasUninformedIngress reports whether the source may choose a switch that no reflector joins to the destination.
-func (c *checker) hasUninformedIngress(state *network, route path) bool {
+// With isInitial, the receiver has not moved, and a last known path is enough.
+func (c *checker) hasUninformedIngress(state *network, route path, isInitial bool) bool {
+	past, destination := c.current[:c.current.findIndex(state.start)+1], &c.racks[route.destination]
 	return slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
-		return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, &c.racks[route.destination])
+		return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, destination) &&
+			(!isInitial || !slices.ContainsFunc(destination.links, func(egress *link) bool { return isLastKnownPath(past, ingress.owner, egress) }))
 	})
 }
 
@@ -284,7 +287,7 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
 	}
 	// The deadline starts again when a dead end disappears, as it does when a path returns.
 	deadEnds := w.current.listIntervals(func(state *network) bool {
-		return state.overlaps(current.interval) && (w.hasDeadEnd(state, route) || max(state.start, current.start) >= route.initialUntil && w.hasUninformedIngress(state, route))
+		return state.overlaps(current.interval) && (w.hasDeadEnd(state, route) || w.hasUninformedIngress(state, route, max(state.start, current.start) < route.initialUntil))
 	})
 	at := fabric.Never
 	for _, deadEnd := range append(deadEnds, interval{current.end, current.end}) {
