@@ -261,3 +261,4 @@ With `sched_autogroup_enabled` it has no effect between sessions. With a high we
 | A flow to an unmanaged VM is timed from when its announcement can no longer be missed | narrowed | As proposed the exemption outlasted that of the move, which ends once a joined sibling has confirmed it. Both now use one rule |
 | A flow's deadline starts again when its cut-off ingress stops | accepted | The flow had no path that promise 5 lets it use until then |
 | Loss on the far link of a split rack does not end a move's exemption | accepted | The LAG may keep that link, as for a dead end |
+| The same for a VM that has not moved, while a restarted ingress has no last known path | accepted | The existing rule exempted that state, but not its first 500 ms |
