@@ -93,7 +93,7 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 	s.addresses.segments.Set(vni, tenant)
 	if s.config.Import == config.ImportAll {
 		// The default subscription already covers it.
-		if s.hasTable {
+		if s.hasTable || slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isSynced }) {
 			tenant.state = node.SegmentComplete
 		}
 	} else {
@@ -233,7 +233,11 @@ func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address
 	if tenant == nil && (s.config.Import == config.ImportAll || s.localRacks.Contains(record.Location())) {
 		tenant = s.join(now, record.VNI)
 	}
-	if tenant == nil || tenant.state != node.SegmentComplete && tenant.subscribed&f.bit == 0 && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying) {
+	if tenant == nil {
+		return nil
+	}
+	isSubscribed := tenant.subscribed&f.bit != 0 || s.config.Import == config.ImportAll && f.phase >= phaseComparing
+	if tenant.state != node.SegmentComplete && !isSubscribed && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying) {
 		return nil
 	}
 	s.stageJoin(now, tenant)
