@@ -21,7 +21,7 @@ import (
 const (
 	// RecordExtension ends the name of the one file that each host writes.
 	RecordExtension = ".reduced"
-	recordVersion   = 1
+	recordVersion   = 2
 	// HostsFileCopyCount is the number of hosts that save the hosts file. Copies on all would grow
 	// with the square of their number.
 	HostsFileCopyCount = 32
