@@ -114,16 +114,30 @@ func (draw focusedDraw) addDiskLossDuringMeshPartition() {
 	draw.addFault(scenario.ActionKill, draw.drawReflectors(), at+draw.drawMilliseconds(400, 1200), draw.drawMilliseconds(20, 300)).Disk = disks[draw.IntN(2)]
 }
 
+// addFaultsDuringFirstSync interrupts the synchronizations of restarted switches with short faults.
+func (draw focusedDraw) addFaultsDuringFirstSync() {
+	draw.Load.Duration, draw.Topology.Import = 2500*time.Millisecond, []config.Import{config.ImportLocal, config.ImportAll}[draw.IntN(2)]
+	role := []scenario.Role{scenario.RoleSwitch, scenario.RoleAny}[draw.IntN(2)]
+	draw.addFault(scenario.ActionKill, scenario.Target{Role: role}, 500*time.Millisecond, 100*time.Millisecond).Disk = []scenario.Disk{scenario.DiskKeep, scenario.DiskEmpty}[draw.IntN(2)]
+	for range 1 + draw.IntN(2) {
+		target := []scenario.Target{draw.drawReflectors(), {Role: scenario.RoleSwitch, Count: 2}}[draw.IntN(2)]
+		action := []scenario.Action{scenario.ActionPause, scenario.ActionPartition, scenario.ActionPartition}[draw.IntN(3)]
+		fault := draw.addFault(action, target, draw.drawMilliseconds(600, 1400), draw.drawMilliseconds(150, 1000))
+		fault.IsOneWay = action == scenario.ActionPartition && draw.IntN(2) == 0
+	}
+}
+
 // Each generator makes one cause of a wrong location, a lost address or an isolated advertisement frequent.
 func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 	t.Parallel()
-	counters := []report.Violation{report.StaleOverrides, report.LostAddresses, report.IsolatedAdvertisements, RunError}
+	counters := []report.Violation{report.StaleOverrides, report.LostAddresses, report.IsolatedAdvertisements, report.FinalMismatches, RunError}
 	for name, addFaults := range map[string]func(focusedDraw){
 		"partition-during-pause":    focusedDraw.addPartitionDuringPause,
 		"racing-moves":              focusedDraw.addRacingMoves,
 		"timeouts-during-partition": focusedDraw.addTimeoutsDuringPartition,
 		"restart-during-partition":  focusedDraw.addRestartDuringPartition,
 		"mesh-partition-disk-loss":  focusedDraw.addDiskLossDuringMeshPartition,
+		"faults-during-first-sync":  focusedDraw.addFaultsDuringFirstSync,
 		"disk-loss":                 focusedDraw.addDiskLoss,
 	} {
 		t.Run(name, func(t *testing.T) {
