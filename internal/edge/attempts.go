@@ -33,6 +33,17 @@ func (t *task) invalidateAttempt() {
 	t.isObserved = false
 }
 
+func (s *Switch) getAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
+	return time.Duration(s.clock.Read(now) - fabric.Timestamp(sequence))
+}
+
+// mayHaveLeft reports whether the VM may have been elsewhere when sequence was taken. The frame before
+// that number can have been as slow as the answer after it, and another rack has claimed the VM in that time.
+func (s *Switch) mayHaveLeft(now fabric.Instant, t *task, record *fabric.Address, sequence fabric.Sequence) bool {
+	age := s.getAge(now, sequence)
+	return age >= minSlowRoundTrip && record.Rack != t.rack && s.getAge(now, record.Sequence) < 2*age
+}
+
 // confirmInvalidatedAttempt advertises the attempt of t that p answers, and reports whether it did.
 func (s *Switch) confirmInvalidatedAttempt(now fabric.Instant, t *task, probe packet.Probe, p *packet.Packet) bool {
 	index := slices.IndexFunc(t.invalidated, func(a attempt) bool { return a.nonce == probe.Nonce&^(probesPerRound-1) })
@@ -40,7 +51,7 @@ func (s *Switch) confirmInvalidatedAttempt(now fabric.Instant, t *task, probe pa
 		return false
 	}
 	sequence := t.invalidated[index].sequence
-	if record, _ := t.segment.Get(t.MAC); record.Sequence >= sequence || s.clock.Read(now) < fabric.Timestamp(sequence).Add(minSlowRoundTrip) {
+	if record, _ := t.segment.Get(t.MAC); record.Sequence >= sequence || s.getAge(now, sequence) < minSlowRoundTrip || s.mayHaveLeft(now, t, &record, sequence) {
 		return false
 	}
 	s.observer.ObserveConfirmation(now, t.Key, t.rack)

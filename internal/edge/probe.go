@@ -188,7 +188,7 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	switch {
 	case record.Location() == l.Rack && (t.purpose == purposeReclaim || record.Sequence >= sequence):
 		s.endTask(t)
-	case record.Sequence >= sequence, round > 0, !t.isObserved:
+	case record.Sequence >= sequence, round > 0, !t.isObserved, s.mayHaveLeft(now, t, &record, sequence):
 		// A later record arrived during the probe, or the VM may have arrived after the number was
 		// taken. So this answer only shows that the VM is here before the next number.
 		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
