@@ -68,7 +68,7 @@ link. It had failed under 5 of 60 seeds before, and failed under 7 of 200 after 
 
 At 1f8c9e2, seeds 8,000,001 to 8,030,000 had one `late_failovers` (the round trip estimate above, since fixed), no `late_broadcasts`, no `isolated_drops`, and two `late_withdrawals`.
 In both of those, probably, BFD packets delayed by over 500 ms brought up a link that had just been cut in one direction. Counting a link as up only once it has returned a
-`PathRequest` would end that. It was not built.
+`PathRequest` would end that. A new discriminator does instead (`slow-paths.md`).
 
 At 80 ms between sites, a flow that fails over to an ingress that needs a relay can still miss the deadline (12 of 400 seeds of that scenario).
 

@@ -38,6 +38,8 @@ Each was reviewed by the checker's maintainer, and has a test in which the count
 
 ## Open
 
+`slow-paths.md` has the later changes to both paragraphs.
+
 An answer to a retry only starts a second probe. If the link becomes standby before that one is answered, the rack sends nothing more on it, and this side of the
 partition does not learn the move until the heal. Advertising on the first answer would risk a wrong order.
 

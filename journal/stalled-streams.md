@@ -56,7 +56,16 @@ One of those exceptions waits 2 s if over 32 KB are outstanding, which is true o
 | 400 ms | 27 | 29 |
 | 250 ms | 7 | 4 |
 
-Congestion looks the same to the receiver, and a shorter timeout was not measured under overload.
+Congestion looked the same to the receiver, and a shorter timeout was not measured under overload.
+
+BFD datagrams now carry a number. A busy peer sends late but skips none, so two gaps within 2 s select the 250 ms timeout. One gap does not, because a partition or a full
+socket causes one. The gain is smaller than the table suggests: by 2b84caf that scenario had only 5 failing seeds of 88, probably because digests had shrunk the transfers.
+
+| scenario | failing seeds at 2b84caf | with numbered datagrams |
+|---|---|---|
+| the one above | 5 of 88 | 3 |
+| with 12,000 VMs | 4 of 40 | 1 |
+| with 12,000 VMs and `import: all` | 4 of 30 | 1 |
 
 A new session takes five round trips before a join completes. With 100 ms or more of injected delay at both ends, that alone exceeds 1 s.
 
