@@ -240,8 +240,11 @@ Four runs before the last fixes had 1.7 million packets and 36,735 moves. They f
 Twelve scenarios of 2 to 150 switches were written from the lab's interface alone, and 60 small ones tested unusual keys and targets.
 A generator of its own drew 1,199 long scenarios for the simulator (20 to 40 s, faults up to 15 s), because the default 3 to 6 s end inside a restarted node's 10 s.
 
+Sixteen more from that generator ran as real processes, with up to 56 switches, 400 moves/s and 5 to 8 faults, and all passed.
+
 Other work overloaded the machine, and 8 of the 12 failed at load averages of 97 to 350. A wrong guess: `nice` would separate the two.
-With `sched_autogroup_enabled` it has no effect between sessions. With a high weight for the lab's own session and a private `/proc/loadavg`, those rerun that way passed.
+With `sched_autogroup_enabled` it has no effect between sessions. Later runs gave the lab's own session a high weight and a private `/proc/loadavg`; each of the 8 has passed in that way or on a quieter machine.
+The sixteen ran that way too.
 
 | finding | evidence |
 |---|---|
@@ -262,3 +265,30 @@ With `sched_autogroup_enabled` it has no effect between sessions. With a high we
 | A flow's deadline starts again when its cut-off ingress stops | accepted | The flow had no path that promise 5 lets it use until then |
 | Loss on the far link of a split rack does not end a move's exemption | accepted | The LAG may keep that link, as for a dead end |
 | The same for a VM that has not moved, while a restarted ingress has no last known path | accepted | The existing rule exempted that state, but not its first 500 ms |
+
+On 2,000 seeds of `--focus split` from 700001, the nodes of 2b84caf fail 4 with their own checker and 3 with the corrected one.
+The difference is seed 700523, a `late_broadcasts`.
+
+### Where the checker is still looser than the promises
+
+The promises excuse three things. These rules excuse more. Each is in `docs/checker.md`.
+
+| rule | could a design avoid it? |
+|---|---|
+| A hop with over 125 ms of delay or 5% of loss is no path, also for the 1 s deadline | in part: the limits are a choice |
+| A flow that needs two relays, or a relay without a rack, has no path | yes, with more redirections |
+| A flow is exempt if the LAG may choose a dead end or a cut-off ingress, although a sibling has a path | only with a rack that knows destinations |
+| An unmanaged move, and flows to that VM, are exempt if the announcement may go beyond a partition | only with a rack that announces on every link |
+| A deleted unmanaged VM may stay for 1.5 × `address_timeout` + 2 s | the half timeout and the 2 s, yes |
+| A live VM's address may time out in its former rack | no, while its new rack is unreachable |
+| A copy beyond a partition, on a switch that was away for `tombstone_retention`, or on an old disk if the VM ever moves, does not count | the last two, in part |
+| A switch has 500 ms to notice an isolation. Its routes and removals in that time are exempt, and a shorter isolation is not checked | in part: detection takes about 150 ms |
+| An isolated route is not counted if a reflector could have its location from elsewhere | yes, if the checker could read version numbers |
+| The 2 ms excuse extends to a return within 1 s | the same |
+| Three background broadcasts in a row may be lost to injected loss, and a cut-off ingress may drop those of a tenant segment that it never imported | only with retransmission; no |
+| The final check is 10 s after a restart, not 5 s | it follows from a restarted node's 10 s |
+| An address that timed out with permission has no deadline for its return, except convergence | yes |
+| IP bindings and ARP answers are not checked | they are outside the promises; tests and the black-box check cover them |
+
+One rule is stricter. If an address timed out with permission and its rack takes over 1 s to announce it again, a reflector that restarts from an old disk meanwhile counts it as lost.
+That gave 4,029 `lost_addresses` in one overloaded run, and was left as it is.
