@@ -212,6 +212,7 @@ Each narrowing has a history on which the old checker was silent.
 ### Black-box check
 
 The earlier checks read the lab's histories. This one shares no code with the project and uses no fault hook.
+Commit 4460e99 has it in `journal/independent-check/`, with the scenarios and the generator below.
 It deploys 4 reflectors, 8 switches and 8 rack processes with `evpn deploy render` and TLS, each in its own network namespace behind one router.
 Partitions are blackhole rules on that router, so TCP is the kernel's. The guests are raw sockets on 24 TAP devices, in two tenant segments with the same MACs and IPs.
 The load is 12,000 idle VMs, about 110 migrations/s through the admin API, 48 unicast flows at 100 packets/s, 4 broadcast flows, and two virtual IPs that change owner.
@@ -240,7 +241,7 @@ Four runs before the last fixes had 1.7 million packets and 36,735 moves. They f
 Twelve scenarios of 2 to 150 switches were written from the lab's interface alone, and 60 small ones tested unusual keys and targets.
 A generator of its own drew 1,199 long scenarios for the simulator (20 to 40 s, faults up to 15 s), because the default 3 to 6 s end inside a restarted node's 10 s.
 
-Sixteen more from that generator ran as real processes, with up to 56 switches, 400 moves/s and 5 to 8 faults, and all passed.
+Sixteen more from that generator ran as real processes, with up to 42 switches, 400 moves/s and 5 to 8 faults, and all passed.
 
 Other work overloaded the machine, and 8 of the 12 failed at load averages of 97 to 350. A wrong guess: `nice` would separate the two.
 With `sched_autogroup_enabled` it has no effect between sessions. Later runs gave the lab's own session a high weight and a private `/proc/loadavg`; each of the 8 has passed in that way or on a quieter machine.
