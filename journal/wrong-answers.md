@@ -83,17 +83,51 @@ Addresses of a rack do not age while both a reflector and one of its switches ar
 | 422514 | In a one-way partition a switch kept a session whose BFD never came up. | The reflector refuses that session's copies too. The switch still counts itself online meanwhile. |
 | 33195 (`--focus recovery`) | A reflector had acknowledged an address alone, restarted, and trusted a complete peer. | Its switches upload their copies unasked after a partition of the mesh. |
 
-## Open
+## Second pass
 
-Each was seen once. Seeds shift with any change of timing.
+Commit 2b84caf had 4 wrong answers in 30,000 default seeds (from 2,000,001), and 4 in 16,000 seeds of the five `--focus` distributions. Each was shrunk, and
+the shrunk scenario run under other seeds. "Before" and "after" count the failing seeds of that scenario. Several fixes were built together, so only
+the scenario, not the build, is specific to a row.
+
+| seed | cause | fix | before | after |
+|---|---|---|---|---|
+| 2016437, 2028967 | Switches bridged a partition of the mesh, and one side's reflector failed. Its moves were left on switches of other racks, and a restarted switch got the older location. | A switch that loses a side synchronizes with the others again. | 5 of 60 | 0 of 100 |
+| 2026883, `split` 2302442 | A one-way partition began before a new session's BFD was up. The switch heard the reflector and counted itself online. | BFD must be up 400 ms after the peer's first packet, and the reflector counts the longer detection time. | 4 of 40 | 0 of 100 |
+| 2027159, 2038531 | A switch that had missed a collection uploaded a deleted address of its rack to reflectors that had discarded their tables. | The Status carries the discarded horizon. The switch probes those VMs in place of uploading them. | 7 of 60, 7 of 50 | 0 of 100 each |
+| `aging` 2202038 | A record that differed only in its MAC Mobility number restarted the timeout. | Only a claim from after the silence began restarts it. | 2 of 40 | 0 of 40 |
+| `loss` 2400517 | A VM returned for 32 ms within a second of its last claim, which needs no new claim, and timed out 19 ms early. | The timeout starts at least 1.35 s after the record's number. | that seed; 0 of 40 others | passes |
+| `extreme` 2502071 | A starting reflector took the midpoint of a one-way delay, then stepped back to the lower bound of a distant switch: 75 ms behind. | It keeps the best lower bound of all peers, and takes no midpoint from a switch of its site. | 35 of 40 | 0 of 40 |
+| `recovery` 34255 | The only copy was in an incomplete first table. | Such a switch uploads copies too. | 37 of 40 | 0 of 40 |
+| `disk-loss` 50532 | Reflectors served obsolete disks until the first switch told them of a collection. | A disk older than the retention waits for a switch. | 5 of 40 | 0 of 40 |
+| `recovery` 30379, 3050542 | An absent reflector had the only copy of a higher claim of the same rack: from before a restart, or abandoned with a session. | The hold on timeouts lasts until the mesh is complete. | 1 of 40, and a script | 0 of 40, and the script passes |
+| a scenario of 30 s | A VM returned for 0.5 ms. Only the sibling of the forwarder saw it. | After an unanswered probe the sibling relays a repeated announcement. | a script | passes |
+| 7101303 | A rack was timed out after its links had returned, before BFD showed them. | 750 ms of margin. | a script | passes |
+| `aging` 2211911 | With `import: all` and no table yet, a switch dropped what a suspended session delivered, for good. | The default subscription counts as a subscription. | 57 of 60 | 0 of 100 |
+| 2080639 | A restarted switch joined while a reflector deferred a timeout, and got the kept location, older than the one it had held. | Deferred timeouts precede the records of a join. | that seed; 0 of 40 others | passes |
+
+`recovery` 30128 and `loss` 10115 were errors of the checker (1c0af5b). `return-during-retry.yaml` had 0 of 400 failing seeds before any of these changes.
+Seeds 1105542, 30623, 40369 and 60786 no longer failed, which shows little, because seeds shift with any change of timing.
+
+### Wrong guesses
+
+- For the one-way handshake, the reflector's detection time alone changed nothing (4 of 40). The switch resent the route on its next session.
+- The first hold on timeouts required an unreachable sibling and an incomplete mesh at the same instant. 3050542 had them in succession.
+
+### Options not built
+
+- **Withdraw a late claim of the same rack on arrival,** if its number is older than the timeout. It would need no hold, but a managed VM that was created again has
+  such a number while it is alive.
+- **No timeouts at all while the mesh is incomplete.** It is exact, but one dead reflector would stop all aging. The hold stops it only for racks whose switch has restarted or lost its reflectors.
+- **Return the last 128 changes when a side is lost.** It is cheaper than a synchronization, but covers a third of a second at the reference rate.
+- **Translate one side's numbers by the clock step at the heal,** for a side that restarted wholly with wrong wall clocks. Records would need to name their clock, and to tell
+  a time from a managed VM's counter.
+
+## Open
 
 | generator | violation | cause |
 |---|---|---|
-| `--focus recovery`, 34255 | `lost_addresses` for about 25 ms | After the loss of every disk, the only copy is on a restarted switch whose first table is incomplete. It uploads nothing. |
-| `--focus recovery`, 12 switches, 30128 | `lost_addresses` for 3 ms | Probably a join that races with the rack's new announcement, after the loss of every disk and switch. |
-| the same, 30379 | `stale_overrides` | Probably a sibling's higher claim on a reflector that is still away. The hold on aging ends when the siblings are reachable. |
-| the same, 30623 | `stale_overrides` | Probably a switch that missed a collection uploads its own rack's deleted address to a reflector that has discarded its table, and so sends no horizon. |
-| `disk-loss`, 50532 | `lost_addresses` for 19 ms | Reflectors serve old disks, then hear of a collection and discard them before the restarted rack has announced its VM. |
-| default, 1105542 | `lost_addresses` | Probably the checker. A restarted reflector beyond a partition removes the VM from a rack that it had left 5.4 s before, with a timeout of 3.3 s. |
+| `--focus aging`, 2210495 | `final_mismatches` | A new unmanaged VM behind a link with 50% loss was never confirmed, and sent no further frame. |
+| `faults-during-first-sync`, 1 of 2,500 | `lost_addresses` for 12 ms | Every copy was lost, and the rack announced the VM again. Its reflectors were paused 6 ms later, and a switch of the other site joined before the failover. The new route was unacknowledged, but the checker counts the acknowledgement from before the loss. |
+| a side that restarts wholly with wrong wall clocks | `stale_overrides` | See `convergence.md`. Unchanged. |
 
-That was the only one of these three counters in seeds 1,100,001 to 1,110,000, after the last fix.
+The 4 s wait for a failed source of a catch-up is still a timer. After it the reflector relies on its switches' copies, which are bounded.
