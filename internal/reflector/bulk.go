@@ -217,6 +217,8 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 		var isDone bool
 		var visitedCount int
 		if !transfer.hasRewound {
+			// These precede the locations that they supersede, which only a peer that has one already may keep.
+			records = r.addresses.deferred.AppendSegment(records, transfer.segment.VNI())
 			records, visitedCount = transfer.difference.AppendRecent(&transfer.segment.Segment, records, r.recent.listChanges(transfer.segment))
 			cost, transfer.hasRewound = cost+visitedCount/4, true
 		}
@@ -225,7 +227,6 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 		}
 		bindings, visitedCount, isDone = transfer.appendBindings(bindings, bulkChunk-cost)
 		if cost += visitedCount; isDone {
-			records = r.addresses.deferred.AppendSegment(records, transfer.segment.VNI())
 			complete = append(complete, transfer.segment.VNI())
 			if sent := transfer.difference.GetRangeSizes(); sent != nil && p.neighbor == nil && r.recovery.acceptsCorrections(now) {
 				sizes = append(sizes, wire.RangeSizes{VNI: transfer.segment.VNI(), Sizes: sent})
