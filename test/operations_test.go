@@ -219,6 +219,18 @@ func (lab operatedLab) expectNoLoss(action func()) {
 }
 
 func testDrain(lab operatedLab) {
+	// Racks 1 and 3 have the same switches.
+	lab.expectCommand("lab move 1 2", 0, "")
+	lab.waitForCommand("locate 10.0.0.2", 0, "is in rack 3")
+	const trace = "trace 10.0.0.2 10.0.0.1 --ingress switch-0"
+	lab.expectCommand("drain switch-0 --rack 1", 0, "is drained")
+	if hops := decodeOutput[operator.Trace](lab.workspace, trace).Hops; len(hops) != 2 || len(hops[0].Delivered) > 0 {
+		lab.t.Errorf("the hops are %+v, expected a tunnel instead of the drained link", hops)
+	}
+	lab.expectCommand("undrain switch-0 --rack 1", 0, "no longer drained")
+	lab.expectCommand("lab move 1 1", 0, "")
+	lab.waitUntilSettled()
+
 	lab.expectNoLoss(func() {
 		lab.expectCommand("drain switch-1 --rack 2", 0, "The link of switch-1 to rack 2 is drained")
 		lab.waitForCommand("show df --rack 2 --vni 1", 0, "172.17.0.4  only up attachment")

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -46,6 +47,18 @@ func (s *Switch) SetLinkDrained(rack fabric.RackID, isDrained bool) error {
 		l.damping.clear()
 	}
 	l.isDrained = isDrained
+	return nil
+}
+
+// selectDrainBypass returns the sibling that takes a frame from another local rack instead of the drained
+// link of rack, which may be unplugged at any time. At any doubt about that sibling it returns nil.
+func (s *Switch) selectDrainBypass(rack *ethernetSegment, p *packet.Packet) *remote {
+	if !s.isDrained && !rack.link.isDrained || p.Ingress != s.config.RouterID || !s.isServing || s.paths.searches[rack.id] != nil {
+		return nil
+	}
+	if sibling := s.selectNextHop(rack, p); s.isTrusted(rack, sibling) && rack.findMember(sibling).getUnicastRank() == rankUp {
+		return sibling
+	}
 	return nil
 }
 

@@ -86,7 +86,12 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 		s.dropUnicast(now, p, node.DropNoNextHop)
 		return
 	case rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
-		s.deliverUnicast(now, rack.link, p)
+		if sibling := s.selectDrainBypass(rack, p); sibling != nil {
+			s.observer.ObserveUnicast(now, p.Frame, p.Rack, sibling.id)
+			s.tunnelFrame(now, sibling, p, s.config.BFDInterval)
+		} else {
+			s.deliverUnicast(now, rack.link, p)
+		}
 		return
 	case p.IsRedirected:
 		if rack.link == nil || !rack.link.hasCarrier || !s.holdPacket(now, p, rack, arrivedAt) {
