@@ -9,7 +9,14 @@ tests:
       - {series: 'evpn_address_convergence_seconds_bucket{le="+Inf"}', values: 0+100x20}
       - {series: 'evpn_withdrawal_convergence_seconds_bucket{le="0.5"}', values: 0+100x20}
       - {series: 'evpn_withdrawal_convergence_seconds_bucket{le="+Inf"}', values: 0+100x20}
+      - {series: 'evpn_switch_duplicate_addresses{node="switch-1"}', values: 0 0 1x20}
     alert_rule_test:
+      - {eval_time: 1m, alertname: EVPNDuplicateAddress}
+      - eval_time: 2m
+        alertname: EVPNDuplicateAddress
+        exp_alerts:
+          - exp_labels: {node: switch-1, severity: warning}
+            exp_annotations: {summary: "switch-1 has a MAC that is alive in two racks. Run 'evpn duplicates'."}
       - {eval_time: 1m, alertname: EVPNNodeDown}
       - eval_time: 3m
         alertname: EVPNNodeDown

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -252,6 +254,7 @@ func testDrain(lab operatedLab) {
 
 func testDuplicates(lab operatedLab) {
 	lab.expectCommand("duplicates", 0, "No duplicate")
+	url := lab.startWeb()
 	for _, isManaged := range []bool{false, true} {
 		layout := topology.Build(lab.run.Topology.Scenario, topology.DefaultBasePort)
 		vm := topology.VMID(2 + slices.IndexFunc(layout.VMs[2:], func(vm topology.VM) bool { return vm.Rack == 1 && vm.IsManaged == isManaged }))
@@ -259,6 +262,10 @@ func testDuplicates(lab operatedLab) {
 		// Only the destination's half of a migration runs, so the VM is in both racks.
 		requireNoError(lab.t, lab.run.NewClient(layout.GetRack(2).Host).MoveVM(lab.t.Context(), vm, 2))
 		lab.waitForCommand("duplicates", 1, mac+"  1,2")
+		waitUntil(lab.t, "the metric of the alert counts the duplicate", func() bool {
+			_, metrics := sendRequest(lab.t, http.DefaultClient, http.MethodGet, url+"metrics")
+			return regexp.MustCompile(`evpn_switch_duplicate_addresses\{.*\} [1-9]`).MatchString(metrics)
+		})
 		lab.expectCommand("duplicates freeze "+mac+" --rack 3", 2, "expected one of [1 2]")
 		for _, rack := range []string{"1", "2"} {
 			lab.expectCommand("duplicates freeze "+mac+" --rack "+rack, 0, "frozen at rack "+rack)

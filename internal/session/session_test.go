@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -173,6 +174,7 @@ func TestRefusals(t *testing.T) {
 		{bgp.AppendKeepalive(nil), bgp.ErrorUnexpectedMessage + 1, "open_sent"},
 		{[]byte("GET / HTTP/1.1\r\nHost: reflector\r\n"), bgp.ErrorNotSynchronized, "marker"},
 		{bgp.BeginMessage(nil, bgp.TypeOpen), bgp.ErrorBadLength, "length 0"},
+		{append(bytes.Repeat([]byte{0xff}, 16), 0x10, 0x01, byte(bgp.TypeOpen)), bgp.ErrorBadLength, "length 4097"},
 	} {
 		end := newEndpoint(Config{RouterID: 2, IsPassive: true, Admit: func(Peer) error { return errors.New("not configured") }})
 		if err := end.session.Receive(start, testCase.input, end); err == nil || !strings.Contains(err.Error(), testCase.reason) {
