@@ -154,6 +154,8 @@ func TestWebBeyondLoopbackNeedsToken(t *testing.T) {
 	host.expectSuccess("ip address add 192.0.2.1/32 dev lo")
 	nodes.underlay = host
 	nodes.startNode("reflector", "reflector", reflectorConfig)
+	// evpn web exits if no node answers.
+	nodes.waitForOutput("show status --admin reflector.sock", "role: reflector")
 	const serve, token = "web --admin reflector.sock --listen 192.0.2.1:8179", "0123456789abcdef"
 	nodes.writeFile("token", token+"\n")
 	nodes.writeFile("short-token", "x")
