@@ -1,6 +1,6 @@
 # The first runs on real machines
 
-`docs/multi-host.md` has the machines and the verdicts. Every figure is from one run. Both main failures are open.
+Every figure is from one run. `session-suspension.md`, `mass-reconnection.md` and `thousand-machines.md` fixed these failures.
 
 ## The reference fabric does not start
 
@@ -46,12 +46,3 @@ A unit test then reproduced it. A starting reflector now waits 4 s after each su
 
 Within 2 s of the cut, switches of the isolated site lost their local reflectors and some rack links, which no fault touched. They served again 3 s later.
 The site's hosts have 2 cores for 13 switches and the tunnel. The cause was not traced.
-
-## What would limit 10 times the switches and sites
-
-By reasoning from the above:
-
-- A reconnection costs more than the session it replaces, and nothing limits how many happen at once. Reflectors need admission control, and dialers a backoff that grows with recent failures.
-- BFD shares a thread with bulk work. It needs its own, with packets marked for priority.
-- Every switch receives the whole attachment table, which grows with the fabric. Bringing the sessions up took 42 to 52 s when all of them crossed the tunnel. Racks would have to be imported on demand, as tenant segments are.
-- The full mesh relays each change over every session. 240 reflectors would need a second level.

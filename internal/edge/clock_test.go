@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -30,5 +31,22 @@ func TestAttachmentFromBeforeFabricTimeWentBackIsReplaced(t *testing.T) {
 	f.send(&wire.Attachments{Records: []fabric.Attachment{record}})
 	if !f.edge.topology.racks.Get(remoteRack).members[0].isNextHop {
 		t.Error("the attachment is not a next hop, expected the record of the present fabric time to apply")
+	}
+}
+
+func TestFirstEchoWaitsForTheMostDistantSite(t *testing.T) {
+	const waitTime = 150 * time.Millisecond
+	for farthest, expectedFailureCount := range map[time.Duration]uint64{0: 1, waitTime: 0} {
+		f := newConvergedFixture(t)
+		f.edge.feeds[0].HandleMessage(f.Now, &wire.ClockReply{SentAt: f.Now, Time: f.GetFabricTime(), IsEstablished: true, FarthestRoundTrip: farthest})
+		distant := f.edge.topology.racks.Get(remoteRack).members[0].remote
+		distant.tunnel = tunnel{}
+		f.edge.requestEcho(f.Now, distant, 0)
+		for startedAt := f.Now; f.Now.Sub(startedAt) <= waitTime; f.Now = f.Now.Add(time.Millisecond) {
+			f.edge.watchTunnel(f.Now, bfd.Allowance{}, distant)
+		}
+		if actual := f.edge.counters.TunnelFailures; actual != expectedFailureCount {
+			t.Errorf("with a reported round trip of %v, %d tunnels failed within %v, expected %d", farthest, actual, waitTime, expectedFailureCount)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -45,6 +46,18 @@ type echoState struct {
 	watched []*remote
 	// defaultRoundTrip is assumed for a switch that has not answered yet.
 	defaultRoundTrip time.Duration
+}
+
+// updateDefaultRoundTrip estimates the round trip to the most distant site, which may have none of this
+// switch's reflectors. It takes their lowest report, because one that started on a slow path overestimates.
+func (s *Switch) updateDefaultRoundTrip() {
+	var measured, reported time.Duration
+	for _, f := range s.feeds {
+		if measured = max(measured, f.roundTrip); f.farthestRoundTrip > 0 {
+			reported = min(cmp.Or(reported, f.farthestRoundTrip), f.farthestRoundTrip)
+		}
+	}
+	s.echo.defaultRoundTrip = max(measured, min(reported, maxEchoAge))
 }
 
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.

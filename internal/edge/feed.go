@@ -28,6 +28,8 @@ type feed struct {
 	syncedUntil fabric.Timestamp
 	// roundTrip is the shortest of the clock exchanges.
 	roundTrip time.Duration
+	// farthestRoundTrip is from the last ClockReply.
+	farthestRoundTrip time.Duration
 	// laggedUntil carries the lag of a closed session over to the next.
 	laggedUntil fabric.Instant
 	// wasSeparate means that the reflector was last synchronized on one side of a partition of the mesh.
@@ -222,7 +224,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	case *wire.BarrierAck:
 		s.receiveAcknowledgement(now, message.ID)
 	case *wire.ClockRequest:
-		f.connection.AnswerClock(now, message, &s.clock)
+		f.connection.AnswerClock(now, message, &s.clock, 0)
 	case *wire.ClockReply:
 		s.receiveClockReply(now, f, message)
 	case *wire.ClockStep:
@@ -265,11 +267,10 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 	s.clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
 	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
 	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
-		f.roundTrip, s.echo.defaultRoundTrip = elapsed, 0
-		for _, other := range s.feeds {
-			s.echo.defaultRoundTrip = max(s.echo.defaultRoundTrip, other.roundTrip)
-		}
+		f.roundTrip = elapsed
 	}
+	f.farthestRoundTrip = reply.FarthestRoundTrip
+	s.updateDefaultRoundTrip()
 }
 
 // selectFeeds makes one feed active per component of the mesh, so that the switch hears at once from

@@ -27,6 +27,8 @@ type neighbor struct {
 	dialer     peering.Dialer
 	connection *peer
 	estimate   clock.Estimate
+	// roundTrip is the shortest of the clock exchanges in any session, or zero.
+	roundTrip time.Duration
 	// syncedUntil is the fabric time up to which this reflector has the neighbor's changes.
 	syncedUntil fabric.Timestamp
 }
@@ -231,7 +233,7 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	case *wire.Barrier:
 		r.receiveBarrier(p, message.ID)
 	case *wire.ClockRequest:
-		p.AnswerClock(now, message, &r.clock)
+		p.AnswerClock(now, message, &r.clock, r.getFarthestRoundTrip())
 	case *wire.ClockReply:
 		r.receiveClockReply(now, p, message)
 	default:
@@ -317,6 +319,9 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 	estimate := &p.estimate
 	if p.neighbor != nil {
 		estimate = &p.neighbor.estimate
+		if elapsed := now.Sub(reply.SentAt); isValid && (p.neighbor.roundTrip == 0 || elapsed < p.neighbor.roundTrip) {
+			p.neighbor.roundTrip = elapsed
+		}
 	}
 	if isValid && (p.neighbor != nil || !r.clock.IsEstablished()) {
 		estimate.Add(sample)
@@ -329,6 +334,13 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 		// An established clock may be ahead of the peer's, whose switches need time to follow the step.
 		r.updateClockError(!reply.IsProvisional && (!r.clock.IsEstablished() || p.HasClockSamples()))
 	}
+}
+
+func (r *Reflector) getFarthestRoundTrip() (farthest time.Duration) {
+	for _, n := range r.neighbors {
+		farthest = max(farthest, n.roundTrip)
+	}
+	return farthest
 }
 
 func (r *Reflector) announceClockStep(step time.Duration) {

@@ -82,7 +82,7 @@ func listMessages(count int) []Message {
 		&SegmentsComplete{VNIs: makeIDs[fabric.VNI](count)},
 		&Query{Keys: makeList(count, func(index int) fabric.Key { return makeAddress(index).Key })},
 		&Replay{Since: -1}, &Signal{Kind: ResyncRequired}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2},
-		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true}, &ClockStep{Step: 3},
+		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true, Lag: 3, FarthestRoundTrip: 4}, &ClockStep{Step: 3},
 		&Adjacency{Reflector: 1, Sequence: 2, VerifiedAt: 3, Reflectors: makeIDs[fabric.RouterID](2), Switches: makeIDs[fabric.RouterID](1500), Lagging: makeIDs[fabric.RouterID](1), Missing: makeIDs[fabric.RouterID](3)},
 		&Reachability{Added: makeIDs[fabric.RouterID](count), Removed: makeIDs[fabric.RouterID](count / 2)},
 	}

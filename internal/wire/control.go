@@ -117,7 +117,8 @@ func appendControl(buffer []byte, message Message) []byte {
 		output = output.begin(subtypeClockRequest).putInteger(uint64(message.SentAt), 8)
 	case *ClockReply:
 		output = output.begin(subtypeClockReply).putInteger(uint64(message.SentAt), 8).
-			putInteger(uint64(message.Time), 8).putBool(message.IsEstablished).putBool(message.IsProvisional).putInteger(uint64(message.Lag), 8)
+			putInteger(uint64(message.Time), 8).putBool(message.IsEstablished).putBool(message.IsProvisional).putInteger(uint64(message.Lag), 8).
+			putInteger(uint64(message.FarthestRoundTrip), 8)
 	case *ClockStep:
 		output = output.begin(subtypeClockStep).putInteger(uint64(message.Step), 8)
 	case *Adjacency:
@@ -282,7 +283,8 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		reply := &storage.clockReply
 		reply.SentAt, reply.Time, reply.IsEstablished = fabric.Instant(input.readInteger(8)), input.readTimestamp(), input.readBool()
 		reply.IsProvisional, reply.Lag = input.readBool(), time.Duration(input.readInteger(8))
-		input.require(reply.Lag >= 0)
+		reply.FarthestRoundTrip = time.Duration(input.readInteger(8))
+		input.require(reply.Lag >= 0 && reply.FarthestRoundTrip >= 0)
 		return reply
 	case subtypeClockStep:
 		storage.clockStep.Step = time.Duration(input.readInteger(8))

@@ -203,6 +203,8 @@ type ClockReply struct {
 	IsProvisional bool
 	// Lag is how far Time may be behind another reflector's clock.
 	Lag time.Duration
+	// FarthestRoundTrip is the round trip from a reflector to its most distant peer, or zero.
+	FarthestRoundTrip time.Duration
 }
 
 // ClockStep announces that a reflector has set its established clock forward. Without it, a step

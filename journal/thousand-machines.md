@@ -1,0 +1,48 @@
+# From 96 machines to 1,000
+
+`docs/multi-host.md` has the machines and the current figures. Every figure here is from one run.
+
+## Six faults from outside, on 96 machines
+
+One load of 110 s has a site partition, 1% loss, a switch host lost silently and restarted, an empty reflector, a power loss on all reflectors, and stepped clocks.
+No run had a wrong answer. A temporary build counted the bytes that each function sent, per second.
+
+| change | late moves | all reflectors serve again after | what the bytes showed |
+|---|---|---|---|
+| none (2b84caf) | 22,869 | 9.5 s, and the last switch 8 s later | 1,016 MB of attachments in one second, after 2,400 links had failed together on about 30 hosts. I did not find what stalled them, and added a UDP probe to later runs |
+| packed rows (`wire-format.md`); active feeds synchronize first | 6,126 | up to 11 s, and the last switch 1 s later | each reflector pulled from every peer a second time when that peer began to serve, and waited for those pulls: 5 s |
+| the second pull waits until the reflector serves | 256 | 7 s | the restarted host's 25 switches receive 30 MB/s, the limit of its link, for 10 s |
+
+The third run also had rack hosts of 4 cores instead of 2, and other commits landed between the runs, so these are not pure gains.
+
+- **The second pull.** A reflector that has merged every peer's table after its uploads holds what the first one to serve holds. It still pulls again, afterwards. With a peer missing, it waits as before.
+- **Not solved.** For 3 s after all reflectors restart, ordinary changes run at about 15,000 a second and go unfiltered to every active feed. That is 450 MB/s, which fails links.
+- **Not solved.** When a site's partition heals, its hosts of 2 cores with 25 switches stall for longer than BFD allows. A rack on another host cannot see their run queue.
+
+## 1,000 machines
+
+The lab needed no change. All 1,000 reduced histories arrived, 26.6 MB in all.
+
+The test network drops the tunnel between two machines that have been silent for 30 s, so a probe on each machine sent one UDP datagram to every other per 20 s. It also measured the network:
+in the 60 s of load it lost up to 0.7% a second, and round trips reached 3.7 s. The network's own monitoring listed five machines that hundreds of others could not reach, from before the load until after it.
+The probe may have contributed to that. There was no second run to tell.
+
+## A distant site
+
+With three sites 150 ms from the others, 12 machines reported 30,891 false detections and histories three times as large. A switch assumed for an unmeasured tunnel the round trip to its most
+distant reflector, which may be in the next site. The first echo to any farther site then timed out. The lab's own `site_rtt` is equal for all pairs, so neither it nor the simulator could show this.
+
+Reflectors now report their longest round trip in the mesh. Learning it from the tunnels was rejected without a run: one stall would lengthen detection for good.
+
+## What would limit 10 times the switches and sites
+
+By reasoning from the measurements above, for 15,000 switches, 120 sites, 18 million addresses and 4,000 moves/s.
+
+| limit | today | at 10 times | design |
+|---|---|---|---|
+| A move goes to every switch that imports its tenant segment, on three feeds | 33 MB/s in all; per switch it grows with the largest tenants | 100 times the bytes, and 4,000 changes/s on each switch | Import the few largest tenant segments on demand: subscribe to a MAC at first use, and let its old rack redirect meanwhile. Send standby feeds digests instead of changes |
+| Every switch holds every attachment | 9,000 records; a lost host changes 150 | 90,000 records, and 10 times the failures to 10 times the sessions | Subscribe to racks with the tenant segments. Flood only the set of reachable switches, one bit each |
+| The reflectors' full mesh | 276 sessions; adjacencies are relayed over all, 25 MB/s under 1% loss | 28,680 sessions, and 1,000 times the relays | Two levels: the sites of a region peer with three regional reflectors, which form the mesh. Records are versioned, so relaying needs no new rule |
+| Every reflector holds every address | 250 MB; after a joint restart each pulls from 23 peers | 7 times the memory, but 100 times the comparing | Shard the regional reflectors by VNI, and pull from two peers once one has a complete table |
+| The ingress replicates a broadcast | up to 1,500 copies | up to 15,000 copies from one core | One copy per site, which a switch there replicates. The names of the racks, which fence the election, travel in it |
+| BFD shares a thread and a queue with bulk data | false detections whenever a link is full | the same, more often | Its own thread, packets marked for priority, and a transmit interval that an overloaded node raises before it is late |
