@@ -12,6 +12,7 @@ No run had a wrong answer. A temporary build counted the bytes that each functio
 | none (2b84caf) | 22,869 | 9.5 s, and the last switch 8 s later | 1,016 MB of attachments in one second, after 2,400 links had failed together on about 30 hosts. I did not find what stalled them, and added a UDP probe to later runs |
 | packed rows (`wire-format.md`); active feeds synchronize first | 6,126 | up to 11 s, and the last switch 1 s later | each reflector pulled from every peer a second time when that peer began to serve, and waited for those pulls: 5 s |
 | the second pull waits until the reflector serves | 256 | 7 s | the restarted host's 25 switches receive 30 MB/s, the limit of its link, for 10 s |
+| hosts of switches have 4 cores instead of 2 (6658a00) | 0 | 4.5 s at most | not counted |
 
 The third run also had rack hosts of 4 cores instead of 2, and other commits landed between the runs, so these are not pure gains.
 
@@ -29,10 +30,10 @@ The probe may have contributed to that. There was no second run to tell.
 
 ## A distant site
 
-With three sites 150 ms from the others, 12 machines reported 30,891 false detections and histories three times as large. A switch assumed for an unmeasured tunnel the round trip to its most
+With three sites 150 ms from the others, 12 machines reported 30,891 false detections, without two histories that I failed to copy, and histories three times as large. A switch assumed for an unmeasured tunnel the round trip to its most
 distant reflector, which may be in the next site. The first echo to any farther site then timed out. The lab's own `site_rtt` is equal for all pairs, so neither it nor the simulator could show this.
 
-Reflectors now report their longest round trip in the mesh. Learning it from the tunnels was rejected without a run: one stall would lengthen detection for good.
+Reflectors now report their longest round trip in the mesh. The same run then had 15 false detections, and its longest withdrawal fell from 277 to 188 ms. Learning it from the tunnels was rejected without a run: one stall would lengthen detection for good.
 
 ## What would limit 10 times the switches and sites
 
