@@ -44,3 +44,12 @@ each other's control datagrams, which nothing tests. The version is now 2, and t
 
 I ran the upgrade and the way back with both binaries on the three nodes of the manual's example. The store kept both addresses. It also showed
 that a reflector logged a refused protocol version only at the debug level.
+
+## What remains on a saturated host
+
+The tests under the checker still fail when other work starves their processes. With a load average of 120, beside the simulator's
+tests, two multi-host runs missed deadlines with 18 and 27 false detections. So `.ci/run` now starts package `test` after the others. With 260 to 550
+runnable threads of other labs, one run had 6 late moves and 16 false detections, and the maintenance run lost 26 of 6,658 packets.
+
+Of 16 more maintenance runs on that host, 2 lost packets, each with 17 false detections. In one, the racks had no link to send 4 packets on. In the other,
+a switch tunneled 1 packet to the drained switch as that was killed. `drain` waits the promised 500 ms, and does not confirm that every switch has followed.
