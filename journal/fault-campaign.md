@@ -34,3 +34,33 @@ unless the checker is wrong. `simulator-findings.md` has analyzed a few seeds at
 | 56 | `late_withdrawals` 1 | 2 switches used a killed switch for up to 781 ms |
 | 60 | `late_withdrawals` 1 | 2 switches, 505 ms |
 | 73 | `late_withdrawals` 1 | 4 switches, 503 ms |
+
+## Real processes at commit 3ed1c06: 37 of 100 seeds failed, on a shared host
+
+`evpn lab chaos --switches 50 --duration 30s --seed N` for N from 5001 to 5100, 7 at a time on one 32-core VM. Other labs, simulator campaigns and the test suite ran
+on it too, so this is not comparable with the 6 of 100 above. No campaign of this commit has run on a quiet host.
+
+| load average at the end of the run | runs | failed |
+|---|---|---|
+| under 200 | 53 | 4: seeds 5011, 5014, 5016, 5019 |
+| 200 to 385 | 47 | 33: seeds 5037 to 5062, 5064, 5066, 5074, 5075, 5077 to 5079 |
+
+| violation | runs |
+|---|---|
+| `late_failovers` | 34 |
+| `late_moves` | 5 |
+| `late_withdrawals` | 5 |
+| `late_broadcasts` | 3 |
+| `isolated_advertisements` | 2: seeds 5044, 5048 |
+| `isolated_drops` | 1: seed 5055 |
+
+No run had a loop, a duplicate, an echo, a stale override, a lost address, a tenant leak or a final mismatch.
+
+A long run queue postpones every detection, by design (`overload.md`). That explains the late failovers that were traced in earlier runs (`full-size-chaos.md`); those here were not traced.
+**It also breaks promise 5, which is not fixed.** In seed 5044 a switch advertised 100 ms into a partition of 660 ms, its session was not suspended in that time, and the route arrived after the heal.
+In seed 5048 a switch advertised 510 ms into a one-way partition that it had not yet detected. Resetting the sessions after a fixed silence would close the first case, at the risk of the reconnection storms that the deferral prevents.
+
+As a diagnosis, 37 of the failed seeds ran once more, and 21 failed again, none with an isolation counter. The first 14 to finish all passed, including the four of the first row. The
+failures began when the load average rose past 200 again.
+
+At full size, three runs of two seeds all failed: see `full-size-chaos.md`.
