@@ -63,4 +63,8 @@ In seed 5048 a switch advertised 510 ms into a one-way partition that it had not
 As a diagnosis, 37 of the failed seeds ran once more, and 21 failed again, none with an isolation counter. The first 14 to finish all passed, including the four of the first row. The
 failures began when the load average rose past 200 again.
 
+Three seeds failed the same way twice, so they may be defects that do not need the load. In seed 5061 one broadcast flow delivered nothing from 11.67 s to 16.6 s both times, 1.7 s after
+its path had returned; that is not traced. Seeds 5048 and 5078 had 87 to 222 late moves. In the first instance of 5048, a rack's addresses had timed out during an outage and returned 1.5 s after its links.
+The likely cause is that a saturated host pauses paced announcements for 250 ms per step.
+
 At full size, three runs of two seeds all failed: see `full-size-chaos.md`.
