@@ -68,3 +68,17 @@ its path had returned; that is not traced. Seeds 5048 and 5078 had 87 to 222 lat
 The likely cause is that a saturated host pauses paced announcements for 250 ms per step.
 
 At full size, three runs of two seeds all failed: see `full-size-chaos.md`.
+
+## 30 minutes at full size
+
+`scenarios/bilvane-soak.yaml` at 6658a00, once, alone on the machine, with 0.2 cores of steal time on average: 360 faults and no violation. Move p99 was 117 ms and the maximum 758 ms,
+the longest outage 359 ms, and there were 2,652 false detections.
+
+| median of each quarter | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| RSS of all switches, MB | 71,733 | 72,889 | 74,600 | 75,416 |
+| RSS of all reflectors, MB | 3,940 | 4,015 | 4,087 | 4,186 |
+| stores, MB | 1,656 | 1,657 | 1,732 | 1,702 |
+
+Goroutines were constant and the stores level. **Memory had not levelled off:** it rose by 1.1% and 2.4% in the last quarter. Moves spread tenant segments over more racks, so switches import more,
+but I did not measure how much of the rise that explains, and it does not explain the reflectors'.

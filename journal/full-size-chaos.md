@@ -71,6 +71,12 @@ sites. The slowest moves ended at single switches, 6 s late. I did not trace the
 The probe flows of overlapping faults add 50,000 to 100,000 broadcast copies a second, so these runs have little spare CPU. A healed site still sends two records for each of its links to every session,
 40 to 59 MB/s after packing, and adjacency relays reach 36 MB/s. Neither was reduced.
 
+## On 96 machines
+
+Seed 2001 ran at d6561e8 on 96 machines of 4 cores, so the misses above are not only those of one crowded host. It had 11,385 late moves, 5 late withdrawals and no other violation,
+with one reflector's history not copied. Moves were on time until 29 s, through two site partitions. Then all reflectors were impaired and killed twice, and moves were late until 45 s. I did not trace it.
+Three more seeds never started: my script began the next run on some hosts while the first host was still in the last one, and the lab refused them.
+
 ## Small runs need a quiet host
 
 | `evpn lab chaos --switches 50 --duration 30s`, 5 or 6 at a time on 10 cores | runs | failed |
