@@ -293,3 +293,21 @@ The promises excuse three things. These rules excuse more. Each is in `docs/chec
 
 One rule is stricter. If an address timed out with permission and its rack takes over 1 s to announce it again, a reflector that restarts from an old disk meanwhile counts it as lost.
 That gave 4,029 `lost_addresses` in one overloaded run, and was left as it is.
+
+### Repeat after the last fixes
+
+Other campaigns shared the machine, with load averages of up to 359. Every run is listed. The black-box check always sees the real `/proc/loadavg`.
+
+| commit | check | result |
+|---|---|---|
+| e70d698, before the last fixes | black box, all 26 steps | no finding; longest unicast gap 173 ms |
+| b22a561 | 500 new long scenarios in the simulator, and the three that had failed | no violation. Of 900 at e70d698, one had a `late_broadcasts` under 10% loss; no fix was aimed at it |
+| b22a561 | the 12 scenarios, with a high weight and a private `/proc/loadavg` | 10 pass. `d-all-reflectors`: 4 `late_failovers`. `i-150`: 24,940 `late_moves`, 220 other missed deadlines and 2,245 `final_mismatches`. The private file turns off the nodes' response to a real overload |
+| d6561e8 | those two again, with neither | `d-all-reflectors` passes. `i-150`: 3 `late_moves`, the slowest 1,066 ms, at a load average of 85 to 181 |
+| b22a561 | black box, all steps, high weight, load average 344 to 359 | 25 unicast gaps over 500 ms, the longest 943 ms, and 91 shorter delays or losses while all reflectors restarted. 3 previous racks after all nodes were killed during the move |
+| d6561e8 | the same without the weight, load average 305 to 344 | gaps of up to 12.9 s, 424 samples with a late move, one `config apply` timed out, and a former owner of a virtual IP was corrected after up to 8.2 s |
+| d6561e8 | black box, 5 steps, high weight, 25 runnable threads | no finding; longest unicast gap 155 ms |
+| b22a561 | aging with a `/proc/loadavg` that shows 160 runnable threads | 500 `final_mismatches`, from 9,400: reduced, not removed |
+
+No black-box run had a loop, duplicate, echo, leak, lost address, isolated advertisement or final mismatch. The overlapping partition is now applied.
+The deadlines of the final commit were not measured on an idle machine with all steps, nor at 150 switches. The slow startup on a saturated host was not tested again.
