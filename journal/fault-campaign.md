@@ -35,6 +35,30 @@ unless the checker is wrong. `simulator-findings.md` has analyzed a few seeds at
 | 60 | `late_withdrawals` 1 | 2 switches, 505 ms |
 | 73 | `late_withdrawals` 1 | 4 switches, 503 ms |
 
+## Simulator at commit cbcc8d3: 11 of 100,000 seeds failed
+
+`evpn lab sim --seed 9000001 --count 100000`, in 20 ranges on 24 shared cores. No seed of this range had been run before, and each ran once. The checker was
+corrected in several places since dc9bf96, so not the whole difference from 287 is the system's. There was no `stale_overrides`, `lost_addresses`,
+`isolated_advertisements` or `final_mismatches`, and no loop, duplicate, echo, tenant leak or run error.
+
+Each failure was shrunk. The last column is read from the shrunk scenario's timeline; none was traced to the code, and none is fixed.
+
+| seed | violation | shrunk scenario |
+|---|---|---|
+| 9022256 | `late_moves` | An unmanaged move with 115 ms of delay on the rack's switches and their reflectors. 10 ms late |
+| 9047048 | `late_moves` | One fault: 73 ms of delay and 50 ms of jitter on the switch that learns an unmanaged VM. It advertises after its fourth confirmation, 1.4 s after the move |
+| 9078135 | `late_moves` | Both links of the rack have 124 ms of delay and 5% loss. Five confirmations, and 1.8 s |
+| 9089107 | `late_moves` | The rack's links have 75 ms of delay during a partition of another site. Two siblings each confirm several times. 38 ms late |
+| 9027626 | `late_moves` | 599 ms of delay and 20% loss on three reflectors end, and a switch is served again 0.9 s later. 59 ms late |
+| 9041695 | `late_moves` | A join during 50% loss on the site's reflectors completes 0.5 s after the switch is served again |
+| 9019102 | `late_failovers` | 50% loss on both switches of the source rack ends. The flow resumes after 514 ms, when the rack changes its link |
+| 9023166 | `late_failovers` | A rack's links return while its switches have 83 ms of delay and 5% loss. The flow resumes after 625 ms |
+| 9087839 | `late_failovers` | A gap of 525 ms during a partition of the tunnels, 0.4 s after a delay of 424 ms on one switch of the rack has ended |
+| 9049664 | `late_withdrawals` | A switch is killed 7 ms after 50% loss on the reflectors ends. Another drops it as a next hop, and uses it again for 217 ms |
+| 9069018 | `isolated_drops` | A cut-off switch has no next hop for its own rack 0.6 s after a 23 ms blackhole of that link, during overlapping partitions |
+
+Four of the six late moves are the learning of an unmanaged VM over a slow path. Seed 801835, outside this range, has a `stale_overrides` at the same commit (`wrong-answers.md`).
+
 ## Real processes at commit 3ed1c06: 37 of 100 seeds failed, on a shared host
 
 `evpn lab chaos --switches 50 --duration 30s --seed N` for N from 5001 to 5100, 7 at a time on one 32-core VM. Other labs, simulator campaigns and the test suite ran

@@ -124,8 +124,12 @@ Seeds 1105542, 30623, 40369 and 60786 no longer failed, which shows little, beca
 
 ## Open
 
+The 100,000 seeds from 9,000,001 had none of the four counters at cbcc8d3 (`fault-campaign.md`). These remain:
+
 | generator | violation | cause |
 |---|---|---|
+| default, 801835 at cbcc8d3 | `stale_overrides` for 4 ms | During a partition of the mesh, a rack's switches and their site's reflectors were killed 18 ms after a move. It had reached only the other side, and the switches of a third site that bridged both. They pass on only their own racks' records. Synchronizing a bridge whenever a side's members change would cover it. That was not built, because it would also run at every heal, and was not measured at full size. |
+| default, 3118363 | `stale_overrides` for 32 ms | The newer location was lost with every copy and learned again. A restarted switch completed its first table 165 ms later, while the route was still in its feed, which had 5% loss. The checker allows no time for a retransmission. The seed passes at cbcc8d3, without a fix for it. |
 | `--focus aging`, 2210495 | `final_mismatches` | A new unmanaged VM behind a link with 50% loss was never confirmed, and sent no further frame. |
 | `faults-during-first-sync`, 1 of 2,500 | `lost_addresses` for 12 ms | Every copy was lost, and the rack announced the VM again. Its reflectors were paused 6 ms later, and a switch of the other site joined before the failover. The new route was unacknowledged, but the checker counts the acknowledgement from before the loss. |
 | a side that restarts wholly with wrong wall clocks | `stale_overrides` | See `convergence.md`. Unchanged. |
