@@ -12,6 +12,16 @@ second and a second lookup per record. Correctness does not depend on which feed
 Later the standby interval for moves went to 500 ms, and a filter of recently applied records replaced the second lookup. Together with core binding
 they took the switches from about 13 to 11 cores in the reference run; they were not measured apart.
 
+Both designs were built later, and ran alternately on an otherwise idle 32-core guest: the reference fabric for 17 s, with its two link faults.
+Commit c1cc21d feeds each switch at once from both reflectors of its site, and the next commit removes that.
+
+| active feeds | move p50, ms | p99, ms | cores |
+|---|---|---|---|
+| one (three runs) | 54 to 55 | 70 to 78 | 13.8 to 15.3 |
+| two (two runs) | 52 | 74 to 75 | 15.8 to 17.3 |
+
+The second feed gains 2 to 3 ms of the median and nothing of the tail, for 2.0 cores in both adjacent pairs. One feed stays.
+
 A switch keeps one feed active per component of the mesh. **The first version named a component by its lowest router ID.**
 Killing reflector 0 changed that name at different moments on different reflectors, so all 1,500 switches saw a partition,
 activated every feed and uploaded their addresses. Flows stopped for up to 3 s and false detections reached 10,094.

@@ -94,6 +94,8 @@ probably not yet been returned to the host.
 
 ## 4,000 moves/s
 
+`reference-margin.md` has later measurements of this section and the next.
+
 The host saturates at 29.6 cores, 20 of them in switches, with one false detection: it slows down without the collapse above, but misses every deadline. I did not profile this run or find the rate at which
 a deadline first fails. A cold lookup costs about 2 µs here, and 4,000 moves/s are 2.4 million of them a second, so batching the lookups is the first thing to try.
 
