@@ -311,3 +311,18 @@ Other campaigns shared the machine, with load averages of up to 359. Every run i
 
 No black-box run had a loop, duplicate, echo, leak, lost address, isolated advertisement or final mismatch. The overlapping partition is now applied.
 The deadlines of the final commit were not measured on an idle machine with all steps, nor at 150 switches. The slow startup on a saturated host was not tested again.
+
+### Repeat without other load
+
+Commit f806142 ran each check once, one after the other, on 32 cores, with the default scheduling weight and the real `/proc/loadavg`.
+This supplies the deadlines that the previous section left unmeasured. The load averages are those of the last minute, and were still decaying from earlier work: 2 threads were runnable before the first check, and 1 before the second.
+
+| check | load average, start and end | result |
+|---|---|---|
+| black box, all 26 steps in one run: 827,400 packets and 18,281 moves | 55 and 14 | no finding. Longest gaps: unicast 160 ms, broadcast 142 ms, to a moving VM 311 ms. A table was at most 120 ms behind a move, and a dead attachment was used for at most 187 ms |
+| `i-150`: 150 switches, 24 reflectors and 180,000 VMs | 12 and 11 | no violation and no false detection. Slowest move 212 ms, withdrawal 38 ms, unicast gap 135 ms, broadcast gap 142 ms |
+
+The checker change "Judge no table that became complete after the final checkpoint" is accepted: it cannot make a failing run pass.
+The parser ignores a router's records after its final checkpoint, so a later completion time comes only from a later start of serving. That router fails with the final mismatch "is not serving", or with "has no final checkpoint".
+The changes dated after the checkpoint were already dropped, so the old `lost_addresses` count described a table without them, not the one that was served. A real loss in that table is not counted, and could not be distinguished before.
+The change's test has 5 `lost_addresses` and 1 final mismatch with the old checker, and passes with the new one.
