@@ -296,7 +296,7 @@ func (t *table) appendEntries(entries []entry, index int32, v *vm) []entry {
 			current = entry{next.at, period, next.rack, causeChange}
 			entries = append(entries, current)
 		}
-		if !isComplete && period.completeAt < period.end {
+		if !isComplete && period.completeAt < period.end && period.completeAt <= t.end {
 			entries = append(entries, entry{period.completeAt, period, current.rack, causeComplete})
 		}
 		if period.isLeft {
