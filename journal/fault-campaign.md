@@ -91,6 +91,9 @@ Three seeds failed the same way twice, so they may be defects that do not need t
 its path had returned; that is not traced. Seeds 5048 and 5078 had 87 to 222 late moves. In the first instance of 5048, a rack's addresses had timed out during an outage and returned 1.5 s after its links.
 The likely cause is that a saturated host pauses paced announcements for 250 ms per step.
 
+The same 100 seeds then ran at d890099, ten at a time with nothing else on the machine, at a load average of up to 103. One failed: seed 5060, with one `late_withdrawals`, which I did not trace.
+Seeds 5048, 5061 and 5078 passed.
+
 At full size, three runs of two seeds all failed: see `full-size-chaos.md`.
 
 ## 30 minutes at full size

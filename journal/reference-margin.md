@@ -92,6 +92,10 @@ and relays from 1.1 to 1.7. Lagging standby feeds probably outrun the filter of 
 The wrong answers at 6,000 are **open**. The run's examples were not kept, and the check of a second run was stopped after 150 s. The lost addresses are about one whole table, and the empty reflector took 44 s to resynchronize. So a
 guess is that it served before it had a table, after `sourceGrace`. I have no explanation for the stale overrides.
 
+That guess was wrong. A run of 22 s at the same rate gave 1,799,075 lost addresses again, and this time its history was kept. The reflector caught up with 1,800,488 addresses, 4 s after its final checkpoint.
+The checker drops changes that take effect after that checkpoint, but kept the moment at which the table became complete, and so judged an empty table. With that corrected, the same history has no lost address.
+It still fails, with 154,597 late moves and 66,887 final mismatches. It had no stale override, so those 839 remain open.
+
 ## Missed targets
 
 | target | measured on the second guest | what is known |
