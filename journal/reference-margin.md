@@ -100,7 +100,7 @@ It still fails, with 154,597 late moves and 66,887 final mismatches. It had no s
 
 | target | measured on the second guest | what is known |
 |---|---|---|
-| detection to last switch, 57 to 90 ms | 110 to 128 ms for a paused switch; links and killed switches meet it | Not profiled, and no design was tried. Probably the first detection is a rack's or a tunnel's, 100 to 150 ms after the pause, while the withdrawal waits for the last of three reflectors and may then wait for the pause between flushes |
+| detection to last switch, 57 to 90 ms | 110 to 128 ms for a paused switch; links and killed switches meet it | `thousand-machines.md` has a timeline and two alternatives. The first detection is a rack's or a tunnel's, 100 to 150 ms after the pause, while the withdrawal waits for the last of three reflectors and may then wait for the pause between flushes |
 | move p99 during a resync, 76 ms for one seed | 80 ms | 21 ms batches would probably meet it, at the cost above |
 | cold start, 45 s | 51, 35, 38 s | The first run on a guest is usually the slow one. During the tables' transfer, page faults take 6.5 of the switches' 22.7 cores, and 5.3 of those are the first touch of a page. Before it, the store takes 4.0 of the reflectors' 16 |
 | switch RSS, 50 MB | 50.0 to 50.2 MB | One executable gave 49.3 MB when just built, and 45.7 MB as a copy with TLS on. A smaller lab showed 21 MB of it resident, 12 MB in huge pages |

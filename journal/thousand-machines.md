@@ -35,6 +35,21 @@ distant reflector, which may be in the next site. The first echo to any farther 
 
 Reflectors now report their longest round trip in the mesh. The same run then had 15 false detections, and its longest withdrawal fell from 277 to 188 ms. Learning it from the tunnels was rejected without a run: one stall would lengthen detection for good.
 
+## The withdrawal of a paused switch
+
+The target is 30 ms above the largest one-way delay, 70 ms here. In the slowest case on 96 machines, a tunnel detected the pause after 145 ms, a reflector suspended its session 36 ms later, and the last switch
+followed after 67 ms more, 40 of them on the wire. Reflectors must detect the failure themselves, because one tunnel's or link's failure does not show that a switch is dead.
+
+Two alternatives ran in the simulator: 32 switches, 80 ms between sites, four pauses, three seeds. Each is a change of one line, and neither was committed.
+
+| design | withdrawal max, ms | outage max, ms |
+|---|---|---|
+| today | 89, 91, 85 | 200, 200, 202 |
+| a reflector unlists a switch after 112 ms of silence instead of 150, with no allowance for load | 73, 82, 82 | 191, 200, 196 |
+| `bfd_interval` of 25 ms | 79, 86, 91 | 116, 121, 125 |
+
+Neither meets the target. The first gains 9 ms on average, and two lost packets would withdraw a working switch. The second doubles the wake-ups that limit a crowded host. It does cut the outage, and can be configured.
+
 ## What would limit 10 times the switches and sites
 
 By reasoning from the measurements above, for 15,000 switches, 120 sites, 18 million addresses and 4,000 moves/s.
