@@ -223,7 +223,7 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	var remaining time.Duration
 	if t.startedAt != 0 {
 		remaining = t.startedAt.Add(s.config.AddressTimeout).Sub(now)
-		if age := time.Duration(s.clock.Read(now) - fabric.Timestamp(record.Sequence)); age >= 0 {
+		if age := s.getAge(now, record.Sequence); age >= 0 {
 			remaining = max(remaining, maxUnclaimedReturnAge+s.config.AddressTimeout-age)
 		}
 	}
