@@ -25,8 +25,6 @@ const (
 	FocusLoss Focus = "loss"
 	// FocusSplit moves unmanaged VMs while a partition separates the switches of their racks.
 	FocusSplit Focus = "split"
-	// FocusSaturation adds periods in which the host is saturated.
-	FocusSaturation Focus = "saturation"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -55,10 +53,9 @@ var biases = map[Focus]bias{
 		},
 		adjustScenario: (*generator).adjustForRecovery, wideTargetShare: 0.5,
 	},
-	FocusExtreme:    {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
-	FocusLoss:       {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
-	FocusSplit:      {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
-	FocusSaturation: {actions: actions, adjustScenario: (*generator).adjustForSaturation},
+	FocusExtreme: {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
+	FocusLoss:    {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
+	FocusSplit:   {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
 }
 
 func (focus Focus) String() string { return string(focus) }

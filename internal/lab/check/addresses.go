@@ -91,14 +91,14 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 // returns within moveDeadline can confirm the claim of that earlier stay.
 func (v *vm) hasCloseStay(older int, known *knowledge) bool {
 	start, newer := v.stays[older].start, v.stays[known.stay]
-	return newer.start.Sub(start) < moveDeadline && v.stays[known.previousStay].start.Sub(start) < unmanagedOrderWindow &&
+	return newer.rack != fabric.NoRack && newer.start.Sub(start) < moveDeadline && v.stays[known.previousStay].start.Sub(start) < unmanagedOrderWindow &&
 		slices.ContainsFunc(v.stays[1:known.stay+1], func(other stay) bool {
 			return other.rack == newer.rack && other.start.Sub(start).Abs() < unmanagedOrderWindow
 		})
 }
 
 func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
-	if span, isIsolated := c.router.findIsolation(at); isIsolated && at >= span.start.Add(detectionAllowance) {
+	if c.isRemovalForbidden(at) {
 		c.addViolation(report.IsolatedDrops, c.newAddressFinding(at), "expired the address while cut off from all reflectors")
 		return
 	}

@@ -20,7 +20,7 @@ func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
 	transitTime := c.getTransitTime(at)
 	return c.findReachableCopy(c.recovery.getNetwork(at), at, transitTime, func(held fabric.RackID, source *router) bool {
 		// Only a reflector's lack of an address means deletion: a switch may not import it.
-		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0 &&
+		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0 && (first == 0 || !c.isReadingOldDisk(source, at)) &&
 			(held != fabric.NoRack && c.vm.findNextStay(0, held, at) >= first || c.findEarliestStay(source, at.Add(-transitTime)) >= first)
 	}) != nil
 }
@@ -104,7 +104,7 @@ func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.R
 		return fabric.NoRack
 	}
 	// Once a tombstone may have been collected, nothing tells an old disk's live addresses from its deleted ones.
-	if len(c.vm.stays) == 1 && at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasOldDisk(source, process) && c.hasLoadedAddress(source, index) {
+	if at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasOldDisk(source, process) && c.hasLoadedAddress(source, index) && c.isDurable(at, 0) {
 		return c.vm.stays[0].rack
 	}
 	commit := interval{killedAt.Add(-commitAllowance), process.start}
@@ -131,6 +131,13 @@ func (c *routerCheck) hasLoadedAddress(source *router, incarnation int) bool {
 // hasOldDisk reports whether process, an incarnation of source, started with the disk from before the load.
 func (c *checker) hasOldDisk(source *router, process *incarnation) bool {
 	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.Disk == "old" && f.UndoneAt == process.start })
+}
+
+// isReadingOldDisk reports whether at is in the startup of a process of source that has the disk from before the load.
+func (c *checker) isReadingOldDisk(source *router, at fabric.Instant) bool {
+	return source.isReflector && slices.ContainsFunc(source.incarnations, func(process *incarnation) bool {
+		return process.contains(at) && at <= process.getServingStart() && c.hasOldDisk(source, process)
+	})
 }
 
 // mayHaveLostWrite reports whether a fault of source can keep a write before commit from reaching its next process.

@@ -22,6 +22,15 @@ func (s *script) advertise(at milliseconds, target fabric.RouterID, vm int, rack
 	})
 }
 
+// detectIsolation makes target declare its sessions to the given reflectors down.
+func (s *script) detectIsolation(at milliseconds, target fabric.RouterID, peers []fabric.RouterID) {
+	for _, peer := range peers {
+		s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: peer})
+		})
+	}
+}
+
 // restartWithOldDisk is restart for a reflector, whose table then has the initial locations.
 func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
 	s.restart(at, target, nil)
@@ -112,11 +121,31 @@ var reachabilityCases = []violationCase{
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Loss: 0.2, Links: []history.Link{{Rack: 1, Switch: switch2}}})
 		s.partition(1000, 3000, "data", list(switch1), nil)
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch5), list(switch2, switch5)), importers[2:])
+		s.changeIngress(1000)
 		s.addFlow(2, 1000, 3000)
 	}},
 	{"rack keeps using a switch without tunnels", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), nil)
 		s.addFlow(2, 1000, 3000)
+	}},
+	{"flow stays down after the rack has left a dead end", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.partition(1000, 3000, "data", list(switch1, switch5), nil)
+		s.changeIngress(choose[milliseconds](isBroken, 2400, 2600))
+		s.addFlow(2, 1000, 3000)
+	}},
+	{"flow stays down after the rack has left a cut-off ingress", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+		s.isolate(0, 5000, switch1)
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(120, exclude(holders, switch1), managedVM, 2)
+		s.setAddress(5100, list(switch1), managedVM, 2)
+		s.changeIngress(3000)
+		s.addFlow(3, 0, choose[milliseconds](isBroken, 3600, 3400))
+	}},
+	{"background broadcasts are lost by the sibling of a dead end", report.LateBroadcasts, "", func(s *script, isBroken bool) {
+		s.partition(0, 5000, "data", list(switch1, switch5), nil)
+		s.changeIngress(choose[milliseconds](isBroken, 0, 5000))
+		s.send(2000, fabric.BroadcastMAC)
+		s.send(4000, fabric.BroadcastMAC)
 	}},
 	{"flow stays down after a dead end", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", list(switch1, switch5), nil)
@@ -325,6 +354,14 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(1020+index), append(list(switch5), holders...), unmanagedVM, rack)
 		}
 	}},
+	{"short stay returns after a deletion", report.StaleOverrides, "", func(s *script, isBroken bool) {
+		s.moveVM(1000, unmanagedVM, 2)
+		s.moveVM(1001, unmanagedVM, fabric.NoRack)
+		s.setAddress(1010, holders, unmanagedVM, 2)
+		s.setAddress(3000, holders, unmanagedVM, fabric.NoRack)
+		s.setAddress(4000, choose(isBroken, list(switch1), nil), unmanagedVM, 2)
+		s.setAddress(4100, list(switch1), unmanagedVM, fabric.NoRack)
+	}},
 	{"short stay overrides a third rack", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(1001, unmanagedVM, 3)
@@ -429,6 +466,14 @@ var copyCases = []violationCase{
 		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
+	{"old disk has a former location of a VM that still exists", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.moveVM(100, vmInRack2, choose(isBroken, 1, fabric.NoRack))
+		s.setAddress(110, holders, vmInRack2, choose(isBroken, 1, fabric.NoRack))
+		s.isolate(500, 2000, reflector1)
+		s.restartWithOldDisk(1000, reflector1)
+		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
+		s.setAddress(2100, choose(isBroken, list(reflector1), nil), vmInRack2, 1)
+	}},
 	{"old disk was copied after the address was committed", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, "old")
@@ -477,6 +522,32 @@ var copyCases = []violationCase{
 }
 
 var isolationCases = []violationCase{
+	{"switch advertises after it has detected a short isolation", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.isolate(1000, 1400, switch3)
+		s.detectIsolation(1180, switch3, choose(isBroken, reflectors, reflectors[:1]))
+		s.moveVM(1200, managedVM, 2)
+		s.advertise(1201, switch3, managedVM, 2, false)
+		s.setAddress(1410, holders, managedVM, 2)
+	}},
+	{"route passes a one-way partition that the switch has detected", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.addFault(1000, 3000, history.Fault{Action: history.ActionPartition, Plane: "control", Nodes: reflectors, From: list(switch3), IsOneWay: true})
+		s.detectIsolation(choose[milliseconds](isBroken, 1180, 1220), switch3, reflectors)
+		s.moveVM(1200, managedVM, 2)
+		s.advertise(1201, switch3, managedVM, 2, false)
+		s.setAddress(1210, exclude(holders, switch3), managedVM, 2)
+		s.setAddress(3100, list(switch3), managedVM, 2)
+	}},
+	{"switch removes an address after it has detected an isolation", report.IsolatedDrops, exemptRemovalUndetected, func(s *script, isBroken bool) {
+		s.isolate(1000, 3000, switch1)
+		s.detectIsolation(choose[milliseconds](isBroken, 1180, 1220), switch1, reflectors)
+		s.moveVM(990, managedVM, fabric.NoRack)
+		s.setAddress(1200, holders, managedVM, fabric.NoRack)
+	}},
+	{"switch that loses every packet removes an address", report.IsolatedDrops, "", func(s *script, isBroken bool) {
+		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.9), Nodes: list(switch1)})
+		s.moveVM(1990, managedVM, fabric.NoRack)
+		s.setAddress(2000, holders, managedVM, fabric.NoRack)
+	}},
 	{"route is repeated after a later isolation is detectable", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
 		s.isolate(1000, 2000, importers[2:]...)
 		s.moveVM(1100, managedVM, 2)

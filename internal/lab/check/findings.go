@@ -37,6 +37,7 @@ const (
 	exemptAging                 = "deleted_unmanaged_vm_aging"
 	exemptResyncUnfinished      = "resync_unfinished"
 	exemptIsolationUndetected   = "advertisement_before_isolation_detected"
+	exemptRemovalUndetected     = "removal_before_isolation_detected"
 )
 
 // finding is a violation or a slow sample, with what its timeline should show.

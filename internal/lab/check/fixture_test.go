@@ -104,6 +104,8 @@ type script struct {
 	steps     []step
 	recorders []*history.Recorder
 	flowCount uint32
+	// getIngress returns the switch that rack 1 sends to.
+	getIngress func(at milliseconds) fabric.RouterID
 }
 
 func newScript() *script {
@@ -122,6 +124,7 @@ func newScript() *script {
 			LoadStart: milliseconds(0).toInstant(), SettledAt: milliseconds(settledAt).toInstant(),
 			Processes: history.ProcessCounts{Rack: 1},
 		},
+		getIngress: func(milliseconds) fabric.RouterID { return switch1 },
 	}
 	for _, id := range allSwitches {
 		s.truth.Switches = append(s.truth.Switches, Node{ID: id, Name: "switch-" + id.String(), Reflectors: reflectors})
@@ -228,7 +231,12 @@ func (s *script) startNode(id fabric.RouterID, incarnation uint32, now fabric.In
 	return created
 }
 
-// send sends one packet from rack 1 through switch 1, and returns its frame.
+// changeIngress makes rack 1 send to switch 2 instead of switch 1 from start on.
+func (s *script) changeIngress(start milliseconds) {
+	s.getIngress = func(at milliseconds) fabric.RouterID { return choose(at < start, switch1, switch2) }
+}
+
+// send sends one packet from rack 1, and returns its frame.
 func (s *script) send(at milliseconds, destination fabric.MAC) []byte {
 	s.flowCount++
 	return s.sendPacket(at, history.Packet{ID: history.PacketID{Flow: s.flowCount}, Destination: destination})
@@ -237,7 +245,7 @@ func (s *script) send(at milliseconds, destination fabric.MAC) []byte {
 func (s *script) sendPacket(at milliseconds, sent history.Packet) []byte {
 	sent.SourceRack, sent.VNI = 1, testVNI
 	frame := sent.AppendPayload(nil)
-	s.addStep(at, list(rackProcess), func(n *fakeNode, now fabric.Instant) { n.ObserveSent(now, frame, switch1) })
+	s.addStep(at, list(rackProcess), func(n *fakeNode, now fabric.Instant) { n.ObserveSent(now, frame, s.getIngress(at)) })
 	return frame
 }
 

@@ -23,6 +23,38 @@ type path struct {
 	arrivedAt fabric.Instant
 	// Before initialUntil, every switch has known the receiver's location since before the load.
 	initialUntil fabric.Instant
+	// choices lists the links that the source really used. If it is nil, it may have used any.
+	choices []choice
+}
+
+// choice is an interval in which a rack sent a flow's packets to one switch.
+type choice struct {
+	interval
+	ingress fabric.RouterID
+}
+
+// listChoices returns where the packets of probes went during span. A packet stands for the time until the next.
+func (c *checker) listChoices(probes *flow, span interval) []choice {
+	choices := []choice{}
+	for _, sent := range c.packets[probes.firstIndex : probes.lastIndex+1] {
+		if last := len(choices) - 1; last < 0 || choices[last].ingress != sent.ingress {
+			if last >= 0 {
+				choices[last].end = sent.sentAt
+			}
+			choices = append(choices, choice{interval{sent.sentAt, fabric.Never}, sent.ingress})
+		}
+	}
+	for index, current := range choices {
+		choices[index].interval = interval{max(current.start, span.start), min(current.end, span.end)}
+	}
+	return slices.DeleteFunc(choices, func(current choice) bool { return current.start >= current.end })
+}
+
+// mayUseLink reports whether the source may have sent a packet on ingress during span.
+func (route path) mayUseLink(ingress *link, span interval) bool {
+	return route.choices == nil || slices.ContainsFunc(route.choices, func(current choice) bool {
+		return current.ingress == ingress.owner.ID && current.overlaps(span)
+	})
 }
 
 // gap is the longest interval without a delivery that is attributed to one fault.
@@ -41,7 +73,7 @@ func (g *gap) merge(other gap) {
 }
 
 func (c *checker) newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
-	return c.postponeArrival(path{sent.source, destination, host.start, host.initialUntil}, host.arrival)
+	return c.postponeArrival(path{sent.source, destination, host.start, host.initialUntil, nil}, host.arrival)
 }
 
 // postponeArrival dates an unmanaged VM's arrival from when no ingress can miss its announcement any more.
@@ -61,43 +93,59 @@ func (c *checker) postponeArrival(route path, move *stay) path {
 }
 
 // hasSurvivingPath reports whether working links, and tunnels through at most one relay, join the two
-// racks at at, and the source's switches can know that.
-func (c *checker) hasSurvivingPath(networks timeline, route path, at fabric.Instant) bool {
+// racks at the end of span, and the switches that the source has used during span can know that.
+func (c *checker) hasSurvivingPath(networks timeline, route path, span interval) bool {
+	at := span.end - 1
 	index := networks.findIndex(at)
 	state, ingresses := networks[index], c.racks[route.source].links
 	isInitial := at < route.initialUntil
 	if !isInitial && at < route.arrivedAt.Add(moveDeadline) {
 		return false
 	}
-	if c.hasDeadEnd(state, route) {
+	if slices.ContainsFunc(ingresses, func(ingress *link) bool {
+		return route.mayUseLink(ingress, span) && c.isDeadEnd(state, ingress, route.destination)
+	}) {
 		return false
 	}
 	return slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
 		isConnected := false
 		for _, ingress := range ingresses {
-			// The rack may choose any working link, and promise 5 outranks failover.
-			if state.isLinkWorking(ingress, flagUnsynchronized) && !state.areJoined(ingress.owner, egress.owner) &&
-				(!isInitial || !isLastKnownPath(networks[:index+1], ingress.owner, egress)) {
+			switch {
+			case !state.isLinkWorking(ingress, flagUnsynchronized):
+			case state.areJoined(ingress.owner, egress.owner) || isInitial && isLastKnownPath(networks[:index+1], ingress.owner, egress):
+				isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && c.canForward(state, ingress.owner, egress.owner)
+			case route.mayUseLink(ingress, span):
+				// The rack may choose any working link, and promise 5 outranks failover.
 				return false
 			}
-			isConnected = isConnected || state.isLinkWorking(ingress, flagCatchingUp) && c.canForward(state, ingress.owner, egress.owner)
 		}
 		return isConnected && state.isLinkWorking(egress, flagCatchingUp)
 	})
 }
 
-func (c *checker) hasDeadEnd(state *network, route path) bool {
-	return slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool { return c.isDeadEnd(state, ingress, route.destination) })
+// isUninformed reports whether the source may choose ingress although no reflector joins it to the destination.
+// With isInitial, the receiver has not moved, and a last known path is enough.
+func (c *checker) isUninformed(state *network, ingress *link, route path, isInitial bool) bool {
+	past, destination := c.current[:c.current.findIndex(state.start)+1], &c.racks[route.destination]
+	return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, destination) &&
+		(!isInitial || !slices.ContainsFunc(destination.links, func(egress *link) bool { return isLastKnownPath(past, ingress.owner, egress) }))
 }
 
-// hasUninformedIngress reports whether the source may choose a switch that no reflector joins to the destination.
-// With isInitial, the receiver has not moved, and a last known path is enough.
-func (c *checker) hasUninformedIngress(state *network, route path, isInitial bool) bool {
-	past, destination := c.current[:c.current.findIndex(state.start)+1], &c.racks[route.destination]
-	return slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
-		return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, destination) &&
-			(!isInitial || !slices.ContainsFunc(destination.links, func(egress *link) bool { return isLastKnownPath(past, ingress.owner, egress) }))
-	})
+// listDeadEnds returns, in order of start, the intervals in which the source used a dead end or an uninformed switch.
+func (c *checker) listDeadEnds(route path) (deadEnds []interval) {
+	for _, current := range route.choices {
+		ingress := c.findLink(route.source, current.ingress)
+		if ingress == nil {
+			continue
+		}
+		for _, span := range c.current.listIntervals(func(state *network) bool {
+			return state.overlaps(current.interval) && (c.isDeadEnd(state, ingress, route.destination) ||
+				c.isUninformed(state, ingress, route, max(state.start, current.start) < route.initialUntil))
+		}) {
+			deadEnds = append(deadEnds, interval{max(span.start, current.start), min(span.end, current.end)})
+		}
+	}
+	return deadEnds
 }
 
 // isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
@@ -210,7 +258,7 @@ func (w *worker) checkUnicastFlow(probes *flow) {
 	for position, current := range vm.stays {
 		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
 		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
-			route := path{probes.first.source, current.rack, current.start, vm.getStayEnd(0)}
+			route := path{probes.first.source, current.rack, current.start, vm.getStayEnd(0), nil}
 			if position > 0 {
 				route = w.postponeArrival(route, &current)
 			}
@@ -274,8 +322,8 @@ func (span interval) overlaps(other interval) bool {
 // hasPathThroughout reports whether a gap is a sample: some path worked at every instant of it, and
 // had not only just returned.
 func (c *checker) hasPathThroughout(route path, span interval) bool {
-	return c.hasSurvivingPath(c.failoverSampling, route, span.start) && c.currentSampling.findFirst(span, func(_ *network, at fabric.Instant) bool {
-		return !c.hasSurvivingPath(c.currentSampling, route, at)
+	return c.hasSurvivingPath(c.failoverSampling, route, interval{span.start, span.start + 1}) && c.currentSampling.findFirst(span, func(_ *network, at fabric.Instant) bool {
+		return !c.hasSurvivingPath(c.currentSampling, route, interval{at, at + 1})
 	}) == fabric.Never
 }
 
@@ -286,13 +334,11 @@ func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
 		start = max(start, route.arrivedAt.Add(moveDeadline))
 	}
 	// The deadline starts again when a dead end disappears, as it does when a path returns.
-	deadEnds := w.current.listIntervals(func(state *network) bool {
-		return state.overlaps(current.interval) && (w.hasDeadEnd(state, route) || w.hasUninformedIngress(state, route, max(state.start, current.start) < route.initialUntil))
-	})
+	route.choices = w.listChoices(current.flow, current.interval)
 	at := fabric.Never
-	for _, deadEnd := range append(deadEnds, interval{current.end, current.end}) {
+	for _, deadEnd := range append(w.listDeadEnds(route), interval{current.end, current.end}) {
 		at = min(at, rule.networks.findFirst(interval{addSaturating(start, rule.deadline), deadEnd.start}, func(_ *network, at fabric.Instant) bool {
-			return w.hasSurvivingPath(rule.networks, route, at)
+			return w.hasSurvivingPath(rule.networks, route, interval{at.Add(-rule.deadline), at + 1})
 		}))
 		start = max(start, deadEnd.end)
 	}

@@ -14,10 +14,52 @@ type route struct {
 	rack fabric.RackID
 }
 
-// findDetectableIsolation is findIsolation, for isolations long enough for a switch to notice.
-func (r *router) findDetectableIsolation(at fabric.Instant) (interval, bool) {
+// isolation is an interval in which a running switch was certainly cut off from all reflectors.
+type isolation struct {
+	interval
+	// detectedAt is when the switch had declared every session down, and at most detectionAllowance after start.
+	detectedAt fabric.Instant
+}
+
+func listIsolations(networks timeline, r *router) (isolations []isolation) {
+	for _, span := range networks.listIntervals(func(state *network) bool { return !state.hasFlags(r, flagStopped) && !state.hasSession(r) }) {
+		detectedAt := span.start
+		for _, reflector := range r.reflectors {
+			outages := networks.listIntervals(func(state *network) bool { return !state.canExchange(r, reflector) })
+			outage := outages[slices.IndexFunc(outages, span.overlaps)]
+			detectedAt = max(detectedAt, r.findSessionDetection(reflector, outage.start))
+		}
+		isolations = append(isolations, isolation{span, min(detectedAt, span.start.Add(detectionAllowance))})
+	}
+	return isolations
+}
+
+// findSessionDetection returns the first instant after since by which r had declared its session to reflector down, or Never.
+func (r *router) findSessionDetection(reflector *router, since fabric.Instant) fabric.Instant {
+	for _, process := range r.incarnations {
+		for _, record := range process.detections {
+			if record.Node == reflector.ID && record.Time >= since {
+				return record.Time + 1
+			}
+		}
+	}
+	return fabric.Never
+}
+
+// findIsolation returns the isolation of r that contains at.
+func (r *router) findIsolation(at fabric.Instant) (isolation, bool) {
+	for _, span := range r.isolations {
+		if span.contains(at) {
+			return span, true
+		}
+	}
+	return isolation{}, false
+}
+
+// findDetectableIsolation is findIsolation, for isolations that the switch has detected, or should have.
+func (r *router) findDetectableIsolation(at fabric.Instant) (isolation, bool) {
 	span, isIsolated := r.findIsolation(at)
-	return span, isIsolated && span.end.Sub(span.start) >= detectionAllowance
+	return span, isIsolated && span.detectedAt <= span.end
 }
 
 func (c *routerCheck) checkIsolatedAdvertisements() {
@@ -53,6 +95,9 @@ func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fab
 		}
 		return
 	}
+	if _, isIsolated := c.router.findIsolation(record.Time); isIsolated {
+		c.exempted[exemptIsolationUndetected]++
+	}
 	span, wasIsolated := c.router.findDetectableIsolation(confirmedAt)
 	// Aging has no confirmation: its check is the silence of a whole address timeout.
 	isAged := record.Flag != 0 && record.Time.Sub(span.end) >= c.truth.AddressTimeout
@@ -64,7 +109,7 @@ func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fab
 
 // findAppearance returns when the route that the switch originated during isolation first reached
 // a reflector, or Never. A route that a connected switch also advertised does not count.
-func (c *routerCheck) findAppearance(record *history.Record, isolation interval) fabric.Instant {
+func (c *routerCheck) findAppearance(record *history.Record, isolation isolation) fabric.Instant {
 	location, at := record.Rack, fabric.Never
 	if record.Flag != 0 {
 		location = fabric.NoRack
@@ -107,7 +152,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation interval)
 	mayHavePassed := func(other advertisement) bool {
 		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
 		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
-			isIsolated && other.Time < span.start.Add(detectionAllowance) && at < span.end
+			isIsolated && other.Time < span.detectedAt && at < max(span.end, span.start.Add(detectionAllowance))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[exemptIsolationUndetected]++
@@ -144,9 +189,9 @@ func (c *routerCheck) mayBeRestoredCopy(reflector *router, id fabric.RackID, at 
 
 // isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
 // may wait in the socket of a paused reflector, or in the table of one that does not serve yet.
-func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation interval) bool {
+func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation isolation) bool {
 	undetected := interval{sentAt, isolation.start.Add(detectionAllowance)}
-	return undetected.start < undetected.end && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
+	return sentAt < isolation.detectedAt && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
 		isPause := func(f *fault) bool {
 			return f.Action == history.ActionPause && f.isTarget[reflector.index] && f.possible.overlaps(undetected)
 		}
@@ -186,9 +231,19 @@ func (c *routerCheck) hasAdvertisement(record *history.Record, id fabric.RackID,
 	})
 }
 
+// isRemovalForbidden reports whether the switch is cut off at at and can know it. It counts a removal
+// that precedes the detection.
+func (c *routerCheck) isRemovalForbidden(at fabric.Instant) bool {
+	span, isIsolated := c.router.findIsolation(at)
+	if isIsolated && at < span.detectedAt {
+		c.exempted[exemptRemovalUndetected]++
+		return false
+	}
+	return isIsolated
+}
+
 func (c *routerCheck) checkIsolatedLeave(s *segment, period *importPeriod) {
-	span, isIsolated := c.router.findIsolation(period.end)
-	if isIsolated && period.isLeft && period.start < period.end && period.end >= span.start.Add(detectionAllowance) {
+	if period.isLeft && period.start < period.end && c.isRemovalForbidden(period.end) {
 		c.addViolation(report.IsolatedDrops, c.newFinding(period.end), "left tenant segment %d while cut off from all reflectors", s.vni)
 	}
 }

@@ -38,7 +38,7 @@ type router struct {
 
 	incarnations []*incarnation
 	// isolations lists the intervals in which a running switch was certainly cut off.
-	isolations []interval
+	isolations []isolation
 	// getTable parses the table history once. Most routers never need to keep theirs.
 	getTable func() *table
 }

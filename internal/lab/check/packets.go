@@ -196,7 +196,9 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []*pack
 			isMismatched = isMismatched || (len(receipts) > 0 || arrivalLimit < w.end) && !w.verifyForwarder(target, sent, receipts)
 		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
 			state := w.current.getNetwork(arrivalLimit)
-			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, w.newBroadcastPath(sent, id, host), sent.sentAt) {
+			route, instant := w.newBroadcastPath(sent, id, host), interval{sent.sentAt, sent.sentAt + 1}
+			route.choices = []choice{{instant, sent.ingress}}
+			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, route, instant) {
 				if w.mustKnowSegment(sent, host.segment) {
 					losses = append(losses, sent)
 				} else {

@@ -32,7 +32,7 @@ func (c *checker) buildTimelines(results *findings) {
 		}
 		entry := condition{interval: current.possible, fault: current}
 		faults = append(faults, entry)
-		if current.Action != history.ActionImpair {
+		if current.Action != history.ActionImpair || current.Loss >= 1 {
 			certain = append(certain, condition{interval: current.certain, fault: current})
 		}
 		if current.Action != history.ActionKill {
@@ -56,9 +56,7 @@ func (c *checker) buildTimelines(results *findings) {
 
 	certainTimeline := c.buildTimeline(certain)
 	for _, current := range c.switches {
-		current.isolations = certainTimeline.listIntervals(func(state *network) bool {
-			return !state.hasFlags(current, flagStopped) && !state.hasSession(current)
-		})
+		current.isolations = listIsolations(certainTimeline, current)
 	}
 	for index := range c.racks {
 		links := c.racks[index].links
@@ -110,14 +108,4 @@ func findRestartDeadline(networks timeline, r *router, start fabric.Instant) fab
 		}
 	}
 	return fabric.Never
-}
-
-// findIsolation returns the interval that contains at, in which r was cut off from all reflectors.
-func (r *router) findIsolation(at fabric.Instant) (interval, bool) {
-	for _, span := range r.isolations {
-		if span.contains(at) {
-			return span, true
-		}
-	}
-	return interval{}, false
 }

@@ -9,11 +9,10 @@ import (
 
 // Scenario is one lab run. Equal scenarios give equal topologies, loads and faults.
 type Scenario struct {
-	Seed       uint64       `yaml:"seed"`
-	Topology   Topology     `yaml:"topology"`
-	Load       Load         `yaml:"load"`
-	Faults     []Fault      `yaml:"faults,omitempty"`
-	Saturation []Saturation `yaml:"saturation,omitempty"`
+	Seed     uint64   `yaml:"seed"`
+	Topology Topology `yaml:"topology"`
+	Load     Load     `yaml:"load"`
+	Faults   []Fault  `yaml:"faults,omitempty"`
 }
 
 // Topology is the size and shape of the fabric.
