@@ -17,13 +17,14 @@ import (
 const RunError report.Violation = "run_errors"
 
 // ListFailures returns the violated counters in alphabetical order. It is empty for a run that passed.
+// A scenario with a saturated host passes with missed deadlines.
 func (result *Result) ListFailures() []report.Violation {
 	if result.Err != nil {
 		return []report.Violation{RunError}
 	}
 	var failures []report.Violation
 	for violation, count := range result.Report.Violations {
-		if count > 0 {
+		if count > 0 && (len(result.Scenario.Saturation) == 0 || !slices.Contains(deadlineViolations, violation)) {
 			failures = append(failures, violation)
 		}
 	}
@@ -102,7 +103,7 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 	var candidates []*scenario.Scenario
 	addCandidate := func() *scenario.Scenario {
 		candidate := *source
-		candidate.Faults = slices.Clone(source.Faults)
+		candidate.Faults, candidate.Saturation = slices.Clone(source.Faults), slices.Clone(source.Saturation)
 		candidates = append(candidates, &candidate)
 		return &candidate
 	}
@@ -111,6 +112,17 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 		candidate.Faults = slices.Delete(candidate.Faults, index, index+1)
 		if fault.Repeat > 1 {
 			addCandidate().Faults[index].Repeat--
+		}
+	}
+	for index, period := range source.Saturation {
+		if len(source.Saturation) > 1 {
+			addCandidate().Saturation = slices.Delete(slices.Clone(source.Saturation), index, index+1)
+		}
+		if period.MaxInputs > 0 {
+			addCandidate().Saturation[index].MaxInputs = 0
+		}
+		if period.MaxDelay > 0 {
+			addCandidate().Saturation[index].MaxDelay = 0
 		}
 	}
 	if source.Load.ChurnPerSecond > 0 {

@@ -81,6 +81,9 @@ type process struct {
 	// deadline is on the host's clock, livenessReadAt in simulated time.
 	deadline, livenessReadAt fabric.Instant
 	busyIterationCount       int
+	// runnableAt is the event for which the process waits for a core, or zero. Later events do not shorten that wait.
+	runnableAt, preemptedUntil fabric.Instant
+	hasUnreadInput             bool
 }
 
 var _ node.Network = (*process)(nil)
@@ -90,19 +93,23 @@ func (p *process) readClock() fabric.Instant { return p.clock.convertToLocal(p.w
 // wakeUp schedules an iteration for one scheduling delay after at, unless one is due before that.
 func (p *process) wakeUp(at fabric.Instant) {
 	w := p.world
-	if state, wakeAt := &w.hosts[p.node.ID], &w.wakeTimes[p.node.ID]; at < *wakeAt && state.process == p && state.pauseCount == 0 {
-		*wakeAt = min(*wakeAt, max(at, w.now).Add(w.noise.drawSchedulingDelay()))
+	if state, wakeAt := &w.hosts[p.node.ID], &w.wakeTimes[p.node.ID]; at < min(*wakeAt, cmp.Or(p.runnableAt, fabric.Never)) && state.process == p && state.pauseCount == 0 {
+		readyAt, coreWait := max(at, w.now, p.preemptedUntil), w.drawCoreWait()
+		if *wakeAt = min(*wakeAt, readyAt.Add(w.noise.drawSchedulingDelay()+coreWait)); coreWait > 0 {
+			p.runnableAt = at
+		}
 	}
 }
 
-// runIteration is one turn of the event loop. It takes no simulated time.
+// runIteration is one turn of the event loop. It takes simulated time only if it is preempted.
 func (p *process) runIteration() {
 	w, now := p.world, p.readClock()
-	w.wakeTimes[p.node.ID] = fabric.Never
+	w.wakeTimes[p.node.ID], p.runnableAt, w.runQueue.outputDelay = fabric.Never, 0, w.drawPreemption()
+	p.preemptedUntil = w.now.Add(w.runQueue.outputDelay)
 	if len(p.streamEvents) > 0 && w.noise.drawBool() {
 		p.readStreams(now)
 	}
-	p.readDatagrams(now, node.DataChannel, maxDatagramBatch)
+	p.readDatagrams(now, node.DataChannel, min(maxDatagramBatch, w.getInputLimit()))
 	p.readStreams(now)
 	if p.store != nil {
 		p.store.finishCommit(now)
@@ -124,6 +131,7 @@ func (p *process) runIteration() {
 	if p.flushStreams() {
 		next = w.now
 	}
+	w.runQueue.outputDelay = 0
 	p.wakeUp(next)
 }
 
@@ -147,6 +155,8 @@ func (p *process) readStreams(now fabric.Instant) {
 			return cmp.Compare(first.connection.id^mask, second.connection.id^mask)
 		})
 	}
+	limit := p.world.getInputLimit()
+	count, p.hasUnreadInput = min(count, limit), count > limit
 	for index := range count {
 		event := p.streamEvents[index]
 		event.connection.handleEvent(now, event.kind, event.data)
@@ -158,10 +168,10 @@ func (p *process) readStreams(now fabric.Instant) {
 func (p *process) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	w := p.world
 	receiver := w.findProcess(to)
-	if receiver == nil || len(receiver.sockets[channel]) >= w.noise.socketCapacity || w.now >= w.lossStart && w.now < w.lossEnd && w.noise.drawLoss() {
+	if receiver == nil || len(receiver.sockets[channel]) >= w.noise.socketCapacity || w.now >= w.loadStart && w.now < w.loadEnd && w.noise.drawLoss() {
 		return
 	}
-	arrivesAt := w.now.Add(w.noise.drawNetworkDelay())
+	arrivesAt := w.drawArrival()
 	receiver.sockets[channel].insert(input{arrivesAt: arrivesAt, from: p.node.Endpoint, data: w.copyBuffer(payload)})
 	if channel == node.DataChannel {
 		receiver.wakeUp(arrivesAt)

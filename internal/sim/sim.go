@@ -147,7 +147,7 @@ func (s *simulation) runLoad() {
 	s.record.LoadStart, s.record.LoadEnd, s.record.SettledAt = start, start.Add(s.plan.LoadEnd), start.Add(s.plan.SettledAt)
 	s.callWorkloads(func(state *member) { state.workload.StartLoad(start, getWallClock(start)) })
 	// The checker expects each of the final broadcasts to arrive.
-	s.lossStart, s.lossEnd = start, s.record.LoadEnd
+	s.loadStart, s.loadEnd = start, s.record.LoadEnd
 	conditionIDs := make([]conditions.FaultID, len(s.plan.Faults))
 	s.record.Faults = make([]history.Fault, len(s.plan.Faults))
 	for _, step := range s.plan.Steps {

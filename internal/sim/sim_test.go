@@ -23,7 +23,7 @@ func checkResult(t *testing.T, result *Result) {
 	t.Helper()
 	if result.Err != nil {
 		t.Errorf("seed %d: %v", result.Scenario.Seed, result.Err)
-	} else if result.Report.CountViolations() > 0 {
+	} else if len(result.ListFailures()) > 0 {
 		t.Errorf("seed %d:\n%s", result.Scenario.Seed, result.Report.FormatVerdict())
 	}
 }

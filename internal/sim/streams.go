@@ -118,7 +118,7 @@ func (p *process) flushStreams() (hasDrainedBacklog bool) {
 // queueEvent delivers an event to this end after the network delay.
 func (c *connection) queueEvent(kind eventKind, data []byte) {
 	w := c.owner.world
-	c.lastArrival = max(c.lastArrival, w.now.Add(w.noise.drawNetworkDelay()))
+	c.lastArrival = max(c.lastArrival, w.drawArrival())
 	c.owner.streamEvents.insert(input{arrivesAt: c.lastArrival, kind: kind, connection: c, data: data})
 	c.owner.wakeUp(c.lastArrival)
 }

@@ -14,8 +14,9 @@ type world struct {
 	// hosts and wakeTimes are indexed by topology.NodeID.
 	hosts     []host
 	wakeTimes []fabric.Instant
-	// The noise loses datagrams only from lossStart to lossEnd.
-	lossStart, lossEnd fabric.Instant
+	// The noise loses datagrams only from loadStart to loadEnd. Both are zero during the startup.
+	loadStart, loadEnd fabric.Instant
+	runQueue           runQueue
 	spareBuffers       [][]byte
 }
 
@@ -69,6 +70,7 @@ func (w *world) pauseNode(id topology.NodeID) {
 func (w *world) resumeNode(id topology.NodeID) {
 	w.hosts[id].pauseCount--
 	if running := w.hosts[id].process; running != nil {
+		running.runnableAt = 0
 		running.wakeUp(w.now)
 	}
 }

@@ -15,6 +15,7 @@ func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 		{4, time.Second, FocusAging}, {50, 20 * time.Second, FocusAging}, {4, time.Second, FocusRecovery},
 		{50, 20 * time.Second, FocusRecovery}, {4, time.Second, FocusExtreme}, {50, 20 * time.Second, FocusExtreme},
 		{4, time.Second, FocusLoss}, {50, 20 * time.Second, FocusLoss}, {4, time.Second, FocusSplit}, {50, 20 * time.Second, FocusSplit},
+		{4, time.Second, FocusSaturation}, {50, 20 * time.Second, FocusSaturation},
 	} {
 		for seed := range uint64(50) {
 			drawn, err := Draw(seed, size)
@@ -108,7 +109,7 @@ func TestExtremeFocusReachesTheEndsOfRanges(t *testing.T) {
 
 func TestUnknownFocusIsRejected(t *testing.T) {
 	var focus Focus
-	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging extreme loss recovery split]") {
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging extreme loss recovery saturation split]") {
 		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

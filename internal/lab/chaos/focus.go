@@ -25,6 +25,8 @@ const (
 	FocusLoss Focus = "loss"
 	// FocusSplit moves unmanaged VMs while a partition separates the switches of their racks.
 	FocusSplit Focus = "split"
+	// FocusSaturation adds periods in which the host is saturated.
+	FocusSaturation Focus = "saturation"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -53,9 +55,10 @@ var biases = map[Focus]bias{
 		},
 		adjustScenario: (*generator).adjustForRecovery, wideTargetShare: 0.5,
 	},
-	FocusExtreme: {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
-	FocusLoss:    {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
-	FocusSplit:   {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
+	FocusExtreme:    {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
+	FocusLoss:       {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
+	FocusSplit:      {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
+	FocusSaturation: {actions: actions, adjustScenario: (*generator).adjustForSaturation},
 }
 
 func (focus Focus) String() string { return string(focus) }

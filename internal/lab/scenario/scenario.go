@@ -9,10 +9,11 @@ import (
 
 // Scenario is one lab run. Equal scenarios give equal topologies, loads and faults.
 type Scenario struct {
-	Seed     uint64   `yaml:"seed"`
-	Topology Topology `yaml:"topology"`
-	Load     Load     `yaml:"load"`
-	Faults   []Fault  `yaml:"faults,omitempty"`
+	Seed       uint64       `yaml:"seed"`
+	Topology   Topology     `yaml:"topology"`
+	Load       Load         `yaml:"load"`
+	Faults     []Fault      `yaml:"faults,omitempty"`
+	Saturation []Saturation `yaml:"saturation,omitempty"`
 }
 
 // Topology is the size and shape of the fabric.

@@ -72,6 +72,7 @@ func requireRange[Value cmp.Ordered](check *validator, path string, value, minim
 func (check *validator) checkScenario() error {
 	check.checkTopology(&check.scenario.Topology)
 	check.checkLoad(&check.scenario.Load)
+	check.checkSaturation()
 	for index := range check.scenario.Faults {
 		if check.err == nil {
 			check.checkFault(fmt.Sprintf("faults[%d].", index), &check.scenario.Faults[index])

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// One iteration in preemptionPeriod loses its core after it has read the clock.
+	preemptionPeriod = 8
+	// The reported run queue changes once per runQueueInterval.
+	runQueueInterval = 10 * time.Millisecond
+)
+
+// deadlineViolations are the counters that a saturated host excuses.
+var deadlineViolations = []report.Violation{report.LateBroadcasts, report.LateFailovers, report.LateMoves, report.LateWithdrawals}
+
+// runQueue is the state of scenario.Saturation.
+type runQueue struct {
+	depth    int
+	changeAt fabric.Instant
+	// outputDelay is the preemption of the running iteration, which delays its output and its successor.
+	outputDelay time.Duration
+}
+
+var _ node.Host = (*process)(nil)
+
+// findSaturation returns nil if the host has free cores.
+func (w *world) findSaturation() *scenario.Saturation {
+	periods := w.layout.Scenario.Saturation
+	for index := range periods {
+		if w.loadStart != 0 && periods[index].Contains(w.now.Sub(w.loadStart)) {
+			return &periods[index]
+		}
+	}
+	return nil
+}
+
+// drawCoreWait is short for most waits: its median is a quarter of the period's MaxDelay.
+func (w *world) drawCoreWait() time.Duration {
+	period := w.findSaturation()
+	if period == nil || period.MaxDelay == 0 {
+		return 0
+	}
+	share := w.noise.Float64()
+	return time.Duration(share * share * float64(period.MaxDelay))
+}
+
+func (w *world) drawPreemption() time.Duration {
+	if w.findSaturation() == nil || w.noise.IntN(preemptionPeriod) != 0 {
+		return 0
+	}
+	return w.drawCoreWait()
+}
+
+// getInputLimit returns how many inputs of one kind an iteration handles.
+func (w *world) getInputLimit() int {
+	if period := w.findSaturation(); period != nil && period.MaxInputs > 0 {
+		return period.MaxInputs
+	}
+	return math.MaxInt
+}
+
+// drawArrival returns when output of the running iteration reaches its receiver.
+func (w *world) drawArrival() fabric.Instant {
+	return w.now.Add(w.runQueue.outputDelay + w.noise.drawNetworkDelay())
+}
+
+// GetRunQueueDepth implements node.Host. The depth is from 0.5 to 1.5 times the period's RunQueue.
+func (p *process) GetRunQueueDepth(fabric.Instant) int {
+	w := p.world
+	period := w.findSaturation()
+	if period == nil {
+		return 0
+	}
+	if queue := &w.runQueue; w.now >= queue.changeAt {
+		queue.depth, queue.changeAt = (period.RunQueue+1)/2+w.noise.IntN(period.RunQueue+1), w.now.Add(runQueueInterval)
+	}
+	return w.runQueue.depth
+}
+
+// HasUnreadInput implements node.Host.
+func (p *process) HasUnreadInput() bool { return p.hasUnreadInput }
