@@ -187,20 +187,15 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			if s.bridgeRecord(f, record); isFiltered {
 				s.addresses.recent.Add(record)
 			}
-			if !message.IsBulk {
-				s.recordChange(now, tenant, record)
+			if !message.IsBulk || s.hasTable && tenant.state == node.SegmentComplete {
+				s.addresses.latest.add(record.Key, f)
+			}
+			if !message.IsBulk && tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
+				s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
 			}
 		} else if f.phase == phaseComparing || tenant.CountTombstones() > 0 {
 			f.correctRecord(tenant, record)
 		}
-	}
-}
-
-// recordChange accounts for an applied record that is no copy of a table.
-func (s *Switch) recordChange(now fabric.Instant, tenant *segment, record *fabric.Address) {
-	s.addresses.latest.add(record.Key)
-	if tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
-		s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
 	}
 }
 

@@ -48,8 +48,8 @@ type feedSession struct {
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
 	racks              []fabric.RackID
 	awaitsRackSegments bool
-	// isReplacement means that returnLatestChanges has run for the current failure of the site.
-	isReplacement bool
+	// returnAt paces returnLatestChanges.
+	returnAt fabric.Instant
 	// hasUploadedCopies and wasAskedForCopies limit offerCopies to one upload and one answer.
 	hasUploadedCopies, wasAskedForCopies bool
 	// clockLag and isClockProvisional are from the last ClockReply.
@@ -137,6 +137,9 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 	}
 	if f.connection.IsLagging() {
 		f.laggedUntil = now.Add(peering.LagHoldDown)
+	}
+	if f.isIntroduced {
+		s.addresses.latest.removeHolder(f)
 	}
 	f.feedSession = feedSession{}
 	s.selectFeeds(now)
@@ -302,7 +305,6 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		if f.lag != peering.NoLag {
 			laggingMask |= f.bit
 		}
-		s.returnLatestChanges(f)
 		isServing, hasReflector = isServing || f.isFollowed() && s.hasTable, hasReflector || isActive && s.hasTable
 	}
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
@@ -377,5 +379,6 @@ func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
 		f.connection.Send(&wire.Addresses{IsBulk: true, Records: f.copies})
 	}
 	f.queries, f.copies = nil, nil
+	s.returnLatestChanges(now, f)
 	s.flushSubscriptions(now, f)
 }
