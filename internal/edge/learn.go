@@ -80,14 +80,14 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	if current != nil {
 		if p.Kind == packet.KindProbeRelay && current.purpose == purposeLearn && current.ip == ip && ip != 0 && current.round > 0 && current.round <= 2 {
 			// A relayed announcement entitles no number, so a new probe would only discard the outstanding answer.
-			numberedAt := min(fabric.Timestamp(current.sequences[0]), s.clock.Read(now).Add(current.startedAt.Sub(now)))
+			numberedAt := min(fabric.Timestamp(current.sequence), s.clock.Read(now).Add(current.startedAt.Sub(now)))
 			if isMigration && p.ReceivedAt >= numberedAt.Add(-maxSiblingClockError) {
-				current.invalidateAttempt()
+				current.invalidateAttempts()
 			}
 			return tenant
 		}
 		if isMigration {
-			current.invalidateAttempt()
+			current.invalidateAttempts()
 		}
 		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip &&
 			(!isMigration || current.round == 0 || now.Sub(current.startedAt) < minRestartAge)
@@ -105,7 +105,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
 		// A relayed frame may be older than the VM's next move.
 		if t.isObserved = p.Kind != packet.KindProbeRelay; current != nil {
-			t.hasLostReplies, t.invalidated = current.hasLostReplies, current.invalidated
+			t.inheritAttempts(current)
 		}
 		s.startProbing(now, t)
 	}

@@ -60,10 +60,13 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.runAgingTask(now, t)
 	case !t.link.isWorking() && t.purpose != purposeLearn:
 		s.endTask(t)
-	case !s.isOnline || !t.link.isWorking():
-		// An answer from before the reflectors or the link came back proves nothing afterwards.
-		t.round, t.isNumbered, t.isObserved, t.sequences = 0, false, false, [nonceRounds]fabric.Sequence{}
-		t.nonce, t.invalidated = s.takeNonce(), nil
+	case !s.isOnline || !t.link.isWorking() && !t.canClaim():
+		// A link that has just carried a frame is still tried, because a rise of its delay fails BFD too.
+		t.round, t.isNumbered, t.isObserved, t.nonce = 0, false, false, s.takeNonce()
+		if !s.isOnline {
+			// An answer from before the reflectors came back proves nothing afterwards.
+			t.attempts = nil
+		}
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))
@@ -86,7 +89,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 // runClaimingTask takes a sequence number and only then probes. An answer therefore shows that the VM
 // was here at or after that fabric time, and any later location gets a higher number.
 func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
-	if !t.isNumbered {
+	if !t.isNumbered && (t.round == 0 || !t.canClaim()) {
 		record, _ := t.segment.Get(t.MAC)
 		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
 		observed := latest.Add(-t.observationAge)
@@ -96,14 +99,15 @@ func (s *Switch) runClaimingTask(now fabric.Instant, t *task) {
 			// The VM has been in another rack since it was observed.
 			t.isObserved = false
 		}
-		t.sequences[t.round] = min(max(record.Sequence+1, fabric.Sequence(observed)), fabric.MaxSequence)
+		t.sequence = min(max(record.Sequence+1, fabric.Sequence(observed)), fabric.MaxSequence)
 		// Any other round only shows that the VM is here, so its number need not have passed.
-		if t.isNumbered = passedAt > now && t.isObserved && t.round == 0; t.isNumbered {
+		if t.isNumbered = passedAt > now && t.canClaim(); t.isNumbered {
 			s.schedule(t, passedAt)
 			return
 		}
 	}
 	t.isNumbered, t.startedAt = false, now
+	t.recordAttempt(now)
 	s.schedule(t, now.Add(roundIntervals[t.round]))
 	s.sendProbes(now, t)
 }
@@ -117,7 +121,7 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 		count = probesPerRound
 	}
 	getProbe := func(index int) packet.Probe {
-		return packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.nonce | uint32(t.round%nonceRounds*probesPerRound+index)}
+		return packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.getRoundNonce() | uint32(index)}
 	}
 	for index := range count {
 		s.frame = packet.AppendProbe(s.frame[:0], getProbe(index), t.MAC, t.ip)
@@ -162,48 +166,12 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 	}
 	s.receiveBindingReply(now, l, p, probe)
 	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]
-	if t == nil || p.IsManaged || t.purpose == purposeAdvertise || probe.Tag != getProbeTag(s.config.RouterID) ||
-		s.confirmInvalidatedAttempt(now, t, probe, p) || probe.Nonce&nonceBaseMask != t.nonce {
+	if t == nil || p.IsManaged || probe.Tag != getProbeTag(s.config.RouterID) {
 		return
 	}
-	if t.purpose == purposeAge {
+	if t.purpose == purposeAge && probe.Nonce&nonceBaseMask == t.nonce {
 		s.endTask(t)
-		return
-	}
-	round := probe.Nonce / probesPerRound % nonceRounds
-	sequence := t.sequences[round]
-	if sequence == 0 || !s.isOnline {
-		return
-	}
-	s.observer.ObserveConfirmation(now, t.Key, l.Rack)
-	record, _ := t.segment.Get(t.MAC)
-	if packet.GetSourceIP(p.Frame) != t.ip {
-		// An answer at another IP does not confirm t.ip.
-		t.ip = record.IP
-	}
-	if round == 1 && t.isObserved && t.purpose == purposeLearn && t.sequences[0] > record.Sequence {
-		// The VM was here before the first number and after it. The rack may not send another answer on this link.
-		round, sequence = 0, t.sequences[0]
-	}
-	switch {
-	case record.Location() == l.Rack && (t.purpose == purposeReclaim || record.Sequence >= sequence):
-		s.endTask(t)
-	case record.Sequence >= sequence, round > 0, !t.isObserved, s.mayHaveLeft(now, t, &record, sequence):
-		// A later record arrived during the probe, or the VM may have arrived after the number was
-		// taken. So this answer only shows that the VM is here before the next number.
-		next := s.startTask(l, t.segment, t.Key, t.purpose, t.ip)
-		next.isObserved, next.hasLostReplies = true, t.hasLostReplies || !s.isBacklogged(now)
-		if next.observationAge = minStayDuration; !mayRelay {
-			// The last probe bounds the age of its answer, whatever the sibling's clock says.
-			next.isObserved = int(round) == (t.round-1)%nonceRounds
-			next.observationAge += max(0, min(time.Duration(s.clock.Read(now)-p.ReceivedAt), now.Sub(t.startedAt)))
-		}
-		next.invalidated = t.invalidated
-		s.startProbing(now, next)
-	default:
-		if t.purpose == purposeReclaim || s.learner.conflicts[t.localKey].count > 0 {
-			s.countConflict(now, t.localKey, &record)
-		}
-		s.advertise(now, l, t.segment, &fabric.Address{Key: t.Key, Sequence: sequence, Rack: l.Rack, IP: t.ip}, false)
+	} else if answered := t.findAttempt(now, probe); answered != nil && s.isOnline {
+		s.receiveAnswer(now, t, answered, p)
 	}
 }

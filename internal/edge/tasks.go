@@ -43,18 +43,20 @@ type task struct {
 	purpose purpose
 	ip      fabric.IPv4
 
-	// startedAt is when the address timeout starts. round counts the rounds of probes sent, and sequences
-	// holds the number that an answer to each of the latest rounds entitles the switch to advertise.
+	// startedAt is when the address timeout starts. round counts the rounds of probes sent, and sequence
+	// is the number of the latest.
 	startedAt fabric.Instant
 	round     int
 	nonce     uint32
-	sequences [nonceRounds]fabric.Sequence
+	sequence  fabric.Sequence
 	// isNumbered means that the next round has its sequence number and waits for the clock to pass it.
 	isNumbered bool
 	// isObserved means that a frame of the VM preceded the number of round 0.
 	isObserved bool
-	// invalidated holds the earlier attempts of a learning task, oldest first.
-	invalidated []attempt
+	// isInvalidated means that an announcement has followed that frame.
+	isInvalidated bool
+	// attempts holds the latest rounds of a learning or reclaiming task and of those that it replaced, oldest first.
+	attempts []attempt
 	// observationAge is how long before that number the VM is known to have been here.
 	observationAge time.Duration
 	// isAwaitingIP means that the task started without any IP to probe.
