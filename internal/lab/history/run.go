@@ -58,6 +58,8 @@ type RoleUsage struct {
 	RSS        float64 `json:"rss_mb"`
 	Threads    int     `json:"threads"`
 	Goroutines int     `json:"goroutines"`
+	// Addresses counts the live entries in the tables of switches or reflectors.
+	Addresses int `json:"addresses,omitempty"`
 	// StoreSize is in MiB. Only reflectors have a store.
 	StoreSize float64 `json:"store_mb,omitempty"`
 }

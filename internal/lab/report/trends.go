@@ -11,6 +11,8 @@ const (
 	// minTrendSamples omits the trends of a run that is too short to have a steady state.
 	minTrendSamples = 60
 	quarterCount    = 4
+	// tableEntrySize is the size of an address record in a node, in bytes.
+	tableEntrySize = 24
 )
 
 // Trend shows whether one measure of one role levels off.
@@ -28,12 +30,14 @@ func NewTrends(samples []history.ResourceSample) (trends []Trend) {
 	if len(samples) < minTrendSamples {
 		return nil
 	}
-	measures := [...]string{"rss_mb", "goroutines", "threads", "store_mb"}
+	measures := [...]string{"rss_mb", "goroutines", "threads", "store_mb", "addresses_k", "other_rss_mb"}
 	for roleIndex, role := range []string{"switch", "reflector", "rack"} {
 		var values [len(measures)][quarterCount][]float64
 		for index, sample := range samples {
 			usage, quarter := [...]history.RoleUsage{sample.Switch, sample.Reflector, sample.Rack}[roleIndex], index*quarterCount/len(samples)
-			for measure, value := range [len(measures)]float64{usage.RSS, float64(usage.Goroutines), float64(usage.Threads), usage.StoreSize} {
+			for measure, value := range [len(measures)]float64{
+				usage.RSS, float64(usage.Goroutines), float64(usage.Threads), usage.StoreSize, float64(usage.Addresses) / 1000, computeOtherRSS(usage),
+			} {
 				values[measure][quarter] = append(values[measure][quarter], value)
 			}
 		}
@@ -49,6 +53,15 @@ func NewTrends(samples []history.ResourceSample) (trends []Trend) {
 		}
 	}
 	return trends
+}
+
+// computeOtherRSS returns the RSS in MiB that the table entries themselves do not take, or zero without a table.
+// Moves spread tenant segments over more racks, so the switches' tables grow for as long as a load lasts.
+func computeOtherRSS(usage history.RoleUsage) float64 {
+	if usage.Addresses == 0 {
+		return 0
+	}
+	return usage.RSS - float64(usage.Addresses)*tableEntrySize/(1<<20)
 }
 
 func formatTrends(trends []Trend) (lines []string) {

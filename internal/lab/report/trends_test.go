@@ -27,3 +27,13 @@ func TestTrendsSeparateGrowthFromPlateau(t *testing.T) {
 		t.Errorf("%d samples have the trends %v, expected none", len(samples)-1, trends)
 	}
 }
+
+func TestOtherRSSLeavesOutTheGrowthOfTables(t *testing.T) {
+	samples := make([]history.ResourceSample, minTrendSamples)
+	for index := range samples {
+		samples[index].Switch = history.RoleUsage{RSS: float64(30 + 24*index), Addresses: index << 20}
+	}
+	if trends, expected := NewTrends(samples), (Trend{"switch", "other_rss_mb", [4]float64{30, 30, 30, 30}, 0}); !slices.Contains(trends, expected) {
+		t.Errorf("trends are %v, expected them to contain %v", trends, expected)
+	}
+}

@@ -20,10 +20,10 @@ import (
 const (
 	// The sampling interval grows with the load's duration and with the number of processes.
 	minSampleInterval, sampleIntervalPerNode, maxSampleCount = time.Second, 3 * time.Millisecond, 360
-	// goroutineSampleSize is the number of nodes of each role whose goroutines are counted. An admin
-	// call to every node would disturb the measurement.
-	goroutineSampleSize    = 4
-	goroutineSampleTimeout = 100 * time.Millisecond
+	// An admin call to every node would disturb the measurement. So a sample asks at least minStatusCount
+	// nodes of each role, in turn, and every node is asked within maxStatusAge samples.
+	minStatusCount, maxStatusAge = 4, 64
+	statusSampleTimeout          = 100 * time.Millisecond
 	// clockTick is USER_HZ, which is 100 on every Linux architecture that Go supports.
 	clockTick = 10 * time.Millisecond
 )
@@ -65,14 +65,17 @@ type sampler struct {
 	cpuTimes     map[*machine.Process]time.Duration
 	totalCPUTime time.Duration
 	peakRSS      []float64
-	// goroutineCounts holds the last answer of each sampled node.
+	// goroutineCounts and addressCounts hold the last answer of each node. addressCounts starts from the topology.
 	goroutineCounts map[topology.NodeID]int
+	addressCounts   []int
+	sampleCount     int
 }
 
 func newSampler(instance *lab) *sampler {
 	return &sampler{
 		lab: instance, cpuTimes: map[*machine.Process]time.Duration{},
 		peakRSS: make([]float64, len(instance.members)), goroutineCounts: map[topology.NodeID]int{},
+		addressCounts: instance.Topology.CountAddresses(),
 	}
 }
 
@@ -117,9 +120,10 @@ func (meter *sampler) sampleRoles(ctx context.Context, elapsed time.Duration) hi
 		Reflector: meter.readProcesses(layout.Reflectors, elapsed),
 		Rack:      meter.readProcesses(layout.RackHosts, elapsed),
 	}
-	sample.Switch.Goroutines = meter.estimateGoroutines(ctx, layout.Switches)
-	sample.Reflector.Goroutines = meter.estimateGoroutines(ctx, layout.Reflectors)
-	sample.Rack.Goroutines = meter.estimateGoroutines(ctx, layout.RackHosts)
+	sample.Switch.Goroutines, sample.Switch.Addresses = meter.readStatuses(ctx, layout.Switches)
+	sample.Reflector.Goroutines, sample.Reflector.Addresses = meter.readStatuses(ctx, layout.Reflectors)
+	sample.Rack.Goroutines, _ = meter.readStatuses(ctx, layout.RackHosts)
+	meter.sampleCount++
 	sample.Reflector.StoreSize = meter.measureStores()
 	return sample
 }
@@ -142,19 +146,30 @@ func (meter *sampler) readProcesses(nodes []topology.Node, elapsed time.Duration
 	return total
 }
 
-// estimateGoroutines scales the count of a few of nodes to all of them.
-func (meter *sampler) estimateGoroutines(ctx context.Context, nodes []topology.Node) int {
+// readStatuses asks the next few of nodes, and returns totals for all of them. The goroutines are scaled
+// from the nodes that have ever answered.
+func (meter *sampler) readStatuses(ctx context.Context, nodes []topology.Node) (goroutineCount, addressCount int) {
 	local := meter.lab.listLocalIDs(nodes)
-	sampled, sum := local[:min(len(local), goroutineSampleSize)], 0
-	for _, id := range sampled {
-		callContext, cancel := context.WithTimeout(ctx, goroutineSampleTimeout)
+	statusCount := min(len(local), max(minStatusCount, (len(local)+maxStatusAge-1)/maxStatusAge))
+	for index := range statusCount {
+		id := local[(meter.sampleCount*statusCount+index)%len(local)]
+		callContext, cancel := context.WithTimeout(ctx, statusSampleTimeout)
 		if status, err := meter.lab.members[id].client.GetStatus(callContext); err == nil {
-			meter.goroutineCounts[id] = status.GoroutineCount
+			// A node that is catching up has a partial table, and is not asked again for a while.
+			if meter.goroutineCounts[id] = status.GoroutineCount; status.IsServing {
+				meter.addressCounts[id] = status.AddressCount
+			}
 		}
 		cancel()
-		sum += meter.goroutineCounts[id]
 	}
-	return sum * len(local) / max(1, len(sampled))
+	answerCount := 0
+	for _, id := range local {
+		if count, hasAnswered := meter.goroutineCounts[id]; hasAnswered {
+			goroutineCount, answerCount = goroutineCount+count, answerCount+1
+		}
+		addressCount += meter.addressCounts[id]
+	}
+	return goroutineCount * len(local) / max(1, answerCount), addressCount
 }
 
 // measureStores returns the size of all reflectors' stores in MiB, without those that it cannot read.
