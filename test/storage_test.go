@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/store"
+	"bilvane.example/evpn/internal/table"
 )
 
 // waitForReflector also waits while the process does not answer.
@@ -106,7 +108,10 @@ func readStore(t *testing.T, directory string) (addresses []fabric.Address) {
 	t.Helper()
 	waitUntil(t, "the store opens", func() bool {
 		opened, contents, err := store.Open(directory, store.Options{Logger: slog.New(slog.DiscardHandler)})
-		addresses = slices.Concat(contents.Chunks...)
+		addresses = nil
+		for _, loaded := range contents.Tables {
+			addresses, _ = new(table.Difference).AppendNext(&loaded, addresses, math.MaxInt)
+		}
 		return err == nil && opened.Close() == nil
 	})
 	return addresses

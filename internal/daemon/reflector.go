@@ -50,7 +50,9 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		err = errors.Join(err, disk.Close())
 	}()
 	machine = reflector.New(settings, process.getEnvironment(), disk)
-	restoreContents(machine, contents)
+	machine.Restore(driver.Now(), contents.Tables)
+	machine.RestoreBindings(contents.Bindings)
+	machine.RestoreMetadata(contents.Metadata)
 
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := machine.GetStatus(now)
@@ -76,14 +78,4 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		})
 	}
 	return process.runMachine(ctx, machine, conditions.Callbacks{})
-}
-
-// restoreContents releases each chunk once the reflector has copied it.
-func restoreContents(machine *reflector.Reflector, contents store.Contents) {
-	for index, chunk := range contents.Chunks {
-		machine.Restore(driver.Now(), chunk)
-		contents.Chunks[index] = nil
-	}
-	machine.RestoreBindings(contents.Bindings)
-	machine.RestoreMetadata(contents.Metadata)
 }

@@ -136,6 +136,8 @@ type StoreBatch struct {
 	Bindings        []fabric.Binding
 	DeletedBindings []fabric.BindingKey
 	Metadata        StoreMetadata
+	// LiveCount is the number of live addresses in the whole table. It decides only when the store compacts.
+	LiveCount int
 }
 
 // ErrStoreLost is the result of a commit to a store that has lost committed data. The store then

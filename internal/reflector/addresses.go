@@ -22,17 +22,17 @@ type segment struct {
 // addressTable is the whole table.
 type addressTable struct {
 	segments    map[fabric.VNI]*segment
-	byRack      map[fabric.RackID]*rackIndex
+	byRack      table.Index[fabric.RackID, rackIndex]
 	rackDigests table.RackDigests
 	liveCount   int
 	deferred    table.Deferrals
 	applied     table.RecentFilter
-	// sortedVNIs caches the keys of segments, which are never deleted.
+	// sortedVNIs caches the keys of segments. It is nil after a deletion.
 	sortedVNIs []fabric.VNI
 }
 
 func newAddressTable() addressTable {
-	return addressTable{segments: map[fabric.VNI]*segment{}, byRack: map[fabric.RackID]*rackIndex{}}
+	return addressTable{segments: map[fabric.VNI]*segment{}}
 }
 
 func (t *addressTable) getOrCreate(vni fabric.VNI) *segment {
@@ -74,9 +74,23 @@ func (t *addressTable) listVNIs() []fabric.VNI {
 	return t.sortedVNIs
 }
 
+// deleteUnusedSegments forgets the tenant segments that have no record and no subscriber. A transfer
+// refers to its segment, so it postpones the deletion until the next call.
+func (r *Reflector) deleteUnusedSegments() {
+	if slices.ContainsFunc(r.feed.transferring, func(p *peer) bool { return len(p.transfers.segments) > 0 }) {
+		return
+	}
+	for vni, s := range r.addresses.segments {
+		if s.IsEmpty() && !slices.ContainsFunc(s.subscribers, func(word uint64) bool { return word != 0 }) {
+			delete(r.addresses.segments, vni)
+			r.addresses.sortedVNIs = nil
+		}
+	}
+}
+
 func (t *addressTable) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {
 	for _, rack := range racks {
-		for _, total := range t.getRack(rack).compact() {
+		for _, total := range t.getRack(rack).counts {
 			vnis = append(vnis, total.vni)
 		}
 	}
@@ -85,10 +99,10 @@ func (t *addressTable) listRackSegments(racks []fabric.RackID) (vnis []fabric.VN
 }
 
 func (t *addressTable) getRack(rack fabric.RackID) *rackIndex {
-	index := t.byRack[rack]
+	index := t.byRack.Get(rack)
 	if index == nil {
 		index = &rackIndex{}
-		t.byRack[rack] = index
+		t.byRack.Set(rack, index)
 	}
 	return index
 }
@@ -111,17 +125,15 @@ func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous,
 	}
 }
 
-// Restore loads records from the disk.
-func (r *Reflector) Restore(now fabric.Instant, records []fabric.Address) {
-	var s *segment
-	for index := range records {
-		record := &records[index]
-		if s == nil || s.VNI() != record.VNI {
-			s = r.addresses.getOrCreate(record.VNI)
-		}
-		if previous, isApplied := s.Merge(record); isApplied {
-			r.recordLocation(now, record.Key, previous, record.Location())
-		}
+// Restore takes over the tables from the disk. The reflector has no records yet.
+func (r *Reflector) Restore(now fabric.Instant, tables []table.Segment) {
+	for _, loaded := range tables {
+		s := r.addresses.getOrCreate(loaded.VNI())
+		s.Segment = loaded
+		r.addresses.rackDigests.AddSegment(&s.Segment)
+		s.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+			r.recordLocation(now, fabric.Key{VNI: s.VNI(), MAC: mac}, fabric.NoRack, rack)
+		})
 	}
 }
 

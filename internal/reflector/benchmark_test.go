@@ -52,10 +52,7 @@ func openStoredFixture(b *testing.B, directory string) *storedFixture {
 	settings.ApplyDefaults()
 	harness, environment := peeringtest.NewHarness()
 	f.store, f.fixture = opened, &fixture{Harness: harness, reflector: New(settings, environment, opened)}
-	for index, chunk := range contents.Chunks {
-		f.reflector.Restore(f.Now, chunk)
-		contents.Chunks[index] = nil
-	}
+	f.reflector.Restore(f.Now, contents.Tables)
 	f.reflector.RestoreMetadata(node.StoreMetadata{})
 	f.Machine, f.BeforeStep = f.reflector, func() {
 		if f.Datagrams = nil; f.reflector.disk.isCommitting {

@@ -162,7 +162,7 @@ func (r *Reflector) addDirtyBindings(batch *node.StoreBatch) {
 	count := min(len(b.dirty), maxBatchRecords)
 	for _, key := range b.dirty[:count] {
 		delete(b.isDirty, key)
-		if record, isKnown := r.addresses.segments[key.VNI].Bindings.Get(key.IP); isKnown {
+		if record, isKnown := r.addresses.getOrCreate(key.VNI).Bindings.Get(key.IP); isKnown {
 			batch.Bindings = append(batch.Bindings, record)
 		} else {
 			batch.DeletedBindings = append(batch.DeletedBindings, key)

@@ -41,7 +41,7 @@ func (r *Reflector) mergeDeferredTombstones(now fabric.Instant) {
 		})
 	}
 	for _, record := range t.deferred.RemoveDue(now, false, r.retention.Horizon, getLocation, isReachable) {
-		if previous, isApplied := t.segments[record.VNI].Merge(&record); isApplied {
+		if previous, isApplied := t.getOrCreate(record.VNI).Merge(&record); isApplied {
 			r.recordLocation(now, record.Key, previous, fabric.NoRack)
 		}
 	}

@@ -118,11 +118,11 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 func (r *Reflector) buildBatch(now fabric.Instant) {
 	d := &r.disk
 	d.batchKeyCount = min(len(d.dirty), maxBatchRecords)
-	d.batch = node.StoreBatch{Clear: d.needsClear, Addresses: make([]fabric.Address, 0, d.batchKeyCount), Metadata: d.metadata}
+	d.batch = node.StoreBatch{Clear: d.needsClear, Addresses: make([]fabric.Address, 0, d.batchKeyCount), Metadata: d.metadata, LiveCount: r.addresses.liveCount}
 	d.needsClear = false
 	for index, key := range d.dirty[:d.batchKeyCount] {
 		r.addresses.prefetchBatch(index, d.batchKeyCount, func(index int) fabric.Key { return d.dirty[index] })
-		s := r.addresses.segments[key.VNI]
+		s := r.addresses.getOrCreate(key.VNI)
 		if record, isKnown := s.Get(key.MAC); isKnown {
 			s.SetMark(key.MAC, false)
 			d.batch.Addresses = append(d.batch.Addresses, r.addresses.deferred.GetLatest(record))

@@ -7,13 +7,11 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// rackIndex counts one rack's live addresses per tenant segment. It is read only when a switch
-// synchronizes, so a change is an append, where a map would cost several cache misses.
+// rackIndex counts one rack's live addresses per tenant segment.
 type rackIndex struct {
-	// counts holds sorted totals up to compactedLength, and changes after that.
-	counts          []segmentCount
-	compactedLength int
-	addressCount    int
+	// counts is in ascending order of VNI, and has no count of zero.
+	counts       []segmentCount
+	addressCount int
 }
 
 type segmentCount struct {
@@ -23,30 +21,35 @@ type segmentCount struct {
 
 func (index *rackIndex) add(vni fabric.VNI, delta int32) {
 	index.addressCount += int(delta)
-	if last := len(index.counts) - 1; last >= index.compactedLength && index.counts[last].vni == vni {
-		index.counts[last].count += delta
-		return
+	position, isFound := index.find(vni)
+	if !isFound {
+		if len(index.counts) == cap(index.counts) {
+			index.reallocate()
+		}
+		index.counts = slices.Insert(index.counts, position, segmentCount{vni: vni})
 	}
-	if index.counts = append(index.counts, segmentCount{vni, delta}); len(index.counts) > 2*index.compactedLength+256 {
-		index.compact()
+	if index.counts[position].count += delta; index.counts[position].count == 0 {
+		if index.counts = slices.Delete(index.counts, position, position+1); cap(index.counts) > 2*len(index.counts)+2*minSpareCounts {
+			index.reallocate()
+		}
 	}
 }
 
-// compact returns the tenant segments that have addresses, in ascending order.
-func (index *rackIndex) compact() []segmentCount {
-	if len(index.counts) == index.compactedLength {
-		return index.counts
+// find tests the last element first, because the disk and a copy of a table are in ascending order.
+func (index *rackIndex) find(vni fabric.VNI) (position int, isFound bool) {
+	last := len(index.counts) - 1
+	switch {
+	case last < 0 || index.counts[last].vni < vni:
+		return last + 1, false
+	case index.counts[last].vni == vni:
+		return last, true
 	}
-	slices.SortFunc(index.counts, func(left, right segmentCount) int { return cmp.Compare(left.vni, right.vni) })
-	totals := index.counts[:0]
-	for _, change := range index.counts {
-		if last := len(totals) - 1; last >= 0 && totals[last].vni == change.vni {
-			totals[last].count += change.count
-		} else {
-			totals = append(totals, change)
-		}
-	}
-	index.counts = slices.DeleteFunc(totals, func(total segmentCount) bool { return total.count == 0 })
-	index.compactedLength = len(index.counts)
-	return index.counts
+	return slices.BinarySearchFunc(index.counts, vni, func(total segmentCount, vni fabric.VNI) int { return cmp.Compare(total.vni, vni) })
+}
+
+const minSpareCounts = 8
+
+// reallocate leaves a quarter of spare capacity, where append would double.
+func (index *rackIndex) reallocate() {
+	index.counts = append(slices.Grow([]segmentCount(nil), len(index.counts)*5/4+minSpareCounts), index.counts...)
 }

@@ -122,4 +122,5 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 		r.addresses.segments[vni].DeleteTombstonesFunc(collect)
 	}
 	r.deleteBindings(func(s *segment, record *fabric.Binding) bool { return s.IsBindingCollectable(record, horizon) })
+	r.deleteUnusedSegments()
 }

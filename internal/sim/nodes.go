@@ -88,7 +88,7 @@ func (s *simulation) attachReflector(id topology.NodeID, environment node.Enviro
 	opened := &store{world: s.world, disk: &state.disk, getFault: emulator.GetStorageFault, finishesAt: fabric.Never}
 	machine := reflector.New(settings, environment, opened)
 	opened.handleCommit = machine.HandleCommit
-	machine.Restore(environment.Now, state.disk.listAddresses())
+	machine.Restore(environment.Now, state.disk.loadTables())
 	machine.RestoreBindings(state.disk.listBindings())
 	machine.RestoreMetadata(state.disk.metadata)
 	emulator.Attach(machine, conditions.Callbacks{})

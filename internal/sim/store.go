@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 // disk holds what a reflector has committed. The zero value is an empty disk.
@@ -43,11 +44,13 @@ func (d *disk) listBindings() []fabric.Binding {
 	return slices.SortedFunc(maps.Values(d.bindings), func(first, second fabric.Binding) int { return first.Compare(second.BindingKey) })
 }
 
-// listAddresses returns the addresses in the order of the real store.
-func (d *disk) listAddresses() []fabric.Address {
-	return slices.SortedFunc(maps.Values(d.addresses), func(first, second fabric.Address) int {
-		return first.Compare(second.Key)
-	})
+// loadTables returns the addresses as the real store does.
+func (d *disk) loadTables() []table.Segment {
+	var loader table.Loader
+	for _, key := range slices.SortedFunc(maps.Keys(d.addresses), fabric.Key.Compare) {
+		loader.Add(new(d.addresses[key]))
+	}
+	return loader.Finish()
 }
 
 // store is the node.Store of one reflector process.

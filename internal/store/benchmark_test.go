@@ -24,6 +24,7 @@ func writeReferenceTable(b *testing.B, directory string) {
 			Sequence: fabric.Sequence(1<<60 + random.Int64N(1e10)), Rack: fabric.RackID(random.IntN(3000) + 1), IP: fabric.IPv4(10<<24 + index),
 		})
 		if len(batch.Addresses) == referenceBatchLength || index == referenceAddressCount-1 {
+			batch.LiveCount = index + 1
 			requireNoError(b, store.commitAndWait(&batch))
 			batch.Addresses = batch.Addresses[:0]
 		}
@@ -43,8 +44,12 @@ func BenchmarkOpenReferenceTable(b *testing.B) {
 	for b.Loop() {
 		store, contents := openStore(b, directory, Options{})
 		requireNoError(b, store.Close())
-		if expected := referenceAddressCount/chunkLength + 1; len(contents.Chunks) != expected {
-			b.Fatalf("restored %d chunks, expected %d", len(contents.Chunks), expected)
+		count := 0
+		for _, loaded := range contents.Tables {
+			count += loaded.CountLive()
+		}
+		if count != referenceAddressCount {
+			b.Fatalf("restored %d addresses, expected %d", count, referenceAddressCount)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 // errWriteFailed marks an error that says nothing about the integrity of the stored data.
@@ -22,6 +24,7 @@ var errWriteFailed = errors.New("disk write failed")
 type database struct {
 	pebble       *pebble.DB
 	disk         *failStopFS
+	compactor    compactor
 	commitNumber uint64
 	metadata     node.StoreMetadata
 }
@@ -41,19 +44,22 @@ func (adapter pebbleLogger) Errorf(format string, arguments ...any) {
 func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
 
 // newPebbleOptions tunes Pebble for a store that is read once, by one scan: it needs no cache, and
-// L0 may be deep enough for a full resync to cause no compaction.
+// only L0 and one level below it.
 func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebble.Options {
 	pebbleOptions := &pebble.Options{
 		FS:       disk,
 		ReadOnly: isReadOnly,
 		Logger:   pebbleLogger{options.Logger},
 		// Raising the version makes the store unreadable for older releases: raise formatVersion too.
-		FormatMajorVersion:    pebble.FormatWALSyncChunks,
-		CacheSize:             1 << 20,
-		MemTableSize:          options.memTableSize,
-		L0CompactionThreshold: 32,
-		L0StopWritesThreshold: 64,
-		DisableTableStats:     true,
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		CacheSize:          1 << 20,
+		MemTableSize:       options.memTableSize,
+		// The compactor decides. These limits serve only a table of more than about 50 million addresses.
+		L0CompactionThreshold:     512,
+		L0CompactionFileThreshold: 10_000,
+		L0StopWritesThreshold:     1024,
+		LBaseMaxBytes:             1 << 40,
+		DisableTableStats:         true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: disk.recordError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { disk.recordError(info.Details) },
@@ -61,13 +67,15 @@ func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebbl
 	}
 	pebbleOptions.Levels[0].BlockSize = 32 << 10
 	pebbleOptions.Experimental.FileCacheShards = 1
+	// Otherwise the scan would start a compaction, while the reflector is catching up.
+	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
 	return pebbleOptions
 }
 
 // openDatabase opens the database at path, verifies all of it, and adds its records to contents unless
 // that is nil. After an error contents must be discarded.
 func openDatabase(path string, options Options, isReadOnly bool, contents *Contents) (*database, error) {
-	opened := &database{disk: newFailStopFS(options)}
+	opened := &database{disk: newFailStopFS(options), compactor: newCompactor(options.memTableSize)}
 	err := func() (err error) {
 		// Pebble panics on some inconsistencies between its files.
 		defer func() {
@@ -112,9 +120,10 @@ func (db *database) scanRecords(contents *Contents) error {
 		return err
 	}
 	defer iterator.Close()
-	isEmpty, hasOrigin, metadataCount := true, false, 0
+	var loader table.Loader
+	keyCount, hasOrigin, metadataCount := 0, false, 0
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		isEmpty = false
+		keyCount++
 		key := iterator.Key()
 		value, err := iterator.ValueAndErr()
 		switch {
@@ -122,7 +131,10 @@ func (db *database) scanRecords(contents *Contents) error {
 		case len(key) > 0 && key[0] == addressPrefix:
 			var address fabric.Address
 			if address, err = decodeAddress(key, value); contents != nil {
-				contents.appendAddress(address)
+				loader.Add(&address)
+			}
+			if !address.IsWithdrawn() {
+				db.compactor.liveCount++
 			}
 		case len(key) > 0 && key[0] == bindingPrefix:
 			var binding fabric.Binding
@@ -144,8 +156,12 @@ func (db *database) scanRecords(contents *Contents) error {
 	if err := iterator.Error(); err != nil {
 		return err
 	}
-	if !isEmpty && (!hasOrigin || metadataCount != 1) {
+	if keyCount > 0 && (!hasOrigin || metadataCount != 1) {
 		return fmt.Errorf("commits before number %d are missing", db.commitNumber)
+	}
+	db.compactor.obsoleteCount = int(iterator.Stats().InternalStats.PointCount) - keyCount
+	if contents != nil {
+		contents.Tables = loader.Finish()
 	}
 	return nil
 }
@@ -162,8 +178,8 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 		_ = writes.DeleteRange([]byte{addressPrefix}, []byte{bindingPrefix + 1}, nil)
 	}
 	key, value := make([]byte, 0, bindingKeySize), make([]byte, 0, addressValueSize)
-	for _, index := range sortByKey(batch.Addresses) {
-		address := &batch.Addresses[index]
+	for _, sorted := range sortByKey(batch.Addresses) {
+		address := &batch.Addresses[sorted.index]
 		_ = writes.Set(appendAddressKey(key, address.Key), appendAddressValue(value, address), nil)
 	}
 	for _, deleted := range batch.Deleted {
@@ -182,6 +198,7 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 	_ = writes.Delete(encodeMetadataKey(db.commitNumber), nil)
 	_ = writes.Set(encodeMetadataKey(db.commitNumber+1), encodeMetadataValue(batch.Metadata), nil)
 
+	versionCount := int(writes.Count())
 	if err := writes.Commit(pebble.Sync); err != nil {
 		db.disk.recordError(err)
 	}
@@ -189,23 +206,38 @@ func (db *database) writeBatch(batch *node.StoreBatch) error {
 		return fmt.Errorf("%w: %w", errWriteFailed, err)
 	}
 	db.commitNumber++
+	db.compactor.recordCommit(db.pebble, versionCount, batch.LiveCount)
 	return nil
+}
+
+func (db *database) close() error {
+	db.compactor.stop()
+	return db.pebble.Close()
+}
+
+type sortKey struct {
+	mac   fabric.MAC
+	vni   fabric.VNI
+	index int32
 }
 
 // sortByKey returns the indexes of addresses in key order, in which the memtable inserts fastest.
 // Equal keys keep their order, so the last one wins.
-func sortByKey(addresses []fabric.Address) []int32 {
-	indexes := make([]int32, len(addresses))
-	for index := range indexes {
-		indexes[index] = int32(index)
+func sortByKey(addresses []fabric.Address) []sortKey {
+	keys := make([]sortKey, len(addresses))
+	for index := range keys {
+		keys[index] = sortKey{addresses[index].MAC, addresses[index].VNI, int32(index)}
 	}
-	slices.SortFunc(indexes, func(left, right int32) int {
-		if order := addresses[left].Compare(addresses[right].Key); order != 0 {
-			return order
+	slices.SortFunc(keys, func(left, right sortKey) int {
+		switch {
+		case left.vni != right.vni:
+			return cmp.Compare(left.vni, right.vni)
+		case left.mac != right.mac:
+			return cmp.Compare(left.mac, right.mac)
 		}
-		return int(left - right)
+		return int(left.index - right.index)
 	})
-	return indexes
+	return keys
 }
 
 // createDirectory creates path and its ancestors durably.

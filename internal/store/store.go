@@ -20,6 +20,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 const (
@@ -29,7 +30,6 @@ const (
 	formatPrefix        = "format-"
 	corruptDirectory    = "corrupt"
 	defaultMemTableSize = 16 << 20
-	chunkLength         = 1 << 15
 )
 
 var (
@@ -54,18 +54,10 @@ type Options struct {
 
 // Contents is what Open found on disk.
 type Contents struct {
-	// Chunks holds every address, in key order.
-	Chunks   [][]fabric.Address
+	// Tables holds every address, in ascending order of VNI.
+	Tables   []table.Segment
 	Bindings []fabric.Binding
 	Metadata node.StoreMetadata
-}
-
-func (contents *Contents) appendAddress(address fabric.Address) {
-	if len(contents.Chunks) == 0 || len(contents.Chunks[len(contents.Chunks)-1]) == chunkLength {
-		contents.Chunks = append(contents.Chunks, make([]fabric.Address, 0, chunkLength))
-	}
-	chunk := &contents.Chunks[len(contents.Chunks)-1]
-	*chunk = append(*chunk, address)
 }
 
 // Store implements node.Store.
@@ -157,7 +149,7 @@ func (store *Store) loadContents() (Contents, error) {
 		if db, err = openDatabase(path, store.options, true, &contents); errors.Is(err, pebble.ErrDBDoesNotExist) {
 			return Contents{}, nil
 		} else if err == nil {
-			err = db.pebble.Close()
+			err = db.close()
 		}
 	} else {
 		store.db = db
@@ -232,7 +224,7 @@ func (store *Store) closeDatabase() error {
 		return nil
 	}
 	store.db = nil
-	return errors.Join(db.pebble.Close(), db.disk.getError())
+	return errors.Join(db.close(), db.disk.getError())
 }
 
 func (store *Store) discardFailedDatabase() {
@@ -249,7 +241,7 @@ func (store *Store) ensureOpen() error {
 	}
 	db, err := openDatabase(getDatabasePath(store.directory), store.options, false, nil)
 	if err == nil && db.commitNumber < store.commitNumber {
-		err = errors.Join(fmt.Errorf("%w: found commit %d, expected %d", ErrCorrupt, db.commitNumber, store.commitNumber), db.pebble.Close())
+		err = errors.Join(fmt.Errorf("%w: found commit %d, expected %d", ErrCorrupt, db.commitNumber, store.commitNumber), db.close())
 	}
 	if errors.Is(err, ErrCorrupt) {
 		store.corruption = fmt.Errorf("%w: %w", node.ErrStoreLost, err)

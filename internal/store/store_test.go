@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 // smallMemTable makes a few commits cause log rotations, flushes and compactions.
@@ -50,6 +52,15 @@ func readContents(t *testing.T, directory string, disk vfs.FS) Contents {
 	store, contents := openStore(t, directory, Options{FS: disk})
 	requireNoError(t, store.Close())
 	return contents
+}
+
+// listAddresses returns the records of contents in key order.
+func listAddresses(contents Contents) (addresses []fabric.Address) {
+	for _, loaded := range contents.Tables {
+		addresses, _ = new(table.Difference).AppendNext(&loaded, addresses, math.MaxInt)
+	}
+	slices.SortFunc(addresses, func(left, right fabric.Address) int { return left.Compare(right.Key) })
+	return addresses
 }
 
 func requireNoError(tb testing.TB, err error) {
@@ -93,6 +104,11 @@ func (expected *model) generateBatch() *node.StoreBatch {
 			IP: fabric.IPv4(random.Uint32()), Mobility: random.Uint32N(100), WithdrawnAt: random.Uint32N(2),
 		}
 		batch.Addresses = append(batch.Addresses, table[key])
+		if record := table[key]; record.IsWithdrawn() {
+			// A tombstone is restored without its IP.
+			record.IP = 0
+			table[key] = record
+		}
 	}
 	expected.tables = append(expected.tables, table)
 	return batch
@@ -113,7 +129,7 @@ func (expected *model) checkContents(t *testing.T, contents Contents, minimum in
 		t.Fatalf("restored metadata %+v, expected that of batch %d or later", contents.Metadata, minimum)
 	}
 	addresses := slices.SortedFunc(maps.Values(expected.tables[number]), func(left, right fabric.Address) int { return left.Compare(right.Key) })
-	if restored := slices.Concat(contents.Chunks...); !slices.Equal(restored, addresses) {
+	if restored := listAddresses(contents); !slices.Equal(restored, addresses) {
 		t.Fatalf("the %d restored addresses differ from the %d after batch %d", len(restored), len(addresses), number)
 	}
 }

@@ -7,12 +7,12 @@ import "bilvane.example/evpn/internal/fabric"
 type RackDigests struct {
 	// Tracked limits the racks unless it is nil. Its owner calls AccountRack when it changes.
 	Tracked *RackSet
-	byRack  map[fabric.RackID]*fabric.RackDigest
+	byRack  Index[fabric.RackID, fabric.RackDigest]
 }
 
 // Get returns the digest of rack, which is all zeros if it has no record.
 func (d *RackDigests) Get(rack fabric.RackID) fabric.RackDigest {
-	if digest := d.byRack[rack]; digest != nil {
+	if digest := d.byRack.Get(rack); digest != nil {
 		return *digest
 	}
 	return fabric.RackDigest{}
@@ -23,6 +23,16 @@ func (d *RackDigests) NewSegment(vni fabric.VNI) Segment {
 	s := NewSegment(vni)
 	s.rackDigests = d
 	return s
+}
+
+// AddSegment adds the records of s, a table of a Loader, and makes its changes update d.
+func (d *RackDigests) AddSegment(s *Segment) {
+	s.rackDigests = d
+	for _, b := range s.buckets {
+		for index := range b.entries {
+			d.accountEntry(s.vni, &b.entries[index], 1)
+		}
+	}
 }
 
 // AccountRack adds (sign 1) or subtracts (sign -1) the records of s in rack, tracked or not.
@@ -43,12 +53,10 @@ func (d *RackDigests) accountEntry(vni fabric.VNI, e *entry, sign int32) {
 }
 
 func (d *RackDigests) add(rack fabric.RackID, vni fabric.VNI, e *entry, sign int32) {
-	digest := d.byRack[rack]
+	digest := d.byRack.Get(rack)
 	if digest == nil {
-		if digest = new(fabric.RackDigest); d.byRack == nil {
-			d.byRack = map[fabric.RackID]*fabric.RackDigest{}
-		}
-		d.byRack[rack] = digest
+		digest = new(fabric.RackDigest)
+		d.byRack.Set(rack, digest)
 	}
 	// An entry's digest does not cover the VNI, and a group has many.
 	digest[vni%fabric.RackDigestGroupCount] += uint32(sign) * uint32(mix(e.computeDigest(), uint64(vni)^0x9e3779b97f4a7c15))

@@ -2,7 +2,8 @@
 //
 // Records are sorted by a hash of the MAC and split into buckets by the top bits of that hash.
 // Each bucket has a digest, so two copies find their differences without sending equal buckets.
-// Growth copies one bucket at a time, which keeps memory within about 10% of 24 bytes a record.
+// Buckets grow and shrink one at a time, by the allocator's size classes, which keeps memory within about
+// 10% of 24 bytes a record.
 package table
 
 import (
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	maxMeanBucketSize = 96
+	// A deletion that leaves a mean below minMeanBucketSize merges buckets.
+	minMeanBucketSize, maxMeanBucketSize = 8, 96
 	// A copy that arrives in hash order fills one bucket at a time, so a full bucket also splits the
 	// directory. maxEagerBits bounds the memory that colliding MACs can force that way.
 	maxBucketSize   = 160
@@ -132,7 +134,7 @@ func (s *Segment) account(b *bucket, e *entry, sign int32) {
 func (s *Segment) insert(b *bucket, index int, packed entry) {
 	size := len(b.entries)
 	if size == cap(b.entries) {
-		b.entries = copyEntries(b.entries, size+max(2, size/8))
+		b.entries = copyEntries(b.entries, size+2)
 	}
 	b.entries = b.entries[:size+1]
 	if index < size {
@@ -179,7 +181,9 @@ func (s *Segment) Reserve(records []fabric.Address) (count int) {
 				s.split()
 				continue
 			}
-			b.entries = copyEntries(b.entries, len(b.entries)+end-count)
+			// The copy repeats the entries in its range.
+			keptCount := len(b.entries) - len(s.getEntries(hashMAC(records[count].MAC), hashMAC(records[end-1].MAC)+1))
+			b.entries = copyEntries(b.entries, keptCount+end-count)
 		}
 		count = end
 	}
@@ -215,6 +219,7 @@ func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked
 	for index := range s.buckets {
 		s.deleteEntries(&s.buckets[index], shouldDelete)
 	}
+	s.shrinkDirectory()
 }
 
 func (s *Segment) deleteEntries(b *bucket, shouldDelete func(address *fabric.Address, isMarked bool) bool) {
@@ -227,6 +232,24 @@ func (s *Segment) deleteEntries(b *bucket, shouldDelete func(address *fabric.Add
 		s.account(b, &e, -1)
 		return true
 	})
+	if size := len(b.entries); cap(b.entries)-size > size/8+2 {
+		b.entries = copyEntries(b.entries, size)
+	}
+}
+
+func (s *Segment) shrinkDirectory() {
+	if s.bits == 0 || int(s.count) >= minMeanBucketSize<<s.bits {
+		return
+	}
+	entries := make([]entry, 0, s.count)
+	for index := range s.buckets {
+		b := &s.buckets[index]
+		for position := range b.entries {
+			s.account(b, &b.entries[position], -1)
+		}
+		entries = append(entries, b.entries...)
+	}
+	s.fillBuckets(entries)
 }
 
 // DeleteTombstonesFunc is DeleteFunc for the tombstones only. It unpacks only the buckets that have one.
@@ -244,6 +267,7 @@ func (s *Segment) DeleteTombstonesFunc(shouldDelete func(address *fabric.Address
 			})
 		}
 	}
+	s.shrinkDirectory()
 }
 
 // VisitLive calls visit for each live record, in hash order.
