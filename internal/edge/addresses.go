@@ -187,15 +187,21 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 			if s.bridgeRecord(f, record); isFiltered {
 				s.addresses.recent.Add(record)
 			}
-			if !message.IsBulk || s.hasTable && tenant.state == node.SegmentComplete {
-				s.addresses.latest.add(record.Key, f)
-			}
-			if !message.IsBulk && tenant.state == node.SegmentComplete && !record.IsWithdrawn() {
-				s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
-			}
+			s.recordChange(now, f, tenant, record, message.IsBulk)
 		} else if f.phase == phaseComparing || tenant.CountTombstones() > 0 {
 			f.correctRecord(tenant, record)
 		}
+	}
+}
+
+// recordChange accounts for an applied record, unless it is part of the first copy of tenant.
+func (s *Switch) recordChange(now fabric.Instant, source *feed, tenant *segment, record *fabric.Address, isBulk bool) {
+	isComplete := tenant.state == node.SegmentComplete
+	if !isBulk || isComplete && s.hasTable {
+		s.addresses.latest.add(record.Key, source)
+	}
+	if !isBulk && isComplete && !record.IsWithdrawn() {
+		s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
 	}
 }
 

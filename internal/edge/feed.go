@@ -50,8 +50,11 @@ type feedSession struct {
 	awaitsRackSegments bool
 	// returnAt paces returnLatestChanges.
 	returnAt fabric.Instant
-	// hasUploadedCopies and wasAskedForCopies limit offerCopies to one upload and one answer.
-	hasUploadedCopies, wasAskedForCopies bool
+	// hasOfferedCopies and wasAskedForCopies limit offerCopies to one offer and one answer.
+	hasOfferedCopies, wasAskedForCopies bool
+	// offeredCount counts the offered tenant segments that the reflector has not requested.
+	offeredCount int
+	copyRequests []copyRequest
 	// clockLag and isClockProvisional are from the last ClockReply.
 	clockLag           time.Duration
 	isClockProvisional bool
@@ -218,6 +221,8 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
 	case *wire.RackDigest:
 		s.receiveRackDigest(f, message)
+	case *wire.Subscribe:
+		f.receiveCopyRequests(message.Subscriptions)
 	case *wire.RangeSizes:
 		s.uploadSurplus(f, message)
 	case *wire.SegmentsComplete:

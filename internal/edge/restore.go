@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,46 +10,88 @@ import (
 )
 
 const (
-	// maxRestoredRecords bounds the records of other racks that a switch sends to one reflector.
+	// maxRestoredRecords bounds the records that uploadSurplus sends in one session.
 	maxRestoredRecords = 1 << 14
-	// maxFabricCopies bounds the sum over all switches of those sent without a comparison.
-	maxFabricCopies = 1 << 21
+	// copyStepRecords bounds the work of answerCopyRequests in one Advance.
+	copyStepRecords = 1 << 12
 	// maxUnverifiedProbeTime bounds the wait of an upload for probeUnverified.
 	maxUnverifiedProbeTime = time.Second
 )
 
+// copyRequest is a reflector's subscription to an offered tenant segment.
+type copyRequest struct {
+	vni        fabric.VNI
+	difference table.Difference
+}
+
 // offerCopies follows a Status. A switch does not wait to be asked if no reflector serves it, or if f was
 // separate from the others. Its last reflectors may then have acknowledged addresses that no other has.
 func (s *Switch) offerCopies(f *feed, isFirstStatus bool) {
-	if !f.hasUploadedCopies && (f.status.NeedsCopies || isFirstStatus && !f.status.IsServing && (!s.isServing || f.wasSeparate)) {
-		f.hasUploadedCopies = true
-		s.uploadCopies(f)
+	if !f.hasOfferedCopies && (f.status.NeedsCopies || isFirstStatus && !f.status.IsServing && (!s.isServing || f.wasSeparate)) {
+		f.hasOfferedCopies = true
+		s.sendOffer(f)
 	}
 	if f.status.NeedsCopies && !f.wasAskedForCopies {
-		f.wasAskedForCopies, f.upload.areCopiesAwaited = true, true
+		f.wasAskedForCopies = true
+		f.connection.SendSignal(wire.CopiesComplete)
 	}
 }
 
-// uploadCopies sends other racks' addresses to a reflector that may lack them. Its disk may
-// have been lost together with those racks' switches, or they may be beyond a partition.
-// The smallest tenant segments go first, because they have the fewest copies.
-func (s *Switch) uploadCopies(f *feed) {
-	segments := s.addresses.listSegments()
-	slices.SortStableFunc(segments, func(left, right *segment) int { return cmp.Compare(left.CountLive(), right.CountLive()) })
-	var upload []fabric.Address
-	limit := min(maxRestoredRecords, maxFabricCopies/(1+len(s.topology.remoteList)))
-	for _, tenant := range segments {
-		var everything table.Difference
-		var isDone bool
-		if upload, isDone = everything.AppendNext(&tenant.Segment, upload, limit); !isDone {
-			break
+// sendOffer lists the table for a reflector that may lack other racks' addresses. Its disk may have been
+// lost together with those racks' switches, or they may be beyond a partition.
+func (s *Switch) sendOffer(f *feed) {
+	var offer wire.Offer
+	var salt uint64
+	if s.sync.retention.VerifiedAt < s.sync.heardHorizon {
+		// The answers omit what may have been collected, so they must not stand for another switch's.
+		salt = uint64(s.config.RouterID)
+	}
+	for _, tenant := range s.addresses.listSegmentsFunc(func(tenant *segment) bool { return !tenant.IsEmpty() }) {
+		offer.Segments = append(offer.Segments, wire.SegmentDigest{VNI: tenant.VNI(), Digest: tenant.GetDigest() ^ salt})
+	}
+	f.offeredCount = len(offer.Segments)
+	f.connection.Send(&offer)
+}
+
+// receiveCopyRequests takes at most one request per offered tenant segment.
+func (f *feed) receiveCopyRequests(subscriptions []wire.Subscription) {
+	for _, subscription := range subscriptions[:min(len(subscriptions), f.offeredCount)] {
+		f.offeredCount--
+		f.copyRequests = append(f.copyRequests, copyRequest{subscription.VNI, table.NewDifference(subscription.Digests)})
+	}
+}
+
+// answerCopyRequests sends one step of the buckets that differ from the reflector's, and returns when the next is due.
+func (s *Switch) answerCopyRequests(now fabric.Instant, f *feed) fabric.Instant {
+	if len(f.copyRequests) == 0 || f.connection.GetBacklog() >= uploadWindow {
+		return fabric.Never
+	}
+	var records []fabric.Address
+	var complete wire.SegmentsComplete
+	for len(f.copyRequests) > 0 && len(records)+len(complete.VNIs) < copyStepRecords {
+		request, isDone := &f.copyRequests[0], true
+		if tenant := s.addresses.segments.Get(request.vni); tenant != nil {
+			records, isDone = request.difference.AppendNext(&tenant.Segment, records, copyStepRecords)
+		}
+		if isDone {
+			complete.VNIs, f.copyRequests = append(complete.VNIs, request.vni), f.copyRequests[1:]
 		}
 	}
-	for _, record := range upload {
-		if !s.mayBeCollected(record) && !s.localRacks.Contains(record.Rack) {
-			f.upload.unsent = append(f.upload.unsent, s.addresses.deferred.GetLatest(record))
-		}
+	records = slices.DeleteFunc(records, s.mayBeCollected)
+	for index, record := range records {
+		records[index] = s.addresses.deferred.GetLatest(record)
 	}
+	if len(records) > 0 {
+		f.connection.Send(&wire.Addresses{IsBulk: true, Records: records})
+	}
+	if len(complete.VNIs) > 0 {
+		f.connection.Send(&complete)
+	}
+	if len(f.copyRequests) > 0 {
+		return now
+	}
+	f.copyRequests = nil
+	return fabric.Never
 }
 
 // mayBeCollected reports whether this switch may have missed a tombstone of record that has been collected since.

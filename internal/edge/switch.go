@@ -258,7 +258,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	for _, f := range s.feeds {
 		s.flushFeed(now, f)
 		s.continueBindingUpload(now, f)
-		deadline = min(deadline, s.continueUpload(now, f))
+		deadline = min(deadline, s.continueUpload(now, f), s.answerCopyRequests(now, f))
 	}
 	return s.stall.RecordDeadline(now, deadline)
 }

@@ -29,8 +29,8 @@ type upload struct {
 	// probed holds the addresses that probeUnverified has started to learn, the last at probedAt.
 	probed   []localKey
 	probedAt fabric.Instant
-	// isAwaited means that the reflector waits for UploadComplete, and areCopiesAwaited for CopiesComplete.
-	isAwaited, areCopiesAwaited bool
+	// isAwaited means that the reflector waits for UploadComplete.
+	isAwaited bool
 }
 
 func (s *Switch) receiveRackDigest(f *feed, message *wire.RackDigest) {
@@ -75,10 +75,6 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	u := &f.upload
 	if !f.sendUnsent() {
 		return fabric.Never
-	}
-	if u.areCopiesAwaited {
-		u.areCopiesAwaited = false
-		f.connection.SendSignal(wire.CopiesComplete)
 	}
 	if len(u.segments) == 0 && !u.isAwaited {
 		return fabric.Never

@@ -171,7 +171,7 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 			return
 		}
 		if s == nil || s.VNI() != record.VNI {
-			if s = r.addresses.getOrCreate(record.VNI); message.IsBulk && p.neighbor != nil {
+			if s = r.addresses.getOrCreate(record.VNI); message.IsBulk && (p.neighbor != nil || p.pendingOfferCount > 0) {
 				s.Reserve(message.Records[index:])
 			}
 		}

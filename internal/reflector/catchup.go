@@ -19,7 +19,8 @@ const (
 	// and withdrawals apply to it, so it covers only one redial.
 	resumeGrace = 200 * time.Millisecond
 	// sourceGrace is how long a catch-up waits for a serving reflector whose session failed before its
-	// table had been merged. The session may have failed only because of the load of that transfer.
+	// table had been merged. The session may have failed only because of the load of that transfer. The
+	// wait only adds a source: after it, the switches' tables are merged as for any unreachable reflector.
 	sourceGrace = 4 * time.Second
 	// maxParallelPulls bounds the peers that may send the same differences at the same time.
 	maxParallelPulls = 8

@@ -34,7 +34,9 @@ func (r *Reflector) updateCopyRequest(now fabric.Instant, hasPeersConnected bool
 }
 
 func (r *Reflector) isAwaitingCopies() bool {
-	return r.recovery.needsCopies && slices.ContainsFunc(r.clients, func(p *peer) bool { return !p.isClosed && !p.hasSentCopies })
+	return slices.ContainsFunc(r.clients, func(p *peer) bool {
+		return p.pendingOfferCount > 0 && r.catchUp.mayAwait(p) || !p.isClosed && r.recovery.needsCopies && !p.hasSentCopies
+	})
 }
 
 // isAwaitingSwitches holds back a starting reflector that reaches only some other starting ones. It would

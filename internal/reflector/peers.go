@@ -80,6 +80,7 @@ type peer struct {
 	hasUploaded       bool
 	wasAskedForCopies bool
 	hasSentCopies     bool
+	pendingOfferCount int
 	isReady           bool
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID
@@ -273,6 +274,10 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 		r.flushPeer(now, p)
 	case *wire.Unsubscribe:
 		r.unsubscribe(p, message.VNIs)
+	case *wire.Offer:
+		r.receiveOffers(now, p, message.Segments)
+	case *wire.SegmentsComplete:
+		r.completeCopies(p, message.VNIs)
 	case *wire.Query:
 		r.sendCurrentRecords(p, message.Keys)
 		r.sendOwnedBindings(p, message.Keys)

@@ -25,6 +25,7 @@ type recovery struct {
 	isEnded bool
 	// isComplete and needsCopies are those of wire.Status.
 	isComplete, needsCopies bool
+	copies                  map[fabric.VNI]*segmentCopies
 }
 
 func (r *Reflector) recordUpload(now fabric.Instant, p *peer) {
@@ -77,10 +78,13 @@ func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addr
 	if !message.IsBulk {
 		return false
 	}
+	if p.pendingOfferCount > 0 && r.recovery.acceptsCorrections(now) {
+		return true
+	}
 	_, isKnown := r.addresses.get(record.Key)
 	if !r.recovery.acceptsCorrections(now) {
 		// A reflector that is away may have fed a change to its switches only.
 		return isKnown && p.isActive && !r.isMeshComplete()
 	}
-	return isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes || p.wasAskedForCopies && !p.hasSentCopies
+	return isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes
 }

@@ -147,6 +147,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	deadline := r.runPeerTimers(now)
 	r.advanceCatchUp(now)
 	r.advanceRecovery(now)
+	r.reassignCopies()
 	r.compactPeers()
 	r.mergeDeferredTombstones(now)
 	r.advanceRetention(now)

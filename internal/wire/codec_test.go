@@ -80,6 +80,9 @@ func listMessages(count int) []Message {
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},
 		&RangeSizes{VNI: 7, Sizes: []uint32{0, 1<<32 - 1, 70, 1}},
 		&SegmentsComplete{VNIs: makeIDs[fabric.VNI](count)},
+		&Offer{Segments: makeList(count, func(index int) SegmentDigest {
+			return SegmentDigest{VNI: fabric.VNI(1 + index), Digest: 1<<63 + uint64(index)}
+		})},
 		&Query{Keys: makeList(count, func(index int) fabric.Key { return makeAddress(index).Key })},
 		&Replay{Since: -1}, &Signal{Kind: ResyncRequired}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2},
 		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true, Lag: 3, FarthestRoundTrip: 4}, &ClockStep{Step: 3},

@@ -36,13 +36,14 @@ const (
 	subtypeRackDigest
 	subtypePackedAddresses
 	subtypePackedAttachments
+	subtypeOffer
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
 // never split, so the configuration limits a node's racks and peers, and a reflector its sessions.
 const MaxListLength = maxPayloadLength / 4
 
-const keyLength = 9
+const keyLength, segmentDigestLength = 9, 11
 
 // writer appends FABRIC messages to a buffer.
 type writer struct {
@@ -157,6 +158,15 @@ func appendSplitControl(output writer, message Message) writer {
 			}
 			output, keys = output.end(), keys[count:]
 		}
+	case *Offer:
+		for segments, isFirst := message.Segments, true; isFirst || len(segments) > 0; isFirst = false {
+			count := min(len(segments), maxPayloadLength/segmentDigestLength)
+			output = output.begin(subtypeOffer).putInteger(uint64(count), 2)
+			for _, segment := range segments[:count] {
+				output = output.putInteger(uint64(segment.VNI), 3).putInteger(segment.Digest, 8)
+			}
+			output, segments = output.end(), segments[count:]
+		}
 	case *Reachability:
 		for rest, isFirst := *message, true; isFirst || len(rest.Added)+len(rest.Removed) > 0; isFirst = false {
 			output, rest.Added = putList(output.begin(subtypeReachability), rest.Added, MaxListLength/2)
@@ -206,6 +216,15 @@ func readList[ID ~uint32](input *reader, storage []ID, isValid func(ID) bool) []
 	return list
 }
 
+func readOffer(input *reader, offer *Offer) {
+	offer.Segments = offer.Segments[:0]
+	for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
+		segment := SegmentDigest{VNI: fabric.VNI(input.readInteger(3)), Digest: input.readInteger(8)}
+		input.require(isValidVNI(segment.VNI))
+		offer.Segments = append(offer.Segments, segment)
+	}
+}
+
 func isValidRouterID(id fabric.RouterID) bool { return id != 0 }
 
 // controlStorage holds the last decoded message of each type.
@@ -220,6 +239,7 @@ type controlStorage struct {
 	rackSegments      RackSegments
 	segmentsComplete  SegmentsComplete
 	rangeSizes        RangeSizes
+	offer             Offer
 	query             Query
 	replay            Replay
 	signal            Signal
@@ -332,6 +352,9 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 		ranges.Sizes = readList(input, ranges.Sizes, func(uint32) bool { return true })
 		input.require(isValidVNI(ranges.VNI) && bits.OnesCount(uint(len(ranges.Sizes))) == 1 && len(ranges.Sizes) <= MaxDigestCount)
 		return ranges
+	case subtypeOffer:
+		readOffer(input, &storage.offer)
+		return &storage.offer
 	case subtypeQuery:
 		storage.query.Keys = storage.query.Keys[:0]
 		for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {

@@ -101,7 +101,7 @@ type Status struct {
 	IsMeshComplete bool
 	// IsComplete means that the sender's table has everything that any node had when the sender started.
 	IsComplete bool
-	// NeedsCopies asks a switch for the addresses of other racks too, followed by CopiesComplete.
+	// NeedsCopies asks a switch for an Offer, followed by CopiesComplete.
 	NeedsCopies bool
 	// IsDrained asks a switch to prefer any other reflector that is as far synchronized.
 	IsDrained bool
@@ -143,6 +143,16 @@ type RackSegments struct {
 // A long list is encoded as several messages.
 type SegmentsComplete struct{ VNIs []fabric.VNI }
 
+// SegmentDigest is the digest of a switch's addresses in one tenant segment.
+type SegmentDigest struct {
+	VNI    fabric.VNI
+	Digest uint64
+}
+
+// Offer lists a switch's tenant segments for a reflector that may have lost records. The reflector sends a
+// Subscribe for those that it needs, which the switch answers once. A long list is encoded as several messages.
+type Offer struct{ Segments []SegmentDigest }
+
 // RangeSizes follows the differing buckets of one subscription, if the reflector may have lost records.
 type RangeSizes struct {
 	VNI fabric.VNI
@@ -175,7 +185,7 @@ const (
 	ResumeRequest
 	// Resumed ends the suspension of the session. What precedes it in the stream is current.
 	Resumed
-	// CopiesComplete follows the records that Status.NeedsCopies has asked for.
+	// CopiesComplete follows the Offer that Status.NeedsCopies has asked for.
 	CopiesComplete
 	signalKindLimit
 )
@@ -242,6 +252,7 @@ func (*FeedMode) isMessage()          {}
 func (*RackSegments) isMessage()      {}
 func (*SegmentsComplete) isMessage()  {}
 func (*RangeSizes) isMessage()        {}
+func (*Offer) isMessage()             {}
 func (*Query) isMessage()             {}
 func (*Replay) isMessage()            {}
 func (*Signal) isMessage()            {}
