@@ -58,6 +58,15 @@ func (s *script) requireRelays(isOneRelay bool) {
 }
 
 var reachabilityCases = []violationCase{
+	{"move is late in a distant site", report.LateMoves, "", func(s *script, isBroken bool) {
+		s.truth.SiteRTT = 300 * time.Millisecond
+		s.truth.Switches[0].Site = 1
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(1010, exclude(holders, switch1), managedVM, 2)
+		s.setAddress(choose[milliseconds](isBroken, 2100, 1900), list(switch1), managedVM, 2)
+		s.moveVM(3000, managedVM, fabric.NoRack)
+		s.setAddress(3200, holders, managedVM, fabric.NoRack)
+	}},
 	{"more broadcasts are lost than injected loss explains", report.LateBroadcasts, exemptInjectedLoss, func(s *script, isBroken bool) {
 		s.addFault(0, 9000, history.Fault{Action: history.ActionImpair, Loss: 0.05, Nodes: list(switch1)})
 		for index := range choose(isBroken, 4, 3) {

@@ -60,6 +60,7 @@ type routerState struct {
 // network is what works during one interval, given the injected faults alone.
 type network struct {
 	interval
+	// siteDelay is at most maxHopDelay, because distance alone is no fault and breaks no path.
 	siteDelay time.Duration
 	routers   []routerState
 	// links holds each link's impairment, and is nil if there is none. A dead link has loss 1.
@@ -83,7 +84,7 @@ func (m *model) buildTimeline(conditions []condition) timeline {
 	for index := range result {
 		state := &network{
 			interval:  interval{boundaries[index], boundaries[index+1]},
-			siteDelay: m.truth.SiteRTT / 2, routers: make([]routerState, len(m.routers)),
+			siteDelay: min(m.truth.SiteRTT/2, maxHopDelay), routers: make([]routerState, len(m.routers)),
 		}
 		for _, current := range conditions {
 			if current.contains(state.start) {
