@@ -150,6 +150,10 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	if !c.isDurable(at, known.stay) {
 		return
 	}
+	if c.isTimedOut(at) {
+		c.exempted[exemptTimedOut]++
+		return
+	}
 	isCopy := func(held fabric.RackID, _ *router) bool {
 		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
 	}
@@ -179,6 +183,20 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 		return
 	}
 	c.addViolation(report.LostAddresses, c.newAddressFinding(lateAt), "still lacks the address, although the copy on %s has been reachable for %v", source.Name, moveDeadline)
+}
+
+// isTimedOut reports whether the VM's rack has withdrawn the address after being unattached for the
+// address timeout, and no reflector has acknowledged it again by at.
+func (c *routerCheck) isTimedOut(at fabric.Instant) bool {
+	current := c.vm.stays[c.vm.findStay(at)]
+	return slices.ContainsFunc(c.vm.advertisements, func(sent advertisement) bool {
+		isPermitted := func(span interval) bool {
+			return span.contains(sent.Time) && sent.Time.Sub(span.start) >= c.truth.AddressTimeout
+		}
+		return sent.Flag != 0 && sent.Rack == current.rack && interval{current.start, at}.contains(sent.Time) &&
+			slices.ContainsFunc(c.racks[sent.Rack].getDetachments(), isPermitted) &&
+			!slices.ContainsFunc(c.vm.acknowledgements, interval{sent.Time, at}.contains)
+	})
 }
 
 // checkReimport verifies that a switch killed at killedAt imports the tenant segment of a VM in its

@@ -483,6 +483,21 @@ var copyCases = []violationCase{
 		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, choose(isBroken, list(reflector1), nil), vmInRack2, 1)
 	}},
+	{"address is acknowledged again after a timeout", report.LostAddresses, exemptTimedOut, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		for _, l := range []history.Link{rack2Link3, rack2Link4} {
+			s.failLink(100, 3000, l)
+			s.setNextHop(120, allSwitches, l, false)
+		}
+		s.advertise(2200, switch3, vmInRack2, 2, true)
+		s.setAddress(2210, holders, vmInRack2, fabric.NoRack)
+		s.addStep(choose[milliseconds](isBroken, 5200, 5400), list(reflector2), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveAcknowledgement(now, s.truth.VMs[vmInRack2].Key, 2)
+		})
+		s.restartWithOldDisk(5000, reflector1)
+		s.setAddress(5250, list(reflector1), vmInRack2, fabric.NoRack)
+		s.setAddress(5410, holders, vmInRack2, 2)
+	}},
 	{"old disk was copied after the address was committed", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, "old")

@@ -29,6 +29,7 @@ const (
 	exemptMultipleRelays        = "gap_with_path_through_several_relays"
 	exemptSegmentUnknown        = "broadcast_of_unknown_tenant_segment"
 	exemptTimeoutAfterMove      = "address_timed_out_in_former_rack"
+	exemptTimedOut              = "address_not_acknowledged_since_timeout"
 	exemptInjectedLoss          = "broadcast_dropped_by_injected_loss"
 	exemptUnmanagedOrder        = "unmanaged_moves_within_2ms"
 	exemptRestartedSwitch       = "restarted_switch_without_source"

@@ -143,6 +143,9 @@ func (c *checker) indexRoutes(r *router, process *incarnation) {
 		case !isKnown:
 		case record.Kind == history.KindAcknowledgement:
 			c.vms[index].applyAcknowledgement(record)
+			if record.Time >= c.run.LoadStart {
+				c.vms[index].acknowledgements = append(c.vms[index].acknowledgements, record.Time)
+			}
 		case r.hasRack(record.Rack):
 			c.vms[index].advertisements = append(c.vms[index].advertisements, advertisement{record, r})
 		}

@@ -90,6 +90,8 @@ type vm struct {
 	stays []stay
 	// advertisements holds the routes that switches sent for their own racks.
 	advertisements []advertisement
+	// acknowledgements holds the time of each acknowledgement during the load, in any order.
+	acknowledgements []fabric.Instant
 }
 
 type advertisement struct {
