@@ -132,7 +132,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 			continue
 		}
 		if tenant.taskCount+tenant.bindingTaskCount > 0 || tenant.awaited != 0 || tenant.state != node.SegmentComplete || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
-			now.Sub(tenant.changedAt) < leaveQuietTime || tenant.failedLink != nil && !tenant.failedLink.isWorking() || s.hasLocalTombstone(tenant) {
+			now.Sub(tenant.changedAt) < leaveQuietTime || tenant.failedLink != nil && !tenant.failedLink.isWorking() || tenant.hasLocalTombstone() {
 			s.queueIdle(now, tenant)
 			continue
 		}
@@ -152,9 +152,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 
 // hasLocalTombstone reports whether tenant, which has no live local address, holds a withdrawal that
 // only this rack's switches could restore to reflectors that restart with old disks.
-func (s *Switch) hasLocalTombstone(tenant *segment) bool {
-	return tenant.CountTombstones() > 0 && len(tenant.AppendAtRacks(nil, &s.localRacks)) > 0
-}
+func (tenant *segment) hasLocalTombstone() bool { return tenant.CountTracked() > 0 }
 
 func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Addresses) {
 	var tenant *segment

@@ -109,7 +109,7 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 	}
 	var records []fabric.Address
 	for _, tenant := range s.addresses.listSegmentsFunc(isDue) {
-		records = tenant.AppendAtRacks(records[:0], &s.localRacks)
+		records = tenant.AppendTracked(records[:0])
 		for index := range records {
 			s.ageAddress(now, tenant, &records[index])
 		}

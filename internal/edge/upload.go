@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// Finding the own racks' addresses scans the whole table. In one step that would hold up BFD and
-	// traffic at every switch of a reflector that restarts.
-	uploadStepRecords  = 1 << 15
+	// In one step, the upload of a large rack would hold up BFD and traffic.
+	uploadStepRecords  = 1 << 12
 	uploadStepInterval = 8 * time.Millisecond
 	// uploadWindow is the backlog above which no more of an upload is queued ahead of later moves.
 	uploadWindow = 128 << 10
@@ -63,7 +62,7 @@ func (s *Switch) uploadAddresses(f *feed) {
 	s.uploadThirdPartyAttachments(f)
 	f.bindingUpload = bindingUpload{segments: s.listBindingSegments()}
 	u.segments = s.addresses.listSegmentsFunc(func(tenant *segment) bool {
-		return hasGroup(anyRackGroups, tenant.VNI()) && (tenant.localCount > 0 || tenant.CountTombstones() > 0)
+		return hasGroup(anyRackGroups, tenant.VNI()) && tenant.CountTracked() > 0
 	})
 }
 
@@ -86,11 +85,10 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 		return fabric.Never
 	}
 	var records []fabric.Address
-	for scanned := 0; len(u.segments) > 0 && scanned < uploadStepRecords; u.segments = u.segments[1:] {
+	for ; len(u.segments) > 0 && len(records) < uploadStepRecords; u.segments = u.segments[1:] {
 		// A tenant segment that was left meanwhile has stopped receiving changes.
 		if tenant := u.segments[0]; s.addresses.segments.Get(tenant.VNI()) == tenant {
-			records = tenant.AppendAtRacks(records, &s.localRacks)
-			scanned += tenant.CountLive() + tenant.CountTombstones()
+			records = tenant.AppendTracked(records)
 		}
 	}
 	records = slices.DeleteFunc(records, func(record fabric.Address) bool { return !hasGroup(u.groups[record.Rack], record.VNI) })

@@ -33,7 +33,9 @@ type Segment struct {
 	// Bindings is nil while the tenant segment has none.
 	Bindings *Bindings
 	// rackDigests is nil unless RackDigests.NewSegment created the table.
-	rackDigests    *RackDigests
+	rackDigests *RackDigests
+	// trackedHashes lists, in ascending order, the records in the racks of rackDigests.Tracked.
+	trackedHashes  []uint64
 	buckets        []bucket
 	digest         uint64
 	vni            fabric.VNI
@@ -124,7 +126,7 @@ func (s *Segment) account(b *bucket, e *entry, sign int32) {
 	b.digest, s.digest = b.digest+delta, s.digest+delta
 	s.count += sign
 	if s.rackDigests != nil {
-		s.rackDigests.accountEntry(s.vni, e, sign)
+		s.rackDigests.accountEntry(s, e, sign)
 	}
 	if e.isWithdrawn() {
 		s.tombstoneCount += sign
