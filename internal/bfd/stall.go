@@ -12,12 +12,14 @@ const (
 	smoothingWindows = 8
 	// slackFactor converts the mean lateness in excess of what is tolerated into detection time.
 	slackFactor = 12
-	// A detection that is due is put off in steps of DeferralStep, by deferralPerThread in all for each
-	// runnable thread per core beyond the first.
-	DeferralStep      = 10 * time.Millisecond
+	// A detection that is due is put off by deferralPerThread for each runnable thread per core beyond the first.
 	deferralPerThread = 20 * time.Millisecond
 	overloadDepth     = 8
 	maxDeferral       = 5 * time.Second
+	// A deferral is reviewed after reviewDelayPerThread for each such thread. The reviews of all processes
+	// of a host would otherwise lengthen the run queue that they wait for.
+	reviewDelayPerThread           = 3 * time.Millisecond
+	minReviewDelay, maxReviewDelay = 10 * time.Millisecond, 50 * time.Millisecond
 )
 
 // Allowance is the extra time that peers get because the local host is slow.
@@ -40,6 +42,15 @@ func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
 	depth := allowance.host.GetRunQueueDepth(now)
 	excess := max(0, depth-overloadDepth)
 	return now.Sub(dueAt) < min(time.Duration(depth-1+excess*excess)*deferralPerThread, maxDeferral)
+}
+
+// GetReviewAt returns when to call ShouldDefer again.
+func (allowance Allowance) GetReviewAt(now fabric.Instant) fabric.Instant {
+	var delay time.Duration
+	if allowance.host != nil {
+		delay = time.Duration(allowance.host.GetRunQueueDepth(now)-1) * reviewDelayPerThread
+	}
+	return now.Add(min(max(delay, minReviewDelay), maxReviewDelay))
 }
 
 // HasExpired reports whether a timeout that was due at dueAt has expired after every allowance.
