@@ -240,6 +240,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	allowance := s.stall.Measure(now, s.config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
+	deadline = min(deadline, s.advanceRemovals(now, allowance))
 	s.advanceRacks()
 	s.advanceSync(now)
 	s.completeJoins(now)

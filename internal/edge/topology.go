@@ -6,7 +6,6 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
 )
 
 // topology holds every rack and switch of the fabric. An address points to a rack, and the rack to
@@ -20,6 +19,8 @@ type topology struct {
 	// viewMask has the bits of the feeds whose reachable sets count. While it is zero the last
 	// known reachability stays.
 	viewMask uint64
+	// removalsDueAt is zero unless switches that are not heard still count as reachable.
+	removalsDueAt fabric.Instant
 	digest   fabric.AttachmentDigests
 	// removed holds the version of each link whose latest record is a removal.
 	removed map[attachmentKey]fabric.Sequence
@@ -220,44 +221,6 @@ func (s *Switch) updateRacksOf(now fabric.Instant, r *remote) {
 	for _, rack := range r.racks {
 		s.updateNextHops(now, rack)
 	}
-}
-
-func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
-	for _, id := range change.Added {
-		r := s.topology.getOrCreateRemote(id)
-		r.heardBy |= f.bit
-		s.updateReachability(now, r)
-	}
-	for _, id := range change.Removed {
-		r := s.topology.getOrCreateRemote(id)
-		r.heardBy &^= f.bit
-		s.updateReachability(now, r)
-	}
-}
-
-func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
-	if mask != s.topology.viewMask {
-		s.topology.viewMask = mask
-		for _, r := range s.topology.remoteList {
-			s.updateReachability(now, r)
-		}
-	}
-}
-
-func (s *Switch) updateReachability(now fabric.Instant, r *remote) {
-	isReachable := r.heardBy&s.topology.viewMask != 0
-	if s.topology.viewMask == 0 || r == s.topology.self || isReachable == r.isReachable {
-		return
-	}
-	if r.isReachable = isReachable; isReachable {
-		r.tunnel.forgetFailure()
-	} else if r.tunnel.isVerified || r.tunnel.unansweredAt != 0 && !r.tunnel.isFailed {
-		// The switch may have just died, so it must answer a new request.
-		r.tunnel.isVerified = false
-		r.tunnel.forgetFailure()
-		s.requestEcho(now, r, 0)
-	}
-	s.updateRacksOf(now, r)
 }
 
 // elect returns the designated forwarder of vni on rack by HRW among the attachments of the highest
