@@ -117,7 +117,8 @@ func (session *Session) Allow(now fabric.Instant, allowance Allowance) {
 	session.extraInterval = allowance.Slack / DetectMultiplier
 	session.Extend(allowance.Until)
 	if session.expiresAt != 0 && now >= session.expiresAt && allowance.ShouldDefer(now, cmp.Or(session.deferredAt, now)) {
-		session.deferredAt, session.expiresAt = cmp.Or(session.deferredAt, now), allowance.GetReviewAt(now)
+		session.deferredAt = cmp.Or(session.deferredAt, now)
+		session.expiresAt = allowance.GetReviewAt(now, session.deferredAt)
 	}
 }
 

@@ -188,7 +188,7 @@ func TestRunQueueDefersDetectionInProportion(t *testing.T) {
 			session.Allow(now, Allowance{host: fakeHost{depth}})
 			session.Expire(now)
 		}
-		if actual := now.Sub(start); actual < expected || actual > expected+DeferralStep {
+		if actual := now.Sub(start); actual < expected || actual > expected+minReviewDelay {
 			t.Errorf("run queue depth %d: detection after %v, expected %v", depth, actual, expected)
 		}
 	}

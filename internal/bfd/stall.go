@@ -35,20 +35,21 @@ type Allowance struct {
 // ShouldDefer reports whether to wait longer for a peer that was due at dueAt. A peer on the same host
 // may only be waiting for a core, and the run queue tells for how long that is plausible.
 func (allowance Allowance) ShouldDefer(now, dueAt fabric.Instant) bool {
-	if allowance.host == nil {
-		return false
-	}
+	return allowance.host != nil && now < getDeferralEnd(dueAt, allowance.host.GetRunQueueDepth(now))
+}
+
+func getDeferralEnd(dueAt fabric.Instant, depth int) fabric.Instant {
 	// Past overloadDepth no deadline holds anyway, and only avoiding false detections ends the overload.
-	depth := allowance.host.GetRunQueueDepth(now)
 	excess := max(0, depth-overloadDepth)
-	return now.Sub(dueAt) < min(time.Duration(depth-1+excess*excess)*deferralPerThread, maxDeferral)
+	return dueAt.Add(min(time.Duration(depth-1+excess*excess)*deferralPerThread, maxDeferral))
 }
 
 // GetReviewAt returns when to call ShouldDefer again.
-func (allowance Allowance) GetReviewAt(now fabric.Instant) fabric.Instant {
+func (allowance Allowance) GetReviewAt(now, dueAt fabric.Instant) fabric.Instant {
 	var delay time.Duration
 	if allowance.host != nil {
-		delay = time.Duration(allowance.host.GetRunQueueDepth(now)-1) * reviewDelayPerThread
+		depth := allowance.host.GetRunQueueDepth(now)
+		delay = min(time.Duration(depth-1)*reviewDelayPerThread, getDeferralEnd(dueAt, depth).Sub(now))
 	}
 	return now.Add(min(max(delay, minReviewDelay), maxReviewDelay))
 }

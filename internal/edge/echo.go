@@ -174,7 +174,7 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 	failsAt := max(overdueAt.Add(interval*3/2), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		if allowance.ShouldDefer(now, failsAt) {
-			return allowance.GetReviewAt(now)
+			return allowance.GetReviewAt(now, failsAt)
 		}
 		t.isOverdue, t.isFailed, t.isVerified = true, true, false
 		s.counters.TunnelFailures++

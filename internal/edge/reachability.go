@@ -73,7 +73,7 @@ func (s *Switch) advanceRemovals(now fabric.Instant, allowance bfd.Allowance) fa
 	case now < dueAt:
 		return dueAt
 	case allowance.ShouldDefer(now, dueAt):
-		return allowance.GetReviewAt(now)
+		return allowance.GetReviewAt(now, dueAt)
 	default:
 		s.removeUnheard(now, s.topology.remoteList)
 	}

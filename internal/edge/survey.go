@@ -137,7 +137,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 			v.dueAt = now.Add(s.echo.defaultRoundTrip + interval/2 + allowance.Slack)
 		}
 	case allowance.ShouldDefer(now, v.dueAt):
-		return allowance.GetReviewAt(now)
+		return allowance.GetReviewAt(now, v.dueAt)
 	case now < allowance.Until:
 		v.dueAt = allowance.Until
 	default:

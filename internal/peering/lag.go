@@ -96,7 +96,7 @@ func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowan
 	switch m.hasExpired = false; {
 	case now < deadline:
 	case allowance.HasUnreadInput() || allowance.ShouldDefer(now, deadline):
-		deadline = allowance.GetReviewAt(now)
+		deadline = allowance.GetReviewAt(now, deadline)
 	default:
 		isBehind, m.hasExpired, deadline = true, true, fabric.Never
 	}

@@ -51,7 +51,8 @@ func TestAppendTrackedEqualsScan(t *testing.T) {
 		}
 		s.DeleteFunc(func(*fabric.Address, bool) bool { return random.IntN(10) == 0 })
 		if racks.Contains(2) {
-			racks.Remove(2)
+			racks = RackSet{}
+			racks.Add(1)
 			digests.AccountRack(&s, 2, -1)
 		} else {
 			racks.Add(2)
