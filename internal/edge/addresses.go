@@ -99,7 +99,7 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 	} else {
 		s.queueIdle(now, tenant)
 		for _, f := range s.feeds {
-			if f.phase >= phaseComparing {
+			if f.phase >= phaseReplayed {
 				f.unsubscribed = append(f.unsubscribed, tenant)
 			}
 		}

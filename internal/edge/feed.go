@@ -67,6 +67,8 @@ type feedSession struct {
 	isActive bool
 	lag      peering.Lag
 	phase    syncPhase
+	// compareBy ends phaseReplayed.
+	compareBy fabric.Instant
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
 	// awaitedCount counts the unanswered subscriptions, of which syncCount belong to the running
@@ -130,7 +132,7 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 	if f.isSynced {
 		f.syncedUntil = s.clock.Read(now).Add(f.connection.GetSuspendedAt(now).Sub(now) - s.stall.GetLateness(now))
 	}
-	if f.phase >= phaseComparing || f.isSynced {
+	if f.phase >= phaseReplayed || f.isSynced {
 		for tenant := range s.addresses.segments.Values() {
 			tenant.subscribed, tenant.awaited = tenant.subscribed&^f.bit, tenant.awaited&^f.bit
 		}

@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type syncPhase uint8
 const (
 	phaseIdle syncPhase = iota
 	phaseReplaying
+	// phaseReplayed gets every change and subscribes only to joins. Its comparison waits for the host.
+	phaseReplayed
 	phaseComparing
 	phaseFollowing
 )
@@ -126,7 +129,7 @@ func (s *Switch) updateBridging() {
 	}
 }
 
-func (f *feed) isSyncing() bool { return f.phase == phaseReplaying || f.phase == phaseComparing }
+func (f *feed) isSyncing() bool { return f.phase != phaseIdle && f.phase != phaseFollowing }
 
 // advanceSync starts the synchronizations that are due. A standby feed waits for the others, which
 // leave it nothing to send.
@@ -139,6 +142,9 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 		return
 	}
 	for _, f := range s.feeds {
+		if f.phase == phaseReplayed && f.awaitedCount == 0 && !f.isAbsent && !s.shouldPostponeComparison(now, f) {
+			s.subscribeAgain(now, f)
+		}
 		needsSweep := s.sync.retention.VerifiedAt < f.status.Retention.Horizon
 		if !f.status.IsServing || f.isAbsent || f.isSyncing() || s.sync.sweeper != nil {
 			continue
@@ -176,6 +182,12 @@ func (s *Switch) shouldPostpone(now fabric.Instant, f *feed) bool {
 	return s.isServing && !f.isSynced && f.status.IsServing && now.Sub(f.servingAt) < limit && node.IsSaturated(s.stall.Host, now)
 }
 
+// shouldPostponeComparison lets the switches of a saturated host finish their replays before any of them
+// compares digests, which costs several times as much and has no deadline.
+func (s *Switch) shouldPostponeComparison(now fabric.Instant, f *feed) bool {
+	return s.hasTable && now < f.compareBy && node.IsSaturated(s.stall.Host, now)
+}
+
 func (s *Switch) startSync(now fabric.Instant, f *feed) {
 	f.needsSync = false
 	s.counters.Resyncs++
@@ -193,7 +205,7 @@ func (s *Switch) startSync(now fabric.Instant, f *feed) {
 		s.subscribeAgain(now, f)
 		return
 	}
-	f.phase = phaseReplaying
+	f.phase, f.compareBy = phaseReplaying, now.Add(peering.UnfilteredPeriod/4+time.Duration(s.random.Int64N(int64(peering.UnfilteredPeriod/2))))
 	f.connection.Send(&wire.Replay{Since: since})
 }
 
@@ -309,7 +321,11 @@ func (s *Switch) continueSync(now fabric.Instant, f *feed, signal wire.SignalKin
 			other.needsSync = other.needsSync || other.isActive && other.isSynced && other.sharesComponent(f)
 		}
 	case signal == wire.ReplayComplete && f.phase == phaseReplaying:
-		s.subscribeAgain(now, f)
+		if s.shouldPostponeComparison(now, f) {
+			f.phase, f.unsubscribed = phaseReplayed, s.addresses.listSegmentsFunc(func(tenant *segment) bool { return tenant.state == node.SegmentJoining })
+		} else {
+			s.subscribeAgain(now, f)
+		}
 	case signal == wire.SyncComplete && f.phase == phaseComparing:
 		for _, tenant := range s.addresses.listSegments() {
 			s.markComplete(now, tenant)

@@ -21,7 +21,7 @@ type topology struct {
 	viewMask uint64
 	// removalsDueAt is zero unless switches that are not heard still count as reachable.
 	removalsDueAt fabric.Instant
-	digest   fabric.AttachmentDigests
+	digest        fabric.AttachmentDigests
 	// removed holds the version of each link whose latest record is a removal.
 	removed map[attachmentKey]fabric.Sequence
 }

@@ -18,6 +18,9 @@ import (
 const (
 	// LazyInterval is the batching interval of a standby feed, in both directions.
 	LazyInterval = 200 * time.Millisecond
+	// UnfilteredPeriod is how long after a Replay a reflector sends a switch every change, so that none
+	// waits for the subscriptions.
+	UnfilteredPeriod = 4 * time.Second
 	// OpenTimeout bounds the OPEN exchange of a dialed connection.
 	OpenTimeout = 2 * time.Second
 	// handshakeIntervals is the silence after which a session is suspended while its BFD is not up yet.

@@ -96,7 +96,7 @@ func (r *Reflector) subscribeAll(p *peer) {
 		s := r.addresses.segments[vni]
 		_, isListed := t.listed[vni]
 		if p.neighbor == nil {
-			isListed = getWord(s.subscribers, p.slot/64)>>(p.slot%64)&1 == 1
+			isListed = hasBit(s.subscribers, p.slot)
 		}
 		if !isListed && !s.IsEmpty() {
 			t.segments = append(t.segments, segmentTransfer{segment: s})

@@ -77,8 +77,11 @@ func (q *queue) getLazyAt(isEager bool) fabric.Instant {
 type feed struct {
 	slots  []*peer
 	byRack map[fabric.RackID][]*peer
-	// wildcards has the bit of each switch that imports every tenant segment.
-	wildcards                []uint64
+	// wildcards has the bit of each switch that imports every tenant segment, and unfiltered of each that
+	// gets every change until its peer.unfilteredUntil.
+	wildcards, unfiltered []uint64
+	// released has the bits that closed sessions have left in the subscriber sets.
+	released                 []uint64
 	clientPacing, meshPacing pacing
 	// isVisitDue means that some switch may have more than moves due. unvisitedCount counts the changes since
 	// the last visit of the switches, which returned clientsDueAt.
@@ -100,6 +103,8 @@ type feed struct {
 	// is the index that was last offered some.
 	transferring []*peer
 	bulkTurn     int
+	// isResumptionDue means that some peer may wait for the answer to a ResumeRequest.
+	isResumptionDue bool
 	// bulkAt is when a whole bulk budget was last spent.
 	bulkAt fabric.Instant
 }
@@ -151,9 +156,14 @@ func getWord(set []uint64, index int) uint64 {
 	return 0
 }
 
+func hasBit(set []uint64, index int) bool { return getWord(set, index/64)>>(index%64)&1 != 0 }
+
 func (f *feed) addClient(p *peer) {
-	if p.slot = slices.Index(f.slots, nil); p.slot < 0 {
-		p.slot, f.slots = len(f.slots), append(f.slots, nil)
+	for p.slot = 0; p.slot < len(f.slots) && (f.slots[p.slot] != nil || hasBit(f.released, p.slot)); {
+		p.slot++
+	}
+	if p.slot == len(f.slots) {
+		f.slots = append(f.slots, nil)
 	}
 	f.slots[p.slot] = p
 }
@@ -164,13 +174,31 @@ func (f *feed) addRacks(p *peer) {
 	}
 }
 
-func (f *feed) removeClient(p *peer, addresses *addressTable) {
+func (f *feed) removeClient(p *peer) {
 	f.slots[p.slot] = nil
 	setBit(&f.wildcards, p.slot, false)
-	for _, s := range addresses.segments {
-		setBit(&s.subscribers, p.slot, false)
-	}
+	setBit(&f.unfiltered, p.slot, false)
+	setBit(&f.released, p.slot, true)
 	f.removeRacks(p)
+}
+
+// clearReleased visits the tenant segments once for all the sessions that have closed since the last call.
+func (f *feed) clearReleased(addresses *addressTable) {
+	if len(f.released) == 0 {
+		return
+	}
+	for _, s := range addresses.segments {
+		for word := range s.subscribers {
+			s.subscribers[word] &^= getWord(f.released, word)
+		}
+	}
+	f.released = nil
+}
+
+// setUnfiltered feeds every change to the switch p until the given instant, or with zero ends that.
+func (f *feed) setUnfiltered(p *peer, until fabric.Instant) {
+	p.unfilteredUntil = until
+	setBit(&f.unfiltered, p.slot, until != 0)
 }
 
 func (f *feed) removeRacks(p *peer) {
@@ -228,8 +256,11 @@ func (r *Reflector) deferCreation(now fabric.Instant) {
 
 // feedSubscribers also feeds the switches of the record's rack, which join its tenant segment.
 func (r *Reflector) feedSubscribers(now fabric.Instant, s *segment, record *fabric.Address) {
-	getSubscribers := func(word int) uint64 { return getWord(s.subscribers, word) | getWord(r.feed.wildcards, word) }
-	for word := range max(len(s.subscribers), len(r.feed.wildcards)) {
+	f := &r.feed
+	getSubscribers := func(word int) uint64 {
+		return getWord(s.subscribers, word)&^getWord(f.released, word) | getWord(f.wildcards, word) | getWord(f.unfiltered, word)
+	}
+	for word := range max(len(s.subscribers), len(f.wildcards), len(f.unfiltered)) {
 		for set := getSubscribers(word); set != 0; set &= set - 1 {
 			r.enqueueForClient(now, r.feed.slots[word*64+bits.TrailingZeros64(set)], record)
 		}
@@ -266,11 +297,13 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	f := &r.feed
 	if now.Sub(f.windowStart) >= peering.LazyInterval {
 		f.isBusy, f.changeCount, f.windowStart = f.changeCount > maxLazyRecords/2, 0, now
+		f.clearReleased(&r.addresses)
 	}
 	f.isBusy, f.isDeferring = f.isBusy || now < f.stormEnd, false
-	deadline := r.topologyAt
+	deadline, isTopologyCurrent := r.topologyAt, false
 	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.isStale) {
 		r.updateTopology(now)
+		isTopologyCurrent = true
 		r.topologyAt = now.Add(time.Duration(len(r.mesh))*topologyCost + f.slack/4)
 		var hasToken bool
 		if f.topologyUpdates, hasToken = f.topologyUpdates.Take(now, topologyUpdateRate, topologyUpdateBurst); !hasToken {
@@ -278,7 +311,10 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 		}
 	}
 	if !r.topology.isLocalStale && !r.topology.isStale {
-		deadline = fabric.Never
+		deadline, isTopologyCurrent = fabric.Never, true
+	}
+	if isTopologyCurrent {
+		r.answerResumptions(now)
 	}
 	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost, meshFlushCredit), r.flushClients(now))
 }

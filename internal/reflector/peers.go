@@ -75,6 +75,7 @@ type peer struct {
 	estimate           clock.Estimate
 	// slot is the switch's bit in each segment's subscriber set.
 	slot              int
+	unfilteredUntil   fabric.Instant
 	hasSentHello      bool
 	needsAttachments  bool
 	hasUploaded       bool
@@ -229,7 +230,9 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		r.subscribeAll(p)
 		r.feed.listTransfer(p)
 	case *wire.Replay:
-		p.transfers.replay = r.recent.startReplay(message.Since)
+		if p.transfers.replay = r.recent.startReplay(message.Since); p.neighbor == nil {
+			r.feed.setUnfiltered(p, now.Add(peering.UnfilteredPeriod))
+		}
 		r.feed.listTransfer(p)
 	case *wire.Barrier:
 		r.receiveBarrier(p, message.ID)
@@ -403,7 +406,7 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	delete(r.byEndpoint, p.Endpoint)
 	r.topology.isLocalStale = true
 	if p.neighbor == nil {
-		r.feed.removeClient(p, &r.addresses)
+		r.feed.removeClient(p)
 		return
 	}
 	if p.pull.hasCompleted {

@@ -175,6 +175,9 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 		if p.heldUntil != 0 && now >= p.heldUntil {
 			p.heldUntil, r.topology.isLocalStale = 0, true
 		}
+		if p.unfilteredUntil != 0 && now >= p.unfilteredUntil {
+			r.feed.setUnfiltered(p, 0)
+		}
 		next, err := p.RunTimers(now, allowance, true)
 		if err != nil {
 			r.closePeer(now, p, err)

@@ -5,14 +5,11 @@ import (
 	"bilvane.example/evpn/internal/node"
 )
 
-// updateSuspension follows the suspension of p's session, and resumes it once p has the current topology.
+// updateSuspension follows the suspension of p's session.
 func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
 	if p.OwesResumption() {
-		if r.holdAfterStall(now, p); p.heldUntil == 0 {
-			r.updateTopology(now)
-			r.flushPeer(now, p)
-			p.SendResumption()
-		}
+		r.holdAfterStall(now, p)
+		r.feed.isResumptionDue = true
 	}
 	if p.isAbsent == p.IsSuspended() {
 		return
@@ -21,5 +18,19 @@ func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
 		r.counters.Suspensions++
 		r.logger.Info("session suspended", "peer", p.id)
 		r.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: p.id})
+	}
+}
+
+// answerResumptions sends the topology, which must be current, to the peers that wait to resume.
+func (r *Reflector) answerResumptions(now fabric.Instant) {
+	if !r.feed.isResumptionDue {
+		return
+	}
+	r.feed.isResumptionDue = false
+	for _, p := range r.connections {
+		if !p.isClosed && p.OwesResumption() && p.heldUntil == 0 {
+			r.flushPeer(now, p)
+			p.SendResumption()
+		}
 	}
 }
