@@ -43,6 +43,8 @@ type feed struct {
 type feedSession struct {
 	connection *peering.Peering
 	status     wire.Status
+	// heard is the reflector's reachable set, sorted. It is replaced rather than modified.
+	heard []fabric.RouterID
 	// deferredInput is what the stream has delivered while the switch was cut off.
 	deferredInput []byte
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
@@ -95,9 +97,6 @@ func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.Connectio
 		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen},
 	}, s.network, connection, now)
 	f.connection = &opened
-	for _, r := range s.topology.remoteList {
-		r.heardBy &^= f.bit
-	}
 }
 
 func (f *feed) admit(open session.Peer) error {

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -17,52 +19,18 @@ const (
 )
 
 func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
-	changed := make([]*remote, 0, len(change.Added)+len(change.Removed))
-	for _, id := range change.Added {
-		r := s.topology.getOrCreateRemote(id)
-		r.heardBy, changed = r.heardBy|f.bit, append(changed, r)
-	}
-	for _, id := range change.Removed {
-		r := s.topology.getOrCreateRemote(id)
-		r.heardBy, changed = r.heardBy&^f.bit, append(changed, r)
-	}
-	if s.topology.viewMask&f.bit != 0 {
-		s.updateReachability(now, changed)
+	added, removed := slices.Clone(change.Added), slices.Clone(change.Removed)
+	slices.Sort(added)
+	slices.Sort(removed)
+	if f.heard = fabric.SubtractSorted(fabric.MergeSorted(f.heard, slices.Compact(added)), removed); s.topology.viewMask&f.bit != 0 {
+		s.updateReachability(now, false)
 	}
 }
 
 func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
 	if mask != s.topology.viewMask {
 		s.topology.viewMask = mask
-		s.updateReachability(now, s.topology.remoteList)
-	}
-}
-
-// updateReachability applies the reachable sets of viewMask to changed.
-func (s *Switch) updateReachability(now fabric.Instant, changed []*remote) {
-	t := &s.topology
-	if t.viewMask == 0 {
-		t.removalsDueAt = 0
-		return
-	}
-	limit := massRemovalCount
-	if t.removalsDueAt != 0 {
-		changed, limit = t.remoteList, residualRemovalCount
-	}
-	removalCount := 0
-	for _, r := range changed {
-		if isHeard := r.heardBy&t.viewMask != 0; isHeard && !r.isReachable {
-			r.isReachable = true
-			r.tunnel.forgetFailure()
-			s.updateRacksOf(now, r)
-		} else if !isHeard && r.isReachable {
-			removalCount++
-		}
-	}
-	if removalCount <= limit {
-		s.removeUnheard(now, changed)
-	} else if t.removalsDueAt == 0 {
-		t.removalsDueAt = now.Add(massRemovalDelay)
+		s.updateReachability(now, false)
 	}
 }
 
@@ -75,23 +43,49 @@ func (s *Switch) advanceRemovals(now fabric.Instant, allowance bfd.Allowance) fa
 	case allowance.ShouldDefer(now, dueAt):
 		return allowance.GetReviewAt(now, dueAt)
 	default:
-		s.removeUnheard(now, s.topology.remoteList)
+		s.updateReachability(now, true)
 	}
 	return fabric.Never
 }
 
-func (s *Switch) removeUnheard(now fabric.Instant, candidates []*remote) {
-	s.topology.removalsDueAt = 0
-	for _, r := range candidates {
-		if !r.isReachable || r.heardBy&s.topology.viewMask != 0 || r == s.topology.self {
-			continue
-		}
-		if r.isReachable = false; r.tunnel.isVerified || r.tunnel.unansweredAt != 0 && !r.tunnel.isFailed {
-			// The switch may have just died, so it must answer a new request.
-			r.tunnel.isVerified = false
-			r.tunnel.forgetFailure()
-			s.requestEcho(now, r, 0)
-		}
-		s.updateRacksOf(now, r)
+// updateReachability applies the reachable sets of viewMask. It visits only the switches that change.
+func (s *Switch) updateReachability(now fabric.Instant, areRemovalsDue bool) {
+	t := &s.topology
+	if t.viewMask == 0 {
+		t.removalsDueAt = 0
+		return
 	}
+	var heard []fabric.RouterID
+	for _, f := range s.feeds {
+		if t.viewMask&f.bit != 0 {
+			heard = fabric.MergeSorted(heard, f.heard)
+		}
+	}
+	added, removed := fabric.SubtractSorted(heard, t.reachable), fabric.SubtractSorted(t.reachable, heard)
+	for _, id := range added {
+		s.setReachable(now, t.getOrCreateRemote(id), true)
+	}
+	if !areRemovalsDue && (len(removed) > massRemovalCount || len(removed) > residualRemovalCount && t.removalsDueAt != 0) {
+		t.reachable, t.removalsDueAt = fabric.MergeSorted(t.reachable, added), cmp.Or(t.removalsDueAt, now.Add(massRemovalDelay))
+		return
+	}
+	t.reachable, t.removalsDueAt = heard, 0
+	for _, id := range removed {
+		s.setReachable(now, t.getOrCreateRemote(id), false)
+	}
+}
+
+func (s *Switch) setReachable(now fabric.Instant, r *remote, isReachable bool) {
+	if r == s.topology.self {
+		return
+	}
+	if r.isReachable = isReachable; isReachable {
+		r.tunnel.forgetFailure()
+	} else if r.tunnel.isVerified || r.tunnel.unansweredAt != 0 && !r.tunnel.isFailed {
+		// The switch may have just died, so it must answer a new request.
+		r.tunnel.isVerified = false
+		r.tunnel.forgetFailure()
+		s.requestEcho(now, r, 0)
+	}
+	s.updateRacksOf(now, r)
 }

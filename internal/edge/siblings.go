@@ -73,7 +73,7 @@ func (s *Switch) isHeardOnEverySide(sibling *remote) bool {
 	for _, f := range s.feeds {
 		switch {
 		case !f.isActive:
-		case sibling.heardBy&f.bit != 0:
+		case fabric.ContainsSorted(f.heard, sibling.id):
 			isHeard = true
 		case f.status.IsServing:
 			return false

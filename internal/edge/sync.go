@@ -156,7 +156,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 		isAnotherDue := slices.ContainsFunc(s.feeds, func(other *feed) bool {
 			return other.isSyncing() && !other.isAbsent || other.isActive && other.needsSync
 		})
-		if f.awaitedCount == 0 && (f.isActive || !isAnotherDue) && !s.shouldPostpone(now, f) {
+		if f.awaitedCount == 0 && (f.isActive || !isAnotherDue) && (!s.isServing || !s.shouldPostpone(now, f)) {
 			s.startSync(now, f)
 		}
 	}
@@ -171,7 +171,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 	}
 }
 
-// shouldPostpone holds back the bulk work of a new session while another feed serves and the host is
+// shouldPostpone holds back the bulk work of a new session while the host is
 // saturated. When a partition heals, the mesh soon brings the same changes at a fraction of the cost.
 func (s *Switch) shouldPostpone(now fabric.Instant, f *feed) bool {
 	limit := maxStandbyPostponement
@@ -179,7 +179,7 @@ func (s *Switch) shouldPostpone(now fabric.Instant, f *feed) bool {
 	if f.isActive || slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isActive && other.status.IsDrained }) {
 		limit = maxActivePostponement
 	}
-	return s.isServing && !f.isSynced && f.status.IsServing && now.Sub(f.servingAt) < limit && node.IsSaturated(s.stall.Host, now)
+	return s.hasTable && !f.isSynced && f.status.IsServing && now.Sub(f.servingAt) < limit && node.IsSaturated(s.stall.Host, now)
 }
 
 // shouldPostponeComparison lets the switches of a saturated host finish their replays before any of them

@@ -19,6 +19,8 @@ type topology struct {
 	// viewMask has the bits of the feeds whose reachable sets count. While it is zero the last
 	// known reachability stays.
 	viewMask uint64
+	// reachable is the sorted list of the switches with isReachable. It is replaced rather than modified.
+	reachable []fabric.RouterID
 	// removalsDueAt is zero unless switches that are not heard still count as reachable.
 	removalsDueAt fabric.Instant
 	digest        fabric.AttachmentDigests
@@ -58,9 +60,7 @@ type remote struct {
 	// endpointSequence is the version of the attachment record that endpoint is from.
 	endpointSequence fabric.Sequence
 	racks            []*ethernetSegment
-	// heardBy has the bit of each feed whose reachable set includes the switch.
-	heardBy     uint64
-	isReachable bool
+	isReachable      bool
 	// copyIndex is 1 + the index in floodScratch.copies of the copy being filled for the switch.
 	copyIndex int32
 	tunnel    tunnel

@@ -19,7 +19,9 @@ const (
 
 // upload is the progress of sending this switch's racks' addresses to one reflector.
 type upload struct {
-	segments []*segment
+	// isRequested means that segments is to be listed again.
+	isRequested bool
+	segments    []*segment
 	// groups has, by rack, the bit of each group of tenant segments that is to be sent.
 	groups map[fabric.RackID]uint64
 	// unsent holds the records that have been found and wait for the window.
@@ -48,7 +50,6 @@ func (s *Switch) uploadAddresses(f *feed) {
 	if u.groups == nil {
 		u.groups = map[fabric.RackID]uint64{}
 	}
-	var anyRackGroups uint64
 	for _, rack := range s.localRacks.List() {
 		if held, isKnown := f.rackDigests[rack]; isKnown {
 			own := s.addresses.rackDigests.Get(rack)
@@ -57,10 +58,19 @@ func (s *Switch) uploadAddresses(f *feed) {
 		} else {
 			u.groups[rack] = math.MaxUint64
 		}
-		anyRackGroups |= u.groups[rack]
 	}
 	s.uploadThirdPartyAttachments(f)
-	f.bindingUpload = bindingUpload{segments: s.listBindingSegments()}
+	u.isRequested = true
+}
+
+// startUpload lists the tenant segments, which visits all of them, once the upload is not postponed.
+func (s *Switch) startUpload(f *feed) {
+	u := &f.upload
+	var anyRackGroups uint64
+	for _, groups := range u.groups {
+		anyRackGroups |= groups
+	}
+	f.bindingUpload, u.isRequested = bindingUpload{segments: s.listBindingSegments()}, false
 	u.segments = s.addresses.listSegmentsFunc(func(tenant *segment) bool {
 		return hasGroup(anyRackGroups, tenant.VNI()) && tenant.CountTracked() > 0
 	})
@@ -75,7 +85,7 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	if !f.sendUnsent() {
 		return fabric.Never
 	}
-	if len(u.segments) == 0 && !u.isAwaited {
+	if len(u.segments) == 0 && !u.isAwaited && !u.isRequested {
 		return fabric.Never
 	}
 	if now < u.nextAt {
@@ -83,6 +93,9 @@ func (s *Switch) continueUpload(now fabric.Instant, f *feed) fabric.Instant {
 	}
 	if s.shouldPostpone(now, f) {
 		return fabric.Never
+	}
+	if u.isRequested {
+		s.startUpload(f)
 	}
 	var records []fabric.Address
 	for ; len(u.segments) > 0 && len(records) < uploadStepRecords; u.segments = u.segments[1:] {

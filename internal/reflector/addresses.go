@@ -90,12 +90,14 @@ func (r *Reflector) deleteUnusedSegments() {
 
 func (t *addressTable) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {
 	for _, rack := range racks {
-		for _, total := range t.getRack(rack).counts {
-			vnis = append(vnis, total.vni)
+		totals := t.getRack(rack).counts
+		hosted := make([]fabric.VNI, len(totals))
+		for index := range totals {
+			hosted[index] = totals[index].vni
 		}
+		vnis = fabric.MergeSorted(vnis, hosted)
 	}
-	slices.Sort(vnis)
-	return slices.Compact(vnis)
+	return vnis
 }
 
 func (t *addressTable) getRack(rack fabric.RackID) *rackIndex {

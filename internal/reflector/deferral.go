@@ -37,7 +37,7 @@ func (r *Reflector) mergeDeferredTombstones(now fabric.Instant) {
 	}
 	isReachable := func(rack fabric.RackID) bool {
 		return r.catchUp.isServing && slices.ContainsFunc(r.attachments[rack], func(attachment fabric.Attachment) bool {
-			return attachment.State != fabric.LinkDown && containsSorted(r.topology.reachable, attachment.Switch)
+			return attachment.State != fabric.LinkDown && fabric.ContainsSorted(r.topology.reachable, attachment.Switch)
 		})
 	}
 	for _, record := range t.deferred.RemoveDue(now, false, r.retention.Horizon, getLocation, isReachable) {

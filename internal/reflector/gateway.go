@@ -71,7 +71,7 @@ func (link *gatewayLink) GetAttachments(rack fabric.RackID) []fabric.Attachment 
 }
 
 func (link *gatewayLink) IsReachable(id fabric.RouterID) bool {
-	return containsSorted(link.reflector.topology.reachable, id)
+	return fabric.ContainsSorted(link.reflector.topology.reachable, id)
 }
 
 func (link *gatewayLink) IsMeshComplete() bool { return link.reflector.isMeshComplete() }

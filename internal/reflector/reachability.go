@@ -11,11 +11,6 @@ import (
 // lagging. After a stall that reflector starts with its old record, and replaces it after holdAfterStall.
 const probationIntervals = 10
 
-func containsSorted(list []fabric.RouterID, id fabric.RouterID) bool {
-	_, isFound := slices.BinarySearch(list, id)
-	return isFound
-}
-
 // updateLag follows the lag monitor of the session with p.
 func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
 	isLagging := p.IsLagging() || p.neighbor != nil && now.Sub(p.EstablishedAt) < probationIntervals*r.config.BFDInterval
@@ -30,19 +25,19 @@ func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
 
 // shouldReportLag omits the switches whose lag cannot change the reachable set, which saves a flood.
 func (t *topology) shouldReportLag(p *peer) bool {
-	return p.neighbor != nil || containsSorted(t.missing, p.id)
+	return p.neighbor != nil || fabric.ContainsSorted(t.missing, p.id)
 }
 
 // listMissing returns the switches that are configured or have been heard, and are not in switches.
 func (r *Reflector) listMissing(previous *wire.Adjacency, switches []fabric.RouterID) []fabric.RouterID {
-	known := mergeSorted(previous.Switches, previous.Missing)
+	known := fabric.MergeSorted(previous.Switches, previous.Missing)
 	if len(known) == 0 {
 		for _, client := range r.config.Switches {
 			known = append(known, client.RouterID)
 		}
 		slices.Sort(known)
 	}
-	missing := subtractSorted(known, switches)
+	missing := fabric.SubtractSorted(known, switches)
 	return missing[:min(len(missing), wire.MaxListLength)]
 }
 
@@ -52,7 +47,7 @@ func (r *Reflector) listMissing(previous *wire.Adjacency, switches []fabric.Rout
 func (t *topology) listReachable() []fabric.RouterID {
 	var heard, missing []fabric.RouterID
 	for _, id := range t.component {
-		heard, missing = mergeSorted(heard, t.adjacencies[id].Switches), mergeSorted(missing, t.adjacencies[id].Missing)
+		heard, missing = fabric.MergeSorted(heard, t.adjacencies[id].Switches), fabric.MergeSorted(missing, t.adjacencies[id].Missing)
 	}
 	if !slices.Equal(missing, t.missing) {
 		t.missing, t.isLocalStale = missing, true
@@ -60,12 +55,12 @@ func (t *topology) listReachable() []fabric.RouterID {
 	current := []fabric.RouterID{t.self}
 	for index := 0; index < len(current) && len(missing) > 0; index++ {
 		adjacency := t.adjacencies[current[index]]
-		missing = subtractSorted(missing, subtractSorted(adjacency.Switches, adjacency.Lagging))
-		for _, other := range subtractSorted(adjacency.Reflectors, adjacency.Lagging) {
+		missing = fabric.SubtractSorted(missing, fabric.SubtractSorted(adjacency.Switches, adjacency.Lagging))
+		for _, other := range fabric.SubtractSorted(adjacency.Reflectors, adjacency.Lagging) {
 			if t.hears(other, adjacency.Reflector) && !slices.Contains(current, other) {
 				current = append(current, other)
 			}
 		}
 	}
-	return subtractSorted(heard, missing)
+	return fabric.SubtractSorted(heard, missing)
 }

@@ -44,7 +44,7 @@ func newTopology(self fabric.RouterID) topology {
 
 func (t *topology) hears(reflector, other fabric.RouterID) bool {
 	adjacency := t.adjacencies[reflector]
-	return adjacency != nil && containsSorted(adjacency.Reflectors, other)
+	return adjacency != nil && fabric.ContainsSorted(adjacency.Reflectors, other)
 }
 
 // needsRelay reports whether target may not get from source itself what source sent here. Everything
@@ -76,20 +76,8 @@ func (t *topology) sendChanges(now fabric.Instant, p *peer) {
 	if p.neighbor != nil || p.reachableVersion == t.reachableVersion {
 		return
 	}
-	p.Send(&wire.Reachability{Added: subtractSorted(t.reachable, p.reachable), Removed: subtractSorted(p.reachable, t.reachable)})
+	p.Send(&wire.Reachability{Added: fabric.SubtractSorted(t.reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.reachable)})
 	p.reachable, p.reachableVersion = t.reachable, t.reachableVersion
-}
-
-func subtractSorted(left, right []fabric.RouterID) (difference []fabric.RouterID) {
-	for _, id := range left {
-		for len(right) > 0 && right[0] < id {
-			right = right[1:]
-		}
-		if len(right) == 0 || right[0] != id {
-			difference = append(difference, id)
-		}
-	}
-	return difference
 }
 
 func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
@@ -155,21 +143,6 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 			p.queue.isUrgent = true
 		}
 	}
-}
-
-func mergeSorted(left, right []fabric.RouterID) []fabric.RouterID {
-	merged := make([]fabric.RouterID, 0, len(left)+len(right))
-	for len(left) > 0 && len(right) > 0 {
-		lowest := min(left[0], right[0])
-		merged = append(merged, lowest)
-		if left[0] == lowest {
-			left = left[1:]
-		}
-		if right[0] == lowest {
-			right = right[1:]
-		}
-	}
-	return append(append(merged, left...), right...)
 }
 
 // updateLocalAdjacency lists a reflector once its table has been merged, and a switch once its

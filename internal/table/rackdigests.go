@@ -34,7 +34,7 @@ func (d *RackDigests) AddSegment(s *Segment) {
 	s.rackDigests = d
 	for _, b := range s.buckets {
 		for index := range b.entries {
-			d.accountEntry(s.vni, &b.entries[index], 1)
+			d.accountEntry(s, &b.entries[index], 1)
 		}
 	}
 }
