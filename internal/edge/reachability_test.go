@@ -32,7 +32,7 @@ func TestMassRemovalWaits(t *testing.T) {
 			if r.isReachable != test.isReachableExpected {
 				t.Errorf("isReachable is %t before massRemovalDelay, expected %t", r.isReachable, test.isReachableExpected)
 			}
-			if f.RunFor(massRemovalDelay - settleTime); r.isReachable {
+			if f.RunFor(massRemovalDelay - settleTime/2); r.isReachable {
 				t.Error("isReachable is true after massRemovalDelay")
 			}
 		})

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -16,5 +18,20 @@ func TestJoinThatOvertakesDoesNotEndTheSynchronization(t *testing.T) {
 	}
 	if f.send(&wire.SegmentsComplete{VNIs: []fabric.VNI{testVNI}}); f.edge.feeds[0].isSyncing() {
 		t.Error("the synchronization continues after its last answer")
+	}
+}
+
+func TestSaturatedHostJoinsBeforeItCompares(t *testing.T) {
+	f, joined := newFixture(t), localAddress
+	f.edge.HandleDisconnect(f.Now, f.edge.feeds[0].connection.Connection)
+	f.reflector.IsClosed, f.edge.stall.Host, joined.VNI = true, saturatedHost{}, testVNI+1
+	f.RunFor(2 * settleTime)
+	f.connectReflector()
+	f.send(&wire.Signal{Kind: wire.ReplayComplete}, &wire.Addresses{Records: []fabric.Address{joined}})
+	if state := f.edge.addresses.segments.Get(joined.VNI).state; state != node.SegmentComplete || f.edge.isServing {
+		t.Fatalf("the join is in state %v and isServing is %t, expected a complete join before the comparison", state, f.edge.isServing)
+	}
+	if f.RunFor(peering.UnfilteredPeriod * 3 / 4); !f.edge.isServing {
+		t.Error("the comparison has not ended within peering.UnfilteredPeriod")
 	}
 }

@@ -19,6 +19,8 @@ const (
 	bulkBudget = 16 << 10
 	// bulkChunk leaves room in one UPDATE for the bucket by which a Difference overshoots.
 	bulkChunk = wire.MaxAddressCount - 160
+	// Below minRowsPerWideRow, a second message saves less than it costs.
+	minRowsPerWideRow = 24
 	// segmentCost is the work of comparing a tenant segment's digests, in records.
 	segmentCost = 8
 	// maxQueuedSegments bounds the subscriptions that one peer has outstanding.
@@ -237,7 +239,11 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 	}
 	if r.scratch = (wire.Addresses{IsBulk: true, Records: records}); len(records) > 0 {
 		r.counters.BulkRecordsSent += uint64(len(records))
-		p.Send(&r.scratch)
+		if isReplay {
+			p.Send(&r.scratch)
+		} else {
+			p.sendCopy(records)
+		}
 	}
 	p.sendBindings(bindings)
 	for index := range sizes {
@@ -256,4 +262,21 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 		}
 	}
 	return cost + len(records) + 1
+}
+
+// sendCopy sends the few tombstones and moved addresses of records first, in a message of their own. A
+// single one would widen every packed row, by a third in all. It overwrites records.
+func (p *peer) sendCopy(records []fabric.Address) {
+	isWide := func(record fabric.Address) bool { return record.IsWithdrawn() || record.Mobility != 0 }
+	var wide []fabric.Address
+	for index := 0; index < len(records) && len(wide) <= len(records)/minRowsPerWideRow; index++ {
+		if isWide(records[index]) {
+			wide = append(wide, records[index])
+		}
+	}
+	if len(wide) > 0 && len(wide) <= len(records)/minRowsPerWideRow {
+		p.Send(&wire.Addresses{IsBulk: true, Records: wide})
+		records = slices.DeleteFunc(records, isWide)
+	}
+	p.Send(&wire.Addresses{IsBulk: true, Records: records})
 }

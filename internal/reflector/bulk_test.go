@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"slices"
 	"testing"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -55,5 +56,26 @@ func TestJoinOvertakesASynchronization(t *testing.T) {
 	f.send(f.first, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: joinedVNI}}})
 	if len(completed) != len(request.Subscriptions)+1 || completed[0] != joinedVNI {
 		t.Errorf("the completed tenant segments are %v, expected %d and then the %d others", completed, joinedVNI, len(request.Subscriptions))
+	}
+}
+
+func TestCopySendsWideRowsSeparately(t *testing.T) {
+	const recordCount = 500
+	f := newFixture(t)
+	var records []fabric.Address
+	for index := range recordCount {
+		records = append(records, newAddress(1, 1+index, 1, 1))
+	}
+	records[7].Withdraw(f.GetFabricTime(), false)
+	f.send(f.first, newUpdate(records...))
+	var sizes []int
+	f.second.OnMessage = func(message wire.Message) {
+		if update, isUpdate := message.(*wire.Addresses); isUpdate {
+			sizes = append(sizes, len(update.Records))
+		}
+	}
+	f.send(f.second, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: 1}}})
+	if expected := []int{1, recordCount - 1}; !slices.Equal(sizes, expected) {
+		t.Errorf("the messages have %v records, expected %v", sizes, expected)
 	}
 }
