@@ -97,6 +97,8 @@ type Clock struct {
 	floor         time.Duration
 	hasFloor      bool
 	isEstablished bool
+	// hasHoldover means that offset is from AddHoldover, and not from the wall clock.
+	hasHoldover bool
 	// isConfirmed means that no unreached reflector can have an independent clock.
 	isConfirmed bool
 }
@@ -125,6 +127,17 @@ func (c *Clock) SetProvisional(isProvisional bool) { c.isConfirmed = !isProvisio
 func (c *Clock) AdvanceTo(now fabric.Instant, timestamp fabric.Timestamp) {
 	c.offset = max(c.offset, time.Duration(timestamp)-time.Duration(now))
 }
+
+// AddHoldover replaces the wall clock by the latest of the times that have been held across a restart.
+// It does nothing once a peer has supplied fabric time.
+func (c *Clock) AddHoldover(now fabric.Instant, held fabric.Timestamp) {
+	if !c.isEstablished && !c.hasFloor && (!c.hasHoldover || held > c.Read(now)) {
+		c.offset, c.hasHoldover = time.Duration(held)-time.Duration(now), true
+	}
+}
+
+// IsHoldover reports whether the clock has its time from AddHoldover only.
+func (c *Clock) IsHoldover() bool { return c.hasHoldover && !c.isEstablished }
 
 // Follow sets a switch's clock to its reflectors'.
 func (c *Clock) Follow(estimate *Estimate) {

@@ -120,7 +120,7 @@ func (f *fixture) answerDatagrams() {
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
 			sent.Kind = packet.KindPathReply
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
-		case sent.Kind != packet.KindEchoRequest:
+		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover:
 			f.output = append(f.output, datagram)
 		}
 		if sent.EchoToken != 0 && sent.Kind != packet.KindEchoReply && datagram.To == remoteSwitch.Address {

@@ -21,6 +21,7 @@ type link struct {
 	rack          *ethernetSegment
 	bfd           bfd.Session
 	delay         delayMonitor
+	holdover      holdover
 	flappingSince fabric.Instant
 	hasCarrier    bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
@@ -209,6 +210,7 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 	var changed []fabric.Attachment
 	for _, l := range s.links {
 		s.enableLink(now, l, allowance)
+		s.exchangeHoldover(now, l)
 		switch s.measureDelay(now, l, allowance); {
 		case !l.delay.isUsable && (!l.delay.isLate || s.survey.isIsolated()):
 			// The lowest rank: even an isolated sibling serves its own racks in time.

@@ -120,7 +120,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropOversize]++
 		return
 	}
-	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindPathReply && p.Sender == 0 {
+	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindPathReply && p.Sender == 0 {
 		s.receiveFromLink(now, from, p)
 	} else {
 		s.receiveFromTunnel(now, from, p)
@@ -149,6 +149,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	switch {
 	case l == nil || l.Address != from:
 		s.drops[node.DropUnknownSource]++
+	case p.Kind == packet.KindHoldover:
+		s.receiveHoldover(now, l, p.ReceivedAt)
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:

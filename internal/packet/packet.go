@@ -17,6 +17,7 @@
 //	PathRequest     sender(4) rack(4) ingress(4) requested(8) relayed(8)           none
 //	PathReply       the same, quality(4)                                           none
 //	RouteRelay      sender(4) rack(4)                                              entries
+//	Holdover        rack(4) time(8)                                                none
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
@@ -59,6 +60,9 @@ const (
 	KindPathReply
 	// KindRouteRelay passes the confirmed routes of unmanaged VMs to a sibling: Sender, Rack, Announcements.
 	KindRouteRelay
+	// KindHoldover carries fabric time between a switch and its rack: Rack, and the time in ReceivedAt. Zero
+	// from a switch asks for the rack's, and zero from a rack means that it has none.
+	KindHoldover
 )
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
@@ -128,6 +132,7 @@ var headerSizes = [...]int{
 	KindPathRequest:   prefixSize + 28,
 	KindPathReply:     prefixSize + 32,
 	KindRouteRelay:    prefixSize + 8,
+	KindHoldover:      prefixSize + 12,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -205,6 +210,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt))
+	case KindHoldover:
+		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
 	case KindPathRequest, KindPathReply:
 		return appendPathFields(buffer, packet)
 	case KindEchoRequest, KindEchoReply:
@@ -296,6 +303,9 @@ func Decode(payload []byte, packet *Packet) error {
 			packet.Racks = append(packet.Racks, fabric.NoRack)
 			isValid = decodeRack(racks, &packet.Racks[len(packet.Racks)-1])
 		}
+	case KindHoldover:
+		packet.ReceivedAt = fabric.Timestamp(binary.BigEndian.Uint64(fields[4:]))
+		isValid = decodeRack(fields, &packet.Rack) && fabric.Sequence(packet.ReceivedAt) <= fabric.MaxSequence
 	case KindPathRequest, KindPathReply:
 		isValid = decodePathFields(fields, packet)
 	case KindProbeRelay:

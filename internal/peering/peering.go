@@ -184,8 +184,8 @@ func (p *Peering) PollClock(now fabric.Instant) {
 // AnswerClock replies to request with the local fabric time.
 func (p *Peering) AnswerClock(now fabric.Instant, request *wire.ClockRequest, local *clock.Clock, farthestRoundTrip time.Duration) {
 	p.Send(&wire.ClockReply{
-		SentAt: request.SentAt, Time: local.Read(now), IsEstablished: local.IsEstablished(), IsProvisional: local.IsProvisional(), Lag: local.GetLag(),
-		FarthestRoundTrip: farthestRoundTrip,
+		SentAt: request.SentAt, Time: local.Read(now), IsEstablished: local.IsEstablished(), IsProvisional: local.IsProvisional() && !local.IsHoldover(),
+		Lag: local.GetLag(), FarthestRoundTrip: farthestRoundTrip,
 	})
 }
 

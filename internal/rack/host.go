@@ -4,6 +4,7 @@
 package rack
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -50,6 +51,7 @@ type rack struct {
 	detachedAt           fabric.Instant
 	detachedArrivalOrder uint32
 	vms                  vmTable
+	holdover             holdover
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue
@@ -83,6 +85,9 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 	return host
 }
 
+// linkKinds lists what a switch sends to a rack.
+var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover}
+
 // HandleDatagram implements node.Machine.
 func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	if channel == node.LivenessChannel {
@@ -90,7 +95,7 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 		return
 	}
 	input := &host.input
-	if err := packet.Decode(payload, input); err != nil || input.Kind != packet.KindLinkFrame && input.Kind != packet.KindVerdicts && input.Kind != packet.KindPathRequest {
+	if err := packet.Decode(payload, input); err != nil || !slices.Contains(linkKinds[:], input.Kind) {
 		host.counters.Malformed++
 		return
 	}
@@ -101,6 +106,8 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 	switch input.Kind {
 	case packet.KindLinkFrame:
 		host.handleFrame(now, rack, link, input.VNI, input.Frame)
+	case packet.KindHoldover:
+		host.handleHoldover(now, rack, link, input.ReceivedAt)
 	case packet.KindPathRequest:
 		host.sendPacket(link, &packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt})
 	default:

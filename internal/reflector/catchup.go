@@ -296,7 +296,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	}
 	if !r.isAwaitingSwitches(now, hasServingPeer) && c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes, c.meshLossAt = true, nil, 0
-		r.clock.Establish()
+		r.establishClock(now)
 		r.updateClockError(false)
 		r.announceStatus()
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(c.startedAt))

@@ -73,6 +73,7 @@ type peer struct {
 	requestedRacks     []fabric.RackID
 	isOwedRackSegments bool
 	estimate           clock.Estimate
+	holdover           clock.Clock
 	// slot is the switch's bit in each segment's subscriber set.
 	slot              int
 	unfilteredUntil   fabric.Instant
@@ -324,6 +325,7 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 	if reply.SentAt < now && p.Peer().Capability.Site == r.config.Site {
 		r.clock.AddLocalRoundTrip(now.Sub(reply.SentAt))
 	}
+	p.recordHoldover(now, reply)
 	estimate := &p.estimate
 	if p.neighbor != nil {
 		estimate = &p.neighbor.estimate

@@ -217,6 +217,9 @@ type ClockReply struct {
 	FarthestRoundTrip time.Duration
 }
 
+// IsHoldover reports whether Time is what a restarted switch has from its racks.
+func (reply *ClockReply) IsHoldover() bool { return !reply.IsEstablished && !reply.IsProvisional }
+
 // ClockStep announces that a reflector has set its established clock forward. Without it, a step
 // below the round trip would not contradict earlier samples.
 type ClockStep struct{ Step time.Duration }

@@ -1,0 +1,53 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// Racks hold fabric time for their switches. If every switch and reflector on one side of a partition
+// restarts, nothing else could tell that their wall clocks are wrong.
+
+const (
+	holdoverRefreshInterval = 5 * time.Minute
+	// maxHoldoverStep is the change of this switch's clock that the racks need not hear of.
+	maxHoldoverStep = 10 * time.Millisecond
+)
+
+// holdover is the exchange of fabric time on one link.
+type holdover struct {
+	// sentAt is zero if the next datagram is due at once.
+	sentAt     fabric.Instant
+	sentTime   fabric.Timestamp
+	isAnswered bool
+}
+
+// exchangeHoldover asks the rack for the time until it answers or a reflector has set the clock. Afterwards
+// it gives the rack the time, over a link that has proved fast.
+func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
+	h, age := &l.holdover, now.Sub(l.holdover.sentAt)
+	switch {
+	case !s.clock.IsEstablished():
+		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.config.BFDInterval {
+			return
+		}
+	case !l.delay.isFast:
+		h.sentAt = 0
+		return
+	case h.sentAt != 0 && age < holdoverRefreshInterval && time.Duration(s.clock.Read(now)-h.sentTime.Add(age)).Abs() <= maxHoldoverStep:
+		return
+	default:
+		h.sentTime = s.clock.Read(now)
+	}
+	h.sentAt = now
+	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})
+}
+
+func (s *Switch) receiveHoldover(now fabric.Instant, l *link, held fabric.Timestamp) {
+	if l.holdover.isAnswered = true; held != 0 {
+		s.clock.AddHoldover(now, held)
+	}
+}
