@@ -109,7 +109,7 @@ func TestExtremeFocusReachesTheEndsOfRanges(t *testing.T) {
 
 func TestUnknownFocusIsRejected(t *testing.T) {
 	var focus Focus
-	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging extreme loss recovery saturation split]") {
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging extreme loss paths recovery saturation split]") {
 		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

@@ -27,6 +27,8 @@ const (
 	FocusSplit Focus = "split"
 	// FocusSaturation adds periods in which the host is saturated.
 	FocusSaturation Focus = "saturation"
+	// FocusPaths starts and ends failures around the start and the end of an impairment, with few moves.
+	FocusPaths Focus = "paths"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -55,10 +57,16 @@ var biases = map[Focus]bias{
 		},
 		adjustScenario: (*generator).adjustForRecovery, wideTargetShare: 0.5,
 	},
+	FocusSaturation: {actions: actions, adjustScenario: (*generator).adjustForSaturation},
 	FocusExtreme:    {actions: actions, adjustScenario: (*generator).adjustForExtremes, wideTargetShare: 0.1},
 	FocusLoss:       {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
 	FocusSplit:      {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
-	FocusSaturation: {actions: actions, adjustScenario: (*generator).adjustForSaturation},
+	FocusPaths:      {actions: pathActions, adjustScenario: (*generator).adjustForPaths, drawLongFaults: (*generator).drawPathFaults},
+}
+
+var pathActions = []scenario.Action{
+	scenario.ActionImpair, scenario.ActionPartition, scenario.ActionPartition, scenario.ActionLinkDown, scenario.ActionLinkBlackhole,
+	scenario.ActionKill, scenario.ActionPause,
 }
 
 func (focus Focus) String() string { return string(focus) }
@@ -118,6 +126,10 @@ func (source *generator) adjustForMoves(drawn *scenario.Scenario) {
 	drawn.Load.MovesPerSecond *= 2
 }
 
+func (source *generator) adjustForPaths(drawn *scenario.Scenario) {
+	drawn.Load.MovesPerSecond, drawn.Load.ChurnPerSecond = drawChoice(source, 0, 2.0), 0
+}
+
 // drawLongFault returns a fault that starts in the first quarter of the load and lasts for half of it.
 func (source *generator) drawLongFault(action scenario.Action, target scenario.Target) scenario.Fault {
 	at := time.Duration(source.Int64N(int64(source.duration / 4))).Truncate(time.Millisecond)
@@ -147,6 +159,28 @@ func (source *generator) drawSplitFaults() []scenario.Fault {
 	partition := source.drawLongFault(scenario.ActionPartition, scenario.Target{Role: role, Index: source.Perm(count)[:source.drawInt(1, max(1, count-1))]})
 	partition.Plane, partition.IsOneWay = drawChoice(source, scenario.PlaneAll, scenario.PlaneAll, scenario.PlaneControl), source.drawBool(0.3)
 	return []scenario.Fault{partition}
+}
+
+func (source *generator) drawPathFaults() []scenario.Fault {
+	rack := source.IntN(source.topology.Racks)
+	role := drawChoice(source, scenario.RoleReflector, scenario.RoleSwitch, scenario.RoleSwitch, scenario.RoleAny, scenario.RoleLink)
+	impairment := source.drawLongFault(scenario.ActionImpair, source.drawTarget(role, rack))
+	impairment.At, impairment.For = impairment.At+source.duration/4, source.drawDuration(source.duration/10, source.duration/2)
+	if source.drawImpairment(&impairment); source.drawBool(0.7) {
+		impairment.Delay = source.drawDuration(40*time.Millisecond, 600*time.Millisecond)
+	}
+	faults := []scenario.Fault{impairment}
+	for range source.drawInt(1, 2) {
+		fault := source.drawAction(rack)
+		offset := time.Duration(source.drawInt(-200, 500)) * time.Millisecond
+		boundary := min(max(impairment.At+drawChoice(source, 0, impairment.For)+offset, time.Millisecond), source.duration-time.Millisecond)
+		if fault.At, fault.For = boundary, source.duration/4; source.drawBool(0.3) {
+			fault.For = min(fault.For, boundary)
+			fault.At = boundary - fault.For
+		}
+		faults = append(faults, fault)
+	}
+	return faults
 }
 
 // drawWideTarget returns every node of one site, of one role or of the fabric.
