@@ -16,6 +16,9 @@ const (
 	broadcastEchoIntervals = 5
 	// maxEchoAge discards the replies that a pause of either end has delayed.
 	maxEchoAge = 450 * time.Millisecond
+	// A tunnel that is toleratedDelayIntervals BFD intervals slower than the most distant site misses its echoes
+	// without failing. Its estimate may be out of date, and waiting for it would take most of the failover deadline.
+	toleratedDelayIntervals = 2
 	// proofLifetime and failureLifetime are how long after its last use a tunnel stays verified,
 	// and stays failed.
 	proofLifetime   = 250 * time.Millisecond
@@ -121,8 +124,8 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	if t.roundTrip = min(t.roundTrip, elapsed); t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
 		return
 	}
-	// A reply after a failure replaces the estimate, in case the path has only become slower.
-	if t.roundTrip == 0 || t.isFailed {
+	// A reply after a miss replaces the estimate, in case the path has only become slower.
+	if t.roundTrip == 0 || t.isOverdue {
 		t.roundTrip = elapsed
 	}
 	wasUsable := t.isVerified && !t.isFailed
@@ -167,11 +170,12 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		}
 		return fabric.Never
 	}
-	overdueAt := t.unansweredAt.Add(s.getRoundTrip(r) + interval + allowance.Slack)
+	roundTrip := s.getRoundTrip(r)
+	overdueAt := t.unansweredAt.Add(min(roundTrip, s.echo.defaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
 	if now < overdueAt {
 		return fabric.Never
 	}
-	failsAt := max(overdueAt.Add(interval*3/2), allowance.Until)
+	failsAt := max(t.unansweredAt.Add(roundTrip+interval*5/2+allowance.Slack), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		if allowance.ShouldDefer(now, failsAt) {
 			return allowance.GetReviewAt(now, failsAt)

@@ -212,7 +212,7 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 		s.enableLink(now, l, allowance)
 		s.exchangeHoldover(now, l)
 		switch s.measureDelay(now, l, allowance); {
-		case !l.delay.isUsable && (!l.delay.isLate || s.survey.isIsolated()):
+		case !l.delay.isUsable && !l.delay.isLate, l.delay.isLate && s.survey.isIsolated():
 			// The lowest rank: even an isolated sibling serves its own racks in time.
 			l.bfd.SetDiagnostic(bfd.MisconnectivityDefect)
 		case !l.delay.isUsable:
