@@ -152,7 +152,8 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) fabric.Instant {
 	deadline := fabric.Never
 	for _, f := range s.feeds {
-		if f.connection == nil {
+		attempt := peering.Attempt{Network: s.network, Self: s.config.RouterID, Peer: f.Address, Connection: f.connection}
+		if s.checkError(now, f, f.dialer.WatchAttempt(now, attempt, s.config.BFDInterval, allowance)); f.connection == nil {
 			f.dialer.Advance(now, s.network, f.Address, allowance.Slack)
 			continue
 		}

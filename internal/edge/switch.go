@@ -168,6 +168,14 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 
 func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
 	sender := s.topology.remotes[p.Sender]
+	if sender == nil && p.Kind == packet.KindEchoReply {
+		for _, f := range s.feeds {
+			if f.Address == from {
+				f.dialer.ReceiveEchoReply(now, p.EchoToken)
+				return
+			}
+		}
+	}
 	if sender == nil || sender.endpoint != from || from.IsThirdParty() {
 		s.drops[node.DropUnknownSource]++
 		return

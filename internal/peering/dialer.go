@@ -19,6 +19,7 @@ type Dialer struct {
 	pending node.ConnectionID
 	// deadline is when pending times out, or else when the next attempt starts.
 	deadline fabric.Instant
+	monitor  attemptMonitor
 }
 
 // Advance dials or gives up if it is time to, and returns the next deadline. The owner calls it
@@ -26,7 +27,7 @@ type Dialer struct {
 func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, slack time.Duration) fabric.Instant {
 	if now >= d.deadline.Add(slack) {
 		d.Cancel(network)
-		d.pending, d.deadline = network.Dial(peer), now.Add(dialTimeout)
+		d.pending, d.deadline, d.monitor.steppedAt = network.Dial(peer), now.Add(dialTimeout), now
 	}
 	return d.deadline.Add(slack)
 }
@@ -44,6 +45,6 @@ func (d *Dialer) Finish(now fabric.Instant, connection node.ConnectionID) bool {
 	if connection != d.pending {
 		return false
 	}
-	d.pending, d.deadline = 0, now.Add(redialInterval)
+	d.pending, d.deadline, d.monitor.steppedAt = 0, now.Add(redialInterval), now
 	return true
 }

@@ -19,6 +19,9 @@ const (
 	// With more than minBulkSize bytes outstanding on a path that loses no datagrams, the likely cause is
 	// congestion, which a new connection and its resynchronization would add to.
 	minBulkSize = 32 << 10
+	// A datagram that minOvertakenCount later ones have overtaken shows that the delay has fallen by about
+	// as many intervals. The stream stays late for that long, which is longer than a new connection takes.
+	minOvertakenCount = 7
 )
 
 // Lag orders sessions by how late their messages arrive.
@@ -44,7 +47,9 @@ type lagMonitor struct {
 	// stalledAt is the first BFD packet that was ahead of the stream since its last progress, or zero.
 	stalledAt fabric.Instant
 	isBulk    bool
-	loss      lossDetector
+	// isOnSlowerPath means that the outstanding bytes were sent before the delay of the path fell.
+	isOnSlowerPath bool
+	loss           lossDetector
 	// extendedUntil postpones expiry after a stall of this process.
 	extendedUntil fabric.Instant
 	heldUntil     fabric.Instant
@@ -55,21 +60,29 @@ type lagMonitor struct {
 	hasExpired bool
 }
 
-// recordPacket applies a BFD packet whose detection time ends at expiresAt.
-func (m *lagMonitor) recordPacket(now fabric.Instant, sent trailer, received streamOffset, expiresAt fabric.Instant) {
-	if m.loss.recordDatagram(now, sent.number); received.hasReached(sent.written) {
-		m.expiresAt, m.stalledAt = expiresAt, 0
-		return
+// recordPacket applies a BFD packet whose detection time ends at expiresAt. It reports whether the packet is the latest.
+func (m *lagMonitor) recordPacket(now fabric.Instant, sent trailer, received streamOffset, expiresAt fabric.Instant) (isLatest bool) {
+	if overtakenCount := m.loss.recordDatagram(now, sent.number); overtakenCount > 0 {
+		m.isOnSlowerPath = m.isOnSlowerPath || overtakenCount >= minOvertakenCount && m.stalledAt != 0
+		return false
+	}
+	if received.hasReached(sent.written) {
+		m.expiresAt, m.stalledAt, m.isOnSlowerPath = expiresAt, 0, false
+		return true
 	}
 	m.isBulk = sent.written-received > minBulkSize
 	if m.stalledAt = cmp.Or(m.stalledAt, now); m.pendingExpiresAt == 0 {
 		m.pendingOffset, m.pendingExpiresAt = sent.written, expiresAt
 	}
+	return true
 }
 
 func (m *lagMonitor) recordProgress(received streamOffset) {
-	if m.stalledAt = 0; m.pendingExpiresAt != 0 && received.hasReached(m.pendingOffset) {
-		m.expiresAt, m.pendingExpiresAt = max(m.expiresAt, m.pendingExpiresAt), 0
+	if m.pendingExpiresAt != 0 && received.hasReached(m.pendingOffset) {
+		m.expiresAt, m.pendingExpiresAt, m.isOnSlowerPath = max(m.expiresAt, m.pendingExpiresAt), 0, false
+	}
+	if !m.isOnSlowerPath {
+		m.stalledAt = 0
 	}
 }
 
@@ -79,10 +92,13 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 	}
 }
 
-// isStalled reports whether bytes have been outstanding for stallIntervals without any progress.
+// isStalled reports whether bytes have been outstanding for stallIntervals without any progress, or
+// wait behind bytes that were sent on a much slower path.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
 	timeout := stallIntervals * interval
-	if m.isBulk && !m.loss.isLossy(now) {
+	if m.isOnSlowerPath {
+		timeout = interval
+	} else if m.isBulk && !m.loss.isLossy(now) {
 		timeout = maxSuspensionIntervals * interval
 	}
 	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))

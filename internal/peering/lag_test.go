@@ -105,6 +105,22 @@ func TestStalledBulkIsClosedEarlyOnlyOnLossyPath(t *testing.T) {
 	}
 }
 
+func TestStreamBehindFallenDelayStallsDespiteProgress(t *testing.T) {
+	t.Parallel()
+	for overtakenCount, expected := range map[datagramNumber]bool{minOvertakenCount - 1: false, minOvertakenCount: true} {
+		var monitor lagMonitor
+		now := fabric.Instant(time.Second)
+		monitor.recordPacket(now, trailer{100, 3}, 10, now.Add(time.Second))
+		if monitor.recordPacket(now, trailer{20, 3 - overtakenCount}, 10, now.Add(time.Second)) {
+			t.Errorf("a datagram that %d others have overtaken counts as the latest", overtakenCount)
+		}
+		monitor.recordProgress(20)
+		if isStalled := monitor.isStalled(now.Add(testInterval), testInterval, bfd.Allowance{}); isStalled != expected {
+			t.Errorf("isStalled is %t with an overtakenCount of %d, expected %t", isStalled, overtakenCount, expected)
+		}
+	}
+}
+
 func FuzzDecodeTrailer(f *testing.F) {
 	f.Add(make([]byte, bfd.PacketSize+trailerSize))
 	f.Add(make([]byte, bfd.PacketSize))

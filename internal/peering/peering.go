@@ -52,7 +52,9 @@ type Peering struct {
 	clockPoller clock.Poller
 	lag         lagMonitor
 	lastNumber  datagramNumber
-	packet      [bfd.PacketSize + trailerSize]byte
+	// peerDiscriminator is from the last BFD packet that named this session, or zero.
+	peerDiscriminator bfd.Discriminator
+	packet            [bfd.PacketSize + trailerSize]byte
 }
 
 // New starts the BGP session on a connected transport.
@@ -94,11 +96,20 @@ func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session
 
 // ReceiveBFD applies the peer's control packet, decoded from datagram.
 func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) {
-	p.heardAt, p.firstBFDAt = now, cmp.Or(p.firstBFDAt, now)
-	if sent, isPresent := decodeTrailer(datagram); isPresent && p.bfd.IsFromPeer(packet) {
-		p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), now.Add(bfd.DetectMultiplier*max(p.interval, packet.DesiredMinTX)))
+	if p.bfd.IsFromPeer(packet) && packet.MyDiscriminator != p.peerDiscriminator {
+		p.peerDiscriminator, p.lag.loss = packet.MyDiscriminator, lossDetector{}
 	}
-	p.applyTransition(now, p.bfd.Receive(now, packet))
+	isCurrent := packet.MyDiscriminator == p.peerDiscriminator
+	if !isCurrent && p.peerDiscriminator != 0 {
+		// The packet is from an earlier connection.
+		return
+	}
+	p.heardAt, p.firstBFDAt = now, cmp.Or(p.firstBFDAt, now)
+	// An overtaken packet shows that the peer is alive, but not its state.
+	expiresAt := now.Add(bfd.DetectMultiplier * max(p.interval, packet.DesiredMinTX))
+	if sent, hasTrailer := decodeTrailer(datagram); !hasTrailer || !isCurrent || p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), expiresAt) {
+		p.applyTransition(now, p.bfd.Receive(now, packet))
+	}
 	p.extendDetection(now)
 }
 
@@ -152,7 +163,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 		p.applyTransition(now, bfd.Failed)
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
-		return deadline, p.Fail(bgp.CeaseReset, "BFD is up, but the stream has delivered nothing for %v", now.Sub(p.lag.stalledAt))
+		return deadline, p.Fail(bgp.CeaseReset, "BFD packets arrive, but the stream has been behind them for %v", now.Sub(p.lag.stalledAt))
 	}
 	if p.requestResumption(); p.bfd.ShouldSend(now) {
 		// The backlog waits for the peer's window, which is flow control and not loss.

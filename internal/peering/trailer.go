@@ -44,24 +44,26 @@ func decodeTrailer(datagram []byte) (value trailer, isPresent bool) {
 // lossDetector tells a lossy path from a busy peer, which sends its datagrams late but skips no number.
 // A single gap of any length is not loss: a partition causes one, and so does a full socket.
 type lossDetector struct {
-	last              datagramNumber
-	isStarted         bool
-	gapAt, lossyUntil fabric.Instant
+	last datagramNumber
+	// lastAt is the arrival of the datagram last, or zero.
+	lastAt, gapAt, lossyUntil fabric.Instant
 }
 
-func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber) {
+// recordDatagram returns how many later datagrams have overtaken this one.
+func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber) (overtakenCount int) {
 	step := int8(number - d.last)
-	if d.isStarted && step <= 0 {
-		// A reordered or duplicated datagram. A suspension ends the session before a gap reaches 128.
-		return
+	if d.lastAt != 0 && step <= 0 && now.Sub(d.lastAt) < lossWindow {
+		// After a longer silence the numbers may have wrapped.
+		return -int(step)
 	}
-	if d.isStarted && step > 1 {
+	if d.lastAt != 0 && step > 1 {
 		if d.gapAt != 0 && now.Sub(d.gapAt) < lossWindow {
 			d.lossyUntil = now.Add(lossWindow)
 		}
 		d.gapAt = now
 	}
-	d.last, d.isStarted = number, true
+	d.last, d.lastAt = number, now
+	return 0
 }
 
 func (d *lossDetector) isLossy(now fabric.Instant) bool { return now < d.lossyUntil }

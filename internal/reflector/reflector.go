@@ -110,12 +110,14 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 	return r
 }
 
-// HandleDatagram implements node.Machine. A reflector receives only BFD.
+// HandleDatagram implements node.Machine. A reflector receives only BFD and echoes.
 func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	p := r.byEndpoint[from]
 	var packet bfd.Packet
 	if p == nil || channel != node.LivenessChannel || bfd.Decode(payload, &packet) != nil {
-		r.counters.IgnoredDatagrams++
+		if channel != node.LivenessChannel || !r.receiveEcho(now, from, payload) {
+			r.counters.IgnoredDatagrams++
+		}
 		return
 	}
 	p.ReceiveBFD(now, &packet, payload)
@@ -188,8 +190,8 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 		r.updateLag(now, p)
 	}
 	for _, n := range r.neighbors {
-		if n.connection == nil && r.config.RouterID < n.RouterID {
-			deadline = min(deadline, n.dialer.Advance(now, r.network, n.Address, allowance.Slack))
+		if r.config.RouterID < n.RouterID {
+			deadline = min(deadline, r.advanceDialer(now, n, allowance))
 		}
 	}
 	if !r.clock.IsEstablished() {

@@ -1,0 +1,40 @@
+package reflector
+
+import (
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/peering"
+)
+
+// advanceDialer connects to n, and returns the next deadline.
+func (r *Reflector) advanceDialer(now fabric.Instant, n *neighbor, allowance bfd.Allowance) fabric.Instant {
+	attempt := peering.Attempt{Network: r.network, Self: r.config.RouterID, Peer: n.Address}
+	if n.connection != nil {
+		attempt.Connection = &n.connection.Peering
+	}
+	if r.checkError(now, n.connection, n.dialer.WatchAttempt(now, attempt, r.config.BFDInterval, allowance)); n.connection != nil {
+		return fabric.Never
+	}
+	return n.dialer.Advance(now, r.network, n.Address, allowance.Slack)
+}
+
+// receiveEcho handles the echoes by which a dialer tests a slow handshake, and reports whether payload is one.
+// A reply makes the dialer start again, so a reflector that is behind with its input sends none.
+func (r *Reflector) receiveEcho(now fabric.Instant, from fabric.Endpoint, payload []byte) bool {
+	var echo packet.Packet
+	if packet.Decode(payload, &echo) != nil {
+		return false
+	}
+	switch n, host := r.findNeighbor(echo.Sender), r.stall.Host; {
+	case echo.Kind == packet.KindEchoReply && n != nil && n.Address == from:
+		n.dialer.ReceiveEchoReply(now, echo.EchoToken)
+	case echo.Kind != packet.KindEchoRequest || !r.isKnownSource(from.IP):
+		return false
+	case !node.IsSaturated(host, now) && (host == nil || !host.HasUnreadInput()):
+		reply := packet.Packet{Kind: packet.KindEchoReply, Sender: r.config.RouterID, EchoToken: echo.EchoToken}
+		r.network.Send(node.LivenessChannel, from, packet.Append(nil, &reply))
+	}
+	return true
+}
