@@ -654,6 +654,36 @@ var isolationCases = []violationCase{
 		s.addStep(1800, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
+	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: holders, From: choose(isBroken, holders, importers[2:]), IsOneWay: true})
+		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+		s.moveVM(1090, managedVM, 2)
+		s.advertise(1100, switch3, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"location was replaced too long before the kill to be on the disk", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(50, 4000, importers[2:]...)
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, list(reflector1), managedVM, 2)
+		replacedAt := choose[milliseconds](isBroken, 980, 1000)
+		s.moveVM(replacedAt-10, managedVM, 1)
+		s.setAddress(replacedAt, list(reflector1), managedVM, 1)
+		s.moveVM(2000, managedVM, 2)
+		s.restart(1990, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"initial location appears before an old disk is read", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.isolate(1000, 4000, switch1, switch2)
+		s.moveVM(2000, managedVM, 1)
+		s.advertise(2010, switch1, managedVM, 1, false)
+		s.restartWithOldDisk(2500, reflector1)
+		s.setAddress(choose[milliseconds](isBroken, 2590, 2810), list(reflector2), managedVM, 1)
+		s.advertise(4005, switch2, managedVM, 1, false)
+		s.setAddress(4010, holders, managedVM, 1)
+	}},
 	{"aging continues a timeout from the isolation", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 3 * time.Second
 		s.isolate(1000, 4000, switch1)

@@ -125,16 +125,8 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
-		if next := first + 1; entries[first].cause == causeKill && first > 0 && next < len(entries) && entries[first-1].rack == location &&
-			!c.hasLostTable(reflector, entries[first-1].getIncarnation(), entries[next].getIncarnation()) {
-			// The disk of the killed reflector already has this location, from an earlier stay.
-			reloadedAt = min(reloadedAt, reflector.incarnations[entries[first-1].getIncarnation()+1].start)
-		}
+		reloadedAt = min(reloadedAt, c.findReload(reflector, entries, record.Time, location))
 		for _, current := range entries[first:] {
-			if current.period != nil && current.start == current.period.start && current.start > record.Time && location == c.vm.stays[0].rack &&
-				c.hasOldDisk(reflector, reflector.incarnations[current.period.incarnation]) {
-				continue
-			}
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
 				if current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) {
@@ -152,13 +144,35 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 	mayHavePassed := func(other advertisement) bool {
 		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
 		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
-			isIsolated && other.Time < span.detectedAt && at < max(span.end, span.start.Add(detectionAllowance))
+			isIsolated && other.Time < span.detectedAt &&
+			(at < max(span.end, span.start.Add(detectionAllowance)) || c.isBuffered(other.sender, other.Time, span))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[exemptIsolationUndetected]++
 		return fabric.Never
 	}
 	return at
+}
+
+// findReload returns the first start of reflector after sentAt with a disk that was written before sentAt
+// and may hold location, or Never. entries is the history of the reflector's table.
+func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabric.Instant, location fabric.RackID) fabric.Instant {
+	first := findEntry(entries, sentAt)
+	if kill := entries[first]; kill.cause == causeKill && first > 0 && first+1 < len(entries) {
+		killed := entries[first-1].getIncarnation()
+		// The last changes before the kill need not have been committed.
+		stored := entries[findEntry(entries, max(kill.start.Add(-commitAllowance), 0)):first]
+		if slices.ContainsFunc(stored, func(held entry) bool { return held.period != nil && held.rack == location }) &&
+			!c.hasLostTable(reflector, killed, entries[first+1].getIncarnation()) {
+			return reflector.incarnations[killed+1].start
+		}
+	}
+	for _, process := range reflector.incarnations[1:] {
+		if process.start > sentAt && location == c.vm.stays[0].rack && c.hasOldDisk(reflector, process) {
+			return process.start
+		}
+	}
+	return fabric.Never
 }
 
 // mayBeEarlierRoute reports whether reflector, which gets the location of record at at, was still behind
@@ -196,7 +210,7 @@ func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolatio
 			return f.Action == history.ActionPause && f.isTarget[reflector.index] && f.possible.overlaps(undetected)
 		}
 		isBlocking := func(f *fault) bool {
-			return f.Action == history.ActionPartition && f.certain.contains(sentAt) && f.separates(sender, reflector) && (!f.IsOneWay || f.isTarget[sender.index])
+			return f.Action == history.ActionPartition && f.certain.contains(sentAt) && f.separates(sender, reflector) && (!f.IsOneWay || f.isTarget[sender.index] && f.isFrom[reflector.index])
 		}
 		isStarting := func(process *incarnation) bool { return process.contains(sentAt) && sentAt < process.getServingStart() }
 		return (slices.ContainsFunc(c.faults, isPause) || slices.ContainsFunc(reflector.incarnations[1:], isStarting)) && !slices.ContainsFunc(c.faults, isBlocking)
