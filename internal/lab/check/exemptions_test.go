@@ -673,14 +673,19 @@ var isolationCases = []violationCase{
 		s.advertise(2010, switch3, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"initial location appears before an old disk is read", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+	{"initial location replaces a later one after an old disk is read", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)
 		s.isolate(1000, 4000, switch1, switch2)
 		s.moveVM(2000, managedVM, 1)
 		s.advertise(2010, switch1, managedVM, 1, false)
 		s.restartWithOldDisk(2500, reflector1)
-		s.setAddress(choose[milliseconds](isBroken, 2590, 2810), list(reflector2), managedVM, 1)
+		if isBroken {
+			s.setAddress(2810, list(reflector2), managedVM, 1)
+		} else {
+			s.restart(2700, reflector2, nil)
+			s.run.Faults[len(s.run.Faults)-1].Disk = "empty"
+		}
 		s.advertise(4005, switch2, managedVM, 1, false)
 		s.setAddress(4010, holders, managedVM, 1)
 	}},

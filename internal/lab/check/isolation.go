@@ -126,10 +126,13 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
 		reloadedAt = min(reloadedAt, c.findReload(reflector, entries, record.Time, location))
-		for _, current := range entries[first:] {
+		for index, current := range entries[first:] {
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
-				if current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) {
+				// An old disk's location is the earliest, so it can replace no other in a served table.
+				isReplacement := index > 0 && current.start > current.period.start && entries[first+index-1].rack != fabric.NoRack
+				if current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
+					(isReplacement || location != c.vm.stays[0].rack || !c.hasOldDiskStart(interval{record.Time, current.start + 1})) {
 					at = min(at, current.start)
 				}
 				break
@@ -154,7 +157,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 	return at
 }
 
-// findReload returns the first start of reflector after sentAt with a disk that was written before sentAt
+// findReload returns the first start of reflector after sentAt with a kept disk that was written before sentAt
 // and may hold location, or Never. entries is the history of the reflector's table.
 func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabric.Instant, location fabric.RackID) fabric.Instant {
 	first := findEntry(entries, sentAt)
@@ -167,12 +170,16 @@ func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabr
 			return reflector.incarnations[killed+1].start
 		}
 	}
-	for _, process := range reflector.incarnations[1:] {
-		if process.start > sentAt && location == c.vm.stays[0].rack && c.hasOldDisk(reflector, process) {
-			return process.start
-		}
-	}
 	return fabric.Never
+}
+
+// hasOldDiskStart reports whether a reflector started with the disk from before the load during span.
+func (c *checker) hasOldDiskStart(span interval) bool {
+	return slices.ContainsFunc(c.reflectors, func(reflector *router) bool {
+		return slices.ContainsFunc(reflector.incarnations[1:], func(process *incarnation) bool {
+			return span.contains(process.start) && c.hasOldDisk(reflector, process)
+		})
+	})
 }
 
 // mayBeEarlierRoute reports whether reflector, which gets the location of record at at, was still behind
