@@ -326,3 +326,62 @@ The checker change "Judge no table that became complete after the final checkpoi
 The parser ignores a router's records after its final checkpoint, so a later completion time comes only from a later start of serving. That router fails with the final mismatch "is not serving", or with "has no final checkpoint".
 The changes dated after the checkpoint were already dropped, so the old `lost_addresses` count described a table without them, not the one that was served. A real loss in that table is not counted, and could not be distinguished before.
 The change's test has 5 `lost_addresses` and 1 final mismatch with the old checker, and passes with the new one.
+
+## Fourth review
+
+By a reviewer that wrote no node, and no part of the checker before this section.
+
+### The third reviewer's own narrowings
+
+| narrowing | verdict | reason |
+|---|---|---|
+| The 2 ms excuse needs no later location in between | kept, and narrowed again | A location that is 2 ms newer makes the step back a real override. But the excuse also took a deletion for one of the two moves, so an address could return after it. The promises excuse only moves |
+| A killed reflector's disk explains an isolated route from its restart | kept | No node can have the location from that disk earlier. Afterwards a log cannot tell the two sources apart |
+
+### Rules that were looser than the promises
+
+Each change has a history on which the old checker was silent.
+
+| rule | now | why the promises require it |
+|---|---|---|
+| A flow was exempt if its rack *might* choose a dead end or a cut-off ingress | only while the rack really sends its packets there | The racks log the ingress of every packet. On another link the flow has a surviving path |
+| A switch had 500 ms to notice an isolation, and a shorter one was not checked | until it has logged every session as down, and at most 500 ms | Promise 5 has no allowance. Only the time before the detection is unavoidable. A node's claim can only make this stricter |
+| Routes of an undetected isolation, and removals before the detection, were not counted | counted | "Every exempted sample is counted by reason" |
+| A loss of 1 was no isolation | it is one | The switch is cut off from all reflectors |
+| An old disk was no copy of a VM that ever moves | it is one until the VM is deleted or has been away for `address_timeout` | Only the loss of every copy is excused |
+| A `site_rtt` above 250 ms exempted every deadline between sites | it exempts nothing by itself | Reachability "follows from the injected faults alone" |
+
+The first five found no new failure in the nodes of 90d6f8c, in 12,800 simulator seeds from 16,000,000 on (all six distributions) and, for the old disk, 5,000 of `--focus recovery`.
+The first 2,000 of those seeds had only the first change. The 10 seeds that failed also fail with the old checker. The expected result was new `late_failovers`; that guess was wrong.
+
+These stay as they are:
+
+| rule | reason |
+|---|---|
+| 125 ms of injected delay and 5% of loss per hop | The promises say "well inside the deadline". An unmanaged move crosses four impaired hops, and six with a join, so 250 ms per hop would exceed 1 s in this architecture |
+| Two relays | The promises do not define a surviving path, and EVPN tunnels have no relay at all. The gaps are counted |
+| An announcement may go beyond a partition | The history has no record of an announcement's link. With one, the first row above would apply here too |
+| 1.5 × `address_timeout` + 2 s for a deleted unmanaged VM | Promise 4 forbids a removal before a whole timeout of silence, so any design is late by its probe interval |
+| The final check is 10 s after a restart | "A restarted node gets 10 s to catch up" |
+| Locations that an isolated route shares with another source, and a return within 1 s | The checker may not read version numbers |
+| No deadline for the return of a timed-out address | The promises give none, except through flows and convergence |
+
+### Rules that were too strict
+
+Another model reviewed and accepted both corrections.
+
+| rule | evidence | correction |
+|---|---|---|
+| A working session over a `site_rtt` above 250 ms counted as an isolation | 116 violations of promise 5 with 280 ms and one site's reflector killed | the last row of the first table. That scenario now passes under 100 seeds |
+| A complete table had to contain an address that had timed out with permission and was not announced again within 1 s | the 4,029 `lost_addresses` of the third review | It is required again from its next acknowledgement, as promise 4 says. The exemption is counted |
+
+A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed rebase. The next commit restored it two minutes later.
+
+### Corrections requested in the fourth review
+
+| request | verdict | reason |
+|---|---|---|
+| An old disk's initial location explains an isolated route in any reflector after that restart | narrowed | Peers copy it. As proposed it also explained a served table that went back from a later location, which only the isolated route can cause |
+| A kept disk may hold any location of the last second before the kill | accepted | The disk was written before the route existed |
+| The same route, sent again before the detection of a later isolation, may wait in a starting reflector | accepted | That route is exempt by the existing rule, and a log cannot tell the two apart |
+| A one-way partition blocks a sender in both `target` and `from` only towards `from` | accepted | The old rule contradicted the definition of `one_way` |
