@@ -456,6 +456,12 @@ var copyCases = []violationCase{
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
+	{"only a reflector that has just started leads to a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+		s.partition(0, 2000, "control", list(reflector1), allSwitches)
+		s.restartWithLoss(1000, reflector1, "empty")
+		s.restart(choose[milliseconds](isBroken, 990, 1010), reflector2, nil)
+		s.setAddress(1400, list(reflector1), vmInRack2, 2)
+	}},
 	{"only a switch of another rack has the newer location", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)

@@ -20,7 +20,7 @@ type timelines struct {
 	// The sampling timelines select the samples of the figures. A restarted router counts
 	// in them as soon as it serves, so that its restartDeadline hides no latency.
 	currentSampling, failoverSampling, moveSampling timeline
-	// recovery is what a restarting router can reach: move, but with restarts taking no time.
+	// recovery is what a restarting router can reach: move, but with restarts taking only the time to connect.
 	recovery timeline
 }
 
@@ -40,7 +40,7 @@ func (c *checker) buildTimelines(results *findings) {
 		}
 		recovery = append(recovery, entry)
 	}
-	c.recovery = c.buildTimeline(recovery)
+	c.recovery = c.buildTimeline(append(recovery, c.listConnectionConditions()...))
 	// A switch's time to catch up runs only while it has a reflector that must serve it.
 	faults = append(faults, c.listRestartConditions(c.reflectors, faults, results)...)
 	faults = append(faults, c.listRestartConditions(c.switches, faults, results)...)
@@ -66,6 +66,20 @@ func (c *checker) buildTimelines(results *findings) {
 			})
 		})
 	}
+}
+
+// connectionAllowance is how long, besides three round trips between sites, a session with a new process may take to open.
+const connectionAllowance = 200 * time.Millisecond
+
+// listConnectionConditions returns the start of each restart of a reflector, in which nobody can have reached it.
+func (c *checker) listConnectionConditions() (conditions []condition) {
+	for _, current := range c.reflectors {
+		for _, process := range current.incarnations[1:] {
+			connectedAt := min(process.start.Add(connectionAllowance+3*c.truth.SiteRTT), process.getServingStart(), process.end)
+			conditions = append(conditions, condition{interval: interval{process.start, connectedAt}, router: current, phase: flagUnsynchronized})
+		}
+	}
+	return conditions
 }
 
 func extendConditions(conditions []condition, duration time.Duration) []condition {
