@@ -90,6 +90,11 @@ func (detector *StallDetector) GetLateness(now fabric.Instant) time.Duration {
 	return max(now.Sub(detector.expectedAt), 0)
 }
 
+// HasElapsed reports whether now is past dueAt and past the deferral that the host's run queue adds to it.
+func (detector *StallDetector) HasElapsed(now, dueAt fabric.Instant) bool {
+	return now >= dueAt && !Allowance{host: detector.Host}.ShouldDefer(now, dueAt)
+}
+
 // Measure returns the allowance at the start of an Advance, for sessions with this interval.
 // One stall, however long, gives no slack; only lateness that recurs on a saturated host does.
 func (detector *StallDetector) Measure(now fabric.Instant, interval time.Duration) (allowance Allowance) {

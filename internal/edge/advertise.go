@@ -30,6 +30,12 @@ type advertiser struct {
 	// progressAt is when the oldest batch was first sent, resent or acknowledged.
 	progressAt  fabric.Instant
 	resendDelay time.Duration
+	// hasAbandonedRoutes means that the connections may hold routes that no batch has any more.
+	hasAbandonedRoutes bool
+}
+
+func (a *advertiser) hasUnacknowledgedRoutes() bool {
+	return len(a.open)+len(a.batches) > 0 || a.hasAbandonedRoutes
 }
 
 type batch struct {

@@ -209,13 +209,13 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	case !s.isSilenceValid(now, t, &record) || now.Sub(path.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < path.workingSince:
 		s.endTask(t)
 		return
-	case path.distributingSince == 0 || t.round == 1 && now.Sub(t.probedAt) < maxProbeDeferral && s.isBacklogged(now):
+	case path.distributingSince == 0 || t.round == 1 && s.shouldDeferRetry(now, t.probedAt):
 		s.schedule(t, now.Add(2*agingReplyTimeout))
 		return
 	case t.round <= 1 || t.probedAt < path.distributingSince:
 		// The reply to the single probe of round 0 may have gone to a sibling.
 		t.missedRoundCount = 0
-	default:
+	case t.link.echoes.latestAt >= t.probedAt:
 		// The margin covers probes that a slow link still holds.
 		t.startedAt = cmp.Or(t.startedAt, now.Add(agingReplyTimeout))
 		t.missedRoundCount++

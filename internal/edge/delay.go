@@ -6,8 +6,6 @@ import (
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // A link whose round trip exceeds standbyIntervals BFD intervals is standby. Above slowIntervals, moving
@@ -43,7 +41,7 @@ func (s *Switch) measureDelay(now fabric.Instant, l *link, allowance bfd.Allowan
 	monitor.isLate = monitor.isLate || now > max(lateAt, allowance.Until) && !allowance.ShouldDefer(now, lateAt)
 	if now.Sub(monitor.requestedAt) >= interval*3/4 {
 		monitor.requestedAt = now
-		s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now})
+		s.sendLinkEcho(now, l)
 	}
 }
 

@@ -321,7 +321,7 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		s.observer.ObserveServing(now, isServing)
 	}
 	s.hasReflector = hasReflector
-	if s.updateOnline(now); !hasReflector && len(s.advertiser.open)+len(s.advertiser.batches) > 0 && !slices.ContainsFunc(s.feeds, (*feed).isAnswering) {
+	if s.updateOnline(now); !hasReflector && s.advertiser.hasUnacknowledgedRoutes() && !slices.ContainsFunc(s.feeds, (*feed).isAnswering) {
 		s.abandonAdvertisements(now)
 		s.closeSuspendedFeeds(now)
 	}

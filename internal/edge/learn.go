@@ -172,7 +172,7 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 // announcement is harmless, because that number is below every later location's.
 func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
 	local := localKey{announcement.Key, l.Rack}
-	if !s.isOnline {
+	if !s.isOnline || !s.isInputCurrent(now, l) {
 		s.deferAnnouncement(now, l, announcement)
 		return
 	}

@@ -38,6 +38,7 @@ type link struct {
 	// hasSeenAllClaims permits timeouts. updateSeenClaims sets it.
 	hasSeenAllClaims bool
 	probePath        probePath
+	echoes           linkEchoes
 	limits           linkLimits
 	isDrained        bool
 	// isPending keeps a link that was added at run time out of use until advanceRacks clears it.

@@ -20,8 +20,6 @@ const (
 	// minStayDuration is the shortest stay whose order is kept. The number that follows an announcement
 	// is that long before the VM's next move, and the number that follows an answer is backdated to match.
 	minStayDuration = 2 * time.Millisecond
-	// maxProbeDeferral bounds the wait for an answer on a saturated host.
-	maxProbeDeferral = 3 * time.Second
 )
 
 // roundIntervals holds the wait after each round of a learning or reclaiming task.
@@ -70,9 +68,11 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.schedule(t, fabric.Never)
 	case t.round == 0 && now < s.getReclaimTime(t):
 		s.schedule(t, s.getReclaimTime(t))
-	case t.round > 0 && t.purpose == purposeLearn && now.Sub(t.startedAt) < maxProbeDeferral && s.isBacklogged(now):
-		// The answer is probably waiting for a core, and more probes would make it wait longer.
+	case t.round > 0 && t.purpose == purposeLearn && s.shouldDeferRetry(now, t.startedAt):
 		s.schedule(t, now.Add(roundIntervals[1]))
+	case t.round == len(roundIntervals) && t.purpose == purposeLearn && !t.link.echoes.hasReply(t.startedAt):
+		t.round--
+		s.runClaimingTask(now, t)
 	case t.round == len(roundIntervals):
 		s.endTask(t)
 		s.continueAsAging(now, t)
@@ -128,7 +128,9 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 		s.deliver(t.link, t.VNI, s.frame)
 	}
 	s.probeFurtherIPs(t, count, getProbe)
-	s.counters.Probes += uint64(count)
+	if s.counters.Probes += uint64(count); t.isRoundDecisive() {
+		s.sendLinkEcho(now, t.link)
+	}
 	t.round++
 }
 
@@ -141,10 +143,11 @@ func (rack *ethernetSegment) hasCutOffMember() bool {
 
 func getProbeTag(id fabric.RouterID) uint16 { return uint16(id ^ id>>16) }
 
-// learnFromSiblingProbe probes the sender of a reply whose relay to the sibling may be lost.
-func (s *Switch) learnFromSiblingProbe(now fabric.Instant, l *link, p *packet.Packet) {
+// learnFromReply probes the sender of a reply that confirms nothing: it is too late, or its relay to a sibling may be lost.
+func (s *Switch) learnFromReply(now fabric.Instant, l *link, p *packet.Packet) {
 	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
-	if arp, isARP := packet.DecodeARP(p.Frame); isARP && s.learner.tasks[localKey{source, l.Rack}] == nil {
+	t := s.learner.tasks[localKey{source, l.Rack}]
+	if arp, isARP := packet.DecodeARP(p.Frame); isARP && (t == nil || t.purpose == purposeLearn && t.round == len(roundIntervals)) {
 		s.learnSource(now, l, source, p, &arp)
 	}
 }
@@ -160,18 +163,22 @@ func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet
 		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
 			s.relayFrame(now, r, l, p, false)
 			if !r.isReachable || r.tunnel.isFailed || probe.Nonce/probesPerRound%nonceRounds > 0 {
-				s.learnFromSiblingProbe(now, l, p)
+				s.learnFromReply(now, l, p)
 			}
 		}
 	}
 	s.receiveBindingReply(now, l, p, probe)
 	t := s.learner.tasks[localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}]
-	if t == nil || p.IsManaged || probe.Tag != getProbeTag(s.config.RouterID) {
+	if p.IsManaged || probe.Tag != getProbeTag(s.config.RouterID) {
 		return
 	}
-	if t.purpose == purposeAge && probe.Nonce&nonceBaseMask == t.nonce {
+	if t == nil {
+		s.learnFromReply(now, l, p)
+	} else if t.purpose == purposeAge && probe.Nonce&nonceBaseMask == t.nonce {
 		s.endTask(t)
 	} else if answered := t.findAttempt(now, probe); answered != nil && s.isOnline {
 		s.receiveAnswer(now, t, answered, p)
+	} else {
+		s.learnFromReply(now, l, p)
 	}
 }

@@ -22,22 +22,31 @@ var (
 	errDeferredInput     = errors.New("a suspended session has delivered more than 1 MiB")
 )
 
-// updateOnline stops new routes while every reflector is silent. A saturated host postpones the suspension
+// updateOnline stops new routes while no reflector exchanges packets with the switch. A saturated host postpones the suspension
 // of their sessions, which saves work, but must not let a switch that is cut off originate routes.
 func (s *Switch) updateOnline(now fabric.Instant) {
 	wasOnline := s.isOnline
-	s.isOnline = s.hasReflector && slices.ContainsFunc(s.feeds, func(f *feed) bool {
-		return f.hasStatus && f.connection.GetSilence(now) < maxSilenceIntervals*s.config.BFDInterval
-	})
+	s.isOnline = s.hasReflector && s.hasRecentExchange(now)
 	if s.isOnline && !wasOnline {
+		s.advertiser.hasAbandonedRoutes = false
 		s.resumeTasks(now)
+	} else if wasOnline && !s.isOnline && s.hasReflector && s.advertiser.hasUnacknowledgedRoutes() {
+		s.advertiser.hasAbandonedRoutes = true
+		s.abandonAdvertisements(now)
 	}
+}
+
+func (s *Switch) hasRecentExchange(now fabric.Instant) bool {
+	return slices.ContainsFunc(s.feeds, func(f *feed) bool {
+		return f.hasStatus && f.connection.GetInterruption(now) < maxSilenceIntervals*s.config.BFDInterval
+	})
 }
 
 // receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
-	isCutOff := !s.hasReflector && f.connection.IsSilent() && now.Sub(f.connection.GetSuspendedAt(now)) >= cutOffIntervals*s.config.BFDInterval
+	isCutOff := !s.hasReflector && f.connection.IsSilent() && now.Sub(f.connection.GetSuspendedAt(now)) >= cutOffIntervals*s.config.BFDInterval ||
+		s.hasTable && f.connection.IsUnheard() && !s.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}
@@ -75,6 +84,7 @@ func (s *Switch) updateSuspension(now fabric.Instant, f *feed) {
 // closeSuspendedFeeds discards the routes that wait in the connections. They may have been written
 // after this switch was cut off.
 func (s *Switch) closeSuspendedFeeds(now fabric.Instant) {
+	s.advertiser.hasAbandonedRoutes = false
 	for _, f := range s.feeds {
 		if f.isAbsent {
 			s.closeFeed(now, f, errUnconfirmedRoutes)

@@ -44,6 +44,8 @@ type Switch struct {
 	isDrained              bool
 	// isClockStale means that a reflector's clock has taken a large step since the last sample.
 	isClockStale bool
+	// stalledAt is the end of the last stall that noteStall has seen.
+	stalledAt fabric.Instant
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
 	staticCheckAt fabric.Instant
 
@@ -154,7 +156,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:
-		l.delay.receiveReply(now, p.RequestedAt, s.config.BFDInterval)
+		s.receiveLinkEcho(now, l, p.RequestedAt)
 	case p.Kind == packet.KindAnnouncements:
 		for index := range p.Announcements {
 			if announcement := &p.Announcements[index]; s.admitSegment(now, l, announcement.VNI) {
@@ -247,6 +249,7 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 // Advance implements node.Machine. BFD wakes the switch once per interval, so timers that tolerate
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
+	s.noteStall(now)
 	allowance := s.stall.Measure(now, s.config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))

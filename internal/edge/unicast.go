@@ -109,7 +109,7 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 	switch {
 	case selected.via == nil:
 		if !s.holdPacket(now, p, rack, arrivedAt) {
-			s.dropUnicast(now, p, node.DropNoNextHop)
+			s.forwardWithoutPath(now, rack, p)
 		}
 		return
 	case selected.via == s.topology.self:
@@ -121,6 +121,21 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 		s.observer.ObserveUnicast(now, p.Frame, p.Rack, selected.via.id)
 	}
 	s.tunnelFrame(now, selected.via, p, s.config.BFDInterval)
+}
+
+// forwardWithoutPath drops p, unless the switch is cut off or its host is saturated. Echoes and path replies
+// may only be late, and no record will help, so any switch that the records attach to the rack is better than a drop.
+func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
+	flow := packet.HashFlow(p.Frame)
+	for offset := range uint64(len(rack.members)) {
+		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
+		if m.id != p.Ingress && m.remote != s.topology.self && m.state != fabric.LinkDown && (!s.isOnline || m.remote.isReachable && node.IsSaturated(s.stall.Host, now)) {
+			s.observer.ObserveUnicast(now, p.Frame, p.Rack, m.id)
+			s.tunnelFrame(now, m.remote, p, s.config.BFDInterval)
+			return
+		}
+	}
+	s.dropUnicast(now, p, node.DropNoNextHop)
 }
 
 func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {

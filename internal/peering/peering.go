@@ -49,6 +49,7 @@ type Peering struct {
 	isBFDActive bool
 	hasBeenUp   bool
 	suspension  suspension
+	exchange    exchange
 	clockPoller clock.Poller
 	lag         lagMonitor
 	lastNumber  datagramNumber
@@ -108,6 +109,7 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 	// An overtaken packet shows that the peer is alive, but not its state.
 	expiresAt := now.Add(bfd.DetectMultiplier * max(p.interval, packet.DesiredMinTX))
 	if sent, hasTrailer := decodeTrailer(datagram); !hasTrailer || !isCurrent || p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), expiresAt) {
+		p.exchange.recordPacket(now, packet)
 		p.applyTransition(now, p.bfd.Receive(now, packet))
 	}
 	p.extendDetection(now)
@@ -169,6 +171,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 		// The backlog waits for the peer's window, which is flow control and not loss.
 		written := streamOffset(p.Counters().SentBytes) - streamOffset(p.GetBacklog())
 		p.lastNumber++
+		p.bfd.SetDiagnostic(p.getDiagnostic(now))
 		datagram := appendTrailer(p.bfd.AppendPacket(now, p.packet[:0]), trailer{written, p.lastNumber})
 		p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
 	}
@@ -178,6 +181,13 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 // IsLagging reports whether the peer's messages arrive late, or did so within LagHoldDown. Only
 // RunTimers changes it.
 func (p *Peering) IsLagging() bool { return p.lag.level != NoLag }
+
+// HasUnreadStream reports whether bytes that the peer wrote before sentAt may be outstanding, although the
+// session does not count as lagging. Only the allowance for a slow host makes that last.
+func (p *Peering) HasUnreadStream(sentAt fabric.Instant) bool {
+	m := &p.lag
+	return m.level != CurrentLag && m.currentAt < sentAt && m.lastOffset != 0 && !streamOffset(p.Counters().Bytes).hasReached(m.lastOffset)
+}
 
 // GetLag refines IsLagging.
 func (p *Peering) GetLag() Lag { return p.lag.level }

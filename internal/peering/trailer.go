@@ -47,6 +47,8 @@ type lossDetector struct {
 	last datagramNumber
 	// lastAt is the arrival of the datagram last, or zero.
 	lastAt, gapAt, lossyUntil fabric.Instant
+	// arrivedCount and lostCount count the datagrams that arrived in order, and the numbers that they skipped.
+	arrivedCount, lostCount uint64
 }
 
 // recordDatagram returns how many later datagrams have overtaken this one.
@@ -60,9 +62,9 @@ func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber)
 		if d.gapAt != 0 && now.Sub(d.gapAt) < lossWindow {
 			d.lossyUntil = now.Add(lossWindow)
 		}
-		d.gapAt = now
+		d.gapAt, d.lostCount = now, d.lostCount+uint64(step-1)
 	}
-	d.last, d.lastAt = number, now
+	d.last, d.lastAt, d.arrivedCount = number, now, d.arrivedCount+1
 	return 0
 }
 

@@ -52,9 +52,10 @@ type transfers struct {
 }
 
 type segmentTransfer struct {
-	segment    *segment
-	difference table.Difference
-	hasRewound bool
+	segment     *segment
+	difference  table.Difference
+	hasRewound  bool
+	requestedAt fabric.Instant
 	// peerBindingDigests is compared once the addresses have been sent, which sets hasCompared.
 	peerBindingDigests []uint64
 	hasCompared        bool
@@ -84,12 +85,12 @@ func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.
 			index, t.joinCount = t.joinCount, t.joinCount+1
 		}
 		t.segments = slices.Insert(t.segments, index, segmentTransfer{
-			segment: s, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
+			segment: s, requestedAt: now, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
 		})
 	}
 }
 
-func (r *Reflector) subscribeAll(p *peer) {
+func (r *Reflector) subscribeAll(now fabric.Instant, p *peer) {
 	t := &p.transfers
 	if t.isSyncRequested {
 		return
@@ -101,7 +102,7 @@ func (r *Reflector) subscribeAll(p *peer) {
 			isListed = hasBit(s.subscribers, p.slot)
 		}
 		if !isListed && !s.IsEmpty() {
-			t.segments = append(t.segments, segmentTransfer{segment: s})
+			t.segments = append(t.segments, segmentTransfer{segment: s, requestedAt: now})
 		}
 	}
 	t.listed, t.isSyncRequested = nil, true
@@ -118,10 +119,11 @@ func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
 	}
 }
 
-// hasBulk holds back a switch's subscriptions until the table is complete and no storm
+// hasBulk holds back a switch's subscriptions until the table is complete and current, and no storm
 // would make the answers obsolete.
 func (r *Reflector) hasBulk(now fabric.Instant, p *peer) bool {
-	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now))
+	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now) &&
+		(len(p.transfers.segments) == 0 || !r.isMeshUnread(p.transfers.segments[0].requestedAt)))
 }
 
 func (t *transfers) isPending() bool {

@@ -137,7 +137,9 @@ func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer, isBulk bool) 
 		// Without BFD the switch may not have noticed that only its own direction failed.
 		wait = now.Sub(suspendedAt) + p.GetDetectionTime()
 	}
-	if p.neighbor != nil || wait < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
+	if p.interruption.wasCutOff {
+		wait = max(wait, interruptionIntervals*interval)
+	} else if p.neighbor != nil || wait < staleRouteIntervals*interval || node.IsSaturated(r.stall.Host, now) {
 		return false
 	}
 	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes may have waited for %v", wait))
@@ -317,7 +319,7 @@ func (r *Reflector) hasAllUploads(now fabric.Instant, hasServingPeer bool) bool 
 	} else if hasServingPeer {
 		grace = connectGrace
 	}
-	return (r.isEveryoneConnected() || now.Sub(r.catchUp.startedAt) >= grace) && !r.isAwaitingUploads()
+	return (r.isEveryoneConnected() || r.stall.HasElapsed(now, r.catchUp.startedAt.Add(grace))) && !r.isAwaitingUploads()
 }
 
 func (r *Reflector) isEveryoneConnected() bool {

@@ -74,6 +74,7 @@ type peer struct {
 	isOwedRackSegments bool
 	estimate           clock.Estimate
 	holdover           clock.Clock
+	interruption       interruption
 	// slot is the switch's bit in each segment's subscriber set.
 	slot              int
 	unfilteredUntil   fabric.Instant
@@ -228,7 +229,7 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		r.subscribe(now, p, message.Subscriptions)
 		r.feed.listTransfer(p)
 	case *wire.SubscribeAll:
-		r.subscribeAll(p)
+		r.subscribeAll(now, p)
 		r.feed.listTransfer(p)
 	case *wire.Replay:
 		if p.transfers.replay = r.recent.startReplay(message.Since); p.neighbor == nil {

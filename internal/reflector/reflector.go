@@ -120,6 +120,7 @@ func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, fro
 		}
 		return
 	}
+	r.noteInput(now, p)
 	p.ReceiveBFD(now, &packet, payload)
 	r.timersDueAt = min(r.timersDueAt, p.GetBFDDeadline())
 }
@@ -132,7 +133,7 @@ func (r *Reflector) HandleConnect(now fabric.Instant, connection node.Connection
 // HandleStream implements node.Machine.
 func (r *Reflector) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
 	if p := r.byConnection[connection]; p != nil {
-		r.checkError(now, p, p.ReceiveStream(now, data, p))
+		r.receiveStream(now, p, data)
 	}
 }
 
@@ -171,7 +172,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 		return r.timersDueAt
 	}
 	for _, p := range r.connections {
-		if p.isClosed {
+		if r.testInterruption(now, p); p.isClosed {
 			continue
 		}
 		if p.heldUntil != 0 && now >= p.heldUntil {

@@ -18,6 +18,8 @@ func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
 		r.counters.Suspensions++
 		r.logger.Info("session suspended", "peer", p.id)
 		r.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: p.id})
+	} else {
+		p.interruption.wasCutOff = false
 	}
 }
 

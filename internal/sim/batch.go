@@ -121,6 +121,9 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 		if period.MaxInputs > 0 {
 			addCandidate().Saturation[index].MaxInputs = 0
 		}
+		if period.MaxMeshLag > 0 {
+			addCandidate().Saturation[index].MaxMeshLag = 0
+		}
 		if period.MaxDelay > 0 {
 			addCandidate().Saturation[index].MaxDelay = 0
 		}

@@ -83,7 +83,9 @@ type process struct {
 	busyIterationCount       int
 	// runnableAt is the event for which the process waits for a core, or zero. Later events do not shorten that wait.
 	runnableAt, preemptedUntil fabric.Instant
-	hasUnreadInput             bool
+	// laggingUntil is when the process reads the last data that the lag of the mesh has delayed.
+	laggingUntil   fabric.Instant
+	hasUnreadInput bool
 }
 
 var _ node.Network = (*process)(nil)

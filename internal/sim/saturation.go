@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 const (
@@ -15,6 +16,7 @@ const (
 	preemptionPeriod = 8
 	// The reported run queue changes once per runQueueInterval.
 	runQueueInterval = 10 * time.Millisecond
+	meshLagSteps     = 4
 )
 
 // deadlineViolations are the counters that a saturated host excuses.
@@ -71,6 +73,18 @@ func (w *world) drawArrival() fabric.Instant {
 	return w.now.Add(w.runQueue.outputDelay + w.noise.drawNetworkDelay())
 }
 
+// getMeshLag returns how long data for c waits beyond its arrival. Each reflector has its own share of MaxMeshLag.
+// A backlog takes time to grow, so the lag is at most the age of the connection.
+func (c *connection) getMeshLag() time.Duration {
+	w := c.owner.world
+	period := w.findSaturation()
+	if period == nil || c.owner.store == nil || c.peer.owner.store == nil {
+		return 0
+	}
+	share := packet.Mix(w.layout.Scenario.Seed<<16|uint64(c.owner.node.ID)) % (meshLagSteps + 1)
+	return min(period.MaxMeshLag*time.Duration(share)/meshLagSteps, w.now.Sub(c.openedAt))
+}
+
 // GetRunQueueDepth implements node.Host. The depth is from 0.5 to 1.5 times the period's RunQueue.
 func (p *process) GetRunQueueDepth(fabric.Instant) int {
 	w := p.world
@@ -85,4 +99,4 @@ func (p *process) GetRunQueueDepth(fabric.Instant) int {
 }
 
 // HasUnreadInput implements node.Host.
-func (p *process) HasUnreadInput() bool { return p.hasUnreadInput }
+func (p *process) HasUnreadInput() bool { return p.hasUnreadInput || p.world.now < p.laggingUntil }

@@ -25,9 +25,10 @@ const (
 
 // connection is one end of a TCP connection.
 type connection struct {
-	owner  *process
-	id     node.ConnectionID
-	remote fabric.Endpoint
+	owner    *process
+	id       node.ConnectionID
+	remote   fabric.Endpoint
+	openedAt fabric.Instant
 	// peer is nil if the Dial was refused.
 	peer *connection
 	// output holds the bytes that the transport has not taken, and unreadSize counts those that it
@@ -41,7 +42,7 @@ type connection struct {
 }
 
 func (p *process) addConnection(remote fabric.Endpoint) *connection {
-	added := &connection{owner: p, id: node.ConnectionID(len(p.connections) + 1), remote: remote}
+	added := &connection{owner: p, id: node.ConnectionID(len(p.connections) + 1), remote: remote, openedAt: p.world.now}
 	p.connections = append(p.connections, added)
 	return added
 }
@@ -119,6 +120,10 @@ func (p *process) flushStreams() (hasDrainedBacklog bool) {
 func (c *connection) queueEvent(kind eventKind, data []byte) {
 	w := c.owner.world
 	c.lastArrival = max(c.lastArrival, w.drawArrival())
+	if kind == dataEvent && c.getMeshLag() > 0 {
+		c.lastArrival = max(c.lastArrival, w.now.Add(c.getMeshLag()))
+		c.owner.laggingUntil = max(c.owner.laggingUntil, c.lastArrival)
+	}
 	c.owner.streamEvents.insert(input{arrivesAt: c.lastArrival, kind: kind, connection: c, data: data})
 	c.owner.wakeUp(c.lastArrival)
 }

@@ -16,8 +16,9 @@ func (source *generator) adjustForSaturation(drawn *scenario.Scenario) {
 		depth := drawChoice(source, 4, 6, 10, 20, 40)
 		drawn.Saturation = append(drawn.Saturation, scenario.Saturation{
 			At: at, For: source.drawDuration(source.duration/4, source.duration-at), RunQueue: depth,
-			MaxDelay:  time.Duration(depth*drawChoice(source, 1, 3, 10)) * time.Millisecond,
-			MaxInputs: drawChoice(source, 0, 0, 32, 8),
+			MaxDelay:   time.Duration(depth*drawChoice(source, 1, 3, 10)) * time.Millisecond,
+			MaxInputs:  drawChoice(source, 0, 0, 32, 8),
+			MaxMeshLag: drawChoice(source, 0, 0, time.Second, 3*time.Second),
 		})
 	}
 	// Other work on the host lengthens its run queue, also while the nodes' own cores are free.

@@ -7,7 +7,7 @@ import (
 
 const (
 	maxRunQueue        = 10_000
-	maxSaturationDelay = 2 * time.Second
+	maxSaturationDelay = 4 * time.Second
 )
 
 // Saturation is a period in which the host of every process has more work than cores. Only the
@@ -22,6 +22,8 @@ type Saturation struct {
 	MaxDelay time.Duration `yaml:"max_delay,omitempty"`
 	// MaxInputs bounds the datagrams and the stream segments of one wake-up. Zero is no bound.
 	MaxInputs int `yaml:"max_inputs,omitempty"`
+	// MaxMeshLag bounds how long a reflector leaves the input from other reflectors unread.
+	MaxMeshLag time.Duration `yaml:"max_mesh_lag,omitempty"`
 }
 
 // Contains reports whether the period includes elapsed, a time since the start of the load.
@@ -37,5 +39,6 @@ func (check *validator) checkSaturation() {
 		requireRange(check, prefix+"run_queue", period.RunQueue, 0, maxRunQueue)
 		requireRange(check, prefix+"max_delay", period.MaxDelay, 0, maxSaturationDelay)
 		requireRange(check, prefix+"max_inputs", period.MaxInputs, 0, maxEvents)
+		requireRange(check, prefix+"max_mesh_lag", period.MaxMeshLag, 0, maxSaturationDelay)
 	}
 }

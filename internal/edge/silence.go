@@ -1,0 +1,87 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// No time is long enough to show that a VM is silent: its probes may wait in a busy rack's socket, or have been
+// dropped there. So a PathRequest follows each round whose silence would count. The rack returns it after the VM's replies.
+
+const (
+	// A retry waits for a saturated host for at most maxProbeDeferral, or the address timeout divided by
+	// probeDeferralDivisor if that is less. The wait postpones aging.
+	maxProbeDeferral     = 3 * time.Second
+	probeDeferralDivisor = 16
+)
+
+const echoSlotDuration = 64 * time.Millisecond
+
+// linkEchoes holds the times of the last request to a rack, and of those that it has returned.
+type linkEchoes struct {
+	requestedAt, latestAt fabric.Instant
+	// slots has bit n for the slot of echoSlotDuration that is n before that of latestAt.
+	slots uint64
+}
+
+func (e *linkEchoes) countSlotsSince(at fabric.Instant) int64 {
+	return int64(e.latestAt)/int64(echoSlotDuration) - int64(at)/int64(echoSlotDuration)
+}
+
+func (e *linkEchoes) addReply(requestedAt fabric.Instant) {
+	if requestedAt > e.latestAt {
+		e.slots, e.latestAt = e.slots<<-e.countSlotsSince(requestedAt), requestedAt
+	}
+	e.slots |= 1 << e.countSlotsSince(requestedAt)
+}
+
+// hasReply reports whether a request of about the time requestedAt has returned. A later one does not show
+// that the rack's socket had room then.
+func (e *linkEchoes) hasReply(requestedAt fabric.Instant) bool {
+	return requestedAt <= e.latestAt && e.slots>>e.countSlotsSince(requestedAt)&1 != 0
+}
+
+func (s *Switch) sendLinkEcho(now fabric.Instant, l *link) {
+	l.echoes.requestedAt = now
+	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now})
+}
+
+func (s *Switch) receiveLinkEcho(now fabric.Instant, l *link, requestedAt fabric.Instant) {
+	if requestedAt > 0 && requestedAt <= now {
+		l.echoes.addReply(requestedAt)
+	}
+	l.delay.receiveReply(now, requestedAt, s.config.BFDInterval)
+}
+
+// isRoundDecisive reports whether the silence after the next round of t ends the task or counts towards a timeout.
+func (t *task) isRoundDecisive() bool {
+	return t.purpose == purposeAge && t.round > 0 || t.purpose == purposeLearn && t.round == len(roundIntervals)-1
+}
+
+// noteStall precedes the handling of input that may have waited in a socket.
+func (s *Switch) noteStall(now fabric.Instant) {
+	if s.stall.GetLateness(now) > maxRelayedRouteAge && now.Sub(s.stalledAt) > maxRelayedRouteAge {
+		s.stalledAt = now
+		for _, l := range s.links {
+			s.sendLinkEcho(now, l)
+		}
+	}
+}
+
+// isInputCurrent reports whether l has delivered everything that waited for this process during a long
+// stall, and otherwise asks. Such an announcement may have outlived the tombstone of its VM.
+func (s *Switch) isInputCurrent(now fabric.Instant, l *link) bool {
+	if s.noteStall(now); l.echoes.latestAt < s.stalledAt && now.Sub(l.echoes.requestedAt) >= s.config.BFDInterval {
+		s.sendLinkEcho(now, l)
+	}
+	return l.echoes.latestAt >= s.stalledAt
+}
+
+// shouldDeferRetry reports whether the answer to the round at probedAt is probably waiting for a core.
+// More probes would make it wait longer.
+func (s *Switch) shouldDeferRetry(now, probedAt fabric.Instant) bool {
+	return now.Sub(probedAt) < min(maxProbeDeferral, s.config.AddressTimeout/probeDeferralDivisor) && s.isBacklogged(now)
+}
