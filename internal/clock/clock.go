@@ -37,10 +37,11 @@ type Sample struct {
 
 // Estimate bounds a peer's offset. The zero value has no sample.
 type Estimate struct {
-	low, high   time.Duration
-	minWidth    time.Duration
-	updatedAt   fabric.Instant
-	sampleCount int
+	low, high time.Duration
+	minWidth  time.Duration
+	// sentAt and updatedAt are the ends of the last sample.
+	sentAt, updatedAt fabric.Instant
+	sampleCount       int
 	// floorCount counts the samples as fast as the fastest. Queueing delay varies, so only a round
 	// trip that recurs is the path's own.
 	floorCount int
@@ -51,7 +52,7 @@ func (e *Estimate) Add(sample Sample) {
 	low := time.Duration(sample.PeerTime) - time.Duration(sample.ReceivedAt)
 	high := time.Duration(sample.PeerTime) - time.Duration(sample.SentAt)
 	drift := sample.ReceivedAt.Sub(e.updatedAt) / driftDivisor
-	e.low, e.high, e.updatedAt = e.low-drift, e.high+drift, sample.ReceivedAt
+	e.low, e.high, e.sentAt, e.updatedAt = e.low-drift, e.high+drift, sample.SentAt, sample.ReceivedAt
 	switch {
 	case e.sampleCount == 0 || low > e.high+Tolerance || high < e.low-Tolerance:
 		e.low, e.high, e.sampleCount = low, high, 0
@@ -93,6 +94,8 @@ type Clock struct {
 	lag time.Duration
 	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
 	localRoundTrip time.Duration
+	// localDelayFellAt is the start of the last exchange that shortened localRoundTrip by more than Tolerance.
+	localDelayFellAt fabric.Instant
 	// floor is the highest lower bound of any peer's offset before the clock was established, if hasFloor.
 	floor         time.Duration
 	hasFloor      bool
@@ -145,8 +148,11 @@ func (c *Clock) Follow(estimate *Estimate) {
 	c.uncertainty = (estimate.high - estimate.low) / 2
 }
 
-// AddLocalRoundTrip records the duration of an exchange with a peer of the same site.
-func (c *Clock) AddLocalRoundTrip(roundTrip time.Duration) {
+// AddLocalRoundTrip records an exchange with a peer of the same site.
+func (c *Clock) AddLocalRoundTrip(sentAt fabric.Instant, roundTrip time.Duration) {
+	if roundTrip < c.localRoundTrip-Tolerance {
+		c.localDelayFellAt = sentAt
+	}
 	c.localRoundTrip = min(cmp.Or(c.localRoundTrip, roundTrip), roundTrip)
 }
 
@@ -167,8 +173,8 @@ func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
 		c.offset = c.floor
 	}
 	// The midpoint assumes a symmetric path. One that has become slower need not be, and this host's
-	// own delay may all be outbound.
-	isSymmetric := isQuiet && estimate.sampleCount >= initialSampleCount && estimate.floorCount >= initialSampleCount*3/4 && width <= estimate.minWidth+Tolerance/2
+	// own delay may all be outbound. A sample from before that delay fell includes more of it than is subtracted.
+	isSymmetric := isQuiet && estimate.sentAt > c.localDelayFellAt && estimate.sampleCount >= initialSampleCount && estimate.floorCount >= initialSampleCount*3/4 && width <= estimate.minWidth+Tolerance/2
 	if midpoint := estimate.getMidpoint() - c.localRoundTrip/2; isSymmetric && midpoint > c.offset+Tolerance {
 		c.offset = midpoint
 	}

@@ -324,7 +324,7 @@ const quietPeriod = 5 * time.Second
 func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.ClockReply) {
 	sample, isValid := p.ConvertClockReply(now, reply)
 	if reply.SentAt < now && p.Peer().Capability.Site == r.config.Site {
-		r.clock.AddLocalRoundTrip(now.Sub(reply.SentAt))
+		r.clock.AddLocalRoundTrip(reply.SentAt, now.Sub(reply.SentAt))
 	}
 	p.recordHoldover(now, reply)
 	estimate := &p.estimate
