@@ -386,3 +386,4 @@ A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed 
 | The same route, sent again before the detection of a later isolation, may wait in a starting reflector | accepted | That route is exempt by the existing rule, and a log cannot tell the two apart |
 | A one-way partition blocks a sender in both `target` and `from` only towards `from` | accepted | The old rule contradicted the definition of `one_way` |
 | A restarted reflector leads to other copies only once it serves, or after 200 ms + 3 × `site_rtt` | accepted | Nobody can have connected to it earlier, and the promises give it 10 s. The checked node gains nothing for itself, because it serves when its table is judged |
+| A dead end stays exempt when its link also has over 125 ms of delay | refused | A LAG cannot serve both this flow and those that only the slow link carries. But the promises count a flow with a surviving path, so this is a known violation, as in the second review |
