@@ -165,7 +165,7 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	isCurrentCopy := func(held fabric.RackID, source *router) bool {
 		return isCopy(held, source) && c.vm.findNextStay(created, held, at) >= 0
 	}
-	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, c.getTransitTime(at), isCurrentCopy); source != nil {
+	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, c.getMinCopyAge(at), isCurrentCopy); source != nil {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}

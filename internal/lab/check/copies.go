@@ -17,12 +17,27 @@ const (
 
 // canLearnStay reports whether a reachable router held the given stay or a later one at at.
 func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
-	transitTime := c.getTransitTime(at)
+	transitTime := c.getMinCopyAge(at)
 	return c.findReachableCopy(c.recovery.getNetwork(at), at, transitTime, func(held fabric.RackID, source *router) bool {
 		// Only a reflector's lack of an address means deletion: a switch may not import it.
 		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0 && (first == 0 || !c.isReadingOldDisk(source, at)) &&
 			(held != fabric.NoRack && c.vm.findNextStay(0, held, at) >= first || c.findEarliestStay(source, at.Add(-transitTime)) >= first)
 	}) != nil
+}
+
+// getMinCopyAge returns how long before at a copy must have existed. A route that was advertised after the
+// checked router's restart has moveDeadline to arrive, so until then only the copies from before it count.
+func (c *routerCheck) getMinCopyAge(at fabric.Instant) time.Duration {
+	minAge := c.getTransitTime(at)
+	for _, process := range c.router.incarnations[1:] {
+		recent := interval{max(process.start, at.Add(-moveDeadline)), at}
+		for _, route := range c.vm.advertisements {
+			if process.contains(at) && recent.contains(route.Time) {
+				minAge = max(minAge, at.Sub(route.Time))
+			}
+		}
+	}
+	return minAge
 }
 
 // getTransitTime returns how long a copy may be on its way at at: through one reflector to another,

@@ -462,6 +462,15 @@ var copyCases = []violationCase{
 		s.restart(choose[milliseconds](isBroken, 990, 1010), reflector2, nil)
 		s.setAddress(1400, list(reflector1), vmInRack2, 2)
 	}},
+	{"newer location was advertised again before the restart", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(1010, importers[:1], managedVM, 2)
+		s.restart(1500, switch1, nil)
+		advertisedAt := choose[milliseconds](isBroken, 1590, 1610)
+		s.advertise(advertisedAt, switch3, managedVM, 2, false)
+		s.setAddress(advertisedAt+1, exclude(holders, switch1), managedVM, 2)
+		s.setAddress(1900, list(switch1), managedVM, 2)
+	}},
 	{"only a switch of another rack has the newer location", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
