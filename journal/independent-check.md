@@ -387,3 +387,4 @@ A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed 
 | A one-way partition blocks a sender in both `target` and `from` only towards `from` | accepted | The old rule contradicted the definition of `one_way` |
 | A restarted reflector leads to other copies only once it serves, or after 200 ms + 3 × `site_rtt` | accepted | Nobody can have connected to it earlier, and the promises give it 10 s. The checked node gains nothing for itself, because it serves when its table is judged |
 | A dead end stays exempt when its link also has over 125 ms of delay | refused | A LAG cannot serve both this flow and those that only the slow link carries. But the promises count a flow with a surviving path, so this is a known violation, as in the second review |
+| A route that was advertised after a restart has 1 s to reach the restarted node before it counts as a copy | narrowed | The promises give 1 s to `late_moves`, not to the order. After a restart of all nodes every VM is advertised again, so this would have excused almost any step back. Loss is a retransmission delay, though, so the rule applies while a hop has injected loss |

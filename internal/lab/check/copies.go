@@ -26,13 +26,15 @@ func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
 }
 
 // getMinCopyAge returns how long before at a copy must have existed. A route that was advertised after the
-// checked router's restart has moveDeadline to arrive, so until then only the copies from before it count.
+// checked router's restart, and may need retransmissions, has moveDeadline to arrive. Until then only the
+// copies from before it count.
 func (c *routerCheck) getMinCopyAge(at fabric.Instant) time.Duration {
-	minAge := c.getTransitTime(at)
+	minAge, state := c.getTransitTime(at), c.recovery.getNetwork(at)
+	hasLoss := func(r *router) bool { return state.routers[r.index].loss > 0 && state.areJoined(c.router, r) }
 	for _, process := range c.router.incarnations[1:] {
 		recent := interval{max(process.start, at.Add(-moveDeadline)), at}
 		for _, route := range c.vm.advertisements {
-			if process.contains(at) && recent.contains(route.Time) {
+			if process.contains(at) && recent.contains(route.Time) && (hasLoss(route.sender) || hasLoss(c.router) || slices.ContainsFunc(c.reflectors, hasLoss)) {
 				minAge = max(minAge, at.Sub(route.Time))
 			}
 		}

@@ -43,6 +43,18 @@ func (s *script) restartWithLoss(at milliseconds, target fabric.RouterID, disk s
 	s.run.Faults[len(s.run.Faults)-1].Disk = disk
 }
 
+// advertiseAroundRestart restarts switch 1 at 1.6 s with an older location than the one that switch 3
+// advertises at advertisedAt, while the reflectors lose the share loss of their packets.
+func (s *script) advertiseAroundRestart(advertisedAt milliseconds, loss float64) {
+	s.addFault(1000, 2000, history.Fault{Action: history.ActionImpair, Loss: loss, Nodes: reflectors})
+	s.moveVM(1000, managedVM, 2)
+	s.setAddress(1010, importers[:1], managedVM, 2)
+	s.restart(1500, switch1, nil)
+	s.advertise(advertisedAt, switch3, managedVM, 2, false)
+	s.setAddress(advertisedAt+1, exclude(holders, switch1), managedVM, 2)
+	s.setAddress(1900, list(switch1), managedVM, 2)
+}
+
 // splitRack2 leaves switch 3 alone with reflector 1 from 0 to 5 s.
 func (s *script) splitRack2() { s.partition(0, 5000, "all", list(switch3, reflector1), nil) }
 
@@ -463,13 +475,10 @@ var copyCases = []violationCase{
 		s.setAddress(1400, list(reflector1), vmInRack2, 2)
 	}},
 	{"newer location was advertised again before the restart", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
-		s.moveVM(1000, managedVM, 2)
-		s.setAddress(1010, importers[:1], managedVM, 2)
-		s.restart(1500, switch1, nil)
-		advertisedAt := choose[milliseconds](isBroken, 1590, 1610)
-		s.advertise(advertisedAt, switch3, managedVM, 2, false)
-		s.setAddress(advertisedAt+1, exclude(holders, switch1), managedVM, 2)
-		s.setAddress(1900, list(switch1), managedVM, 2)
+		s.advertiseAroundRestart(choose[milliseconds](isBroken, 1590, 1610), 0.05)
+	}},
+	{"newer location was advertised after the restart over lossless hops", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+		s.advertiseAroundRestart(1610, choose(isBroken, 0, 0.05))
 	}},
 	{"only a switch of another rack has the newer location", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
