@@ -143,6 +143,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 		}
 		s.rememberSegment(tenant)
 		t.segments.Delete(tenant.VNI())
+		s.flows.deleteAll()
 		clear(t.recent[:])
 		t.liveCount -= tenant.CountLive()
 		tenant.state = node.SegmentLeft

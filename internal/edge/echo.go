@@ -23,6 +23,8 @@ const (
 	// and stays failed.
 	proofLifetime   = 250 * time.Millisecond
 	failureLifetime = 2 * time.Second
+	// A busy switch advances every 100 µs. It pauses for scanPause per scanBatchSize tunnels that it has scanned.
+	scanBatchSize, scanPause = 128, 500 * time.Microsecond
 )
 
 // tunnel is what echoes have shown about the path to one switch. They need no reflector, and flow
@@ -49,6 +51,8 @@ type echoState struct {
 	watched []*remote
 	// defaultRoundTrip is assumed for a switch that has not answered yet.
 	defaultRoundTrip time.Duration
+	// scanAt is the earliest next scan of watched.
+	scanAt fabric.Instant
 }
 
 // updateDefaultRoundTrip estimates the round trip to the most distant site, which may have none of this
@@ -139,12 +143,16 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 }
 
 func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
+	if now < s.echo.scanAt {
+		return min(s.echo.scanAt, s.advanceSurvey(now, allowance))
+	}
 	deadline := fabric.Never
 	// What the loop appends to watched has just been asked, and so has no deadline yet.
 	for _, r := range s.echo.watched {
 		deadline = min(deadline, s.watchTunnel(now, allowance, r))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
+	s.echo.scanAt = min(deadline, now.Add(time.Duration(len(s.echo.watched)/scanBatchSize)*scanPause))
 	return min(deadline, s.advanceSurvey(now, allowance))
 }
 

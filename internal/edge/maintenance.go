@@ -56,7 +56,7 @@ func (s *Switch) selectDrainBypass(rack *ethernetSegment, p *packet.Packet) *rem
 	if !s.isDrained && !rack.link.isDrained || p.Ingress != s.config.RouterID || !s.isServing || s.paths.searches[rack.id] != nil {
 		return nil
 	}
-	if sibling := s.selectNextHop(rack, p); s.isTrusted(rack, sibling) && rack.findMember(sibling).getUnicastRank() == rankUp {
+	if sibling := s.selectNextHop(rack, p.Ingress, packet.HashFlow(p.Frame)); s.isTrusted(rack, sibling) && rack.findMember(sibling).getUnicastRank() == rankUp {
 		return sibling
 	}
 	return nil

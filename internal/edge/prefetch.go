@@ -35,30 +35,65 @@ func (t *addressTable) prefetchRecords(records []fabric.Address) {
 
 // frameLookup is the progress of one frame through PrefetchDatagrams.
 type frameLookup struct {
-	tenant      *segment
-	destination fabric.MAC
-	rack        *ethernetSegment
+	macs   *macPair
+	cached *flow
+	tenant *segment
+	rack   *ethernetSegment
+	vni    fabric.VNI
+	rackID fabric.RackID
 }
 
-// PrefetchDatagrams implements node.DatagramPrefetcher, for the addresses, the destination's rack and
-// its switches. It covers the first table.PrefetchBatchSize frames.
+// PrefetchDatagrams implements node.DatagramPrefetcher. It covers the first table.PrefetchBatchSize frames.
 func (s *Switch) PrefetchDatagrams(payloads [][]byte) {
-	var sources, destinations table.Prefetcher
 	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
 	for _, payload := range payloads[:min(len(payloads), cap(lookups))] {
-		vni, frame := packet.PeekFrame(payload)
-		if tenant := s.addresses.segments.Get(vni); tenant != nil && frame != nil {
-			lookups = append(lookups, frameLookup{tenant: tenant, destination: packet.GetDestination(frame)})
-			sources.Add(&tenant.Segment, packet.GetSource(frame))
-			destinations.Add(&tenant.Segment, packet.GetDestination(frame))
+		if vni, frame := packet.PeekFrame(payload); frame != nil {
+			lookups = append(lookups, frameLookup{macs: (*macPair)(frame), cached: s.flows.getSlot(frame), vni: vni})
+			table.Prefetch(lookups[len(lookups)-1].cached)
+		}
+	}
+	uncached := lookups[:0]
+	for _, lookup := range lookups {
+		if cached := lookup.cached; cached.macs == *lookup.macs {
+			table.Prefetch(cached.tenant)
+			table.Prefetch(cached.route.rack)
+			table.Prefetch(cached.route.nextHop)
+		} else {
+			s.addresses.segments.PrefetchKey(lookup.vni)
+			uncached = append(uncached, lookup)
+		}
+	}
+	s.prefetchRacks(s.prefetchAddresses(uncached))
+}
+
+// prefetchAddresses returns the lookups whose tenant segment is imported.
+func (s *Switch) prefetchAddresses(lookups []frameLookup) []frameLookup {
+	var sources, destinations table.Prefetcher
+	imported := lookups[:0]
+	for _, lookup := range lookups {
+		if lookup.tenant = s.addresses.segments.Get(lookup.vni); lookup.tenant != nil {
+			table.Prefetch(lookup.tenant)
+			sources.Add(&lookup.tenant.Segment, packet.GetSource(lookup.macs[:]))
+			destinations.Add(&lookup.tenant.Segment, packet.GetDestination(lookup.macs[:]))
+			imported = append(imported, lookup)
 		}
 	}
 	destinations.Flush()
 	sources.Flush()
+	return imported
+}
+
+// prefetchRacks covers the destinations' racks and their switches.
+func (s *Switch) prefetchRacks(lookups []frameLookup) {
 	for index := range lookups {
 		lookup := &lookups[index]
-		record, _ := lookup.tenant.Get(lookup.destination)
-		if lookup.rack = s.topology.racks.Get(record.Rack); lookup.rack != nil {
+		record, _ := lookup.tenant.Get(packet.GetDestination(lookup.macs[:]))
+		lookup.rackID = record.Rack
+		s.topology.racks.PrefetchKey(lookup.rackID)
+	}
+	for index := range lookups {
+		lookup := &lookups[index]
+		if lookup.rack = s.topology.racks.Get(lookup.rackID); lookup.rack != nil {
 			table.Prefetch(lookup.rack)
 		}
 	}

@@ -66,6 +66,7 @@ type Switch struct {
 	paths     pathState
 	held      holdQueue
 	flood     floodScratch
+	flows     flowCache
 	frozen    map[localKey]frozenAddress
 
 	addressLatency, withdrawalLatency node.LatencyHistogram
@@ -89,6 +90,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		random:        rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
 		clock:         clock.New(environment.Now, environment.WallClock),
 		topology:      newTopology(settings.RouterID, settings.Listen),
+		flows:         newFlowCache(),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
 	s.addresses.rackDigests.Tracked = &s.localRacks

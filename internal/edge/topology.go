@@ -36,6 +36,8 @@ type attachmentKey struct {
 // ethernetSegment is one rack.
 type ethernetSegment struct {
 	id fabric.RackID
+	// version rises with each selection of the next hops.
+	version uint32
 	// link is nil unless the rack is attached to this switch.
 	link *link
 	// members is sorted by router ID.
@@ -203,6 +205,7 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 
 // updateNextHops selects the attachments of the highest rank, and this switch's own if it works.
 func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
+	rack.version++
 	best := rankUnreachable
 	for index := range rack.members {
 		best = max(best, rack.members[index].getUnicastRank())

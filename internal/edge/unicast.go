@@ -28,6 +28,13 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	}
 	s.observer.ObserveFrame(now, p.Frame)
 	arp, isARP := packet.DecodeARP(p.Frame)
+	if cached := s.findFlow(l, source, p); cached != nil && !isARP {
+		cached.tenant.usedAt = now
+		s.snoopFrame(now, l, cached.tenant, p, &arp)
+		p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
+		s.forwardFlow(now, cached, p)
+		return
+	}
 	tenant := s.learnSource(now, l, source, p, &arp)
 	mayHaveMoved := s.snoopFrame(now, l, tenant, p, &arp)
 	p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
@@ -36,12 +43,13 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 			return
 		}
 	}
-	switch {
-	case destination.IsMulticast():
+	if destination.IsMulticast() {
 		if !s.answerRequest(now, l, tenant, p.Frame, &arp) && s.admitBroadcast(now, l, tenant) {
 			s.floodFrame(now, tenant, p)
 		}
-	default:
+	} else if added := s.addFlow(now, l, tenant, p); added != nil {
+		s.forwardFlow(now, added, p)
+	} else {
 		s.routeUnicast(now, tenant, p)
 	}
 }
@@ -77,7 +85,11 @@ func (s *Switch) updateDestination(p *packet.Packet) {
 // forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunneled by its ingress
 // and redirected at most once, never back to the ingress, so no path visits a switch twice.
 func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) {
-	rack := s.topology.racks.Get(p.Rack)
+	s.forwardOnRoute(now, p, &route{rack: s.topology.racks.Get(p.Rack)}, arrivedAt)
+}
+
+func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, arrivedAt fabric.Instant) {
+	rack := r.rack
 	switch {
 	case p.Rack == p.SourceRack:
 		s.dropUnicast(now, p, node.DropSplitHorizon)
@@ -99,7 +111,7 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 		}
 		return
 	}
-	nextHop := s.selectNextHop(rack, p)
+	nextHop := s.getNextHop(r, p)
 	if rack.isThirdParty() {
 		s.forwardToThirdParty(now, nextHop, p)
 		return
@@ -145,11 +157,11 @@ func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
 }
 
 // selectNextHop spreads flows over the rack's remote next hops. It returns nil if there is none.
-func (s *Switch) selectNextHop(rack *ethernetSegment, p *packet.Packet) (nextHop *remote) {
-	flow, bestWeight := packet.HashFlow(p.Frame), uint64(0)
+func (s *Switch) selectNextHop(rack *ethernetSegment, ingress fabric.RouterID, flowHash uint64) (nextHop *remote) {
+	bestWeight := uint64(0)
 	for index := range rack.members {
 		m := &rack.members[index]
-		if weight := computeFlowWeight(flow, m.id); m.isNextHop && m.id != p.Ingress && m.remote != s.topology.self && weight >= bestWeight {
+		if weight := computeFlowWeight(flowHash, m.id); m.isNextHop && m.id != ingress && m.remote != s.topology.self && weight >= bestWeight {
 			nextHop, bestWeight = m.remote, weight
 		}
 	}
