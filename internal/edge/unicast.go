@@ -57,11 +57,22 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 // routeUnicast is the ingress's lookup of the destination rack.
 func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Packet) {
 	record, _ := tenant.Get(packet.GetDestination(p.Frame))
-	if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, record.Location(), record.Sequence; p.Rack == fabric.NoRack {
+	if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, s.getDestinationRack(&record), record.Sequence; p.Rack == fabric.NoRack {
 		s.dropUnicast(now, p, node.DropUnknownAddress)
 		return
 	}
 	s.forwardUnicast(now, p, now)
+}
+
+// getDestinationRack is the record's location, or the rack in which it has timed out. That VM may only have been
+// silent or detached, and its flows then resume before it is learned again.
+func (s *Switch) getDestinationRack(record *fabric.Address) fabric.RackID {
+	if record.IsTimeout() {
+		if rack := s.topology.racks.Get(record.Rack); rack != nil && !rack.isThirdParty() {
+			return record.Rack
+		}
+	}
+	return record.Location()
 }
 
 // receiveUnicast handles a tunneled frame.
@@ -95,7 +106,7 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		s.dropUnicast(now, p, node.DropSplitHorizon)
 		return
 	case rack == nil:
-		s.dropUnicast(now, p, node.DropNoNextHop)
+		s.revertDestination(now, p, node.DropNoNextHop)
 		return
 	case rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
 		if sibling := s.selectDrainBypass(rack, p); sibling != nil {
@@ -107,7 +118,7 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		return
 	case p.IsRedirected:
 		if rack.link == nil || !rack.link.hasCarrier || !s.holdPacket(now, p, rack, arrivedAt) {
-			s.dropUnicast(now, p, node.DropAlreadyRedirected)
+			s.revertDestination(now, p, node.DropAlreadyRedirected)
 		}
 		return
 	}
@@ -147,7 +158,20 @@ func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p
 			return
 		}
 	}
-	s.dropUnicast(now, p, node.DropNoNextHop)
+	s.revertDestination(now, p, node.DropNoNextHop)
+}
+
+// revertDestination drops p, unless the switch is cut off and its own record names another rack than the sender's
+// newer one. That is its last known path, and the VM may have returned there.
+func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !s.isOnline {
+		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack {
+			p.Rack, p.Sequence = record.Rack, record.Sequence
+			s.forwardUnicast(now, p, now)
+			return
+		}
+	}
+	s.dropUnicast(now, p, reason)
 }
 
 func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
