@@ -31,6 +31,8 @@ const (
 // only while there is traffic. A request's token is the instant at which it was sent.
 type tunnel struct {
 	requestedAt, usedAt fabric.Instant
+	// resumedAt is the latest request after a pause in the traffic, during which no reply became due.
+	resumedAt fabric.Instant
 	// verifiedAt is the latest request that was answered.
 	verifiedAt fabric.Instant
 	// unansweredAt is the oldest request without a reply, and requestCount the requests since then.
@@ -75,6 +77,9 @@ func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Dura
 	}
 	if t.unansweredAt == 0 {
 		t.unansweredAt, t.requestCount = now, 0
+	}
+	if now.Sub(t.requestedAt) > s.config.BFDInterval*3/2 {
+		t.resumedAt = now
 	}
 	t.requestedAt, t.requestCount = now, min(t.requestCount, 100)+1
 	if !t.isWatched {
@@ -135,7 +140,7 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	wasUsable := t.isVerified && !t.isFailed
 	t.forgetFailure()
 	if t.isVerified, t.verifiedAt = true, sentAt; sentAt < t.requestedAt {
-		t.unansweredAt, t.requestCount = min(t.requestedAt, sentAt.Add(s.config.BFDInterval)), 1
+		t.unansweredAt, t.requestCount = min(t.requestedAt, max(sentAt.Add(s.config.BFDInterval), t.resumedAt)), 1
 	}
 	if !wasUsable {
 		s.updateRacksOf(now, r)
@@ -153,7 +158,9 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
 	s.echo.scanAt = min(deadline, now.Add(time.Duration(len(s.echo.watched)/scanBatchSize)*scanPause))
-	return min(deadline, s.advanceSurvey(now, allowance))
+	deadline = min(deadline, s.advanceSurvey(now, allowance))
+	s.sendFailureNotice(now)
+	return deadline
 }
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
@@ -191,6 +198,7 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		t.isOverdue, t.isFailed, t.isVerified = true, true, false
 		s.counters.TunnelFailures++
 		s.startSurvey(now)
+		s.suspectSibling(r)
 		s.observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
 		s.updateRacksOf(now, r)
 		return fabric.Never

@@ -112,9 +112,9 @@ func (s *Switch) probeRelays(now fabric.Instant, rack *ethernetSegment, search *
 	if quality == packet.LinkGood && now.Sub(search.relay.receivedAt) < 2*s.config.BFDInterval && !current.tunnel.isOverdue {
 		return
 	}
-	var buffer [sampleSize]*remote
-	for _, r := range s.drawSample(buffer[:]) {
-		if r != current && rack.findMember(r) == nil {
+	search.candidates = slices.DeleteFunc(s.drawSample(search.candidates), func(r *remote) bool { return rack.findMember(r) != nil })
+	for _, r := range search.candidates {
+		if r != current {
 			s.sendPathRequest(r, request)
 		}
 	}

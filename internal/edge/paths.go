@@ -34,6 +34,9 @@ type pathSearch struct {
 	// direct has at most one answer per member of the rack.
 	direct []pathAnswer
 	relay  pathAnswer
+	// candidates holds the relays that were last asked, and guessCount counts the frames that went to one unanswered.
+	candidates []*remote
+	guessCount uint
 	// pathlessSince is the start of the current series of requests without any path, or zero.
 	pathlessSince       fabric.Instant
 	probedAt, expiresAt fabric.Instant
@@ -47,6 +50,18 @@ func (search *pathSearch) findAnswer(r *remote) *pathAnswer {
 		}
 	}
 	return nil
+}
+
+// selectCandidate returns the relays that were last asked in turn, or else fallback. Between distant sites, their
+// answers would take most of the failover deadline, and a tunnel that has missed an echo probably loses the frame.
+func (search *pathSearch) selectCandidate(fallback path) path {
+	for range search.candidates {
+		search.guessCount++
+		if r := search.candidates[search.guessCount%uint(len(search.candidates))]; r.isReachable && !r.tunnel.isOverdue {
+			return path{via: r, isRelay: true}
+		}
+	}
+	return fallback
 }
 
 // getQuality returns packet.LinkUnusable for a nil or expired answer.
@@ -152,6 +167,13 @@ func (s *Switch) selectPath(now fabric.Instant, rack *ethernetSegment, p *packet
 	}
 	if isIngress && bestScore <= scoreOverdue && !best.isRelay && s.mayGuessRelay(now, rack) {
 		return path{via: s.paths.lastRelay.from, isRelay: true}
+	}
+	if isIngress && search != nil && !best.isRelay {
+		// The other next hop may be behind the same partition. If it is distant, its own miss would come too late.
+		isDoubtful := bestScore == scoreNextHop && hasNewMiss && s.getRoundTrip(best.via) > 2*s.config.BFDInterval
+		if bestScore == scoreOverdue || isDoubtful && s.random.IntN(2) == 0 {
+			return search.selectCandidate(best)
+		}
 	}
 	return best
 }

@@ -80,3 +80,46 @@ func TestHealthyTrafficStartsNoSearch(t *testing.T) {
 		t.Errorf("expected 10 tunneled frames and no request: %+v", counters)
 	}
 }
+
+func TestFrameFollowsTimeoutButNotDeletion(t *testing.T) {
+	for _, isTimeout := range []bool{true, false} {
+		f, tombstone := newConvergedFixture(t), remoteAddress
+		tombstone.Withdraw(f.edge.clock.Read(f.Now), isTimeout)
+		f.send(&wire.Addresses{Records: []fabric.Address{tombstone}})
+		destinations := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
+		if slices.Contains(destinations, remoteSwitch.Address) != isTimeout {
+			t.Errorf("sent to %v after a tombstone with isTimeout %t", destinations, isTimeout)
+		}
+	}
+}
+
+func TestOnlyACutOffSwitchRevertsToItsOwnRecord(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		f := newConvergedFixture(t)
+		f.send(&wire.Addresses{Records: []fabric.Address{localAddress}})
+		f.reflector.IsClosed = isCutOff
+		f.RunFor(time.Second)
+		destinations := f.injectDatagram(node.DataChannel, remoteSwitch.Address, encodeUnicast(remoteSwitch.RouterID, remoteRack, otherRack, true))
+		if slices.Contains(destinations, rackHost.Address) != isCutOff {
+			t.Errorf("sent to %v while isCutOff is %t", destinations, isCutOff)
+		}
+	}
+}
+
+func TestFailureNoticeCountsOnlyWithoutReflector(t *testing.T) {
+	f, sibling := newConvergedFixture(t), remoteAttachment
+	sibling.Switch, sibling.Endpoint = stranger.RouterID, stranger.Address
+	f.send(&wire.Attachments{Records: []fabric.Attachment{sibling}}, &wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}})
+	notice := packet.Append(nil, &packet.Packet{Kind: packet.KindFailureNotice, Sender: remoteSwitch.RouterID, Suspect: stranger.RouterID})
+	for _, isCutOff := range []bool{false, true} {
+		f.reflector.IsClosed = isCutOff
+		f.RunFor(500 * time.Millisecond)
+		f.injectDatagram(node.LivenessChannel, remoteSwitch.Address, notice)
+		if isReachable := f.edge.topology.remotes[stranger.RouterID].isReachable; isReachable == isCutOff {
+			t.Errorf("isReachable is %t while isCutOff is %t", isReachable, isCutOff)
+		}
+	}
+	if f.edge.setViewMask(f.Now, f.edge.feeds[0].bit); !f.edge.topology.remotes[stranger.RouterID].isReachable {
+		t.Error("the feed's reachable set has not replaced the notice")
+	}
+}

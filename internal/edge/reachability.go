@@ -18,6 +18,9 @@ const (
 	massRemovalDelay                       = 250 * time.Millisecond
 )
 
+// hasView reports whether some feed's reachable set counts.
+func (t *topology) hasView() bool { return t.viewMask != 0 }
+
 func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
 	added, removed := slices.Clone(change.Added), slices.Clone(change.Removed)
 	slices.Sort(added)
@@ -51,7 +54,7 @@ func (s *Switch) advanceRemovals(now fabric.Instant, allowance bfd.Allowance) fa
 // updateReachability applies the reachable sets of viewMask. It visits only the switches that change.
 func (s *Switch) updateReachability(now fabric.Instant, areRemovalsDue bool) {
 	t := &s.topology
-	if t.viewMask == 0 {
+	if !t.hasView() {
 		t.removalsDueAt = 0
 		return
 	}

@@ -111,8 +111,10 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 	v, interval := &s.survey, s.config.BFDInterval
 	if now >= v.backgroundAt {
 		v.backgroundAt = now.Add(surveyIntervals * interval)
-		// Both ends read this exchange on their own ticks, so it wakes nobody.
-		if witness := s.drawWitness(true); witness != nil {
+		if witness := s.drawWitness(true); witness != nil && !s.topology.hasView() {
+			s.requestEcho(now, witness, interval)
+		} else if witness != nil {
+			// Both ends read this exchange on their own ticks, so it wakes nobody.
 			s.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
 			v.backgroundDeadline = now.Add(s.echo.defaultRoundTrip + 2*interval + allowance.Slack)
 		}

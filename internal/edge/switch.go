@@ -57,6 +57,7 @@ type Switch struct {
 	topology   topology
 	echo       echoState
 	survey     survey
+	notices    failureNotices
 	learner    learner
 	advertiser advertiser
 	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
@@ -204,6 +205,8 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.receivePathReply(now, sender, p)
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, sender, p)
+	case packet.KindFailureNotice:
+		s.receiveFailureNotice(now, p.Suspect)
 	case packet.KindRouteRelay:
 		s.receiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:

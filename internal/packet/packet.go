@@ -18,6 +18,7 @@
 //	PathReply       the same, quality(4)                                           none
 //	RouteRelay      sender(4) rack(4)                                              entries
 //	Holdover        rack(4) time(8)                                                none
+//	FailureNotice   sender(4) suspect(4)                                           none
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
@@ -63,6 +64,8 @@ const (
 	// KindHoldover carries fabric time between a switch and its rack: Rack, and the time in ReceivedAt. Zero
 	// from a switch asks for the rack's, and zero from a rack means that it has none.
 	KindHoldover
+	// KindFailureNotice tells the switches without reflectors that a sibling does not answer: Sender, Suspect.
+	KindFailureNotice
 )
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
@@ -133,6 +136,7 @@ var headerSizes = [...]int{
 	KindPathReply:     prefixSize + 32,
 	KindRouteRelay:    prefixSize + 8,
 	KindHoldover:      prefixSize + 12,
+	KindFailureNotice: prefixSize + 8,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -174,6 +178,8 @@ type Packet struct {
 	Ingress fabric.RouterID
 	// Sender is the switch that sent this datagram.
 	Sender fabric.RouterID
+	// Suspect is the switch that a notice reports.
+	Suspect fabric.RouterID
 	// Sequence is the version of the destination's address record at the switch that chose Rack.
 	Sequence fabric.Sequence
 	// ReceivedAt is when the sender of a relayed frame got it from the rack.
@@ -212,6 +218,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt))
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
+	case KindFailureNotice:
+		return appendUint32(appendUint32(buffer, packet.Sender), packet.Suspect)
 	case KindPathRequest, KindPathReply:
 		return appendPathFields(buffer, packet)
 	case KindEchoRequest, KindEchoReply:
@@ -306,6 +314,8 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindHoldover:
 		packet.ReceivedAt = fabric.Timestamp(binary.BigEndian.Uint64(fields[4:]))
 		isValid = decodeRack(fields, &packet.Rack) && fabric.Sequence(packet.ReceivedAt) <= fabric.MaxSequence
+	case KindFailureNotice:
+		packet.Sender, packet.Suspect = fabric.RouterID(binary.BigEndian.Uint32(fields)), fabric.RouterID(binary.BigEndian.Uint32(fields[4:]))
 	case KindPathRequest, KindPathReply:
 		isValid = decodePathFields(fields, packet)
 	case KindProbeRelay:
@@ -373,7 +383,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
 	packet.IsRepeat, packet.IsOptional = flags&flagRepeat != 0, flags&flagOptional != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
-	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender = 0, 0, 0, 0, 0
+	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame = 0, 0, 0, nil
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
 	return headerSize, nil
