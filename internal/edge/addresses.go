@@ -220,7 +220,11 @@ func (s *Switch) bridgeRecord(source *feed, record *fabric.Address) {
 // correctRecord returns the later version of a record that a synchronization sent, or that is
 // withdrawn. If every reflector has restarted with an old disk, switches hold the only copies of it.
 func (f *feed) correctRecord(tenant *segment, record *fabric.Address) {
-	if current, _ := tenant.Get(record.MAC); current.Supersedes(record) && (f.phase == phaseComparing || current.IsWithdrawn()) {
+	current, _ := tenant.Get(record.MAC)
+	if record.IsWithdrawn() && f.edge.mayBeCollected(current) {
+		return
+	}
+	if current.Supersedes(record) && (f.phase == phaseComparing || current.IsWithdrawn()) {
 		f.copies = append(f.copies, current)
 	}
 }
@@ -255,7 +259,8 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *segment, record *fabric
 		s.indexAddress(tenant, record)
 	}
 	previous, isApplied := tenant.Merge(record)
-	if s.sync.sweeper != nil {
+	// An older tombstone does not show that the reflector has the live record, whose own tombstone may be collected.
+	if s.sync.sweeper != nil && (isApplied || !record.IsWithdrawn() || previous == fabric.NoRack) {
 		tenant.SetMark(record.MAC, false)
 	}
 	if !isApplied {
