@@ -127,7 +127,8 @@ func TestRejoinFromOldDisksKeepsTheLaterLocation(t *testing.T) {
 		_, isKnown := s.getRecord(observer, vm)
 		return !isKnown
 	})
-	s.killNodes(slices.Concat(s.layout.Reflectors, []topology.Node{s.layout.Switches[1], s.layout.Switches[3]})...)
+	// A surviving sibling could correct the visitor's location first, and the observer would not join.
+	s.killNodes(slices.Concat(s.layout.Reflectors, s.layout.Switches[1:])...)
 	for _, target := range s.layout.Reflectors {
 		s.members[target.ID].disk = oldDisk.clone()
 	}
