@@ -15,7 +15,7 @@ import (
 // massRemovalCount removals wait until at most residualRemovalCount are left, or for massRemovalDelay.
 const (
 	massRemovalCount, residualRemovalCount = 160, 32
-	massRemovalDelay                       = 250 * time.Millisecond
+	massRemovalDelay                       = 150 * time.Millisecond
 )
 
 // hasView reports whether some feed's reachable set counts.

@@ -26,8 +26,9 @@ func TestMassRemovalWaits(t *testing.T) {
 			f := newConvergedFixture(t)
 			f.send(&wire.Reachability{Added: others})
 			for _, change := range test.changes {
-				f.send(&change)
+				f.reflector.Send(&change)
 			}
+			f.RunFor(settleTime)
 			r := f.edge.topology.remotes[remoteSwitch.RouterID]
 			if r.isReachable != test.isReachableExpected {
 				t.Errorf("isReachable is %t before massRemovalDelay, expected %t", r.isReachable, test.isReachableExpected)

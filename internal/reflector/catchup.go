@@ -8,7 +8,6 @@ import (
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/wire"
 )
 
 const (
@@ -22,9 +21,6 @@ const (
 	// table had been merged. The session may have failed only because of the load of that transfer. The
 	// wait only adds a source: after it, the switches' tables are merged as for any unreachable reflector.
 	sourceGrace = 4 * time.Second
-	// maxParallelPulls bounds the peers that may send the same differences at the same time.
-	maxParallelPulls = 8
-	repairInterval   = 30 * time.Second
 	// staleRouteIntervals is the wait, in BFD intervals, after which routes are rejected.
 	staleRouteIntervals = 8
 )
@@ -144,123 +140,6 @@ func (r *Reflector) rejectStaleRoutes(now fabric.Instant, p *peer, isBulk bool) 
 	}
 	r.closePeer(now, p, p.Fail(bgp.CeaseReset, "routes may have waited for %v", wait))
 	return true
-}
-
-type pullState uint8
-
-const (
-	pullIdle pullState = iota
-	pullReplaying
-	pullComparing
-)
-
-// pull is the progress of merging a reflector's table into this one.
-type pull struct {
-	state        pullState
-	isNeeded     bool
-	hasCompleted bool
-	// isPostponed is a pull that waits for the end of a catch-up in which every reflector takes part.
-	isPostponed bool
-	// status is the peer's at the start of the running or last pull.
-	status wire.Status
-}
-
-func (r *Reflector) receiveStatus(now fabric.Instant, p *peer, status *wire.Status) {
-	previous, wasObsolete := p.status, r.isObsolete(p)
-	p.status, p.hasStatus = status.Clone(), true
-	if status.HasUploads && !previous.HasUploads || wasObsolete && !r.isObsolete(p) {
-		p.pull.isNeeded = true
-	} else if status.IsServing && !previous.IsServing {
-		// A peer that started with this reflector has merged the tables that this one merges.
-		p.pull.isPostponed = true
-	}
-	r.checkHorizon(now, status.Retention.Horizon)
-}
-
-// startPulls pulls from serving reflectors, and then, during a catch-up, from the others.
-// The first pull of a catch-up runs alone, because it leaves little for the rest to send.
-func (r *Reflector) startPulls(now fabric.Instant) {
-	if now >= r.nextRepairAt && len(r.mesh) > 0 {
-		if r.repairCount++; r.nextRepairAt != 0 && !r.feed.isBusy {
-			r.mesh[r.repairCount%len(r.mesh)].pull.isNeeded = true
-		}
-		r.nextRepairAt = now.Add(repairInterval + time.Duration(r.seed%uint64(repairInterval/4)))
-	}
-	capacity, isServingPeerPending := 1, false
-	isStartingWithAll := !r.catchUp.isServing && !r.catchUp.hasServed && len(r.mesh) == len(r.neighbors) &&
-		!slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.isAbsent })
-	for _, p := range r.mesh {
-		if p.pull.isPostponed && !isStartingWithAll {
-			p.pull.isNeeded, p.pull.isPostponed = true, false
-		}
-		// A serving peer may have been cut off from the switches whose uploads the others have.
-		isServingPeerPending = isServingPeerPending || p.status.IsServing && (r.catchUp.hasServed || !p.pull.hasCompleted)
-		if p.pull.hasCompleted || r.catchUp.isServing {
-			capacity = maxParallelPulls
-		}
-	}
-	for _, p := range r.mesh {
-		if p.pull.state != pullIdle {
-			capacity--
-		}
-	}
-	for _, p := range r.mesh {
-		isSource := p.status.IsServing || p.status.HasUploads && !isServingPeerPending && !r.catchUp.isServing
-		if capacity > 0 && p.pull.isNeeded && p.pull.state == pullIdle && isSource && !r.isObsolete(p) {
-			// After the first pull from a side of a partition, the others from it can wait for the host.
-			if r.catchUp.isServing && capacity < maxParallelPulls && node.IsSaturated(r.stall.Host, now) {
-				return
-			}
-			capacity--
-			r.startPull(p)
-		}
-	}
-}
-
-func (r *Reflector) startPull(p *peer) {
-	p.pull.isNeeded, p.pull.isPostponed, p.pull.status = false, false, p.status
-	r.counters.Resyncs++
-	if !p.pull.hasCompleted && p.neighbor.syncedUntil != 0 {
-		p.pull.state = pullReplaying
-		p.Send(&wire.Replay{Since: p.neighbor.syncedUntil})
-		return
-	}
-	r.sendDigests(p)
-}
-
-func (r *Reflector) sendDigests(p *peer) {
-	p.pull.state = pullComparing
-	var request wire.Subscribe
-	var digests []uint64
-	for _, vni := range r.addresses.listVNIs() {
-		if s, start := r.addresses.segments[vni], len(digests); !s.IsEmpty() {
-			digests = s.AppendDigests(digests, wire.MaxDigestCount)
-			request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: vni, Digests: digests[start:], BindingDigests: s.Bindings.GetDigests()})
-		}
-	}
-	p.Send(&request)
-	p.Send(&wire.SubscribeAll{})
-}
-
-func (r *Reflector) continuePull(p *peer, signal wire.SignalKind) {
-	switch {
-	case signal == wire.ResyncRequired:
-		p.pull.isNeeded = true
-	case signal == wire.ReplayComplete && p.pull.state == pullReplaying:
-		r.sendDigests(p)
-	case signal == wire.SyncComplete && p.pull.state == pullComparing:
-		p.pull.state, p.pull.hasCompleted, r.topology.isLocalStale = pullIdle, true, true
-		r.catchUp.hasWholeTable = r.catchUp.hasWholeTable || p.pull.status.IsServing
-		if p.pull.status.IsServing && p.pull.status.IsComplete && !r.recovery.isComplete {
-			r.recovery.isComplete = true
-			r.announceStatus()
-		}
-		r.inheritRetention(&p.pull.status)
-	}
-}
-
-func (p *peer) isSynchronized() bool {
-	return p.pull.hasCompleted && p.pull.state == pullIdle && !p.pull.isNeeded && !p.isAbsent
 }
 
 func (r *Reflector) advanceCatchUp(now fabric.Instant) {

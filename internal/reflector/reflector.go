@@ -74,6 +74,8 @@ type Reflector struct {
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
 	nextRepairAt fabric.Instant
 	repairCount  int
+	// nextPullAt is the earliest next comparison of a serving reflector.
+	nextPullAt fabric.Instant
 	// standard holds the routes of speakers without the fabric capability.
 	standard *rib.RIB
 	gateway  *gatewayLink
@@ -155,7 +157,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.mergeDeferredTombstones(now)
 	r.advanceRetention(now)
 	r.withdrawOrphans(now)
-	r.startPulls(now)
+	deadline = min(deadline, r.startPulls(now))
 	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	deadline = min(deadline, r.getGatewayDeadline(now))
 	return r.stall.RecordDeadline(now, deadline)
