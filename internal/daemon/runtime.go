@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// Tables hold no pointers, so a collection costs little however large they are.
-	switchGCPercent  = 20
 	defaultGCPercent = 50
+	// Tables hold no pointers, so a collection costs little however large they are. A switch collects
+	// after switchGCHeadroom bytes of allocations, but between minSwitchGCPercent and defaultGCPercent of its live heap.
+	switchGCHeadroom   = 2 << 20
+	minSwitchGCPercent = 10
 	// releaseDelay is the minimum time without a collection after which a bulk transfer has ended.
 	releaseDelay = time.Second
 	// releaseJitter spreads the releases of the processes of one host.
@@ -27,10 +29,10 @@ const (
 // TuneRuntime configures the Go runtime for a process that runs one node of role. The GOMAXPROCS
 // and GOGC environment variables take precedence.
 func TuneRuntime(role admin.Role) {
-	threadCount, gcPercent := runtime.GOMAXPROCS(0), defaultGCPercent
+	threadCount := runtime.GOMAXPROCS(0)
 	switch role {
 	case admin.RoleSwitch:
-		threadCount, gcPercent = 1, switchGCPercent
+		threadCount = 1
 	case admin.RoleRack:
 		threadCount = min(threadCount, 2)
 	case admin.RoleReflector:
@@ -39,9 +41,27 @@ func TuneRuntime(role admin.Role) {
 		runtime.GOMAXPROCS(threadCount)
 	}
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		if debug.SetGCPercent(defaultGCPercent); role == admin.RoleSwitch {
+			keepHeadroomConstant()
+		}
 	}
 	releaseMemoryAfterGrowth()
+}
+
+func keepHeadroomConstant() {
+	current := defaultGCPercent
+	notifyAfterEachCollection(func() {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		metrics.Read(live)
+		if percent := computeSwitchGCPercent(live[0].Value.Uint64()); percent != current {
+			current = percent
+			debug.SetGCPercent(percent)
+		}
+	})
+}
+
+func computeSwitchGCPercent(liveBytes uint64) int {
+	return int(min(max(100*switchGCHeadroom/max(liveBytes, 1), minSwitchGCPercent), defaultGCPercent))
 }
 
 // releaseMemoryAfterGrowth returns the garbage of each bulk transfer to the operating system. The
