@@ -190,7 +190,7 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 	if now < overdueAt {
 		return fabric.Never
 	}
-	failsAt := max(t.unansweredAt.Add(roundTrip+interval*5/2+allowance.Slack), allowance.Until)
+	failsAt := max(t.unansweredAt.Add(roundTrip+bfd.DetectMultiplier*interval+allowance.Slack), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		if allowance.ShouldDefer(now, failsAt) {
 			return allowance.GetReviewAt(now, failsAt)

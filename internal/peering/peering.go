@@ -126,6 +126,11 @@ func (p *Peering) IsOverdue(now fabric.Instant) bool {
 	return p.lag.hasExpired && now.Sub(p.heardAt) >= bfd.DetectMultiplier*p.interval
 }
 
+// GetSilenceDeadline returns when IsOverdue becomes true without further input, on an idle host.
+func (p *Peering) GetSilenceDeadline() fabric.Instant {
+	return max(p.lag.expiresAt, p.heardAt.Add(bfd.DetectMultiplier*p.interval))
+}
+
 func (p *Peering) applyTransition(now fabric.Instant, transition bfd.Transition) {
 	switch transition {
 	case bfd.CameUp:

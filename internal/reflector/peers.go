@@ -47,7 +47,9 @@ type peer struct {
 	isLagging bool
 	// isOverdue keeps a silent switch out of the adjacency until its session is suspended.
 	isOverdue bool
-	refusal   error
+	// isSuspected lists a silent switch of another site as lagging, shortly before isOverdue.
+	isSuspected bool
+	refusal     error
 	// isActive belongs to a switch. It shares a cache line with queue.
 	isActive  bool
 	queue     queue

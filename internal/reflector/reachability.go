@@ -2,7 +2,9 @@ package reflector
 
 import (
 	"slices"
+	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -21,6 +23,45 @@ func (r *Reflector) updateLag(now fabric.Instant, p *peer) {
 		p.isLagging = isLagging
 		r.topology.isLocalStale = r.topology.isLocalStale || r.topology.shouldReportLag(p)
 	}
+}
+
+// updateSuspicion reports a silent switch of another site as lagging, earlier than its detection by the delay
+// from there. This reflector's record then arrives together with those of the switch's own reflectors, which still
+// decide. It returns the next deadline. A switch that some reflector is already missing gets the whole detection time.
+func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.Allowance) fabric.Instant {
+	// One lost packet is never enough.
+	maxLead, expiresAt := r.config.BFDInterval*3/4, p.GetSilenceDeadline()
+	isSilent := now >= expiresAt.Add(-maxLead)
+	if p.isSuspected && !isSilent {
+		p.isSuspected, r.topology.isLocalStale = false, true
+	}
+	switch {
+	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent || p.Peer().Capability.Site == r.config.Site:
+		return fabric.Never
+	case !isSilent:
+		return expiresAt.Add(-maxLead)
+	case fabric.ContainsSorted(r.topology.missing, p.id):
+		return fabric.Never
+	}
+	dueAt := expiresAt.Add(-min(maxLead, r.getSiteRoundTrip(p.Peer().Capability.Site)/2))
+	switch {
+	case now < dueAt:
+		return dueAt
+	case allowance.HasUnreadInput() || !allowance.HasExpired(now, dueAt):
+		return allowance.GetReviewAt(now, dueAt)
+	}
+	p.isSuspected, r.topology.isLocalStale = true, true
+	return fabric.Never
+}
+
+// getSiteRoundTrip returns zero without a session with a reflector of site.
+func (r *Reflector) getSiteRoundTrip(site fabric.SiteID) time.Duration {
+	for _, p := range r.mesh {
+		if !p.isClosed && p.Peer().Capability.Site == site {
+			return p.neighbor.roundTrip
+		}
+	}
+	return 0
 }
 
 // shouldReportLag omits the switches whose lag cannot change the reachable set, which saves a flood.

@@ -189,8 +189,8 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 			continue
 		}
 		r.updateSuspension(now, p)
-		deadline = min(deadline, next)
 		r.updateLag(now, p)
+		deadline = min(deadline, next, r.updateSuspicion(now, p, allowance))
 	}
 	for _, n := range r.neighbors {
 		if r.config.RouterID < n.RouterID {

@@ -165,7 +165,7 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 		default:
 			continue
 		}
-		if p.isLagging && t.shouldReportLag(p) {
+		if p.isLagging && t.shouldReportLag(p) || p.isSuspected {
 			local.Lagging = append(local.Lagging, p.id)
 		}
 	}
