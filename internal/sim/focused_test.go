@@ -72,6 +72,28 @@ func (draw focusedDraw) addRestartDuringPartition() {
 	draw.addFault(scenario.ActionKill, site, 200*time.Millisecond, 100*time.Millisecond)
 }
 
+// addClockFaults races unmanaged VMs while routers restart, and take their clock samples over one-way delays.
+func (draw focusedDraw) addClockFaults() {
+	draw.addRacingMoves()
+	draw.Load.Duration, draw.Load.MovesPerSecond, draw.Load.ChurnPerSecond = 4*time.Second, 100, 0
+	drawTarget := func() scenario.Target {
+		return []scenario.Target{draw.drawReflectors(), draw.drawReflectors(), draw.drawSite(), {Role: scenario.RoleSwitch, Count: 2}}[draw.IntN(4)]
+	}
+	for range 1 + draw.IntN(2) {
+		impairment := draw.addFault(scenario.ActionImpair, drawTarget(), draw.drawMilliseconds(0, 1500), draw.drawMilliseconds(300, 3000))
+		impairment.Delay, impairment.Jitter = draw.drawMilliseconds(5, 50<<draw.IntN(4)), draw.drawMilliseconds(0, 1<<draw.IntN(6))
+	}
+	if draw.IntN(2) == 0 {
+		draw.addFault(scenario.ActionClockSkew, drawTarget(), 0, 0).Offset = time.Duration(1-2*draw.IntN(2)) * draw.drawMilliseconds(10, 20<<draw.IntN(12))
+	}
+	for range 1 + draw.IntN(2) {
+		draw.addFault(scenario.ActionKill, drawTarget(), draw.drawMilliseconds(100, 1500), draw.drawMilliseconds(20, 600))
+	}
+	if draw.IntN(2) == 0 {
+		draw.addFault(scenario.ActionPartition, drawTarget(), draw.drawMilliseconds(0, 2000), draw.drawMilliseconds(300, 2000))
+	}
+}
+
 // addTimeoutsDuringPartition times addresses out on one side while VMs return to the other.
 func (draw focusedDraw) addTimeoutsDuringPartition() {
 	draw.Topology.AddressTimeout = draw.drawMilliseconds(1000, 1300)
@@ -133,6 +155,7 @@ func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 	counters := []report.Violation{report.StaleOverrides, report.LostAddresses, report.IsolatedAdvertisements, report.FinalMismatches, RunError}
 	for name, addFaults := range map[string]func(focusedDraw){
 		"partition-during-pause":    focusedDraw.addPartitionDuringPause,
+		"clock-faults":              focusedDraw.addClockFaults,
 		"racing-moves":              focusedDraw.addRacingMoves,
 		"timeouts-during-partition": focusedDraw.addTimeoutsDuringPartition,
 		"restart-during-partition":  focusedDraw.addRestartDuringPartition,
