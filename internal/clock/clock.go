@@ -6,6 +6,7 @@ package clock
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -45,6 +46,10 @@ type Estimate struct {
 	// floorCount counts the samples as fast as the fastest. Queueing delay varies, so only a round
 	// trip that recurs is the path's own.
 	floorCount int
+	// floorSince is the start of the first of them. localRoundTrip is the shortest exchange within the site since
+	// then, or 0: this host's own delay. localDelayFellAt is the start of the last that shortened it by over Tolerance.
+	floorSince, localDelayFellAt fabric.Instant
+	localRoundTrip               time.Duration
 }
 
 // Add narrows the estimate by sample, or restarts it if the peer's clock has stepped.
@@ -63,14 +68,35 @@ func (e *Estimate) Add(sample Sample) {
 	default:
 		e.low, e.high = max(e.low, low), min(e.high, high)
 	}
-	if high-low < e.minWidth-Tolerance/2 {
-		// The earlier samples included queueing delay.
-		e.floorCount = 0
+	if e.minWidth == 0 || high-low < e.minWidth-Tolerance/2 {
+		// Any earlier samples included queueing delay.
+		e.floorCount, e.floorSince, e.localRoundTrip = 0, sample.SentAt, 0
 	}
 	if e.minWidth = min(cmp.Or(e.minWidth, high-low), high-low); high-low <= e.minWidth+Tolerance {
 		e.floorCount++
 	}
 	e.sampleCount++
+}
+
+// AddLocalRoundTrip records an exchange with any peer of this host's site.
+func (e *Estimate) AddLocalRoundTrip(sentAt fabric.Instant, roundTrip time.Duration) {
+	if sentAt < e.floorSince {
+		return
+	}
+	if roundTrip < e.localRoundTrip-Tolerance {
+		e.localDelayFellAt = sentAt
+	}
+	e.localRoundTrip = min(cmp.Or(e.localRoundTrip, roundTrip), roundTrip)
+}
+
+// HasLocalRoundTrip reports whether the host's own delay is known for the fastest samples.
+func (e *Estimate) HasLocalRoundTrip() bool { return e.localRoundTrip != 0 }
+
+// IsSteady reports whether the path may be symmetric but for this host's own delay, which may all be outbound.
+// One that has become slower need not be, and a sample from before that delay fell includes more of it.
+func (e *Estimate) IsSteady() bool {
+	return e.HasLocalRoundTrip() && e.sentAt > e.localDelayFellAt &&
+		e.sampleCount >= initialSampleCount && e.floorCount >= initialSampleCount*3/4 && e.high-e.low <= e.minWidth+Tolerance/2
 }
 
 // Shift accounts for a step of the peer's clock.
@@ -92,16 +118,12 @@ type Clock struct {
 	uncertainty time.Duration
 	// lag is how far offset may be behind the latest reflector's. Unlike a step, a wrong one spreads to no peer.
 	lag time.Duration
-	// localRoundTrip is the shortest exchange within the site, or 0. It is this host's own delay.
-	localRoundTrip time.Duration
-	// localDelayFellAt is the start of the last exchange that shortened localRoundTrip by more than Tolerance.
-	localDelayFellAt fabric.Instant
-	// floor is the highest lower bound of any peer's offset before the clock was established, if hasFloor.
-	floor         time.Duration
-	hasFloor      bool
+	// ceiling bounds the offset of fabric time by every peer's samples, if hasBounds.
+	ceiling       time.Duration
+	hasBounds     bool
 	isEstablished bool
-	// hasHoldover means that offset is from AddHoldover, and not from the wall clock.
-	hasHoldover bool
+	// held is the time that a restarted switch has from its racks.
+	held Holdover
 	// isConfirmed means that no unreached reflector can have an independent clock.
 	isConfirmed bool
 }
@@ -131,16 +153,66 @@ func (c *Clock) AdvanceTo(now fabric.Instant, timestamp fabric.Timestamp) {
 	c.offset = max(c.offset, time.Duration(timestamp)-time.Duration(now))
 }
 
-// AddHoldover replaces the wall clock by the latest of the times that have been held across a restart.
-// It does nothing once a peer has supplied fabric time.
-func (c *Clock) AddHoldover(now fabric.Instant, held fabric.Timestamp) {
-	if !c.isEstablished && !c.hasFloor && (!c.hasHoldover || held > c.Read(now)) {
-		c.offset, c.hasHoldover = time.Duration(held)-time.Duration(now), true
+// AddHoldover records a rack's time on a switch.
+func (c *Clock) AddHoldover(now fabric.Instant, held fabric.Timestamp) { c.held.Add(now, held) }
+
+// IsHoldover reports whether ReadBounds has its time from AddHoldover only.
+func (c *Clock) IsHoldover(now fabric.Instant) bool { return !c.isEstablished && c.held.Read(now) != 0 }
+
+// ReadBounds returns a time that fabric time has reached at now, and how much later it may be.
+func (c *Clock) ReadBounds(now fabric.Instant) (earliest fabric.Timestamp, width time.Duration) {
+	earliest, latest, held := c.Read(now).Add(-c.uncertainty), c.Read(now).Add(c.uncertainty+c.lag), c.held.Read(now)
+	if c.IsHoldover(now) {
+		return held, 0
+	}
+	if held <= latest {
+		earliest = max(earliest, held)
+	}
+	return earliest, time.Duration(latest - earliest)
+}
+
+// AddBounds sets a starting reflector's clock to the best lower bound of any peer, so that its wall clock
+// moves nobody, and lowers the ceiling until DiscardBounds. peerWidth is from the peer's ReadBounds.
+func (c *Clock) AddBounds(estimate *Estimate, peerWidth time.Duration, isPeerProvisional bool) {
+	if isPeerProvisional {
+		peerWidth += maxWallClockError
+	}
+	if !c.isEstablished && !c.hasBounds {
+		c.offset, c.ceiling, c.hasBounds = estimate.low, estimate.high+peerWidth, true
+	}
+	if c.ceiling = min(c.ceiling, estimate.high+peerWidth); !c.isEstablished {
+		c.offset = max(c.offset, estimate.low)
 	}
 }
 
-// IsHoldover reports whether the clock has its time from AddHoldover only.
-func (c *Clock) IsHoldover() bool { return c.hasHoldover && !c.isEstablished }
+// ApplyHoldovers corrects a starting reflector's clock by the times that its switches have from their racks.
+// It takes the latest that no running clock contradicts, or without any such clock, that is within maxLag of the median.
+func (c *Clock) ApplyHoldovers(now fabric.Instant, times []fabric.Timestamp) {
+	if len(times) == 0 {
+		return
+	}
+	latest := fabric.Timestamp(now).Add(c.ceiling)
+	if slices.Sort(times); !c.hasBounds {
+		median := times[len(times)/2]
+		c.offset, latest = time.Duration(median)-time.Duration(now), median.Add(maxLag)
+	}
+	for _, held := range times {
+		if held <= latest {
+			c.AdvanceTo(now, held)
+		}
+	}
+}
+
+// GetStartLag returns how far the bounds of AddBounds allow the clock to be behind.
+func (c *Clock) GetStartLag() time.Duration {
+	if !c.hasBounds {
+		return 0
+	}
+	return max(0, c.ceiling-c.offset)
+}
+
+// DiscardBounds ends GetStartLag.
+func (c *Clock) DiscardBounds() { c.hasBounds = false }
 
 // Follow sets a switch's clock to its reflectors'.
 func (c *Clock) Follow(estimate *Estimate) {
@@ -148,34 +220,17 @@ func (c *Clock) Follow(estimate *Estimate) {
 	c.uncertainty = (estimate.high - estimate.low) / 2
 }
 
-// AddLocalRoundTrip records an exchange with a peer of the same site.
-func (c *Clock) AddLocalRoundTrip(sentAt fabric.Instant, roundTrip time.Duration) {
-	if roundTrip < c.localRoundTrip-Tolerance {
-		c.localDelayFellAt = sentAt
-	}
-	c.localRoundTrip = min(cmp.Or(c.localRoundTrip, roundTrip), roundTrip)
-}
-
-// Align corrects a reflector's clock by an established peer's, and returns the step. Established
-// reflectors converge on the latest of their clocks. A starting one also steps back, so its wall
-// clock moves nobody, but not below the lower bound of another peer, whose path may be much faster.
+// Align corrects a reflector's clock by an established reflector's, and returns the step. Reflectors
+// converge on the latest of their clocks.
 //
 // Stepping to a lower bound never passes the peer. Stepping to a midpoint may, and the peer would
-// follow, without end. So midpoints count only with isQuiet, and only beyond their own noise.
-func (c *Clock) Align(estimate *Estimate, isQuiet bool) (step time.Duration) {
-	previous, width := c.offset, estimate.high-estimate.low
-	if !c.isEstablished && (!c.hasFloor || estimate.low > c.floor) {
-		c.floor, c.hasFloor = estimate.low, true
-	}
+// follow, without end. So midpoints count only with mayBeSymmetric, and only beyond their own noise.
+func (c *Clock) Align(estimate *Estimate, mayBeSymmetric bool) (step time.Duration) {
+	previous := c.offset
 	if c.offset < estimate.low-minStep {
 		c.offset = estimate.low
-	} else if !c.isEstablished && c.offset > estimate.high {
-		c.offset = c.floor
 	}
-	// The midpoint assumes a symmetric path. One that has become slower need not be, and this host's
-	// own delay may all be outbound. A sample from before that delay fell includes more of it than is subtracted.
-	isSymmetric := isQuiet && estimate.sentAt > c.localDelayFellAt && estimate.sampleCount >= initialSampleCount && estimate.floorCount >= initialSampleCount*3/4 && width <= estimate.minWidth+Tolerance/2
-	if midpoint := estimate.getMidpoint() - c.localRoundTrip/2; isSymmetric && midpoint > c.offset+Tolerance {
+	if midpoint := estimate.getMidpoint() - estimate.localRoundTrip/2; mayBeSymmetric && estimate.IsSteady() && midpoint > c.offset+Tolerance {
 		c.offset = midpoint
 	}
 	return c.offset - previous
@@ -226,6 +281,9 @@ func (p *Poller) ShouldRequest(now fabric.Instant) bool {
 	}
 	return true
 }
+
+// Hasten makes the next request follow as quickly as the initial ones.
+func (p *Poller) Hasten(now fabric.Instant) { p.nextAt = min(p.nextAt, now.Add(initialInterval)) }
 
 // Expedite makes the next request due.
 func (p *Poller) Expedite() { p.nextAt = 0 }

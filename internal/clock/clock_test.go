@@ -22,6 +22,54 @@ func addSamples(estimate *Estimate, from fabric.Instant, outbound, inbound time.
 	}
 }
 
+// alignAfterDelay handles a sample as a reflector does whose exchanges within its site take localRoundTrip.
+func (c *Clock) alignAfterDelay(estimate *Estimate, localRoundTrip time.Duration) {
+	c.AddBounds(estimate, 0, false)
+	c.Align(estimate, true)
+	estimate.AddLocalRoundTrip(estimate.updatedAt, localRoundTrip)
+}
+
+func TestAlignDiscountsTheHostsOwnDelay(t *testing.T) {
+	const oneWay, ownDelay = 20 * time.Millisecond, 400 * time.Millisecond
+	local, estimate := New(start, trueTime), &Estimate{}
+	local.Establish()
+	// An exchange from before the delay says nothing about these samples.
+	estimate.AddLocalRoundTrip(start, time.Millisecond)
+	addSamples(estimate, start.Add(time.Second), oneWay+ownDelay, oneWay, func(e *Estimate) { local.alignAfterDelay(e, ownDelay) })
+	// The delay ends while a sample is in flight.
+	estimate.AddLocalRoundTrip(estimate.sentAt.Add(time.Millisecond), time.Millisecond)
+	if local.Align(estimate, true); local.Read(start) != trueTime {
+		t.Fatalf("clock moved by %v", time.Duration(local.Read(start)-trueTime))
+	}
+}
+
+func TestHoldoversRaiseAStartingClockOnlyWithinItsBounds(t *testing.T) {
+	held := []fabric.Timestamp{trueTime.Add(time.Hour), trueTime.Add(-time.Hour), trueTime}
+	bounded, unbounded := New(start, 0), New(start, 0)
+	addSamples(&Estimate{}, start, 40*time.Millisecond, 40*time.Millisecond, func(e *Estimate) { bounded.AddBounds(e, 0, false) })
+	if lag := bounded.GetStartLag(); lag != 80*time.Millisecond {
+		t.Errorf("start lag = %v, expected 80ms", lag)
+	}
+	for name, local := range map[string]Clock{"bounded": bounded, "unbounded": unbounded} {
+		if local.ApplyHoldovers(start, held); local.Read(start) != trueTime {
+			t.Errorf("%s: error = %v, expected 0", name, time.Duration(local.Read(start)-trueTime))
+		}
+	}
+}
+
+func TestHoldoverKeepsTheBestRecentBound(t *testing.T) {
+	var holdover Holdover
+	holdover.Add(start, trueTime)
+	holdover.Add(start, trueTime.Add(-MaxHoldoverDelay))
+	if held, expected := holdover.Read(start.Add(20*time.Second)), trueTime.Add(20*time.Second-Tolerance); held != expected {
+		t.Errorf("held time = %d, expected %d", held, expected)
+	}
+	holdover.Add(start, trueTime.Add(-time.Hour))
+	if held, expired := holdover.Read(start), holdover.Read(start.Add(maxHoldoverAge+1)); held != trueTime.Add(-time.Hour) || expired != 0 {
+		t.Errorf("after a jump back, held time = %d and expired time = %d", held, expired)
+	}
+}
+
 func TestAlign(t *testing.T) {
 	for name, test := range map[string]struct {
 		skew          time.Duration
@@ -35,7 +83,7 @@ func TestAlign(t *testing.T) {
 	} {
 		local := New(start, trueTime.Add(test.skew))
 		local.isEstablished = test.isEstablished
-		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, func(e *Estimate) { local.Align(e, true) })
+		addSamples(&Estimate{}, start, 10*time.Millisecond, 10*time.Millisecond, func(e *Estimate) { local.alignAfterDelay(e, time.Nanosecond) })
 		if actual := time.Duration(local.Read(start) - trueTime); actual != test.expectedError {
 			t.Errorf("%s: error = %v, expected %v", name, actual, test.expectedError)
 		}
@@ -44,9 +92,10 @@ func TestAlign(t *testing.T) {
 
 func TestAlignIgnoresPathThatBecameAsymmetric(t *testing.T) {
 	local, estimate := New(start, trueTime), &Estimate{}
-	addSamples(estimate, start, time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e, true) })
+	local.Establish()
+	addSamples(estimate, start, time.Millisecond, time.Millisecond, func(e *Estimate) { local.alignAfterDelay(e, time.Nanosecond) })
 	for minute := range 5 {
-		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, func(e *Estimate) { local.Align(e, true) })
+		addSamples(estimate, start.Add(time.Duration(minute+1)*time.Minute), 80*time.Millisecond, time.Millisecond, func(e *Estimate) { local.alignAfterDelay(e, time.Nanosecond) })
 	}
 	if actual := local.Read(start); actual != trueTime {
 		t.Fatalf("clock moved by %v", time.Duration(actual-trueTime))
@@ -89,9 +138,8 @@ func TestReadLatestOrdersClaimsOfUnalignedClocks(t *testing.T) {
 
 func TestStartingClockStepsBackOnlyToTheBestLowerBound(t *testing.T) {
 	local := New(start, trueTime.Add(time.Hour))
-	addSamples(&Estimate{}, start, 0, 0, func(e *Estimate) { local.Align(e, false) })
-	local.AdvanceTo(start, trueTime.Add(time.Second))
-	addSamples(&Estimate{}, start, 75*time.Millisecond, 75*time.Millisecond, func(e *Estimate) { local.Align(e, false) })
+	addSamples(&Estimate{}, start, 0, 0, func(e *Estimate) { local.AddBounds(e, 0, false) })
+	addSamples(&Estimate{}, start, 75*time.Millisecond, 75*time.Millisecond, func(e *Estimate) { local.AddBounds(e, 0, false) })
 	if actual := local.Read(start); actual != trueTime {
 		t.Fatalf("error = %v, expected 0", time.Duration(actual-trueTime))
 	}

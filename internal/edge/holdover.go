@@ -3,19 +3,18 @@ package edge
 import (
 	"time"
 
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
 // Racks hold fabric time for their switches. If every switch and reflector on one side of a partition
-// restarts, nothing else could tell that their wall clocks are wrong.
+// restarts, nothing else could tell that their wall clocks are wrong. After the restart of a site it is also
+// the only source that no delay between sites can bias.
 
-const (
-	holdoverRefreshInterval = 5 * time.Minute
-	// maxHoldoverStep is the change of this switch's clock that the racks need not hear of.
-	maxHoldoverStep = 10 * time.Millisecond
-)
+// holdoverRefreshInterval keeps the assumed drift of a rack's time within clock.Tolerance.
+const holdoverRefreshInterval = 20 * time.Second
 
 // holdover is the exchange of fabric time on one link.
 type holdover struct {
@@ -37,10 +36,12 @@ func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
 	case !l.delay.isFast:
 		h.sentAt = 0
 		return
-	case h.sentAt != 0 && age < holdoverRefreshInterval && time.Duration(s.clock.Read(now)-h.sentTime.Add(age)).Abs() <= maxHoldoverStep:
-		return
 	default:
-		h.sentTime = s.clock.Read(now)
+		earliest, _ := s.clock.ReadBounds(now)
+		if step := time.Duration(earliest - h.sentTime.Add(age)); h.sentAt != 0 && age < holdoverRefreshInterval && step <= clock.Tolerance && step > -clock.MaxHoldoverDelay {
+			return
+		}
+		h.sentTime = earliest
 	}
 	h.sentAt = now
 	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})

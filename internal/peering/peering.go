@@ -209,9 +209,10 @@ func (p *Peering) PollClock(now fabric.Instant) {
 
 // AnswerClock replies to request with the local fabric time.
 func (p *Peering) AnswerClock(now fabric.Instant, request *wire.ClockRequest, local *clock.Clock, farthestRoundTrip time.Duration) {
+	earliest, width := local.ReadBounds(now)
 	p.Send(&wire.ClockReply{
-		SentAt: request.SentAt, Time: local.Read(now), IsEstablished: local.IsEstablished(), IsProvisional: local.IsProvisional() && !local.IsHoldover(),
-		Lag: local.GetLag(), FarthestRoundTrip: farthestRoundTrip,
+		SentAt: request.SentAt, Time: earliest, IsEstablished: local.IsEstablished(), IsProvisional: local.IsProvisional() && !local.IsHoldover(now),
+		Lag: width, FarthestRoundTrip: farthestRoundTrip,
 	})
 }
 
@@ -224,6 +225,9 @@ func (p *Peering) ConvertClockReply(now fabric.Instant, reply *wire.ClockReply) 
 	}
 	return sample, isValid
 }
+
+// HastenClockPolling takes the next sample soon.
+func (p *Peering) HastenClockPolling(now fabric.Instant) { p.clockPoller.Hasten(now) }
 
 // RestartClockPolling takes the initial samples again.
 func (p *Peering) RestartClockPolling() { p.clockPoller = clock.Poller{} }

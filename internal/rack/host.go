@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -51,7 +52,7 @@ type rack struct {
 	detachedAt           fabric.Instant
 	detachedArrivalOrder uint32
 	vms                  vmTable
-	holdover             holdover
+	holdover             clock.Holdover
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue

@@ -75,7 +75,7 @@ type peer struct {
 	requestedRacks     []fabric.RackID
 	isOwedRackSegments bool
 	estimate           clock.Estimate
-	holdover           clock.Clock
+	holdover           clock.Holdover
 	interruption       interruption
 	// slot is the switch's bit in each segment's subscriber set.
 	slot              int
@@ -325,8 +325,10 @@ const quietPeriod = 5 * time.Second
 
 func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.ClockReply) {
 	sample, isValid := p.ConvertClockReply(now, reply)
-	if reply.SentAt < now && p.Peer().Capability.Site == r.config.Site {
-		r.clock.AddLocalRoundTrip(reply.SentAt, now.Sub(reply.SentAt))
+	if reply.SentAt < now && r.isLocal(p) {
+		for _, n := range r.neighbors {
+			n.estimate.AddLocalRoundTrip(reply.SentAt, now.Sub(reply.SentAt))
+		}
 	}
 	p.recordHoldover(now, reply)
 	estimate := &p.estimate
@@ -341,9 +343,9 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 		if node.IsSaturated(r.stall.Host, now) {
 			r.saturatedAt = now
 		}
-		// The path to a switch of this site is short, so any delay on it may be in one direction only.
-		mayBeSymmetric := p.neighbor != nil || p.Peer().Capability.Site != r.config.Site
-		r.announceClockStep(r.clock.Align(estimate, mayBeSymmetric && (r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod)))
+		if r.clock.AddBounds(estimate, reply.Lag, reply.IsProvisional); p.neighbor != nil {
+			r.alignClock(now, p)
+		}
 		// An established clock may be ahead of the peer's, whose switches need time to follow the step.
 		r.updateClockError(!reply.IsProvisional && (!r.clock.IsEstablished() || p.HasClockSamples()))
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/clock"
@@ -69,6 +70,8 @@ type Reflector struct {
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
 	timersDueAt fabric.Instant
 	saturatedAt fabric.Instant
+	// announcedStartLag is the clock's start lag as the switches last had to sample it.
+	announcedStartLag time.Duration
 	// topologyAt is the earliest next recomputation of topology.
 	topologyAt fabric.Instant
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.

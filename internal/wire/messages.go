@@ -211,7 +211,7 @@ type ClockReply struct {
 	IsEstablished bool
 	// IsProvisional means that Time comes from a wall clock, and that unreached reflectors may have another.
 	IsProvisional bool
-	// Lag is how far Time may be behind another reflector's clock.
+	// Lag is how far Time may be behind the latest reflector's clock.
 	Lag time.Duration
 	// FarthestRoundTrip is the round trip from a reflector to its most distant peer, or zero.
 	FarthestRoundTrip time.Duration
