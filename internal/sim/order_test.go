@@ -217,8 +217,12 @@ func TestReturnWithoutAnswerRestartsTheTimeout(t *testing.T) {
 	}
 	s.runFor(3 * time.Second)
 	for _, vm := range vms {
-		s.moveVM(vm, rackB, rackA)
-		s.runFor(100 * time.Microsecond)
+		host := s.wakeRackHost(rackA)
+		sentCount := host.GetStatus(s.now).Counters.FramesSent
+		// The VM stays until its first announcement has left. A shorter stay would be silent.
+		for s.moveVM(vm, rackB, rackA); host.GetStatus(s.now).Counters.FramesSent == sentCount; {
+			s.runFor(10 * time.Microsecond)
+		}
 		s.moveVM(vm, rackA, rackB)
 	}
 	s.runFor(3900 * time.Millisecond)
