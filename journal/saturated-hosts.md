@@ -17,12 +17,12 @@ the whole lag, which the driver does not do, so the lag is now at most the conne
 |---|---|
 | A live VM timed out, or a new one was given up, because probes and replies waited in sockets or were dropped there | Silence counts only after the rack has returned a `PathRequest` that followed the probes. A late reply starts the learning again |
 | The same, with a later request that passed after the socket had drained | Learning needs the reply to a request from the same 64 ms |
-| A full socket, or a blackhole that was never detected, took all five announcements | The rack repeats an arrival until a probe reaches the VM |
+| A full socket, or a blackhole that was never detected, took all five announcements | **Not fixed.** a12e9e6 made the rack repeat an arrival until a probe reached the VM. A stock hypervisor does not, so that changed the workload, and it was reverted |
 | Each retry waited up to 3 s while the switch had many tasks, so a deleted VM aged out late | The wait is at most 1/16 of the address timeout |
 | A postponed suspension let routes wait out a partition | The reflector tests a long silence by the numbers of the BFD datagrams: a partition skips some, and a starved switch does not |
 | A switch behind a one-way partition kept originating and applying routes | The reflector reports its silence in the BFD diagnostic, without waiting for the run queue |
 | A cut-off switch dropped frames while echoes were only late | It sends them to a last known attachment |
-| **A reflector that was behind the mesh answered a join or a restart with older locations** | It first reads the mesh up to the time of the request |
+| **A reflector that was behind the mesh answered a join or a restart with older locations** | It first reads the mesh up to the start of the session, or the switch's leave |
 | A starting reflector's grace for connections ended while they waited for a core | The grace gets the deferral of a detection |
 | An announcement waited in a paused switch for longer than its tombstone was kept | After a stall, announcements are probed until a `PathRequest` has returned |
 
@@ -35,13 +35,15 @@ the whole lag, which the driver does not do, so the lag is now at most the conne
 | with `max_mesh_lag`, which changes the scenarios | 13 of 3,000 |
 | the last three rows of the first table, and the 64 ms | 4 of 3,000 |
 
-Other changes landed between these rows, and the checker became stricter after the second.
+Other changes landed between these rows, and the checker became stricter after the second. The last four include the repeated announcements.
 
 ## Rejected
 
 - **Resetting every session after a fixed silence.** It cannot tell a starved switch from a cut-off one, and each reset costs a resynchronization.
 - **A lease on each route**, which the reflector accepts only within 500 ms of a round trip that encloses its origination. That is sound under any delay, but a host whose
   processes wait over about 150 ms would never advertise again. Not built.
+
+- **Reading the mesh up to the time of every request.** At 6,000 moves/s each join then waited 2 to 5 s, and since new joins overtake a long queue, some waited 27 s.
 
 So guarantee 5 keeps a limit: a switch must learn of its isolation within 500 ms, and it cannot if it and its reflectors together wait longer than 150 ms for a core.
 

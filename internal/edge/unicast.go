@@ -147,12 +147,12 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 }
 
 // forwardWithoutPath drops p, unless the switch is cut off or its host is saturated. Echoes and path replies
-// may only be late, and no record will help, so any switch that the records attach to the rack is better than a drop.
+// may only be late, and no record will help, so any attachment that has not been withdrawn is better than a drop.
 func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
 	flow := packet.HashFlow(p.Frame)
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		if m.id != p.Ingress && m.remote != s.topology.self && m.state != fabric.LinkDown && (!s.isOnline || m.remote.isReachable && node.IsSaturated(s.stall.Host, now)) {
+		if m.id != p.Ingress && m.remote != s.topology.self && m.getRank() >= rankStandby && (!s.isOnline || node.IsSaturated(s.stall.Host, now)) {
 			s.observer.ObserveUnicast(now, p.Frame, p.Rack, m.id)
 			s.tunnelFrame(now, m.remote, p, s.config.BFDInterval)
 			return

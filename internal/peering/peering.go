@@ -194,6 +194,11 @@ func (p *Peering) HasUnreadStream(sentAt fabric.Instant) bool {
 	return m.level != CurrentLag && m.currentAt < sentAt && m.lastOffset != 0 && !streamOffset(p.Counters().Bytes).hasReached(m.lastOffset)
 }
 
+// GetStreamStall returns for how long bytes have been outstanding without any progress.
+func (p *Peering) GetStreamStall(now fabric.Instant) time.Duration {
+	return now.Sub(cmp.Or(p.lag.stalledAt, now))
+}
+
 // GetLag refines IsLagging.
 func (p *Peering) GetLag() Lag { return p.lag.level }
 

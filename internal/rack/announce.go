@@ -46,10 +46,6 @@ const minExpiryTime = time.Second
 // roundDelays separates QEMU's announcement rounds, which are at 0, 50, 200, 450 and 800 ms.
 var roundDelays = [...]time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 250 * time.Millisecond, 350 * time.Millisecond}
 
-// maxUnprobedRounds bounds the further rounds, maxRetryDelay apart, of an arrival that no switch has probed.
-// A full socket, or a link whose failure a saturated host has not detected, may have lost all the others.
-const maxUnprobedRounds = 16
-
 // HoldAnnouncements stops racks from announcing their VMs when they get a link, until AnnounceAll.
 // It does not affect AddVM or DeleteVM.
 func (host *Host) HoldAnnouncements() { host.isHeld = true }
@@ -218,17 +214,11 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
 	}
-	if int(entry.round) <= len(roundDelays) || !entry.wasProbed {
-		host.sendUnmanagedRound(now, rack, entry)
-	}
-	switch {
-	case int(entry.round) < len(roundDelays):
+	host.sendUnmanagedRound(now, rack, entry)
+	if int(entry.round) < len(roundDelays) {
 		rack.scheduleRound(now.Add(roundDelays[entry.round]), due.slot)
 		entry.round++
-	case entry.isUrgent && !entry.wasProbed && rack.bestPreference >= preferenceDrained && int(entry.round) < len(roundDelays)+maxUnprobedRounds:
-		rack.scheduleRound(now.Add(maxRetryDelay), due.slot)
-		entry.round++
-	default:
+	} else {
 		// A migration is announced as one until a switch with a reflector has had the chance to learn it.
 		entry.wasHeard = entry.wasHeard || rack.bestPreference >= preferenceDrained
 		entry.isMigration = entry.isMigration && !entry.wasHeard

@@ -137,14 +137,12 @@ func TestCreationCancelsAPendingDeletion(t *testing.T) {
 	f.expectPendingCount(1)
 }
 
-func TestUnmanagedVMAnnouncesLikeQEMUAndThenUntilProbed(t *testing.T) {
+func TestUnmanagedVMAnnouncesLikeQEMU(t *testing.T) {
 	f := newFixture(t, nil)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(1, false), IsMigration: true}))
-	f.expectOutputs(1500*time.Millisecond, "0s RARP", "50ms RARP", "50ms GARP", "200ms RARP", "200ms GARP", "450ms RARP", "450ms GARP", "800ms RARP", "800ms GARP")
-	f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{}, makeVM(1, false).MAC, makeVM(1, false).IP))
-	f.expectOutputs(2*time.Second, "0s reply")
+	f.expectOutputs(2*time.Second, "0s RARP", "50ms RARP", "50ms GARP", "200ms RARP", "200ms GARP", "450ms RARP", "450ms GARP", "800ms RARP", "800ms GARP")
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(2, false)}))
-	f.expectOutputs(2*time.Second, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP", "1.8s GARP")
+	f.expectOutputs(2*time.Second, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP")
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(makeVM(2, false))))
 	f.expectOutputs(2 * time.Second)
 	f.expectPendingCount(0)

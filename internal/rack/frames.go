@@ -112,7 +112,6 @@ func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, targ
 		}
 		target = &rack.vms.entries[index]
 	}
-	target.wasProbed = target.wasProbed || isProbe
 	host.answerARP(rack, ingress, target, &request, isProbe)
 }
 

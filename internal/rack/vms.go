@@ -60,8 +60,6 @@ type vm struct {
 	wasAnnouncedOnStandby bool
 	// wasHeard is set once a switch with a reflector has had the chance to learn this stay of an unmanaged VM.
 	wasHeard bool
-	// wasProbed is set once a probe has shown that a switch knows of this stay.
-	wasProbed bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }

@@ -55,7 +55,7 @@ type segmentTransfer struct {
 	segment     *segment
 	difference  table.Difference
 	hasRewound  bool
-	requestedAt fabric.Instant
+	forgottenAt fabric.Instant
 	// peerBindingDigests is compared once the addresses have been sent, which sets hasCompared.
 	peerBindingDigests []uint64
 	hasCompared        bool
@@ -85,12 +85,12 @@ func (r *Reflector) subscribe(now fabric.Instant, p *peer, subscriptions []wire.
 			index, t.joinCount = t.joinCount, t.joinCount+1
 		}
 		t.segments = slices.Insert(t.segments, index, segmentTransfer{
-			segment: s, requestedAt: now, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
+			segment: s, forgottenAt: p.getForgottenAt(subscription.VNI), difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
 		})
 	}
 }
 
-func (r *Reflector) subscribeAll(now fabric.Instant, p *peer) {
+func (r *Reflector) subscribeAll(p *peer) {
 	t := &p.transfers
 	if t.isSyncRequested {
 		return
@@ -102,7 +102,7 @@ func (r *Reflector) subscribeAll(now fabric.Instant, p *peer) {
 			isListed = hasBit(s.subscribers, p.slot)
 		}
 		if !isListed && !s.IsEmpty() {
-			t.segments = append(t.segments, segmentTransfer{segment: s, requestedAt: now})
+			t.segments = append(t.segments, segmentTransfer{segment: s, forgottenAt: p.EstablishedAt})
 		}
 	}
 	t.listed, t.isSyncRequested = nil, true
@@ -111,10 +111,11 @@ func (r *Reflector) subscribeAll(now fabric.Instant, p *peer) {
 	}
 }
 
-func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
+func (r *Reflector) unsubscribe(now fabric.Instant, p *peer, vnis []fabric.VNI) {
 	for _, vni := range vnis {
 		if s := r.addresses.segments[vni]; s != nil {
 			setBit(&s.subscribers, p.slot, false)
+			r.recordLeave(now, p, vni)
 		}
 	}
 }
@@ -122,8 +123,7 @@ func (r *Reflector) unsubscribe(p *peer, vnis []fabric.VNI) {
 // hasBulk holds back a switch's subscriptions until the table is complete and current, and no storm
 // would make the answers obsolete.
 func (r *Reflector) hasBulk(now fabric.Instant, p *peer) bool {
-	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now) &&
-		(len(p.transfers.segments) == 0 || !r.isMeshUnread(p.transfers.segments[0].requestedAt)))
+	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now) && !r.isAnswerHeld(now, p))
 }
 
 func (t *transfers) isPending() bool {
@@ -216,7 +216,7 @@ func (r *Reflector) sendChunk(now fabric.Instant, p *peer) (cost int) {
 	if isReplay {
 		records = r.recent.appendNext(&t.replay, records, bulkChunk, r.retention.Horizon)
 	}
-	for ; !isReplay && len(t.segments) > 0 && len(records) < bulkChunk && cost < bulkChunk; cost += segmentCost {
+	for ; !isReplay && len(t.segments) > 0 && len(records) < bulkChunk && cost < bulkChunk && !r.isAnswerHeld(now, p); cost += segmentCost {
 		transfer := &t.segments[0]
 		var isDone bool
 		var visitedCount int

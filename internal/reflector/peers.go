@@ -77,6 +77,7 @@ type peer struct {
 	estimate           clock.Estimate
 	holdover           clock.Holdover
 	interruption       interruption
+	recentLeaves       []leave
 	// slot is the switch's bit in each segment's subscriber set.
 	slot              int
 	unfilteredUntil   fabric.Instant
@@ -231,7 +232,7 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		r.subscribe(now, p, message.Subscriptions)
 		r.feed.listTransfer(p)
 	case *wire.SubscribeAll:
-		r.subscribeAll(now, p)
+		r.subscribeAll(p)
 		r.feed.listTransfer(p)
 	case *wire.Replay:
 		if p.transfers.replay = r.recent.startReplay(message.Since); p.neighbor == nil {
@@ -280,7 +281,7 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 		}
 		r.flushPeer(now, p)
 	case *wire.Unsubscribe:
-		r.unsubscribe(p, message.VNIs)
+		r.unsubscribe(now, p, message.VNIs)
 	case *wire.Offer:
 		r.receiveOffers(now, p, message.Segments)
 	case *wire.SegmentsComplete:

@@ -72,6 +72,8 @@ type Reflector struct {
 	saturatedAt fabric.Instant
 	// announcedStartLag is the clock's start lag as the switches last had to sample it.
 	announcedStartLag time.Duration
+	// meshReadUntil is the latest time for which isMeshUnread was false.
+	meshReadUntil fabric.Instant
 	// topologyAt is the earliest next recomputation of topology.
 	topologyAt fabric.Instant
 	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
