@@ -122,7 +122,8 @@ func (s *Switch) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) boo
 	return time.Duration(s.clock.Read(now)-fabric.Timestamp(sequence)).Abs() <= maxRelayedRouteAge
 }
 
-// receiveRelayedRoutes passes a sibling's routes to the active feeds. A switch without reflectors drops them.
+// receiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the
+// partition that the sibling has detected first. A switch without reflectors drops them.
 func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *packet.Packet) {
 	l := s.findLink(p.Rack)
 	if l == nil || l.rack.findMember(sender) == nil {
@@ -139,7 +140,7 @@ func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *pac
 			continue
 		}
 		for _, f := range s.feeds {
-			if f.isActive {
+			if f.hasStatus {
 				f.copies = append(f.copies, fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP, Mobility: record.Mobility})
 			}
 		}

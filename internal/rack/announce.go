@@ -125,8 +125,8 @@ func (rack *rack) repeatUnheard(now fabric.Instant) {
 
 func (rack *rack) repeatAnnouncements(now fabric.Instant, shouldRepeat func(*vm) bool) {
 	for index := range rack.vms.entries {
-		if entry := &rack.vms.entries[index]; entry.state != slotFree && (!entry.isPending || entry.acceptedLinks != 0 || !entry.isManaged && entry.isUrgent) && shouldRepeat(entry) {
-			rack.startTimer(now, slot(index), entry.isPending && !entry.isManaged)
+		if entry := &rack.vms.entries[index]; entry.state != slotFree && (!entry.isPending || entry.acceptedLinks != 0 || entry.isUrgent) && shouldRepeat(entry) {
+			rack.startTimer(now, slot(index), entry.isPending && entry.isUrgent)
 		}
 	}
 }
