@@ -241,7 +241,7 @@ func (s *Switch) admitRecord(now fabric.Instant, f *feed, record *fabric.Address
 		return nil
 	}
 	isSubscribed := tenant.subscribed&f.bit != 0 || s.config.Import == config.ImportAll && f.phase >= phaseComparing
-	if tenant.state != node.SegmentComplete && !isSubscribed && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying) {
+	if tenant.state != node.SegmentComplete && !isSubscribed && (!f.isActive || !f.status.IsServing || f.phase == phaseReplaying || f.earlyReplay == replayRequested) {
 		return nil
 	}
 	s.stageJoin(now, tenant)

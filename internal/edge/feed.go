@@ -70,7 +70,8 @@ type feedSession struct {
 	lag      peering.Lag
 	phase    syncPhase
 	// compareBy ends phaseReplayed.
-	compareBy fabric.Instant
+	compareBy   fabric.Instant
+	earlyReplay replayState
 	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
 	isSynced, needsSync bool
 	// awaitedCount counts the unanswered subscriptions, of which syncCount belong to the running
@@ -188,6 +189,7 @@ func (f *feed) HandleEstablished(now fabric.Instant) {
 	f.racks = s.listConfirmedRacks()
 	s.requestAttachments(f)
 	s.sendHello(f)
+	s.requestEarlyReplay(now, f)
 }
 
 func (s *Switch) sendHello(f *feed) {

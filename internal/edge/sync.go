@@ -8,7 +8,6 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -146,7 +145,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 			s.subscribeAgain(now, f)
 		}
 		needsSweep := s.sync.retention.VerifiedAt < f.status.Retention.Horizon
-		if !f.status.IsServing || f.isAbsent || f.isSyncing() || s.sync.sweeper != nil {
+		if !f.status.IsServing || f.isAbsent || f.isSyncing() || f.earlyReplay == replayRequested || s.sync.sweeper != nil {
 			continue
 		}
 		if !f.needsSync && !needsSweep {
@@ -201,12 +200,16 @@ func (s *Switch) startSync(now fabric.Instant, f *feed) {
 			since = 0
 		}
 	}
-	if since == 0 {
+	switch {
+	case since == 0:
 		s.subscribeAgain(now, f)
-		return
+	case f.earlyReplay == replayComplete && now < f.compareBy:
+		s.finishReplay(now, f)
+	default:
+		f.phase = phaseReplaying
+		s.requestReplay(now, f)
 	}
-	f.phase, f.compareBy = phaseReplaying, now.Add(peering.UnfilteredPeriod/4+time.Duration(s.random.Int64N(int64(peering.UnfilteredPeriod/2))))
-	f.connection.Send(&wire.Replay{Since: since})
+	f.earlyReplay = replayNone
 }
 
 // subscribeAgain sends the digests of every tenant segment, or for a sweep, asks for everything.
@@ -321,11 +324,9 @@ func (s *Switch) continueSync(now fabric.Instant, f *feed, signal wire.SignalKin
 			other.needsSync = other.needsSync || other.isActive && other.isSynced && other.sharesComponent(f)
 		}
 	case signal == wire.ReplayComplete && f.phase == phaseReplaying:
-		if s.shouldPostponeComparison(now, f) {
-			f.phase, f.unsubscribed = phaseReplayed, s.addresses.listSegmentsFunc(func(tenant *segment) bool { return tenant.state == node.SegmentJoining })
-		} else {
-			s.subscribeAgain(now, f)
-		}
+		s.finishReplay(now, f)
+	case signal == wire.ReplayComplete && f.earlyReplay == replayRequested:
+		f.earlyReplay = replayComplete
 	case signal == wire.SyncComplete && f.phase == phaseComparing:
 		for _, tenant := range s.addresses.listSegments() {
 			s.markComplete(now, tenant)

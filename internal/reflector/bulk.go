@@ -123,7 +123,7 @@ func (r *Reflector) unsubscribe(now fabric.Instant, p *peer, vnis []fabric.VNI) 
 // hasBulk holds back a switch's subscriptions until the table is complete and current, and no storm
 // would make the answers obsolete.
 func (r *Reflector) hasBulk(now fabric.Instant, p *peer) bool {
-	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && !r.feed.isStormy(now) && !r.isAnswerHeld(now, p))
+	return p.transfers.isPending() && !p.isClosed && (p.neighbor != nil || r.catchUp.isServing && p.hasSentStatus && !r.feed.isStormy(now) && !r.isAnswerHeld(now, p))
 }
 
 func (t *transfers) isPending() bool {
