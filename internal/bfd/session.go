@@ -58,6 +58,7 @@ type Session struct {
 	isRemoteDemand      bool
 	hasUnsentChange     bool
 	owesFinal           bool
+	owesPoll            bool
 }
 
 // NewSession returns a session in state Down that sends, and accepts, one packet per interval.
@@ -110,6 +111,9 @@ func (session *Session) Reset() Transition {
 func (session *Session) RenewDiscriminator() {
 	session.discriminator = session.discriminator.GetSuccessor()
 }
+
+// RequestFinal sends one packet with the Poll bit, which the peer answers at once. It is not repeated.
+func (session *Session) RequestFinal() { session.owesPoll, session.hasUnsentChange = true, true }
 
 // Allow applies the result of StallDetector.Measure. The slack is also advertised, as a longer
 // Desired Min TX Interval, so that the peer waits as long. The real transmit rate stays.
@@ -184,6 +188,7 @@ func (session *Session) AppendPacket(now fabric.Instant, buffer []byte) []byte {
 	packet := Packet{
 		State:             session.state,
 		Diagnostic:        session.downDiagnostic,
+		IsPoll:            session.owesPoll && !session.owesFinal,
 		IsFinal:           session.owesFinal,
 		DetectMultiplier:  DetectMultiplier,
 		MyDiscriminator:   session.discriminator,
@@ -197,7 +202,8 @@ func (session *Session) AppendPacket(now fabric.Instant, buffer []byte) []byte {
 	if session.isPeriodicPacketAllowed(now) {
 		session.periodicSentAt = now
 	}
-	session.hasUnsentChange, session.owesFinal = false, false
+	session.owesPoll = session.owesPoll && session.owesFinal
+	session.hasUnsentChange, session.owesFinal = session.owesPoll, false
 	return Append(buffer, &packet)
 }
 

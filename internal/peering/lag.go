@@ -16,6 +16,9 @@ const (
 	// stallIntervals is the time without progress, in BFD intervals, after which TCP's first retransmission
 	// has failed too. A new connection is then faster than the backoff, which outlasts the loss.
 	stallIntervals = 5
+	// slowStallIntervals covers the second retransmission, which light loss hardly ever takes too. It
+	// applies on a slow path, where the four round trips of a new session take longer.
+	slowStallIntervals = 13
 	// With more than minBulkSize bytes outstanding on a path that loses no datagrams, the likely cause is
 	// congestion, which a new connection and its resynchronization would add to.
 	minBulkSize = 32 << 10
@@ -54,6 +57,7 @@ type lagMonitor struct {
 	// isOnSlowerPath means that the outstanding bytes were sent before the delay of the path fell.
 	isOnSlowerPath bool
 	loss           lossDetector
+	path           pathTimer
 	// extendedUntil postpones expiry after a stall of this process.
 	extendedUntil fabric.Instant
 	heldUntil     fabric.Instant
@@ -105,8 +109,15 @@ func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allow
 		timeout = interval
 	} else if m.isBulk && !m.loss.isLossy(now) {
 		timeout = maxSuspensionIntervals * interval
+	} else if m.path.isSlow(now) && !m.loss.isHeavy() {
+		timeout = slowStallIntervals * interval
 	}
 	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))
+}
+
+// shouldTimePath reports whether the session may soon stall. A slow host cannot measure a round trip.
+func (m *lagMonitor) shouldTimePath(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
+	return m.stalledAt != 0 && now.Sub(m.stalledAt) >= interval/2 && !m.isBulk && allowance.Slack == 0
 }
 
 // advance updates level and returns the next deadline. A slow host gets the allowance of BFD.

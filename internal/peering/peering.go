@@ -97,6 +97,9 @@ func (p *Peering) ReceiveStream(now fabric.Instant, data []byte, handler session
 
 // ReceiveBFD applies the peer's control packet, decoded from datagram.
 func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []byte) {
+	if packet.IsFinal && p.bfd.IsFromPeer(packet) {
+		p.lag.path.finishExchange(now, p.interval)
+	}
 	if p.bfd.IsFromPeer(packet) && packet.MyDiscriminator != p.peerDiscriminator {
 		p.peerDiscriminator, p.lag.loss = packet.MyDiscriminator, lossDetector{}
 	}
@@ -171,6 +174,9 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
 		return deadline, p.Fail(bgp.CeaseReset, "BFD packets arrive, but the stream has been behind them for %v", now.Sub(p.lag.stalledAt))
+	}
+	if p.lag.shouldTimePath(now, p.interval, allowance) && p.lag.path.startExchange(now, p.interval) {
+		p.bfd.RequestFinal()
 	}
 	if p.requestResumption(); p.bfd.ShouldSend(now) {
 		// The backlog waits for the peer's window, which is flow control and not loss.

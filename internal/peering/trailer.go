@@ -2,6 +2,7 @@ package peering
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -12,6 +13,8 @@ const (
 	trailerSize = 5
 	// lossWindow is the longest time between two gaps that show loss, and how long that verdict lasts.
 	lossWindow = 2 * time.Second
+	// minHeavyLossCount missing datagrams among the last 32 are rare at a loss of 5%, and usual at 20%.
+	minHeavyLossCount = 5
 )
 
 // streamOffset counts the bytes of one direction of a connection, modulo 2^32.
@@ -47,6 +50,8 @@ type lossDetector struct {
 	last datagramNumber
 	// lastAt is the arrival of the datagram last, or zero.
 	lastAt, gapAt, lossyUntil fabric.Instant
+	// missing has bit i set if the datagram last-i has not arrived.
+	missing uint32
 	// arrivedCount and lostCount count the datagrams that arrived in order, and the numbers that they skipped.
 	arrivedCount, lostCount uint64
 }
@@ -56,6 +61,7 @@ func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber)
 	step := int8(number - d.last)
 	if d.lastAt != 0 && step <= 0 && now.Sub(d.lastAt) < lossWindow {
 		// After a longer silence the numbers may have wrapped.
+		d.missing &^= 1 << -int(step)
 		return -int(step)
 	}
 	if d.lastAt != 0 && step > 1 {
@@ -64,8 +70,13 @@ func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber)
 		}
 		d.gapAt, d.lostCount = now, d.lostCount+uint64(step-1)
 	}
+	if d.lastAt != 0 && step > 0 {
+		d.missing = d.missing<<step | (1<<step - 2)
+	}
 	d.last, d.lastAt, d.arrivedCount = number, now, d.arrivedCount+1
 	return 0
 }
+
+func (d *lossDetector) isHeavy() bool { return bits.OnesCount32(d.missing) >= minHeavyLossCount }
 
 func (d *lossDetector) isLossy(now fabric.Instant) bool { return now < d.lossyUntil }

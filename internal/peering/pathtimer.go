@@ -1,0 +1,44 @@
+package peering
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	// slowPathIntervals is the shortest round trip, in BFD intervals, of a slow path.
+	slowPathIntervals = 3
+	// After pollTimeoutIntervals a Poll counts as lost.
+	pollTimeoutIntervals = 7
+)
+
+// pathTimer measures the current round trip by one BFD Poll at a time, which works while the stream is stalled.
+// A Final has no identifier, but taking a late one for the answer to the next Poll only shortens the result.
+type pathTimer struct {
+	// polledAt is zero while no Poll is outstanding.
+	polledAt, nextPollAt, slowUntil fabric.Instant
+}
+
+// startExchange reports whether to send a Poll.
+func (t *pathTimer) startExchange(now fabric.Instant, interval time.Duration) bool {
+	if now < t.nextPollAt {
+		return false
+	}
+	t.polledAt, t.nextPollAt = now, now.Add(pollTimeoutIntervals*interval)
+	return true
+}
+
+func (t *pathTimer) finishExchange(now fabric.Instant, interval time.Duration) {
+	if t.polledAt == 0 {
+		return
+	}
+	if now.Sub(t.polledAt) >= slowPathIntervals*interval {
+		t.nextPollAt, t.slowUntil = now, now.Add(lossWindow)
+	} else {
+		t.slowUntil = 0
+	}
+	t.polledAt = 0
+}
+
+func (t *pathTimer) isSlow(now fabric.Instant) bool { return now < t.slowUntil }
