@@ -21,6 +21,26 @@ func TestJoinThatOvertakesDoesNotEndTheSynchronization(t *testing.T) {
 	}
 }
 
+func TestReplayIsRequestedOnceAndBeforeTheStatus(t *testing.T) {
+	f, replayCount := newFixture(t), 0
+	f.edge.HandleDisconnect(f.Now, f.edge.feeds[0].connection.Connection)
+	f.reflector.IsClosed = true
+	f.RunFor(2 * settleTime)
+	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+	if state := f.edge.feeds[0].earlyReplay; state != replayRequested {
+		t.Fatalf("earlyReplay is %d before the Status, expected %d", state, replayRequested)
+	}
+	f.reflector.OnMessage = func(message wire.Message) {
+		if _, isReplay := message.(*wire.Replay); isReplay {
+			replayCount++
+		}
+	}
+	f.send(&wire.Status{IsServing: true}, &wire.Signal{Kind: wire.ReplayComplete})
+	if phase := f.edge.feeds[0].phase; phase != phaseComparing || replayCount != 0 {
+		t.Errorf("the phase is %d after %d further replays, expected %d after none", phase, replayCount, phaseComparing)
+	}
+}
+
 func TestSaturatedHostJoinsBeforeItCompares(t *testing.T) {
 	f, joined := newFixture(t), localAddress
 	f.edge.HandleDisconnect(f.Now, f.edge.feeds[0].connection.Connection)

@@ -105,11 +105,12 @@ func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
 // wait behind bytes that were sent on a much slower path.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
 	timeout := stallIntervals * interval
-	if m.isOnSlowerPath {
+	switch {
+	case m.isOnSlowerPath:
 		timeout = interval
-	} else if m.isBulk && !m.loss.isLossy(now) {
+	case m.isBulk && !m.loss.isLossy(now):
 		timeout = maxSuspensionIntervals * interval
-	} else if m.path.isSlow(now) && !m.loss.isHeavy() {
+	case m.path.isSlow(now) && !m.loss.isHeavy():
 		timeout = slowStallIntervals * interval
 	}
 	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))

@@ -105,6 +105,40 @@ func TestStalledBulkIsClosedEarlyOnlyOnLossyPath(t *testing.T) {
 	}
 }
 
+func TestStallTimeoutIsLongerOnSlowPathWithLightLoss(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		roundTrip    time.Duration
+		lossPeriod   int
+		expectedStep int
+	}{
+		"fast path":  {100 * time.Millisecond, 20, stallIntervals},
+		"slow path":  {200 * time.Millisecond, 20, slowStallIntervals},
+		"heavy loss": {200 * time.Millisecond, 4, stallIntervals},
+	} {
+		const stallStep = 40
+		var monitor lagMonitor
+		step := 0
+		for now := fabric.Instant(time.Second); ; now, step = now.Add(testInterval), step+1 {
+			if written := streamOffset(max(0, step+1-stallStep)); step%test.lossPeriod != 1 {
+				monitor.recordPacket(now, trailer{written, datagramNumber(step)}, 0, now.Add(time.Second))
+			}
+			if now.Sub(monitor.path.polledAt) == test.roundTrip {
+				monitor.path.finishExchange(now, testInterval)
+			}
+			if monitor.shouldTimePath(now, testInterval, bfd.Allowance{}) {
+				monitor.path.startExchange(now, testInterval)
+			}
+			if monitor.isStalled(now, testInterval, bfd.Allowance{}) {
+				break
+			}
+		}
+		if step-stallStep != test.expectedStep {
+			t.Errorf("%s: stalled after %d steps, expected %d", name, step-stallStep, test.expectedStep)
+		}
+	}
+}
+
 func TestStreamBehindFallenDelayStallsDespiteProgress(t *testing.T) {
 	t.Parallel()
 	for overtakenCount, expected := range map[datagramNumber]bool{minOvertakenCount - 1: false, minOvertakenCount: true} {

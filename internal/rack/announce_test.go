@@ -84,6 +84,23 @@ func TestArrivalIsRepeatedOnUnansweredLinks(t *testing.T) {
 	f.expectPendingCount(0)
 }
 
+func TestPendingArrivalIsAnnouncedWhenLinkComesUp(t *testing.T) {
+	f := newFixture(t, nil)
+	f.host.AnnounceAll(f.Now)
+	f.Links[2].Session.SetAdminDown(true)
+	f.RunFor(600 * time.Millisecond)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(2, true), IsMigration: true, Sequence: 20}))
+	f.RunFor(1600 * time.Millisecond)
+	f.TakeOutputs()
+	f.Links[2].Session.SetAdminDown(false)
+	f.RunFor(200 * time.Millisecond)
+	if !slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool {
+		return output.Link == f.Links[2] && slices.ContainsFunc(output.Announcements, func(entry packet.Announcement) bool { return entry.Sequence == 20 })
+	}) {
+		t.Error("the arrival waits for its next retry, expected an announcement on the new link")
+	}
+}
+
 func TestRejectionRaisesTheSequenceOnce(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.deliverVerdict(vm, 10, 10, true)

@@ -153,7 +153,7 @@ func (draw focusedDraw) addFaultsDuringFirstSync() {
 func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 	t.Parallel()
 	counters := []report.Violation{report.StaleOverrides, report.LostAddresses, report.IsolatedAdvertisements, report.FinalMismatches, RunError}
-	for name, addFaults := range map[string]func(focusedDraw){
+	runFocusedScenarios(t, counters, map[string]func(focusedDraw){
 		"partition-during-pause":    focusedDraw.addPartitionDuringPause,
 		"clock-faults":              focusedDraw.addClockFaults,
 		"racing-moves":              focusedDraw.addRacingMoves,
@@ -162,7 +162,13 @@ func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 		"mesh-partition-disk-loss":  focusedDraw.addDiskLossDuringMeshPartition,
 		"faults-during-first-sync":  focusedDraw.addFaultsDuringFirstSync,
 		"disk-loss":                 focusedDraw.addDiskLoss,
-	} {
+	})
+}
+
+// runFocusedScenarios requires that no scenario of generators violates any of counters.
+func runFocusedScenarios(t *testing.T, counters []report.Violation, generators map[string]func(focusedDraw)) {
+	t.Helper()
+	for name, addFaults := range generators {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			batch := Batch{FirstSeed: *focusedFirstSeed, Count: *focusedSeedCount, WorkerCount: runtime.GOMAXPROCS(0)}
