@@ -4,11 +4,26 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
 )
 
 // A collection scans the table, and every switch hears of a new horizon at the same time. So each waits a
 // random time of up to collectionSpread per address, which is about 1,000 times the cost of its scan.
 const collectionSpread, maxCollectionDelay = 10 * time.Microsecond, 20 * time.Second
+
+func (state *syncState) advanceVerification(verifiedAt fabric.Timestamp, isProven bool) {
+	if state.retention.VerifiedAt = max(state.retention.VerifiedAt, verifiedAt); isProven {
+		state.provenAt = max(state.provenAt, verifiedAt)
+	}
+}
+
+// revokeVerification follows a reflector's news of a collection from before it lost its disk. Until then it
+// may have served an address whose tombstone was collected.
+func (s *Switch) revokeVerification(status *wire.Status) {
+	if status.DiscardedHorizon > s.sync.heardHorizon {
+		s.sync.retention.VerifiedAt = s.sync.provenAt
+	}
+}
 
 // followRetention collects the tombstones that a synchronized reflector has collected.
 func (s *Switch) followRetention(now fabric.Instant, f *feed) {
@@ -17,7 +32,8 @@ func (s *Switch) followRetention(now fabric.Instant, f *feed) {
 		// The reflector has discarded its table, and may lack tombstones that this switch has missed.
 		return
 	}
-	if own.VerifiedAt = max(own.VerifiedAt, theirs.VerifiedAt); theirs.Horizon <= own.Horizon {
+	s.sync.advanceVerification(theirs.Horizon, true)
+	if s.sync.advanceVerification(theirs.VerifiedAt, f.status.IsComplete); theirs.Horizon <= own.Horizon {
 		return
 	}
 	if s.sync.collectAt == 0 {

@@ -42,6 +42,8 @@ type syncState struct {
 	// retention is this table's. heardHorizon is the latest horizon of any reflector.
 	retention    node.Retention
 	heardHorizon fabric.Timestamp
+	// provenAt is retention.VerifiedAt, less what only incomplete tables have vouched for.
+	provenAt fabric.Timestamp
 	// collectAt is when the tombstones before a reflector's later horizon are collected, or zero.
 	collectAt fabric.Instant
 	// sweeper is the feed whose synchronization deletes what it does not send, which is needed only
@@ -71,10 +73,11 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 	if isFirst {
 		s.introduce(f)
 	}
+	s.revokeVerification(status)
 	if horizon := max(status.Retention.Horizon, status.DiscardedHorizon); horizon > s.sync.heardHorizon {
 		if s.sync.heardHorizon = horizon; !s.hasTable && s.addresses.liveCount == 0 {
 			// An empty table has no address whose tombstone it could have missed.
-			s.sync.retention.VerifiedAt = max(s.sync.retention.VerifiedAt, horizon)
+			s.sync.advanceVerification(horizon, true)
 		}
 		// An upload must not restore an address whose tombstone has been collected.
 		s.mergeDeferredTombstones(now, true)
@@ -338,7 +341,8 @@ func (s *Switch) continueSync(now fabric.Instant, f *feed, signal wire.SignalKin
 func (s *Switch) completeSync(now fabric.Instant, f *feed) {
 	f.phase, f.isSynced = phaseFollowing, true
 	if s.sync.sweeper == f {
-		s.sync.sweeper, s.sync.retention.VerifiedAt = nil, max(s.sync.retention.VerifiedAt, s.sync.sweepHorizon)
+		s.sync.sweeper = nil
+		s.sync.advanceVerification(s.sync.sweepHorizon, true)
 		// A sweep sends no digests, so it does not show which later records the reflector lacks.
 		f.needsSync = true
 	}

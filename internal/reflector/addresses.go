@@ -141,7 +141,7 @@ func (r *Reflector) Restore(now fabric.Instant, tables []table.Segment) {
 
 // RestoreMetadata loads the rest of the disk's contents.
 func (r *Reflector) RestoreMetadata(metadata node.StoreMetadata) {
-	r.retention, r.disk.metadata = metadata.Retention, metadata
+	r.retention, r.restoredVerifiedAt, r.disk.metadata = metadata.Retention, metadata.Retention.VerifiedAt, metadata
 	for _, n := range r.neighbors {
 		n.syncedUntil = metadata.SavedAt
 	}

@@ -301,6 +301,10 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 }
 
 func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello) {
+	if !r.recovery.isEnded {
+		// No reflector collects during the recovery, so the horizon is from before this one's start.
+		r.revokeVerification(hello.Horizon)
+	}
 	if r.checkHorizon(now, hello.Horizon); p.isClosed {
 		return
 	}

@@ -52,6 +52,7 @@ func (r *Reflector) receiveStatus(now fabric.Instant, p *peer, status *wire.Stat
 		// A peer that started with this reflector has merged the tables that this one merges.
 		p.pull.isPostponed = true
 	}
+	r.revokeVerification(status.DiscardedHorizon)
 	r.checkHorizon(now, status.Retention.Horizon)
 }
 

@@ -61,6 +61,8 @@ type Reflector struct {
 	recovery       recovery
 	topology       topology
 	retention      node.Retention
+	// restoredVerifiedAt is the VerifiedAt that the disk had at the start.
+	restoredVerifiedAt fabric.Timestamp
 	// inheritedHorizon is the latest horizon of a reflector whose whole table this one has merged.
 	inheritedHorizon fabric.Timestamp
 	// discardedHorizon is the last horizon that made the table obsolete. A lower one would tell a switch

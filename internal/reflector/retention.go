@@ -17,6 +17,14 @@ func (r *Reflector) isObsolete(p *peer) bool {
 	return p.status.Retention.VerifiedAt < max(r.retention.Horizon, r.discardedHorizon)
 }
 
+// revokeVerification precedes checkHorizon for a collection from before this reflector's start. An incomplete
+// table is verified only as far as its disk was, because a switch that missed the collection may have restored it.
+func (r *Reflector) revokeVerification(horizon fabric.Timestamp) {
+	if provenAt := max(r.restoredVerifiedAt, r.retention.Horizon, r.inheritedHorizon, r.discardedHorizon); !r.recovery.isComplete && horizon > provenAt {
+		r.retention.VerifiedAt = min(r.retention.VerifiedAt, provenAt)
+	}
+}
+
 // checkHorizon discards the records that a peer's collection may have withdrawn unnoticed. Every
 // reflector, this one in an earlier life included, had stored the table by then, so the peers have
 // those that are still live.

@@ -273,3 +273,35 @@ func TestAbandonedClaimOnAnAbsentReflectorDoesNotOutliveTimeout(t *testing.T) {
 	s.runFor(restartDeadline)
 	s.checkLocations(vm, rackA, fabric.NoRack)
 }
+
+// The switch that has missed the collection reaches the empty reflectors before those that know of it, and a
+// restarted one gets the address too.
+func TestCollectedAddressDoesNotReturnThroughEmptyReflectors(t *testing.T) {
+	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
+		s, vm := startScript(t, ", tombstone_retention: 1s, address_timeout: 2s"), newVM(100, 0, isManaged)
+		s.createVM(vm, rackA)
+		s.runFor(2 * moveDeadline)
+		absent, restarted, informed := s.layout.Switches[1], s.layout.Switches[3], []topology.Node{s.layout.Switches[0], s.layout.Switches[2]}
+		healAbsent := s.partitionControl(absent)
+		s.deleteVM(vm, rackA)
+		s.runFor(restartDeadline)
+		healInformed := s.partitionControl(informed...)
+		lost := append([]topology.Node{restarted}, s.layout.Reflectors...)
+		s.killNodes(lost...)
+		for _, target := range s.layout.Reflectors {
+			s.members[target.ID].disk = disk{}
+		}
+		s.startNodes(lost...)
+		s.waitUntil(restartDeadline, "the restarted switch serves", func() bool { return s.getSwitchStatus(restarted).IsServing })
+		healAbsent()
+		s.waitForLocation(restartDeadline, vm, rackA, restarted)
+		s.runFor(moveDeadline)
+		healInformed()
+		s.waitForLocation(restartDeadline, vm, fabric.NoRack)
+		for _, target := range informed {
+			if locations, expected := s.listLocations(target, vm), []fabric.RackID{rackA, fabric.NoRack}; !slices.Equal(locations, expected) {
+				t.Errorf("%s held rack IDs %v, expected %v", target.Name, locations, expected)
+			}
+		}
+	})
+}
