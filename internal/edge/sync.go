@@ -15,6 +15,10 @@ import (
 // serves. One of them may be the only one that knows a location that the switch held before.
 const startupGrace = 300 * time.Millisecond
 
+// handshakeGrace replaces startupGrace for a reflector that has accepted the connection, if the mesh is
+// incomplete. Its Status takes three more round trips, of up to 300 ms each.
+const handshakeGrace = 4 * startupGrace
+
 // catchUpGrace replaces startupGrace for a reflector that is connected and catching up.
 const catchUpGrace = 2 * time.Second
 
@@ -138,7 +142,8 @@ func (f *feed) isSyncing() bool { return f.phase != phaseIdle && f.phase != phas
 func (s *Switch) advanceSync(now fabric.Instant) {
 	isAwaited := func(f *feed) bool {
 		elapsed := now.Sub(s.sync.firstServingAt)
-		return elapsed < startupGrace && (!f.hasStatus || s.sync.hasSeenCatchUp) || elapsed < catchUpGrace && f.hasStatus && !f.status.IsServing
+		isOpening := f.connection != nil && !f.isIntroduced && !slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.status.IsMeshComplete })
+		return elapsed < handshakeGrace && isOpening || elapsed < startupGrace && (!f.hasStatus || s.sync.hasSeenCatchUp) || elapsed < catchUpGrace && f.hasStatus && !f.status.IsServing
 	}
 	if !s.hasTable && slices.ContainsFunc(s.feeds, isAwaited) {
 		return
