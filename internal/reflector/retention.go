@@ -73,7 +73,10 @@ func (r *Reflector) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Ad
 // inheritRetention follows a complete pull: this table now holds whatever the peer's did.
 func (r *Reflector) inheritRetention(status *wire.Status) {
 	r.retention.VerifiedAt = max(r.retention.VerifiedAt, status.Retention.VerifiedAt)
-	r.inheritedHorizon = max(r.inheritedHorizon, status.Retention.Horizon)
+	// A peer that has only discarded its table may lack live addresses, which a switch would then sweep.
+	if status.IsComplete || status.Retention.Horizon > status.DiscardedHorizon {
+		r.inheritedHorizon = max(r.inheritedHorizon, status.Retention.Horizon)
+	}
 }
 
 // pendingHorizon is a horizon that takes effect at dueAt.
