@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -124,26 +123,6 @@ func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous,
 		r.addresses.addToCount(previous, key.VNI, -1)
 		r.addresses.addToCount(current, key.VNI, 1)
 		r.observer.ObserveAddress(now, key, current)
-	}
-}
-
-// Restore takes over the tables from the disk. The reflector has no records yet.
-func (r *Reflector) Restore(now fabric.Instant, tables []table.Segment) {
-	for _, loaded := range tables {
-		s := r.addresses.getOrCreate(loaded.VNI())
-		s.Segment = loaded
-		r.addresses.rackDigests.AddSegment(&s.Segment)
-		s.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
-			r.recordLocation(now, fabric.Key{VNI: s.VNI(), MAC: mac}, fabric.NoRack, rack)
-		})
-	}
-}
-
-// RestoreMetadata loads the rest of the disk's contents.
-func (r *Reflector) RestoreMetadata(metadata node.StoreMetadata) {
-	r.retention, r.restoredVerifiedAt, r.disk.metadata = metadata.Retention, metadata.Retention.VerifiedAt, metadata
-	for _, n := range r.neighbors {
-		n.syncedUntil = metadata.SavedAt
 	}
 }
 

@@ -26,7 +26,8 @@ func (index *rackIndex) add(vni fabric.VNI, delta int32) {
 		if len(index.counts) == cap(index.counts) {
 			index.reallocate()
 		}
-		index.counts = slices.Insert(index.counts, position, segmentCount{vni: vni})
+		index.counts = slices.Insert(index.counts, position, segmentCount{vni, delta})
+		return
 	}
 	if index.counts[position].count += delta; index.counts[position].count == 0 {
 		if index.counts = slices.Delete(index.counts, position, position+1); cap(index.counts) > 2*len(index.counts)+2*minSpareCounts {

@@ -34,6 +34,11 @@ func (d *RackDigests) AddSegment(s *Segment) {
 	s.rackDigests = d
 	for _, b := range s.buckets {
 		for index := range b.entries {
+			if digest := d.byRack.Get(fabric.RackID(b.entries[index].location & rackMask)); digest != nil {
+				Prefetch(&digest[s.vni%fabric.RackDigestGroupCount])
+			}
+		}
+		for index := range b.entries {
 			d.accountEntry(s, &b.entries[index], 1)
 		}
 	}
