@@ -28,7 +28,11 @@ type attemptMonitor struct {
 	// requestedAt is the latest echo request. answeredAt is the latest one that was answered, after roundTrip.
 	requestedAt, answeredAt fabric.Instant
 	roundTrip               time.Duration
-	restartCount            int
+	// testedSince is the first of the current series of requests, which can span several attempts. Those in the
+	// unansweredFor before answeredAt were lost or overtaken.
+	testedSince   fabric.Instant
+	unansweredFor time.Duration
+	restartCount  int
 }
 
 // Attempt names the two ends of a connection attempt.
@@ -57,10 +61,16 @@ func (d *Dialer) WatchAttempt(now fabric.Instant, attempt Attempt, interval time
 		steppedAt = max(steppedAt, connection.EstablishedAt)
 	}
 	dueAt := steppedAt.Add(stepIntervals*interval<<min(m.restartCount/restartsPerDoubling, maxDoublings) + allowance.Slack)
-	if now < dueAt || allowance.HasUnreadInput() || !allowance.HasExpired(now, dueAt) {
+	isLate, isTesting := allowance.HasExpired(now, dueAt), now.Sub(m.requestedAt) < stepIntervals*interval
+	if !isLate && !isTesting || allowance.HasUnreadInput() {
 		return nil
 	}
-	if m.answeredAt < dueAt.Add(m.roundTrip) {
+	if !isTesting {
+		m.testedSince = now
+	}
+	// A step that began before the path recovered need not wait for its timeout.
+	hasRecovered := m.answeredAt > steppedAt && m.unansweredFor >= stepIntervals*interval && allowance.HasExpired(now, m.answeredAt)
+	if !hasRecovered && (!isLate || m.answeredAt < dueAt.Add(m.roundTrip)) {
 		if now.Sub(m.requestedAt) >= interval*3/4 {
 			m.requestedAt = now
 			request := packet.Packet{Kind: packet.KindEchoRequest, Sender: attempt.Self, EchoToken: uint64(now)}
@@ -79,6 +89,6 @@ func (d *Dialer) WatchAttempt(now fabric.Instant, attempt Attempt, interval time
 // ReceiveEchoReply applies the peer's answer to a request of WatchAttempt.
 func (d *Dialer) ReceiveEchoReply(now fabric.Instant, token uint64) {
 	if m, sentAt := &d.monitor, fabric.Instant(token); sentAt > m.answeredAt && sentAt <= m.requestedAt {
-		m.answeredAt, m.roundTrip = sentAt, now.Sub(sentAt)
+		m.answeredAt, m.roundTrip, m.unansweredFor = sentAt, now.Sub(sentAt), sentAt.Sub(max(m.answeredAt, m.testedSince))
 	}
 }

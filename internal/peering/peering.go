@@ -164,6 +164,9 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if p.isBFDActive = p.isBFDActive || isInPhase && p.IsStarted(); err != nil || !p.isBFDActive {
 		return deadline, err
 	}
+	if p.bfd.GetRemoteState() == bfd.AdminDown && p.peerDiscriminator != 0 {
+		return deadline, p.Fail(bgp.CeaseReset, "the peer has closed the session by BFD")
+	}
 	p.bfd.Allow(now, allowance)
 	p.applyTransition(now, p.bfd.Expire(now))
 	if p.IsSuspended() && !p.bfd.IsUp() && allowance.HasExpired(now, p.suspension.startedAt.Add(maxSuspensionIntervals*p.interval)) {
@@ -173,20 +176,27 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 		p.applyTransition(now, bfd.Failed)
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {
+		// The NOTIFICATION may be as late as the stream.
+		p.bfd.SetAdminDown(true)
+		p.sendBFD(now)
 		return deadline, p.Fail(bgp.CeaseReset, "BFD packets arrive, but the stream has been behind them for %v", now.Sub(p.lag.stalledAt))
 	}
 	if p.lag.shouldTimePath(now, p.interval, allowance) && p.lag.path.startExchange(now, p.interval) {
 		p.bfd.RequestFinal()
 	}
 	if p.requestResumption(); p.bfd.ShouldSend(now) {
-		// The backlog waits for the peer's window, which is flow control and not loss.
-		written := streamOffset(p.Counters().SentBytes) - streamOffset(p.GetBacklog())
-		p.lastNumber++
-		p.bfd.SetDiagnostic(p.getDiagnostic(now))
-		datagram := appendTrailer(p.bfd.AppendPacket(now, p.packet[:0]), trailer{written, p.lastNumber})
-		p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
+		p.sendBFD(now)
 	}
 	return min(deadline, p.bfd.GetDeadline()), nil
+}
+
+func (p *Peering) sendBFD(now fabric.Instant) {
+	// The backlog waits for the peer's window, which is flow control and not loss.
+	written := streamOffset(p.Counters().SentBytes) - streamOffset(p.GetBacklog())
+	p.lastNumber++
+	p.bfd.SetDiagnostic(p.getDiagnostic(now))
+	datagram := appendTrailer(p.bfd.AppendPacket(now, p.packet[:0]), trailer{written, p.lastNumber})
+	p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
 }
 
 // IsLagging reports whether the peer's messages arrive late, or did so within LagHoldDown. Only
