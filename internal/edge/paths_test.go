@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -119,7 +120,11 @@ func TestFailureNoticeCountsOnlyWithoutReflector(t *testing.T) {
 			t.Errorf("isReachable is %t while isCutOff is %t", isReachable, isCutOff)
 		}
 	}
-	if f.edge.setViewMask(f.Now, f.edge.feeds[0].bit); !f.edge.topology.remotes[stranger.RouterID].isReachable {
+	f.edge.setViewMask(f.Now, f.edge.feeds[0].bit)
+	if f.edge.topology.remotes[stranger.RouterID].isReachable {
+		t.Error("a withdrawn switch counts before returnDelay")
+	}
+	if f.edge.advanceRemovals(f.Now.Add(returnDelay), bfd.Allowance{}); !f.edge.topology.remotes[stranger.RouterID].isReachable {
 		t.Error("the feed's reachable set has not replaced the notice")
 	}
 }

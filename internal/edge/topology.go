@@ -23,7 +23,9 @@ type topology struct {
 	reachable []fabric.RouterID
 	// removalsDueAt is zero unless switches that are not heard still count as reachable.
 	removalsDueAt fabric.Instant
-	digest        fabric.AttachmentDigests
+	// returns holds the withdrawn switches that are heard again, and do not count yet.
+	returns []heldReturn
+	digest  fabric.AttachmentDigests
 	// removed holds the version of each link whose latest record is a removal.
 	removed map[attachmentKey]fabric.Sequence
 }
@@ -63,6 +65,8 @@ type remote struct {
 	endpointSequence fabric.Sequence
 	racks            []*ethernetSegment
 	isReachable      bool
+	// wasWithdrawn tells an unreachable switch from one that has never been heard.
+	wasWithdrawn bool
 	// copyIndex is 1 + the index in floodScratch.copies of the copy being filled for the switch.
 	copyIndex int32
 	tunnel    tunnel
