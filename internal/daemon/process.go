@@ -45,7 +45,7 @@ func openProcess(settings config.Process, role admin.Role, router config.Router,
 		name = settings.Listen.String()
 	}
 	logger = logger.With("node", name)
-	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == admin.RoleReflector, MD5Keys: md5Keys})
+	sockets, err := driver.Open(driver.Options{Listen: settings.Listen, HasListener: role == admin.RoleReflector, MD5Keys: md5Keys, HasPacing: role == admin.RoleSwitch})
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -29,6 +28,8 @@ type Options struct {
 	Listen      fabric.Endpoint
 	HasListener bool
 	MD5Keys     []MD5Key
+	// HasPacing lets input wait for up to 50 ms while the host is overloaded.
+	HasPacing bool
 }
 
 // The epoll tokens of the fixed descriptors. A connection's token is its ID.
@@ -51,7 +52,6 @@ type Driver struct {
 	local   fabric.Endpoint
 	machine node.Machine
 
-	pollFile                       *os.File
 	pollFD, timerFD, wakeFD        int
 	dataFD, livenessFD, listenerFD int
 	// vxlanFD and vxlanSender exist only after OpenVXLAN.
@@ -65,6 +65,7 @@ type Driver struct {
 	writers    writerPool
 	counters   counters
 	saturation saturationProbe
+	pacing     pacing
 	devices    map[int]DeviceReader
 
 	isStopRequested atomic.Bool
@@ -87,7 +88,7 @@ func Open(options Options) (*Driver, error) {
 	if options.Listen.Port == 0 || options.Listen.Port == math.MaxUint16 {
 		return nil, fmt.Errorf("invalid listen endpoint %s: expected a port from 1 to 65534", options.Listen)
 	}
-	driver := &Driver{local: options.Listen}
+	driver := &Driver{local: options.Listen, pacing: pacing{isEnabled: options.HasPacing}}
 	for _, descriptor := range driver.getDescriptors() {
 		*descriptor = noDescriptor
 	}
@@ -105,7 +106,7 @@ func Open(options Options) (*Driver, error) {
 }
 
 func (driver *Driver) getDescriptors() []*int {
-	return []*int{&driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.vxlanFD, &driver.saturation.descriptor}
+	return []*int{&driver.pollFD, &driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.vxlanFD, &driver.saturation.descriptor}
 }
 
 func (driver *Driver) openPoller() (err error) {
@@ -113,9 +114,7 @@ func (driver *Driver) openPoller() (err error) {
 		return fmt.Errorf("create epoll instance: %w", err)
 	}
 	// os.NewFile registers a descriptor with the network poller only if it is non-blocking.
-	err = unix.SetNonblock(driver.pollFD, true)
-	driver.pollFile = os.NewFile(uintptr(driver.pollFD), "epoll")
-	if err != nil {
+	if err = unix.SetNonblock(driver.pollFD, true); err != nil {
 		return fmt.Errorf("make epoll instance non-blocking: %w", err)
 	}
 	if driver.timerFD, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err != nil {
@@ -201,9 +200,6 @@ func (driver *Driver) releaseResources() {
 			closeDescriptor(*descriptor)
 			*descriptor = noDescriptor
 		}
-	}
-	if driver.pollFile != nil {
-		_ = driver.pollFile.Close() // An epoll instance holds no data to lose.
 	}
 	if driver.receiver != nil {
 		driver.receiver.release()

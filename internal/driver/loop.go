@@ -59,35 +59,29 @@ func (driver *Driver) Run(ctx context.Context, machine node.Machine) error {
 	}
 	defer driver.shutDown()
 	defer context.AfterFunc(ctx, driver.Release)()
-	poller, err := driver.pollFile.SyscallConn()
-	if err != nil {
-		return fmt.Errorf("access epoll instance: %w", err)
-	}
 	driver.machine = machine
 	driver.advanceMachine(Now())
-	var loopErr error
-	// The whole loop is one Read: returning false parks until the epoll instance is readable, and
-	// a notification that arrives during an iteration is kept.
-	err = poller.Read(func(uintptr) bool {
-		loopErr = driver.runUntilIdle()
-		return loopErr != nil || driver.isStopRequested.Load()
-	})
-	if err != nil {
-		return fmt.Errorf("wait for epoll instance: %w", err)
+	for !driver.isStopRequested.Load() {
+		if err := driver.runParked(); err != nil {
+			return err
+		}
 	}
-	return loopErr
+	return nil
 }
 
 func (driver *Driver) runUntilIdle() error {
 	loop := &driver.loop
 	driver.counters.wakeUps.Add(1)
 	now := Now()
+	if driver.pacing.isSampleDue(now, loop.deadline) {
+		driver.pacing.addSample(now, driver.GetRunQueueDepth(now))
+	}
 	for yieldedAt := now; !driver.isStopRequested.Load(); {
 		if err := driver.runIteration(now); err != nil {
 			return err
 		}
 		if now = Now(); !loop.hasPendingWork && loop.deadline > now {
-			return driver.armTimer()
+			return driver.armTimer(driver.pacing.limitDeadline(now, loop.deadline))
 		}
 		if now.Sub(yieldedAt) > yieldInterval {
 			yieldProcessor()
@@ -213,14 +207,13 @@ func (driver *Driver) drainLiveness() fabric.Instant {
 	return now
 }
 
-func (driver *Driver) armTimer() error {
-	loop := &driver.loop
-	if loop.deadline == loop.armedDeadline {
+func (driver *Driver) armTimer(deadline fabric.Instant) error {
+	if deadline == driver.loop.armedDeadline {
 		return nil
 	}
-	loop.armedDeadline = loop.deadline
-	if errno := setTimer(driver.timerFD, loop.deadline); errno != 0 {
-		return fmt.Errorf("timerfd_settime to %d: %w", loop.deadline, errno)
+	driver.loop.armedDeadline = deadline
+	if errno := setTimer(driver.timerFD, deadline); errno != 0 {
+		return fmt.Errorf("timerfd_settime to %d: %w", deadline, errno)
 	}
 	return nil
 }

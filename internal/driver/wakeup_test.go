@@ -118,11 +118,7 @@ func BenchmarkWaitingProcess(b *testing.B) {
 	if strategy == "driver" || strategy == "scheduler_call" {
 		requireNoError(b, driver.Run(context.Background(), driver.machine))
 	}
-	// The blocking strategies use a duplicate that the network poller does not watch.
-	duplicate, err := unix.Dup(driver.pollFD)
-	requireNoError(b, err)
-	requireNoError(b, driver.pollFile.Close())
-	driver.pollFD, descriptor.Fd = duplicate, int32(duplicate)
+	descriptor.Fd = int32(driver.pollFD)
 	for {
 		requireNoError(b, driver.runUntilIdle())
 		if strategy == "blocking_call" {
