@@ -30,7 +30,7 @@ func (s *Switch) updateOnline(now fabric.Instant) {
 	if s.isOnline && !wasOnline {
 		s.advertiser.hasAbandonedRoutes = false
 		s.resumeTasks(now)
-	} else if wasOnline && !s.isOnline && s.hasReflector && s.advertiser.hasUnacknowledgedRoutes() {
+	} else if wasOnline && !s.isOnline && s.hasReflector && s.advertiser.hasUnacknowledgedRoutes() && node.IsSaturated(s.stall.Host, now) {
 		s.advertiser.hasAbandonedRoutes = true
 		s.abandonAdvertisements(now)
 	}

@@ -57,7 +57,7 @@ func (r *Reflector) checkHorizon(now fabric.Instant, horizon fabric.Timestamp) {
 
 // makeDeleter returns a callback for a table's DeleteFunc that also accounts for each deleted record.
 func (r *Reflector) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
-	clear(r.addresses.applied[:])
+	r.addresses.applied.Clear()
 	return func(record *fabric.Address, isDirty bool) bool {
 		if !shouldDelete(record) {
 			return false
@@ -91,7 +91,7 @@ func (r *Reflector) delayHorizon(now fabric.Instant, permitted fabric.Timestamp)
 	if r.pendingHorizon.horizon <= max(r.retention.Horizon, r.discardedHorizon) || permitted < r.pendingHorizon.horizon {
 		r.pendingHorizon = pendingHorizon{permitted, now.Add(uploadRelayTime)}
 	}
-	if now < r.pendingHorizon.dueAt {
+	if now < r.pendingHorizon.dueAt || r.isMeshUnread(now, r.pendingHorizon.dueAt) {
 		return 0
 	}
 	return r.pendingHorizon.horizon
@@ -106,7 +106,8 @@ func (r *Reflector) advanceRetention(now fabric.Instant) {
 	step := fabric.Timestamp(r.config.TombstoneRetention / retentionSteps)
 	// Tables from disks may all be older than a collection that only a switch has heard of.
 	isVerifiable := r.recovery.isComplete || r.retention.VerifiedAt == 0
-	if verifiedAt := r.clock.Read(now) / step * step; verifiedAt > r.retention.VerifiedAt && isVerifiable && r.isMeshSynchronized() {
+	if verifiedAt := r.clock.Read(now) / step * step; verifiedAt > r.retention.VerifiedAt && isVerifiable && r.isMeshSynchronized() &&
+		!r.isMeshUnread(now, now.Add(time.Duration(verifiedAt-r.clock.Read(now)))) {
 		r.retention.VerifiedAt = verifiedAt
 	}
 	storedByAll := r.getPublishedVerifiedAt()
