@@ -144,7 +144,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 		s.rememberSegment(tenant)
 		t.segments.Delete(tenant.VNI())
 		s.flows.deleteAll()
-		clear(t.recent[:])
+		t.recent.Clear()
 		t.liveCount -= tenant.CountLive()
 		tenant.state = node.SegmentLeft
 		s.observer.ObserveSegment(now, tenant.VNI(), tenant.state)
@@ -156,12 +156,15 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 func (tenant *segment) hasLocalTombstone() bool { return tenant.CountTracked() > 0 }
 
 func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Addresses) {
+	if !message.IsBulk && s.sync.sweeper == nil {
+		message.Records = s.addresses.recent.DeleteRepeats(message.Records)
+	}
 	var tenant *segment
 	for index := range message.Records {
 		s.addresses.prefetchChanges(message, index)
 		record := &message.Records[index]
 		isFiltered := !message.IsBulk || record.IsWithdrawn()
-		if isFiltered && s.sync.sweeper == nil && s.addresses.recent.Contains(record) {
+		if message.IsBulk && isFiltered && s.sync.sweeper == nil && s.addresses.recent.Contains(record) {
 			continue
 		}
 		if tenant == nil || tenant.VNI() != record.VNI {
@@ -184,7 +187,7 @@ func (s *Switch) receiveAddresses(now fabric.Instant, f *feed, message *wire.Add
 		}
 		if s.mergeRecord(now, tenant, record) {
 			if s.bridgeRecord(f, record); isFiltered {
-				s.addresses.recent.Add(record)
+				s.addresses.recent.Add(now, record)
 			}
 			s.recordChange(now, f, tenant, record, message.IsBulk)
 		} else if f.phase == phaseComparing || tenant.CountTombstones() > 0 {

@@ -22,9 +22,6 @@ func (t *addressTable) prefetchRecords(records []fabric.Address) {
 	var prefetcher table.Prefetcher
 	for index := range records {
 		record := &records[index]
-		if t.recent.Contains(record) {
-			continue
-		}
 		if tenant := t.segments.Get(record.VNI); tenant != nil {
 			table.Prefetch(tenant)
 			prefetcher.Add(&tenant.Segment, record.MAC)

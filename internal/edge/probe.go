@@ -70,6 +70,10 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.schedule(t, s.getReclaimTime(t))
 	case t.round > 0 && t.purpose == purposeLearn && s.shouldDeferRetry(now, t.startedAt):
 		s.schedule(t, now.Add(roundIntervals[1]))
+	case t.round == 1 && t.purpose == purposeReclaim && node.IsSaturated(s.stall.Host, now):
+		// Every switch of the old rack probes after every move, and the VM is rarely there. One retry must do.
+		t.round = len(roundIntervals) - 1
+		s.schedule(t, now.Add(roundIntervals[t.round]))
 	case t.round == len(roundIntervals) && t.purpose == purposeLearn && !t.link.echoes.hasReply(t.startedAt):
 		t.round--
 		s.runClaimingTask(now, t)

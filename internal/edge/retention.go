@@ -45,7 +45,7 @@ func (s *Switch) followRetention(now fabric.Instant, f *feed) {
 	}
 	own.Horizon, s.sync.collectAt = theirs.Horizon, 0
 	// A replay may repeat a collected tombstone, which must again stop the location that follows it.
-	clear(s.addresses.recent[:])
+	s.addresses.recent.Clear()
 	for tenant := range s.addresses.segments.Values() {
 		tenant.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(own.Horizon) })
 		tenant.collectBindings(own.Horizon)

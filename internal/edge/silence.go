@@ -16,6 +16,8 @@ const (
 	// probeDeferralDivisor if that is less. The wait postpones aging.
 	maxProbeDeferral     = 3 * time.Second
 	probeDeferralDivisor = 16
+	// Within those bounds it waits as long as a detection would, or probeDeferralPerTask for each task.
+	probeDeferralPerTask = 5 * time.Millisecond
 )
 
 const echoSlotDuration = 64 * time.Millisecond
@@ -83,5 +85,7 @@ func (s *Switch) isInputCurrent(now fabric.Instant, l *link) bool {
 // shouldDeferRetry reports whether the answer to the round at probedAt is probably waiting for a core.
 // More probes would make it wait longer.
 func (s *Switch) shouldDeferRetry(now, probedAt fabric.Instant) bool {
-	return now.Sub(probedAt) < min(maxProbeDeferral, s.config.AddressTimeout/probeDeferralDivisor) && s.isBacklogged(now)
+	wait := now.Sub(probedAt)
+	return wait < min(maxProbeDeferral, s.config.AddressTimeout/probeDeferralDivisor) && s.isBacklogged(now) &&
+		(wait < time.Duration(len(s.learner.tasks))*probeDeferralPerTask || !s.stall.HasElapsed(now, probedAt))
 }

@@ -316,7 +316,7 @@ func (s *Switch) sweep(now fabric.Instant, tenant *segment) {
 		return isSwept
 	})
 	if len(swept) > 0 {
-		clear(s.addresses.recent[:])
+		s.addresses.recent.Clear()
 	}
 	for _, record := range swept {
 		s.recordLocation(now, tenant, record.Key, record.Location(), fabric.NoRack, record.IP)

@@ -84,7 +84,7 @@ type learner struct {
 	tasks  map[localKey]*task
 	timers taskHeap
 	// filter counts the tasks by hash of their key, so most records skip the lookups in tasks.
-	filter    [256]uint32
+	filter    [2048]uint16
 	conflicts map[localKey]conflict
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt  fabric.Instant
@@ -92,8 +92,8 @@ type learner struct {
 	lastNonce uint32
 }
 
-func (l *learner) getFilterSlot(key fabric.Key) *uint32 {
-	return &l.filter[(uint64(key.MAC)^uint64(key.VNI)<<40)*0x9e3779b97f4a7c15>>56]
+func (l *learner) getFilterSlot(key fabric.Key) *uint16 {
+	return &l.filter[(uint64(key.MAC)^uint64(key.VNI)<<40)*0x9e3779b97f4a7c15>>53]
 }
 
 type taskHeap []*task

@@ -25,7 +25,7 @@ const (
 	maxRetryDelay   = time.Second
 	// lastRetryRound is the first round whose delay is maxRetryDelay.
 	lastRetryRound = 4
-	// firstBulkRetryRound starts the backoff of bulk announcements at 400 ms. Their verdicts queue
+	// firstBulkRetryRound starts the backoff at 400 ms, for bulk announcements and on a saturated host. Their verdicts queue
 	// behind many others, and earlier retries would only lengthen that queue.
 	firstBulkRetryRound = 2
 )
@@ -243,7 +243,11 @@ func (host *Host) sendManagedRound(now fabric.Instant, rack *rack, index slot) {
 		rack.vms.setPending(entry, false)
 		return
 	}
-	rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), index)
+	delay := min(firstRetryDelay<<entry.round, maxRetryDelay)
+	if entry.round < firstBulkRetryRound && node.IsSaturated(host.environment.Host, now) {
+		delay = firstRetryDelay << firstBulkRetryRound
+	}
+	rack.scheduleRound(now.Add(delay), index)
 	entry.round = min(entry.round+1, lastRetryRound)
 }
 

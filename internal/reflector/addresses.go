@@ -134,16 +134,17 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 		return
 	}
 	isClaim := p.neighbor == nil && !message.IsBulk
+	if p.neighbor != nil {
+		message.Records = r.addresses.applied.DeleteRepeats(message.Records)
+	}
+	// A pull's copy is in hash order. Outside a pull, a neighbor's bulk records are relayed changes.
+	isCopy := message.IsBulk && p.pull.state != pullIdle
 	var s *segment
 	for index := range message.Records {
-		// A neighbor's bulk copy is in hash order.
-		if !message.IsBulk || p.neighbor == nil {
+		if !isCopy {
 			r.addresses.prefetchBatch(index, len(message.Records), func(index int) fabric.Key { return message.Records[index].Key })
 		}
 		record := &message.Records[index]
-		if p.neighbor != nil && r.addresses.applied.Contains(record) {
-			continue
-		}
 		if p.neighbor == nil && !p.racks.Contains(record.Rack) && !r.isCorrection(now, p, message, record) {
 			r.counters.RefusedRoutes++
 			continue
@@ -152,7 +153,7 @@ func (r *Reflector) receiveAddresses(now fabric.Instant, p *peer, message *wire.
 			return
 		}
 		if s == nil || s.VNI() != record.VNI {
-			if s = r.addresses.getOrCreate(record.VNI); message.IsBulk && (p.neighbor != nil || p.pendingOfferCount > 0) {
+			if s = r.addresses.getOrCreate(record.VNI); isCopy || message.IsBulk && p.pendingOfferCount > 0 {
 				s.Reserve(message.Records[index:])
 			}
 		}
@@ -175,10 +176,13 @@ func (r *Reflector) applyAddress(now fabric.Instant, s *segment, record *fabric.
 	if !isApplied {
 		return
 	}
-	r.addresses.applied.Add(record)
 	r.recordLocation(now, record.Key, previous, record.Location())
 	r.disk.markDirty(s, record.Key)
 	isNew := previous == fabric.NoRack && !record.IsWithdrawn()
+	if r.catchUp.isServing || !isNew || !isBulk {
+		// The copy of a whole table would evict the changes that the mesh is about to repeat.
+		r.addresses.applied.Add(now, record)
+	}
 	isDeferred := r.catchUp.isServing && isNew && !r.feed.admitCreation(now)
 	if r.catchUp.isServing && !isDeferred {
 		r.recent.add(s, record, r.clock.Read(now), s.GetDigest()-digest)

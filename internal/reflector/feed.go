@@ -30,8 +30,9 @@ const (
 	relayInterval = 100 * time.Millisecond
 
 	// A queue past its limit is discarded, and the peer resynchronizes.
-	maxEagerRecords = 1 << 16
-	maxLazyRecords  = 1 << 13
+	maxEagerRecords   = 1 << 16
+	maxLazyRecords    = 1 << 13
+	maxRelayedRecords = 1 << 15
 	// maxQueuedAttachments and maxBacklog close the session of a peer that does not read.
 	maxQueuedAttachments = 1 << 17
 	maxBacklog           = 32 << 20
@@ -97,6 +98,8 @@ type feed struct {
 	windowStart fabric.Instant
 	changeCount int
 	isBusy      bool
+	// isWithholding means that the previous window had too many changes to relay each to every peer.
+	isWithholding bool
 	// isDeferring means that every peer has been marked for resynchronization since the last Advance.
 	isDeferring bool
 	// transferring holds the peers that have asked for bulk data, in the order of their requests. bulkTurn
@@ -230,13 +233,13 @@ func (r *Reflector) distribute(now fabric.Instant, s *segment, record *fabric.Ad
 			}
 		}
 	}
-	for _, p := range r.mesh {
+	for _, p := range r.selectRelayTargets(now, source, record, isBulk) {
 		switch {
 		case p == source:
 		case !isBulk && r.topology.needsRelay(source, p):
 			enqueueRecord(r, now, p, &p.queue.eager, record, maxEagerRecords)
 		case p.queue.overflowedAt == 0 && !isDeferred:
-			enqueueRecord(r, now, p, &p.queue.relayed, record, maxLazyRecords)
+			enqueueRecord(r, now, p, &p.queue.relayed, record, maxRelayedRecords)
 		}
 	}
 }
@@ -296,6 +299,8 @@ func enqueueRecord[Record any](r *Reflector, now fabric.Instant, p *peer, record
 func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	f := &r.feed
 	if now.Sub(f.windowStart) >= peering.LazyInterval {
+		f.isWithholding = f.changeCount > withholdingChangeCount && len(r.mesh) >= minWithholdingMesh
+		r.reviewRelays(now)
 		f.isBusy, f.changeCount, f.windowStart = f.changeCount > maxLazyRecords/2, 0, now
 		f.clearReleased(&r.addresses)
 	}
@@ -303,6 +308,7 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	deadline, isTopologyCurrent := r.topologyAt, false
 	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.isStale) {
 		r.updateTopology(now)
+		r.reviewRelays(now)
 		isTopologyCurrent = true
 		r.topologyAt = now.Add(time.Duration(len(r.mesh))*topologyCost + f.slack/4)
 		var hasToken bool

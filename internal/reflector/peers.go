@@ -29,6 +29,7 @@ type neighbor struct {
 	estimate   clock.Estimate
 	// roundTrip is the shortest of the clock exchanges in any session, or zero.
 	roundTrip time.Duration
+	relays    withheldRelays
 	// syncedUntil is the fabric time up to which this reflector has the neighbor's changes.
 	syncedUntil fabric.Timestamp
 }
@@ -65,6 +66,8 @@ type peer struct {
 	neighbor  *neighbor
 	status    wire.Status
 	hasStatus bool
+	// catchingUpAt is the last time that relays were withheld from the reflector during its catch-up, or zero.
+	catchingUpAt fabric.Instant
 	// confirmedAt is the reflector's last BarrierAck.
 	confirmedAt fabric.Instant
 	pull        pull
