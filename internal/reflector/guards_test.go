@@ -61,6 +61,8 @@ func TestSwitchCannotWriteAnotherRacksRoutes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			// Without a configured peer the mesh is complete.
+			f.reflector.neighbors = nil
 			f.send(f.second, newUpdate(owned))
 			f.send(f.first, message)
 			status := f.reflector.GetStatus(f.Now)
@@ -69,6 +71,16 @@ func TestSwitchCannotWriteAnotherRacksRoutes(t *testing.T) {
 				t.Errorf("status %+v; the other switch received %v and %v", status, f.second.Addresses, f.second.Attachments)
 			}
 		})
+	}
+}
+
+func TestIncompleteMeshAcceptsOnlyUncollectedCopiesOfAnotherRack(t *testing.T) {
+	f := newFixture(t)
+	f.reflector.retention.Horizon = 5
+	restored := newAddress(100, 1, 2, 5)
+	f.send(f.first, &wire.Addresses{IsBulk: true, Records: []fabric.Address{restored, newAddress(100, 2, 2, 4)}}, newUpdate(newAddress(100, 3, 2, 5)))
+	if refusedCount := f.getCounters().RefusedRoutes; refusedCount != 2 || !slices.Equal(f.second.Addresses, []fabric.Address{restored}) {
+		t.Errorf("refused %d routes, and the other switch received %v; expected 2 and %v", refusedCount, f.second.Addresses, restored)
 	}
 }
 

@@ -72,8 +72,8 @@ func (v *recovery) acceptsCorrections(now fabric.Instant) bool {
 }
 
 // isCorrection reports whether a switch's record of another rack may restore what the reflectors have
-// lost. Once this reflector serves, the address must be known or p must have been asked for it, so that a
-// collected one cannot return.
+// lost. Once this reflector serves, the address must be known, numbered after the last collection, or
+// requested from p, so that a collected one cannot return.
 func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addresses, record *fabric.Address) bool {
 	if !message.IsBulk {
 		return false
@@ -82,9 +82,9 @@ func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addr
 		return true
 	}
 	_, isKnown := r.addresses.get(record.Key)
-	if !r.recovery.acceptsCorrections(now) {
-		// A reflector that is away may have fed a change to its switches only.
-		return isKnown && p.isActive && !r.isMeshComplete()
+	// A reflector that is away may have fed a change to its switches only.
+	if p.isActive && !r.isMeshComplete() && (isKnown || record.Sequence >= fabric.Sequence(max(r.retention.Horizon, r.discardedHorizon))) {
+		return true
 	}
-	return isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes
+	return r.recovery.acceptsCorrections(now) && (isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes)
 }
