@@ -17,6 +17,9 @@ const (
 	resendWindow     = 64
 	firstResendDelay = 500 * time.Millisecond
 	maxResendDelay   = 8 * time.Second
+	// For restorationTime after the first table, the standby feeds get routes at once too. The racks then announce
+	// their VMs again, and such a route may restore an acknowledged address of which every copy was lost.
+	restorationTime = 2 * time.Second
 )
 
 // advertiser sends this switch's routes until a reflector has made them durable.
@@ -78,7 +81,9 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 			if f.isActive {
 				f.connection.Send(&wire.Addresses{Records: records})
 			} else if f.isIntroduced {
-				f.copies = append(f.copies, records...)
+				if f.copies = append(f.copies, records...); now.Sub(s.sync.tableAt) < restorationTime {
+					f.lazyAt = now
+				}
 			}
 		}
 	}

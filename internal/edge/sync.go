@@ -37,7 +37,8 @@ const (
 
 // syncState is the part of synchronization that all feeds share.
 type syncState struct {
-	firstServingAt fabric.Instant
+	// tableAt is when the first table took effect.
+	firstServingAt, tableAt fabric.Instant
 	// hasSeenCatchUp means that a reflector was catching up while none served. They may all have old
 	// disks, which the switches that have tables correct within startupGrace.
 	hasSeenCatchUp bool
@@ -172,7 +173,7 @@ func (s *Switch) advanceSync(now fabric.Instant) {
 		return f.isActive && (!f.isSynced || f.awaitedCount > 0) || f.status.IsServing && !f.isSynced && now.Sub(f.servingAt) < catchUpGrace
 	}
 	if !s.hasTable && s.clock.IsEstablished() && s.topology.viewMask != 0 && !slices.ContainsFunc(s.feeds, isIncomplete) {
-		s.hasTable = true
+		s.hasTable, s.sync.tableAt = true, now
 		s.logger.Info("table complete", "addresses", s.addresses.liveCount, "segments", s.addresses.segments.Count())
 		s.selectFeeds(now)
 	}
