@@ -36,7 +36,7 @@ type Counters struct {
 type Status struct {
 	RouterID  fabric.RouterID `json:"router_id"`
 	IsServing bool            `json:"serving"`
-	// IsSettled means that every feed is synchronized, every link is advertised as up and no route is pending.
+	// IsSettled means that every feed is synchronized, every link is advertised as up and no route or returning switch is pending.
 	IsSettled      bool              `json:"settled"`
 	IsDrained      bool              `json:"drained"`
 	IsIsolated     bool              `json:"isolated"`
@@ -61,7 +61,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
 		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
 		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
-		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0,
+		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0 && len(s.topology.returns) == 0,
 	}
 	for reason, count := range s.drops {
 		status.Drops[node.DropReason(reason).String()] = count

@@ -28,7 +28,7 @@ const (
 	// maxDetailedFailures is the number of failing seeds of a batch that get their timelines printed.
 	maxDetailedFailures = 3
 	maxListedSeeds      = 10
-	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, recovery, extreme, loss, split or (simulator only) saturation"
+	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, recovery, extreme, loss, paths, split or (simulator only) saturation"
 )
 
 type simFlags struct {
