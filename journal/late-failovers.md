@@ -43,6 +43,7 @@ and a close is also sent by BFD. That seed now passes, but not at 420 ms. A redu
 
 A late Adjacency, or a change to a feed with an older set, listed a dead switch again for 0.2 to 217 ms (seeds 9049664 and 14050959). `stalled-streams.md` had closed several such ways one at a time.
 Now the switch waits 500 ms before it counts a withdrawn one again, unless that has answered an echo: 14 of 60 before, none after. Asking it for an echo was not built, because 1,500 switches would ask.
+At first a switch reported itself settled during that wait, and one seed in 4,000 took its initial checkpoint too early.
 
 ## Forwarding
 
@@ -64,6 +65,12 @@ The notice is bounded by one per switch in 500 ms, and by the survey. If a tenth
 
 One saved scenario turned red on the way, and failed 9 of 800 seeds with or without these changes. A sibling's late deletion of an older stay cleared the sweep's mark of a live record whose own tombstone had been
 collected, and the switch also returned that record as a correction. Fixing the mark alone changed nothing; both together gave 0 of 800.
+
+## A long run queue
+
+Chaos seed 5057 failed on real processes, ten runs at a time: a gap of 506 ms. An egress was paused just after the reflectors, and two ingresses in turn each took over 200 ms to leave it.
+The rack's own detection took 272 ms, so the run queue had probably postponed all of them. A miss waits for the run queue because it starts searches and surveys, but taking another next hop costs nothing, and now does not wait.
+In 30 simulated runs with a run queue of 8 and a killed switch, the lost packets fell from 7,102 to 5,474. The longest outage did not change, probably because it is that of the flows that enter at the dead switch.
 
 ## The withdrawal of a paused switch
 

@@ -42,10 +42,12 @@ type tunnel struct {
 	requestCount uint8
 	// isOverdue is set by the first miss, and isFailed as well by the third.
 	isWatched, isOverdue, isFailed, isVerified bool
+	// isLate is a miss that waits for the run queue before it sets isOverdue. It only moves flows to another next hop, which costs nothing.
+	isLate bool
 }
 
 func (t *tunnel) forgetFailure() {
-	t.isOverdue, t.isFailed, t.unansweredAt, t.requestCount = false, false, 0, 0
+	t.isLate, t.isOverdue, t.isFailed, t.unansweredAt, t.requestCount = false, false, false, 0, 0
 }
 
 type echoState struct {
@@ -204,7 +206,7 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	s.requestEcho(now, r, interval*3/4)
-	if allowance.ShouldDefer(now, overdueAt) {
+	if t.isLate = allowance.ShouldDefer(now, overdueAt); t.isLate {
 		// Testing other switches now would only lengthen the run queue.
 		return t.requestedAt.Add(interval * 3 / 4)
 	}

@@ -128,3 +128,26 @@ func TestFailureNoticeCountsOnlyWithoutReflector(t *testing.T) {
 		t.Error("the feed's reachable set has not replaced the notice")
 	}
 }
+
+func TestFlowLeavesSilentNextHopWhileDetectionIsDeferred(t *testing.T) {
+	f, silent := newConvergedFixture(t), remoteAttachment
+	silent.Switch, silent.Endpoint = stranger.RouterID, stranger.Address
+	f.send(&wire.Attachments{Records: []fabric.Attachment{silent}}, &wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}})
+	f.edge.stall.Host = overloadedHost{}
+	countSilentFrames := func() (count int) {
+		for source := range fabric.MAC(16) {
+			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC+source<<8, remoteMAC)))
+		}
+		f.output = nil
+		f.RunFor(2 * settleTime)
+		for _, datagram := range f.output {
+			if datagram.To == stranger.Address {
+				count++
+			}
+		}
+		return count
+	}
+	if before, after := countSilentFrames(), countSilentFrames(); before == 0 || after != 0 || f.edge.counters.TunnelFailures != 0 {
+		t.Errorf("sent %d and then %d frames to the silent switch, with %d tunnel failures: expected some, 0 and 0", before, after, f.edge.counters.TunnelFailures)
+	}
+}

@@ -127,6 +127,9 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		s.forwardToThirdParty(now, nextHop, p)
 		return
 	}
+	if nextHop != nil && nextHop.tunnel.isLate {
+		nextHop = s.replaceLateNextHop(rack, p, nextHop)
+	}
 	selected := s.selectPath(now, rack, p, nextHop, arrivedAt != now)
 	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.config.BFDInterval*3/4)
 	switch {
@@ -190,6 +193,18 @@ func (s *Switch) selectNextHop(rack *ethernetSegment, ingress fabric.RouterID, f
 		}
 	}
 	return nextHop
+}
+
+// replaceLateNextHop returns another remote next hop that is not late, or else late.
+func (s *Switch) replaceLateNextHop(rack *ethernetSegment, p *packet.Packet, late *remote) *remote {
+	flow := packet.HashFlow(p.Frame)
+	for offset := range uint64(len(rack.members)) {
+		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
+		if m.isNextHop && m.id != p.Ingress && m.remote != s.topology.self && !m.remote.tunnel.isLate {
+			return m.remote
+		}
+	}
+	return late
 }
 
 // tunnelFrame sends p to r, with an echo request if none was sent within echoInterval.
