@@ -173,7 +173,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	}
 	isPending := func(p *peer) bool {
 		isSource := p.status.IsServing || !p.hasStatus || !c.hasServed || !hasServingPeer && p.status.HasUploads
-		return c.mayAwait(p) && isSource && !p.isSynchronized()
+		return c.mayAwait(p) && isSource && !p.isSynchronized() && (!c.hasServed || !r.isCoveredByPull(p))
 	}
 	if !r.isAwaitingSwitches(now, hasServingPeer) && c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes, c.meshLossAt = true, nil, 0
@@ -183,6 +183,13 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(c.startedAt))
 		r.observer.ObserveServing(now, true)
 	}
+}
+
+// isCoveredByPull reports whether a merged table is from p's component of the mesh, and so holds p's changes.
+func (r *Reflector) isCoveredByPull(p *peer) bool {
+	return slices.ContainsFunc(r.mesh, func(other *peer) bool {
+		return !other.isClosed && other.pull.hasCompleted && other.pull.status.IsServing && slices.Contains(other.pull.status.Component, p.id) && other != p
+	})
 }
 
 // mayAwait is false for a suspended peer of a process that has served, to which the deadlines of moves

@@ -11,8 +11,14 @@ import (
 // segment, and the reflector subscribes once per distinct digest. So an address travels about once, however
 // many switches hold it.
 
-// maxMergedDigests bounds the merged versions of one tenant segment that are remembered.
-const maxMergedDigests = 64
+const (
+	// maxMergedDigests bounds the merged versions of one tenant segment that are remembered.
+	maxMergedDigests = 64
+	// A large tenant segment changes so often that every switch offers another version. So versions are merged
+	// until their sizes add up to versionBudget records, and at least minVersionCount. A later change that only
+	// other switches hold returns with their uploads, or when they synchronize.
+	versionBudget, minVersionCount = 1 << 14, 2
+)
 
 type offer struct {
 	source *peer
@@ -57,11 +63,13 @@ func (r *Reflector) receiveOffers(now fabric.Instant, p *peer, offers []wire.Seg
 // alone, because it leaves little for the others to send.
 func (r *Reflector) resolveOffer(vni fabric.VNI, copies *segmentCopies, next offer, requests copyRequests) bool {
 	s := r.addresses.getOrCreate(vni)
-	if next.source.isClosed || s.GetDigest() == next.digest || slices.Contains(copies.merged, next.digest) {
+	versionLimit := max(minVersionCount, versionBudget/max(1, s.CountLive()))
+	if next.source.isClosed || s.GetDigest() == next.digest || slices.Contains(copies.merged, next.digest) || len(copies.merged) >= versionLimit {
 		next.source.pendingOfferCount--
 		return true
 	}
-	if slices.ContainsFunc(copies.requested, func(other offer) bool { return other.digest == next.digest || len(copies.merged) == 0 }) {
+	if len(copies.merged)+len(copies.requested) >= versionLimit ||
+		slices.ContainsFunc(copies.requested, func(other offer) bool { return other.digest == next.digest || len(copies.merged) == 0 }) {
 		return false
 	}
 	copies.requested = append(copies.requested, next)
