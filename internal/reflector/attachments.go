@@ -46,6 +46,7 @@ func (r *Reflector) receiveAttachments(now fabric.Instant, source *peer, records
 			r.counters.RefusedRoutes++
 			continue
 		}
+		source.hasWorkingLink = source.hasWorkingLink || record.State != fabric.LinkDown
 		r.applyAttachment(source, &record)
 	}
 }

@@ -31,6 +31,8 @@ type catchUp struct {
 	isServing  bool
 	hasUploads bool
 	hasServed  bool
+	// isFetchingOffers means that offers are no longer held.
+	isFetchingOffers bool
 	// startedAt is the first Advance of this catch-up, then the arrival of its first peer.
 	startedAt fabric.Instant
 	hasPeer   bool
@@ -47,6 +49,9 @@ type catchUp struct {
 	// changes holds the first changes of this catch-up, for the peers that connect after them.
 	changes []fabric.Address
 }
+
+// hasDeadlines is false only in the first catch-up of a process.
+func (c *catchUp) hasDeadlines() bool { return c.isServing || c.hasServed }
 
 func (c *catchUp) notePeer(now fabric.Instant) {
 	if !c.hasPeer {
@@ -163,8 +168,9 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		return
 	}
 	hasServingPeer := slices.ContainsFunc(r.mesh, func(p *peer) bool { return c.mayAwait(p) && p.status.IsServing })
+	isUndecided := r.updateHeldOffers(now)
 	hasRackUploads := c.hasUploads || r.hasAllUploads(now, hasServingPeer)
-	if r.updateCopyRequest(now, hasRackUploads || r.recovery.needsCopies); r.isAwaitingCopies() {
+	if r.updateCopyRequest(now, hasRackUploads || r.recovery.needsCopies); isUndecided || r.isAwaitingCopies() {
 		return
 	}
 	if !c.hasUploads && hasRackUploads {
@@ -177,6 +183,9 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	}
 	if !r.isAwaitingSwitches(now, hasServingPeer) && c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes, c.meshLossAt = true, nil, 0
+		for _, p := range r.clients {
+			p.heldOffers = nil
+		}
 		r.establishClock(now)
 		r.updateClockError(false)
 		r.announceStatus()
@@ -185,9 +194,9 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	}
 }
 
-// isCoveredByPull reports whether a merged table is from p's component of the mesh, and so holds p's changes.
+// isCoveredByPull reports whether p has replayed its latest changes, and a merged table is from its component of the mesh.
 func (r *Reflector) isCoveredByPull(p *peer) bool {
-	return slices.ContainsFunc(r.mesh, func(other *peer) bool {
+	return p.pull.hasReplayed && slices.ContainsFunc(r.mesh, func(other *peer) bool {
 		return !other.isClosed && other.pull.hasCompleted && other.pull.status.IsServing && slices.Contains(other.pull.status.Component, p.id) && other != p
 	})
 }
@@ -228,5 +237,5 @@ func (r *Reflector) restartCatchUp(now fabric.Instant, reason string) {
 		}
 	}
 	r.recent.endReplays()
-	r.catchUp = catchUp{startedAt: now, hasServed: r.catchUp.isServing || r.catchUp.hasServed}
+	r.catchUp = catchUp{startedAt: now, hasServed: r.catchUp.hasDeadlines()}
 }

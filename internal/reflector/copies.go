@@ -38,6 +38,10 @@ func (r *Reflector) receiveOffers(now fabric.Instant, p *peer, offers []wire.Seg
 	if !r.recovery.acceptsCorrections(now) || r.catchUp.isServing && (!p.wasAskedForCopies || p.hasSentCopies) || p.pendingOfferCount > maxQueuedSegments {
 		return
 	}
+	if r.shouldHoldOffers() {
+		p.heldOffers = append(p.heldOffers, offers[:min(len(offers), maxQueuedSegments-len(p.heldOffers))]...)
+		return
+	}
 	if r.recovery.copies == nil {
 		r.recovery.copies = map[fabric.VNI]*segmentCopies{}
 	}

@@ -433,11 +433,12 @@ func (r *Reflector) sendStatus(p *peer) {
 		IsServing: r.catchUp.isServing, HasUploads: r.catchUp.hasUploads, Retention: r.retention, DiscardedHorizon: r.discardedHorizon,
 		IsDrained:      r.isDrained && p.neighbor == nil,
 		IsComplete:     r.recovery.isComplete,
-		NeedsCopies:    r.recovery.needsCopies && p.neighbor == nil,
+		NeedsCopies:    r.recovery.needsCopies,
 		IsMeshComplete: r.isMeshComplete(),
 		Component:      r.topology.component,
 	}
 	if p.neighbor != nil {
+		status.NeedsCopies = r.recovery.isSwitchMissing
 		// A reflector with an old disk must discard what this one has discarded.
 		status.Retention.Horizon = max(status.Retention.Horizon, r.discardedHorizon)
 	}

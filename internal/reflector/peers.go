@@ -90,6 +90,8 @@ type peer struct {
 	wasAskedForCopies bool
 	hasSentCopies     bool
 	pendingOfferCount int
+	heldOffers        []wire.SegmentDigest
+	hasWorkingLink    bool
 	isReady           bool
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID

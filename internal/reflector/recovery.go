@@ -25,7 +25,9 @@ type recovery struct {
 	isEnded bool
 	// isComplete and needsCopies are those of wire.Status.
 	isComplete, needsCopies bool
-	copies                  map[fabric.VNI]*segmentCopies
+	// isSwitchMissing is what NeedsCopies tells the mesh. It is updated only during a catch-up.
+	isSwitchMissing bool
+	copies          map[fabric.VNI]*segmentCopies
 }
 
 func (r *Reflector) recordUpload(now fabric.Instant, p *peer) {

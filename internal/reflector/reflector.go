@@ -107,7 +107,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		addresses:    newAddressTable(),
 		attachments:  map[fabric.RackID][]fabric.Attachment{},
 		feed:         feed{byRack: map[fabric.RackID][]*peer{}},
-		recovery:     recovery{uploaded: map[fabric.RouterID]struct{}{}},
+		recovery:     recovery{uploaded: map[fabric.RouterID]struct{}{}, isSwitchMissing: true},
 		disk:         disk{store: store},
 		topology:     newTopology(settings.RouterID),
 	}

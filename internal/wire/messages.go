@@ -101,7 +101,8 @@ type Status struct {
 	IsMeshComplete bool
 	// IsComplete means that the sender's table has everything that any node had when the sender started.
 	IsComplete bool
-	// NeedsCopies asks a switch for an Offer, followed by CopiesComplete.
+	// NeedsCopies asks a switch for an Offer, followed by CopiesComplete. To a reflector it means that one of
+	// the sender's switches was missing during its catch-up.
 	NeedsCopies bool
 	// IsDrained asks a switch to prefer any other reflector that is as far synchronized.
 	IsDrained bool
