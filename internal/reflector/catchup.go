@@ -50,9 +50,6 @@ type catchUp struct {
 	changes []fabric.Address
 }
 
-// hasDeadlines is false only in the first catch-up of a process.
-func (c *catchUp) hasDeadlines() bool { return c.isServing || c.hasServed }
-
 func (c *catchUp) notePeer(now fabric.Instant) {
 	if !c.hasPeer {
 		c.hasPeer, c.startedAt = true, now
@@ -179,7 +176,7 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	}
 	isPending := func(p *peer) bool {
 		isSource := p.status.IsServing || !p.hasStatus || !c.hasServed || !hasServingPeer && p.status.HasUploads
-		return c.mayAwait(p) && isSource && !p.isSynchronized() && (!c.hasServed || !r.isCoveredByPull(p))
+		return c.mayAwait(p) && isSource && !p.isSynchronized()
 	}
 	if !r.isAwaitingSwitches(now, hasServingPeer) && c.hasUploads && !slices.ContainsFunc(r.mesh, isPending) && (c.hasWholeTable || c.hasServed || now >= c.sourceAwaitedUntil) {
 		c.isServing, c.changes, c.meshLossAt = true, nil, 0
@@ -192,13 +189,6 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(c.startedAt))
 		r.observer.ObserveServing(now, true)
 	}
-}
-
-// isCoveredByPull reports whether p has replayed its latest changes, and a merged table is from its component of the mesh.
-func (r *Reflector) isCoveredByPull(p *peer) bool {
-	return p.pull.hasReplayed && slices.ContainsFunc(r.mesh, func(other *peer) bool {
-		return !other.isClosed && other.pull.hasCompleted && other.pull.status.IsServing && slices.Contains(other.pull.status.Component, p.id) && other != p
-	})
 }
 
 // mayAwait is false for a suspended peer of a process that has served, to which the deadlines of moves
@@ -237,5 +227,5 @@ func (r *Reflector) restartCatchUp(now fabric.Instant, reason string) {
 		}
 	}
 	r.recent.endReplays()
-	r.catchUp = catchUp{startedAt: now, hasServed: r.catchUp.hasDeadlines()}
+	r.catchUp = catchUp{startedAt: now, hasServed: r.catchUp.isServing || r.catchUp.hasServed}
 }

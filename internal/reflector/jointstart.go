@@ -17,7 +17,7 @@ const loadTimePerAddress = 2 * time.Microsecond
 // shouldHoldOffers is true in a first catch-up without a serving peer, until updateHeldOffers gives up.
 func (r *Reflector) shouldHoldOffers() bool {
 	c := &r.catchUp
-	return !c.hasDeadlines() && !c.isFetchingOffers && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.status.IsServing && p.status.IsComplete })
+	return !c.isServing && !c.hasServed && !c.isFetchingOffers && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return p.status.IsServing && p.status.IsComplete })
 }
 
 // isSwitchMissing reports whether some switch is unconnected, or has shown no table by a working link.

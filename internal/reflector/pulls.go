@@ -82,10 +82,10 @@ func (r *Reflector) startPulls(now fabric.Instant) fabric.Instant {
 	for _, p := range r.mesh {
 		isSource := p.status.IsServing || p.status.HasUploads && !isServingPeerPending && !r.catchUp.isServing
 		switch {
-		case p.pull.state == pullComparing || p.pull.state == pullReplaying && !r.catchUp.hasDeadlines():
+		case p.pull.state == pullComparing || p.pull.state == pullReplaying && !r.catchUp.isServing:
 			capacity--
 		case p.pull.state != pullIdle || !p.pull.isNeeded || !isSource || r.isObsolete(p):
-		case r.catchUp.hasDeadlines() && p.needsReplay():
+		case r.catchUp.isServing && p.needsReplay():
 			// The replay has the changes whose deadline runs, so it waits for nothing.
 			r.startPull(p)
 		default:
@@ -160,7 +160,7 @@ func (r *Reflector) continuePull(p *peer, signal wire.SignalKind) {
 	case signal == wire.ResyncRequired:
 		p.pull.isNeeded = true
 	case signal == wire.ReplayComplete && p.pull.state == pullReplaying:
-		if p.pull.hasReplayed = true; r.catchUp.hasDeadlines() {
+		if p.pull.hasReplayed = true; r.catchUp.isServing {
 			p.pull.state, p.pull.isNeeded = pullIdle, true
 		} else {
 			r.sendDigests(p)
