@@ -713,6 +713,25 @@ var isolationCases = []violationCase{
 		s.advertise(4005, switch2, managedVM, 1, false)
 		s.setAddress(4010, holders, managedVM, 1)
 	}},
+	{"withdrawal of an earlier stay does not precede the removal", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(1800, managedVM, 2)
+		s.moveVM(1900, managedVM, fabric.NoRack)
+		s.advertise(2000, switch3, managedVM, 2, true)
+		s.advertise(choose[milliseconds](isBroken, 4020, 4000), switch1, managedVM, 1, true)
+		s.setAddress(4010, holders, managedVM, fabric.NoRack)
+	}},
+	{"disk of a later kill has the location from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(50, 4000, importers[2:]...)
+		s.moveVM(1500, managedVM, 2)
+		s.setAddress(1510, choose(isBroken, nil, list(reflector1)), managedVM, 2)
+		s.moveVM(1600, managedVM, 1)
+		s.setAddress(1610, list(reflector1), managedVM, 1)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.restart(2100, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"aging continues a timeout from the isolation", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 3 * time.Second
 		s.isolate(1000, 4000, switch1)

@@ -160,15 +160,17 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 // findReload returns the first start of reflector after sentAt with a kept disk that was written before sentAt
 // and may hold location, or Never. entries is the history of the reflector's table.
 func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabric.Instant, location fabric.RackID) fabric.Instant {
-	first := findEntry(entries, sentAt)
-	if kill := entries[first]; kill.cause == causeKill && first > 0 && first+1 < len(entries) {
-		killed := entries[first-1].getIncarnation()
-		// The last changes before the kill need not have been committed.
-		stored := entries[findEntry(entries, max(kill.start.Add(-commitAllowance), 0)):first]
-		if slices.ContainsFunc(stored, func(held entry) bool { return held.period != nil && held.rack == location }) &&
-			!c.hasLostTable(reflector, killed, entries[first+1].getIncarnation()) {
-			return reflector.incarnations[killed+1].start
-		}
+	sent := findEntry(entries, sentAt)
+	kill := sent + slices.IndexFunc(entries[sent:], func(current entry) bool { return current.cause == causeKill })
+	if kill < max(sent, 1) || kill+1 == len(entries) {
+		return fabric.Never
+	}
+	killed := entries[kill-1].getIncarnation()
+	// The last changes before the kill need not have been committed.
+	stored := entries[findEntry(entries, max(entries[kill].start.Add(-commitAllowance), 0)):kill]
+	if slices.ContainsFunc(stored, func(held entry) bool { return held.period != nil && held.rack == location && held.start <= sentAt }) &&
+		!c.hasLostTable(reflector, killed, entries[kill+1].getIncarnation()) {
+		return reflector.incarnations[killed+1].start
 	}
 	return fabric.Never
 }
@@ -234,10 +236,13 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 	if c.hasAdvertisement(record, record.Rack, interval{c.vm.stays[index].start, until + 1}) {
 		return true
 	}
-	// A reflector's removal names no rack, so the withdrawal of any later stay explains it.
-	return record.Flag != 0 && slices.ContainsFunc(c.vm.stays[index+1:], func(later stay) bool {
+	// A reflector's removal names no rack, so the withdrawal of any later stay explains it, and so does
+	// a later withdrawal of an earlier stay.
+	return record.Flag != 0 && (slices.ContainsFunc(c.vm.stays[index+1:], func(later stay) bool {
 		return later.start <= until && c.hasAdvertisement(record, later.rack, interval{later.start, until + 1})
-	})
+	}) || slices.ContainsFunc(c.vm.stays[:index], func(earlier stay) bool {
+		return c.hasAdvertisement(record, earlier.rack, interval{record.Time, until + 1})
+	}))
 }
 
 // hasAdvertisement reports whether a connected or buffered switch sent the route of record for the rack
