@@ -388,6 +388,8 @@ A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed 
 | A restarted reflector leads to other copies only once it serves, or after 200 ms + 3 × `site_rtt` | accepted | Nobody can have connected to it earlier, and the promises give it 10 s. The checked node gains nothing for itself, because it serves when its table is judged |
 | A dead end stays exempt when its link also has over 125 ms of delay | refused | A LAG cannot serve both this flow and those that only the slow link carries. But the promises count a flow with a surviving path, so this is a known violation, as in the second review |
 | A route that was advertised after a restart has 1 s to reach the restarted node before it counts as a copy | narrowed | The promises give 1 s to `late_moves`, not to the order. After a restart of all nodes every VM is advertised again, so this would have excused almost any step back. Loss is a retransmission delay, though, so the rule applies while a hop has injected loss |
+| The disk of a reflector that is killed after an isolated route was sent explains that location | accepted | Only if the reflector held it before the route existed |
+| A connected switch's timeout of an earlier stay explains a reflector's removal | accepted | A removal names no rack. In seed 12112931 it followed that timeout by 0.4 ms, while the isolated switch was still partitioned |
 
 ### Changes of fault tests that had landed without a review
 
@@ -397,3 +399,4 @@ A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed 
 | The simulator's saturated host excuses the four deadlines | kept | It applies only to scenarios with the new key `saturation`, and every wrong answer still counts |
 | The rejoin test also kills the observer's sibling (e8c69cc) | kept | The assertions are unchanged. In all 8 failures of 29 script seeds the observer had no reason to join, and had held only right locations |
 | The test of a brief return waits until the announcement has left (6c73abf) | kept | A VM that sends nothing during a 0.1 ms stay is silent, so promise 4 permits the timeout |
+| A guard test runs with a complete mesh, because a switch may now create another rack's address while the mesh is incomplete (e548bb6) | kept | Promise 4 needs that copy, and a new test bounds it. It widens what a compromised switch can write; `docs/security.md` says so |
