@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -39,9 +40,14 @@ func TestOnlyObsoleteVersionsCauseCompactions(t *testing.T) {
 		if count := store.db.compactor.obsoleteCount; count > addressCount {
 			t.Errorf("before version %d the store has %d obsolete versions, expected at most %d", sequence, count, addressCount)
 		}
-		if count := writeTable(sequence); count < 1 || count > 3 {
-			t.Errorf("version %d caused %d compactions, expected 1 to 3", sequence, count)
+		if count := writeTable(sequence); count != 1 {
+			t.Errorf("version %d caused %d compactions, expected 1", sequence, count)
 		}
+	}
+	store.db.compactor.pausedUntil = time.Time{}
+	writeTable(6)
+	if count := store.db.compactor.obsoleteCount; count < addressCount/2 {
+		t.Errorf("%d versions are obsolete, expected a compaction in the first third of the table and then a pause", count)
 	}
 	requireNoError(t, store.Close())
 }
