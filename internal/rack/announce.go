@@ -171,7 +171,7 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 	for index := range host.racks {
 		hasWork = hasWork || host.racks[index].bulk.getDeadline() <= now
 	}
-	if hasWork && now.Sub(host.lastBulkStepAt) < maxBulkPause && (host.countInFlight() > maxInFlight || node.IsSaturated(host.environment.Host, now)) {
+	if hasWork && host.shouldPauseBulk(now) {
 		host.nextBulkStepAt = now.Add(bulkStepInterval)
 		return
 	}
@@ -192,7 +192,13 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 	}
 	if hostCost > 0 {
 		host.lastBulkStepAt, host.nextBulkStepAt = now, now.Add(bulkStepInterval)
+		host.saturationPause = maxBulkPause * time.Duration(min(hostCost, budget)) / time.Duration(budget)
 	}
+}
+
+func (host *Host) shouldPauseBulk(now fabric.Instant) bool {
+	elapsed := now.Sub(host.lastBulkStepAt)
+	return elapsed < maxBulkPause && host.countInFlight() > maxInFlight || elapsed < host.saturationPause && node.IsSaturated(host.environment.Host, now)
 }
 
 func (host *Host) countInFlight() (count int) {

@@ -34,6 +34,8 @@ type Host struct {
 	pacer          pacer
 	nextBulkRack   int
 	lastBulkStepAt fabric.Instant
+	// saturationPause is the share of maxBulkPause that the last step spent of its budget. One rack can spend only a part.
+	saturationPause time.Duration
 
 	// These buffers are reused by every packet.
 	input           packet.Packet
