@@ -53,4 +53,18 @@ They were not reproduced. A second run of the same scenario and seed, with its h
 
 1. The switch that restarts in that scenario got its table from a reflector that was seconds behind the mesh. The simulator shows this class, and it is fixed.
 2. One wrong number for a hot unmanaged VM reached the 839 switches that import it. It needs a return to a rack within one probe's round trip, while the table lags.
-   3,600 simulated runs with hot VMs, 2,400 of them with a lagging mesh, showed none, so I changed nothing for it.
+   3,600 simulated runs that I designed for it showed none. Random seed 22071 then did: the switch accepted a slow answer to a probe that a RARP had invalidated, because its
+   lagging table showed no claim in between. On a saturated host such an answer now counts only for a VM whose known number is 20 s old.
+
+Which of the two happened in that run is not known.
+
+## Later findings
+
+| defect | fix |
+|---|---|
+| A reflector that was behind the mesh let a tombstone be collected, with a retention of 1.5 s | Neither its verified time nor its horizon passes the unread input |
+| Abandoning routes after 350 ms of silence also fired after the switch's own pause, and made moves late in 14 of 60 seeds of one saved scenario | Only a saturated host does that; 5 of 60 remain |
+| A switch without a path sent frames to withdrawn attachments | It uses only those that are not withdrawn |
+| One large rack got 512 units per 250 ms while the run queue was long. On a guest with 11 cores of steal time the last racks of a cold start were still announcing after 180 s | The pause is in proportion to the share of the budget that the step spent |
+
+With a reported run queue of 5 per core, the real run whose late aging had given 500 final mismatches passes. Chaos seeds 5044, 5048 and 5055 have no isolation counter under that queue; 5048 misses deadlines.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -16,6 +17,7 @@ const (
 	// minSlowRoundTrip is the age from which the number of an invalidated attempt may be advertised. On a faster
 	// path the next attempt costs little, and its number is above those of the racks that the VM visited meanwhile.
 	minSlowRoundTrip = 80 * time.Millisecond
+	maxSaturatedLag  = 20 * time.Second
 )
 
 // attempt is one round of probes of a learning or reclaiming task.
@@ -77,7 +79,13 @@ func (s *Switch) getAge(now fabric.Instant, sequence fabric.Sequence) time.Durat
 func (s *Switch) isConfirmed(now fabric.Instant, t *task, a *attempt, record *fabric.Address) bool {
 	age := s.getAge(now, a.sequence)
 	mayHaveLeft := record.Rack != t.rack && s.getAge(now, record.Sequence) < 2*age
-	return a.isClaim && record.Sequence < a.sequence && !mayHaveLeft && (!a.isInvalidated || age >= minSlowRoundTrip)
+	return a.isClaim && record.Sequence < a.sequence && !mayHaveLeft && (!a.isInvalidated || age >= minSlowRoundTrip && !s.mayLackMoves(now, record))
+}
+
+// mayLackMoves reports whether the VM of record moves so often that claims of other racks may be missing from the
+// table. On a saturated host they can wait in the mesh for seconds.
+func (s *Switch) mayLackMoves(now fabric.Instant, record *fabric.Address) bool {
+	return s.getAge(now, record.Sequence) < maxSaturatedLag && node.IsSaturated(s.stall.Host, now)
 }
 
 // receiveAnswer advertises the number of a, or else uses the answer as the frame before the next number.
