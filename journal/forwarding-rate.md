@@ -35,3 +35,36 @@ or prefetching can meet the target.
 
 What remains is a flow cache, which skips decoding, learning and path selection. It was not built. Every record, attachment, echo and link change would have to invalidate it, and a
 missed invalidation forwards to a stale rack. A cache that lives for one receive batch is safe, but hits only on repeats within the batch.
+
+## A flow cache
+
+The objection to a cache was invalidation. A tenant segment's digest changes with every record, so an entry can hold the digest and validate itself. A version per rack does the same for the next hop.
+
+CPU time per packet in ns, coalesced small frames. The variants of one column alternated. The host was shared and about half as fast as on other days, and the relay took 450 to 540 in the minutes before.
+
+| variant | three runs | five runs |
+|---|---|---|
+| 90d6f8c | 1,083-1,217 | 1,133-1,246 |
+| watched tunnels scanned less often, and more stages of prefetching | 971-1,094 | 925-1,172 |
+| that, and a cache of 4,096 address lookups | 975-1,155 | |
+| a cache of 4,096 whole decisions, without invalidation of paths (incorrect, a bound) | 726-795 | |
+| the same with 32,768 | 701-825 | |
+| no lookup at all: decode, hash, encode and send (a bound) | 515-527 | |
+| a cache of 4,096 pairs of MACs, with path selection for each frame | | 794-1,076 |
+| **the same with 16,384** | | 718-924 |
+
+Caching single addresses gained nothing: a hot entry is in the processor's cache anyway, and the cost is the number of steps. The kept cache skips the index of tenant segments, both searches, the index of
+racks and the rendezvous hash. It still reads the link, the tunnel and any path search for each frame, so no later change of that logic can be bypassed. A property test compares a switch with and without it.
+
+The benchmark repeats 32,768 datagrams, so its flows fit the larger cache. Traffic with more flows gains less, and a miss costs one more lookup than before. A switch takes the 1 MiB only
+after 32,768 insertions within a second, and otherwise has 1 KiB.
+
+Three alternating runs with nothing else on the machine, as shares of the relay in the same run:
+
+| | 90d6f8c | with the cache |
+|---|---|---|
+| coalesced, 106 bytes | 28%, 31%, 30% | 41%, 44%, 44% |
+| coalesced, 1,392 bytes | 49%, 41%, 44% | 58%, 82%, 65% |
+
+**The target is still missed.** The profile with 4,096 entries had, per small packet: 316 ns in system calls, 246 in prefetching (mostly for the misses), 300 in handling the frame, of which 64 encode and
+queue it and 42 hash it, and 44 in the scan of tunnels, whose pause was lengthened afterwards. Even the incorrect cache of whole decisions reaches only about 65% with small frames.

@@ -96,3 +96,17 @@ input. Only batching would lower that, at the cost of latency, and it is already
   and GoBGP had 7 to 386 too many at 3 or 4.
 - BIRD 2.20.1's move p99 was 0.9 ms in three runs, and evpn's 0.9 to 2.1 ms, but other reflectors' clients were loading their tables on the same cores during
   evpn's runs. Alternating the two with 8,000 routes at a load average of 200 gave 4.9 to 7.9 ms for evpn and 4.6 to 6.1 ms for BIRD. Their medians and CPU times are equal.
+
+## Move p99 with 16 clients
+
+BIRD 2 had a p99 of 0.9 ms. A move is an advertisement and a withdrawal, and each costs 15 writes, so the designs concern those writes and what may delay them. Three runs each of the load and the moves, with
+4 cores for the reflector and 6 for the clients. The variants ran at the same time, with nothing else on the machine.
+
+| variant | p50, ms | p99, ms | max, ms | CPU for 2,000 moves, s |
+|---|---|---|---|---|
+| **as committed** | 0.7 | 1.2 | 1.8 to 4.7 | 0.88 to 0.93 |
+| no release of memory after the load | 0.7 | 1.1 to 1.2 | 1.4 to 2.2 | 0.79 to 0.96 |
+| every write on the writer pool | 0.7 to 0.8 | 1.2 | 1.6 to 3.6 | 1.65 to 1.75 |
+
+Neither moves the p99, and parallel writes double the CPU time. The p99 was the same in all three runs, which fits the suspicion that the earlier 2.1 ms came from other reflectors' clients. BIRD did not run beside
+these, because neither Debian nor conda-forge has a build with EVPN. The moves took more CPU time than the 0.59 to 0.75 s of the earlier runs, so the host was slower, and the comparison stays open.

@@ -55,3 +55,46 @@ CPU time of the load, one run each, at the same time on a loaded machine:
 | `LBaseMaxBytes` 1 GiB, L0 files of 32 MiB | 89.0 |
 
 Neither matters. Not tried: a deeper L0, which lengthens the scan at every restart, and larger memtables, which every reflector would pay for in memory.
+
+### Compaction by obsolete versions
+
+Pebble compacts to keep point lookups cheap, and this store does none. Its only costs are disk space and the scan at the start, and both follow the number of obsolete versions. So the store counts the keys
+that it writes, the reflector passes the size of its table, and the difference starts one manual compaction. A growing table is never rewritten. Pebble's thresholds remain as a limit above about 50 million addresses.
+
+CPU seconds of the load, one run per row. The host's speed varied by a factor of two between the runs, so only the ratios compare.
+
+| variant | 1.8 million | 18 million | ratio |
+|---|---|---|---|
+| deep L0 alone | 5.8 | 63.3 | 10.9 |
+| **compaction by obsolete versions**, and a sort of packed keys | 3.3 | 38.5 | 11.5 |
+| the same | 7.0 | 71.5 | 10.2 |
+| the same | 6.5 | 64.1 | 9.9 |
+
+A deep L0 alone would let a long run accumulate 256 memtables of obsolete versions. The fear that it lengthens the scan was mostly unfounded: the restart stays within 10 times the CPU time.
+
+The first row still compacted for 12 s, although no threshold was reached. The scan at the start triggers Pebble's read compactions, beside the catch-up. With them disabled, the restart of 18 million
+takes 8.3 to 9.8 times the CPU time of 1.8 million instead of 15.6.
+
+The first limit was 50 to 100% of the table, which the reference load reaches only after about 26 to 52 minutes, so a 30-minute run would have shown a growing store. It is now 15 to 30%, random per reflector, with a pause of 5 minutes.
+
+## Restart with a kept disk
+
+The restart took 2.3 s against a target of 2 s. The guess was Pebble's scan. The profile of `BenchmarkTableSize` had 0.44 s there, and 1.09 s in merging the records one by one: in MAC order they arrive at random
+positions of the buckets, and each updates a rack's digest and index. All records were also held in 72 MB of chunks first.
+
+`evpn reflector` on a store of 1.8 million addresses, until it logs `started`. Five alternating runs on a loaded host:
+
+| variant | wall, s | CPU, s | peak RSS, MiB |
+|---|---|---|---|
+| 90d6f8c | 2.57 to 2.87 | 2.69 to 2.99 | 145 to 149 |
+| the scan builds each tenant segment with one counting sort, and starts no compaction | 1.52 to 1.93 | 1.68 to 2.10 | 120 to 122 |
+| **and the racks' digests and indexes are prefetched** | 1.32 to 1.91 | 1.52 to 1.85 | 117 to 123 |
+
+In three earlier runs `GOGC=400` and `GOMAXPROCS=2` gained nothing beyond the variation. The profile is now flat, with no function above 6%. In a lab of 120 switches and 1.8 million addresses the reflector
+served 1.14 s after its start (one run, nothing else on the machine). At a load average of 127, and before the prefetching, it took 2.12 s.
+
+The load of a new table costs the same as before: 5.7 to 6.3 s of CPU time against 6.0 to 6.2. The tighter buckets and the sorted rack index cost about 10%, and the sort of packed keys returns that.
+
+Not built: packed chunks as values, which would remove most of the scan but change the format, and a parallel scan, which saves no CPU time.
+
+The format is unchanged. A store of 7 million addresses that 90d6f8c wrote, with files in L0, L5 and L6, opened with every record, before and after a compaction.
