@@ -61,8 +61,10 @@ func TestSwitchCannotWriteAnotherRacksRoutes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			// Without a configured peer the mesh is complete.
-			f.reflector.neighbors = nil
+			if name == "new address in an upload" {
+				// That needs a complete mesh, which is one without a configured peer.
+				f.reflector.neighbors = nil
+			}
 			f.send(f.second, newUpdate(owned))
 			f.send(f.first, message)
 			status := f.reflector.GetStatus(f.Now)
