@@ -1,0 +1,2 @@
+module blackbox
+go 1.26
