@@ -1,2 +1,0 @@
-module blackbox
-go 1.26
