@@ -70,7 +70,7 @@ a large rack that returns would send 10,000 changes to every switch.
   would fix that, but a stock hypervisor does not.
 - If a whole component restarts with wrong wall clocks, its unmanaged moves are misordered against the other side's: 133 of 150 seeds
   of that scenario have `stale_overrides`. Tables still converge. No node of the component has a source of the old time. If one switch
-  or reflector survives in it, 720 seeds of 12 such scenarios had none.
+  or reflector survives in it, 720 seeds of 12 such scenarios had none. Racks have since become that source (`clock-bounds.md`).
 - A `site_rtt` of 250 ms works. At 280 ms sessions are unstable, and at 300 ms they never come up.
 - With `address_timeout: 10s`, 100 switches, a 20,000-VM rack detached for 16 s and another evacuated during a 16 s partition, real processes had 3,702
   `late_moves` and no wrong answer. A few were arrivals in the detached rack, whose second round waited for the bulk announcement; that is fixed. The others followed

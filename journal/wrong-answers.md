@@ -122,16 +122,39 @@ Seeds 1105542, 30623, 40369 and 60786 no longer failed, which shows little, beca
 - **Translate one side's numbers by the clock step at the heal,** for a side that restarted wholly with wrong wall clocks. Records would need to name their clock, and to tell
   a time from a managed VM's counter.
 
+## Third pass
+
+The default distribution gave no wrong answer in its last 100,000 seeds, so I drew from others: three fault lists at once ("dense"), faults 2 to 5 times
+as long ("long"), and 20,000 to 50,000 VMs. Writing a small scenario for a suspected cause was more productive than any of them. Three such scenarios failed in half or all of their seeds.
+`clock-bounds.md` and `copies-from-switches.md` have the two largest changes.
+
+| case | cause | fix | before | after |
+|---|---|---|---|---|
+| 801835 | A move survived only on switches that bridged a partition of the mesh. | While the mesh is incomplete, a switch returns its last 128 changes to each side that lacks them. | 18 of 151 | 0 of 151 |
+| the same with more churn | The reflector refused a returned address that it did not know. | It accepts one that is numbered after the last collection. | 6 of 151 | 0 of 151 |
+| `faults-during-first-sync` | A route that restored a lost address waited in paused reflectors, and its copy for the other site in a 200 ms batch. | No batching for 2 s after the first table. | 51 of 405 | 0 of 405 |
+| `extreme` 14030307 | At a round trip of 150 ms, the distant reflector's handshake outlasted a restarted switch's wait of 300 ms. | 1.2 s, if it has accepted the connection and the mesh is incomplete. | that seed; 0 of 40 others | passes |
+| a deleted address returns | Empty reflectors counted their tables as verified once they served, so a later report of a collection discarded nothing. | An incomplete table is verified only as far as its disk was. | a script | passes under 20 seeds |
+| "long" 10500916 | Reflectors took each other's discarded horizon for a collection, so a returning switch swept its only copies. | That horizon is not inherited. | 18 of 61 | 0 of 61 |
+| 3118363 | Every node lost its table, and a route that was advertised afterwards waited for a retransmission. | The checker: under injected loss such a route has 1 s. | 43 and 161 of 301 | 0 of 301 each |
+
+Seed 2210495 did not fail at cbcc8d3, nor in 151 seeds of its scenario. A rack now repeats an arrival that no probe has reached, which came with the fixes for saturated hosts.
+
+For 3118363 I first changed the system: before its first table, a switch had each active feed flushed, and repeated that until the round trip was short. The two
+scenarios then failed in 35 and 128 of 301 seeds, because most routes wait between reflectors, or the switch joins later. No design bounds a lossy hop by the
+checker's 50 ms, so I removed it without committing it.
+
+Nine `isolated_advertisements` and one `lost_addresses` were errors of the checker. It identifies a route by its rack, so it blamed an isolated route for the same
+location from a disk or from another switch.
+
 ## Open
 
-The 100,000 seeds from 9,000,001 had none of the four counters at cbcc8d3 (`fault-campaign.md`). These remain:
-
-| generator | violation | cause |
+| case | violation | cause |
 |---|---|---|
-| default, 801835 at cbcc8d3 | `stale_overrides` for 4 ms | During a partition of the mesh, a rack's switches and their site's reflectors were killed 18 ms after a move. It had reached only the other side, and the switches of a third site that bridged both. They pass on only their own racks' records. Synchronizing a bridge whenever a side's members change would cover it. That was not built, because it would also run at every heal, and was not measured at full size. |
-| default, 3118363 | `stale_overrides` for 32 ms | The newer location was lost with every copy and learned again. A restarted switch completed its first table 165 ms later, while the route was still in its feed, which had 5% loss. The checker allows no time for a retransmission. The seed passes at cbcc8d3, without a fix for it. |
-| `--focus aging`, 2210495 | `final_mismatches` | A new unmanaged VM behind a link with 50% loss was never confirmed, and sent no further frame. |
-| `faults-during-first-sync`, 1 of 2,500 | `lost_addresses` for 12 ms | Every copy was lost, and the rack announced the VM again. Its reflectors were paused 6 ms later, and a switch of the other site joined before the failover. The new route was unacknowledged, but the checker counts the acknowledgement from before the loss. |
-| a side that restarts wholly with wrong wall clocks | `stale_overrides` | See `convergence.md`. Unchanged. |
+| 44,595 VMs, every node loses its table | `stale_overrides` for 10 ms | A rack announced the VM again, and the route took 104 ms through feeds that were synchronizing. The checker allows 90 ms. The seed passes now, without a fix for it. |
+| not reproduced | `stale_overrides`, `lost_addresses` | A switch returns only its last 128 changes per 100 ms, and not the records of a join. |
+| not reproduced | `stale_overrides` | Incomplete reflectors restart again, with kept disks, between a switch that has missed a collection and one that knows of it. |
 
-The 4 s wait for a failed source of a catch-up is still a timer. After it the reflector relies on its switches' copies, which are bounded.
+Where no running node knows of a collection, no design can tell a deleted address from the only copy of a live one. Consider a switch that has been away for longer than
+the retention, and meets empty reflectors. In one history all reflectors were down meanwhile, and the address is live behind dead switches. In the other it was deleted
+and collected, and every witness is unreachable. The switch and the reflectors get the same messages in both, and guarantee 4 requires them to keep it in the first.
