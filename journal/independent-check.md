@@ -400,3 +400,54 @@ A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed 
 | The rejoin test also kills the observer's sibling (e8c69cc) | kept | The assertions are unchanged. In all 8 failures of 29 script seeds the observer had no reason to join, and had held only right locations |
 | The test of a brief return waits until the announcement has left (6c73abf) | kept | A VM that sends nothing during a 0.1 ms stay is silent, so promise 4 permits the timeout |
 | A guard test runs with a complete mesh, because a switch may now create another rack's address while the mesh is incomplete (e548bb6) | kept | Promise 4 needs that copy, and a new test bounds it. It widens what a compromised switch can write; `docs/security.md` says so |
+
+### New scenarios
+
+Commit 105dd44 has the generator, the scenarios named here and the black-box harness in `journal/independent-check/`.
+The generator uses only the lab's interface: 1 to 6 sites, loads of 8 to 25 s, and 1 to 6 faults of 50 ms to 12 s that often start within 200 ms of each other.
+It draws every action and extra key, also impaired links and racks, total loss, and repetitions that overlap. It ran on the commit of the moment, from 0fec469 to 4a24fb8.
+
+| where | runs | failed |
+|---|---|---|
+| simulator, `site_rtt` up to 100 ms | 7,524 | 8, of which 4 were the startup regression below |
+| simulator, with 200 and 300 ms among the choices | 1,756 | 25: 21 at 300 ms, 1 at 200 ms and 3 below |
+| real processes, 4 to 120 switches, load averages of 16 to 119 from other work | 30 | 2, with 3 and 4 `late_moves` |
+
+None had a loop, duplicate, echo, leak, stale override, lost address or violation of promise 5. The last column is for the shrunk scenario at 4a24fb8.
+
+| finding | scenario | outcome |
+|---|---|---|
+| On a host with a long run queue, one lost probe reply left a new VM unknown for 3.2 s | 16200004, real processes | fixed. A simulated run queue gave 13 `late_moves` before, and gives 0 |
+| A new hold on returning switches also applied at startup, so 3 of 1,500 runs without any fault failed the first checkpoint | `startup` | a regression of c648eda, fixed: 0 of 1,500 |
+| At a `site_rtt` of 300 ms, switches declared working tunnels down without a fault | 16110205 | passes. The other 20 at 300 ms were not run again |
+| Late moves with about 100 ms of delay and light loss | 16100016, 16110671 | both pass |
+| A switch with one remote reflector, 50 ms of delay and 2% of loss suspended that session; moves took about 1.03 s | 16200010, real processes | not run again |
+| A switch whose only reflector returns, 60 or 100 ms away, needs 504 to 553 ms for the first attachment record | 16100743, 16111287, 16130728 | open: `late_withdrawals` |
+| A one-way data partition, and then 100 ms of delay on the rack's switches: a gap of 526 ms | 16111571 | open: `late_failovers` |
+| After every node restarts during a control partition that splits a rack, one side does not learn unmanaged VMs until the partition ends | 16121223 | open: 112 `late_moves`, for up to 18 s |
+
+The scripted simulator tests ran with `-script-seed` 2 to 60 at 6c73abf. Two seeds exceeded the limit on a duplicate address's changes by one (none at 90d6f8c).
+Two failed tests of ARP suppression (three at 90d6f8c). Neither cause was found.
+
+### Black-box check
+
+The harness and its list of promises are those of the third review. Five steps are new:
+
+| step | promise |
+|---|---|
+| Every switch is cut off from all reflectors for 100, 170, 250 and 400 ms | no packet is lost |
+| Two links flap six times, for 220 ms each | gaps below 500 ms, no duplicate |
+| Each reflector in turn restarts with an empty disk, without waiting for the last | no lost address, no lost packet |
+| Two reflectors restart empty, then two switches, then the other reflectors with old disks | no lost address, no older location |
+| A link fails while no switch has a reflector | gaps below 500 ms, nothing advertised |
+
+Seven rehearsals shared the machine with other work.
+
+| commit | steps | load average at the end | findings |
+|---|---|---|---|
+| between 0fec469 and 8a5d296 | 13, 6 and the 5 new ones | 68, 62, 40 | none |
+| the same | 9, while four labs started | 93 | 39 losses or delays of over 100 ms, all in one step. That step had none in the run of 6 |
+| 4915b38 | 13 and 10 | 11, 111 | none |
+| cc43b93 | 9, beside a simulator campaign | 97 | 16 gaps of over 500 ms and 301 packets to a dead attachment in the step that kills every node, and 192 losses or delays during maintenance |
+
+The harness dates all kills of a step from the first, and that host was slow to deliver them, which probably explains the 301. No rehearsal had a wrong answer.
