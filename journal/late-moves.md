@@ -2,8 +2,8 @@
 
 ## Problem
 
-At cbcc8d3, 6 of 100,000 default seeds had `late_moves`. Four learned an unmanaged VM over a slow path, and two followed a heavy impairment of reflectors. Half of the six passed
-at 90d6f8c only because the timing had shifted. So each cause became a generator that hits it often (`internal/sim/late_moves_test.go`).
+At cbcc8d3, 6 of 100,000 default seeds had `late_moves`. Four learned an unmanaged VM over a slow path, and two followed a heavy impairment of reflectors. Three of the six passed
+at 90d6f8c, after other changes had shifted the timing. So each cause became a generator that hits it often (`internal/sim/late_moves_test.go`).
 
 ## Learning
 
@@ -57,6 +57,21 @@ The two heavy impairments waited for a delayed OPEN. With the restart of slow ha
 |---|---|---|
 | 12106392 | A relayed route went only to the sibling's active feed, which was beyond the partition | It goes to every feed |
 | 12106195 | A managed VM whose verdict was late reached a new link only at its next retry | It is announced at once |
+
+## Result
+
+The six shrunk scenarios, under 200 seeds each. The right column includes every other change between the commits.
+
+| scenario | seeds with late moves at 90d6f8c | at fdf802f |
+|---|---|---|
+| 9022256 | 7 | 0 |
+| 9047048 | 0 | 0 |
+| 9078135 | 77 | 0 |
+| 9089107 | 197 | 0 |
+| 9027626 | 196 | 0 |
+| 9041695 | 1 | 0 |
+
+No default seed had a late move: 28,000 from 12,600,001 at dd25178, and 33,000 at earlier commits after the rewrite of learning.
 
 ## Open
 
