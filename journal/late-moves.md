@@ -60,7 +60,7 @@ The two heavy impairments waited for a delayed OPEN. With the restart of slow ha
 
 ## Result
 
-The six shrunk scenarios, under 200 seeds each. The right column includes every other change between the commits.
+The six scenarios, of which the three that still failed were shrunk, under 200 seeds each. The right column includes every other change between the commits.
 
 | scenario | seeds with late moves at 90d6f8c | at fdf802f |
 |---|---|---|
