@@ -90,11 +90,27 @@ The mean outage stayed at 162 and 192 ms. The last row withdraws nothing sooner:
 Lag, unlike a missing switch, withdraws nothing by itself: a reflector must still count 150 ms. Unlisting early was not built, because two lost packets and a lagging local session would then be enough.
 The simulator has no run queue here, so it does not show how much of the 110 to 128 ms at full size goes. The site delay there is 10 ms.
 
+## Result
+
+Only the four counters of this file are listed. Each seed ran once.
+
+| runs | commit | failures |
+|---|---|---|
+| default, from 14,060,000: 4,000 | 008ec5c | none |
+| default, from 14,070,000: 4,000 | dd25178 | none |
+| default, from 14,100,000: 4,000 | 34ae702 | 14102755 |
+| `--focus paths` 3,000; `split`, `extreme`, `aging` and `recovery` 1,000 each | dd25178 | `extreme` 14091945 |
+| real processes, 50 switches, 30 s, ten at a time: 5051 to 5060 | 008ec5c | 5057 |
+| the same, 5201 to 5210 and 5211 to 5220 | dd25178, 34ae702 | none |
+
+That is too few seeds to show that the default rate of 5 in 100,000 has fallen. Seed 5057 was not run again.
+
 ## Open
 
 | seeds | cause |
 |---|---|
-| 3036617, 14001615, `--focus split` 16016846 | The rack sends on a switch with over 125 ms of delay, which has no path to a rack that only its cut-off sibling reaches. The other order would drop every other flow. An exemption was refused again |
+| 3036617, 14102755, `--focus paths` 14001615 (an earlier generator), `--focus split` 16016846 | The rack sends on a switch with over 125 ms of delay, which has no path to a rack that only its cut-off sibling reaches. The other order would drop every other flow. An exemption was refused again |
 | 7701274 | A rack's switches are killed and restarted every 130 ms, and the flow returns to each. Keeping flows off a link for 500 ms after its return would help; it was not built, because aging counts on which links the rack uses |
 | 14011237 (10 of 60), 16111571 | The ingress is cut off, and about 100 ms of delay begins on its rack's switches during the detection: 530 ms |
 | `--focus extreme` 16004046, and scenarios with 60 to 150 ms between sites | A switch's only reflectors are distant or must catch up first. That takes about five round trips: 520 to 920 ms |
+| `--focus extreme` 14091945 | 416 ms of delay on both ends of the sessions ends, at 100 ms between sites: 518 ms. Its scenario failed 43 of 60 seeds before this work and fails all 60 now. A new connection is probably slower there than the late stream; that was not traced |
