@@ -419,8 +419,8 @@ None had a loop, duplicate, echo, leak, stale override, lost address or violatio
 |---|---|---|
 | On a host with a long run queue, one lost probe reply left a new VM unknown for 3.2 s | 16200004, real processes | fixed. A simulated run queue gave 13 `late_moves` before, and gives 0 |
 | A new hold on returning switches also applied at startup, so 3 of 1,500 runs without any fault failed the first checkpoint | `startup` | a regression of c648eda, fixed: 0 of 1,500 |
-| At a `site_rtt` of 300 ms, switches declared working tunnels down without a fault | 16110205 | passes. The other 20 at 300 ms were not run again |
-| Late moves with about 100 ms of delay and light loss | 16100016, 16110671 | both pass |
+| At a `site_rtt` of 300 ms, switches declared working tunnels down without a fault | 16110205 | passes. Of all 21 at 300 ms, 12 still miss a deadline, as does the one at 200 ms; none has a final mismatch any more |
+| Late moves with about 100 ms of delay and light loss | 16100016, 16110671 | both pass, but 16110671 as drawn still has `late_moves` and `late_withdrawals` |
 | A switch with one remote reflector, 50 ms of delay and 2% of loss suspended that session; moves took about 1.03 s | 16200010, real processes | not run again |
 | A switch whose only reflector returns, 60 or 100 ms away, needs 504 to 553 ms for the first attachment record | 16100743, 16111287, 16130728 | open: `late_withdrawals` |
 | A one-way data partition, and then 100 ms of delay on the rack's switches: a gap of 526 ms | 16111571 | open: `late_failovers` |
