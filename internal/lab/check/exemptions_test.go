@@ -732,6 +732,18 @@ var isolationCases = []violationCase{
 		s.restart(2100, reflector1, map[int]fabric.RackID{managedVM: 2})
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
+	{"route reaches a lagging reflector before the detection, and the other later", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.advertise(105, switch3, managedVM, 2, false)
+		s.setAddress(110, exclude(holders, reflector2), managedVM, 2)
+		s.moveVM(200, managedVM, 1)
+		s.setAddress(210, exclude(holders, reflector2), managedVM, 1)
+		s.addFault(1000, 4000, history.Fault{Action: history.ActionImpair, Loss: 1, Nodes: reflectors})
+		s.moveVM(1100, managedVM, 2)
+		s.advertise(1110, switch3, managedVM, 2, false)
+		s.setAddress(choose[milliseconds](isBroken, 4005, 1111), list(reflector2), managedVM, 2)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"aging continues a timeout from the isolation", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 3 * time.Second
 		s.isolate(1000, 4000, switch1)

@@ -122,6 +122,8 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 	// An empty disk lacks every address, and an old disk may hold the location that the switch holds
 	// or the initial one.
 	needsChange, reloadedAt := isHeld || location == fabric.NoRack, fabric.Never
+	// firstAt also counts a reflector that may have the location from an earlier route.
+	firstAt := fabric.Never
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
@@ -131,7 +133,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
 				// An old disk's location is the earliest, so it can replace no other in a served table.
 				isReplacement := index > 0 && current.start > current.period.start && entries[first+index-1].rack != fabric.NoRack
-				if current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
+				if firstAt = min(firstAt, current.start); current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
 					(isReplacement || location != c.vm.stays[0].rack || !c.hasOldDiskStart(interval{record.Time, current.start + 1})) {
 					at = min(at, current.start)
 				}
@@ -148,7 +150,7 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
 		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
 			isIsolated && other.Time < span.detectedAt &&
-			(at < max(span.end, span.start.Add(detectionAllowance)) || c.isBuffered(other.sender, other.Time, span))
+			(at < max(span.end, span.start.Add(detectionAllowance)) || other.Time <= firstAt && firstAt < span.detectedAt || c.isBuffered(other.sender, other.Time, span))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[exemptIsolationUndetected]++
