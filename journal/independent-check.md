@@ -390,6 +390,7 @@ A mistake of the reviewer: commit 1c298f5 also reverted bf2c3f1, after a failed 
 | A route that was advertised after a restart has 1 s to reach the restarted node before it counts as a copy | narrowed | The promises give 1 s to `late_moves`, not to the order. After a restart of all nodes every VM is advertised again, so this would have excused almost any step back. Loss is a retransmission delay, though, so the rule applies while a hop has injected loss |
 | The disk of a reflector that is killed after an isolated route was sent explains that location | accepted | Only if the reflector held it before the route existed |
 | A connected switch's timeout of an earlier stay explains a reflector's removal | accepted | A removal names no rack. In seed 12112931 it followed that timeout by 0.4 ms, while the isolated switch was still partitioned |
+| A route that reached a lagging reflector before the detection stays exempt when its peers copy it after the heal | accepted | That first arrival was exempt already. Judged from the code and its test: the scenario no longer failed at 4a24fb8 |
 
 ### Changes of fault tests that had landed without a review
 
