@@ -29,7 +29,8 @@ Other changes landed between the rows.
 | Replies carry bounds, held times count as lower bounds, and the rest of the interval is lag (built together) | `clock-faults`: 4 of 1,400 |
 | The own delay is measured while the remote samples are taken, and no midpoint is taken within a site | 0 of 2,500; then 3 of 1,500 other seeds |
 | The start lag lasts until a path to another site is steady, and a provisional peer's bounds are 100 ms wider | 1 of 3,000, but 10 seeds with `late_moves` |
-| A large start lag is sampled every 40 ms and its fall is announced. Held times up to 150 ms above the median count | 0 of 1,276 of those seeds, and no `late_moves` |
+| A large start lag is sampled every 40 ms and its fall is announced. Held times up to 150 ms above the median count | 0 of 1,276 of those seeds, and no `late_moves`; then 2 of 1,500 other seeds |
+| A midpoint needs a sample that was sent after the first measurement of the own delay | those two scenarios: 9 of 122 before, 0 after. `clock-faults`: 0 of 3,000 |
 
 ## Options
 

@@ -151,7 +151,7 @@ location from a disk or from another switch.
 
 | case | violation | cause |
 |---|---|---|
-| 44,595 VMs, every node loses its table | `stale_overrides` for 10 ms | A rack announced the VM again, and the route took 104 ms through feeds that were synchronizing. The checker allows 90 ms. The seed passes now, without a fix for it. |
+| 44,595 VMs, every node loses its table | `stale_overrides` for 10 ms | A rack announced the VM again, and the route took 104 ms through feeds that were synchronizing. The checker allows 90 ms. 1 of 3 seeds of that scenario still fail. |
 | not reproduced | `stale_overrides`, `lost_addresses` | A switch returns only its last 128 changes per 100 ms, and not the records of a join. |
 | not reproduced | `stale_overrides` | Incomplete reflectors restart again, with kept disks, between a switch that has missed a collection and one that knows of it. |
 

@@ -47,7 +47,7 @@ type Estimate struct {
 	// trip that recurs is the path's own.
 	floorCount int
 	// floorSince is the start of the first of them. localRoundTrip is the shortest exchange within the site since
-	// then, or 0: this host's own delay. localDelayFellAt is the start of the last that shortened it by over Tolerance.
+	// then, or 0: this host's own delay. localDelayFellAt is the start of the first, or of the last that shortened it by over Tolerance.
 	floorSince, localDelayFellAt fabric.Instant
 	localRoundTrip               time.Duration
 }
@@ -83,7 +83,7 @@ func (e *Estimate) AddLocalRoundTrip(sentAt fabric.Instant, roundTrip time.Durat
 	if sentAt < e.floorSince {
 		return
 	}
-	if roundTrip < e.localRoundTrip-Tolerance {
+	if e.localRoundTrip == 0 || roundTrip < e.localRoundTrip-Tolerance {
 		e.localDelayFellAt = sentAt
 	}
 	e.localRoundTrip = min(cmp.Or(e.localRoundTrip, roundTrip), roundTrip)

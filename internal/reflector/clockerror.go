@@ -75,5 +75,6 @@ func (r *Reflector) alignClock(now fabric.Instant, p *peer) {
 	}
 	if local := r.findLocalPeer(); local != nil && mayBeSymmetric && !p.neighbor.estimate.HasLocalRoundTrip() {
 		local.Send(&wire.ClockRequest{SentAt: now})
+		p.HastenClockPolling(now)
 	}
 }
