@@ -68,3 +68,9 @@ Which of the two happened in that run is not known.
 | One large rack got 512 units per 250 ms while the run queue was long. On a guest with 11 cores of steal time the last racks of a cold start were still announcing after 180 s | The pause is in proportion to the share of the budget that the step spent |
 
 With a reported run queue of 5 per core, the real run whose late aging had given 500 final mismatches passes. Chaos seeds 5044, 5048 and 5055 have no isolation counter under that queue; 5048 misses deadlines.
+
+## What remains
+
+At 5af368a, 43 of 5,000 new seeds fail; `docs/guarantees.md` has the classes. 35 are final mismatches. All but 2 of those have a bound on the input, and the ones that I read are unmanaged VMs whose announcements were lost.
+With the rack's repeated announcements that class had been 3 of 3,000, so it returned with their reversal. A switch could learn of its socket's drops and ask the rack to announce its recent arrivals; I did not build that.
+The three stale overrides (seeds 40107, 41158 and 43046) were shrunk and not traced.
