@@ -131,7 +131,7 @@ func (s *Switch) isProbingUnverified(now fabric.Instant, u *upload) bool {
 // it lacks. Nothing else would restore that address, or age it out if its VM is gone.
 func (s *Switch) uploadSurplus(f *feed, sent *wire.RangeSizes) {
 	tenant := s.addresses.segments.Get(sent.VNI)
-	if tenant == nil || !s.hasTable || s.sync.retention.VerifiedAt < s.sync.heardHorizon {
+	if tenant == nil || s.sync.retention.VerifiedAt < s.sync.heardHorizon {
 		return
 	}
 	surplus := tenant.AppendSurplus(nil, sent.Sizes, maxRestoredRecords-f.surplusCount)
