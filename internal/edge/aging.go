@@ -142,7 +142,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	isBusy := current != nil && (current.purpose != purposeAdvertise || current.isManaged || current.record.Supersedes(record))
 	switch {
 	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isBusy:
-	case l.unattachedAt != 0 && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
+	case l.unattachedAt != 0 && l.hasSeenAllClaims && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
 	case s.shouldProbe(l, record.VNI):
 		if t := s.startTask(l, tenant, record.Key, purposeAge, record.IP); t != nil {
