@@ -22,6 +22,10 @@ const handshakeGrace = 4 * startupGrace
 // catchUpGrace replaces startupGrace for a reflector that is connected and catching up.
 const catchUpGrace = 2 * time.Second
 
+// incompleteCatchUpGrace replaces catchUpGrace before the first table if no complete table serves. It leaves
+// half of a restart's deadline.
+const incompleteCatchUpGrace = 5 * time.Second
+
 const maxActivePostponement, maxStandbyPostponement = 500 * time.Millisecond, 10 * time.Second
 
 type syncPhase uint8
@@ -138,13 +142,20 @@ func (s *Switch) updateBridging() {
 
 func (f *feed) isSyncing() bool { return f.phase != phaseIdle && f.phase != phaseFollowing }
 
+func (s *Switch) getCatchUpGrace() time.Duration {
+	if slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.status.IsServing && f.status.IsComplete }) {
+		return catchUpGrace
+	}
+	return incompleteCatchUpGrace
+}
+
 // advanceSync starts the synchronizations that are due. A standby feed waits for the others, which
 // leave it nothing to send.
 func (s *Switch) advanceSync(now fabric.Instant) {
 	isAwaited := func(f *feed) bool {
 		elapsed := now.Sub(s.sync.firstServingAt)
 		isOpening := f.connection != nil && !f.isIntroduced && !slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.status.IsMeshComplete })
-		return elapsed < handshakeGrace && isOpening || elapsed < startupGrace && (!f.hasStatus || s.sync.hasSeenCatchUp) || elapsed < catchUpGrace && f.hasStatus && !f.status.IsServing
+		return elapsed < handshakeGrace && isOpening || elapsed < startupGrace && (!f.hasStatus || s.sync.hasSeenCatchUp) || elapsed < s.getCatchUpGrace() && f.hasStatus && !f.status.IsServing
 	}
 	if !s.hasTable && slices.ContainsFunc(s.feeds, isAwaited) {
 		return
