@@ -136,6 +136,9 @@ as long ("long"), and 20,000 to 50,000 VMs. Writing a small scenario for a suspe
 | `extreme` 14030307 | At a round trip of 150 ms, the distant reflector's handshake outlasted a restarted switch's wait of 300 ms. | 1.2 s, if it has accepted the connection and the mesh is incomplete. | that seed; 0 of 40 others | passes |
 | a deleted address returns | Empty reflectors counted their tables as verified once they served, so a later report of a collection discarded nothing. | An incomplete table is verified only as far as its disk was. | a script | passes under 20 seeds |
 | "long" 10500916 | Reflectors took each other's discarded horizon for a collection, so a returning switch swept its only copies. | That horizon is not inherited. | 18 of 61 | 0 of 61 |
+| "long" 11700931 | A restarted switch bridged a partition, but returned no surplus before its first table. | It does. | 21 of 21 | 0 of 21 |
+| "long" 11700210 | The timeout of an unattached rack did not wait for an absent reflector's higher claim. | It waits like the other timeout. | 8 of 21 | 0 of 21 |
+| "dense" 11703176 | A restarted switch waited 2 s for a reflector that needed 2.7 s to catch up, and took an incomplete table. | 5 s if no complete table serves. That is still a timer. | 12 of 21 | 0 of 21 |
 | 3118363 | Every node lost its table, and a route that was advertised afterwards waited for a retransmission. | The checker: under injected loss such a route has 1 s. | 43 and 161 of 301 | 0 of 301 each |
 
 Seed 2210495 did not fail at cbcc8d3, nor in 151 seeds of its scenario. A rack now repeats an arrival that no probe has reached, which came with the fixes for saturated hosts.
@@ -152,6 +155,9 @@ location from a disk or from another switch.
 | case | violation | cause |
 |---|---|---|
 | 44,595 VMs, every node loses its table | `stale_overrides` for 10 ms | A rack announced the VM again, and the route took 104 ms through feeds that were synchronizing. The checker allows 90 ms. 1 of 3 seeds of that scenario still fail. |
+| `open/brief-return-during-link-faults.yaml`, 1 of 21 | `lost_addresses` | An unmanaged VM returns for 0.9 s as its rack's link fails, and times out 2.8 s after that stay, with a timeout of 4.4 s. Not traced. |
+| `open/sweep-races-restored-copy.yaml`, 2 of 21 | `stale_overrides` for 4 ms | After the loss of every disk, a switch removes a deleted address and gets it again before the rack repeats the deletion. Not traced. |
+| `open/reflector-serves-before-copy.yaml`, 1 of 21 | `lost_addresses` for 2 ms | An empty reflector serves just before a switch's copy arrives, while partitions overlap. Not traced. |
 | not reproduced | `stale_overrides`, `lost_addresses` | A switch returns only its last 128 changes per 100 ms, and not the records of a join. |
 | not reproduced | `stale_overrides` | Incomplete reflectors restart again, with kept disks, between a switch that has missed a collection and one that knows of it. |
 
