@@ -452,3 +452,43 @@ Seven rehearsals shared the machine with other work.
 | cc43b93 | 9, beside a simulator campaign | 97 | 16 gaps of over 500 ms and 301 packets to a dead attachment in the step that kills every node, and 192 losses or delays during maintenance |
 
 The harness dates all kills of a step from the first, and that host was slow to deliver them, which probably explains the 301. No rehearsal had a wrong answer.
+
+### Repeat after the last fixes
+
+All of these ran at d55737c, on 32 cores. Every run is listed.
+
+| check | load average, start and end | result |
+|---|---|---|
+| black box, all 32 steps in one run, alone: 1,037,448 packets, 23,039 moves and 59,624 table samples | 0.3 and 9 | no finding |
+| `islands` and 16200010, in four concurrent labs | 8 and 90 | pass |
+| `rolling`, 120 switches, in the same four | 8 and 86 | 2 `late_failovers` (603 and 654 ms), 1 `late_moves`, 93 false detections |
+| 16171854 shrunk, 12 switches, in the same four | 8 and 81 | 1 `late_broadcasts`, as in the simulator: see below |
+| `evacuation` and `detached`, 120 switches each, concurrent | 86 and 115 | the first passes. In the second, a rack of 20,000 VMs got its first broadcast 1,022 ms after its links returned |
+| `rolling` and `detached` again, each alone | 13 and 12; 13 and 10 | pass. This does not cancel the failures: a busy host misses deadlines |
+| 1,568 new simulator scenarios | | 2 fail: `late_moves` with 100 ms and 2% loss on every node (16180211), and a gap of 580 ms with overlapping link delays (16180247) |
+
+| promise | black-box record |
+|---|---|
+| No loop, duplicate, echo or tenant leak | none |
+| Broadcast gaps below 1 s | at most 173 ms |
+| Unicast gaps below 500 ms | at most 184 ms; 239 ms to a moving VM |
+| Nothing is sent to a dead attachment after 500 ms | at most 194 ms after the injection |
+| Moves within 1 s, in order | a table was at most 120 ms behind, and none went back |
+| No lost address; convergence | none lost, and every final table is right |
+| A cut-off switch forwards and advertises nothing | no packet lost and no route seen |
+| Maintenance and reflector failures lose no unicast packet | none lost |
+| ARP and neighbor discovery give the present owner; TLS | no wrong answer, and no plaintext |
+
+Gaps while no path exists, and moves during a cut of the control plane, are not timed. The black box injects no delay or random loss.
+
+**The promises are not kept under every fault.** The five open simulator scenarios above still fail at d55737c, and so does this one, which 2,158 scenarios at 75736df found.
+A rack gets no broadcast for 1.5 s although a path works. It fails under 28 of 100 seeds (25 at 90d6f8c), and on real processes. The cause was not found.
+
+```yaml
+seed: 16171854
+topology: {sites: 3, reflectors_per_site: 1, switches: 12, racks: 6, links_per_rack: [2, 2], segments: 1, vms: 1500, segment_size_zipf: 0.8, site_rtt: 20ms}
+load: {duration: 25s, move_zipf: 0.8, cross_site_moves: 0.5, racing_moves: 0.05, broadcast_pps: 2}
+faults:
+  - {at: 2.747s, action: drain, target: {role: switch, site: 1, count: 1}, for: 3s}
+  - {at: 5.147s, action: partition, target: {role: any, site: 0}, from: {role: any, count: 3}, for: 12s}
+```
