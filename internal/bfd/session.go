@@ -39,10 +39,12 @@ const (
 // packet that reports a change does not shift the periodic schedule. To keep that phase, an owner
 // also calls AppendPacket for a link without carrier, and discards the result.
 type Session struct {
-	interval       time.Duration
-	extraInterval  time.Duration
-	remoteMinRX    time.Duration
-	periodicSentAt fabric.Instant
+	interval      time.Duration
+	extraInterval time.Duration
+	// requestedInterval is the least addition to the advertised interval.
+	requestedInterval time.Duration
+	remoteMinRX       time.Duration
+	periodicSentAt    fabric.Instant
 	// deferredAt is when detection was first put off since the last packet, or zero.
 	deferredAt fabric.Instant
 	// expiresAt is zero while the peer is not heard.
@@ -118,7 +120,7 @@ func (session *Session) RequestFinal() { session.owesPoll, session.hasUnsentChan
 // Allow applies the result of StallDetector.Measure. The slack is also advertised, as a longer
 // Desired Min TX Interval, so that the peer waits as long. The real transmit rate stays.
 func (session *Session) Allow(now fabric.Instant, allowance Allowance) {
-	session.extraInterval = allowance.Slack / DetectMultiplier
+	session.extraInterval, session.requestedInterval = allowance.Slack/DetectMultiplier, allowance.Requested/DetectMultiplier
 	session.Extend(allowance.Until)
 	if session.expiresAt != 0 && now >= session.expiresAt && allowance.ShouldDefer(now, cmp.Or(session.deferredAt, now)) {
 		session.deferredAt = cmp.Or(session.deferredAt, now)
@@ -193,7 +195,7 @@ func (session *Session) AppendPacket(now fabric.Instant, buffer []byte) []byte {
 		DetectMultiplier:  DetectMultiplier,
 		MyDiscriminator:   session.discriminator,
 		YourDiscriminator: session.remoteDiscriminator,
-		DesiredMinTX:      session.interval + session.extraInterval,
+		DesiredMinTX:      session.interval + max(session.extraInterval, session.requestedInterval),
 		RequiredMinRX:     session.interval,
 	}
 	if session.state >= Init {

@@ -29,7 +29,9 @@ type Allowance struct {
 	// Slack lengthens the detection time, at both ends, while the host is overloaded. Without it a
 	// false detection causes a resynchronization, whose load causes more false detections.
 	Slack time.Duration
-	host  node.Host
+	// Requested is the least that the peer is asked to add to its detection time. The local one is unaffected.
+	Requested time.Duration
+	host      node.Host
 }
 
 // ShouldDefer reports whether to wait longer for a peer that was due at dueAt. A peer on the same host

@@ -158,7 +158,7 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 			f.dialer.Advance(now, s.network, f.Address, allowance.Slack)
 			continue
 		}
-		next, err := f.connection.RunTimers(now, allowance, isInPhase)
+		next, err := f.connection.RunTimers(now, s.getPeerAllowance(now, allowance, f.Address), isInPhase)
 		if err != nil {
 			s.closeFeed(now, f, err)
 			continue

@@ -188,7 +188,7 @@ func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkStat
 // expireLinks runs link failure detection, and reports whether the links' periodic packets are due.
 func (s *Switch) expireLinks(now fabric.Instant, allowance bfd.Allowance) (isInPhase bool) {
 	for _, l := range s.links {
-		l.bfd.Allow(now, allowance)
+		l.bfd.Allow(now, s.getPeerAllowance(now, allowance, l.Address))
 		s.applyTransition(now, l, l.bfd.Expire(now))
 	}
 	return len(s.links) == 0 || s.links[0].bfd.ShouldSend(now)

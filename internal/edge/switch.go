@@ -32,6 +32,7 @@ type Switch struct {
 	estimate      clock.Estimate
 	stall         bfd.StallDetector
 	buffers       session.Buffers
+	crowding      crowding
 	counters      Counters
 	drops         [node.DropReasonCount]uint64
 
@@ -255,6 +256,7 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.noteStall(now)
+	s.sampleCrowding(now)
 	allowance := s.stall.Measure(now, s.config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
