@@ -1,0 +1,33 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/node"
+)
+
+func TestCrowdedHostRequestsLongerDetectionWhileUnserved(t *testing.T) {
+	for name, test := range map[string]struct {
+		host               node.Host
+		isServed, isLonger bool
+	}{
+		"crowded and unserved": {host: saturatedHost{}, isLonger: true},
+		"crowded and served":   {host: saturatedHost{}, isServed: true},
+		"unserved":             {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.edge.stall.Host, f.reflector.IsClosed = test.host, !test.isServed
+			f.RunFor(crowdedGrace + time.Second)
+			var sent bfd.Packet
+			if err := bfd.Decode(f.edge.links[0].bfd.AppendPacket(f.Now, nil), &sent); err != nil {
+				t.Fatal(err)
+			}
+			if interval := f.edge.config.BFDInterval; sent.DesiredMinTX > interval != test.isLonger {
+				t.Errorf("DesiredMinTX is %v at an interval of %v, expected longer: %t", sent.DesiredMinTX, interval, test.isLonger)
+			}
+		})
+	}
+}
