@@ -170,7 +170,9 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 	if r.updateCopyRequest(now, hasRackUploads || r.recovery.needsCopies); isUndecided || r.isAwaitingCopies() {
 		return
 	}
-	if !c.hasUploads && hasRackUploads {
+	// A peer that reaches no serving reflector pulls this table once, so it must first hold a serving peer's.
+	mayServe := func(p *peer) bool { return !p.isClosed && (!p.hasStatus || p.status.IsServing) }
+	if !c.hasUploads && hasRackUploads && (c.hasServed || c.hasWholeTable || !slices.ContainsFunc(r.mesh, mayServe)) {
 		c.hasUploads = true
 		r.announceStatus()
 	}
