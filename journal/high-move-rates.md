@@ -41,3 +41,16 @@ Standby feeds repeat every change twice. Pausing them at a high rate would save 
 comparison, at the time when the host can least afford them.
 
 One run on a guest with 6.5 cores of steal time, with only the first row of changes, needed 316 s to start and had a p50 of 18 s. It ended with 15.7 million final mismatches; the example that I read arrived 5 s after the check.
+
+## With all eight faults and 60 s
+
+| moves/s | commit | result |
+|---|---|---|
+| 4,000 | d55737c | no violation, p99 232 ms. At 4e6ecbd it was 343 ms |
+| 5,000 | 5af368a | 5,690 late moves, the first at 38 s. The median was 120 to 170 ms in the first 20 s, and reached 569 ms at 42 s |
+| 6,000 | 5af368a | no result: the lab had not returned after 360 s. The load had ended, so probably its check was slow |
+
+**An untested guess** about the second row: from 30 s on, switches leave tenant segments several times a second, and each leave clears the filter of repeats. Clearing it only when a
+left tenant segment is joined again would keep it useful. The pauses of a large rack's switch fall in the same seconds.
+
+Two runs of d55737c on guest A had no result. Other work held its cores (the floor's p99 was about 3 s), the starts took over 200 s, and my time limit ended them.
