@@ -171,8 +171,8 @@ func (r *Reflector) advanceCatchUp(now fabric.Instant) {
 		return
 	}
 	// A peer that reaches no serving reflector pulls this table once, so it must first hold a serving peer's.
-	mayServe := func(p *peer) bool { return !p.isClosed && (!p.hasStatus || p.status.IsServing) }
-	if !c.hasUploads && hasRackUploads && (c.hasServed || c.hasWholeTable || !slices.ContainsFunc(r.mesh, mayServe)) {
+	isUnmerged := func(p *peer) bool { return !p.isClosed && !p.pull.hasCompleted && (!p.hasStatus || p.status.IsServing) }
+	if !c.hasUploads && hasRackUploads && (c.hasServed || c.hasWholeTable || !slices.ContainsFunc(r.mesh, isUnmerged)) {
 		c.hasUploads = true
 		r.announceStatus()
 	}
