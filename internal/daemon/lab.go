@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/store"
 )
 
 // labHooks exists only in a node that a lab started.
@@ -45,6 +46,16 @@ func (process *process) joinLab(routerID fabric.RouterID) error {
 	environment.Network, environment.Observer = emulator, recorder
 	process.admin.EnableProfiling()
 	return nil
+}
+
+// openStore is store.Open, under the disk faults of a lab if there is one.
+func (process *process) openStore(directory string, options store.Options) (disk *store.Store, contents store.Contents, err error) {
+	if process.lab == nil {
+		return store.Open(directory, options)
+	}
+	options.BeforeSync = process.lab.applyStorageFault
+	process.lab.emulator.RunWithoutInput(func() { disk, contents, err = store.Open(directory, options) })
+	return disk, contents, err
 }
 
 // applyStorageFault emulates a slow or full disk.

@@ -37,10 +37,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		// Do fails only during shutdown, when nothing is acknowledged any more.
 		_ = process.driver.Do(func(now fabric.Instant) { machine.HandleCommit(now, result) })
 	}}
-	if process.lab != nil {
-		options.BeforeSync = process.lab.applyStorageFault
-	}
-	disk, contents, err := store.Open(settings.DataDir, options)
+	disk, contents, err := process.openStore(settings.DataDir, options)
 	if err != nil {
 		return err
 	}
