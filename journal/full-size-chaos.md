@@ -88,3 +88,16 @@ Three more seeds never started: my script began the next run on some hosts while
 The load came from other jobs. A node reads the whole host's run queue, so it lengthens detection even if its own cores are free: in seed 1064 a rack took 580 ms to
 notice a killed switch. In the same run a resumed reflector listed a paused switch for 88 ms, because its test of that session was put off too. Most of these failures were not traced.
 With scheduler autogroups, `nice 19` does not yield to another session's processes.
+
+## On 12 machines of 8 cores
+
+One site per machine, with the scenario's emulated 20 ms between sites. One run each. **Every run missed deadlines, and none had another kind of violation.** `reflector-outages.md` has the changes between them.
+
+| seed | code | late moves | late withdrawals, failovers, broadcasts | main cause, from the nodes' logs |
+|---|---|---|---|---|
+| 1002 | before the spaced comparisons | 1,208; 208 | 10, 0, 0; 1, 0, 0 | a site's heal; a pause of all reflectors |
+| 1002 | after | 507 | 3, 0, 0 | a reflector gave a new session its Status 1 s after that pause |
+| 2001 | before | 23,173 | 16, 5, 0 | all reflectors restart empty, and serve after 18 s. Each late starter prolongs everyone's catch-up |
+| 2002 | after | 12,151, with one host's history missing | 36, 0, 0 | all reflectors restart, two of them on slow disks, and serve after up to 14 s |
+| 2003 | after | 713 | 1, 0, 0 | a reflector that resumes after 8 s serves 1.6 s later, while its switches' other reflectors are dead |
+| 3001 | 484dac3 | 22,613 | 12, 0, 1 | all reflectors restart. Not traced. That commit could leave a starting reflector waiting for good, which 19f5d32 fixed |

@@ -11,7 +11,7 @@ No run had a wrong answer. A temporary build counted the bytes that each functio
 |---|---|---|---|
 | none (2b84caf) | 22,869 | 9.5 s, and the last switch 8 s later | 1,016 MB of attachments in one second, after 2,400 links had failed together on about 30 hosts. I did not find what stalled them, and added a UDP probe to later runs |
 | packed rows (`wire-format.md`); active feeds synchronize first | 6,126 | up to 11 s, and the last switch 1 s later | each reflector pulled from every peer a second time when that peer began to serve, and waited for those pulls: 5 s |
-| the second pull waits until the reflector serves | 256 | 7 s | the restarted host's 25 switches receive 30 MB/s, the limit of its link, for 10 s |
+| the second pull waits until the reflector serves | 256 | 7 s | the restarted host's 25 switches receive 30 MB/s for 10 s. I took that for the limit of its link; see the last section |
 | hosts of switches have 4 cores instead of 2 (6658a00) | 0 | 4.5 s at most | not counted |
 
 The third run also had rack hosts of 4 cores instead of 2, and other commits landed between the runs, so these are not pure gains.
@@ -62,3 +62,21 @@ By reasoning from the measurements above, for 15,000 switches, 120 sites, 18 mil
 | Every reflector holds every address | 250 MB; after a joint restart each pulls from 23 peers | 7 times the memory, but 100 times the comparing | Shard the regional reflectors by VNI, and pull from two peers once one has a complete table |
 | The ingress replicates a broadcast | up to 1,500 copies | up to 15,000 copies from one core | One copy per site, which a switch there replicates. The names of the racks, which fence the election, travel in it |
 | BFD shares a thread and a queue with bulk data | false detections whenever a link is full | the same, more often | Its own thread, packets marked for priority, and a transmit interval that an overloaded node raises before it is late |
+
+## The six faults again, on hosts of 2 cores
+
+One run each. The VMs' speed differs between runs.
+
+| commit | late moves | false detections | restarted host's last table | where moves were late |
+|---|---|---|---|---|
+| fd4a355 (`reflector-outages.md`) | 846 | 12,887 | 15.3 s | only on the restarted host |
+| d55737c | 2,381 | 53,211 | 11.0 s | 4 on that host, the rest after the restart of all reflectors |
+| with a longer detection time requested by a crowded, unserved switch | 659 | 5,940 | 13.5 s | only on the restarted host |
+
+- **The healed site no longer makes moves late,** in any of the three. It still has false link failures: 248, 840 and 1,524 detections.
+- **After all reflectors restart,** every switch of a host has work at once, and the racks' hosts cannot see that. Each false link failure sends a record to every session, which feeds the overload: 11,000 link detections in one second at d55737c.
+  The slack of `overload.md` needs several late intervals first. A switch knows in advance, because it has no reflector, so it now raises its advertised BFD interval then. False detections in that phase fell from about 52,000 to 2,900.
+  It costs 200 ms of detection while a crowded host has no reflector. Peers on the same host are not asked, so one machine is unaffected.
+- **Wrong guess: the restarted host is limited by its link.** I had written that, and shortened the rows of a copy for it. A plain TCP transfer of 241 MB to that host took 2.0 s and 3.2 core-seconds.
+  During the restart the host had no idle time: switches used 1.0 core, the tunnel 0.3, and 0.3 was stolen. About half of all time was in the kernel. It received about 300 MB, or 17 bytes a record, where I expected 13.
+  Not tried: a profile of those switches, and keeping a standby feed from sending the table too while the active one is suspended.
