@@ -192,6 +192,22 @@ func TestClockAndStorageFaultsAddUp(t *testing.T) {
 	}
 }
 
+func TestStorageFaultEndsWithoutInput(t *testing.T) {
+	reflector := newFixture(t, nearReflector, Fault{Kind: FullDisk, Nodes: []fabric.RouterID{4}})
+	reflector.faults.Remove(1)
+	if !reflector.GetStorageFault().IsFull {
+		t.Fatal("the fault has ended before any refresh")
+	}
+	reflector.RunWithoutInput(func() {
+		for deadline := time.Now().Add(time.Minute); reflector.GetStorageFault().IsFull && time.Now().Before(deadline); {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	if reflector.GetStorageFault().IsFull {
+		t.Error("the disk is still full after the fault was removed")
+	}
+}
+
 func TestImpairmentIsSeededAndKeepsStreamOrder(t *testing.T) {
 	const messageCount = 1000
 	runTraffic := func() (datagrams []int, streamBytes, expectedBytes string) {
