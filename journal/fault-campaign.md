@@ -109,3 +109,27 @@ the longest outage 359 ms, and there were 2,652 false detections.
 
 Goroutines were constant and the stores level. **Memory had not levelled off:** it rose by 1.1% and 2.4% in the last quarter. Moves spread tenant segments over more racks, so switches import more,
 but I did not measure how much of the rise that explains, and it does not explain the reflectors'.
+
+## Three more campaigns of 100,000 seeds
+
+Each range was new, and each seed ran once. The checker became stricter in five rules and less strict in others meanwhile (`independent-check.md`).
+
+| commit | first seed | failed | seeds |
+|---|---|---|---|
+| ae6f443 | 19000001 | 5 | `late_withdrawals` 19003103, 19027451, 19075985; `late_moves` 19061287; `lost_addresses` 19094350 |
+| d55737c | 20000001 | 7 | `late_withdrawals` 20051230, 20056381, 20062178; `late_failovers` 20048398, 20075515; `lost_addresses` 20067171; `isolated_advertisements` 20018534 |
+| 19f5d32 | 22000001 | 5 | `late_withdrawals` 22017879, 22050262; `late_moves` 22021787; `late_failovers` 22091296; `isolated_advertisements` 22027587 |
+
+I stopped a fourth, from 21000001 at 484dac3, when that commit proved wrong. Each campaign found other classes, so the rate falls more slowly than the fixes land. The missed deadlines of the last two were not traced.
+
+- **20067171.** A starting reflector reached a serving one only through its starting sibling, and pulled the sibling's table before the sibling had merged the serving one's. The shrunk scenario failed 286 of 300 seeds, and 98 of 100 at 90d6f8c.
+  The sibling now offers its table only after that merge. My first version waited for a *serving* peer's table, which never came from a peer that began to serve after the pull: 15 of 60 seeds of `peer-serves-after-pull.yaml` then never converged.
+  `--focus recovery` found that. Both scenarios now pass 200 seeds, and that focus 6,000 new ones.
+- **20018534** is open: `open/route-between-two-total-losses.yaml` fails 22 of 300 seeds. Total loss with 299 ms of jitter stops for 26 ms, the switch gets a session in that time, and it originates routes after the loss has resumed.
+
+| real processes, 50 switches, two runs at a time on VMs of 8 cores | runs | failed |
+|---|---|---|
+| seeds 6001 to 6048 at ae6f443 | 48 | 6026 (`late_withdrawals`), 6027 (366 late moves) |
+| seeds 7001 to 7100, d55737c with `crowding.go` | 100 | 7024 (one `late_failovers`), 7083 (199 late moves), 7018 (no result) |
+
+Seed 7018 was a defect of the lab. A reflector that restarted on a slow disk read the faults only at its first input, so the fault outlasted its end until the store was open. A second reader confirmed that, and the scenario now passes. The other four were not traced by me.
