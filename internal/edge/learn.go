@@ -118,7 +118,7 @@ func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, p *packet.
 	if !arp.IsGratuitous() || p.IsRepeat {
 		return false
 	}
-	age := time.Duration(s.clock.Read(now) - fabric.Timestamp(record.Sequence))
+	age := s.getAge(now, record.Sequence)
 	if arp.Operation == packet.RARPRequest && age > announcementPeriod {
 		return true
 	}

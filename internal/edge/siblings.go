@@ -119,7 +119,7 @@ func (s *Switch) relayRoutes(now fabric.Instant) {
 }
 
 func (s *Switch) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
-	return time.Duration(s.clock.Read(now)-fabric.Timestamp(sequence)).Abs() <= maxRelayedRouteAge
+	return s.getAge(now, sequence).Abs() <= maxRelayedRouteAge
 }
 
 // receiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the

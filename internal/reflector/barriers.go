@@ -147,7 +147,7 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) {
 	var remote, local []*peer
 	for index := range r.mesh {
 		p := r.mesh[(index+int(r.seed%uint64(len(r.mesh))))%len(r.mesh)]
-		if p.Peer().Capability.Site != r.config.Site {
+		if !r.isLocal(p) {
 			remote = append(remote, p)
 		} else {
 			local = append(local, p)

@@ -36,7 +36,7 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.A
 		p.isSuspected, r.topology.isLocalStale = false, true
 	}
 	switch {
-	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent || p.Peer().Capability.Site == r.config.Site:
+	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent || r.isLocal(p):
 		return fabric.Never
 	case !isSilent:
 		return expiresAt.Add(-maxLead)
