@@ -26,6 +26,7 @@ func (process *Process) ApplyDefaults() {
 func (reflector *Reflector) ApplyDefaults() {
 	reflector.Process.ApplyDefaults()
 	reflector.Limits.applyDefaults()
+	reflector.RecoveryTimeout = cmp.Or(reflector.RecoveryTimeout, DefaultRecoveryTimeout)
 	reflector.TombstoneRetention = cmp.Or(reflector.TombstoneRetention, DefaultTombstoneRetention)
 }
 
@@ -33,6 +34,7 @@ func (reflector *Reflector) ApplyDefaults() {
 func (edge *Switch) ApplyDefaults() {
 	edge.Process.ApplyDefaults()
 	edge.Limits.applyDefaults()
+	edge.RecoveryTimeout = cmp.Or(edge.RecoveryTimeout, DefaultRecoveryTimeout)
 	edge.Import = cmp.Or(edge.Import, ImportLocal)
 	edge.AddressTimeout = cmp.Or(edge.AddressTimeout, DefaultAddressTimeout)
 	edge.SegmentHoldDown = cmp.Or(edge.SegmentHoldDown, DefaultSegmentHoldDown)

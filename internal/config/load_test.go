@@ -16,7 +16,7 @@ func TestLoadAppliesDefaultsAndResolvesPaths(t *testing.T) {
 		t.Errorf("LoadReflector = %+v, %v", reflector, err)
 	}
 	edge, err := LoadSwitch("testdata/switch.yaml")
-	if err != nil || edge.Admin != "" || edge.Import != ImportAll || edge.SegmentHoldDown != DefaultSegmentHoldDown {
+	if err != nil || edge.Admin != "" || edge.Import != ImportAll || edge.SegmentHoldDown != DefaultSegmentHoldDown || edge.RecoveryTimeout != 3*time.Second {
 		t.Errorf("LoadSwitch = %+v, %v", edge, err)
 	}
 	host, err := LoadRackHost("testdata/rack.yaml")
@@ -50,6 +50,8 @@ func TestLoadRejectsImpossibleValues(t *testing.T) {
 		{"switch", "rack: 2", "rack: 2, segments: []", ":11: links[1].segments: empty list"},
 		{"switch", "rack: 2", "rack: 2, segments: [5-9, 7]", ":11: links[1].segments[1]: expected disjoint ranges"},
 		{"switch", "rack: 2", "rack: 2, segments: [9-5]", ":11: links[1].segments[0]: invalid VNI range"},
+		{"switch", "listen:", "recovery_timeout: 0s\nlisten:", ":1: recovery_timeout: 0s is out of range"},
+		{"reflector", "listen:", "recovery_timeout: -1s\nlisten:", ":1: recovery_timeout: -1s is out of range"},
 		{"switch", "90s", "0s", ":6: address_timeout: 0s is out of range"},
 		{"switch", "127.0.0.1:1800", "0.0.0.0:1800", ":1: listen: 0.0.0.0 is not a tunnel endpoint"},
 		{"switch", "127.0.0.1:1790", "localhost:1790", ":8: reflectors[0].address: invalid endpoint"},

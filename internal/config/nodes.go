@@ -37,6 +37,8 @@ type Router struct {
 	TLS      TLS             `yaml:"tls,omitempty"`
 	// IsInsecure permits unauthenticated peers although Listen is not a loopback address.
 	IsInsecure bool `yaml:"insecure,omitempty"`
+	// RecoveryTimeout is how long a recovering node waits for a source with which it has no two-way exchange.
+	RecoveryTimeout time.Duration `yaml:"recovery_timeout,omitempty"`
 }
 
 // Peer names another switch or reflector.
@@ -145,4 +147,5 @@ const (
 	DefaultAddressTimeout     = 300 * time.Second
 	DefaultSegmentHoldDown    = 30 * time.Second
 	DefaultTombstoneRetention = 10 * time.Minute
+	DefaultRecoveryTimeout    = 3 * time.Second
 )

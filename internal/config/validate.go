@@ -13,6 +13,8 @@ const (
 	asTrans = 23456
 	// maxDuration keeps sums of an instant and a few configured durations from overflowing.
 	maxDuration = 365 * 24 * time.Hour
+	// MinRecoveryTimeout is the lower limit of recovery_timeout.
+	MinRecoveryTimeout = time.Millisecond
 )
 
 // ErrorFunc builds the error for an invalid key path. Document.Errorf is one.
@@ -99,6 +101,7 @@ func (check *validator) requireRouter(router *Router) {
 	check.requireUnique("", "router_id", router.RouterID)
 	check.require(router.ASN != 0, "asn", "required: expected an AS number from 1 to %d, such as 65000", uint32(math.MaxUint32-1))
 	check.require(router.ASN != asTrans && router.ASN != math.MaxUint32, "asn", "AS number %d is reserved", router.ASN)
+	check.requireDuration("recovery_timeout", router.RecoveryTimeout, MinRecoveryTimeout, maxDuration)
 }
 
 // Validate returns the first impossible setting of a configuration whose defaults are applied.

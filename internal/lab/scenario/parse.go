@@ -121,6 +121,7 @@ func (scenario *Scenario) applyDefaults(hasKey func(path string) bool) {
 	setDuration("topology.address_timeout", &size.AddressTimeout, config.DefaultAddressTimeout)
 	setDuration("topology.tombstone_retention", &size.TombstoneRetention, config.DefaultTombstoneRetention)
 	setDuration("topology.segment_hold_down", &size.SegmentHoldDown, config.DefaultSegmentHoldDown)
+	setDuration("topology.recovery_timeout", &size.RecoveryTimeout, config.DefaultRecoveryTimeout)
 
 	duration := 10 * time.Second
 	for index := range scenario.Faults {

@@ -37,6 +37,7 @@ type Topology struct {
 	AddressTimeout     time.Duration `yaml:"address_timeout"`
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
 	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
+	RecoveryTimeout    time.Duration `yaml:"recovery_timeout"`
 	// HasTLS puts mutual TLS on every BGP session.
 	HasTLS bool `yaml:"tls,omitempty"`
 }

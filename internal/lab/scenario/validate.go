@@ -109,6 +109,7 @@ func (check *validator) checkTopology(size *Topology) {
 	requireRange(check, "topology.address_timeout", size.AddressTimeout, 100*time.Millisecond, maxDuration)
 	requireRange(check, "topology.tombstone_retention", size.TombstoneRetention, time.Second, maxDuration)
 	requireRange(check, "topology.segment_hold_down", size.SegmentHoldDown, time.Millisecond, maxDuration)
+	requireRange(check, "topology.recovery_timeout", size.RecoveryTimeout, config.MinRecoveryTimeout, maxDuration)
 }
 
 func (check *validator) checkLoad(load *Load) {

@@ -80,7 +80,7 @@ func (topology *Topology) buildProcess(id NodeID) config.Process {
 func (topology *Topology) buildRouter(id NodeID) config.Router {
 	member := &topology.Nodes[id]
 	return config.Router{
-		RouterID: member.RouterID, ASN: asn, Site: member.Site,
+		RouterID: member.RouterID, ASN: asn, Site: member.Site, RecoveryTimeout: topology.Scenario.Topology.RecoveryTimeout,
 		IsInsecure: !topology.Scenario.Topology.HasTLS && !member.Endpoint.IP.Addr().IsLoopback(),
 	}
 }
