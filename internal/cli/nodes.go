@@ -74,7 +74,7 @@ func newReflectorCommand() *cobra.Command {
 	flags.Uint32Var(&settings.ASN, "asn", 0, "AS `number` of the fabric")
 	flags.TextVar(&settings.RouterID, "router-id", fabric.RouterID(0), "BGP identifier: an `IPv4` address outside 127.0.0.0/8")
 	flags.Lookup("router-id").DefValue = ""
-	flags.StringSliceVar(&allowed, "allow", nil, "accept any BGP speaker in this `CIDR` prefix; may be repeated")
+	flags.StringSliceVar(&allowed, "allow", nil, "accept any standard BGP speaker in this `CIDR` prefix; may be repeated")
 	flags.StringVar(&settings.DataDir, "data-dir", "", "`directory` of the store")
 	flags.StringVar(&settings.Admin, "admin", "", "`path` of a Unix socket to create for evpn show")
 	flags.StringVar(&md5KeyFile, "md5-key-file", "", "require TCP-MD5 of the allowed speakers, with the key in this `file`")

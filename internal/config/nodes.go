@@ -34,6 +34,7 @@ type Router struct {
 	RouterID fabric.RouterID `yaml:"router_id"`
 	ASN      uint32          `yaml:"asn"`
 	Site     fabric.SiteID   `yaml:"site"`
+	Fabric   fabric.Name     `yaml:"fabric,omitempty"`
 	TLS      TLS             `yaml:"tls,omitempty"`
 	// IsInsecure permits unauthenticated peers although Listen is not a loopback address.
 	IsInsecure bool `yaml:"insecure,omitempty"`
@@ -56,7 +57,7 @@ type Reflector struct {
 	Mesh []Peer `yaml:"mesh,omitempty"`
 	// Switches lists the switches that may connect.
 	Switches []Client `yaml:"switches,omitempty"`
-	// Allow admits any BGP speaker whose source address is in one of these prefixes.
+	// Allow admits any standard speaker whose source address is in one of these prefixes.
 	Allow   []netip.Prefix  `yaml:"allow,omitempty"`
 	MD5Keys []MD5Key        `yaml:"tcp_md5,omitempty"`
 	Limits  ReflectorLimits `yaml:"limits,omitempty"`

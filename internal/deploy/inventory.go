@@ -16,7 +16,8 @@ import (
 
 // inventory describes a whole fabric. docs/deployment.md defines its keys.
 type inventory struct {
-	ASN uint32 `yaml:"asn"`
+	ASN    uint32      `yaml:"asn"`
+	Fabric fabric.Name `yaml:"fabric"`
 	// TLSDirectory holds, on each machine, the files that 'evpn cert' writes.
 	TLSDirectory string `yaml:"tls_directory"`
 	IsInsecure   bool   `yaml:"insecure"`

@@ -30,7 +30,7 @@ func (source *inventory) buildProcess(name string, listen fabric.Endpoint) confi
 }
 
 func (source *inventory) buildRouter(role string, entry router) config.Router {
-	result := config.Router{RouterID: entry.RouterID, ASN: source.ASN, Site: entry.Site, IsInsecure: source.IsInsecure}
+	result := config.Router{RouterID: entry.RouterID, ASN: source.ASN, Site: entry.Site, Fabric: source.Fabric, IsInsecure: source.IsInsecure}
 	if source.TLSDirectory != "" {
 		result.TLS = config.TLS{
 			CA: filepath.Join(source.TLSDirectory, "ca.crt"), Certificate: filepath.Join(source.TLSDirectory, fmt.Sprintf("%s-%v.pem", role, entry.RouterID)),

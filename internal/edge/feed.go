@@ -95,7 +95,7 @@ type feedSession struct {
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
 	opened := peering.New(session.Config{
 		ASN: s.config.ASN, RouterID: s.config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers,
-		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen},
+		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen, Fabric: s.config.Fabric},
 	}, s.network, connection, now)
 	f.connection = &opened
 }

@@ -18,9 +18,6 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
-// maxUnadmitted bounds the accepted connections that have not completed their OPEN exchange.
-const maxUnadmitted = 4096
-
 // neighbor is a configured reflector. It outlives its connections. The lower router ID dials.
 type neighbor struct {
 	config.Peer
@@ -111,7 +108,7 @@ func (r *Reflector) finishDial(now fabric.Instant, connection node.ConnectionID)
 
 // addConnection starts a session. dialed is nil for an accepted connection.
 func (r *Reflector) addConnection(now fabric.Instant, connection node.ConnectionID, remote fabric.Endpoint, dialed *neighbor) {
-	if dialed == nil && (!r.isKnownSource(remote.IP) || len(r.byConnection)-len(r.byEndpoint) > maxUnadmitted) {
+	if dialed == nil && !r.isKnownSource(remote.IP) {
 		r.counters.RefusedConnections++
 		r.network.Close(connection)
 		return
@@ -119,13 +116,14 @@ func (r *Reflector) addConnection(now fabric.Instant, connection node.Connection
 	p := &peer{reflector: r, remote: remote, neighbor: dialed}
 	settings := session.Config{
 		ASN: r.config.ASN, RouterID: r.config.RouterID, IsPassive: dialed == nil, Admit: p.admit, Buffers: &r.buffers,
-		Capability: wire.Capability{Role: wire.RoleReflector, Site: r.config.Site, Endpoint: r.config.Listen},
+		Capability: wire.Capability{Role: wire.RoleReflector, Site: r.config.Site, Endpoint: r.config.Listen, Fabric: r.config.Fabric},
 	}
 	if dialed != nil {
 		settings.OpenTimeout, dialed.connection = peering.OpenTimeout, p
 	}
 	p.Peering = peering.New(settings, r.network, connection, now)
 	r.connections, r.byConnection[connection] = append(r.connections, p), p
+	r.evictOldestHandshake(now)
 }
 
 func (r *Reflector) isAllowed(source fabric.IPv4) bool {
@@ -153,7 +151,7 @@ func (r *Reflector) findSwitch(id fabric.RouterID) *config.Client {
 }
 
 // isAdmitted accepts a configured router ID only from its configured endpoint and in its own role, and
-// any other speaker only from an allowed prefix and not as a reflector.
+// from an allowed prefix only a standard speaker.
 func (p *peer) isAdmitted(open session.Peer) bool {
 	r, capability := p.reflector, open.Capability
 	isAt := func(role wire.Role, endpoint fabric.Endpoint) bool {
@@ -165,16 +163,16 @@ func (p *peer) isAdmitted(open session.Peer) bool {
 	if client := r.findSwitch(open.RouterID); client != nil {
 		return isAt(wire.RoleSwitch, client.Address)
 	}
-	return r.isAllowed(p.remote.IP) && (capability == nil || isAt(wire.RoleSwitch, capability.Endpoint))
+	return capability == nil && r.isAllowed(p.remote.IP)
 }
 
 func (p *peer) admit(open session.Peer) error {
 	r, capability := p.reflector, open.Capability
 	switch {
 	case !p.isAdmitted(open):
-		p.refusal = fmt.Errorf("router ID %v from %v matches no entry of mesh, switches or allow", open.RouterID, p.remote.IP)
-	case capability != nil && len(r.byEndpoint) >= config.MaxListLength && r.byEndpoint[capability.Endpoint] == nil:
-		p.refusal = fmt.Errorf("the limit of %d sessions with switches and reflectors is reached", config.MaxListLength)
+		p.refusal = fmt.Errorf("router ID %v from %v matches no entry of mesh or switches, and is not a standard speaker in allow", open.RouterID, p.remote.IP)
+	case capability == nil && r.isAtSpeakerLimit():
+		p.refusal = fmt.Errorf("the limit of %d sessions with standard speakers is reached", maxSpeakerCount)
 	default:
 		p.refusal = p.authenticate(open.RouterID, capability)
 	}

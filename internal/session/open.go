@@ -63,6 +63,8 @@ func (session *Session) checkPeer(handler Handler) error {
 	switch {
 	case peer.ASN != config.ASN:
 		return bgp.NewNotification(bgp.ErrorBadPeerAS, "peer %s has ASN %d, expected %d: only iBGP is supported", peer.RouterID, peer.ASN, config.ASN)
+	case peer.Capability != nil && peer.Capability.Fabric.ConflictsWith(config.Capability.Fabric):
+		return bgp.NewNotification(bgp.ErrorBadPeerAS, "peer %s is of fabric %q, expected %q", peer.RouterID, peer.Capability.Fabric, config.Capability.Fabric)
 	case peer.RouterID == config.RouterID:
 		return bgp.NewNotification(bgp.ErrorBadIdentifier, "peer has the local router ID %s", peer.RouterID)
 	case !slices.Contains(peer.Standard.Families, bgp.FamilyEVPN):

@@ -12,7 +12,8 @@ const CapabilityCode = 239
 
 const (
 	// capabilityMagic tells the fabric capability from another experiment with the same code.
-	capabilityMagic  = "EVPN"
+	capabilityMagic = "EVPN"
+	// capabilityLength excludes the fabric's name, which is the rest of the value.
 	capabilityLength = len(capabilityMagic) + 10
 )
 
@@ -20,7 +21,7 @@ const (
 func (capability *Capability) Encode() bgp.RawCapability {
 	value := append([]byte(capabilityMagic), capability.Version, byte(capability.Role))
 	value = binary.BigEndian.AppendUint16(value, uint16(capability.Site))
-	return bgp.RawCapability{Code: CapabilityCode, Value: appendEndpoint(value, capability.Endpoint)}
+	return bgp.RawCapability{Code: CapabilityCode, Value: append(appendEndpoint(value, capability.Endpoint), capability.Fabric...)}
 }
 
 // FindCapability returns the fabric capability among capabilities, or nil for a standard speaker.
@@ -37,12 +38,12 @@ func FindCapability(capabilities []bgp.RawCapability) (*Capability, error) {
 				"peer has fabric protocol version %d, expected %d: run the same release on both nodes", value[0], Version,
 			).WithData(CapabilityCode, byte(magicLength+1), 'E', 'V', 'P', 'N', Version)
 		}
-		if len(raw.Value) != capabilityLength || (Role(value[1]) != RoleSwitch && Role(value[1]) != RoleReflector) {
+		if len(raw.Value) < capabilityLength || (Role(value[1]) != RoleSwitch && Role(value[1]) != RoleReflector) {
 			return nil, bgp.NewNotification(bgp.ErrorMalformedOpen, "fabric capability %x has an invalid length or role", raw.Value)
 		}
 		return &Capability{
 			Version: value[0], Role: Role(value[1]),
-			Site: fabric.SiteID(binary.BigEndian.Uint16(value[2:])), Endpoint: decodeEndpoint(value[4:]),
+			Site: fabric.SiteID(binary.BigEndian.Uint16(value[2:])), Endpoint: decodeEndpoint(value[4:]), Fabric: fabric.Name(raw.Value[capabilityLength:]),
 		}, nil
 	}
 	return nil, nil

@@ -30,6 +30,7 @@ type Capability struct {
 	Role     Role
 	Site     fabric.SiteID
 	Endpoint fabric.Endpoint
+	Fabric   fabric.Name
 }
 
 // Message is a pointer to one of the message types of this file.

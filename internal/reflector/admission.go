@@ -1,0 +1,47 @@
+package reflector
+
+import (
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// The limits are separate, so that neither kind of connection can lock out a switch or reflector.
+const (
+	// maxHandshakeCount bounds the accepted connections that have not completed their OPEN exchange.
+	maxHandshakeCount = 4096
+	maxSpeakerCount   = 4096
+)
+
+func (p *peer) isInAcceptedHandshake() bool { return !p.isClosed && p.id == 0 && p.neighbor == nil }
+
+// hasMoreConnectionsThan reports whether isCounted, which must be false for the established sessions
+// with switches and reflectors, is true for more than limit connections.
+func (r *Reflector) hasMoreConnectionsThan(limit int, isCounted func(*peer) bool) bool {
+	if len(r.byConnection)-len(r.byEndpoint) <= limit {
+		return false
+	}
+	count := 0
+	for _, p := range r.connections {
+		if isCounted(p) {
+			count++
+		}
+	}
+	return count > limit
+}
+
+// evictOldestHandshake enforces maxHandshakeCount. A real peer needs only a few round trips, so the
+// oldest connection is the most likely to be idle.
+func (r *Reflector) evictOldestHandshake(now fabric.Instant) {
+	if r.hasMoreConnectionsThan(maxHandshakeCount, (*peer).isInAcceptedHandshake) {
+		oldest := r.connections[slices.IndexFunc(r.connections, (*peer).isInAcceptedHandshake)]
+		oldest.refusal = fmt.Errorf("no OPEN exchange, and %d newer connections are waiting", maxHandshakeCount)
+		r.counters.RefusedConnections++
+		r.closePeer(now, oldest, oldest.refusal)
+	}
+}
+
+func (r *Reflector) isAtSpeakerLimit() bool {
+	return r.hasMoreConnectionsThan(maxSpeakerCount-1, func(p *peer) bool { return !p.isClosed && p.isStandard() })
+}
