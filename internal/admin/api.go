@@ -38,6 +38,8 @@ type Status struct {
 	IsServing bool `json:"serving"`
 	// IsSettled also requires that every session and link is up, and that nothing is pending.
 	IsSettled bool `json:"settled"`
+	// Reasons says why IsSettled is false.
+	Reasons node.Reasons `json:"reasons,omitempty"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
 	AddressCount int             `json:"addresses"`
 	Sockets      driver.Counters `json:"sockets"`

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 )
@@ -16,6 +15,17 @@ type Readiness struct {
 	StartedAfter time.Time
 }
 
+// CheckReadiness returns an error with the node's reasons unless it is serving, and with mustSettle also settled.
+func (status *Status) CheckReadiness(mustSettle bool) error {
+	switch {
+	case !status.IsServing:
+		return fmt.Errorf("the node is not serving: %v", status.Reasons)
+	case mustSettle && !status.IsSettled:
+		return fmt.Errorf("the node is not settled: %v", status.Reasons)
+	}
+	return nil
+}
+
 // WaitUntilReady returns, once ctx has ended, the last reason for which the node was not ready.
 func (client *Client) WaitUntilReady(ctx context.Context, required Readiness) (reason error) {
 	for {
@@ -25,12 +35,10 @@ func (client *Client) WaitUntilReady(ctx context.Context, required Readiness) (r
 			reason = err
 		case status.UptimeSeconds > time.Since(required.StartedAfter).Seconds():
 			reason = fmt.Errorf("the node is still the old process %d", status.PID)
-		case !status.IsServing:
-			reason = errors.New("the node is not serving")
-		case required.MustSettle && !status.IsSettled:
-			reason = errors.New("the node is not settled: it is drained, or a session or link is down")
 		default:
-			return nil
+			if reason = status.CheckReadiness(required.MustSettle); reason == nil {
+				return nil
+			}
 		}
 		select {
 		case <-ctx.Done():

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"os"
 	"runtime"
 	"time"
@@ -46,10 +45,8 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 	process.admin.HandleHealth("/healthz", func() error { return process.driver.Do(func(fabric.Instant) {}) })
 	process.admin.HandleHealth("/readyz", func() error {
 		_, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) {
-			if status, _ := getStatus(now); !status.IsServing {
-				return admin.Empty{}, errors.New("not serving")
-			}
-			return admin.Empty{}, nil
+			status, _ := getStatus(now)
+			return admin.Empty{}, status.CheckReadiness(false)
 		})
 		return err
 	})

@@ -54,7 +54,7 @@ func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Log
 func (process *process) handleRackQueries(host *rack.Host) {
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := host.GetStatus(now)
-		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.VMCount}, detail
+		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.VMCount}, detail
 	})
 	admin.SelectIngress.Handle(process.admin, func(_ context.Context, request admin.TraceRequest) (fabric.RouterID, error) {
 		var decoded packet.Packet

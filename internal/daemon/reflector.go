@@ -53,7 +53,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := machine.GetStatus(now)
-		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
+		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
 	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)

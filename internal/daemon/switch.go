@@ -33,7 +33,7 @@ func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger)
 
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := machine.GetStatus(now)
-		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, AddressCount: detail.AddressCount}, detail
+		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
 	process.handleSwitchOperations(machine)

@@ -36,8 +36,9 @@ type Counters struct {
 type Status struct {
 	RouterID  fabric.RouterID `json:"router_id"`
 	IsServing bool            `json:"serving"`
-	// IsSettled means that every feed is synchronized, every link is advertised as up and no route or returning switch is pending.
+	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
 	IsSettled      bool              `json:"settled"`
+	Reasons        node.Reasons      `json:"-"`
 	IsDrained      bool              `json:"drained"`
 	IsIsolated     bool              `json:"isolated"`
 	FabricTime     fabric.Timestamp  `json:"fabric_time"`
@@ -61,8 +62,9 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
 		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
 		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
-		IsSettled: s.isServing && len(s.advertiser.open)+len(s.advertiser.batches) == 0 && len(s.topology.returns) == 0,
+		Reasons: s.listReasons(),
 	}
+	status.IsSettled = len(status.Reasons) == 0
 	for reason, count := range s.drops {
 		status.Drops[node.DropReason(reason).String()] = count
 	}
@@ -72,15 +74,51 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 		}
 	}
 	for _, f := range s.feeds {
-		status.IsSettled = status.IsSettled && f.describeState() == "synchronized"
 		if f.connection != nil {
 			status.Counters.MalformedMessages += f.connection.Counters().Malformed
 		}
 	}
-	for _, l := range s.links {
-		status.IsSettled = status.IsSettled && l.attachment.State == fabric.LinkUp && !l.isUnsent
-	}
 	return status
+}
+
+// listReasons returns why the switch is not settled.
+func (s *Switch) listReasons() (reasons node.Reasons) {
+	reasons.AddIf(!s.isServing, node.Reason{Kind: node.ReasonNoReflector})
+	reasons.AddIf(s.isDrained, node.Reason{Kind: node.ReasonDrained})
+	reasons.AddIf(s.survey.isMinority(), node.Reason{Kind: node.ReasonIsolated})
+	for _, f := range s.feeds {
+		reasons.AddSession(f.RouterID, f.describeState())
+	}
+	for _, l := range s.links {
+		kind := s.getLinkReason(l)
+		reasons.AddIf(kind != "", node.Reason{Kind: kind, Rack: l.Rack})
+	}
+	for _, held := range s.topology.returns {
+		reasons = append(reasons, node.Reason{Kind: node.ReasonSwitchReturning, Peer: held.remote.id})
+	}
+	routeCount := len(s.advertiser.open)
+	for _, sent := range s.advertiser.batches {
+		routeCount += len(sent.tasks)
+	}
+	reasons.AddIf(len(s.advertiser.open)+len(s.advertiser.batches) > 0, node.Reason{Kind: node.ReasonRoutesUnacknowledged, Count: routeCount})
+	return reasons
+}
+
+// getLinkReason is empty if l is advertised as up, or is standby only because the whole switch is.
+func (s *Switch) getLinkReason(l *link) node.ReasonKind {
+	switch state := l.attachment.State; {
+	case state == fabric.LinkDown:
+		return node.ReasonLinkDown
+	case l.isDrained:
+		return node.ReasonLinkDrained
+	case l.delay.isLate:
+		return node.ReasonLinkSlow
+	case l.isUnsent:
+		return node.ReasonLinkDamped
+	case state == fabric.LinkStandby && !s.isStandby():
+		return node.ReasonLinkStandby
+	}
+	return ""
 }
 
 func (f *feed) describeState() string {

@@ -1,8 +1,11 @@
 package rack
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 // Counters counts events since the host started.
@@ -30,8 +33,9 @@ type Counters struct {
 type Status struct {
 	// IsServing means that each rack has a link that is up or standby.
 	IsServing bool `json:"is_serving"`
-	// IsSettled means that every link is up and that nothing is pending.
-	IsSettled bool `json:"is_settled"`
+	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
+	IsSettled bool         `json:"is_settled"`
+	Reasons   node.Reasons `json:"-"`
 	// IsHeld means that HoldAnnouncements is in effect.
 	IsHeld           bool `json:"is_held"`
 	RackCount        int  `json:"rack_count"`
@@ -66,8 +70,25 @@ func (host *Host) GetStatus(fabric.Instant) Status {
 			}
 		}
 	}
-	status.IsSettled = status.UpLinkCount == status.LinkCount && status.PendingCount == 0
+	status.Reasons = host.listReasons()
+	status.IsSettled = len(status.Reasons) == 0
 	return status
+}
+
+// listReasons returns why the host is not settled.
+func (host *Host) listReasons() node.Reasons {
+	var unattached, links, pending node.Reasons
+	for index := range host.racks {
+		rack := &host.racks[index]
+		unattached.AddIf(rack.bestPreference == preferenceDown, node.Reason{Kind: node.ReasonRackUnattached, Rack: rack.id})
+		for linkIndex := range rack.links {
+			link := &rack.links[linkIndex]
+			links.AddIf(link.getState() == fabric.LinkDown, node.Reason{Kind: node.ReasonLinkDown, Rack: rack.id, Peer: link.peer.RouterID})
+			links.AddIf(link.getState() == fabric.LinkStandby, node.Reason{Kind: node.ReasonLinkStandby, Rack: rack.id, Peer: link.peer.RouterID})
+		}
+		pending.AddIf(rack.vms.pendingCount > 0, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: rack.vms.pendingCount})
+	}
+	return slices.Concat(unattached, links, pending)
 }
 
 // LinkStatus describes one link as its rack sees it.

@@ -31,8 +31,9 @@ type Counters struct {
 type Status struct {
 	RouterID  fabric.RouterID `json:"router_id"`
 	IsServing bool            `json:"serving"`
-	// IsSettled means that every configured peer is connected and in sync, and the disk nearly so.
+	// IsSettled means that Reasons is empty. admin.Status carries them in the API.
 	IsSettled           bool             `json:"settled"`
+	Reasons             node.Reasons     `json:"-"`
 	IsDrained           bool             `json:"drained"`
 	FabricTime          fabric.Timestamp `json:"fabric_time"`
 	Horizon             fabric.Timestamp `json:"collection_horizon"`
@@ -52,17 +53,41 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
 		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
-		IsDrained: r.isDrained, Standard: r.standard.GetStatus(),
+		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
 	if r.gateway != nil {
 		status.Gateway = new(r.gateway.GetStatus())
 	}
-	status.IsSettled = status.IsServing && !r.isDrained && status.UnsavedCount < maxLazyRecords && len(r.byEndpoint) >= len(r.config.Mesh)+len(r.config.Switches)
+	status.IsSettled = len(status.Reasons) == 0
 	for _, p := range r.byConnection {
 		status.Counters.MalformedMessages += p.Counters().Malformed
-		status.IsSettled = status.IsSettled && (!p.IsStarted() || p.describeState() == "synchronized")
 	}
 	return status
+}
+
+// listReasons returns why the reflector is not settled.
+func (r *Reflector) listReasons() (reasons node.Reasons) {
+	reasons.AddIf(!r.catchUp.isServing, node.Reason{Kind: node.ReasonCatchingUp})
+	reasons.AddIf(r.isDrained, node.Reason{Kind: node.ReasonDrained})
+	reasons.AddIf(r.disk.hasFailed, node.Reason{Kind: node.ReasonDiskFailing})
+	unsavedCount := r.countUnsaved()
+	reasons.AddIf(unsavedCount >= maxLazyRecords, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
+	isConnected := map[fabric.RouterID]bool{}
+	for _, p := range r.byEndpoint {
+		isConnected[p.id] = true
+	}
+	for _, configured := range r.config.Mesh {
+		reasons.AddIf(!isConnected[configured.RouterID], node.Reason{Kind: node.ReasonSessionDown, Peer: configured.RouterID})
+	}
+	for _, configured := range r.config.Switches {
+		reasons.AddIf(!isConnected[configured.RouterID], node.Reason{Kind: node.ReasonSessionDown, Peer: configured.RouterID})
+	}
+	for _, p := range r.connections {
+		if !p.isClosed && p.IsStarted() {
+			reasons.AddSession(p.id, p.describeState())
+		}
+	}
+	return reasons
 }
 
 func (p *peer) describeState() string {

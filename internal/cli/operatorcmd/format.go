@@ -144,13 +144,14 @@ func formatAddress(info node.AddressInfo) []field {
 	}
 }
 
-func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status]) error {
+func writeStatusTable(output io.Writer, answers []nodeAnswer[admin.Status], getName func(fabric.RouterID) string) error {
 	rows := make([][]field, len(answers))
 	for index, answer := range answers {
 		status := answer.Result
 		rows[index] = []field{
 			{"node", answer.Node}, {"serving", status.IsServing}, {"settled", status.IsSettled},
 			{"addresses", status.AddressCount}, {"uptime", formatSeconds(status.UptimeSeconds)}, {"pid", status.PID}, {"version", status.Version},
+			{"reasons", status.Reasons.Summarize(getName)},
 		}
 	}
 	return writeTable(output, rows)

@@ -61,7 +61,7 @@ func newShowStatusCommand(options *queryOptions) *cobra.Command {
 			if len(targets) == 1 {
 				return writeStatusDetail(command.OutOrStdout(), answers[0].Result)
 			}
-			return writeStatusTable(command.OutOrStdout(), answers)
+			return writeStatusTable(command.OutOrStdout(), answers, nodes.GetName)
 		}, requireServing)
 	})
 }

@@ -131,7 +131,7 @@ func (instance *lab) waitForStage(ctx context.Context, current stage) error {
 			instance.Topology.Nodes[first].Name, statuses[first].AddressCount, instance.members[first].addressCount)
 		switch {
 		case time.Since(progressAt) > timeout:
-			detail := string(statuses[first].Detail)
+			detail := fmt.Sprintf("%v. %s", statuses[first].Reasons, statuses[first].Detail)
 			if failures[first] != nil {
 				detail = failures[first].Error()
 			}
