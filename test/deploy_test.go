@@ -103,7 +103,7 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	}
 	d.expectCommand("deploy ready --timeout 100ms"+formatAdminFlag("leaf-1"), 1, "is not ready after 100ms")
 	d.startUnit("switch", "leaf-1")
-	d.waitForCommand("deploy ready --timeout 200ms"+formatAdminFlag("leaf-1"), 1, "not serving")
+	d.waitForCommand("deploy ready --timeout 200ms"+formatAdminFlag("leaf-1"), 1, "not serving: no reflector is synchronized; no session with 10.255.0.1")
 	d.startUnit("switch", "leaf-2")
 	d.startUnit("reflector", "rr-1")
 	d.startUnit("reflector", "rr-2")
@@ -172,6 +172,7 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	d.renderInventory([]int{1, 3}, []int{1, 3}, firstRack, secondRack, describeRack(3, "leaf-1"))
 	d.applyConfigs("racks")
 	d.startUnit("switch", "leaf-3")
+	d.expectCommand("deploy ready --timeout 30s"+formatAdminFlag("leaf-3"), 0, "")
 	d.waitForAttachments("1-1:up 2-3:up 3-1:up")
 
 	if laterStart := getUptime() - getSession().UptimeSeconds; laterStart > sessionStart+0.001 {
