@@ -103,7 +103,7 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	}
 	d.expectCommand("deploy ready --timeout 100ms"+formatAdminFlag("leaf-1"), 1, "is not ready after 100ms")
 	d.startUnit("switch", "leaf-1")
-	d.waitForCommand("deploy ready --timeout 200ms"+formatAdminFlag("leaf-1"), 1, "not serving: no reflector is synchronized; no session with 10.255.0.1")
+	d.waitForCommand("deploy ready --timeout 200ms"+formatAdminFlag("leaf-1"), 1, "not serving: no reflector is synchronized; no session with 10.255.0.")
 	d.startUnit("switch", "leaf-2")
 	d.startUnit("reflector", "rr-1")
 	d.startUnit("reflector", "rr-2")

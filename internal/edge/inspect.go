@@ -85,7 +85,8 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 func (s *Switch) listReasons() (reasons node.Reasons) {
 	reasons.AddIf(!s.isServing, node.Reason{Kind: node.ReasonNoReflector})
 	reasons.AddIf(s.isDrained, node.Reason{Kind: node.ReasonDrained})
-	reasons.AddIf(s.survey.isMinority(), node.Reason{Kind: node.ReasonIsolated})
+	// Other switches do not know one without links, so they never answer its survey.
+	reasons.AddIf(s.survey.isMinority() && len(s.links) > 0, node.Reason{Kind: node.ReasonIsolated})
 	for _, f := range s.feeds {
 		reasons.AddSession(f.RouterID, f.describeState())
 	}
