@@ -193,8 +193,8 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 	}
 	r := m.remote
 	s.topology.digest.Replace(rack.id, m.id, m.sequence, record.Sequence)
-	if record.State < m.state && r != s.topology.self {
-		s.withdrawalLatency.AddSample(s.clock.Read(now), record.Sequence)
+	if record.State < m.state && r != s.topology.self && s.hasTable {
+		s.withdrawalLatency.AddReplacement(s.clock.Read(now), m.sequence, record.Sequence)
 	}
 	m.sequence, m.state = record.Sequence, record.State
 	if record.Sequence >= r.endpointSequence {

@@ -33,6 +33,15 @@ func (histogram *LatencyHistogram) AddSample(now fabric.Timestamp, sequence fabr
 	histogram.SumSeconds += max(latency, 0).Seconds()
 }
 
+// AddReplacement is AddSample for a record that replaces one with the sequence number previous. A node
+// without fabric time, such as a starting switch, increments previous, which is the time of the change before.
+// No two changes with a time of their own are within a microsecond.
+func (histogram *LatencyHistogram) AddReplacement(now fabric.Timestamp, previous, sequence fabric.Sequence) {
+	if sequence >= previous+fabric.Sequence(time.Microsecond) {
+		histogram.AddSample(now, sequence)
+	}
+}
+
 // AddressChange is one entry of a reflector's change log.
 type AddressChange struct {
 	fabric.Address
