@@ -120,6 +120,10 @@ func (f *fixture) answerDatagrams() {
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
 			sent.Kind = packet.KindPathReply
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
+		case sent.Kind == packet.KindFloodLease:
+			if f.rackBFD.GetRemoteDiagnostic() == bfd.NoDiagnostic {
+				f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, datagram.Payload)
+			}
 		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover:
 			f.output = append(f.output, datagram)
 		}

@@ -22,6 +22,7 @@ type link struct {
 	bfd           bfd.Session
 	delay         delayMonitor
 	holdover      holdover
+	floodLease    floodLease
 	flappingSince fabric.Instant
 	hasCarrier    bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.

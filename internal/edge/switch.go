@@ -126,7 +126,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropOversize]++
 		return
 	}
-	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindPathReply && p.Sender == 0 {
+	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindPathReply && p.Sender == 0 {
 		s.receiveFromLink(now, from, p)
 	} else {
 		s.receiveFromTunnel(now, from, p)
@@ -157,6 +157,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.drops[node.DropUnknownSource]++
 	case p.Kind == packet.KindHoldover:
 		s.receiveHoldover(now, l, p.ReceivedAt)
+	case p.Kind == packet.KindFloodLease:
+		l.floodLease.applyGrant(now, p.RequestedAt)
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:
@@ -267,7 +269,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.expireSearches(now)
 	s.releaseHeld(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.continueFloods(now))
-	deadline = min(deadline, s.signalLinks(now, allowance))
+	deadline = min(deadline, s.signalLinks(now, allowance), s.requestFloodLeases(now))
 	s.mergeDeferredTombstones(now, false)
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))

@@ -110,7 +110,7 @@ func (vtep *remote) findFloodedRack(tenant *segment) *ethernetSegment {
 	return nil
 }
 
-// floodFromThirdParty has no ingress to name the racks, so this switch's own election decides.
+// floodFromThirdParty has no ingress to name the racks, so each rack's flood lease decides.
 func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *packet.Packet) {
 	if !isTracing(s.network) {
 		bucket, hasToken := tenant.buckets.broadcast.Take(now, s.config.Limits.BroadcastRate, s.config.Limits.BroadcastRate)
@@ -121,7 +121,7 @@ func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *pac
 		tenant.buckets.broadcast = bucket
 	}
 	for _, rack := range s.listHostingRacks(tenant) {
-		if rack.getWorkingLink() != nil && rack.elect(p.VNI, 0) == s.topology.self {
+		if l := rack.getWorkingLink(); l != nil && l.floodLease.isValid(now) {
 			s.nameRack(p, rack, s.topology.self, false)
 		}
 	}

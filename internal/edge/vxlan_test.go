@@ -80,7 +80,7 @@ func TestVXLANReachesOnlyLocalRacksAndSiblings(t *testing.T) {
 	sibling.Rack = localRack
 	f.send(&wire.Attachments{Records: []fabric.Attachment{sibling}})
 	f.edge.SetDrained(f.Now, true)
-	f.RunFor(settleTime)
+	f.RunFor(packet.FloodLeaseDuration)
 	expectDestinations(localMAC, rackHost.Address)
 	expectDestinations(broadcastMAC)
 	f.edge.SetCarrier(f.Now, localRack, false)

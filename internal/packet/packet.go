@@ -19,6 +19,7 @@
 //	RouteRelay      sender(4) rack(4)                                              entries
 //	Holdover        rack(4) time(8)                                                none
 //	FailureNotice   sender(4) suspect(4)                                           none
+//	FloodLease      rack(4) requested(8)                                           none
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
@@ -66,6 +67,8 @@ const (
 	KindHoldover
 	// KindFailureNotice tells the switches without reflectors that a sibling does not answer: Sender, Suspect.
 	KindFailureNotice
+	// KindFloodLease asks a rack for the right to deliver third-party broadcasts, and returns as the grant: Rack, RequestedAt.
+	KindFloodLease
 )
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
@@ -137,6 +140,7 @@ var headerSizes = [...]int{
 	KindRouteRelay:    prefixSize + 8,
 	KindHoldover:      prefixSize + 12,
 	KindFailureNotice: prefixSize + 8,
+	KindFloodLease:    prefixSize + 12,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -218,6 +222,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt))
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
+	case KindFloodLease:
+		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt))
 	case KindFailureNotice:
 		return appendUint32(appendUint32(buffer, packet.Sender), packet.Suspect)
 	case KindPathRequest, KindPathReply:
@@ -314,6 +320,8 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindHoldover:
 		packet.ReceivedAt = fabric.Timestamp(binary.BigEndian.Uint64(fields[4:]))
 		isValid = decodeRack(fields, &packet.Rack) && fabric.Sequence(packet.ReceivedAt) <= fabric.MaxSequence
+	case KindFloodLease:
+		packet.RequestedAt, isValid = fabric.Instant(binary.BigEndian.Uint64(fields[4:])), decodeRack(fields, &packet.Rack)
 	case KindFailureNotice:
 		packet.Sender, packet.Suspect = fabric.RouterID(binary.BigEndian.Uint32(fields)), fabric.RouterID(binary.BigEndian.Uint32(fields[4:]))
 	case KindPathRequest, KindPathReply:

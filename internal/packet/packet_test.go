@@ -37,6 +37,7 @@ func makeSamples() []Packet {
 		{Kind: KindPathRequest, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true},
 		{Kind: KindPathReply, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true, Quality: LinkGood},
 		{Kind: KindHoldover, Rack: 2, ReceivedAt: 1 << 60},
+		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},
 		{Kind: KindRouteRelay, Sender: 1, Rack: 2, Announcements: []Announcement{announcement}},
 	}

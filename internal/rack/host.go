@@ -58,6 +58,7 @@ type rack struct {
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk is paced.
 	urgent, bulk timerQueue
+	floodLease   floodLease
 	// hasBatch means that some link may have unsent announcements.
 	hasBatch bool
 	// restartEndsAt is learningTime after the last announcement that restartAnnouncements caused.
@@ -89,7 +90,7 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 }
 
 // linkKinds lists what a switch sends to a rack.
-var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover}
+var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover, packet.KindFloodLease}
 
 // HandleDatagram implements node.Machine.
 func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
@@ -111,6 +112,8 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 		host.handleFrame(now, rack, link, input.VNI, input.Frame)
 	case packet.KindHoldover:
 		host.handleHoldover(now, rack, link, input.ReceivedAt)
+	case packet.KindFloodLease:
+		host.handleFloodLeaseRequest(now, rack, link, input.RequestedAt)
 	case packet.KindPathRequest:
 		host.sendPacket(link, &packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt})
 	default:

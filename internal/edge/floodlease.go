@@ -1,0 +1,58 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A third-party switch sends each switch of a rack its own copy of a broadcast, and names no rack. An election
+// from the attachment records would yield two forwarders whenever the switches' tables differ. So the rack
+// leases the right to deliver these copies to one switch at a time (journal/third-party-broadcasts.md).
+
+const (
+	floodLeaseRenewalInterval = packet.FloodLeaseDuration / 6
+	// floodGuardInterval is how long a new holder discards copies, which the previous holder may have delivered.
+	// It is the largest tolerated difference between the delays from one third-party switch to two of ours.
+	floodGuardInterval = 200 * time.Millisecond
+)
+
+// floodLease is a switch's side of the lease of one rack.
+type floodLease struct{ nextRequestAt, startsAt, expiresAt fabric.Instant }
+
+func (lease *floodLease) isValid(now fabric.Instant) bool {
+	return lease.startsAt <= now && now < lease.expiresAt
+}
+
+// applyGrant handles the rack's reply to the request that was sent at requestedAt.
+func (lease *floodLease) applyGrant(now, requestedAt fabric.Instant) {
+	if requestedAt > now {
+		return // The reply is for a process with another monotonic clock.
+	}
+	if now >= lease.expiresAt {
+		lease.startsAt = now.Add(floodGuardInterval)
+	}
+	lease.expiresAt = max(lease.expiresAt, requestedAt.Add(packet.FloodLeaseDuration))
+}
+
+// requestFloodLeases returns its next deadline. A switch without VXLAN sends nothing.
+func (s *Switch) requestFloodLeases(now fabric.Instant) fabric.Instant {
+	deadline := fabric.Never
+	if !s.config.HasVXLAN {
+		return deadline
+	}
+	for _, l := range s.links {
+		if !l.isWorking() {
+			continue
+		}
+		if now >= l.floodLease.nextRequestAt {
+			// The requests of all links share one wake-up.
+			l.floodLease.nextRequestAt = (now/fabric.Instant(floodLeaseRenewalInterval) + 1) * fabric.Instant(floodLeaseRenewalInterval)
+			s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
+		}
+		deadline = min(deadline, l.floodLease.nextRequestAt)
+	}
+	return deadline
+}

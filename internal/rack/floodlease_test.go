@@ -1,0 +1,38 @@
+package rack
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/packet"
+)
+
+func TestFloodLeaseHasOneHolderAtATime(t *testing.T) {
+	f := newFixture(t, nil)
+	expectGrant := func(state string, linkIndex int, expected bool) {
+		t.Helper()
+		f.TakeOutputs()
+		f.Deliver(f.Links[linkIndex], packet.Packet{Kind: packet.KindFloodLease, RequestedAt: 77})
+		outputs := f.TakeOutputs()
+		if isGranted := len(outputs) == 1 && outputs[0].RequestedAt == 77 && outputs[0].Link == f.Links[linkIndex]; isGranted != expected {
+			t.Errorf("%s: link %d got %+v, expected grant %v", state, linkIndex, outputs, expected)
+		}
+	}
+	expectGrant("a lease of the previous process may be valid", 0, false)
+	f.RunFor(packet.FloodLeaseDuration)
+	expectGrant("no holder", 0, true)
+	f.RunFor(packet.FloodLeaseDuration / 2)
+	expectGrant("renewal", 0, true)
+
+	f.Links[0].Session.SetDiagnostic(bfd.AdministrativelyDown)
+	f.RunFor(packet.FloodLeaseDuration - time.Millisecond)
+	expectGrant("the holder is on standby", 0, false)
+	expectGrant("the renewed lease is valid", 1, false)
+	f.RunFor(time.Millisecond)
+	expectGrant("the lease has expired", 1, true)
+
+	f.Links[0].Session.SetDiagnostic(bfd.NoDiagnostic)
+	f.RunFor(packet.FloodLeaseDuration / 2)
+	expectGrant("the previous holder has returned", 0, false)
+}
