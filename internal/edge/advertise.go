@@ -47,7 +47,7 @@ type batch struct {
 }
 
 func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, isManaged bool) {
-	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; isFrozen && !record.IsWithdrawn() {
+	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || s.refuseStickyAddress(now, l, tenant, record.MAC)) {
 		return
 	}
 	t := s.startTask(l, tenant, record.Key, purposeAdvertise, record.IP)

@@ -99,7 +99,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		if ip = cmp.Or(ip, current.ip); ip == 0 && current.purpose == purposeLearn {
 			return tenant
 		}
-	} else if !s.admitAddress(now, l, tenant, record.Location()) {
+	} else if s.refuseStickyAddress(now, l, tenant, key.MAC) || !s.admitAddress(now, l, tenant, record.Location()) {
 		return tenant
 	}
 	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
@@ -185,6 +185,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 	record, isKnown := tenant.Get(local.MAC)
 	claim.Mobility = record.Mobility
 	switch {
+	case !claim.IsWithdrawn() && s.refuseStickyAddress(now, l, tenant, claim.MAC):
 	case current == nil && !claim.IsWithdrawn() && !s.admitAddress(now, l, tenant, record.Location()):
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
 	case isKnown && record.Supersedes(&claim):

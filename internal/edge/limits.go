@@ -36,6 +36,7 @@ const (
 	refusedLearning
 	refusedBroadcast
 	refusedBinding
+	refusedStickyAddress
 	refusalCount
 )
 
@@ -49,8 +50,8 @@ type linkLimits struct {
 	nextLogAt    [refusalCount]fabric.Instant
 }
 
-func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refusal) {
-	s.drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit}[reason]]++
+func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refusal, details ...any) {
+	s.drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit, node.DropStickyAddress}[reason]]++
 	if now >= l.limits.nextLogAt[reason] {
 		l.limits.nextLogAt[reason] = now.Add(refusalLogInterval)
 		s.logger.Warn([...]string{
@@ -59,7 +60,8 @@ func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refu
 			"refused an address: limits.learning_rate is exceeded",
 			"refused a broadcast: limits.broadcast_rate is exceeded",
 			"refused a binding: a MAC is at its limit of further IP addresses, and requests for this one are flooded",
-		}[reason], "rack", l.Rack, "vni", vni)
+			"refused an address: a third-party switch advertises the MAC as sticky",
+		}[reason], append([]any{"rack", l.Rack, "vni", vni}, details...)...)
 	}
 }
 

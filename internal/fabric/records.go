@@ -11,7 +11,7 @@ type Sequence uint64
 // MaxSequence leaves room to raise any accepted sequence number without overflow.
 const MaxSequence Sequence = 1<<63 - 1
 
-// MaxMobility is the value at which Address.Mobility saturates.
+// MaxMobility is the highest value of Address.Mobility.
 const MaxMobility = 1<<22 - 1
 
 // Key identifies an address. One MAC in two tenant segments is two addresses.
@@ -32,7 +32,7 @@ type Address struct {
 	Rack     RackID   `json:"rack"`
 	// IP is zero if unknown, and in a tombstone.
 	IP IPv4 `json:"ip"`
-	// Mobility is the MAC Mobility sequence number that standard speakers see (RFC 7432 section 15).
+	// Mobility is the MAC Mobility sequence number that standard speakers see (RFC 7432 section 15), or StickyMobility.
 	Mobility uint32 `json:"mobility"`
 	// WithdrawnAt is zero for a live record. In a tombstone it is the fabric time of the withdrawal
 	// in seconds, which decides only when the tombstone is collected. It is rounded up to an even number

@@ -127,13 +127,12 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath
 		if pmsi.Endpoint != fabric.IPv4(from.Address).Addr() {
 			return fmt.Errorf("the PMSI tunnel has type %d and endpoint %v, expected ingress replication to %v", pmsi.TunnelType, pmsi.Endpoint, from.Address)
 		}
-		added.key.MAC, added.isSticky = packet.GetRackMAC(from.Rack), true
+		added.key.MAC, added.mobility = packet.GetRackMAC(from.Rack), fabric.StickyMobility
 	} else {
 		if !packet.IsValidKey(key) {
 			return fmt.Errorf("%v is not the address of a host", key.MAC)
 		}
-		added.mobility, added.isSticky = best.ExtendedCommunities.GetMobility()
-		added.mobility, added.ip = min(added.mobility, fabric.MaxMobility), route.IP
+		added.mobility, added.ip = fabric.ConvertMobility(best.ExtendedCommunities.GetMobility()), route.IP
 		if rack := g.importer.byESI[route.ESI]; rack != nil && rack.findAttachment(from) != nil {
 			added.rack = rack.id
 		}

@@ -107,7 +107,7 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 	e, record := &g.exporter, g.getRecord(key)
 	previous, current := e.advertised[key], advertisement{}
 	if location := record.Location(); location != fabric.NoRack && g.importer.racks[location] == nil {
-		current = advertisement{rack: location, mobility: record.Mobility}
+		current = advertisement{rack: location, mobility: record.GetMobilityAt(location)}
 		if location != previous.rack {
 			g.addToRack(location, key.VNI)
 		}
@@ -287,6 +287,6 @@ func (g *Gateway) rescanSegment(vni fabric.VNI) {
 func (g *Gateway) isOutranked(record *fabric.Address, rival *path) bool {
 	rack := exportedRack{id: record.Rack}
 	rack.nextHops, _, _ = g.classifyAttachments(record.Rack)
-	return rival.isSticky || len(rack.nextHops) == 0 ||
-		cmp.Or(cmp.Compare(rival.mobility, record.Mobility), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
+	return len(rack.nextHops) == 0 ||
+		cmp.Or(cmp.Compare(rival.mobility, record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
 }

@@ -40,10 +40,10 @@ type path struct {
 	key  fabric.Key
 	vtep *vtep
 	// rack is that of the route's Ethernet segment if it is configured, and else that of vtep.
-	rack     fabric.RackID
-	ip       netip.Addr
+	rack fabric.RackID
+	ip   netip.Addr
+	// mobility is a value of fabric.Address.Mobility.
 	mobility uint32
-	isSticky bool
 }
 
 // change says that a speaker has advertised or withdrawn a path of key to rack.
@@ -80,12 +80,6 @@ func newImporter(settings *config.Gateway) importer {
 
 // comparePaths is negative if left is the better one (RFC 7432 section 15).
 func comparePaths(left, right *path) int {
-	if left.isSticky != right.isSticky {
-		if left.isSticky {
-			return -1
-		}
-		return 1
-	}
 	return cmp.Or(cmp.Compare(right.mobility, left.mobility), cmp.Compare(left.vtep.Address, right.vtep.Address), cmp.Compare(left.rack, right.rack))
 }
 

@@ -86,13 +86,14 @@ const (
 	DropOversize
 	DropAddressLimit
 	DropVXLANDisabled
+	DropStickyAddress
 	DropReasonCount
 )
 
 func (reason DropReason) String() string {
 	return [...]string{
 		"malformed", "unknown_source", "segment_denied", "rate_limit", "no_table",
-		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit", "vxlan_disabled",
+		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit", "vxlan_disabled", "sticky_address",
 	}[reason]
 }
 

@@ -205,9 +205,7 @@ func (r *Reflector) completeClaim(now fabric.Instant, s *segment, claim *fabric.
 	if !claim.Supersedes(&current) {
 		return false
 	}
-	if claim.Rack != current.Rack {
-		claim.Mobility = min(claim.Mobility+1, fabric.MaxMobility)
-	}
+	claim.Mobility = current.GetMobilityAt(claim.Rack)
 	return true
 }
 

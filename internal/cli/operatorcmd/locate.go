@@ -64,7 +64,7 @@ func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.
 	lines := []string{
 		fmt.Sprintf("%v (IP %s, VNI %d) is %s", location.MAC, formatValue(location.IP), location.VNI, describeLocation(&location.Address)),
 		fmt.Sprintf("  ESI       %s", formatValue(location.ESI)),
-		fmt.Sprintf("  sequence  %d (MAC mobility %d)", location.Sequence, location.Mobility),
+		fmt.Sprintf("  sequence  %d (MAC mobility %s)", location.Sequence, fabric.FormatMobility(location.Mobility)),
 	}
 	for _, member := range location.Members {
 		line := "  switch    " + nodes.GetName(member.Switch) + ": " + formatMembers([]node.MemberInfo{member})

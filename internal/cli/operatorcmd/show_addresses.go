@@ -228,7 +228,7 @@ func listRoutes(entries []macEntry, segments []node.EthernetSegmentInfo) (routes
 func formatMACEntry(entry macEntry) []field {
 	return []field{
 		{"vni", entry.VNI}, {"mac", entry.MAC}, {"ip", entry.IP}, {"type", formatLocality(entry.IsLocal)},
-		{"rack", entry.Rack}, {"es", entry.ESI}, {"vteps", joinValues(entry.VTEPs)}, {"seq", entry.Mobility},
+		{"rack", entry.Rack}, {"es", entry.ESI}, {"vteps", joinValues(entry.VTEPs)}, {"seq", fabric.FormatMobility(entry.Mobility)},
 	}
 }
 
