@@ -1,4 +1,4 @@
-// Package admin is a node's admin API: JSON over HTTP on a Unix socket, with a typed client.
+// Package admin is a node's admin API: JSON over HTTP on a Unix socket or with mutual TLS, with a typed client.
 // Every operation is a POST whose body is its request.
 package admin
 
@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pki"
 )
 
 // Role is the kind of a node.
@@ -45,6 +46,8 @@ type Status struct {
 	Sockets      driver.Counters `json:"sockets"`
 	// TLS is nil without TLS.
 	TLS *mtls.Counters `json:"tls,omitempty"`
+	// Certificate is nil without TLS.
+	Certificate *pki.CertificateStatus `json:"certificate,omitempty"`
 	// Detail is the status of the role's state machine, with its counters.
 	Detail json.RawMessage `json:"detail"`
 }

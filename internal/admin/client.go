@@ -27,17 +27,28 @@ func (reason refusalError) Error() string { return string(reason) }
 // Client calls one node. It holds no connection between calls, so it needs no closing and stays
 // valid across restarts of the node. A paused node never answers: give each context a deadline.
 type Client struct {
-	socketPath string
-	http       http.Client
+	// description names the socket or the endpoint in errors.
+	description string
+	http        http.Client
 }
 
 // NewClient returns a client of the node whose admin socket is at socketPath.
 func NewClient(socketPath string) *Client {
-	return &Client{socketPath: socketPath, http: http.Client{Transport: &http.Transport{
+	return newClient("admin socket "+socketPath, func(ctx context.Context) (net.Conn, error) { return dialSocket(ctx, socketPath) })
+}
+
+func newClient(description string, dial func(context.Context) (net.Conn, error)) *Client {
+	return &Client{description: description, http: http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return dialSocket(ctx, socketPath) },
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			// The transport lets a dial outlive its request, and a handshake with a paused node never ends.
+			return dial(ctx.Value(requestContextKey{}).(context.Context))
+		},
 	}}}
 }
+
+// requestContextKey holds the context of a request in that of its dial.
+type requestContextKey struct{}
 
 // GetStatus returns the state of the process.
 func (client *Client) GetStatus(ctx context.Context) (Status, error) {
@@ -79,36 +90,50 @@ func (operation Operation[Request, Response]) Call(ctx context.Context, client *
 }
 
 // Post sends request as JSON to path, and returns the body of a successful response.
-func (client *Client) Post(ctx context.Context, path string, request any) (body []byte, err error) {
+func (client *Client) Post(ctx context.Context, path string, request any) ([]byte, error) {
+	var body bytes.Buffer
+	err := client.copyResponse(ctx, path, request, &body)
+	return body.Bytes(), err
+}
+
+// copyResponse is Post for a body of any size, which it writes to output.
+func (client *Client) copyResponse(ctx context.Context, path string, request any, output io.Writer) (err error) {
 	defer func() {
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err
 		}
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
 		if _, isRefusal := errors.AsType[refusalError](err); err != nil && !isRefusal {
-			err = fmt.Errorf("admin socket %s: %s: %w", client.socketPath, path, err)
+			err = fmt.Errorf("%s: %s: %w", client.description, path, err)
 		}
 	}()
-	if body, err = json.Marshal(request); err != nil {
-		return nil, err
-	}
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://localhost"+path, bytes.NewReader(body))
+	body, err := json.Marshal(request)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	httpRequest, err := http.NewRequestWithContext(context.WithValue(ctx, requestContextKey{}, ctx), http.MethodPost, "http://localhost"+path, bytes.NewReader(body))
+	if err != nil {
+		return err
 	}
 	response, err := client.http.Do(httpRequest)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	switch {
-	case err != nil || response.StatusCode == http.StatusOK:
-		return body, err
+	if response.StatusCode == http.StatusOK {
+		_, err = io.Copy(output, response.Body)
+		return err
+	}
+	switch body, err = io.ReadAll(response.Body); {
+	case err != nil:
+		return err
 	case response.StatusCode == http.StatusNotFound:
-		return nil, ErrUnsupported
-	case response.StatusCode == http.StatusUnprocessableEntity:
-		return nil, refusalError(bytes.TrimSpace(body))
+		return ErrUnsupported
+	case response.StatusCode == http.StatusUnprocessableEntity, response.StatusCode == http.StatusForbidden:
+		return refusalError(bytes.TrimSpace(body))
 	default:
-		return nil, errors.New(strings.TrimSpace(string(body)))
+		return errors.New(strings.TrimSpace(string(body)))
 	}
 }

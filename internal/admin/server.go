@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -24,7 +25,7 @@ type Server struct {
 	http       http.Server
 	socketPath string
 	logger     *slog.Logger
-	stopped    chan struct{}
+	stopSocket func() error
 }
 
 // NewServer returns a server with no operations.
@@ -80,19 +81,27 @@ func (server *Server) Start(socketPath string) error {
 	if err != nil {
 		return fmt.Errorf("create admin socket %s: %w", socketPath, err)
 	}
-	server.socketPath, server.stopped = socketPath, make(chan struct{})
+	server.socketPath, server.stopSocket = socketPath, server.serveListener(&server.http, listener)
+	return nil
+}
+
+// serveListener serves listener until stop is called, which aborts the requests in progress.
+func (server *Server) serveListener(httpServer *http.Server, listener net.Listener) (stop func() error) {
+	stopped := make(chan struct{})
 	go func() {
-		defer close(server.stopped)
-		if err := server.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		defer close(stopped)
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			server.logger.Error("admin API stopped", "error", err)
 		}
 	}()
-	return nil
+	return func() error {
+		err := httpServer.Close()
+		<-stopped
+		return err
+	}
 }
 
 // Close removes the socket of a started server and aborts the requests in progress.
 func (server *Server) Close() error {
-	err := errors.Join(os.Remove(server.socketPath), server.http.Close())
-	<-server.stopped
-	return err
+	return errors.Join(os.Remove(server.socketPath), server.stopSocket())
 }

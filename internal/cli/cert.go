@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,67 +11,133 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/pki"
 )
 
+// certOptions holds the flags of 'evpn cert'.
+type certOptions struct {
+	directory, inventoryPath    string
+	validity                    time.Duration
+	shouldRenew                 bool
+	reflectors, switches, racks []string
+	operators, readers          []string
+}
+
 func newCertCommand() *cobra.Command {
-	var directory string
-	var validity time.Duration
-	var reflectors, switches []string
+	var options certOptions
 	command := &cobra.Command{
 		Use:   "cert",
 		Short: "Create a certificate authority, and issue certificates for mutual TLS",
-		Long: `Issue a certificate to each named node. The authority is created if the directory has none.
-Each node needs ca.crt and its own .pem file, which holds its private key. Keep ca.key off the nodes.`,
-		Example: "  evpn cert --dir pki --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if validity <= 0 {
-				return fmt.Errorf("--validity must be positive, got %v", validity)
-			}
-			identities, err := appendIdentities(nil, node.CertifiedReflector, reflectors)
-			if err != nil {
-				return err
-			}
-			if identities, err = appendIdentities(identities, node.CertifiedSwitch, switches); err != nil {
-				return err
-			}
-			authority, err := pki.OpenAuthority(directory)
-			if err != nil {
-				return err
-			}
-			var lines []string
-			paths := map[string]string{}
-			if len(identities) == 0 {
-				lines = append(lines, "authority: "+authority.GetCertificatePath())
-			}
-			for _, identity := range identities {
-				path, err := authority.Issue(identity, validity)
-				if err != nil {
-					return err
-				}
-				paths[identity.RouterID.String()] = path
-				lines = append(lines, fmt.Sprintf("%v: tls: {ca: %s, certificate: %s}", identity, authority.GetCertificatePath(), path))
-			}
-			return result.Write(command, map[string]any{"ca": authority.GetCertificatePath(), "certificates": paths}, result.FormatLine("%s", strings.Join(lines, "\n")))
-		},
+		Long: `Issue a certificate to each named node and user. The authority is created if the directory has none.
+Each needs ca.crt and its own .pem file, which holds its private key. Keep ca.key off the nodes.
+A running node uses a replaced file from its next connection.`,
+		Example: "  evpn cert --dir pki --inventory inventory.yaml --operator alice --reader monitoring\n" +
+			"  evpn cert --dir pki --reflector 10.255.0.1 --switch 10.0.0.1,10.0.0.2",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.issueCertificates(command) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&directory, "dir", "pki", "`directory` of the authority and the certificates")
-	flags.StringSliceVar(&reflectors, "reflector", nil, "`router IDs` of reflectors")
-	flags.StringSliceVar(&switches, "switch", nil, "`router IDs` of switches")
-	flags.DurationVar(&validity, "validity", pki.DefaultValidity, "lifetime of the certificates")
+	flags.StringVar(&options.directory, "dir", "pki", "`directory` of the authority and the certificates")
+	flags.StringVarP(&options.inventoryPath, "inventory", "i", "", "each node of this inventory `file` that has no certificate in --dir")
+	flags.BoolVar(&options.shouldRenew, "renew", false, "with --inventory, also the nodes that have one")
+	flags.StringSliceVar(&options.reflectors, "reflector", nil, "`router IDs` of reflectors")
+	flags.StringSliceVar(&options.switches, "switch", nil, "`router IDs` of switches")
+	flags.StringSliceVar(&options.racks, "rack-process", nil, "`addresses` at which rack processes listen")
+	flags.StringSliceVar(&options.operators, "operator", nil, "`names` of users who may change the fabric")
+	flags.StringSliceVar(&options.readers, "reader", nil, "`names` of users who may only query it")
+	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "lifetime of the certificates")
 	return command
 }
 
-func appendIdentities(identities []node.Identity, role string, routerIDs []string) ([]node.Identity, error) {
-	for _, text := range routerIDs {
-		identity := node.Identity{Role: role}
-		if err := identity.RouterID.UnmarshalText([]byte(text)); err != nil {
-			return nil, fmt.Errorf("--%s: %w", role, err)
+// listNamedNodes returns the nodes of --reflector, --switch and --rack-process.
+func (options *certOptions) listNamedNodes() (identities []node.Identity, err error) {
+	for _, flag := range []struct {
+		name, role string
+		values     []string
+	}{
+		{"reflector", node.CertifiedReflector, options.reflectors}, {"switch", node.CertifiedSwitch, options.switches},
+		{"rack-process", node.CertifiedRack, options.racks},
+	} {
+		for _, text := range flag.values {
+			identity := node.Identity{Role: flag.role}
+			if err := identity.RouterID.UnmarshalText([]byte(text)); err != nil {
+				return nil, fmt.Errorf("--%s: %w", flag.name, err)
+			}
+			identities = append(identities, identity)
 		}
-		identities = append(identities, identity)
 	}
 	return identities, nil
+}
+
+func (options *certOptions) listUsers() (users []pki.User, err error) {
+	for _, name := range options.operators {
+		users = append(users, pki.User{Access: pki.AccessOperator, Name: name})
+	}
+	for _, name := range options.readers {
+		users = append(users, pki.User{Access: pki.AccessReader, Name: name})
+	}
+	for _, user := range users {
+		if err := user.Validate(); err != nil {
+			return nil, fmt.Errorf("--%s: %w", user.Access, err)
+		}
+	}
+	return users, nil
+}
+
+func (options *certOptions) listInventoryMembers() ([]deploy.Member, error) {
+	switch {
+	case options.inventoryPath == "" && options.shouldRenew:
+		return nil, errors.New("--renew needs --inventory")
+	case options.inventoryPath == "":
+		return nil, nil
+	}
+	inventory, err := deploy.LoadInventory(options.inventoryPath)
+	if err != nil {
+		return nil, fmt.Errorf("--inventory: %w", err)
+	}
+	return inventory.ListMembers(), nil
+}
+
+func (options *certOptions) issueCertificates(command *cobra.Command) error {
+	if options.validity <= 0 {
+		return fmt.Errorf("--validity must be positive, got %v", options.validity)
+	}
+	identities, nodeErr := options.listNamedNodes()
+	users, userErr := options.listUsers()
+	members, inventoryErr := options.listInventoryMembers()
+	if err := errors.Join(nodeErr, userErr, inventoryErr); err != nil {
+		return err
+	}
+	authority, err := pki.OpenAuthority(options.directory)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		if identity := member.GetIdentity(); (options.shouldRenew || !authority.IsIssued(identity)) && !slices.Contains(identities, identity) {
+			identities = append(identities, identity)
+		}
+	}
+	var lines []string
+	nodePaths, userPaths := map[string]string{}, map[string]string{}
+	if len(identities)+len(users) == 0 {
+		lines = append(lines, "authority: "+authority.GetCertificatePath())
+	}
+	for _, identity := range identities {
+		path, err := authority.Issue(identity, options.validity)
+		if err != nil {
+			return err
+		}
+		nodePaths[identity.RouterID.String()] = path
+		lines = append(lines, fmt.Sprintf("%v: tls: {ca: %s, certificate: %s}", identity, authority.GetCertificatePath(), path))
+	}
+	for _, user := range users {
+		if userPaths[user.String()], err = authority.IssueUser(user, options.validity); err != nil {
+			return err
+		}
+		lines = append(lines, fmt.Sprintf("%v: --certificate %s", user, userPaths[user.String()]))
+	}
+	issued := map[string]any{"ca": authority.GetCertificatePath(), "certificates": nodePaths, "users": userPaths}
+	return result.Write(command, issued, result.FormatLine("%s", strings.Join(lines, "\n")))
 }

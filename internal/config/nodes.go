@@ -15,6 +15,8 @@ type Process struct {
 	Listen fabric.Endpoint `yaml:"listen"`
 	// Admin is the path of the admin API's Unix socket.
 	Admin string `yaml:"admin,omitempty"`
+	// AdminListen is the TCP endpoint at which the admin API is also served, with mutual TLS.
+	AdminListen fabric.Endpoint `yaml:"admin_listen,omitempty"`
 	// BFDInterval is the transmit interval of BFD. Three missed packets are a failure.
 	BFDInterval time.Duration `yaml:"bfd_interval,omitempty"`
 	// Lab is set only in nodes that a lab starts. It enables the fault hooks and the history.
@@ -122,7 +124,9 @@ type Link struct {
 // RackHost configures a process that hosts racks.
 type RackHost struct {
 	Process `yaml:",inline"`
-	Racks   []Rack `yaml:"racks"`
+	// TLS is used only for AdminListen.
+	TLS   TLS    `yaml:"tls,omitempty"`
+	Racks []Rack `yaml:"racks"`
 }
 
 // Rack is one Ethernet segment.

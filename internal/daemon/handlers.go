@@ -62,6 +62,9 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 		status.Role, status.Name, status.Version, status.PID = process.role, process.name, release.GetVersion(), os.Getpid()
 		status.RouterID, status.Site = process.router.RouterID, process.router.Site
 		status.UptimeSeconds = driver.Now().Sub(process.startedAt).Round(time.Millisecond).Seconds()
+		if process.credentials != nil {
+			status.Certificate = new(process.credentials.GetStatus())
+		}
 		status.GoroutineCount = runtime.NumGoroutine()
 		status.Sockets = process.driver.GetCounters()
 		status.Detail, err = json.Marshal(detail)

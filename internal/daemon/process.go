@@ -17,6 +17,7 @@ import (
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pki"
 )
 
 // process holds what every role needs.
@@ -31,8 +32,9 @@ type process struct {
 	environment node.Environment
 	// lab is nil outside a lab.
 	lab *labHooks
-	// tls is nil without TLS.
-	tls *mtls.Layer
+	// tls and credentials are nil without TLS. A rack process has only credentials.
+	tls         *mtls.Layer
+	credentials *pki.Credentials
 }
 
 // openProcess binds the node's sockets. router is empty for a rack process.
@@ -89,6 +91,13 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, ca
 			return err
 		}
 		defer func() { err = errors.Join(err, process.admin.Close()) }()
+	}
+	if process.settings.HasAdminListen() {
+		stop, startErr := process.admin.StartNetwork(process.settings.AdminListen, process.credentials)
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, stop()) }()
 	}
 	process.environment.Logger.Info("started", "role", process.role, "listen", process.settings.Listen, "admin", process.settings.Admin)
 	defer process.environment.Logger.Info("stopped")

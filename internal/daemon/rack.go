@@ -15,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/lab/workload"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
 )
@@ -28,6 +29,9 @@ func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Log
 		return err
 	}
 	defer func() { err = errors.Join(err, process.close()) }()
+	if err := process.loadCredentials(settings.TLS, node.NewRackIdentity(settings.Listen)); err != nil {
+		return err
+	}
 	if process.lab == nil {
 		host := rack.New(settings, process.getEnvironment())
 		process.handleRackQueries(host)

@@ -19,13 +19,19 @@ func (process *process) enableTLS(router config.Router, role string) error {
 	if !router.TLS.IsEnabled() {
 		return nil
 	}
-	settings, err := pki.LoadConfig(router.TLS.CA, router.TLS.Certificate, node.Identity{Role: role, RouterID: router.RouterID})
-	if err != nil {
+	if err := process.loadCredentials(router.TLS, node.Identity{Role: role, RouterID: router.RouterID}); err != nil {
 		return err
 	}
-	process.tls = mtls.New(settings, environment.Network, environment.Logger)
+	process.tls = mtls.New(process.credentials.ReloadInBackground, environment.Network, environment.Logger)
 	environment.Network, environment.Authenticator = process.tls, process.tls
 	return nil
+}
+
+func (process *process) loadCredentials(files config.TLS, self node.Identity) (err error) {
+	if files.IsEnabled() {
+		process.credentials, err = pki.OpenNodeCredentials(files.CA, files.Certificate, self, process.environment.Logger)
+	}
+	return err
 }
 
 func readMD5Keys(configured []config.MD5Key) (keys []driver.MD5Key, err error) {

@@ -5,6 +5,7 @@ package deploy
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -14,8 +15,8 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// inventory describes a whole fabric. docs/deployment.md defines its keys.
-type inventory struct {
+// Inventory describes a whole fabric. docs/deployment.md defines its keys.
+type Inventory struct {
 	ASN    uint32      `yaml:"asn"`
 	Fabric fabric.Name `yaml:"fabric"`
 	// TLSDirectory holds, on each machine, the files that 'evpn cert' writes.
@@ -80,10 +81,19 @@ type rack struct {
 	VMs            []config.VM       `yaml:"vms"`
 }
 
+// LoadInventory reads the inventory at path. The settings of single nodes are checked only when they are rendered.
+func LoadInventory(path string) (*Inventory, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseInventory(path, data)
+}
+
 // parseInventory checks what concerns several nodes. Each node's own settings are checked by the
 // validation of its configuration.
-func parseInventory(path string, data []byte) (*inventory, error) {
-	source := &inventory{
+func parseInventory(path string, data []byte) (*Inventory, error) {
+	source := &Inventory{
 		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn",
 		BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
 		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention,
@@ -120,7 +130,7 @@ func parseInventory(path string, data []byte) (*inventory, error) {
 }
 
 // requireSpeakers runs after the racks are known. A reflector checks only the racks of its own switches.
-func (check *validator) requireSpeakers(source *inventory) {
+func (check *validator) requireSpeakers(source *Inventory) {
 	hasReflector := slices.ContainsFunc(source.Reflectors, func(entry routeReflector) bool { return entry.HasSpeakers })
 	hasSettings := source.Allow != nil || source.MD5Keys != nil || source.Filters != nil || source.Gateway != nil
 	check.require(hasReflector || !hasSettings, "reflectors", "allow, tcp_md5, filters and gateway need a reflector with speakers: true")
@@ -165,7 +175,7 @@ func (check *validator) requireName(path, name string) {
 	check.require(check.validName.MatchString(name), path, "expected up to 48 letters, digits, '.', '_' and '-', got %q", name)
 }
 
-func (check *validator) requireSettings(source *inventory) {
+func (check *validator) requireSettings(source *Inventory) {
 	// These characters need no quoting in a unit file.
 	validPath := regexp.MustCompile(`^/[A-Za-z0-9/._+-]*$`)
 	for _, setting := range [][2]string{{"binary", source.Binary}, {"config_directory", source.ConfigDirectory}, {"tls_directory", filepath.Join("/", source.TLSDirectory)}} {

@@ -7,17 +7,14 @@ import (
 	"slices"
 	"strings"
 
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/pki"
 )
 
-// node is one process to deploy.
-type node struct {
-	// Role is the subcommand that runs the node.
-	Name, Role string
-	listen     fabric.Endpoint
-	// keyPath is the node's entry in the inventory.
-	keyPath  string
+// memberConfig is the configuration of one process.
+type memberConfig struct {
+	Member
 	settings interface{ Validate(config.ErrorFunc) error }
 	// rackPaths holds the inventory entry of each link of a switch.
 	rackPaths []string
@@ -25,18 +22,29 @@ type node struct {
 
 func getAdminPath(name string) string { return filepath.Join("/run/evpn", name, "admin.sock") }
 
-func (source *inventory) buildProcess(name string, listen fabric.Endpoint) config.Process {
-	return config.Process{Listen: listen, Admin: getAdminPath(name), BFDInterval: source.BFDInterval}
-}
-
-func (source *inventory) buildRouter(role string, entry router) config.Router {
-	result := config.Router{RouterID: entry.RouterID, ASN: source.ASN, Site: entry.Site, Fabric: source.Fabric, IsInsecure: source.IsInsecure}
-	if source.TLSDirectory != "" {
-		result.TLS = config.TLS{
-			CA: filepath.Join(source.TLSDirectory, "ca.crt"), Certificate: filepath.Join(source.TLSDirectory, fmt.Sprintf("%s-%v.pem", role, entry.RouterID)),
-		}
+func (source *Inventory) buildProcess(member Member) config.Process {
+	result := config.Process{Listen: member.Listen, Admin: getAdminPath(member.Name), BFDInterval: source.BFDInterval}
+	if !source.IsInsecure {
+		result.AdminListen = member.GetAdminEndpoint()
 	}
 	return result
+}
+
+func (source *Inventory) buildTLS(member Member) config.TLS {
+	if source.IsInsecure {
+		return config.TLS{}
+	}
+	identity := member.GetIdentity()
+	return config.TLS{
+		CA:          filepath.Join(source.TLSDirectory, "ca.crt"),
+		Certificate: filepath.Join(source.TLSDirectory, pki.FormatFileName(identity.Role, identity.RouterID.String())),
+	}
+}
+
+func (source *Inventory) buildRouter(member Member) config.Router {
+	return config.Router{
+		RouterID: member.RouterID, ASN: source.ASN, Site: member.Site, Fabric: source.Fabric, TLS: source.buildTLS(member), IsInsecure: source.IsInsecure,
+	}
 }
 
 func (entry router) buildPeer() config.Peer {
@@ -46,7 +54,7 @@ func (entry router) buildPeer() config.Peer {
 // selectReflectors returns indexes into Reflectors. By default they are the reflectors of the
 // switch's site and one of another site, or two others if the site has none. Ranking by a hash of the
 // two router IDs spreads the load, and keeps the choice stable while other nodes come and go.
-func (source *inventory) selectReflectors(entry edgeSwitch) (selected []int) {
+func (source *Inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 	for _, name := range entry.Reflectors {
 		selected = append(selected, source.reflectorIndexes[name])
 	}
@@ -72,14 +80,15 @@ func (source *inventory) selectReflectors(entry edgeSwitch) (selected []int) {
 }
 
 // buildNodes returns the reflectors, the switches and the rack processes, in that order.
-func (source *inventory) buildNodes() []node {
-	var nodes []node
+func (source *Inventory) buildNodes() []memberConfig {
+	var nodes []memberConfig
+	members := source.ListMembers()
 	reflectors, switches := make([]config.Reflector, len(source.Reflectors)), make([]config.Switch, len(source.Switches))
 	for index, current := range source.Reflectors {
-		entry := current.Router
+		member := members[len(nodes)]
 		reflectors[index] = config.Reflector{
-			Process: source.buildProcess(entry.Name, entry.Listen), Router: source.buildRouter("reflector", entry),
-			DataDir: filepath.Join("/var/lib/evpn", entry.Name), TombstoneRetention: source.TombstoneRetention,
+			Process: source.buildProcess(member), Router: source.buildRouter(member),
+			DataDir: filepath.Join("/var/lib/evpn", member.Name), TombstoneRetention: source.TombstoneRetention,
 		}
 		if settings := &reflectors[index]; current.HasSpeakers {
 			settings.Allow, settings.MD5Keys, settings.Filters, settings.Gateway = source.Allow, source.MD5Keys, source.Filters, source.Gateway
@@ -88,19 +97,20 @@ func (source *inventory) buildNodes() []node {
 		for _, other := range slices.Concat(source.Reflectors[:index], source.Reflectors[index+1:]) {
 			reflectors[index].Mesh = append(reflectors[index].Mesh, other.Router.buildPeer())
 		}
-		nodes = append(nodes, node{Name: entry.Name, Role: "reflector", listen: entry.Listen, keyPath: fmt.Sprintf("reflectors[%d]", index), settings: &reflectors[index]})
+		nodes = append(nodes, memberConfig{Member: member, settings: &reflectors[index]})
 	}
 	for index, current := range source.Switches {
-		entry := current.Router
+		member := members[len(nodes)]
 		switches[index] = config.Switch{
-			Process: source.buildProcess(entry.Name, entry.Listen), Router: source.buildRouter("switch", entry),
+			Process: source.buildProcess(member), Router: source.buildRouter(member),
 			Import: source.Import, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
 		}
 		switches[index].ApplyDefaults()
-		nodes = append(nodes, node{Name: entry.Name, Role: "switch", listen: entry.Listen, keyPath: fmt.Sprintf("switches[%d]", index), settings: &switches[index]})
+		nodes = append(nodes, memberConfig{Member: member, settings: &switches[index]})
 	}
-	for index, entry := range source.RackProcesses {
-		host, keyPath := &config.RackHost{Process: source.buildProcess(entry.Name, entry.Listen)}, fmt.Sprintf("rack_processes[%d]", index)
+	for _, entry := range source.RackProcesses {
+		member := members[len(nodes)]
+		host := &config.RackHost{Process: source.buildProcess(member), TLS: source.buildTLS(member)}
 		for rackIndex, current := range entry.Racks {
 			settings := config.Rack{ID: current.ID, VMs: current.VMs}
 			for _, name := range current.Switches {
@@ -108,11 +118,11 @@ func (source *inventory) buildNodes() []node {
 				settings.Switches = append(settings.Switches, source.Switches[target].Router.buildPeer())
 				switches[target].Links = append(switches[target].Links, config.Link{Rack: current.ID, Address: entry.Listen, Segments: current.Segments, StaticSegments: current.StaticSegments})
 				paths := &nodes[len(reflectors)+target].rackPaths
-				*paths = append(*paths, fmt.Sprintf("%s.racks[%d]", keyPath, rackIndex))
+				*paths = append(*paths, fmt.Sprintf("%s.racks[%d]", member.keyPath, rackIndex))
 			}
 			host.Racks = append(host.Racks, settings)
 		}
-		nodes = append(nodes, node{Name: entry.Name, Role: "rack", listen: entry.Listen, keyPath: keyPath, settings: host})
+		nodes = append(nodes, memberConfig{Member: member, settings: host})
 	}
 	for index, entry := range source.Switches {
 		client := config.Client{Peer: entry.Router.buildPeer()}
@@ -130,7 +140,7 @@ func (source *inventory) buildNodes() []node {
 // validateNodes applies the validation that each node does at its start, and reports an error at the
 // inventory key that it comes from. One bad value also fails the node's peers, whose errors name it
 // less precisely.
-func (source *inventory) validateNodes(nodes []node) error {
+func (source *Inventory) validateNodes(nodes []memberConfig) error {
 	var peerError error
 	for _, current := range nodes {
 		isAboutPeer := false
@@ -141,7 +151,7 @@ func (source *inventory) validateNodes(nodes []node) error {
 			rootKey := path[:strings.IndexAny(path+".", ".[")]
 			switch {
 			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
-			case path == "listen" || path == "router_id" || current.Role == "rack":
+			case path == "listen" || path == "router_id" || current.Role == admin.RoleRack:
 				path = current.keyPath + "." + path
 			case scanErr == nil && strings.HasPrefix(linkKey, "segments"):
 				path = current.rackPaths[link] + "." + linkKey

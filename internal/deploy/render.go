@@ -67,7 +67,7 @@ func renderFiles(inventoryPath string, data []byte) (map[string][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		machine, configName := current.listen.IP.String(), current.Name+".yaml"
+		machine, configName := current.Listen.IP.String(), current.Name+".yaml"
 		files[filepath.Join(machine, configName)] = append([]byte(generatedHeader), settings...)
 		files[filepath.Join(machine, "evpn-"+current.Name+".service")] = fmt.Appendf(nil, unitFormat,
 			current.Role, current.Name, source.User, source.Binary, filepath.Join(source.ConfigDirectory, configName), getAdminPath(current.Name))

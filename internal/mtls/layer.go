@@ -38,7 +38,7 @@ type Counters struct {
 type Layer struct {
 	node.Network
 	node.Machine
-	config        *tls.Config
+	getConfig     func() *tls.Config
 	logger        *slog.Logger
 	streams       map[node.ConnectionID]*stream
 	dirty         []*stream
@@ -47,10 +47,11 @@ type Layer struct {
 	nextWarningAt fabric.Instant
 }
 
-// New returns a layer on network. The caller sets Machine before the first input.
-func New(config *tls.Config, network node.Network, logger *slog.Logger) *Layer {
+// New returns a layer on network. The caller sets Machine before the first input. Each handshake
+// calls getConfig, which must not block.
+func New(getConfig func() *tls.Config, network node.Network, logger *slog.Logger) *Layer {
 	return &Layer{
-		Network: network, config: config, logger: logger,
+		Network: network, getConfig: getConfig, logger: logger,
 		streams: map[node.ConnectionID]*stream{}, plaintext: make([]byte, maxRecordSize),
 	}
 }
@@ -138,7 +139,7 @@ func (layer *Layer) HandleConnect(now fabric.Instant, id node.ConnectionID, remo
 	if connection := layer.streams[id]; connection == nil {
 		layer.addStream(id, remote, stateUndecided)
 	} else {
-		connection.prepareHandshake(tls.Client(connection, layer.config))
+		connection.prepareHandshake(tls.Client(connection, layer.getConfig()))
 		// A failure to send the ClientHello is reported at the first input, or ends in the machine's timeout.
 		connection.resumeHandshake()
 	}
@@ -161,7 +162,7 @@ func (layer *Layer) HandleStream(now fabric.Instant, id node.ConnectionID, data 
 	}
 	if connection.state == stateUndecided {
 		if data[0] == handshakeRecordType {
-			connection.prepareHandshake(tls.Server(connection, layer.config))
+			connection.prepareHandshake(tls.Server(connection, layer.getConfig()))
 		} else {
 			connection.state = statePlain
 			layer.Network.Write(id, connection.output)

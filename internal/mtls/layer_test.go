@@ -3,6 +3,7 @@ package mtls
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/tls"
 	"log/slog"
 	"slices"
 	"testing"
@@ -57,9 +58,9 @@ func newEndpoint(t testing.TB, issuerDirectory, trustedDirectory string, identit
 			t.Fatal(err)
 		}
 		if end.layer != nil {
-			config.Certificates = end.layer.config.Certificates
+			config.Certificates = end.layer.getConfig().Certificates
 		}
-		end.layer = New(config, end, slog.New(slog.DiscardHandler))
+		end.layer = New(func() *tls.Config { return config }, end, slog.New(slog.DiscardHandler))
 	}
 	end.layer.Machine = end
 	t.Cleanup(end.layer.Release)

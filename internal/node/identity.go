@@ -10,12 +10,18 @@ import (
 const (
 	CertifiedSwitch    = "switch"
 	CertifiedReflector = "reflector"
+	CertifiedRack      = "rack"
 )
 
 // Identity is what a certificate binds its key to.
 type Identity struct {
 	Role     string
 	RouterID fabric.RouterID
+}
+
+// NewRackIdentity returns the identity of the rack process at listen, whose address stands for a router ID.
+func NewRackIdentity(listen fabric.Endpoint) Identity {
+	return Identity{Role: CertifiedRack, RouterID: fabric.RouterID(listen.IP)}
 }
 
 func (identity Identity) String() string {

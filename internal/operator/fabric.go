@@ -8,17 +8,14 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/pki"
 )
-
-const maxConcurrentQueries = 64
 
 // ErrNotFound is in the error of a lookup that ran and matched nothing.
 var ErrNotFound = errors.New("not found")
@@ -31,7 +28,10 @@ type Node struct {
 	RouterID fabric.RouterID `json:"router_id"`
 	Site     fabric.SiteID   `json:"site"`
 	Client   *admin.Client   `json:"-"`
-	// socketPath is empty in a lab.
+	// Host and Racks are known only from an inventory. Racks is as in deploy.Member.
+	Host  fabric.IPv4     `json:"host,omitzero"`
+	Racks []fabric.RackID `json:"racks,omitempty"`
+	// socketPath is set only by OpenSockets.
 	socketPath string
 }
 
@@ -40,15 +40,10 @@ type Fabric struct {
 	Nodes []*Node
 	// Lab is nil unless the nodes are those of a lab.
 	Lab *control.Directory
+	// Inventory and credentials are nil unless the nodes are those of an inventory.
+	Inventory   *deploy.Inventory
+	credentials *pki.Credentials
 	Timeouts
-}
-
-// Timeouts limits the requests to nodes.
-type Timeouts struct {
-	// Timeout limits each request.
-	Timeout time.Duration
-	// StragglerTimeout, unless it is zero, replaces Timeout once most nodes have answered the same query.
-	StragglerTimeout time.Duration
 }
 
 // OpenLab returns the nodes of the running lab, without asking any.
@@ -100,58 +95,6 @@ func (f *Fabric) GetName(id fabric.RouterID) string {
 	return id.String()
 }
 
-// Query is one request to a node.
-type Query[Result any] = func(*admin.Client, context.Context) (Result, error)
-
-// Answer is one node's result or error.
-type Answer[Result any] struct {
-	Node   string `json:"node"`
-	Result Result `json:"result,omitzero"`
-	Error  string `json:"error,omitempty"`
-}
-
-// AskNode runs query on target within the fabric's timeout.
-func AskNode[Result any](ctx context.Context, f *Fabric, target *Node, query Query[Result]) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	result, err := query(target.Client, ctx)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", target.Name, err)
-	}
-	return result, err
-}
-
-// AskNodes returns one answer per target, in order, and the first error.
-func AskNodes[Result any](ctx context.Context, f *Fabric, targets []*Node, query Query[Result]) ([]Answer[Result], error) {
-	answers, mostAnswered := make([]Answer[Result], len(targets)), make(chan struct{})
-	var answerCount atomic.Int64
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentQueries)
-	for index, target := range targets {
-		group.Go(func() (err error) {
-			ctx, cancel := context.WithCancelCause(ctx)
-			defer cancel(nil)
-			if f.StragglerTimeout > 0 {
-				defer time.AfterFunc(f.StragglerTimeout, func() {
-					select {
-					case <-mostAnswered:
-						cancel(fmt.Errorf("no answer within %v, unlike most nodes; --timeout waits longer", f.StragglerTimeout))
-					case <-ctx.Done():
-					}
-				}).Stop()
-			}
-			answers[index].Node = target.Name
-			if answers[index].Result, err = AskNode(ctx, f, target, query); err != nil {
-				answers[index].Error = err.Error()
-			} else if int(answerCount.Add(1)) == len(targets)/2+1 {
-				close(mostAnswered)
-			}
-			return err
-		})
-	}
-	return answers, group.Wait()
-}
-
 // SelectSource returns the serving reflector that answers first, so a paused one costs no timeout.
 // A fabric that lists no reflector uses its switches, whose tables may be partial.
 func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
@@ -162,21 +105,20 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan *Node, len(candidates))
-	for _, candidate := range candidates {
-		go func() {
-			if status, err := AskNode(ctx, f, candidate, (*admin.Client).GetStatus); err != nil || !status.IsServing {
-				candidate = nil
+	var source atomic.Pointer[Node]
+	answers, _ := askEach(ctx, f, candidates, func(index int) Query[admin.Status] {
+		return func(client *admin.Client, ctx context.Context) (admin.Status, error) {
+			status, err := client.GetStatus(ctx)
+			if err == nil && status.IsServing && source.CompareAndSwap(nil, candidates[index]) {
+				cancel()
 			}
-			results <- candidate
-		}()
-	}
-	for range candidates {
-		if source := <-results; source != nil {
-			return source, nil
+			return status, err
 		}
+	})
+	if source.Load() != nil {
+		return source.Load(), nil
 	}
-	return nil, errors.New("no reflector is serving; see 'evpn show status'")
+	return nil, errors.Join(errors.New("no reflector is serving; see 'evpn show status'"), DescribeUnanswered(answers))
 }
 
 // ListRackSwitches returns the nodes that source knows as attached to any of racks, those

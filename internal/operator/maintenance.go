@@ -116,7 +116,7 @@ type Duplicate struct {
 // ListDuplicates asks every switch, since no other node detects duplicates. With an error the list
 // holds what the other switches answered.
 func (f *Fabric) ListDuplicates(ctx context.Context) ([]Duplicate, error) {
-	answers, err := AskNodes(ctx, f, f.ListNodes(admin.RoleSwitch, ""), admin.ListDuplicates.Bind(admin.Empty{}))
+	answers, _ := AskNodes(ctx, f, f.ListNodes(admin.RoleSwitch, ""), admin.ListDuplicates.Bind(admin.Empty{}))
 	duplicates, indexes := []Duplicate{}, map[fabric.Key]int{}
 	for _, answer := range answers {
 		for _, reported := range answer.Result {
@@ -132,7 +132,7 @@ func (f *Fabric) ListDuplicates(ctx context.Context) ([]Duplicate, error) {
 		}
 	}
 	slices.SortFunc(duplicates, func(left, right Duplicate) int { return left.Compare(right.Key) })
-	return duplicates, err
+	return duplicates, DescribeUnanswered(answers)
 }
 
 // FreezeDuplicate makes keptRack the only rack that advertises the duplicate key, or clears it if

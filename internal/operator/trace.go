@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -134,7 +132,7 @@ func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, 
 	case trace.IsFromThirdParty:
 		return f.listVXLANReceivers(ctx, source, fabric.Key{VNI: origin.VNI, MAC: trace.Destination})
 	}
-	answers, _ := AskNodes(ctx, f, f.ListNodes(admin.RoleRack), admin.SelectIngress.Bind(admin.TraceRequest{Datagram: datagram}))
+	answers, _ := AskNodes(ctx, f, f.ListRackProcesses(origin.Rack), admin.SelectIngress.Bind(admin.TraceRequest{Datagram: datagram}))
 	for _, answer := range answers {
 		if answer.Result != 0 {
 			return []fabric.RouterID{answer.Result}, nil
@@ -180,34 +178,35 @@ func (f *Fabric) listVXLANReceivers(ctx context.Context, source *Node, destinati
 	return slices.Compact(switches), err
 }
 
-// traceHop repeats the trace while target would hold the packet, and so returns the result of its search for a path.
-func (f *Fabric) traceHop(ctx context.Context, target *Node, datagram []byte) (node.TraceStep, error) {
-	for deadline := time.Now().Add(maxHeldTime); ; {
-		step, err := AskNode(ctx, f, target, admin.TracePacket.Bind(admin.TraceRequest{Datagram: datagram}))
-		if err != nil || !step.IsHeld || time.Now().After(deadline) || sleepFor(ctx, pollInterval/2) != nil {
-			return step, err
+// bindHop returns a query that repeats the trace while the switch would hold the packet, and so returns
+// the result of its search for a path.
+func bindHop(datagram []byte) Query[node.TraceStep] {
+	return func(client *admin.Client, ctx context.Context) (node.TraceStep, error) {
+		for deadline := time.Now().Add(maxHeldTime); ; {
+			step, err := admin.TracePacket.Call(ctx, client, admin.TraceRequest{Datagram: datagram})
+			// A straggler's context may end before the deadline, and the packet is then still held.
+			if err != nil || !step.IsHeld || time.Now().After(deadline) || sleepFor(ctx, pollInterval/2) != nil {
+				return step, err
+			}
 		}
 	}
 }
 
 func (f *Fabric) traceCopies(ctx context.Context, copies []node.TracedCopy, depth int) []Hop {
 	hops := make([]Hop, len(copies))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentQueries)
+	var targets []*Node
+	var copyIndexes []int
 	for index, traced := range copies {
-		group.Go(func() error {
-			hop := &hops[index]
-			hop.Depth, hop.Switch = depth, f.GetName(traced.To)
-			err := fmt.Errorf("no admin socket of switch %v was given", traced.To)
-			if target := f.FindRouter(traced.To); target != nil {
-				hop.TraceStep, err = f.traceHop(ctx, target, traced.Datagram)
-			}
-			if err != nil {
-				hop.Error = err.Error()
-			}
-			return nil
-		})
+		hops[index] = Hop{Depth: depth, Switch: f.GetName(traced.To)}
+		if target := f.FindRouter(traced.To); target != nil {
+			targets, copyIndexes = append(targets, target), append(copyIndexes, index)
+		} else {
+			hops[index].Error = fmt.Sprintf("switch %v is not among the nodes of --admin or --inventory", traced.To)
+		}
 	}
-	_ = group.Wait() // Each error is in its hop.
+	answers, _ := askEach(ctx, f, targets, func(index int) Query[node.TraceStep] { return bindHop(copies[copyIndexes[index]].Datagram) })
+	for index, answer := range answers {
+		hops[copyIndexes[index]].TraceStep, hops[copyIndexes[index]].Error = answer.Result, answer.Error
+	}
 	return hops
 }

@@ -95,15 +95,27 @@ func (authority *Authority) Issue(identity node.Identity, validity time.Duration
 
 // IssueInto is Issue with the file in directory.
 func (authority *Authority) IssueInto(directory string, identity node.Identity, validity time.Duration) (string, error) {
-	certificate, key, err := createKeyPair(&x509.Certificate{
+	return authority.writeKeyPair(directory, &x509.Certificate{
 		Subject:  pkix.Name{CommonName: identity.RouterID.String(), OrganizationalUnit: []string{identity.Role}},
 		DNSNames: []string{ServerName}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
-	}, validity, &authority.keyPair)
+	}, validity)
+}
+
+// FormatFileName returns the name of the file that holds the key and the certificate of a node or a user.
+func FormatFileName(role, name string) string { return role + "-" + name + ".pem" }
+
+// IsIssued reports whether the authority's directory has a file for identity.
+func (authority *Authority) IsIssued(identity node.Identity) bool {
+	return !isMissing(filepath.Join(authority.directory, FormatFileName(identity.Role, identity.RouterID.String())))
+}
+
+func (authority *Authority) writeKeyPair(directory string, template *x509.Certificate, validity time.Duration) (string, error) {
+	certificate, key, err := createKeyPair(template, validity, &authority.keyPair)
 	if err != nil {
-		return "", fmt.Errorf("issue certificate of %v: %w", identity, err)
+		return "", fmt.Errorf("issue certificate %v: %w", template.Subject, err)
 	}
-	path := filepath.Join(directory, fmt.Sprintf("%s-%v.pem", identity.Role, identity.RouterID))
+	path := filepath.Join(directory, FormatFileName(template.Subject.OrganizationalUnit[0], template.Subject.CommonName))
 	return path, os.WriteFile(path, slices.Concat(certificate, key), 0o600)
 }
 

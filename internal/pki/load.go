@@ -12,13 +12,9 @@ import (
 // LoadConfig returns the TLS settings of node self, for both ends of a connection. It fails unless
 // the certificate is valid now, issued by an authority in authorityPath, and of self.
 func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls.Config, error) {
-	text, err := os.ReadFile(authorityPath)
+	roots, err := loadRoots(authorityPath)
 	if err != nil {
 		return nil, fmt.Errorf("tls.ca: %w", err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("tls.ca: %s holds no PEM certificate", authorityPath)
 	}
 	keyPair, err := tls.LoadX509KeyPair(certificatePath, certificatePath)
 	if err == nil {
@@ -32,6 +28,18 @@ func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls
 		ClientAuth: tls.RequireAndVerifyClientCert, ServerName: ServerName, MinVersion: tls.VersionTLS13,
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}, nil
+}
+
+func loadRoots(authorityPath string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	}
+	return roots, nil
 }
 
 func checkOwnCertificate(certificate *x509.Certificate, roots *x509.CertPool, self node.Identity) error {

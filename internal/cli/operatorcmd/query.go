@@ -1,10 +1,12 @@
 package operatorcmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -13,21 +15,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/pki"
 )
 
 const (
 	defaultQueryTimeout = 3 * time.Second
 	// stragglerTimeout keeps a command within 1 s while a node is paused.
-	stragglerTimeout = 600 * time.Millisecond
+	stragglerTimeout    = 600 * time.Millisecond
+	certificateVariable = "EVPN_CERTIFICATE"
 )
 
 // queryOptions holds the flags that select nodes.
 type queryOptions struct {
-	socketPaths []string
-	nodeNames   []string
-	timeout     time.Duration
+	socketPaths                    []string
+	inventoryPath, certificatePath string
+	nodeNames                      []string
+	timeout                        time.Duration
 }
 
 // nodeAnswer is one element of the JSON output of 'evpn show'.
@@ -36,10 +42,13 @@ type nodeAnswer[Result any] = operator.Answer[Result]
 func (options *queryOptions) register(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, or of directories that hold them, instead of the running lab; may be repeated")
-	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node; without this flag, 600ms once most nodes have answered")
+	flags.StringVarP(&options.inventoryPath, "inventory", "i", "", "reach the nodes of this inventory `file` over mutual TLS, instead of the running lab")
+	flags.StringVar(&options.certificatePath, "certificate", "", "operator or reader certificate `file` for --inventory, beside its ca.crt (default $"+certificateVariable+")")
+	command.MarkFlagsMutuallyExclusive("admin", "inventory")
+	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node; without this flag, 600ms for one that is unreachable or slower than most")
 }
 
-// openFabric returns the nodes behind --admin, or else those of the running lab.
+// openFabric returns the nodes of --inventory or --admin, or else those of the running lab.
 func (options *queryOptions) openFabric(command *cobra.Command) (*operator.Fabric, error) {
 	if options.timeout <= 0 {
 		return nil, fmt.Errorf("--timeout must be positive, got %v", options.timeout)
@@ -48,14 +57,36 @@ func (options *queryOptions) openFabric(command *cobra.Command) (*operator.Fabri
 	if !command.Flags().Changed("timeout") {
 		timeouts.StragglerTimeout = stragglerTimeout
 	}
+	if command.Flags().Changed("inventory") {
+		return options.openInventory(timeouts)
+	}
 	if len(options.socketPaths) > 0 {
 		return operator.OpenSockets(command.Context(), options.socketPaths, timeouts)
 	}
 	opened, err := operator.OpenLab(timeouts)
 	if errors.Is(err, control.ErrNotRunning) {
-		err = fmt.Errorf("%w, or name a node's socket with --admin", err)
+		err = fmt.Errorf("%w, or name the nodes with --inventory or --admin", err)
 	}
 	return opened, err
+}
+
+func (options *queryOptions) openInventory(timeouts operator.Timeouts) (*operator.Fabric, error) {
+	inventory, err := deploy.LoadInventory(options.inventoryPath)
+	if err != nil {
+		return nil, fmt.Errorf("--inventory: %w", err)
+	}
+	if inventory.IsInsecure {
+		return nil, errors.New("--inventory: with insecure: true the nodes serve the admin API only on their sockets; set tls_directory, or use --admin")
+	}
+	certificatePath := cmp.Or(options.certificatePath, os.Getenv(certificateVariable))
+	if certificatePath == "" {
+		return nil, fmt.Errorf("--inventory needs --certificate or %s: a file from 'evpn cert --operator NAME' or 'evpn cert --reader NAME'", certificateVariable)
+	}
+	credentials, err := pki.OpenUserCredentials(certificatePath)
+	if err != nil {
+		return nil, fmt.Errorf("--certificate: %w", err)
+	}
+	return operator.OpenInventory(inventory, credentials, timeouts), nil
 }
 
 // fabricAction is the body of a command that works on a fabric.
@@ -129,23 +160,16 @@ func runQuery[Result any](
 ) error {
 	answers, firstError := operator.AskNodes(command.Context(), nodes, targets, query)
 	answered := slices.DeleteFunc(slices.Clone(answers), func(answer nodeAnswer[Result]) bool { return answer.Error != "" })
-	if len(answered) == 0 && firstError != nil {
+	if len(answers) == 1 && firstError != nil {
 		return firstError
+	} else if len(answered) == 0 && firstError != nil {
+		return operator.DescribeUnanswered(answers)
 	}
 	err := result.Write(command, answers, func(io.Writer) error { return writeText(answered) })
 	if err != nil {
 		return err
 	}
-	var silentNames []string
-	for _, answer := range answers {
-		if answer.Error != "" {
-			silentNames = append(silentNames, answer.Node)
-		}
-	}
-	if firstError != nil {
-		err = fmt.Errorf("no answer from %s (%w)", abbreviateNames(silentNames), firstError)
-	}
-	if err = errors.Join(err, judge(answered)); err != nil {
+	if err = errors.Join(operator.DescribeUnanswered(answers), judge(answered)); err != nil {
 		return result.NewNegative(err)
 	}
 	return nil

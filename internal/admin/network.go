@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pki"
+)
+
+const (
+	// maxNetworkConnections and handshakeTimeout bound what clients without a certificate can occupy.
+	maxNetworkConnections = 256
+	handshakeTimeout      = 10 * time.Second
+)
+
+// isReadOnly reports whether a reader may call path. A new operation needs an operator until it is listed.
+func isReadOnly(path string) bool {
+	switch path {
+	case "/healthz", "/readyz", string(GetStatus), string(GetPeers), string(GetEthernetSegments), string(GetAddress), string(GetLinks),
+		string(ListAddresses), string(ListBindings), string(ListTenantSegments), string(ListChanges), string(ListElections),
+		string(ListBFDSessions), string(ListDuplicates), string(TracePacket), string(SelectIngress):
+		return true
+	}
+	return false
+}
+
+// StartNetwork serves the operations with mutual TLS on the TCP endpoint listen, until stop is called.
+func (server *Server) StartNetwork(listen fabric.Endpoint, credentials *pki.Credentials) (stop func() error, err error) {
+	listener, err := net.Listen("tcp4", listen.String())
+	if err != nil {
+		return nil, fmt.Errorf("admin_listen: %w", err)
+	}
+	network := &http.Server{
+		Handler: http.HandlerFunc(server.serveUser), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: readTimeout,
+		// Anyone can cause a failed handshake, and the client is told the reason.
+		ErrorLog: slog.NewLogLogger(server.logger.Handler(), slog.LevelDebug),
+	}
+	settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return credentials.Reload(), nil }}
+	return server.serveListener(network, tls.NewListener(netutil.LimitListener(listener, maxNetworkConnections), settings)), nil
+}
+
+// serveUser checks the access of the client's certificate, and logs each request that needs an operator.
+func (server *Server) serveUser(writer http.ResponseWriter, request *http.Request) {
+	user, err := pki.ParseUser(request.TLS.PeerCertificates[0])
+	path := request.URL.Path
+	switch {
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return
+	case isReadOnly(path):
+	case user.Access != pki.AccessOperator:
+		http.Error(writer, fmt.Sprintf("the certificate of %v is read-only: expected that of an operator", user), http.StatusForbidden)
+		return
+	case path != string(ReadCapture):
+		// A capture repeats its request 20 times a second.
+		server.logger.Info("admin request", "path", path, "user", user.Name, "remote", request.RemoteAddr)
+	}
+	server.mux.ServeHTTP(writer, request)
+}
+
+// NewNetworkClient returns a client of the node that serves the admin API at address. A call fails unless
+// the node's certificate is that of expected.
+func NewNetworkClient(address fabric.Endpoint, expected node.Identity, credentials *pki.Credentials) *Client {
+	return newClient("admin API at "+address.String(), func(ctx context.Context) (net.Conn, error) {
+		dialer := tls.Dialer{Config: credentials.Reload().Clone()}
+		dialer.Config.VerifyConnection = func(state tls.ConnectionState) error {
+			identity, err := pki.ParseIdentity(state.PeerCertificates[0])
+			if err == nil && identity != expected {
+				err = fmt.Errorf("the certificate is of %v, expected %v", identity, expected)
+			}
+			return err
+		}
+		return dialer.DialContext(ctx, "tcp4", address.String())
+	})
+}
