@@ -26,6 +26,9 @@ type Inventory struct {
 	Binary          string `yaml:"binary"`
 	ConfigDirectory string `yaml:"config_directory"`
 	User            string `yaml:"user"`
+	// Each node has a subdirectory in these two.
+	RuntimeDirectory string `yaml:"runtime_directory"`
+	StateDirectory   string `yaml:"state_directory"`
 
 	BFDInterval        time.Duration `yaml:"bfd_interval"`
 	Import             config.Import `yaml:"import"`
@@ -94,7 +97,7 @@ func LoadInventory(path string) (*Inventory, error) {
 // validation of its configuration.
 func parseInventory(path string, data []byte) (*Inventory, error) {
 	source := &Inventory{
-		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn",
+		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn", RuntimeDirectory: defaultRuntimeDirectory, StateDirectory: defaultStateDirectory,
 		BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
 		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention,
 		reflectorIndexes: map[string]int{}, switchIndexes: map[string]int{},
@@ -178,7 +181,10 @@ func (check *validator) requireName(path, name string) {
 func (check *validator) requireSettings(source *Inventory) {
 	// These characters need no quoting in a unit file.
 	validPath := regexp.MustCompile(`^/[A-Za-z0-9/._+-]*$`)
-	for _, setting := range [][2]string{{"binary", source.Binary}, {"config_directory", source.ConfigDirectory}, {"tls_directory", filepath.Join("/", source.TLSDirectory)}} {
+	for _, setting := range [][2]string{
+		{"binary", source.Binary}, {"config_directory", source.ConfigDirectory}, {"tls_directory", filepath.Join("/", source.TLSDirectory)},
+		{"runtime_directory", source.RuntimeDirectory}, {"state_directory", source.StateDirectory},
+	} {
 		check.require(validPath.MatchString(setting[1]), setting[0], "expected an absolute path of letters, digits and '/._+-', got %q", setting[1])
 	}
 	for _, setting := range []struct {

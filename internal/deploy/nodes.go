@@ -20,10 +20,16 @@ type memberConfig struct {
 	rackPaths []string
 }
 
-func getAdminPath(name string) string { return filepath.Join("/run/evpn", name, "admin.sock") }
+func (source *Inventory) getAdminPath(member Member) string {
+	return filepath.Join(source.RuntimeDirectory, member.Name, "admin.sock")
+}
+
+func (source *Inventory) getDataDirectory(member Member) string {
+	return filepath.Join(source.StateDirectory, member.Name)
+}
 
 func (source *Inventory) buildProcess(member Member) config.Process {
-	result := config.Process{Listen: member.Listen, Admin: getAdminPath(member.Name), BFDInterval: source.BFDInterval}
+	result := config.Process{Listen: member.Listen, Admin: source.getAdminPath(member), BFDInterval: source.BFDInterval}
 	if !source.IsInsecure {
 		result.AdminListen = member.GetAdminEndpoint()
 	}
@@ -88,7 +94,7 @@ func (source *Inventory) buildNodes() []memberConfig {
 		member := members[len(nodes)]
 		reflectors[index] = config.Reflector{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
-			DataDir: filepath.Join("/var/lib/evpn", member.Name), TombstoneRetention: source.TombstoneRetention,
+			DataDir: source.getDataDirectory(member), TombstoneRetention: source.TombstoneRetention,
 		}
 		if settings := &reflectors[index]; current.HasSpeakers {
 			settings.Allow, settings.MD5Keys, settings.Filters, settings.Gateway = source.Allow, source.MD5Keys, source.Filters, source.Gateway

@@ -1,0 +1,73 @@
+package deploy
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"bilvane.example/evpn/internal/admin"
+)
+
+// systemd creates a node's subdirectory of these.
+const (
+	defaultRuntimeDirectory = "/run/evpn"
+	defaultStateDirectory   = "/var/lib/evpn"
+)
+
+// unitFormat takes the role, name, user, binary, configuration file, admin socket, directory settings and
+// capabilities. A failed readiness check must not stop the node, which may only be waiting for its peers.
+const unitFormat = generatedHeader + `[Unit]
+Description=EVPN %[1]s %[2]s
+Wants=network-online.target
+After=network-online.target
+StartLimitIntervalSec=0
+
+[Service]
+Type=exec
+User=%[3]s
+ExecStart=%[4]s %[1]s --config %[5]s
+ExecStartPost=-%[4]s deploy ready --admin %[6]s --timeout 60s
+TimeoutStartSec=90
+Restart=always
+RestartSec=1
+%[7]s
+LimitNOFILE=65536
+AmbientCapabilities=%[8]s
+CapabilityBoundingSet=%[8]s
+NoNewPrivileges=yes
+ProtectSystem=strict
+ProtectHome=yes
+
+[Install]
+WantedBy=multi-user.target
+`
+
+func (source *Inventory) renderUnit(member Member) []byte {
+	capabilities := "CAP_NET_BIND_SERVICE"
+	if member.Role == admin.RoleRack {
+		// setns needs CAP_SYS_ADMIN, and a TAP device of another owner CAP_NET_ADMIN.
+		capabilities += " CAP_NET_ADMIN CAP_SYS_ADMIN"
+	}
+	return fmt.Appendf(nil, unitFormat, member.Role, member.Name, source.User, source.Binary, filepath.Join(source.ConfigDirectory, member.Name+".yaml"),
+		source.getAdminPath(member), strings.Join(source.listDirectorySettings(member), "\n"), capabilities)
+}
+
+// listDirectorySettings returns the exceptions to ProtectSystem. A node replaces its own configuration file
+// when the inventory is applied.
+func (source *Inventory) listDirectorySettings(member Member) (lines []string) {
+	writable := []string{source.ConfigDirectory}
+	for _, directory := range []struct{ setting, path, defaultPath string }{
+		{"RuntimeDirectory", source.RuntimeDirectory, defaultRuntimeDirectory}, {"StateDirectory", source.StateDirectory, defaultStateDirectory},
+	} {
+		if filepath.Clean(directory.path) == directory.defaultPath {
+			lines = append(lines, directory.setting+"=evpn/"+member.Name)
+		} else {
+			writable = append(writable, directory.path)
+		}
+	}
+	lines = append(lines, "ReadWritePaths="+strings.Join(writable, " "))
+	if filepath.IsAbs(source.TLSDirectory) && filepath.Clean(source.TLSDirectory) != filepath.Clean(source.ConfigDirectory) {
+		lines = append(lines, "ReadOnlyPaths="+source.TLSDirectory)
+	}
+	return lines
+}
