@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/reflector"
@@ -86,7 +87,7 @@ func TestStorageFaults(t *testing.T) {
 		return isSaved(status) && status.Counters.StoreRewrites == 1
 	})
 	space.expectCommand("lab fault kill --role reflector --index 0", 0, "injected")
-	addresses := readStore(t, dataDirectory)
+	addresses := readStore(t, filepath.Join(space.directory, "current", "reflector-0.yaml"))
 	const movedRack fabric.RackID = 4
 	if len(addresses) != addressCount || !slices.ContainsFunc(addresses, func(address fabric.Address) bool {
 		return address.MAC == topology.VMID(1).MAC() && address.Rack == movedRack
@@ -103,11 +104,15 @@ func TestStorageFaults(t *testing.T) {
 	}
 }
 
-// readStore waits until the killed reflector has released the lock of directory.
-func readStore(t *testing.T, directory string) (addresses []fabric.Address) {
+// readStore waits until the killed reflector has released the lock of its data directory.
+func readStore(t *testing.T, configPath string) (addresses []fabric.Address) {
 	t.Helper()
+	settings, err := config.LoadReflector(configPath)
+	if err != nil {
+		t.Fatal(err)
+	}
 	waitUntil(t, "the store opens", func() bool {
-		opened, contents, err := store.Open(directory, store.Options{Logger: slog.New(slog.DiscardHandler)})
+		opened, contents, err := store.Open(settings.DataDir, store.Options{Identity: store.NewIdentity(&settings), Logger: slog.New(slog.DiscardHandler)})
 		addresses = nil
 		for _, loaded := range contents.Tables {
 			addresses, _ = new(table.Difference).AppendNext(&loaded, addresses, math.MaxInt)

@@ -21,8 +21,8 @@ const (
 // cost of a point lookup, which this store never does, and would rewrite a growing table several times.
 type compactor struct {
 	// obsoleteCount estimates the stored versions beyond the table's liveCount addresses.
-	obsoleteCount, liveCount int
-	minObsoleteCount         int
+	versionCounts
+	minObsoleteCount int
 	// share is random, because every reflector stores the same changes, and they should not compact together.
 	share       float64
 	pausedUntil time.Time
@@ -31,8 +31,8 @@ type compactor struct {
 	done   chan struct{}
 }
 
-func newCompactor(memTableSize uint64) compactor {
-	return compactor{
+func newCompactor(memTableSize uint64) *compactor {
+	return &compactor{
 		minObsoleteCount: int(memTableSize / memTableEntrySize), pausedUntil: time.Now().Add(compactionPause),
 		share: minCompactionShare + rand.Float64()*(maxCompactionShare-minCompactionShare),
 	}

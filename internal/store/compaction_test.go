@@ -24,29 +24,29 @@ func TestOnlyObsoleteVersionsCauseCompactions(t *testing.T) {
 				batch.LiveCount = start + batchLength
 			}
 			requireNoError(t, store.commitAndWait(batch))
-			if done := store.db.compactor.done; done != nil {
+			if done := store.compactor.done; done != nil {
 				<-done
 			}
 		}
 		return store.db.pebble.Metrics().Compact.Count
 	}
-	store, _ = openStore(t, directory, Options{memTableSize: smallMemTable})
+	store, _ = openStore(t, directory, Options{tuning: tuning{memTableSize: smallMemTable}})
 	if count := writeTable(1); count != 0 {
 		t.Errorf("new addresses caused %d compactions, expected none", count)
 	}
 	for sequence := fabric.Sequence(2); sequence < 6; sequence++ {
 		requireNoError(t, store.Close())
-		store, _ = openStore(t, directory, Options{memTableSize: smallMemTable})
-		if count := store.db.compactor.obsoleteCount; count > addressCount {
+		store, _ = openStore(t, directory, Options{tuning: tuning{memTableSize: smallMemTable}})
+		if count := store.compactor.obsoleteCount; count > addressCount {
 			t.Errorf("before version %d the store has %d obsolete versions, expected at most %d", sequence, count, addressCount)
 		}
 		if count := writeTable(sequence); count != 1 {
 			t.Errorf("version %d caused %d compactions, expected 1", sequence, count)
 		}
 	}
-	store.db.compactor.pausedUntil = time.Time{}
+	store.compactor.pausedUntil = time.Time{}
 	writeTable(6)
-	if count := store.db.compactor.obsoleteCount; count < addressCount/2 {
+	if count := store.compactor.obsoleteCount; count < addressCount/2 {
 		t.Errorf("%d versions are obsolete, expected a compaction in the first third of the table and then a pause", count)
 	}
 	requireNoError(t, store.Close())

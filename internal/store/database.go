@@ -1,20 +1,18 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
+	"path/filepath"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/table"
 )
 
 // errWriteFailed marks an error that says nothing about the integrity of the stored data.
@@ -22,11 +20,18 @@ var errWriteFailed = errors.New("disk write failed")
 
 // database is one Pebble instance. It is unusable after its first write error.
 type database struct {
-	pebble       *pebble.DB
-	disk         *failStopFS
-	compactor    compactor
+	path   string
+	pebble *pebble.DB
+	disk   *failStopFS
+	tuning
 	commitNumber uint64
 	metadata     node.StoreMetadata
+
+	// The remaining fields are set by enableCommits.
+
+	compactor    *compactor
+	marker       commitMarker
+	tableOptions sstable.WriterOptions
 }
 
 // pebbleLogger adapts slog. Pebble calls Fatalf only for a violated invariant, because failStopFS
@@ -67,36 +72,88 @@ func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebbl
 	}
 	pebbleOptions.Levels[0].BlockSize = 32 << 10
 	pebbleOptions.Experimental.FileCacheShards = 1
+	// An ingested file is then durable with the MANIFEST, and never waits in the log.
+	pebbleOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Otherwise the scan would start a compaction, while the reflector is catching up.
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
 	return pebbleOptions
 }
 
-// openDatabase opens the database at path, verifies all of it, and adds its records to contents unless
-// that is nil. After an error contents must be discarded.
-func openDatabase(path string, options Options, isReadOnly bool, contents *Contents) (*database, error) {
-	opened := &database{disk: newFailStopFS(options), compactor: newCompactor(options.memTableSize)}
-	err := func() (err error) {
-		// Pebble panics on some inconsistencies between its files.
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = fmt.Errorf("pebble panicked: %v", cause)
-			}
-		}()
-		if opened.pebble, err = pebble.Open(path, newPebbleOptions(opened.disk, options, isReadOnly)); err != nil {
+// recoverPebblePanic must be deferred. Pebble panics on some inconsistencies between its files.
+func recoverPebblePanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("pebble panicked: %v", cause)
+	}
+}
+
+// openDatabase opens the database at path, and verifies that it is of this fabric and has every
+// reported commit, which is at least minCommitNumber. It does not read the records. If isReadOnly is
+// set and no commit was ever reported, a missing database is pebble.ErrDBDoesNotExist.
+func openDatabase(path string, options Options, isReadOnly bool, minCommitNumber uint64) (*database, error) {
+	if err := options.Identity.checkStore(options.FS, path); err != nil {
+		return nil, err
+	}
+	markedNumber, err := readCommitMarker(options.FS, path)
+	if err != nil {
+		return nil, classifyOpenError(err, nil)
+	}
+	minCommitNumber = max(minCommitNumber, markedNumber)
+	db := &database{path: path, disk: newFailStopFS(path, options), tuning: options.tuning}
+	err = func() (err error) {
+		defer recoverPebblePanic(&err)
+		if db.pebble, err = pebble.Open(path, newPebbleOptions(db.disk, options, isReadOnly)); err != nil || db.disk.getError() != nil {
 			return err
 		}
-		return opened.scanRecords(contents)
+		if err = db.readMetadata(); err == nil && db.commitNumber < minCommitNumber {
+			err = fmt.Errorf("the last readable commit is number %d, but number %d was reported as durable", db.commitNumber, minCommitNumber)
+		}
+		return err
 	}()
-	if err == nil && opened.disk.getError() == nil {
-		return opened, nil
+	if errors.Is(err, pebble.ErrDBDoesNotExist) && minCommitNumber == 0 {
+		return nil, err
 	}
-	err = classifyOpenError(err, opened.disk.getError())
-	if opened.pebble != nil {
-		// The error of Close is a consequence of err.
-		_ = opened.pebble.Close()
+	if err := db.closeAfterError(err); err != nil {
+		return nil, err
 	}
-	return nil, err
+	return db, nil
+}
+
+// closeAfterError closes db and returns the classified error, if err is not nil or a write has failed.
+func (db *database) closeAfterError(err error) error {
+	if err == nil && db.disk.getError() == nil {
+		return nil
+	}
+	err = classifyOpenError(err, db.disk.getError())
+	if db.pebble != nil {
+		// The error of close is a consequence of err.
+		_ = db.close()
+	}
+	return err
+}
+
+// enableCommits closes db if it fails.
+func (db *database) enableCommits(options Options, compactor *compactor) (err error) {
+	pebbleOptions := newPebbleOptions(db.disk, options, false)
+	pebbleOptions.EnsureDefaults()
+	db.compactor, db.tableOptions = compactor, pebbleOptions.MakeWriterOptions(0, db.pebble.TableFormat())
+	if err = options.Identity.writeFile(db.disk, db.path); err == nil {
+		db.marker, err = openCommitMarker(db.disk, db.path, db.commitNumber)
+	}
+	return db.closeAfterError(err)
+}
+
+// checkFiles returns the first write error. The loss of a file counts as one.
+func (db *database) checkFiles() error {
+	_ = db.disk.runWrite(func() error {
+		if err := db.disk.files.checkPresence(db.disk.FS); err != nil {
+			return err
+		}
+		return checkSameFile(db.disk.FS, filepath.Join(db.path, markerFileName), db.marker.file)
+	})
+	if err := db.disk.getError(); err != nil {
+		return fmt.Errorf("%w: %w", errWriteFailed, err)
+	}
+	return nil
 }
 
 // classifyOpenError attributes to the data every error that the environment does not explain.
@@ -114,130 +171,14 @@ func classifyOpenError(err, diskErr error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-func (db *database) scanRecords(contents *Contents) error {
-	iterator, err := db.pebble.NewIter(nil)
-	if err != nil {
-		return err
+func (db *database) close() (err error) {
+	if db.compactor != nil {
+		db.compactor.stop()
 	}
-	defer iterator.Close()
-	var loader table.Loader
-	keyCount, hasOrigin, metadataCount := 0, false, 0
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		keyCount++
-		key := iterator.Key()
-		value, err := iterator.ValueAndErr()
-		switch {
-		case err != nil:
-		case len(key) > 0 && key[0] == addressPrefix:
-			var address fabric.Address
-			if address, err = decodeAddress(key, value); contents != nil {
-				loader.Add(&address)
-			}
-			if !address.IsWithdrawn() {
-				db.compactor.liveCount++
-			}
-		case len(key) > 0 && key[0] == bindingPrefix:
-			var binding fabric.Binding
-			if binding, err = decodeBinding(key, value); contents != nil {
-				contents.Bindings = append(contents.Bindings, binding)
-			}
-		case len(key) > 0 && key[0] == metadataPrefix:
-			db.commitNumber, db.metadata, err = decodeMetadata(key, value)
-			metadataCount++
-		case len(key) == 1 && key[0] == originPrefix:
-			hasOrigin = true
-		default:
-			err = fmt.Errorf("unknown key %x", key)
-		}
-		if err != nil {
-			return err
-		}
+	if db.marker.file != nil {
+		err = db.marker.file.Close()
 	}
-	if err := iterator.Error(); err != nil {
-		return err
-	}
-	if keyCount > 0 && (!hasOrigin || metadataCount != 1) {
-		return fmt.Errorf("commits before number %d are missing", db.commitNumber)
-	}
-	db.compactor.obsoleteCount = int(iterator.Stats().InternalStats.PointCount) - keyCount
-	if contents != nil {
-		contents.Tables = loader.Finish()
-	}
-	return nil
-}
-
-// writeBatch returns nil only after batch is durable.
-func (db *database) writeBatch(batch *node.StoreBatch) error {
-	const recordOverhead = 3
-	recordCount := len(batch.Addresses) + len(batch.Deleted) + 4
-	writes := db.pebble.NewBatchWithSize(recordCount * (recordOverhead + addressKeySize + addressValueSize))
-	defer writes.Close()
-
-	// The methods of an unindexed Pebble batch never fail.
-	if batch.Clear {
-		_ = writes.DeleteRange([]byte{addressPrefix}, []byte{bindingPrefix + 1}, nil)
-	}
-	key, value := make([]byte, 0, bindingKeySize), make([]byte, 0, addressValueSize)
-	for _, sorted := range sortByKey(batch.Addresses) {
-		address := &batch.Addresses[sorted.index]
-		_ = writes.Set(appendAddressKey(key, address.Key), appendAddressValue(value, address), nil)
-	}
-	for _, deleted := range batch.Deleted {
-		_ = writes.Delete(appendAddressKey(key, deleted), nil)
-	}
-	for index := range batch.Bindings {
-		binding := &batch.Bindings[index]
-		_ = writes.Set(appendBindingKey(key, binding.BindingKey), appendBindingValue(value, binding), nil)
-	}
-	for _, deleted := range batch.DeletedBindings {
-		_ = writes.Delete(appendBindingKey(key, deleted), nil)
-	}
-	if db.commitNumber == 0 {
-		_ = writes.Set([]byte{originPrefix}, nil, nil)
-	}
-	_ = writes.Delete(encodeMetadataKey(db.commitNumber), nil)
-	_ = writes.Set(encodeMetadataKey(db.commitNumber+1), encodeMetadataValue(batch.Metadata), nil)
-
-	versionCount := int(writes.Count())
-	if err := writes.Commit(pebble.Sync); err != nil {
-		db.disk.recordError(err)
-	}
-	if err := db.disk.getError(); err != nil {
-		return fmt.Errorf("%w: %w", errWriteFailed, err)
-	}
-	db.commitNumber++
-	db.compactor.recordCommit(db.pebble, versionCount, batch.LiveCount)
-	return nil
-}
-
-func (db *database) close() error {
-	db.compactor.stop()
-	return db.pebble.Close()
-}
-
-type sortKey struct {
-	mac   fabric.MAC
-	vni   fabric.VNI
-	index int32
-}
-
-// sortByKey returns the indexes of addresses in key order, in which the memtable inserts fastest.
-// Equal keys keep their order, so the last one wins.
-func sortByKey(addresses []fabric.Address) []sortKey {
-	keys := make([]sortKey, len(addresses))
-	for index := range keys {
-		keys[index] = sortKey{addresses[index].MAC, addresses[index].VNI, int32(index)}
-	}
-	slices.SortFunc(keys, func(left, right sortKey) int {
-		switch {
-		case left.vni != right.vni:
-			return cmp.Compare(left.vni, right.vni)
-		case left.mac != right.mac:
-			return cmp.Compare(left.mac, right.mac)
-		}
-		return int(left.index - right.index)
-	})
-	return keys
+	return errors.Join(err, db.pebble.Close())
 }
 
 // createDirectory creates path and its ancestors durably.

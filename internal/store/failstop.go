@@ -15,14 +15,20 @@ import (
 // must close the database once hasFailed is closed.
 type failStopFS struct {
 	vfs.FS
+	files      fileSet
 	beforeSync func() error
 	hasFailed  chan struct{}
 	failOnce   sync.Once
 	err        error
 }
 
-func newFailStopFS(options Options) *failStopFS {
-	return &failStopFS{FS: options.FS, beforeSync: options.BeforeSync, hasFailed: make(chan struct{})}
+func newFailStopFS(directory string, options Options) *failStopFS {
+	disk := &failStopFS{
+		FS: options.FS, files: fileSet{directory: directory, names: map[string]struct{}{}},
+		beforeSync: options.BeforeSync, hasFailed: make(chan struct{}),
+	}
+	disk.files.addExisting(options.FS)
+	return disk
 }
 
 func (disk *failStopFS) recordError(err error) {
@@ -58,27 +64,29 @@ func (disk *failStopFS) runSync(syncFile func() error) error {
 	return disk.runWrite(syncFile)
 }
 
-func (disk *failStopFS) openForWrite(open func() (vfs.File, error)) (vfs.File, error) {
+func (disk *failStopFS) openForWrite(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	file := &failStopFile{File: vfs.NewMemFile(nil), disk: disk}
 	return file, disk.runWrite(func() error {
 		opened, err := open()
 		if err == nil {
 			file.File = opened
+			disk.files.addPath(name)
 		}
 		return err
 	})
 }
 
 func (disk *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return disk.openForWrite(func() (vfs.File, error) { return disk.FS.Create(name, category) })
+	return disk.openForWrite(name, func() (vfs.File, error) { return disk.FS.Create(name, category) })
 }
 
 func (disk *failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return disk.openForWrite(func() (vfs.File, error) { return disk.FS.ReuseForWrite(oldName, newName, category) })
+	disk.files.removePath(oldName)
+	return disk.openForWrite(newName, func() (vfs.File, error) { return disk.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 func (disk *failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return disk.openForWrite(func() (vfs.File, error) { return disk.FS.OpenReadWrite(name, category, options...) })
+	return disk.openForWrite(name, func() (vfs.File, error) { return disk.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (disk *failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -90,10 +98,24 @@ func (disk *failStopFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (disk *failStopFS) Rename(oldName, newName string) error {
+	disk.files.removePath(oldName)
+	defer disk.files.addPath(newName)
 	return disk.runWrite(func() error { return disk.FS.Rename(oldName, newName) })
 }
 
+// Link returns its error, because Pebble then copies the file.
+func (disk *failStopFS) Link(oldName, newName string) (err error) {
+	_ = disk.runWrite(func() error {
+		if err = disk.FS.Link(oldName, newName); err == nil {
+			disk.files.addPath(newName)
+		}
+		return nil
+	})
+	return err
+}
+
 func (disk *failStopFS) Remove(name string) error {
+	disk.files.removePath(name)
 	return disk.runWrite(func() error {
 		if err := disk.FS.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -43,7 +43,7 @@ func appendAddressValue(data []byte, address *fabric.Address) []byte {
 }
 
 func decodeAddress(key, value []byte) (fabric.Address, error) {
-	if len(key) != addressKeySize || len(value) != addressValueSize {
+	if len(key) != addressKeySize || key[0] != addressPrefix || len(value) != addressValueSize {
 		return fabric.Address{}, fmt.Errorf("invalid address record: key %x, value %x", key, value)
 	}
 	return fabric.Address{

@@ -1,7 +1,7 @@
 // Package store keeps a reflector's addresses on disk, in Pebble.
 //
 // A data directory holds LOCK, the database in format-1/, and the last corrupt database in corrupt/.
-// Open returns exactly the state after some commit, or an empty state: never a partial table.
+// Open returns exactly the state after the last reported commit or a later one, or else an empty state.
 package store
 
 import (
@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,6 +32,10 @@ const (
 	formatPrefix        = "format-"
 	corruptDirectory    = "corrupt"
 	defaultMemTableSize = 16 << 20
+	// defaultCheckInterval is how often an idle store looks for its files, or retries a disk that has failed.
+	defaultCheckInterval = time.Second
+	// defaultStallTimeout is the duration of a commit from which the disk is reported as failing. The commit continues.
+	defaultStallTimeout = 10 * time.Second
 )
 
 var (
@@ -42,19 +48,29 @@ var (
 
 // Options configures a Store.
 type Options struct {
+	Identity Identity
 	// OnCommit receives the result of each Commit, on the store's goroutine.
 	OnCommit func(error)
-	Logger   *slog.Logger
+	// OnLoss, if set, receives a node.ErrStoreLost that is found between commits, on the store's goroutine.
+	OnLoss func(error)
+	Logger *slog.Logger
 	// BeforeSync, if set, runs before each fsync, on any goroutine. A lab uses it to delay or fail it.
 	BeforeSync func() error
 	// FS defaults to the operating system's.
-	FS           vfs.FS
-	memTableSize uint64
+	FS vfs.FS
+	tuning
 }
 
-// Contents is what Open found on disk.
+// tuning holds the constants that tests reduce.
+type tuning struct {
+	memTableSize, rangeSize     uint64
+	ingestCount                 int
+	checkInterval, stallTimeout time.Duration
+}
+
+// Contents is what is on disk, or a part of it.
 type Contents struct {
-	// Tables holds every address, in ascending order of VNI.
+	// Tables holds whole tenant segments, in ascending order of VNI.
 	Tables   []table.Segment
 	Bindings []fabric.Binding
 	Metadata node.StoreMetadata
@@ -64,17 +80,25 @@ type Contents struct {
 type Store struct {
 	options   Options
 	directory string
-	lock      io.Closer
 	// commits has room for the one commit that may be in progress.
 	commits   chan *node.StoreBatch
 	snapshots chan snapshotRequest
 	stop      chan struct{}
-	stopped   chan struct{}
+	// stopped is nil until Load has started the store's goroutine.
+	stopped chan struct{}
+	failure atomic.Pointer[error]
+	// commitStartedAt is nil between commits.
+	commitStartedAt atomic.Pointer[time.Time]
 
 	// The store's goroutine owns the remaining fields.
 
-	// db is nil from a disk failure until a commit reopens it.
-	db *database
+	// lock is nil after a failure to take it again.
+	lock io.Closer
+	// db is nil from a disk failure until it is reopened.
+	db        *database
+	compactor *compactor
+	// isVerified means that every record has been read since the last disk failure.
+	isVerified bool
 	// commitNumber is that of the last commit that was restored or reported as durable.
 	commitNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
@@ -86,32 +110,81 @@ type snapshotRequest struct {
 	result    chan error
 }
 
-// Open locks directory, creating it if needed, and reads it. A corrupt database is set aside, and
-// the result is then empty. A full disk is not an error: commits fail until it has space.
+// Open is Lock followed by Load, with all parts joined.
 func Open(directory string, options Options) (*Store, Contents, error) {
+	store, err := Lock(directory, options)
+	if err != nil {
+		return nil, Contents{}, err
+	}
+	var contents Contents
+	isIntact, err := store.Load(func(part Contents) {
+		contents = Contents{append(contents.Tables, part.Tables...), append(contents.Bindings, part.Bindings...), part.Metadata}
+	})
+	if err != nil {
+		return nil, Contents{}, errors.Join(err, store.Close())
+	}
+	if !isIntact {
+		contents = Contents{}
+	}
+	return store, contents, nil
+}
+
+// Lock takes directory, creating it if needed. It refuses the store of another fabric or of a later
+// release, and then changes nothing. It reads no record. Commits wait until Load has returned.
+func Lock(directory string, options Options) (*Store, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
-	options.memTableSize = cmp.Or(options.memTableSize, defaultMemTableSize)
+	options.tuning = tuning{
+		memTableSize: cmp.Or(options.memTableSize, defaultMemTableSize), rangeSize: cmp.Or(options.rangeSize, defaultRangeSize),
+		ingestCount: cmp.Or(options.ingestCount, defaultIngestCount), checkInterval: cmp.Or(options.checkInterval, defaultCheckInterval),
+		stallTimeout: cmp.Or(options.stallTimeout, defaultStallTimeout),
+	}
 	store := &Store{
 		options:   options,
 		directory: filepath.Clean(directory),
 		commits:   make(chan *node.StoreBatch, 1),
 		snapshots: make(chan snapshotRequest),
 		stop:      make(chan struct{}),
-		stopped:   make(chan struct{}),
+		compactor: newCompactor(options.memTableSize),
 	}
-	if err := store.lockDirectory(); err != nil {
-		return nil, Contents{}, fmt.Errorf("open data directory %s: %w", directory, err)
+	err := store.lockDirectory()
+	if err == nil {
+		// Load sets a corrupt database aside.
+		if err = options.Identity.checkStore(options.FS, getDatabasePath(store.directory)); err == nil || errors.Is(err, ErrCorrupt) {
+			return store, nil
+		}
 	}
-	contents, err := store.loadContents()
-	if errors.Is(err, ErrCorrupt) {
-		options.Logger.Error("starting with an empty store", "error", err, "moved_to", filepath.Join(directory, corruptDirectory))
-		contents, err = Contents{}, store.quarantineDatabase()
+	return nil, errors.Join(fmt.Errorf("open data directory %s: %w", directory, err), store.unlockDirectory())
+}
+
+// Load reads the store without writing to it, so a full or slow disk does not delay it. It calls deliver
+// on the caller's goroutine with whole tenant segments in ascending order, then with the bindings. Each part has the metadata.
+//
+// If the database is corrupt, Load sets it aside and the store is empty. isIntact is then false: the parts
+// so far are records of one commit, but others are missing, and the metadata does not describe them.
+// Load may be called once, and not concurrently with Snapshot or Close.
+func (store *Store) Load(deliver func(part Contents)) (isIntact bool, err error) {
+	err = store.readDatabase(deliver)
+	if isIntact = err == nil; errors.Is(err, ErrCorrupt) {
+		store.options.Logger.Error("starting with an empty store", "error", err, "moved_to", filepath.Join(store.directory, corruptDirectory))
+		err = store.quarantineDatabase()
 	}
 	if err != nil {
-		return nil, Contents{}, errors.Join(fmt.Errorf("open data directory %s: %w", directory, err), store.lock.Close())
+		return false, fmt.Errorf("read data directory %s: %w", store.directory, err)
 	}
+	store.isVerified, store.stopped = true, make(chan struct{})
 	go store.serveRequests()
-	return store, contents, nil
+	return isIntact, nil
+}
+
+// GetFailure returns why the store cannot commit, or nil. It is safe from any goroutine.
+func (store *Store) GetFailure() error {
+	if startedAt := store.commitStartedAt.Load(); startedAt != nil && time.Since(*startedAt) > store.options.stallTimeout {
+		return fmt.Errorf("a commit has not finished after %v", store.options.stallTimeout)
+	}
+	if failure := store.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
 }
 
 func getDatabasePath(directory string) string {
@@ -139,26 +212,27 @@ func (store *Store) lockDirectory() error {
 	return nil
 }
 
-func (store *Store) loadContents() (Contents, error) {
-	path := getDatabasePath(store.directory)
-	var contents Contents
-	db, err := openDatabase(path, store.options, false, &contents)
-	if errors.Is(err, errWriteFailed) {
-		store.options.Logger.Warn("store is not writable: commits fail until the disk recovers", "error", err)
-		contents = Contents{}
-		if db, err = openDatabase(path, store.options, true, &contents); errors.Is(err, pebble.ErrDBDoesNotExist) {
-			return Contents{}, nil
-		} else if err == nil {
-			err = db.close()
-		}
-	} else {
-		store.db = db
+func (store *Store) unlockDirectory() error {
+	lock := store.lock
+	if store.lock = nil; lock == nil {
+		return nil
 	}
-	if err != nil {
-		return Contents{}, err
+	return lock.Close()
+}
+
+func (store *Store) readDatabase(deliver func(part Contents)) error {
+	db, err := openDatabase(getDatabasePath(store.directory), store.options, true, 0)
+	if errors.Is(err, pebble.ErrDBDoesNotExist) && !errors.Is(err, ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	store.commitNumber, contents.Metadata = db.commitNumber, db.metadata
-	return contents, nil
+	counts, err := db.scanRecords(deliver)
+	if err := db.closeAfterError(err); err != nil {
+		return err
+	}
+	store.commitNumber, store.compactor.versionCounts = db.commitNumber, counts
+	return db.close()
 }
 
 // quarantineDatabase keeps only the last corrupt database, so that they cannot fill the disk.
@@ -177,7 +251,10 @@ func (store *Store) quarantineDatabase() error {
 }
 
 // Commit implements node.Store.
-func (store *Store) Commit(batch *node.StoreBatch) { store.commits <- batch }
+func (store *Store) Commit(batch *node.StoreBatch) {
+	store.commitStartedAt.Store(new(time.Now()))
+	store.commits <- batch
+}
 
 // Snapshot makes directory a data directory that holds every commit reported so far.
 func (store *Store) Snapshot(directory string) error {
@@ -193,28 +270,58 @@ func (store *Store) Snapshot(directory string) error {
 // Close waits for the commit that is being written and releases the directory. A commit that has
 // not started may be dropped without a result.
 func (store *Store) Close() error {
-	close(store.stop)
-	<-store.stopped
-	return errors.Join(store.closeDatabase(), store.lock.Close())
+	if close(store.stop); store.stopped != nil {
+		<-store.stopped
+	}
+	return errors.Join(store.closeDatabase(), store.unlockDirectory())
 }
 
 func (store *Store) serveRequests() {
 	defer close(store.stopped)
-	for {
+	var checks <-chan time.Time
+	if store.options.OnLoss != nil {
+		checks = time.Tick(store.options.checkInterval)
+		store.checkDatabase()
+	}
+	// A commit that has failed is repeated, so only its success shows that the disk has recovered.
+	for hasCommitFailed := false; ; {
 		var hasFailed chan struct{}
 		if store.db != nil {
 			hasFailed = store.db.disk.hasFailed
 		}
 		select {
 		case batch := <-store.commits:
-			store.options.OnCommit(store.writeBatch(batch))
+			err := store.writeBatch(batch)
+			hasCommitFailed = err != nil
+			store.failure.Store(&err)
+			store.commitStartedAt.Store(nil)
+			store.options.OnCommit(err)
 		case request := <-store.snapshots:
 			request.result <- store.writeSnapshot(request.directory)
 		case <-hasFailed:
 			store.discardFailedDatabase()
+		case <-checks:
+			if !hasCommitFailed && store.corruption == nil {
+				store.checkDatabase()
+			}
 		case <-store.stop:
 			return
 		}
+	}
+}
+
+// checkDatabase finds a failure while no commit does.
+func (store *Store) checkDatabase() {
+	if store.db != nil {
+		// ensureOpen acts on the error.
+		_ = store.db.checkFiles()
+	}
+	err := store.ensureOpen()
+	if err != nil && store.GetFailure() == nil {
+		store.options.Logger.Error("store is not writable", "error", err)
+	}
+	if store.failure.Store(&err); errors.Is(err, node.ErrStoreLost) {
+		store.options.OnLoss(err)
 	}
 }
 
@@ -229,25 +336,41 @@ func (store *Store) closeDatabase() error {
 
 func (store *Store) discardFailedDatabase() {
 	if store.db != nil && store.db.disk.getError() != nil {
-		store.options.Logger.Error("store failed: the next commit reopens it", "error", store.closeDatabase())
+		store.isVerified = false
+		store.options.Logger.Error("store failed, and will be reopened", "error", store.closeDatabase())
 	}
 }
 
-// ensureOpen reopens the database after a failure, and verifies that it lost no commit.
+// ensureOpen opens the database for commits, and verifies that it has lost none.
 func (store *Store) ensureOpen() error {
 	store.discardFailedDatabase()
 	if store.db != nil || store.corruption != nil {
 		return store.corruption
 	}
-	db, err := openDatabase(getDatabasePath(store.directory), store.options, false, nil)
-	if err == nil && db.commitNumber < store.commitNumber {
-		err = errors.Join(fmt.Errorf("%w: found commit %d, expected %d", ErrCorrupt, db.commitNumber, store.commitNumber), db.close())
-	}
+	err := store.openForCommits()
 	if errors.Is(err, ErrCorrupt) {
 		store.corruption = fmt.Errorf("%w: %w", node.ErrStoreLost, err)
 		return store.corruption
 	}
+	return err
+}
+
+func (store *Store) openForCommits() error {
+	if !store.isVerified {
+		// The lock file may have been deleted with the rest.
+		if err := errors.Join(store.unlockDirectory(), store.lockDirectory()); err != nil {
+			return err
+		}
+	}
+	db, err := openDatabase(getDatabasePath(store.directory), store.options, false, store.commitNumber)
 	if err == nil {
+		err = db.enableCommits(store.options, store.compactor)
+	}
+	if err == nil && !store.isVerified {
+		store.compactor.versionCounts, err = db.scanRecords(func(Contents) {})
+		err = db.closeAfterError(err)
+	}
+	if store.isVerified = err == nil; err == nil {
 		store.db = db
 	}
 	return err
@@ -275,5 +398,9 @@ func (store *Store) writeSnapshot(directory string) error {
 	if err := store.ensureOpen(); err != nil {
 		return err
 	}
-	return errors.Join(store.db.pebble.Checkpoint(getDatabasePath(directory)), store.db.disk.getError())
+	path := getDatabasePath(directory)
+	if err := errors.Join(store.db.pebble.Checkpoint(path), store.db.disk.getError()); err != nil {
+		return err
+	}
+	return store.options.Identity.writeFile(store.options.FS, path)
 }

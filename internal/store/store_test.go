@@ -25,6 +25,9 @@ import (
 // smallMemTable makes a few commits cause log rotations, flushes and compactions.
 const smallMemTable = 32 << 10
 
+// smallTuning also ingests about half of a model's batches, and splits the scan of its table.
+var smallTuning = tuning{memTableSize: smallMemTable, rangeSize: 2 << 10, ingestCount: 81}
+
 type testStore struct {
 	*Store
 	results chan error
@@ -49,7 +52,7 @@ func (store testStore) commitAndWait(batch *node.StoreBatch) error {
 
 func readContents(t *testing.T, directory string, disk vfs.FS) Contents {
 	t.Helper()
-	store, contents := openStore(t, directory, Options{FS: disk})
+	store, contents := openStore(t, directory, Options{FS: disk, tuning: tuning{rangeSize: smallTuning.rangeSize}})
 	requireNoError(t, store.Close())
 	return contents
 }
@@ -114,6 +117,11 @@ func (expected *model) generateBatch() *node.StoreBatch {
 	return batch
 }
 
+// buildRewrite returns the batch that replaces a lost store by the latest table.
+func (expected *model) buildRewrite(metadata node.StoreMetadata) *node.StoreBatch {
+	return &node.StoreBatch{Clear: true, Addresses: slices.Collect(maps.Values(expected.tables[expected.getBatchCount()])), Metadata: metadata}
+}
+
 func (expected *model) commitBatches(t *testing.T, store testStore, count int) {
 	t.Helper()
 	for range count {
@@ -136,7 +144,7 @@ func (expected *model) checkContents(t *testing.T, contents Contents, minimum in
 
 func TestPowerLossKeepsReportedCommits(t *testing.T) {
 	disk, expected := vfs.NewCrashableMem(), newModel(1)
-	store, _ := openStore(t, "/var/data", Options{FS: disk, memTableSize: smallMemTable})
+	store, _ := openStore(t, "/var/data", Options{FS: disk, tuning: smallTuning})
 	for committedCount := range 60 {
 		store.Commit(expected.generateBatch())
 		during := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: expected.random})
@@ -159,7 +167,7 @@ const unlimitedWrites = 1 << 40
 func newFaultyDisk() (*faultyDisk, Options) {
 	disk := &faultyDisk{memory: vfs.NewCrashableMem()}
 	disk.remainingWrites.Store(unlimitedWrites)
-	return disk, Options{memTableSize: smallMemTable, FS: errorfs.Wrap(disk.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return disk, Options{tuning: smallTuning, FS: errorfs.Wrap(disk.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		// Locking and creating an existing directory need no space.
 		isExempt := operation.Kind == errorfs.OpLock || operation.Kind == errorfs.OpMkdirAll || operation.Kind == errorfs.OpFileClose
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !isExempt && disk.remainingWrites.Add(-1) < 0 {
@@ -239,8 +247,7 @@ func TestRunningStoreThatLostCommitsAcceptsOnlyClear(t *testing.T) {
 		}
 	}
 	expected.checkContents(t, readContents(t, "/data", disk.memory.CrashClone(vfs.CrashCloneCfg{})), 0)
-	batch.Clear, batch.Addresses, batch.Deleted = true, slices.Collect(maps.Values(expected.tables[expected.getBatchCount()])), nil
-	requireNoError(t, store.commitAndWait(batch))
+	requireNoError(t, store.commitAndWait(expected.buildRewrite(batch.Metadata)))
 	expected.commitBatches(t, store, 1)
 	requireNoError(t, store.Close())
 	expected.checkContents(t, readContents(t, "/data", disk.memory), expected.getBatchCount())
@@ -251,7 +258,7 @@ func TestRunningStoreThatLostCommitsAcceptsOnlyClear(t *testing.T) {
 
 func TestDamagedFileNeverGivesPartialTable(t *testing.T) {
 	original, expected := t.TempDir(), newModel(4)
-	store, _ := openStore(t, original, Options{memTableSize: smallMemTable})
+	store, _ := openStore(t, original, Options{tuning: smallTuning})
 	expected.commitBatches(t, store, 14)
 	requireNoError(t, store.Close())
 	files, err := os.ReadDir(getDatabasePath(original))
@@ -280,7 +287,7 @@ func TestDamagedFileNeverGivesPartialTable(t *testing.T) {
 				}
 				store, contents := openStore(t, directory, Options{})
 				expected.checkContents(t, contents, 0)
-				if _, err := os.Stat(filepath.Join(directory, corruptDirectory)); err != nil && strings.HasSuffix(path, ".sst") && contents.Metadata.SavedAt != 14 {
+				if _, err := os.Stat(filepath.Join(directory, corruptDirectory)); err != nil && contents.Metadata.SavedAt != 14 {
 					t.Errorf("the corrupt database was not set aside: %v", err)
 				}
 				requireNoError(t, store.commitAndWait(&node.StoreBatch{Metadata: contents.Metadata}))
@@ -307,7 +314,7 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 
 func TestSnapshotHoldsEarlierCommitsOnly(t *testing.T) {
 	expected, snapshot := newModel(5), filepath.Join(t.TempDir(), "old")
-	store, _ := openStore(t, t.TempDir(), Options{memTableSize: smallMemTable})
+	store, _ := openStore(t, t.TempDir(), Options{tuning: smallTuning})
 	expected.commitBatches(t, store, 10)
 	requireNoError(t, store.Snapshot(snapshot))
 	if store.Snapshot(snapshot) == nil {

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fileSet holds the names that must exist in a database's directory. A write to an open file succeeds
+// after another process has deleted it, so only the directory shows that the data is lost.
+type fileSet struct {
+	directory string
+	// A name is added after its creation and removed before its deletion, on any goroutine.
+	mutex sync.Mutex
+	names map[string]struct{}
+}
+
+func (files *fileSet) addPath(path string) {
+	if filepath.Dir(path) == files.directory {
+		files.mutex.Lock()
+		defer files.mutex.Unlock()
+		files.names[filepath.Base(path)] = struct{}{}
+	}
+}
+
+func (files *fileSet) removePath(path string) {
+	if filepath.Dir(path) == files.directory {
+		files.mutex.Lock()
+		defer files.mutex.Unlock()
+		delete(files.names, filepath.Base(path))
+	}
+}
+
+// addExisting must precede any modification of the directory.
+func (files *fileSet) addExisting(disk vfs.FS) {
+	// A new database has no directory, and Pebble reports any other error.
+	names, _ := disk.List(files.directory)
+	for _, name := range names {
+		// Opening a database creates its other files anew.
+		if filepath.Ext(name) == ".sst" || name == identityFileName {
+			files.addPath(filepath.Join(files.directory, name))
+		}
+	}
+}
+
+// checkPresence returns an error if another process has deleted or moved a file.
+func (files *fileSet) checkPresence(disk vfs.FS) error {
+	files.mutex.Lock()
+	expected := slices.Collect(maps.Keys(files.names))
+	files.mutex.Unlock()
+	listed, err := disk.List(files.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(listed)
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	for _, name := range expected {
+		_, isListed := slices.BinarySearch(listed, name)
+		if _, isExpected := files.names[name]; isExpected && !isListed {
+			return fmt.Errorf("%s has been deleted or moved", filepath.Join(files.directory, name))
+		}
+	}
+	return nil
+}
+
+// checkSameFile returns an error unless path still names file.
+func checkSameFile(disk vfs.FS, path string, file vfs.File) error {
+	opened, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := disk.Stat(path)
+	if err != nil {
+		return err
+	}
+	// A file system in memory has no inodes.
+	openedInode, hasInode := opened.Sys().(*syscall.Stat_t)
+	if namedInode, _ := named.Sys().(*syscall.Stat_t); hasInode && (openedInode.Dev != namedInode.Dev || openedInode.Ino != namedInode.Ino) {
+		return fmt.Errorf("%s has been replaced", path)
+	}
+	return nil
+}
