@@ -24,10 +24,11 @@ var layers = [][]string{
 	protocolPackages,
 	{"driver", "store", "mtls", "pki", "tap"},
 	{"admin"},
+	{"daemon"},
 	{"lab"},
 	{"lab/control", "sim"},
-	{"lab/runner", "peerbench"},
-	{"deploy", "daemon", "operator"},
+	{"lab/runner", "lab/member", "peerbench"},
+	{"deploy", "operator"},
 	{"web"},
 	{"cli"},
 }

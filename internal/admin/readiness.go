@@ -3,7 +3,10 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	"bilvane.example/evpn/internal/node"
 )
 
 const readinessPollInterval = 50 * time.Millisecond
@@ -15,11 +18,13 @@ type Readiness struct {
 	StartedAfter time.Time
 }
 
-// CheckReadiness returns an error with the node's reasons unless it is serving, and with mustSettle also settled.
+// CheckReadiness returns an error with the node's reasons unless it is serving with a working disk, and with mustSettle also settled.
 func (status *Status) CheckReadiness(mustSettle bool) error {
 	switch {
 	case !status.IsServing:
 		return fmt.Errorf("the node is not serving: %v", status.Reasons)
+	case slices.Contains(status.Reasons, node.Reason{Kind: node.ReasonDiskFailing}):
+		return fmt.Errorf("the node cannot acknowledge addresses: %v", status.Reasons)
 	case mustSettle && !status.IsSettled:
 		return fmt.Errorf("the node is not settled: %v", status.Reasons)
 	}

@@ -16,6 +16,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/member"
 )
 
 // newNodeCommand returns the command that runs one node of role. load gets the value of --config.
@@ -50,7 +51,7 @@ func newNodeCommand[Settings any](
 }
 
 func newRackCommand() *cobra.Command {
-	command := newNodeCommand(admin.RoleRack, config.LoadRackHost, daemon.RunRackHost)
+	command := newNodeCommand(admin.RoleRack, config.LoadRackHost, daemon.Runner{JoinLab: member.Join}.RunRackHost)
 	command.Short = "Run a process that hosts racks and their VMs"
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
@@ -65,7 +66,7 @@ func newReflectorCommand() *cobra.Command {
 			return config.LoadReflector(path)
 		}
 		return completeReflectorFlags(settings, allowed, md5KeyFile)
-	}, daemon.RunReflector)
+	}, daemon.Runner{JoinLab: member.Join}.RunReflector)
 	command.Short = "Run a route reflector"
 	command.Example += "\n  evpn reflector --listen 127.0.0.1:1790 --asn 65000 --router-id 10.255.0.1 --allow 127.0.0.0/8 --data-dir data"
 
@@ -108,7 +109,7 @@ func completeReflectorFlags(settings config.Reflector, allowed []string, md5KeyF
 }
 
 func newSwitchCommand() *cobra.Command {
-	command := newNodeCommand(admin.RoleSwitch, config.LoadSwitch, daemon.RunSwitch)
+	command := newNodeCommand(admin.RoleSwitch, config.LoadSwitch, daemon.Runner{JoinLab: member.Join}.RunSwitch)
 	command.Short = "Run an edge switch"
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command

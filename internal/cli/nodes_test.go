@@ -85,9 +85,9 @@ func startNode[Settings any](
 
 func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 	writeDocumentedConfigs(t)
-	stopReflector := startNode(t, "reflector.yaml", config.LoadReflector, daemon.RunReflector)
-	stopSwitch := startNode(t, "switch.yaml", config.LoadSwitch, daemon.RunSwitch)
-	startNode(t, "rack.yaml", config.LoadRackHost, daemon.RunRackHost)
+	stopReflector := startNode(t, "reflector.yaml", config.LoadReflector, daemon.Runner{}.RunReflector)
+	stopSwitch := startNode(t, "switch.yaml", config.LoadSwitch, daemon.Runner{}.RunSwitch)
+	startNode(t, "rack.yaml", config.LoadRackHost, daemon.Runner{}.RunRackHost)
 
 	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", result.ExitSuccess, `192\.168\.0\.10`)
 	waitForOutput(t, "show mac 0200.0000.000B --vni 100 --admin switch.sock", result.ExitSuccess, `192\.168\.0\.11`)
@@ -113,7 +113,7 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 
 	stopSwitch()
 	stopReflector()
-	startNode(t, "reflector.yaml", config.LoadReflector, daemon.RunReflector)
+	startNode(t, "reflector.yaml", config.LoadReflector, daemon.Runner{}.RunReflector)
 	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", result.ExitSuccess, `192\.168\.0\.10`)
 }
 

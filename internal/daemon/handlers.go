@@ -10,7 +10,6 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/release"
 	"bilvane.example/evpn/internal/table"
@@ -94,9 +93,6 @@ func (process *process) handleInspection(machine router) {
 		return nil
 	})
 	if process.lab != nil {
-		handleCommand(process, control.WriteCheckpoint, func(now fabric.Instant, _ admin.Empty) error {
-			process.lab.recorder.Checkpoint(now, machine)
-			return nil
-		})
+		process.lab.ServeTables(machine)
 	}
 }

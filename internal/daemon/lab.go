@@ -1,69 +1,59 @@
 package daemon
 
 import (
-	"errors"
-	"path/filepath"
-	"syscall"
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
-	"bilvane.example/evpn/internal/lab/history"
-	"bilvane.example/evpn/internal/store"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
 )
 
-// labHooks exists only in a node that a lab started.
-type labHooks struct {
-	subscriber *conditions.Subscriber
-	emulator   *conditions.Emulator
-	recorder   *history.Recorder
+// Runner runs nodes. The zero value refuses a node with the lab setting.
+type Runner struct {
+	// JoinLab is called for a node with the lab setting. It may replace the Network and the Observer of environment.
+	JoinLab func(self Node, environment *node.Environment) (Lab, error)
 }
 
-// joinLab puts the fault hooks and the history between the state machine and the driver.
-func (process *process) joinLab(routerID fabric.RouterID) error {
-	lab, environment := process.settings.Lab, &process.environment
-	subscriber, err := conditions.Subscribe(lab.Directory, process.settings.Listen)
-	if err != nil {
-		return err
-	}
-	role := map[admin.Role]history.Role{
-		admin.RoleSwitch: history.RoleSwitch, admin.RoleReflector: history.RoleReflector, admin.RoleRack: history.RoleRack,
-	}[process.role]
-	if role == history.RoleRack {
-		// A rack process has no router ID, and its history needs only a unique number.
-		routerID = fabric.RouterID(process.settings.Listen.Port)
-	}
-	recorder, err := history.CreateRecorder(filepath.Join(lab.Directory, "history"), lab.Name, role, routerID, process.startedAt)
-	if err != nil {
-		return errors.Join(err, subscriber.Close())
-	}
-	emulator := conditions.NewEmulator(conditions.Options{
-		Directory: subscriber.GetDirectory(), Source: subscriber, Self: process.settings.Listen,
-		Network: process.driver, Seed: environment.Seed, Logger: environment.Logger,
-	})
-	process.lab = &labHooks{subscriber: subscriber, emulator: emulator, recorder: recorder}
-	environment.Network, environment.Observer = emulator, recorder
-	process.admin.EnableProfiling()
-	return nil
+// Node describes a starting node to its lab.
+type Node struct {
+	Settings config.Process
+	Role     admin.Role
+	// RouterID is zero for a rack process.
+	RouterID  fabric.RouterID
+	StartedAt fabric.Instant
+	Admin     *admin.Server
+	process   *process
 }
 
-// openStore is store.Open, under the disk faults of a lab if there is one.
-func (process *process) openStore(directory string, options store.Options) (disk *store.Store, contents store.Contents, err error) {
-	if process.lab == nil {
-		return store.Open(directory, options)
-	}
-	options.BeforeSync = process.lab.applyStorageFault
-	process.lab.emulator.RunWithoutInput(func() { disk, contents, err = store.Open(directory, options) })
-	return disk, contents, err
+// Lab is what a lab puts around a node: its faults, its history and its load.
+type Lab interface {
+	// GetClockOffset is added to the wall clock.
+	GetClockOffset() time.Duration
+	// BeforeSync runs before each fsync of the store, on any goroutine, and may delay or fail it.
+	BeforeSync() error
+	// WrapMachine returns what the driver runs instead of machine.
+	WrapMachine(machine node.Machine, inputs LocalInputs) node.Machine
+	ServeTables(tables node.TableReader)
+	ServeSnapshots(writeSnapshot func(directory string) error)
+	// NewRackMachine returns a machine that runs host, with the lab's VMs and traffic.
+	NewRackMachine(settings config.RackHost, environment node.Environment) (machine node.Machine, host *rack.Host, inputs LocalInputs, err error)
+	Close() error
 }
 
-// applyStorageFault emulates a slow or full disk.
-func (lab *labHooks) applyStorageFault() error {
-	fault := lab.emulator.GetStorageFault()
-	time.Sleep(fault.Delay)
-	if fault.IsFull {
-		return syscall.ENOSPC
-	}
-	return nil
+// LocalInputs are the events that a node gets from its hardware or its operator. Either function may be nil.
+type LocalInputs struct {
+	SetCarrier func(now fabric.Instant, rack fabric.RackID, edge fabric.RouterID, isUp bool)
+	SetDrained func(now fabric.Instant, isDrained bool)
+}
+
+// CallOnLoop runs function on the event loop of self, which owns the state machine.
+func CallOnLoop[Result any](self Node, function func(now fabric.Instant) (Result, error)) (Result, error) {
+	return callOnLoop(self.process, function)
+}
+
+// HandleCommand serves an operation without a response from the event loop of self.
+func HandleCommand[Request any](self Node, operation admin.Operation[Request, admin.Empty], command func(fabric.Instant, Request) error) {
+	handleCommand(self.process, operation, command)
 }

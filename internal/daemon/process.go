@@ -1,5 +1,5 @@
 // Package daemon runs one node as an operating system process: it connects the node's state machine
-// to sockets, its store and the admin API, and in a lab to the fault hooks and the history.
+// to sockets, its store and the admin API.
 package daemon
 
 import (
@@ -14,7 +14,6 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/pki"
@@ -31,14 +30,17 @@ type process struct {
 	admin       *admin.Server
 	environment node.Environment
 	// lab is nil outside a lab.
-	lab *labHooks
+	lab Lab
 	// tls and credentials are nil without TLS. A rack process has only credentials.
 	tls         *mtls.Layer
 	credentials *pki.Credentials
 }
 
 // openProcess binds the node's sockets. router is empty for a rack process.
-func openProcess(settings config.Process, role admin.Role, router config.Router, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
+func (runner Runner) openProcess(settings config.Process, role admin.Role, router config.Router, logger *slog.Logger, md5Keys ...driver.MD5Key) (*process, error) {
+	if settings.Lab != nil && runner.JoinLab == nil {
+		return nil, errors.New("the lab setting is not supported by this program")
+	}
 	routerID := router.RouterID
 	name := routerID.String()
 	if settings.Lab != nil {
@@ -56,7 +58,8 @@ func openProcess(settings config.Process, role admin.Role, router config.Router,
 		environment: node.Environment{Network: sockets, Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
 	}
 	if settings.Lab != nil {
-		if err := opened.joinLab(routerID); err != nil {
+		self := Node{Settings: settings, Role: role, RouterID: routerID, StartedAt: opened.startedAt, Admin: opened.admin, process: opened}
+		if opened.lab, err = runner.JoinLab(self, &opened.environment); err != nil {
 			sockets.Release()
 			return nil, fmt.Errorf("join lab %s: %w", settings.Lab.Directory, err)
 		}
@@ -70,21 +73,20 @@ func (process *process) getEnvironment() node.Environment {
 	environment.Host = process.driver
 	environment.Now, environment.WallClock = driver.Now(), fabric.Timestamp(time.Now().UnixNano())
 	if process.lab != nil {
-		environment.WallClock = environment.WallClock.Add(process.lab.emulator.GetClockOffset())
+		environment.WallClock = environment.WallClock.Add(process.lab.GetClockOffset())
 	}
 	return environment
 }
 
 // runMachine serves the admin API and drives machine until ctx is canceled.
-func (process *process) runMachine(ctx context.Context, machine node.Machine, callbacks conditions.Callbacks) (err error) {
+func (process *process) runMachine(ctx context.Context, machine node.Machine, inputs LocalInputs) (err error) {
 	process.driver.Prefetcher, _ = machine.(node.DatagramPrefetcher)
 	if process.tls != nil {
 		defer process.tls.Release()
 		process.tls.Machine, machine = machine, process.tls
 	}
 	if process.lab != nil {
-		process.lab.emulator.Attach(machine, callbacks)
-		machine = process.lab.emulator
+		machine = process.lab.WrapMachine(machine, inputs)
 	}
 	if process.settings.Admin != "" {
 		if err := process.admin.Start(process.settings.Admin); err != nil {
@@ -109,5 +111,5 @@ func (process *process) close() error {
 	if process.lab == nil {
 		return nil
 	}
-	return errors.Join(process.lab.recorder.Close(), process.lab.subscriber.Close())
+	return process.lab.Close()
 }

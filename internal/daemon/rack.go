@@ -3,28 +3,19 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"time"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
-	"bilvane.example/evpn/internal/lab/control"
-	"bilvane.example/evpn/internal/lab/plan"
-	"bilvane.example/evpn/internal/lab/topology"
-	"bilvane.example/evpn/internal/lab/workload"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
 )
 
-const pingPollInterval = 2 * time.Millisecond
-
 // RunRackHost runs a process that hosts racks until ctx is canceled.
-func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Logger) (err error) {
-	process, err := openProcess(settings.Process, admin.RoleRack, config.Router{}, logger)
+func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Logger) (err error) {
+	process, err := runner.openProcess(settings.Process, admin.RoleRack, config.Router{}, logger)
 	if err != nil {
 		return err
 	}
@@ -37,22 +28,15 @@ func RunRackHost(ctx context.Context, settings config.RackHost, logger *slog.Log
 		process.handleRackQueries(host)
 		handleReload(process, settings, config.LoadRackHost, host.Reconfigure)
 		defer process.handleVMs(host).closeDevices()
-		return process.runMachine(ctx, host, conditions.Callbacks{})
+		return process.runMachine(ctx, host, LocalInputs{})
 	}
 
-	directory, err := control.OpenDirectory(settings.Lab.Directory)
+	machine, host, inputs, err := process.lab.NewRackMachine(settings, process.getEnvironment())
 	if err != nil {
 		return err
 	}
-	layout := topology.Build(directory.Topology.Scenario, directory.Topology.Nodes[0].Endpoint.Port)
-	load := workload.New(settings, process.getEnvironment(), plan.Build(layout), process.lab.recorder)
-	process.handleRackQueries(load.Host)
-	process.handleWorkload(load)
-	return process.runMachine(ctx, load, conditions.Callbacks{
-		SetCarrier: func(now fabric.Instant, link conditions.Link, isUp bool) {
-			load.SetCarrier(now, link.Rack, link.Switch, isUp)
-		},
-	})
+	process.handleRackQueries(host)
+	return process.runMachine(ctx, machine, inputs)
 }
 
 func (process *process) handleRackQueries(host *rack.Host) {
@@ -78,49 +62,4 @@ func (process *process) handleRackQueries(host *rack.Host) {
 		}
 		return links
 	})
-}
-
-func (process *process) handleWorkload(load *workload.Workload) {
-	handleCommand(process, control.StartAnnouncing, func(now fabric.Instant, _ admin.Empty) error {
-		load.AnnounceAll(now)
-		return nil
-	})
-	handleCommand(process, control.StartLoad, func(_ fabric.Instant, request control.LoadRequest) error {
-		if request.At <= 0 || request.WallClock <= 0 {
-			return fmt.Errorf("at (%d) and wall_clock (%d) must be positive", request.At, request.WallClock)
-		}
-		load.SetClockError(request.ClockError)
-		load.StartLoad(request.At, request.WallClock)
-		return nil
-	})
-	handleCommand(process, control.MoveVM, func(now fabric.Instant, request control.Placement) error {
-		return load.MoveVM(now, request.VM, request.Rack)
-	})
-	control.Ping.Handle(process.admin, func(ctx context.Context, request control.EchoRequest) (workload.PingResult, error) {
-		return process.runPing(ctx, load, request)
-	})
-}
-
-func (process *process) runPing(ctx context.Context, load *workload.Workload, request control.EchoRequest) (workload.PingResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
-	defer cancel()
-	id, err := callOnLoop(process, func(now fabric.Instant) (workload.PingID, error) {
-		return load.StartPing(now, request.Source, request.Destination)
-	})
-	if err != nil {
-		return workload.PingResult{}, err
-	}
-	for {
-		result, err := callOnLoop(process, func(fabric.Instant) (workload.PingResult, error) {
-			result, isKnown := load.GetPingResult(id)
-			if !isKnown {
-				return result, errors.New("too many concurrent pings")
-			}
-			return result, nil
-		})
-		if err != nil || result.IsAnswered || ctx.Err() != nil {
-			return result, err
-		}
-		time.Sleep(pingPollInterval)
-	}
 }

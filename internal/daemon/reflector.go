@@ -10,20 +10,17 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
-	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/reflector"
-	"bilvane.example/evpn/internal/store"
 )
 
 // RunReflector runs a route reflector until ctx is canceled.
-func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.Logger) (err error) {
+func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector, logger *slog.Logger) (err error) {
 	md5Keys, err := readMD5Keys(settings.MD5Keys)
 	if err != nil {
 		return err
 	}
-	process, err := openProcess(settings.Process, admin.RoleReflector, settings.Router, logger, md5Keys...)
+	process, err := runner.openProcess(settings.Process, admin.RoleReflector, settings.Router, logger, md5Keys...)
 	if err != nil {
 		return err
 	}
@@ -32,12 +29,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		return err
 	}
 
-	var machine *reflector.Reflector
-	options := store.Options{Logger: process.environment.Logger, OnCommit: func(result error) {
-		// Do fails only during shutdown, when nothing is acknowledged any more.
-		_ = process.driver.Do(func(now fabric.Instant) { machine.HandleCommit(now, result) })
-	}}
-	disk, contents, err := process.openStore(settings.DataDir, options)
+	disk, contents, err := process.openStore(&settings)
 	if err != nil {
 		return err
 	}
@@ -46,13 +38,16 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		process.driver.Release()
 		err = errors.Join(err, disk.Close())
 	}()
-	machine = reflector.New(settings, process.getEnvironment(), disk)
+	machine := reflector.New(settings, process.getEnvironment(), disk)
+	disk.handleResult = machine.HandleCommit
 	machine.Restore(driver.Now(), contents.Tables)
 	machine.RestoreBindings(contents.Bindings)
 	machine.RestoreMetadata(contents.Metadata)
 
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := machine.GetStatus(now)
+		detail.Reasons = disk.addFailure(detail.Reasons)
+		detail.IsSettled = len(detail.Reasons) == 0
 		return admin.Status{IsServing: detail.IsServing, IsSettled: detail.IsSettled, Reasons: detail.Reasons, AddressCount: detail.AddressCount}, detail
 	})
 	process.handleInspection(machine)
@@ -70,9 +65,7 @@ func RunReflector(ctx context.Context, settings config.Reflector, logger *slog.L
 		return listPeerSessions(machine.GetPeers(now))
 	})
 	if process.lab != nil {
-		control.SnapshotStore.Handle(process.admin, func(_ context.Context, request control.SnapshotRequest) (admin.Empty, error) {
-			return admin.Empty{}, disk.Snapshot(request.Directory)
-		})
+		process.lab.ServeSnapshots(disk.Snapshot)
 	}
-	return process.runMachine(ctx, machine, conditions.Callbacks{})
+	return process.runMachine(ctx, machine, LocalInputs{})
 }

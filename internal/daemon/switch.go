@@ -10,13 +10,12 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/node"
 )
 
 // RunSwitch runs an edge switch until ctx is canceled.
-func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger) (err error) {
-	process, err := openProcess(settings.Process, admin.RoleSwitch, settings.Router, logger)
+func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger) (err error) {
+	process, err := runner.openProcess(settings.Process, admin.RoleSwitch, settings.Router, logger)
 	if err != nil {
 		return err
 	}
@@ -53,8 +52,10 @@ func RunSwitch(ctx context.Context, settings config.Switch, logger *slog.Logger)
 		machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)
 		return nil
 	})
-	return process.runMachine(ctx, machine, conditions.Callbacks{
-		SetCarrier: func(now fabric.Instant, link conditions.Link, isUp bool) { machine.SetCarrier(now, link.Rack, isUp) },
+	return process.runMachine(ctx, machine, LocalInputs{
+		SetCarrier: func(now fabric.Instant, rack fabric.RackID, _ fabric.RouterID, isUp bool) {
+			machine.SetCarrier(now, rack, isUp)
+		},
 		SetDrained: func(now fabric.Instant, isDrained bool) {
 			isDrainedByFault = isDrained
 			machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)

@@ -149,6 +149,7 @@ type Store interface {
 	// Commit starts to write batch and returns at once. After the fsync, or a failure, the driver
 	// calls the reflector's HandleCommit and then Advance. At most one commit is in progress, and
 	// the reflector does not modify batch meanwhile. After a failure other than ErrStoreLost it
-	// commits the batch again.
+	// commits the batch again. If the store finds a loss while no commit is in progress, the driver
+	// calls HandleCommit with ErrStoreLost then too.
 	Commit(batch *StoreBatch)
 }

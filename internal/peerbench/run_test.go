@@ -32,7 +32,9 @@ func startOwnReflector(t *testing.T, settings config.Reflector) *Reflector {
 	settings.ApplyDefaults()
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error, 1)
-	go func() { result <- daemon.RunReflector(ctx, settings, slog.New(slog.NewTextHandler(t.Output(), nil))) }()
+	go func() {
+		result <- daemon.Runner{}.RunReflector(ctx, settings, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	}()
 	t.Cleanup(func() {
 		cancel()
 		if err := <-result; err != nil {

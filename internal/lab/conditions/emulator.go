@@ -97,25 +97,6 @@ func (emulator *Emulator) GetClockOffset() time.Duration {
 // GetStorageFault returns the state of the disk as of the last input. It is safe from any goroutine.
 func (emulator *Emulator) GetStorageFault() StorageFault { return *emulator.storage.Load() }
 
-// RunWithoutInput keeps GetStorageFault current while task runs, such as the opening of a store before the first input.
-// task may call no other method of the emulator.
-func (emulator *Emulator) RunWithoutInput(task func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		task()
-	}()
-	for ticks := time.Tick(storageRefreshInterval); ; emulator.refreshEffects() {
-		select {
-		case <-done:
-			return
-		case <-ticks:
-		}
-	}
-}
-
-const storageRefreshInterval = 20 * time.Millisecond
-
 func (emulator *Emulator) refreshEffects() *effects {
 	generation := emulator.options.Source.GetGeneration()
 	if generation == emulator.generation {

@@ -192,17 +192,13 @@ func TestClockAndStorageFaultsAddUp(t *testing.T) {
 	}
 }
 
-func TestStorageFaultEndsWithoutInput(t *testing.T) {
+func TestStorageFaultEndsAtNextAdvance(t *testing.T) {
 	reflector := newFixture(t, nearReflector, Fault{Kind: FullDisk, Nodes: []fabric.RouterID{4}})
 	reflector.faults.Remove(1)
 	if !reflector.GetStorageFault().IsFull {
 		t.Fatal("the fault has ended before any refresh")
 	}
-	reflector.RunWithoutInput(func() {
-		for deadline := time.Now().Add(time.Minute); reflector.GetStorageFault().IsFull && time.Now().Before(deadline); {
-			time.Sleep(time.Millisecond)
-		}
-	})
+	reflector.advanceBy(time.Millisecond)
 	if reflector.GetStorageFault().IsFull {
 		t.Error("the disk is still full after the fault was removed")
 	}

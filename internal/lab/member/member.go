@@ -1,0 +1,92 @@
+// Package member is the part of a lab that runs inside each node: it puts the fault hooks, the history
+// and the load around the node's state machine.
+package member
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/daemon"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
+	"bilvane.example/evpn/internal/lab/control"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/node"
+)
+
+// member implements daemon.Lab.
+type member struct {
+	self       daemon.Node
+	subscriber *conditions.Subscriber
+	emulator   *conditions.Emulator
+	recorder   *history.Recorder
+}
+
+// Join implements daemon.Runner.JoinLab.
+func Join(self daemon.Node, environment *node.Environment) (daemon.Lab, error) {
+	lab, routerID := self.Settings.Lab, self.RouterID
+	subscriber, err := conditions.Subscribe(lab.Directory, self.Settings.Listen)
+	if err != nil {
+		return nil, err
+	}
+	role := map[admin.Role]history.Role{
+		admin.RoleSwitch: history.RoleSwitch, admin.RoleReflector: history.RoleReflector, admin.RoleRack: history.RoleRack,
+	}[self.Role]
+	if role == history.RoleRack {
+		// A rack process has no router ID, and its history needs only a unique number.
+		routerID = fabric.RouterID(self.Settings.Listen.Port)
+	}
+	recorder, err := history.CreateRecorder(filepath.Join(lab.Directory, "history"), lab.Name, role, routerID, self.StartedAt)
+	if err != nil {
+		return nil, errors.Join(err, subscriber.Close())
+	}
+	emulator := conditions.NewEmulator(conditions.Options{
+		Directory: subscriber.GetDirectory(), Source: subscriber, Self: self.Settings.Listen,
+		Network: environment.Network, Seed: environment.Seed, Logger: environment.Logger,
+	})
+	environment.Network, environment.Observer = emulator, recorder
+	self.Admin.EnableProfiling()
+	return &member{self: self, subscriber: subscriber, emulator: emulator, recorder: recorder}, nil
+}
+
+func (m *member) GetClockOffset() time.Duration { return m.emulator.GetClockOffset() }
+
+// BeforeSync emulates a slow or full disk.
+func (m *member) BeforeSync() error {
+	fault := m.emulator.GetStorageFault()
+	time.Sleep(fault.Delay)
+	if fault.IsFull {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) node.Machine {
+	callbacks := conditions.Callbacks{SetDrained: inputs.SetDrained}
+	if inputs.SetCarrier != nil {
+		callbacks.SetCarrier = func(now fabric.Instant, link conditions.Link, isUp bool) {
+			inputs.SetCarrier(now, link.Rack, link.Switch, isUp)
+		}
+	}
+	m.emulator.Attach(machine, callbacks)
+	return m.emulator
+}
+
+func (m *member) ServeTables(tables node.TableReader) {
+	daemon.HandleCommand(m.self, control.WriteCheckpoint, func(now fabric.Instant, _ admin.Empty) error {
+		m.recorder.Checkpoint(now, tables)
+		return nil
+	})
+}
+
+func (m *member) ServeSnapshots(writeSnapshot func(directory string) error) {
+	control.SnapshotStore.Handle(m.self.Admin, func(_ context.Context, request control.SnapshotRequest) (admin.Empty, error) {
+		return admin.Empty{}, writeSnapshot(request.Directory)
+	})
+}
+
+func (m *member) Close() error { return errors.Join(m.recorder.Close(), m.subscriber.Close()) }
