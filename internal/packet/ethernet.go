@@ -54,17 +54,6 @@ func getIPv4Packet(frame []byte) []byte {
 	return frame[EthernetHeaderSize:]
 }
 
-// HashFlow returns a hash of the MAC addresses of frame and, for UDP, of its IP addresses and ports.
-// The frame has at least EthernetHeaderSize bytes.
-func HashFlow(frame []byte) uint64 {
-	hash := Mix(Mix(uint64(GetDestination(frame))) ^ uint64(GetSource(frame)))
-	if udp, isUDP := DecodeUDP(frame); isUDP {
-		hash = Mix(hash ^ uint64(udp.SourceIP)<<32 ^ uint64(udp.DestinationIP))
-		hash = Mix(hash ^ uint64(udp.SourcePort)<<16 ^ uint64(udp.DestinationPort))
-	}
-	return hash
-}
-
 // Mix is the SplitMix64 finalizer: a bijection in which each input bit affects every output bit.
 func Mix(value uint64) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
