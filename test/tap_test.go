@@ -11,7 +11,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/mtu"
 )
 
 // startTwoRacks starts racks 1 and 2, each in its own process and with links to both switches, which it returns.
@@ -93,7 +93,7 @@ func newGuest(t *testing.T, index int) *namespace {
 		skipOutsideCI(t, err.Error())
 	}
 	guest.expectSuccess("ip tuntap add eth0 mode tap")
-	guest.expectSuccess(fmt.Sprintf("ip link set eth0 address %v mtu %d up", getGuestMAC(index), rack.MaxMTU))
+	guest.expectSuccess(fmt.Sprintf("ip link set eth0 address %v mtu %d up", getGuestMAC(index), mtu.DefaultGuestMTU))
 	guest.expectSuccess(fmt.Sprintf("ip address add 192.168.0.%d/24 dev eth0", index))
 	guest.expectSuccess(fmt.Sprintf("ip address add fd00::%d/64 dev eth0 nodad", index))
 	return guest
@@ -137,7 +137,7 @@ func TestLinuxHostsCommunicate(t *testing.T) {
 	nodes.attachGuest(neighbor, 1, "--vni 100 --ip 192.168.0.3")
 	nodes.attachGuest(otherTenant, 1, "--vni 101 --ip 192.168.0.4")
 	for _, index := range []int{2, 3} {
-		client.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 -M do -s %d 192.168.0.%d", rack.MaxMTU-28, index))
+		client.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 -M do -s %d 192.168.0.%d", mtu.DefaultGuestMTU-28, index))
 		client.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 fd00::%d", index))
 		if output := client.expectSuccess(fmt.Sprintf("arping -f -w 10 -I eth0 192.168.0.%d", index)); !strings.Contains(output, getGuestMAC(index).String()) {
 			t.Errorf("arping printed %s", output)
@@ -155,7 +155,7 @@ func TestLinuxHostsCommunicate(t *testing.T) {
 	nodes.expectCommand(attach+client.name+" --tap eth1", 2, "no such device")
 	nodes.expectCommand("vm detach --admin rack1.sock --rack 1 --vni 101 --mac 02:00:00:00:00:04", 0, "detached")
 	otherTenant.expectSuccess("ip link set eth0 mtu 1500")
-	nodes.expectCommand(attach+otherTenant.name+" --tap eth0", 2, "the maximum is "+strconv.Itoa(rack.MaxMTU))
+	nodes.expectCommand(attach+otherTenant.name+" --tap eth0", 2, "the maximum is "+strconv.Itoa(mtu.DefaultGuestMTU))
 	neighbor.expectSuccess("ip link delete eth0")
 	nodes.waitForLog("rack1", "TAP device failed")
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")

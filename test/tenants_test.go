@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/mtu"
 )
 
 // The nodes start in the reverse of the manual's order, with TLS among them and TCP-MD5 to FRR. Two tenant
@@ -87,7 +87,7 @@ func TestIPv6OnlyVMMovesBetweenFRRAndTheFabric(t *testing.T) {
 			frr.host.expectSuccess("ip link add vm up master br100 type veth peer name veth netns " + vm.name)
 			vm.runScript(fmt.Sprintf(`ip link add vm up address %v mtu %d type bridge mcast_snooping 0; ip address add fd00::2/64 dev vm nodad
 				ip tuntap add eth0 mode tap; sysctl net.ipv6.conf.eth0.disable_ipv6=1 net.ipv6.conf.veth.disable_ipv6=1
-				ip link set eth0 mtu %[2]d master vm up; ip link set veth mtu %[2]d up`, getGuestMAC(2), rack.MaxMTU))
+				ip link set eth0 mtu %[2]d master vm up; ip link set veth mtu %[2]d up`, getGuestMAC(2), mtu.DefaultGuestMTU))
 			expectLocation := func(rackID fabric.RackID) {
 				t.Helper()
 				vm.waitForSuccess("ping -c 1 -W 0.5 fd00::1")

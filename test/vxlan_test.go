@@ -13,8 +13,8 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/edge"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/rack"
 )
 
 const adminFlags = " --admin reflector.sock --admin switch1.sock --admin switch2.sock"
@@ -109,7 +109,7 @@ func addBridgedGuest(frr *speaker, index int) *namespace {
 	guest := newNamespace(frr.host.t)
 	frr.host.expectSuccess(fmt.Sprintf("ip link add guest%d up master br100 type veth peer name eth0 netns %s", index, guest.name))
 	guest.runScript(fmt.Sprintf(`ip link set eth0 address %v mtu %d up
-		ip address add 192.168.0.%[3]d/24 dev eth0; ip address add fd00::%[3]d/64 dev eth0 nodad`, getGuestMAC(index), rack.MaxMTU, index))
+		ip address add 192.168.0.%[3]d/24 dev eth0; ip address add fd00::%[3]d/64 dev eth0 nodad`, getGuestMAC(index), mtu.DefaultGuestMTU, index))
 	return guest
 }
 
@@ -162,7 +162,7 @@ func TestHostsBehindFRRReachTheFabric(t *testing.T) {
 		from    *namespace
 		toIndex int
 	}{{first, 3}, {bridged, 2}, {bridged, 1}, {second, 3}} {
-		flow.from.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 -M do -s %d 192.168.0.%d", rack.MaxMTU-28, flow.toIndex))
+		flow.from.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 -M do -s %d 192.168.0.%d", mtu.DefaultGuestMTU-28, flow.toIndex))
 		flow.from.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 fd00::%d", flow.toIndex))
 		if output := flow.from.expectSuccess(fmt.Sprintf("arping -f -w 10 -I eth0 192.168.0.%d", flow.toIndex)); !strings.Contains(output, getGuestMAC(flow.toIndex).String()) {
 			t.Errorf("arping printed %s", output)
@@ -214,7 +214,7 @@ func TestVMMovesBetweenFRRAndTheFabric(t *testing.T) {
 	frr.host.expectSuccess("ip link add vm up master br100 type veth peer name veth netns " + vm.name)
 	vm.runScript(fmt.Sprintf(`sysctl net.ipv6.conf.all.disable_ipv6=1 net.ipv6.conf.default.disable_ipv6=1
 		ip link add vm up address %v mtu %d type bridge mcast_snooping 0; ip address add 192.168.0.2/24 dev vm
-		ip tuntap add eth0 mode tap; ip link set eth0 mtu %[2]d master vm up; ip link set veth mtu %[2]d up`, getGuestMAC(2), rack.MaxMTU))
+		ip tuntap add eth0 mode tap; ip link set eth0 mtu %[2]d master vm up; ip link set veth mtu %[2]d up`, getGuestMAC(2), mtu.DefaultGuestMTU))
 	const address = " --vni 100 --mac 02:00:00:00:00:02"
 	nodes.attachGuest(vm, 2, "--ip 192.168.0.2"+address)
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")

@@ -38,6 +38,13 @@ func (edge *Switch) ApplyDefaults() {
 	edge.Import = cmp.Or(edge.Import, ImportLocal)
 	edge.AddressTimeout = cmp.Or(edge.AddressTimeout, DefaultAddressTimeout)
 	edge.SegmentHoldDown = cmp.Or(edge.SegmentHoldDown, DefaultSegmentHoldDown)
+	edge.UnderlayMTU = cmp.Or(edge.UnderlayMTU, DefaultUnderlayMTU)
+}
+
+// ApplyDefaults fills in the omitted settings.
+func (host *RackHost) ApplyDefaults() {
+	host.Process.ApplyDefaults()
+	host.UnderlayMTU = cmp.Or(host.UnderlayMTU, DefaultUnderlayMTU)
 }
 
 // LoadReflector reads and validates a reflector's configuration file.

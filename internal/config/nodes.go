@@ -106,6 +106,8 @@ type Switch struct {
 	// SegmentHoldDown is how long a tenant segment stays imported after its last local address.
 	SegmentHoldDown time.Duration `yaml:"segment_hold_down,omitempty"`
 	Limits          SwitchLimits  `yaml:"limits,omitempty"`
+	// UnderlayMTU is the smallest IP MTU between the switches and racks.
+	UnderlayMTU int `yaml:"underlay_mtu,omitempty"`
 	// HasVXLAN exchanges VXLAN with third-party switches. RouterID must then be an address of the host.
 	HasVXLAN bool `yaml:"vxlan,omitempty"`
 }
@@ -127,6 +129,8 @@ type RackHost struct {
 	// TLS is used only for AdminListen.
 	TLS   TLS    `yaml:"tls,omitempty"`
 	Racks []Rack `yaml:"racks"`
+	// UnderlayMTU is as in Switch.
+	UnderlayMTU int `yaml:"underlay_mtu,omitempty"`
 }
 
 // Rack is one Ethernet segment.

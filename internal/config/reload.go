@@ -21,7 +21,7 @@ type Change struct {
 // MergeReloadable returns edge with those settings of next that a running switch can take.
 func (edge Switch) MergeReloadable(next Switch) Switch {
 	edge.AddressTimeout, edge.SegmentHoldDown, edge.Limits = next.AddressTimeout, next.SegmentHoldDown, next.Limits
-	edge.Links, edge.Reflectors = next.Links, next.Reflectors
+	edge.Links, edge.Reflectors, edge.UnderlayMTU = next.Links, next.Reflectors, next.UnderlayMTU
 	return edge
 }
 
@@ -32,7 +32,7 @@ func (reflector Reflector) MergeReloadable(next Reflector) Reflector {
 	return reflector
 }
 
-// MergeReloadable returns host with the racks and links of next. The VMs of a running rack change
+// MergeReloadable returns host with the racks, links and MTU of next. The VMs of a running rack change
 // through the admin API instead.
 func (host RackHost) MergeReloadable(next RackHost) RackHost {
 	racks := slices.Clone(next.Racks)
@@ -41,7 +41,7 @@ func (host RackHost) MergeReloadable(next RackHost) RackHost {
 			racks[index].VMs = running.VMs
 		}
 	}
-	host.Racks = racks
+	host.Racks, host.UnderlayMTU = racks, next.UnderlayMTU
 	return host
 }
 

@@ -145,6 +145,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 	check.requireAdminListen(&edge.Process, edge.TLS)
 	check.require(edge.Listen.IP != 0, "listen", "0.0.0.0 is not a tunnel endpoint: expected the address at which other switches reach this one")
 	check.requireRouter(&edge.Router)
+	check.requireUnderlayMTU(edge.UnderlayMTU)
 	check.requireDuration("address_timeout", edge.AddressTimeout, time.Millisecond, maxDuration)
 	check.requireDuration("segment_hold_down", edge.SegmentHoldDown, time.Millisecond, maxDuration)
 	check.require(len(edge.Reflectors) > 0, "reflectors", "required: expected at least one reflector")
@@ -164,6 +165,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 func (host *RackHost) Validate(newError ErrorFunc) error {
 	check := newValidator(newError)
 	check.requireProcess(&host.Process)
+	check.requireUnderlayMTU(host.UnderlayMTU)
 	check.requireAdminListen(&host.Process, host.TLS)
 	check.require(len(host.Racks) > 0, "racks", "required: expected at least one rack")
 	for index, rack := range host.Racks {

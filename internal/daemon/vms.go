@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
@@ -62,9 +61,6 @@ func (service *vmService) attachVM(vm admin.VM) (_ admin.VM, err error) {
 				device.Close()
 			}
 		}()
-		if device.MTU > rack.MaxMTU {
-			return vm, fmt.Errorf("TAP device %s has MTU %d, the maximum is %d: run 'ip link set %[1]s mtu %[3]d'", vm.TAP, device.MTU, rack.MaxMTU)
-		}
 		if vm.MAC == 0 {
 			vm.MAC = device.MAC
 		}
@@ -81,9 +77,12 @@ func (service *vmService) addVM(now fabric.Instant, vm admin.VM, device *tap.Dev
 	if device == nil {
 		return service.host.AddVM(now, vm.Rack, arrival)
 	}
+	if err := service.host.CheckPortMTU(vm.TAP, device.MTU); err != nil {
+		return err
+	}
 	key, sockets := fabric.Key{VNI: vm.VNI, MAC: vm.MAC}, service.process.driver
 	if err := sockets.WatchDevice(device.Descriptor, driver.DeviceReader{
-		HandleFrame: func(_ fabric.Instant, frame []byte) { service.host.HandlePortFrame(vm.Rack, key, frame) },
+		HandleFrame: func(now fabric.Instant, frame []byte) { service.host.HandlePortFrame(now, vm.Rack, key, frame) },
 		HandleError: func(err error) {
 			service.process.environment.Logger.Warn("TAP device failed; detach its VM", "tap", vm.TAP, "rack", vm.Rack, "vni", vm.VNI, "mac", vm.MAC, "error", err)
 		},

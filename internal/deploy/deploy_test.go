@@ -87,6 +87,7 @@ func TestRenderChangesOnlyAffectedAndGeneratedFiles(t *testing.T) {
 func TestInvalidInventoryNamesLineAndKey(t *testing.T) {
 	for _, test := range [][3]string{
 		{"asn: 65000", "asn: 23456", ":1: asn: AS number 23456 is reserved"},
+		{"asn: 65000", "underlay_mtu: 9217\nasn: 65000", ":1: underlay_mtu: 9217 is out of range: expected 1390 to 9216"},
 		{"asn: 65000", "bfd_interval: 0s", ":1: bfd_interval:"},
 		{"tls_directory: /etc/evpn/pki", "user: evpn", "tls_directory: expected either"},
 		{"tls_directory", "binary: /opt/a b\ntls_directory", ":2: binary:"},

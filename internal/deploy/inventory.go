@@ -35,6 +35,7 @@ type Inventory struct {
 	AddressTimeout     time.Duration `yaml:"address_timeout"`
 	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
+	UnderlayMTU        int           `yaml:"underlay_mtu"`
 
 	// These four apply to each reflector with HasSpeakers.
 	Allow   []netip.Prefix  `yaml:"allow"`
@@ -98,7 +99,7 @@ func LoadInventory(path string) (*Inventory, error) {
 func parseInventory(path string, data []byte) (*Inventory, error) {
 	source := &Inventory{
 		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn", RuntimeDirectory: defaultRuntimeDirectory, StateDirectory: defaultStateDirectory,
-		BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
+		UnderlayMTU: config.DefaultUnderlayMTU, BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
 		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention,
 		reflectorIndexes: map[string]int{}, switchIndexes: map[string]int{},
 	}

@@ -110,13 +110,14 @@ func (source *Inventory) buildNodes() []memberConfig {
 		switches[index] = config.Switch{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
 			Import: source.Import, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
+			UnderlayMTU: source.UnderlayMTU,
 		}
 		switches[index].ApplyDefaults()
 		nodes = append(nodes, memberConfig{Member: member, settings: &switches[index]})
 	}
 	for _, entry := range source.RackProcesses {
 		member := members[len(nodes)]
-		host := &config.RackHost{Process: source.buildProcess(member), TLS: source.buildTLS(member)}
+		host := &config.RackHost{Process: source.buildProcess(member), TLS: source.buildTLS(member), UnderlayMTU: source.UnderlayMTU}
 		for rackIndex, current := range entry.Racks {
 			settings := config.Rack{ID: current.ID, VMs: current.VMs}
 			for _, name := range current.Switches {
@@ -156,7 +157,7 @@ func (source *Inventory) validateNodes(nodes []memberConfig) error {
 			_, linkKey, _ := strings.Cut(path, ".")
 			rootKey := path[:strings.IndexAny(path+".", ".[")]
 			switch {
-			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
+			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "underlay_mtu", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
 			case path == "listen" || path == "router_id" || current.Role == admin.RoleRack:
 				path = current.keyPath + "." + path
 			case scanErr == nil && strings.HasPrefix(linkKey, "segments"):

@@ -16,8 +16,8 @@ const (
 	sendBatchBytes = 60 << 10
 	// maxSegmentCount is UDP_MAX_SEGMENTS of the oldest kernel that has UDP_SEGMENT.
 	maxSegmentCount = 64
-	// maxSegmentSize fits an MTU of 1500. The kernel does not fragment a segment.
-	maxSegmentSize = 1472
+	// maxMessageSize is the largest UDP payload over IPv4, which also bounds a coalesced message.
+	maxMessageSize = 65507
 	lastRunBits    = 8
 )
 
@@ -79,7 +79,7 @@ func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []b
 
 func (batch *sendBatch) canExtend(current *run, address socketAddress, size int) bool {
 	return current.address == address && int(current.size) == size && current.count < maxSegmentCount &&
-		size > 0 && size <= maxSegmentSize && !batch.isOffloadDisabled
+		size > 0 && size*int(current.count+1) <= maxMessageSize && !batch.isOffloadDisabled
 }
 
 func (batch *sendBatch) buildMessages() {

@@ -45,7 +45,7 @@ func TestBadDatagramIsCountedAndHasNoEffect(t *testing.T) {
 		"truncated frame":                {node.DataChannel, rackHost, encodeLinkFrame(localRack, outbound[:10]), node.DropMalformed},
 		"truncated BFD":                  {node.LivenessChannel, rackHost, encodeRackBFD(localRack)[:10], node.DropMalformed},
 		"multicast source":               {node.DataChannel, rackHost, encodeLinkFrame(localRack, newFrame(broadcastMAC, remoteMAC)), node.DropMalformed},
-		"oversize frame":                 {node.DataChannel, rackHost, encodeLinkFrame(localRack, slices.Concat(outbound, make([]byte, packet.MaxFrameSize+1-len(outbound)))), node.DropOversize},
+		"oversize frame":                 {node.DataChannel, rackHost, encodeLinkFrame(localRack, slices.Concat(outbound, make([]byte, packet.DefaultMaxFrameSize+1-len(outbound)))), node.DropOversize},
 		"frame from unknown source":      {node.DataChannel, stranger, encodeLinkFrame(localRack, outbound), node.DropUnknownSource},
 		"frame of another rack":          {node.DataChannel, rackHost, encodeLinkFrame(remoteRack, outbound), node.DropUnknownSource},
 		"announcement from a switch":     {node.DataChannel, remoteSwitch, encodeAnnouncement(localRack), node.DropUnknownSource},

@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/session"
@@ -69,6 +70,7 @@ type Switch struct {
 	held      holdQueue
 	flood     floodScratch
 	flows     flowCache
+	oversize  mtu.Reporter
 	frozen    map[localKey]frozenAddress
 
 	addressLatency, withdrawalLatency node.LatencyHistogram
@@ -122,10 +124,6 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropMalformed]++
 		return
 	}
-	if len(p.Frame) > packet.MaxFrameSize {
-		s.drops[node.DropOversize]++
-		return
-	}
 	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindPathReply && p.Sender == 0 {
 		s.receiveFromLink(now, from, p)
 	} else {
@@ -169,6 +167,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 				s.receiveAnnouncement(now, l, announcement)
 			}
 		}
+	case s.isOversize(p.Frame):
+		s.rejectLinkFrame(now, l, p)
 	case s.admitSegment(now, l, p.VNI):
 		s.receiveFrame(now, l, p)
 	}
@@ -194,6 +194,10 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	}
 	if p.EchoToken != 0 {
 		s.send(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindEchoReply, Sender: s.config.RouterID, EchoToken: p.EchoToken})
+	}
+	if s.isOversize(p.Frame) {
+		s.rejectTunnelFrame(now, p)
+		return
 	}
 	switch p.Kind {
 	case packet.KindUnicast:

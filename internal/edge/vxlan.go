@@ -64,8 +64,8 @@ func (s *Switch) receiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload 
 	switch {
 	case err != nil || !packet.IsValidKey(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}):
 		s.drops[node.DropMalformed]++
-	case len(frame) > packet.MaxFrameSize:
-		s.drops[node.DropOversize]++
+	case s.isOversize(frame):
+		s.rejectVXLANFrame(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
 	default:
 		s.counters.VXLANReceived++
 		s.forwardFromThirdParty(now, vtep, &packet.Packet{VNI: vni, Frame: frame})

@@ -50,7 +50,7 @@ func TestBadVXLANIsCountedAndHasNoEffect(t *testing.T) {
 		"Geneve from a third party":   {node.DataChannel, fabric.NewThirdPartyEndpoint(vtepID), encodeUnicast(vtepID, vtepRack, localRack, false), node.DropUnknownSource},
 		"truncated":                   {node.VXLANChannel, vtepEndpoint, valid[:21], node.DropMalformed},
 		"no I flag":                   {node.VXLANChannel, vtepEndpoint, slices.Concat([]byte{0}, valid[1:]), node.DropMalformed},
-		"oversize":                    {node.VXLANChannel, vtepEndpoint, slices.Concat(valid, make([]byte, packet.MaxFrameSize)), node.DropOversize},
+		"oversize":                    {node.VXLANChannel, vtepEndpoint, slices.Concat(valid, make([]byte, packet.DefaultMaxFrameSize)), node.DropOversize},
 		"no type 3 route in the VNI":  {node.VXLANChannel, vtepEndpoint, packet.AppendVXLAN(nil, testVNI+1, newFrame(thirdPartyMAC, localMAC)), node.DropSegmentDenied},
 		"unicast for another switch":  {node.VXLANChannel, vtepEndpoint, encodeVXLAN(remoteMAC), node.DropUnknownAddress},
 		"unicast for the third party": {node.VXLANChannel, vtepEndpoint, encodeVXLAN(thirdPartyMAC), node.DropUnknownAddress},

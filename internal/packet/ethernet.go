@@ -20,9 +20,10 @@ const (
 	// EthernetHeaderSize is the size of an untagged Ethernet header.
 	EthernetHeaderSize = 14
 
-	ipv4HeaderSize = 20
-	udpHeaderSize  = 8
-	protocolUDP    = 17
+	ipv4HeaderSize  = 20
+	udpHeaderSize   = 8
+	protocolUDP     = 17
+	defaultHopLimit = 64
 )
 
 // GetDestination returns the destination of a frame that has at least EthernetHeaderSize bytes.
@@ -79,15 +80,21 @@ type UDP struct {
 // AppendUDP appends the frame of udp to buffer. The UDP checksum is zero, which means none, so the
 // payload may be modified in transit.
 func AppendUDP(buffer []byte, udp *UDP) []byte {
-	const versionAndLength, dontFragment, timeToLive = 0x45, 0x40, 64
 	buffer = appendEthernetHeader(buffer, udp.DestinationMAC, udp.SourceMAC, EtherTypeIPv4)
-	start, udpLength := len(buffer), udpHeaderSize+len(udp.Payload)
-	buffer = binary.BigEndian.AppendUint16(append(buffer, versionAndLength, 0), uint16(ipv4HeaderSize+udpLength))
-	buffer = append(buffer, 0, 0, dontFragment, 0, timeToLive, protocolUDP, 0, 0)
-	buffer = appendUint32(appendUint32(buffer, udp.SourceIP), udp.DestinationIP)
-	binary.BigEndian.PutUint16(buffer[start+10:], computeChecksum(0, buffer[start:]))
+	udpLength := udpHeaderSize + len(udp.Payload)
+	buffer = appendIPv4Header(buffer, protocolUDP, udp.SourceIP, udp.DestinationIP, udpLength)
 	buffer = appendUint32(buffer, uint32(udp.SourcePort)<<16|uint32(udp.DestinationPort))
 	return append(appendUint32(buffer, uint32(udpLength)<<16), udp.Payload...)
+}
+
+func appendIPv4Header(buffer []byte, protocol uint8, source, destination fabric.IPv4, payloadLength int) []byte {
+	const versionAndLength, dontFragment = 0x45, 0x40
+	start := len(buffer)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, versionAndLength, 0), uint16(ipv4HeaderSize+payloadLength))
+	buffer = append(buffer, 0, 0, dontFragment, 0, defaultHopLimit, protocol, 0, 0)
+	buffer = appendUint32(appendUint32(buffer, source), destination)
+	binary.BigEndian.PutUint16(buffer[start+10:], computeChecksum(0, buffer[start:]))
+	return buffer
 }
 
 // computeChecksum returns the Internet checksum (RFC 1071) of sum and data, whose length is even.

@@ -94,9 +94,9 @@ const (
 	MaxBroadcastRacks = 8
 	// MaxHeaderSize is the size of the largest encapsulation.
 	MaxHeaderSize = broadcastHeaderSize + 4*MaxBroadcastRacks
-	// MaxFrameSize is the largest Ethernet frame that fits MaxDatagramSize in every encapsulation.
-	// Decode accepts longer frames, so that the receiver can count them separately.
-	MaxFrameSize = MaxDatagramSize - MaxHeaderSize
+	// DefaultMaxFrameSize is the largest Ethernet frame that fits MaxDatagramSize in every encapsulation.
+	// Decode accepts longer frames. Package mtu has a node's limit.
+	DefaultMaxFrameSize = MaxDatagramSize - MaxHeaderSize
 )
 
 const (

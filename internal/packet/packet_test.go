@@ -64,7 +64,7 @@ func TestRoundTripIntoReusedPacket(t *testing.T) {
 
 func TestLargestFrameFitsEveryEncapsulation(t *testing.T) {
 	for _, sample := range makeSamples() {
-		sample.Frame = make([]byte, MaxFrameSize)
+		sample.Frame = make([]byte, DefaultMaxFrameSize)
 		if size := len(Append(nil, &sample)); size > MaxDatagramSize {
 			t.Errorf("kind %d: %d bytes exceed %d", sample.Kind, size, MaxDatagramSize)
 		}
@@ -153,7 +153,7 @@ func FuzzDecode(f *testing.F) {
 
 // BenchmarkReencapsulate measures a switch's codec work for one frame from a link into a tunnel.
 func BenchmarkReencapsulate(b *testing.B) {
-	for _, size := range []int{minFrameSize, MaxFrameSize} {
+	for _, size := range []int{minFrameSize, DefaultMaxFrameSize} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			payload := Append(nil, &Packet{Kind: KindLinkFrame, Rack: 1, VNI: 2, Frame: make([]byte, size)})
 			var packet Packet

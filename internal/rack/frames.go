@@ -9,7 +9,7 @@ import (
 
 // The errors of SendFrame, besides ErrUnknownRack and ErrUnknownVM.
 var (
-	ErrFrameSize = errors.New("the frame is shorter than an Ethernet header or longer than packet.MaxFrameSize")
+	ErrFrameSize = errors.New("the frame is shorter than an Ethernet header or longer than underlay_mtu permits")
 	ErrNoLink    = errors.New("every link of the rack is down")
 )
 
@@ -48,7 +48,7 @@ func (host *Host) SendFrame(id fabric.RackID, vni fabric.VNI, frame []byte) (fab
 	if rack == nil {
 		return 0, ErrUnknownRack
 	}
-	if len(frame) < packet.EthernetHeaderSize || len(frame) > packet.MaxFrameSize {
+	if len(frame) < packet.EthernetHeaderSize || host.isOversize(frame) {
 		return 0, ErrFrameSize
 	}
 	_, source := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})

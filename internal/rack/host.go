@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -25,6 +26,8 @@ type Host struct {
 	racksByID   map[fabric.RackID]*rack
 	receive     func(now fabric.Instant, delivery Delivery)
 	counters    Counters
+	underlayMTU int
+	oversize    mtu.Reporter
 
 	// linksDueAt is the earliest deadline of any BFD session.
 	linksDueAt fabric.Instant
@@ -76,6 +79,7 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 		environment: environment,
 		stall:       bfd.StallDetector{Host: environment.Host},
 		bfdInterval: settings.BFDInterval,
+		underlayMTU: settings.UnderlayMTU,
 		racks:       make([]rack, len(settings.Racks)),
 		racksByID:   make(map[fabric.RackID]*rack, len(settings.Racks)),
 		receive:     func(fabric.Instant, Delivery) {},

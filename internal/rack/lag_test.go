@@ -198,7 +198,7 @@ func TestInvalidCallsReturnErrors(t *testing.T) {
 		{f.host.DeleteVM(f.Now, testRack, getKey(absent)), ErrUnknownVM},
 		{sendFrame(packet.AppendRARP(nil, absent.MAC)), ErrUnknownVM},
 		{sendFrame(nil), ErrFrameSize},
-		{sendFrame(make([]byte, packet.MaxFrameSize+1)), ErrFrameSize},
+		{sendFrame(make([]byte, packet.DefaultMaxFrameSize+1)), ErrFrameSize},
 	} {
 		if !errors.Is(test.actual, test.expected) {
 			t.Errorf("call %d: got %v, expected %v", index, test.actual, test.expected)

@@ -8,9 +8,6 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// MaxMTU is the largest IP packet that a VM can send.
-const MaxMTU = packet.MaxFrameSize - packet.EthernetHeaderSize
-
 // Port is the network interface of a real host, which answers ARP itself.
 type Port interface {
 	// WriteFrame must not block or retain frame.
@@ -62,12 +59,12 @@ func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (config.VM, error) {
 
 // HandlePortFrame switches a frame that the port of the VM with key has sent. Switches never return
 // a frame to its source rack, so the rack itself serves the destinations inside it.
-func (host *Host) HandlePortFrame(id fabric.RackID, key fabric.Key, frame []byte) {
+func (host *Host) HandlePortFrame(now fabric.Instant, id fabric.RackID, key fabric.Key, frame []byte) {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return
 	}
-	if len(frame) < packet.EthernetHeaderSize || len(frame) > packet.MaxFrameSize {
+	if len(frame) < packet.EthernetHeaderSize {
 		host.counters.PortFrameSize++
 		return
 	}
@@ -79,6 +76,10 @@ func (host *Host) HandlePortFrame(id fabric.RackID, key fabric.Key, frame []byte
 	}
 	if source == nil {
 		host.counters.PortSource++
+		return
+	}
+	if host.isOversize(frame) {
+		host.rejectOversize(now, rack, key.VNI, frame)
 		return
 	}
 	destination := packet.GetDestination(frame)

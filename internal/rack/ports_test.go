@@ -38,7 +38,7 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	}
 	sendUDP := func(source, destination fabric.MAC) func() {
 		return func() {
-			f.host.HandlePortFrame(testRack, getKey(sender), packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: destination}))
+			f.host.HandlePortFrame(f.Now, testRack, getKey(sender), packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: destination}))
 		}
 	}
 	sendProbe := func(vm config.VM) func() {
@@ -54,7 +54,7 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 		request := packet.AppendProbe(nil, packet.Probe{}, emulated.MAC, emulated.IP)
 		sender.MAC.AppendTo(request[6:6])
 		sender.MAC.AppendTo(request[22:22])
-		f.host.HandlePortFrame(testRack, getKey(sender), request)
+		f.host.HandlePortFrame(f.Now, testRack, getKey(sender), request)
 	})
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(neighbor)))
 	expectDelivery("broadcast after a deletion", [4]int{0, 0, 1, 0}, 1, sendUDP(sender.MAC, fabric.BroadcastMAC))

@@ -35,7 +35,7 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 			host.replaceLinks(now, removed, nil)
 		}
 	}
-	host.linksDueAt, host.nextBulkRack = 0, 0
+	host.linksDueAt, host.nextBulkRack, host.underlayMTU = 0, 0, settings.UnderlayMTU
 	return nil
 }
 

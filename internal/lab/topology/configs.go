@@ -40,6 +40,7 @@ func (topology *Topology) BuildSwitchConfig(id NodeID) config.Switch {
 		Import:          settings.Import,
 		AddressTimeout:  settings.AddressTimeout,
 		SegmentHoldDown: settings.SegmentHoldDown,
+		UnderlayMTU:     config.DefaultUnderlayMTU,
 		Limits: config.SwitchLimits{
 			AddressesPerRack: topology.scaleLimit(config.DefaultAddressesPerRack), LearningRate: config.DefaultLearningRate,
 			BroadcastRate: max(config.DefaultBroadcastRate, int(min(2*topology.Scenario.Load.BroadcastPPS, config.MaxLimit))),
@@ -57,7 +58,7 @@ func (topology *Topology) BuildSwitchConfig(id NodeID) config.Switch {
 // BuildRackHostConfig returns the configuration of rack host id, without paths or lab settings.
 // It lists no VMs: in a lab the workload takes them from Topology.VMs.
 func (topology *Topology) BuildRackHostConfig(id NodeID) config.RackHost {
-	result := config.RackHost{Process: topology.buildProcess(id)}
+	result := config.RackHost{Process: topology.buildProcess(id), UnderlayMTU: config.DefaultUnderlayMTU}
 	for _, rackID := range topology.Nodes[id].Racks {
 		rack := config.Rack{ID: rackID}
 		for _, switchID := range topology.GetRack(rackID).Switches {

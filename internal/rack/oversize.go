@@ -1,0 +1,31 @@
+package rack
+
+import (
+	"fmt"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
+)
+
+func (host *Host) isOversize(frame []byte) bool {
+	return len(frame) > mtu.GetMaxFrameSize(host.underlayMTU)
+}
+
+// CheckPortMTU returns an error if the TAP device with name would send frames that do not fit the underlay.
+func (host *Host) CheckPortMTU(name string, portMTU int) error {
+	if limit := mtu.GetGuestMTU(host.underlayMTU); portMTU > limit {
+		return fmt.Errorf("TAP device %s has MTU %d, the maximum is %d: run 'ip link set %[1]s mtu %[3]d', or raise underlay_mtu to %[4]d (at most %[5]d)",
+			name, portMTU, limit, portMTU+mtu.Overhead, config.MaxUnderlayMTU)
+	}
+	return nil
+}
+
+// rejectOversize drops a port's frame, whose source address has been verified. The limit applies inside the
+// rack too, so that a migration does not change the path MTU.
+func (host *Host) rejectOversize(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+	host.counters.PortFrameSize++
+	if reply := host.oversize.ReportOversize(now, host.environment.Logger, host.underlayMTU, vni, frame); len(reply) > 0 {
+		host.writeToPorts(rack, vni, reply)
+	}
+}
