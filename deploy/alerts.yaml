@@ -6,12 +6,17 @@ groups:
         expr: evpn_up == 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.node }} does not answer on its admin socket."}
+        annotations: {summary: "{{ $labels.node }} does not answer on its admin API."}
       - alert: EVPNNodeNotServing
         expr: evpn_serving == 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} is cut off from the reflectors, catching up, or has a rack without a link."}
+      - alert: EVPNPartition
+        expr: evpn_partitions > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The reflectors form {{ $value }} groups that do not reach each other. Run 'evpn show status'."}
       - alert: EVPNRackUnattached
         expr: evpn_racks{state="down"} > 0
         for: 30s

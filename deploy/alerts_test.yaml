@@ -22,7 +22,7 @@ tests:
         alertname: EVPNNodeDown
         exp_alerts:
           - exp_labels: {node: switch-0, severity: critical}
-            exp_annotations: {summary: switch-0 does not answer on its admin socket.}
+            exp_annotations: {summary: switch-0 does not answer on its admin API.}
       - eval_time: 10m
         alertname: EVPNSlowMoves
         exp_alerts:

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"bilvane.example/evpn/internal/lab/report"
@@ -103,11 +105,44 @@ func (page *browser) callMethod(method string, parameters map[string]any, result
 // waitForScript runs script until it throws nothing and its value is not false.
 func (page *browser) waitForScript(script string) {
 	page.t.Helper()
-	waitUntil(page.t, script, func() bool {
-		var evaluation struct{ Result struct{ Value any } }
-		page.callMethod("Runtime.evaluate", map[string]any{"expression": "(" + script + ") !== false"}, &evaluation)
-		return evaluation.Result.Value == true
+	waitUntil(page.t, script, func() bool { return page.evaluateScript("("+script+") !== false") == true })
+}
+
+// evaluateScript returns the value of script, or nil if it throws.
+func (page *browser) evaluateScript(script string) any {
+	page.t.Helper()
+	var evaluation struct{ Result struct{ Value any } }
+	page.callMethod("Runtime.evaluate", map[string]any{"expression": script, "awaitPromise": true}, &evaluation)
+	return evaluation.Result.Value
+}
+
+// waitForText waits until the text of element id contains expected.
+func (page *browser) waitForText(id, expected string) {
+	page.t.Helper()
+	var text string
+	defer func() {
+		if page.t.Failed() {
+			page.t.Logf("the text of #%s is %q, in a page with:\n%v", id, text, page.evaluateScript("document.body.innerText"))
+		}
+	}()
+	waitUntil(page.t, fmt.Sprintf("#%s contains %q", id, expected), func() bool {
+		text, _ = page.evaluateScript(fmt.Sprintf("getElement(%q).textContent", id)).(string)
+		return strings.Contains(text, expected)
 	})
+}
+
+// clickElement sends the mouse events of one click, which is number clickCount of a multiple click.
+func (page *browser) clickElement(selector string, clickCount int) {
+	page.t.Helper()
+	page.waitForScript(fmt.Sprintf("document.querySelector(%q).scrollIntoView()", selector))
+	box := page.evaluateScript(fmt.Sprintf("JSON.stringify(document.querySelector(%q).getBoundingClientRect())", selector))
+	var rectangle struct{ X, Y, Width, Height float64 }
+	requireNoError(page.t, json.Unmarshal([]byte(box.(string)), &rectangle))
+	for _, kind := range []string{"mousePressed", "mouseReleased"} {
+		page.callMethod("Input.dispatchMouseEvent", map[string]any{
+			"type": kind, "button": "left", "clickCount": clickCount, "x": rectangle.X + rectangle.Width/2, "y": rectangle.Y + rectangle.Height/2,
+		}, new(struct{}))
+	}
 }
 
 func (page *browser) saveScreenshot(name string) {
@@ -124,6 +159,8 @@ func TestReportShowsViolationsAndKeepsTextAsText(t *testing.T) {
 	result := report.New()
 	result.Violations[report.Loops] = 2
 	result.Faults = []report.Fault{{Action: "kill", Targets: []string{markup}, Seconds: 1}}
+	result.Faults = append(result.Faults, report.Fault{Action: "pause", Targets: []string{"switch-2"}, Seconds: 3, UndoneSeconds: new(5.0), Outage: new(180.0)})
+	result.Examples[report.FalseDetection] = []report.Example{{Seconds: 4, Summary: "switch-0 declared rack 1 dead"}}
 	result.Examples[report.Loops] = []report.Example{{Seconds: 1.5, Summary: markup, Timeline: []string{markup}}}
 	path := filepath.Join(t.TempDir(), "report.html")
 	requireNoError(t, web.WriteReport(path, result))
@@ -131,4 +168,10 @@ func TestReportShowsViolationsAndKeepsTextAsText(t *testing.T) {
 	page.waitForScript(`getElement("verdict").textContent === "FAIL: violation count is 2"`)
 	page.waitForScript(`getElement("promises").textContent.includes("VIOLATEDloops 2")`)
 	page.waitForScript(`getElement("examples").textContent.includes('` + markup + `') && !getElement("markup")`)
+	page.waitForScript(`["timeline", "faults", "failover"].every((id) => getElement(id).textContent.includes("#2"))`)
+	page.waitForScript(`["fault", "violation", "false detection"].every((name) => getElement("timeline-legend").textContent.includes(name))`)
+	page.waitForScript(`!getElement("examples").textContent.includes("switch-0") && getElement("false-detections").textContent.includes("at 4 s, during #1, #2: switch-0")`)
+	page.waitForScript(`["stroke", "strokeDasharray"].every((property) =>
+		new Set([...document.querySelectorAll("[data-marker] line")].map((line) => getComputedStyle(line)[property])).size === 2)`)
+	page.saveScreenshot("report-violations.png")
 }

@@ -19,6 +19,10 @@ type deployment struct {
 	processes map[string]*exec.Cmd
 }
 
+func newDeployment(t *testing.T) *deployment {
+	return &deployment{newTestFabric(t), map[string]*exec.Cmd{}}
+}
+
 // renderInventory takes the numbers of the reflectors and switches, and the entries of racks.
 func (d *deployment) renderInventory(reflectors, switches []int, racks ...string) string {
 	var text strings.Builder
@@ -95,7 +99,7 @@ func describeRack(id int, switches string) string {
 
 func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 	t.Parallel()
-	d := &deployment{newTestFabric(t), map[string]*exec.Cmd{}}
+	d := newDeployment(t)
 	d.expectCommand("cert --dir pki --reflector 10.255.0.1,10.255.0.2,10.255.0.3 --switch 10.0.0.1,10.0.0.2,10.0.0.3 --rack-process "+d.address, 0, "")
 	firstRack := describeRack(1, "leaf-1")
 	if output := d.renderInventory([]int{1, 2}, []int{1, 2}, firstRack, describeRack(2, "leaf-2")); !strings.Contains(output, "created out/"+d.address+"/evpn-rr-1.service") {

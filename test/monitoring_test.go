@@ -16,19 +16,25 @@ import (
 	"testing"
 )
 
-// startWeb returns the URL of 'evpn web' on a free port.
+// startWeb returns the URL of 'evpn web' for the lab.
 func (lab operatedLab) startWeb() string {
-	command := lab.newCommand(context.Background(), "web --listen 127.0.0.1:0")
+	url, _ := lab.startWebProcess("")
+	return url
+}
+
+// startWebProcess returns the URL and the process of 'evpn web' on a free port.
+func (space *workspace) startWebProcess(flags string) (string, *os.Process) {
+	command := space.newCommand(context.Background(), "web --listen 127.0.0.1:0 "+flags)
 	output, err := command.StdoutPipe()
-	requireNoError(lab.t, err)
-	requireNoError(lab.t, command.Start())
-	lab.t.Cleanup(func() {
-		requireNoError(lab.t, command.Process.Signal(os.Interrupt))
-		requireNoError(lab.t, command.Wait())
+	requireNoError(space.t, err)
+	requireNoError(space.t, command.Start())
+	space.t.Cleanup(func() {
+		requireNoError(space.t, command.Process.Signal(os.Interrupt))
+		requireNoError(space.t, command.Wait())
 	})
 	line, err := bufio.NewReader(output).ReadString('\n')
-	requireNoError(lab.t, err)
-	return strings.TrimSpace(strings.TrimPrefix(line, "Serving "))
+	requireNoError(space.t, err)
+	return strings.TrimSpace(strings.TrimPrefix(line, "Serving ")), command.Process
 }
 
 // sendRequest returns the status code and the body. headers alternates names and values.
@@ -82,6 +88,7 @@ func testMonitoring(lab operatedLab) {
 	var metrics string
 	for _, pattern := range []string{
 		`evpn_up{node="switch-1"} 0`, `evpn_serving{node="switch-0"} 0`, `evpn_racks{state="down"} 1`,
+		`evpn_unsettled_reasons{kind="no_reflector",node="switch-0"} 1`,
 		`evpn_address_convergence_seconds_count [1-9]`, `evpn_withdrawal_convergence_seconds_count [1-9]`,
 	} {
 		waitUntil(t, "the metrics match "+pattern, func() bool {
@@ -90,11 +97,14 @@ func testMonitoring(lab operatedLab) {
 		})
 	}
 	expectStatus(http.StatusOK, switchClient, http.MethodGet, "http://localhost/healthz")
-	expectStatus(http.StatusServiceUnavailable, switchClient, http.MethodGet, "http://localhost/readyz")
+	if code, body := sendRequest(t, switchClient, http.MethodGet, "http://localhost/readyz"); code != http.StatusServiceUnavailable || !strings.Contains(body, "172.16.0.1") {
+		t.Errorf("/readyz of a cut-off switch: status %d, expected 503 and its reflector: %s", code, body)
+	}
+	lab.expectCommand("show status", 1, "the link to rack 2 is down")
 	rules, err := os.ReadFile("../deploy/alerts.yaml")
 	requireNoError(t, err)
 	for _, name := range regexp.MustCompile(`evpn_\w+`).FindAllString(string(rules), -1) {
-		if !strings.Contains(metrics, "\n"+name+"{") {
+		if !strings.Contains(metrics, "\n"+name+"{") && !strings.Contains(metrics, "\n"+name+" ") {
 			t.Errorf("an alert uses %s, which is not exported", name)
 		}
 	}
@@ -113,26 +123,6 @@ func TestNodeLogsJSON(t *testing.T) {
 	if err := json.Unmarshal(line, &entry); err != nil || entry.Level != "INFO" || entry.Msg != "started" || entry.Role != "reflector" {
 		t.Errorf("the first line of the log is %s (error: %v), expected the start of a reflector", line, err)
 	}
-}
-
-func testLivePage(lab operatedLab) {
-	page := openBrowser(lab.t, lab.startWeb())
-	page.waitForScript(`getElement("summary").textContent.includes("10 up, 0 degraded, 0 down")`)
-	page.waitForScript(`getElement("query").value = "<b id=markup>", getElement("search").requestSubmit()`)
-	page.waitForScript(`getElement("location").textContent.includes("<b id=markup>") && !getElement("markup")`)
-	lab.expectCommand("lab move 6 2", 0, "")
-	lab.expectCommand("lab move 6 3", 0, "")
-	page.waitForScript(`document.querySelectorAll("#address circle").length > 0`)
-	page.waitForScript(`getElement("query").value = "10.0.0.7", getElement("search").requestSubmit()`)
-	page.waitForScript(`getElement("location").textContent.includes("is in rack 4")`)
-	for _, click := range [][2]string{{"rack ID 1", "link_down"}, {"switch-1", "kill"}} {
-		page.waitForScript(`document.querySelector("[data-name='` + click[0] + `']").click(), document.querySelector("[data-action=` + click[1] + `]").click()`)
-		page.waitForScript(`getElement("faults").textContent.includes("` + click[1] + `")`)
-	}
-	page.waitForScript(`cells.get("switch-1").dataset.state === "down" && cells.get("rack ID 1").dataset.state === "degraded"`)
-	page.saveScreenshot("live.png")
-	page.waitForScript(`document.querySelector("[data-action='undo all faults']").click()`)
-	page.waitForScript(`getElement("summary").textContent.includes("10 up")`)
 }
 
 // testReportPage opens the HTML report of a run that had faultCount faults and no violation.

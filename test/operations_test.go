@@ -50,6 +50,7 @@ func TestOperations(t *testing.T) {
 	}{
 		{"locate", testLocate}, {"show", testShow}, {"trace", testTrace}, {"capture", testCapture},
 		{"drain", testDrain}, {"duplicates", testDuplicates}, {"monitoring", testMonitoring}, {"page", testLivePage},
+		{"page_of_stopped_server", testPageOfStoppedServer}, {"page_without_reflectors", testPageWithoutReflectors},
 		{"config", testConfig}, {"reflector_drain", testReflectorDrain}, {"restart", testRestart},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {

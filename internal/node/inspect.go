@@ -27,6 +27,11 @@ type PeerInfo struct {
 	BacklogBytes  int    `json:"backlog_bytes"`
 }
 
+// IsConnected reports whether there is a session whose BFD has not failed.
+func (info *PeerInfo) IsConnected() bool {
+	return info.State != "connecting" && info.State != "suspended"
+}
+
 // EthernetSegmentInfo describes one rack as a node knows it.
 type EthernetSegmentInfo struct {
 	Rack fabric.RackID `json:"rack"`

@@ -56,6 +56,11 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
 }
 
+// IsRoutine reports whether kind is work in progress, which a healthy node has briefly whenever VMs move.
+func (kind ReasonKind) IsRoutine() bool {
+	return kind == ReasonSessionSyncing || kind == ReasonRoutesUnacknowledged || kind == ReasonAnnouncementsPending
+}
+
 // Reason is one condition that keeps a node from being settled. The fields that Kind does not use are zero.
 type Reason struct {
 	Kind ReasonKind `json:"kind"`

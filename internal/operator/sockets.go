@@ -15,7 +15,7 @@ import (
 // OpenSockets asks the node at each of paths for its identity. A directory stands for its NAME.sock and
 // NAME/admin.sock files. It fails if no node answers.
 func OpenSockets(ctx context.Context, paths []string, timeouts Timeouts) (*Fabric, error) {
-	paths, err := expandDirectories(paths)
+	paths, err := ExpandDirectories(paths)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +40,8 @@ func OpenSockets(ctx context.Context, paths []string, timeouts Timeouts) (*Fabri
 	return opened, err
 }
 
-func expandDirectories(paths []string) (sockets []string, err error) {
+// ExpandDirectories replaces each directory in paths by its sockets.
+func ExpandDirectories(paths []string) (sockets []string, err error) {
 	for _, path := range paths {
 		if info, err := os.Stat(path); err != nil || !info.IsDir() {
 			sockets = append(sockets, path)

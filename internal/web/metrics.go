@@ -1,7 +1,6 @@
 package web
 
 import (
-	"context"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/operator"
 )
 
 // snapshot is the result of one scrape. The nodes keep plain counters and know nothing of Prometheus.
@@ -74,6 +72,13 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 	s.addMetric("settled", "1 if every session and link is up and no resynchronization is in progress.", status.IsSettled, labels)
 	s.addMetric("uptime_seconds", "Time since the process started.", status.UptimeSeconds, labels)
 	s.addMetric("socket_overflows_total", "Datagrams dropped at a full socket buffer.", float64(status.Sockets.DataOverflows+status.Sockets.LivenessOverflows), labels)
+	reasonCounts := map[node.ReasonKind]float64{}
+	for _, reason := range status.Reasons {
+		reasonCounts[reason.Kind]++
+	}
+	for kind, count := range reasonCounts {
+		s.addMetric("unsettled_reasons", "Reasons for which the node is not settled.", count, prometheus.Labels{"node": name, "kind": string(kind)})
+	}
 	var detail map[string]any
 	if json.Unmarshal(status.Detail, &detail) != nil {
 		return
@@ -97,27 +102,24 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 	}
 }
 
-// collectMetrics asks every node for its status, and one reflector for the racks.
-func (server *Server) collectMetrics(ctx context.Context) *snapshot {
+func (o *observation) collectMetrics() *snapshot {
 	s := &snapshot{descriptions: map[string]*prometheus.Desc{}}
-	answers, _ := operator.AskNodes(ctx, server.nodes, server.nodes.Nodes, (*admin.Client).GetStatus)
-	for _, answer := range answers {
-		s.addMetric("up", "1 if the node answers on its admin socket.", answer.Error == "", prometheus.Labels{"node": answer.Node})
-		if answer.Error == "" {
-			s.addStatus(answer.Node, answer.Result)
+	for _, member := range o.nodes {
+		s.addMetric("up", "1 if the node answers on its admin API.", member.hasAnswered(), prometheus.Labels{"node": member.Name})
+		if member.hasAnswered() {
+			s.addStatus(member.Name, member.status)
 		}
 	}
-	server.allLatencies.addStatuses(answers)
-	s.addHistogram("address_convergence_seconds", "Time from the creation or move of an address to its arrival, per switch.", server.allLatencies.Address)
-	s.addHistogram("withdrawal_convergence_seconds", "Time from a link going down or standby to the arrival of that record, per switch.", server.allLatencies.Withdrawal)
-	if segments, err := getEthernetSegments(ctx, server.nodes); err == nil {
-		counts := map[string]float64{stateUp: 0, stateDegraded: 0, stateDown: 0}
-		for _, rack := range describeAttachments(nil, segments) {
-			counts[rack.State]++
-		}
-		for state, count := range counts {
-			s.addMetric("racks", "Racks by the state of their links.", count, prometheus.Labels{"state": state})
-		}
+	s.addHistogram("address_convergence_seconds", "Time from the creation or move of an address to its arrival, per switch.", o.latencies.Address)
+	s.addHistogram("withdrawal_convergence_seconds", "Time from a link going down or standby to the arrival of that record, per switch.", o.latencies.Withdrawal)
+	s.addMetric("partitions", "Groups of serving reflectors that do not reach each other.", float64(len(o.mesh.partitions)), nil)
+	racks, _ := o.describeRacks()
+	counts := map[healthState]float64{stateUp: 0, stateDegraded: 0, stateDown: 0}
+	for _, rack := range racks {
+		counts[rack.State]++
+	}
+	for state, count := range counts {
+		s.addMetric("racks", "Racks by the state of their links.", count, prometheus.Labels{"state": string(state)})
 	}
 	return s
 }

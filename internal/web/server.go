@@ -14,54 +14,28 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/expfmt"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 )
 
 const (
-	// cacheLifetime bounds the load on the nodes, however many clients there are.
-	cacheLifetime  = 500 * time.Millisecond
 	requestTimeout = time.Minute
 	maxRequestSize = 4 << 10
 )
 
-// cache computes its value for one caller at a time, and shares it for cacheLifetime.
-type cache[Value any] struct {
-	mutex     sync.Mutex
-	value     Value
-	expiresAt time.Time
-}
-
-func (c *cache[Value]) getValue(ctx context.Context, compute func(context.Context) Value) Value {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Now().After(c.expiresAt) {
-		// Other callers get the value too, so this one's disconnection must not cancel it.
-		c.value = compute(context.WithoutCancel(ctx))
-		c.expiresAt = time.Now().Add(cacheLifetime)
-	}
-	return c.value
-}
-
 // Server serves one fabric. It asks the nodes only while it has requests.
 type Server struct {
-	nodes     *operator.Fabric
+	observer  observer
 	canInject bool
-	// Each cache's mutex also guards the totals beside it.
-	overview         cache[*overview]
-	sampledLatencies latencyTotals
-	metrics          cache[*snapshot]
-	allLatencies     latencyTotals
 	// searchMutex limits the table scans to one at a time.
 	searchMutex sync.Mutex
 }
 
 // Serve serves the page, its API and the metrics on listener until ctx is canceled. Every request
 // needs token, unless that is empty. Faults can be injected only if listener has a loopback address.
-func Serve(ctx context.Context, listener net.Listener, nodes *operator.Fabric, token string) error {
+func Serve(ctx context.Context, listener net.Listener, members *Members, token string) error {
 	isLocal := isLoopback(listener.Addr().String())
-	server := &Server{nodes: nodes, canInject: isLocal && nodes.Lab != nil}
+	server := &Server{observer: observer{members: members}, canInject: isLocal && members.listed.Lab != nil}
 	handler := http.NewCrossOriginProtection().Handler(server.newMux())
 	if token != "" {
 		handler = requireToken(token, handler)
@@ -87,6 +61,10 @@ func isLoopback(hostPort string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
+func (server *Server) getFabric(request *http.Request) *operator.Fabric {
+	return server.observer.getFabric(request.Context())
+}
+
 func (server *Server) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	page := renderPage("EVPN fabric", liveBody, liveScript, nil)
@@ -94,24 +72,24 @@ func (server *Server) newMux() *http.ServeMux {
 	mux.HandleFunc("GET /metrics", server.serveMetrics)
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
-		if _, err := server.nodes.SelectSource(request.Context()); err != nil {
+		if _, err := server.getFabric(request).SelectSource(request.Context()); err != nil {
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(writer, "ok")
 	})
 	handleJSON(mux, "GET /api/overview", func(request *http.Request) (*overview, error) {
-		return server.overview.getValue(request.Context(), server.buildOverview), nil
+		return server.observer.getObservation(request.Context()).buildOverview(server.canInject), nil
 	})
 	handleJSON(mux, "GET /api/locate", func(request *http.Request) ([]operator.Location, error) {
 		server.searchMutex.Lock()
 		defer server.searchMutex.Unlock()
-		return server.nodes.Locate(request.Context(), request.FormValue("address"), 0, false)
+		return server.getFabric(request).Locate(request.Context(), request.FormValue("address"), 0, false)
 	})
 	if server.canInject {
 		handleJSON(mux, "POST /api/faults", server.injectFault)
 		handleJSON(mux, "POST /api/faults/undo", func(request *http.Request) ([]control.ActiveFault, error) {
-			return server.nodes.Lab.UndoFaults(request.Context(), control.AllFaults)
+			return server.getFabric(request).Lab.UndoFaults(request.Context(), control.AllFaults)
 		})
 	}
 	return mux
@@ -135,7 +113,7 @@ func handleJSON[Response any](mux *http.ServeMux, pattern string, handler func(*
 
 func (server *Server) serveMetrics(writer http.ResponseWriter, request *http.Request) {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(server.metrics.getValue(request.Context(), server.collectMetrics))
+	registry.MustRegister(server.observer.getObservation(request.Context()).collectMetrics())
 	families, err := registry.Gather()
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
@@ -152,18 +130,18 @@ func (server *Server) serveMetrics(writer http.ResponseWriter, request *http.Req
 // injectFault applies an action to a node, or to the link between a rack and its designated forwarder.
 func (server *Server) injectFault(request *http.Request) ([]control.ActiveFault, error) {
 	var body struct {
-		Action string     `json:"action"`
-		Kind   admin.Role `json:"kind"`
-		Index  int        `json:"index"`
+		Action string      `json:"action"`
+		Kind   elementKind `json:"kind"`
+		Index  int         `json:"index"`
 	}
 	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
 		return nil, fmt.Errorf("invalid request body: %w", err)
 	}
 	target := fmt.Sprintf("role: %q, index: %d", body.Kind, body.Index)
-	if body.Kind == admin.RoleRack {
+	if body.Kind == kindRack {
 		target = fmt.Sprintf("role: link, rack: %d, df: true", body.Index)
 	}
-	lab := server.nodes.Lab
+	lab := server.getFabric(request).Lab
 	fault, err := lab.Topology.Scenario.ParseFault("request", fmt.Appendf(nil, "action: %q\ntarget: {%s}", body.Action, target))
 	if err != nil {
 		return nil, err

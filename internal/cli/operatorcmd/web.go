@@ -3,11 +3,13 @@ package operatorcmd
 import (
 	"fmt"
 	"net"
+	"os"
 
 	"bilvane.example/evpn/internal/cli/result"
 
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 	"bilvane.example/evpn/internal/web"
 )
@@ -16,12 +18,12 @@ func newWebCommand() *cobra.Command {
 	var options queryOptions
 	var address, tokenPath, token string
 	var isInsecure bool
-	command := options.withFabric(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "web",
 		Short: "Serve a live page of the fabric, and its Prometheus metrics",
 		Long: `Serve a live page of the fabric at /, and its Prometheus metrics at /metrics, until Ctrl-C.
 --listen beyond loopback needs --token-file or --insecure, and the page then cannot inject faults.`,
-		Example: "  evpn web\n  evpn web --listen 127.0.0.1:9179 --admin /run/evpn/switch.sock",
+		Example: "  evpn web\n  evpn web --inventory inventory.yaml --certificate pki/reader-monitoring.pem\n  evpn web --listen 127.0.0.1:9179 --admin /run/evpn/switch.sock",
 		Args:    cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			resolved, err := net.ResolveTCPAddr("tcp", address)
@@ -37,7 +39,16 @@ func newWebCommand() *cobra.Command {
 			}
 			return nil
 		},
-	}, func(command *cobra.Command, nodes *operator.Fabric, _ []string) error {
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		members, err := web.OpenMembers(web.Source{
+			ReadRevision: options.readRevision,
+			Open:         func() (*operator.Fabric, error) { return options.openFabric(command) },
+		})
+		if err != nil {
+			return err
+		}
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			return fmt.Errorf("--listen: %w", err)
@@ -47,11 +58,26 @@ func newWebCommand() *cobra.Command {
 		if err := result.Write(command, map[string]string{"url": url}, result.FormatLine("Serving %s", url)); err != nil {
 			return err
 		}
-		return web.Serve(command.Context(), listener, nodes, token)
-	})
+		return web.Serve(command.Context(), listener, members, token)
+	}
 	options.register(command)
 	command.Flags().StringVar(&address, "listen", "127.0.0.1:8179", "`host:port` to serve on")
 	command.Flags().StringVar(&tokenPath, "token-file", "", "require the token in `FILE` of every request, as a bearer token or a password")
 	command.Flags().BoolVar(&isInsecure, "insecure", false, "serve without authentication although --listen is not a loopback address")
 	return command
+}
+
+// readRevision returns a text that changes whenever the nodes of openFabric may have.
+func (options *queryOptions) readRevision() string {
+	if options.inventoryPath != "" {
+		info, err := os.Stat(options.inventoryPath)
+		if err != nil {
+			return err.Error()
+		}
+		return fmt.Sprint(info.ModTime(), info.Size())
+	}
+	if len(options.socketPaths) > 0 {
+		return fmt.Sprint(operator.ExpandDirectories(options.socketPaths))
+	}
+	return fmt.Sprint(control.FindCurrent())
 }

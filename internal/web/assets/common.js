@@ -1,6 +1,6 @@
 "use strict";
 // Every string reaches the page as a text node or an attribute value, never as markup.
-const colors = { blue: "var(--blue)", purple: "var(--purple)", green: "var(--up)", orange: "var(--degraded)", red: "var(--down)", grid: "var(--line)" };
+const colors = { blue: "var(--blue)", purple: "var(--purple)", green: "var(--up)", orange: "var(--degraded)", red: "var(--down)", gray: "var(--muted)", grid: "var(--line)" };
 const getElement = (id) => document.getElementById(id);
 
 function fillElement(element, attributes, children) {
@@ -17,8 +17,8 @@ function createTable(columns, rows) {
 }
 
 function createLegend(series) {
-  return createElement("div", { class: "legend muted" }, ...series.map(({ name, color }) => {
-    const marker = createElement("b", {}, "● ");
+  return createElement("div", { class: "legend muted" }, ...series.map(({ name, color, symbol = "●" }) => {
+    const marker = createElement("b", {}, `${symbol} `);
     marker.style.color = color;
     return createElement("span", {}, marker, name);
   }));
@@ -31,7 +31,7 @@ function listTicks(end) {
   return Array.from({ length: Math.floor(end / step) + 1 }, (_, index) => Number((index * step).toPrecision(6)));
 }
 
-// createLatencyPlot draws series of [seconds, milliseconds] points on a logarithmic axis, with a line per limit.
+// createLatencyPlot draws series of [seconds, milliseconds, optional label] points on a logarithmic axis, with a line per limit.
 function createLatencyPlot({ series, limits, endSeconds, formatSeconds = (seconds) => `${seconds} s` }) {
   const [width, height, left, right, top, bottom] = [590, 220, 62, 24, 10, 22];
   const highest = series.flatMap(({ points }) => points).reduce((result, [, value]) => Math.max(result, value), 2000);
@@ -52,9 +52,18 @@ function createLatencyPlot({ series, limits, endSeconds, formatSeconds = (second
   }
   // Later series are smaller, so that equal values stay visible.
   for (const [index, { name, color, points }] of series.entries()) {
-    for (const [seconds, value] of points) {
-      plot.append(createShape("circle", { cx: getX(seconds), cy: getY(value), r: 1.5 + series.length - index, fill: color }, createShape("title", {}, `${name}: ${value} ms`)));
+    for (const [seconds, value, label] of points) {
+      plot.append(createShape("circle", { cx: getX(seconds), cy: getY(value), r: 1.5 + series.length - index, fill: color }, createShape("title", {}, `${label ? `${label} ` : ""}${name}: ${value} ms`)));
     }
+  }
+  // Each label is above its highest point, unless it would overlap the one before.
+  let labeledX = -Infinity;
+  const labeled = Map.groupBy(series.flatMap(({ points }) => points).filter(([, , label]) => label).sort(([first], [second]) => first - second), ([, , label]) => label);
+  for (const [label, points] of labeled) {
+    const x = getX(points[0][0]);
+    if (x - labeledX < 7 * label.length) continue;
+    labeledX = x;
+    plot.append(createShape("text", { x, y: Math.max(getY(Math.max(...points.map(([, value]) => value))) - 7, 9), "text-anchor": "middle" }, label));
   }
   return createElement("div", {}, plot, createLegend(series));
 }

@@ -1,6 +1,9 @@
 const { report, promises } = JSON.parse(getElement("data").textContent);
 const moves = report.move_timeline ?? [];
-const examples = Object.entries(report.examples).flatMap(([name, list]) => list.map((example) => ({ name, ...example })));
+const faults = report.faults.map((fault, index) => ({ ...fault, number: index + 1 }));
+const examples = Object.entries(report.examples)
+  .flatMap(([name, list]) => list.map((example) => ({ name, isViolation: name in report.violations, ...example })))
+  .sort((left, right) => left.time_s - right.time_s);
 const endSeconds = 1 + Math.ceil([...moves, ...(report.resources ?? []), ...report.faults, ...examples].reduce((end, entry) => Math.max(end, entry.undone_s ?? entry.time_s), 1));
 const createVerdict = (isKept, text) => createElement("span", { class: isKept ? "kept" : "violated" }, text);
 const describeTargets = ({ targets }) => {
@@ -8,24 +11,37 @@ const describeTargets = ({ targets }) => {
   return names.length > 2 ? `${names[0]} and ${names.length - 1} others` : names.join(", ");
 };
 
+function describeExample({ time_s: seconds, summary }) {
+  const numbers = faults.filter((fault) => fault.time_s <= seconds && seconds <= (fault.undone_s ?? Infinity)).map(({ number }) => `#${number}`);
+  return `at ${seconds} s${numbers.length > 0 ? `, during ${numbers.join(", ")}` : ""}: ${summary}`;
+}
+
+// createExampleMarker draws a violation as a solid line with a triangle, and a false detection as a dotted one with a ring.
+function createExampleMarker(example, x, height) {
+  const shapes = example.isViolation
+    ? [createShape("line", { x1: x, x2: x, y1: 0, y2: height, stroke: colors.red, "stroke-width": 2 }), createShape("path", { d: `M${x - 6},0h12l-6,11z`, fill: colors.red })]
+    : [createShape("line", { x1: x, x2: x, y1: 10, y2: height, stroke: colors.gray, "stroke-dasharray": "2 3" }), createShape("circle", { cx: x, cy: 6, r: 4, fill: "#fff", stroke: colors.gray })];
+  return createShape("g", { "data-marker": example.isViolation ? "violation" : "false-detection" }, createShape("title", {}, `${example.name} ${describeExample(example)}`), ...shapes);
+}
+
 function createTimeline() {
-  const [width, left, right, rowHeight] = [1200, 330, 20, 20];
-  const height = (report.faults.length + 1) * rowHeight + 4;
+  const [width, left, right, top, rowHeight] = [1200, 360, 20, 12, 20];
+  const height = top + (faults.length + 1) * rowHeight + 4;
   const getX = (seconds) => left + (seconds / endSeconds) * (width - left - right);
   const plot = createShape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Fault timeline" });
   for (const seconds of listTicks(endSeconds)) {
     plot.append(createShape("line", { x1: getX(seconds), x2: getX(seconds), y1: 0, y2: height - rowHeight, stroke: colors.grid }));
     plot.append(createShape("text", { x: getX(seconds), y: height - 5, "text-anchor": "middle" }, `${seconds} s`));
   }
-  report.faults.forEach((fault, index) => {
-    const label = `${fault.action} ${describeTargets(fault)}`;
+  faults.forEach((fault, index) => {
+    const label = `#${fault.number} ${fault.action} ${describeTargets(fault)}`;
     const barWidth = Math.max(3, getX(fault.undone_s ?? endSeconds) - getX(fault.time_s));
-    plot.append(createShape("text", { x: 0, y: index * rowHeight + 14 }, label.slice(0, 52)));
-    plot.append(createShape("rect", { x: getX(fault.time_s), y: index * rowHeight + 4, width: barWidth, height: 12, rx: 2, fill: colors.orange }, createShape("title", {}, label)));
+    plot.append(createShape("text", { x: 0, y: top + index * rowHeight + 14 }, label.slice(0, 56)));
+    plot.append(createShape("rect", { x: getX(fault.time_s), y: top + index * rowHeight + 4, width: barWidth, height: 12, rx: 2, fill: colors.orange }, createShape("title", {}, label)));
   });
-  for (const { name, time_s: seconds } of examples) {
-    const x = getX(Math.max(seconds, 0));
-    plot.append(createShape("line", { x1: x, x2: x, y1: 0, y2: height - rowHeight, stroke: colors.red, "stroke-width": 2 }, createShape("title", {}, name)));
+  // Violations come last, so that no false detection covers one.
+  for (const example of examples.toSorted((first, second) => first.isViolation - second.isViolation)) {
+    plot.append(createExampleMarker(example, getX(Math.max(example.time_s, 0)), height - rowHeight));
   }
   return plot;
 }
@@ -51,7 +67,7 @@ function createResourcePlot({ role, measure, growth_percent: growth }) {
 }
 
 function listSeries(entries, definitions) {
-  return definitions.map(([key, name, color]) => ({ name, color, points: entries.filter((entry) => key in entry).map((entry) => [entry.time_s, entry[key]]) }));
+  return definitions.map(([key, name, color]) => ({ name, color, points: entries.filter((entry) => key in entry).map((entry) => [entry.time_s, entry[key], entry.number && `#${entry.number}`]) }));
 }
 
 const violationCount = Object.values(report.violations).reduce((sum, count) => sum + count, 0);
@@ -68,8 +84,14 @@ getElement("promises").append(createTable(["promise", "verdict", "violations"], 
   `False detections: ${report.false_detections}. Exempted samples: ${Object.entries(report.exempted).map((entry) => entry.join(" ")).join(", ") || "none"}.`));
 getElement("figures").append(createTable(["", "count", "p50", "p99", "max"],
   Object.entries(report).filter(([, value]) => value?.count > 0).map(([key, { count, p50, p99, max }]) => [key, count, ...[p50, p99, max].map((value) => value.toFixed(2))])));
-getElement("timeline").append(report.faults.length > 0 ? createTimeline() : "No fault was injected.");
-getElement("failover").append(createLatencyPlot({ endSeconds, limits: [500, 1000], series: listSeries(report.faults, [
+getElement("timeline").append(faults.length > 0 ? "" : "No fault was injected.");
+if (faults.length + examples.length > 0) {
+  getElement("timeline").append(createTimeline());
+  getElement("timeline-legend").append(createLegend([
+    { name: "fault, until its undo", color: colors.orange, symbol: "▬" }, { name: "violation", color: colors.red, symbol: "▼" },
+    { name: "false detection, which breaks no promise", color: colors.gray, symbol: "○" }]));
+}
+getElement("failover").append(createLatencyPlot({ endSeconds, limits: [500, 1000], series: listSeries(faults, [
   ["outage_ms", "unicast outage (500 ms)", colors.blue], ["withdrawal_ms", "withdrawal (500 ms)", colors.green], ["broadcast_gap_ms", "broadcast gap (1 s)", colors.purple]]) }));
 getElement("moves").append(createLatencyPlot({ endSeconds, limits: [1000], series: listSeries(moves, [["max", "maximum of each second", colors.purple], ["p50", "median of each second", colors.blue]]) }));
 for (const trend of report.resource_trends ?? []) {
@@ -77,8 +99,10 @@ for (const trend of report.resource_trends ?? []) {
   getElement("resource-plots").append(createResourcePlot(trend));
 }
 const faultKeys = ["time_s", "undone_s", "detection_ms", "withdrawal_ms", "outage_ms", "broadcast_gap_ms", "resync_s"];
-getElement("faults").append(createTable(["action", "targets", ...faultKeys], report.faults.map((fault) => [fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(2))])));
-for (const { name, time_s: seconds, summary, timeline } of examples) {
-  getElement("examples").hidden = false;
-  getElement("examples").append(createElement("details", {}, createElement("summary", {}, `${name} at ${seconds} s: ${summary}`), createElement("pre", {}, (timeline ?? []).join("\n"))));
+getElement("faults").append(createTable(["fault", "action", "targets", ...faultKeys], faults.map((fault) => [`#${fault.number}`, fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(2))])));
+for (const example of examples) {
+  const section = getElement(example.isViolation ? "examples" : "false-detections");
+  const summary = createElement("summary", {}, createElement("span", { class: example.isViolation ? "violated" : "" }, example.name), ` ${describeExample(example)}`);
+  section.hidden = false;
+  section.append(createElement("details", {}, summary, createElement("pre", {}, (example.timeline ?? []).join("\n"))));
 }

@@ -1,0 +1,48 @@
+package web
+
+import (
+	"encoding/json"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
+)
+
+type latencies struct {
+	Address    node.LatencyHistogram `json:"address_latency"`
+	Withdrawal node.LatencyHistogram `json:"withdrawal_latency"`
+}
+
+// latencyTotals sums histograms without ever decreasing when a switch restarts or does not answer.
+type latencyTotals struct {
+	sum      latencies
+	previous map[string]latencies
+}
+
+// addNodes adds the new samples of the switches among nodes, and returns the totals.
+func (totals *latencyTotals) addNodes(nodes []observedNode) latencies {
+	if totals.previous == nil {
+		totals.previous = map[string]latencies{}
+	}
+	for _, member := range nodes {
+		var current latencies
+		if member.status.Role == admin.RoleSwitch && json.Unmarshal(member.status.Detail, &current) == nil {
+			previous := totals.previous[member.Name]
+			addIncrease(&totals.sum.Address, previous.Address, current.Address)
+			addIncrease(&totals.sum.Withdrawal, previous.Withdrawal, current.Withdrawal)
+			totals.previous[member.Name] = current
+		}
+	}
+	return totals.sum
+}
+
+func addIncrease(total *node.LatencyHistogram, previous, current node.LatencyHistogram) {
+	for index, count := range current.Counts {
+		if count < previous.Counts[index] {
+			previous = node.LatencyHistogram{}
+		}
+	}
+	for index, count := range current.Counts {
+		total.Counts[index] += count - previous.Counts[index]
+	}
+	total.SumSeconds += max(current.SumSeconds-previous.SumSeconds, 0)
+}

@@ -1,0 +1,135 @@
+package web
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
+)
+
+// rackTable holds the attachments of every rack, merged over the partitions.
+type rackTable struct {
+	segments []node.EthernetSegmentInfo
+	// isCurrent is false if segments is only the last known state. isReachable is then empty.
+	isCurrent   bool
+	isReachable map[fabric.RouterID]bool
+}
+
+func (table *rackTable) hasRack(id fabric.RackID) bool {
+	_, isKnown := slices.BinarySearchFunc(table.segments, id, func(segment node.EthernetSegmentInfo, id fabric.RackID) int { return cmp.Compare(segment.Rack, id) })
+	return isKnown
+}
+
+// selectRackSources returns one reflector per partition. Without any it returns one switch, since each
+// holds every attachment: a serving one, or else the oldest, which is the most likely to have a table.
+func (o *observation) selectRackSources() (sources []*operator.Node, isServing bool) {
+	for _, side := range o.mesh.partitions {
+		sources = append(sources, side.reflectors[0].Node)
+	}
+	if len(sources) > 0 {
+		return sources, true
+	}
+	var oldest *observedNode
+	for index := range o.nodes {
+		switch member := &o.nodes[index]; {
+		case member.status.Role != admin.RoleSwitch:
+		case member.status.IsServing:
+			return []*operator.Node{member.Node}, true
+		case oldest == nil || member.status.UptimeSeconds > oldest.status.UptimeSeconds:
+			oldest, sources = member, []*operator.Node{member.Node}
+		}
+	}
+	return sources, false
+}
+
+// queryRacks keeps the racks of previous unless every source answers and serves.
+func (o *observation) queryRacks(ctx context.Context, nodes *operator.Fabric, previous []node.EthernetSegmentInfo) (rackTable, error) {
+	sources, isServing := o.selectRackSources()
+	answers, err := operator.AskNodes(ctx, nodes, sources, admin.ListRacks())
+	table := rackTable{isCurrent: isServing && err == nil, isReachable: map[fabric.RouterID]bool{}}
+	var segments []node.EthernetSegmentInfo
+	for _, answer := range answers {
+		segments = append(segments, answer.Result...)
+	}
+	if !table.isCurrent {
+		segments = append(segments, previous...)
+	}
+	table.segments = mergeSegments(segments)
+	if table.isCurrent {
+		for _, segment := range table.segments {
+			for _, member := range segment.Members {
+				table.isReachable[member.Switch] = table.isReachable[member.Switch] || member.IsReachable
+			}
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("list the racks: %w", err)
+	}
+	return table, err
+}
+
+// mergeSegments returns each rack once, in order, with the latest record of each link. A switch is reachable if it is in any of segments.
+func mergeSegments(segments []node.EthernetSegmentInfo) []node.EthernetSegmentInfo {
+	byRack := map[fabric.RackID][]node.MemberInfo{}
+	for _, segment := range segments {
+		members := byRack[segment.Rack]
+		for _, member := range segment.Members {
+			index, isKnown := slices.BinarySearchFunc(members, member.Switch, func(held node.MemberInfo, id fabric.RouterID) int { return cmp.Compare(held.Switch, id) })
+			if !isKnown {
+				members = slices.Insert(members, index, member)
+			}
+			isReachable := members[index].IsReachable || member.IsReachable
+			if member.Sequence > members[index].Sequence {
+				members[index] = member
+			}
+			members[index].IsReachable = isReachable
+		}
+		byRack[segment.Rack] = members
+	}
+	merged := make([]node.EthernetSegmentInfo, 0, len(byRack))
+	for _, rack := range slices.Sorted(maps.Keys(byRack)) {
+		merged = append(merged, node.EthernetSegmentInfo{Rack: rack, Members: byRack[rack]})
+	}
+	return merged
+}
+
+// linkState is how well a link works.
+type linkState string
+
+const (
+	linkUp      linkState = "up"
+	linkStandby linkState = "standby"
+	// linkCutOff is a working link of a switch that no reflector hears. Only a switch that answers can report it.
+	linkCutOff linkState = "cut off"
+	linkDown   linkState = "down"
+)
+
+// getLinkState trusts the switch itself if it answers, and otherwise the attachment for as long as the switch is heard.
+func (o *observation) getLinkState(rack fabric.RackID, attachment node.MemberInfo) linkState {
+	owner := o.routers[attachment.Switch]
+	switch {
+	case owner == nil && attachment.IsReachable, owner != nil && !owner.hasAnswered() && o.isHeard(owner.RouterID):
+		return linkState(attachment.State)
+	case owner == nil || !owner.hasAnswered():
+		return linkDown
+	}
+	state := linkUp
+	for _, reason := range owner.status.Reasons {
+		switch {
+		case reason.Rack == rack && reason.Kind == node.ReasonLinkDown:
+			return linkDown
+		case reason.Rack == rack, reason.Kind == node.ReasonDrained, reason.Kind == node.ReasonIsolated:
+			state = linkStandby
+		}
+	}
+	if o.racks.isCurrent && !o.isHeard(owner.RouterID) {
+		return linkCutOff
+	}
+	return state
+}
