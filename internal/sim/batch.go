@@ -17,19 +17,23 @@ import (
 const RunError report.Violation = "run_errors"
 
 // ListFailures returns the violated counters in alphabetical order. It is empty for a run that passed.
-// A scenario with a saturated host passes with missed deadlines.
 func (result *Result) ListFailures() []report.Violation {
 	if result.Err != nil {
 		return []report.Violation{RunError}
 	}
 	var failures []report.Violation
 	for violation, count := range result.Report.Violations {
-		if count > 0 && (len(result.Scenario.Saturation) == 0 || !slices.Contains(deadlineViolations, violation)) {
+		if count > 0 {
 			failures = append(failures, violation)
 		}
 	}
 	slices.Sort(failures)
 	return failures
+}
+
+// ListWrongAnswers returns the entries of ListFailures that are not missed deadlines.
+func (result *Result) ListWrongAnswers() []report.Violation {
+	return slices.DeleteFunc(result.ListFailures(), report.Violation.IsDeadline)
 }
 
 // DrawScenario returns the random scenario of seed. A zero field of size is chosen by the seed: 4 to
@@ -81,10 +85,10 @@ func (batch Batch) Run(ctx context.Context, handleResult func(*Result) error) er
 	return ctx.Err()
 }
 
-// shrinkScenario returns the result of a simpler scenario that has the first failure of failed: it drops
-// faults, repetitions and kinds of load for as long as that failure remains.
+// shrinkScenario returns the result of a simpler scenario that has the first wrong answer of failed, or else its first
+// missed deadline: it drops faults, repetitions and kinds of load for as long as that failure remains.
 func shrinkScenario(failed *Result) *Result {
-	failure := failed.ListFailures()[0]
+	failure := append(failed.ListWrongAnswers(), failed.ListFailures()...)[0]
 	hasFailure := func(candidate *scenario.Scenario) bool {
 		result := Run(candidate, nil)
 		if !slices.Contains(result.ListFailures(), failure) {

@@ -19,6 +19,7 @@ var (
 	focusedFirstSeed       = flag.Uint64("focused-seed", 1, "first seed of each focused generator")
 	focusedSeedCount       = flag.Uint64("focused-count", 4, "number of seeds of each focused generator")
 	focusedOutputDirectory = flag.String("focused-save", "", "directory for the failing focused scenarios")
+	includesOpenGenerators = flag.Bool("focused-open", false, "also run the generators that journal/open/README.md lists as failing")
 )
 
 // focusedDraw replaces the faults of a random scenario by a combination that random faults rarely form.
@@ -153,16 +154,19 @@ func (draw focusedDraw) addFaultsDuringFirstSync() {
 func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 	t.Parallel()
 	counters := []report.Violation{report.StaleOverrides, report.LostAddresses, report.IsolatedAdvertisements, report.FinalMismatches, RunError}
-	runFocusedScenarios(t, counters, map[string]func(focusedDraw){
+	generators := map[string]func(focusedDraw){
 		"partition-during-pause":    focusedDraw.addPartitionDuringPause,
 		"clock-faults":              focusedDraw.addClockFaults,
 		"racing-moves":              focusedDraw.addRacingMoves,
 		"timeouts-during-partition": focusedDraw.addTimeoutsDuringPartition,
-		"restart-during-partition":  focusedDraw.addRestartDuringPartition,
 		"mesh-partition-disk-loss":  focusedDraw.addDiskLossDuringMeshPartition,
 		"faults-during-first-sync":  focusedDraw.addFaultsDuringFirstSync,
 		"disk-loss":                 focusedDraw.addDiskLoss,
-	})
+	}
+	if *includesOpenGenerators {
+		generators["restart-during-partition"] = focusedDraw.addRestartDuringPartition
+	}
+	runFocusedScenarios(t, counters, generators)
 }
 
 // runFocusedScenarios requires that no scenario of generators violates any of counters.

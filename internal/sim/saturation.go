@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -18,9 +18,6 @@ const (
 	runQueueInterval = 10 * time.Millisecond
 	meshLagSteps     = 4
 )
-
-// deadlineViolations are the counters that a saturated host excuses.
-var deadlineViolations = []report.Violation{report.LateBroadcasts, report.LateFailovers, report.LateMoves, report.LateWithdrawals}
 
 // runQueue is the state of scenario.Saturation.
 type runQueue struct {
@@ -41,6 +38,21 @@ func (w *world) findSaturation() *scenario.Saturation {
 		}
 	}
 	return nil
+}
+
+// listStarvation returns the periods that withhold CPU time, each until its last wait can have ended. One that
+// only lengthens the reported run queue does not.
+func (w *world) listStarvation() (periods []history.Period) {
+	for _, period := range w.layout.Scenario.Saturation {
+		end := fabric.Never
+		if period.For > 0 {
+			end = w.loadStart.Add(period.At + period.For + max(period.MaxDelay, period.MaxMeshLag))
+		}
+		if period.MaxDelay > 0 || period.MaxInputs > 0 || period.MaxMeshLag > 0 {
+			periods = append(periods, history.Period{Start: w.loadStart.Add(period.At), End: end})
+		}
+	}
+	return periods
 }
 
 // drawCoreWait is short for most waits: its median is a quarter of the period's MaxDelay.

@@ -148,6 +148,7 @@ func (s *simulation) runLoad() {
 	s.callWorkloads(func(state *member) { state.workload.StartLoad(start, getWallClock(start)) })
 	// The checker expects each of the final broadcasts to arrive.
 	s.loadStart, s.loadEnd = start, s.record.LoadEnd
+	s.record.Starvation = s.listStarvation()
 	conditionIDs := make([]conditions.FaultID, len(s.plan.Faults))
 	s.record.Faults = make([]history.Fault, len(s.plan.Faults))
 	for _, step := range s.plan.Steps {

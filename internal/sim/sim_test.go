@@ -78,7 +78,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 		return hex.EncodeToString(hash.Sum(nil))
 	}
 	var hashes []string
-	for seed := range uint64(2) {
+	for seed := range uint64(6) {
 		hash := computeHash(seed)
 		if replayed := computeHash(seed); replayed != hash || slices.Contains(hashes, hash) {
 			t.Errorf("seed %d has hashes %s and %s; earlier seeds have %v", seed, hash, replayed, hashes)

@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/cli/result"
@@ -27,7 +25,6 @@ const (
 	simGCPercent = 800
 	// maxDetailedFailures is the number of failing seeds of a batch that get their timelines printed.
 	maxDetailedFailures = 3
-	maxListedSeeds      = 10
 	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, recovery, extreme, loss, paths, split or (simulator only) saturation"
 )
 
@@ -108,21 +105,15 @@ func (flags *simFlags) runBatch(command *cobra.Command) error {
 	if result.IsJSON(command) {
 		output = command.ErrOrStderr()
 	}
-	failedSeeds := map[report.Violation][]uint64{}
-	var runCount, failedCount int
+	summary := simSummary{FailedSeeds: map[report.Violation][]uint64{}, WrongAnswerSeeds: []uint64{}, MissedDeadlineSeeds: []uint64{}}
 	err := flags.batch.Run(command.Context(), func(run *sim.Result) error {
-		failures := run.ListFailures()
-		if runCount++; len(failures) == 0 && flags.batch.Count > 1 {
+		summary.addResult(run)
+		if failures := run.ListFailures(); len(failures) > 0 {
+			fmt.Fprintf(output, "seed %d failed: %v\n", run.Scenario.Seed, failures)
+		} else if flags.batch.Count > 1 {
 			return nil
 		}
-		if len(failures) > 0 {
-			failedCount++
-			fmt.Fprintf(output, "seed %d failed: %v\n", run.Scenario.Seed, failures)
-		}
-		for _, failure := range failures {
-			failedSeeds[failure] = append(failedSeeds[failure], run.Scenario.Seed)
-		}
-		if failedCount <= maxDetailedFailures {
+		if summary.FailedCount <= maxDetailedFailures {
 			if err := flags.printDetails(output, run); err != nil {
 				return err
 			}
@@ -132,13 +123,9 @@ func (flags *simFlags) runBatch(command *cobra.Command) error {
 		}
 		return run.Scenario.WriteFile(filepath.Join(flags.outputDirectory, fmt.Sprintf("seed-%d.yaml", run.Scenario.Seed)))
 	})
-	fmt.Fprintf(output, "%d of %d seeds failed, in %.1f s\n", failedCount, runCount, time.Since(startedAt).Seconds())
-	for _, failure := range slices.Sorted(maps.Keys(failedSeeds)) {
-		seeds := slices.Sorted(slices.Values(failedSeeds[failure]))
-		fmt.Fprintf(output, "  %-24s %6d, first: %v\n", failure, len(seeds), seeds[:min(len(seeds), maxListedSeeds)])
-	}
-	summary := map[string]any{"seeds": runCount, "failed": failedCount, "failed_seeds": failedSeeds}
-	if err = errors.Join(err, result.Write(command, summary, result.WriteNothing)); err == nil && failedCount > 0 {
+	summary.sortSeeds()
+	summary.writeText(output, time.Since(startedAt))
+	if err = errors.Join(err, result.Write(command, summary, result.WriteNothing)); err == nil && summary.FailedCount > 0 {
 		return result.NewNegative(nil)
 	}
 	return err

@@ -59,7 +59,7 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	match := c.vm.findNextStay(known.stay, current.rack, current.start)
 	if c.followRestart(current, known) {
 		if !c.router.isReflector {
-			c.exempted[exemptRestartedSwitch]++
+			c.checkOlderLocation(current, known.stay)
 		}
 		return
 	}
@@ -78,12 +78,27 @@ func (c *routerCheck) checkOrder(current entry, known *knowledge) {
 	case older < 0:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d, where the VM has not been", current.rack)
 	case older > 0 && !c.truth.VMs[c.vmIndex].IsManaged && c.vm.hasCloseStay(older, known):
-		c.exempted[exemptUnmanagedOrder]++
+		c.exempted[excuseUnmanagedOrder]++
 	case c.vm.stays[known.stay].rack == fabric.NoRack:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d again after the VM's deletion", current.rack)
 	default:
 		c.addViolation(report.StaleOverrides, location, "points to rack %d after the newer rack %d", current.rack, c.vm.stays[known.stay].rack)
 	}
+}
+
+// checkOlderLocation handles an entry of a restarted switch that is older than the given stay, of which it could reach no copy.
+func (c *routerCheck) checkOlderLocation(current entry, newer int) {
+	if lost := c.vm.stays[newer]; lost.rack == fabric.NoRack && current.start.Sub(lost.start) > c.truth.TombstoneRetention {
+		c.exempted[excuseDeletionBeyondRetention]++
+	} else {
+		c.exempted[excuseOlderLocation]++
+	}
+	held := interval{current.start, c.table.getEntryEnd(c.entries, findEntry(c.entries, current.start))}
+	// The location is no longer an older one once the VM has returned to that rack.
+	if match := c.vm.findNextStay(newer, current.rack, held.end); match >= 0 {
+		held.end = c.vm.stays[match].start
+	}
+	c.checkCopyDeadline(report.LateMoves, held, c.newStayFilter(newer, current.start), func(fabric.Instant) bool { return true })
 }
 
 // hasCloseStay reports whether known.stay, or an earlier stay in the same rack, starts within
@@ -147,55 +162,72 @@ func (e entry) getIncarnation() int32 {
 // checkAbsence handles an address that is missing from a table that has just become complete. If own
 // is not NoRack, the switch imports the tenant segment only for a copy that points there.
 func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabric.RackID) {
-	if !c.isDurable(at, known.stay) {
+	// A restarted router must also have what was acknowledged while it was down.
+	restart, isRestarted := c.findStartup(at)
+	missed := -1
+	if isRestarted {
+		missed = c.vm.findAcknowledgedStay(restart.start)
+	}
+	isKnown, isMissed := c.isDurable(at, known.stay), missed > known.stay && own == fabric.NoRack && c.isDurable(at, missed)
+	if !isKnown && !isMissed {
 		return
 	}
 	if c.isTimedOut(at) {
 		c.exempted[exemptTimedOut]++
 		return
 	}
-	isCopy := func(held fabric.RackID, _ *router) bool {
-		return held != fabric.NoRack && (own == fabric.NoRack || held == own)
+	isCopy := func(held heldRecord) bool {
+		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own)
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
-	created := c.vm.findStay(at)
-	for created > 0 && c.vm.stays[created-1].rack != fabric.NoRack {
-		created--
+	created := c.vm.findCreation(at)
+	var source *router
+	if isKnown {
+		source = c.findRequiredCopy(at, created, func(held heldRecord) bool { return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 })
 	}
-	isCurrentCopy := func(held fabric.RackID, source *router) bool {
-		return isCopy(held, source) && c.vm.findNextStay(created, held, at) >= 0
+	if source == nil && isMissed {
+		isMissedStay := c.newStayFilter(missed, at)
+		source = c.findRecoveryCopy(restart, func(held heldRecord) bool { return isCopy(held) && isMissedStay(held) })
 	}
-	if source := c.findReachableCopy(c.recovery.getNetwork(at), at, c.getMinCopyAge(at), isCurrentCopy); source != nil {
+	if source != nil {
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}
-	// The exemption ends when a copy has been reachable for a deadline.
-	var source *router
-	absence := interval{at.Add(moveDeadline), c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}
-	lateAt := c.move.findFirst(absence, func(state *network, now fabric.Instant) bool {
-		if c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own) {
-			source = c.findReachableCopy(state, now, moveDeadline, isCopy)
-		}
-		return source != nil
+	c.exempted[c.classifyAbsence(at)]++
+	c.checkCopyDeadline(report.LostAddresses, interval{at, c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}, isCopy, func(now fabric.Instant) bool {
+		return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 	})
-	if lateAt == fabric.Never {
-		c.exempted[c.classifyAbsence(at)]++
-		return
+}
+
+// findCreation returns the index of the first stay since the last deletion before at.
+func (v *vm) findCreation(at fabric.Instant) int {
+	index := v.findStay(at)
+	for index > 0 && v.stays[index-1].rack != fabric.NoRack {
+		index--
 	}
-	c.addViolation(report.LostAddresses, c.newAddressFinding(lateAt), "still lacks the address, although the copy on %s has been reachable for %v", source.Name, moveDeadline)
+	return index
+}
+
+// findAcknowledgedStay returns the index of the last stay that was acknowledged before at, or 0.
+func (v *vm) findAcknowledgedStay(at fabric.Instant) int {
+	index := v.findStay(at)
+	for index > 0 && v.stays[index].acknowledgedAt >= at {
+		index--
+	}
+	return index
 }
 
 // isTimedOut reports whether the VM's rack has withdrawn the address after being unattached for the
 // address timeout, and no reflector has acknowledged it again by at.
 func (c *routerCheck) isTimedOut(at fabric.Instant) bool {
 	current := c.vm.stays[c.vm.findStay(at)]
-	return slices.ContainsFunc(c.vm.advertisements, func(sent advertisement) bool {
+	return slices.ContainsFunc(c.vm.advertisements, func(sent routeMessage) bool {
 		isPermitted := func(span interval) bool {
-			return span.contains(sent.Time) && sent.Time.Sub(span.start) >= c.truth.AddressTimeout
+			return span.extend(failoverDeadline).contains(sent.Time) && min(sent.Time, span.end).Sub(span.start) >= c.truth.AddressTimeout
 		}
 		return sent.Flag != 0 && sent.Rack == current.rack && interval{current.start, at}.contains(sent.Time) &&
 			slices.ContainsFunc(c.racks[sent.Rack].getDetachments(), isPermitted) &&
-			!slices.ContainsFunc(c.vm.acknowledgements, interval{sent.Time, at}.contains)
+			!slices.ContainsFunc(c.vm.acknowledgements, func(later routeMessage) bool { return interval{sent.Time, at}.contains(later.Time) })
 	})
 }
 
@@ -253,7 +285,7 @@ func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
 	return slices.ContainsFunc(silences, func(span interval) bool {
 		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
 		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
-			c.move.findFirst(interval{addSaturating(span.end, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+			c.due.move.findFirst(interval{addSaturating(span.end, failoverDeadline+moveDeadline), at}, func(state *network, now fabric.Instant) bool {
 				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
 			}) == fabric.Never
 	})

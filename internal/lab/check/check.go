@@ -164,7 +164,7 @@ func (c *checker) reportRun(output *report.Report) {
 }
 
 func (c *checker) reportFindings(results *findings, output *report.Report) {
-	output.Exempted, output.Packets = results.exempted, results.packetCounts
+	output.Exempted, output.Excused, output.Packets = results.exempted, results.excused, results.packetCounts
 	if len(results.addressCounts) > 0 {
 		output.Addresses = slices.Min(results.addressCounts)
 	}

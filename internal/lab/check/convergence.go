@@ -25,10 +25,8 @@ func (c *routerCheck) checkFinalEntries() {
 		switch {
 		case current.rack == expected:
 		case current.period == nil && !c.router.hasRack(expected):
-		case current.period != nil && current.rack == fabric.NoRack && at <= current.period.completeAt && !c.router.hasRack(expected):
-			// checkJoin limits how long a tenant segment may be incomplete.
 		case expected == fabric.NoRack && c.isAging(current.rack, at):
-			c.exempted[exemptAging]++
+			c.exempted[excuseAging]++
 		default:
 			c.addConvergenceViolation(c.newAddressFinding(at), "holds %s, expected %s", formatRack(current.rack), formatRack(expected))
 			return
@@ -36,19 +34,22 @@ func (c *routerCheck) checkFinalEntries() {
 	}
 }
 
-// isAging reports whether the address of a deleted VM may still point to held at at. Nothing
-// announces the deletion of an unmanaged VM, and aging restarts with each fault of the rack.
+// isAging reports whether excuse 3 lets the address of a deleted VM point to held at at: no link of that rack has
+// worked for 1.25 address timeouts and agingSlack since the deletion. A switch can probe an address only from
+// when it has had a reflector to learn it from.
 func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
 	if c.truth.VMs[c.vmIndex].IsManaged || c.vm.findNextStay(0, held, at) < 0 {
 		return false
 	}
-	start := max(c.vm.stays[len(c.vm.stays)-1].start, at.Add(-c.truth.AddressTimeout*3/2-agingSlack))
-	return start == c.vm.stays[len(c.vm.stays)-1].start ||
-		c.current.findFirst(interval{start, at}, func(state *network, _ fabric.Instant) bool {
-			return slices.ContainsFunc(c.racks[held].links, func(l *link) bool {
-				return !state.isLinkWorking(l, flagUnsynchronized) || !state.hasSession(l.owner)
-			})
-		}) != fabric.Never
+	deletedAt, maxSilence := c.vm.stays[len(c.vm.stays)-1].start, c.truth.AddressTimeout*5/4+agingSlack
+	networks := c.getWorkingLinks()
+	return at.Sub(deletedAt) < maxSilence || !slices.ContainsFunc(c.racks[held].links, func(l *link) bool {
+		return slices.ContainsFunc(networks.listIntervals(func(state *network) bool { return state.isLinkWorking(l, flagUnsynchronized) }), func(working interval) bool {
+			silence := interval{max(working.start, deletedAt), min(working.end, at)}
+			silence.start = networks.findFirst(silence, func(state *network, _ fabric.Instant) bool { return state.hasSession(l.owner) })
+			return silence.start != fabric.Never && silence.end.Sub(silence.start) >= maxSilence
+		})
+	})
 }
 
 // checkCheckpoints proves that the real table equals the ground truth at the start, and the table

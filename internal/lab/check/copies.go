@@ -2,34 +2,84 @@ package check
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
 )
 
 const (
 	// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
 	transitAllowance = 50 * time.Millisecond
-	// commitAllowance is how long a reflector may take to write a change to a disk without a fault.
-	commitAllowance = time.Second
+	// maxCommitDelay is how long a change that a reflector has not acknowledged may take to reach a disk without a fault.
+	maxCommitDelay = time.Second
 )
 
-// canLearnStay reports whether a reachable router held the given stay or a later one at at.
+// heldRecord is the location that a router had for the checked address, in its table or on its disk.
+type heldRecord struct {
+	source *router
+	rack   fabric.RackID
+	// knownAt is a time by which the history of source's table led to the record, or 0.
+	knownAt fabric.Instant
+}
+
+// copyFilter selects the records that are a copy of the one that the checked router lacks.
+type copyFilter func(held heldRecord) bool
+
+// newStayFilter selects the records of the stay first, and of later stays and deletions up to at.
+func (c *routerCheck) newStayFilter(first int, at fabric.Instant) copyFilter {
+	return func(held heldRecord) bool {
+		return c.vm.findNextStay(first, held.rack, at) >= 0 &&
+			(held.rack != fabric.NoRack && c.vm.findNextStay(0, held.rack, at) >= first || c.findEarliestStay(held.source, held.knownAt) >= first)
+	}
+}
+
+// canLearnStay reports whether an answer at at must reflect the given stay or a later one.
 func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
-	transitTime := c.getMinCopyAge(at)
-	return c.findReachableCopy(c.recovery.getNetwork(at), at, transitTime, func(held fabric.RackID, source *router) bool {
-		// Only a reflector's lack of an address means deletion: a switch may not import it.
-		return (held != fabric.NoRack || source.isReflector) && c.vm.findNextStay(first, held, at) >= 0 && (first == 0 || !c.isReadingOldDisk(source, at)) &&
-			(held != fabric.NoRack && c.vm.findNextStay(0, held, at) >= first || c.findEarliestStay(source, at.Add(-transitTime)) >= first)
-	}) != nil
+	return c.findRequiredCopy(at, first, c.newStayFilter(first, at)) != nil
+}
+
+// findRequiredCopy returns a router whose copy of the given stay an answer at at must include, or nil if excuse 1
+// or 7 applies. An answer that skips a copy is excused only if a recovery that led to it could skip that copy,
+// and even then only until the copy has been reachable for moveDeadline.
+func (c *routerCheck) findRequiredCopy(at fabric.Instant, stay int, isCopy copyFilter) (source *router) {
+	if source = c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy); source != nil {
+		return source
+	}
+	for _, current := range c.listRecoveries(at, c.vm.stays[stay].start) {
+		if source = c.findRecoveryCopy(current, isCopy); source == nil {
+			break
+		}
+	}
+	return source
+}
+
+// checkCopyDeadline applies the deadline of a move to a record that the checked router lacks during span, from when a
+// copy is reachable. isNeeded reports whether the router must still get the record at an instant.
+func (c *routerCheck) checkCopyDeadline(violation report.Violation, span interval, isCopy copyFilter, isNeeded func(now fabric.Instant) bool) {
+	var source *router
+	findOverdue := func(networks *view) fabric.Instant {
+		return networks.move.findFirst(interval{span.start.Add(moveDeadline), span.end}, func(state *network, now fabric.Instant) bool {
+			if source = nil; isNeeded(now) {
+				source = c.findReachableCopy(state, now, moveDeadline, isCopy)
+			}
+			return source != nil
+		})
+	}
+	if at := findOverdue(c.due); at != fabric.Never {
+		c.addViolation(violation, c.newAddressFinding(at), "still lacks the record, although the copy on %s has been reachable for %v", source.Name, moveDeadline)
+		return
+	}
+	c.countDelay(violation, span, func(networks *view, _ bool) bool { return findOverdue(networks) != fabric.Never })
 }
 
 // getMinCopyAge returns how long before at a copy must have existed. A route that was advertised after the
 // checked router's restart, and may need retransmissions, has moveDeadline to arrive. Until then only the
 // copies from before it count.
 func (c *routerCheck) getMinCopyAge(at fabric.Instant) time.Duration {
-	minAge, state := c.getTransitTime(at), c.recovery.getNetwork(at)
+	minAge, state := c.getTransitTime(at), c.lasting.getNetwork(at)
 	hasLoss := func(r *router) bool { return state.routers[r.index].loss > 0 && state.areJoined(c.router, r) }
 	for _, process := range c.router.incarnations[1:] {
 		recent := interval{max(process.start, at.Add(-moveDeadline)), at}
@@ -45,7 +95,7 @@ func (c *routerCheck) getMinCopyAge(at fabric.Instant) time.Duration {
 // getTransitTime returns how long a copy may be on its way at at: through one reflector to another,
 // and from there to the checked router.
 func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
-	state := c.recovery.getNetwork(at)
+	state := c.lasting.getNetwork(at)
 	delay := state.routers[c.router.index].delay
 	for _, reflector := range c.reflectors {
 		if state.areJoined(c.router, reflector) {
@@ -57,83 +107,121 @@ func (c *routerCheck) getTransitTime(at fabric.Instant) time.Duration {
 
 // findReachableCopy returns a router that state joins to the checked one, and for whose table or disk
 // isCopy held minAge before at. It returns nil if there is none.
-func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAge time.Duration, isCopy func(held fabric.RackID, source *router) bool) *router {
+func (c *routerCheck) findReachableCopy(state *network, at fabric.Instant, minAge time.Duration, isCopy copyFilter) *router {
 	for _, source := range c.routers {
 		if source != c.router && !state.areJoined(c.router, source) {
 			continue
 		}
-		if source.isReflector {
-			if stored := c.findStoredRack(source, at); stored != fabric.NoRack && isCopy(stored, source) {
-				return source
-			}
+		// Another router can use a disk after moveDeadline.
+		if index := source.findStartup(at); index > 0 && (source == c.router || at >= source.incarnations[index].start.Add(moveDeadline)) &&
+			c.hasStoredCopy(source, index, at, isCopy) {
+			return source
 		}
-		if source == c.router {
-			continue
-		}
-		if !source.isReflector {
-			c.loadSwitchTables()
-		}
-		if held := c.getHeldEntry(source, c.vmIndex, at.Add(-minAge)); held.period != nil && held.period.end >= at && isCopy(held.rack, source) &&
-			(held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack || isCopy(fabric.NoRack, source)) &&
-			(source.hasRack(held.rack) || !c.mayHaveMissedCollection(source, at.Add(-minAge))) {
+		if source != c.router && c.hasTableCopy(source, interval{at.Add(-minAge), at}, isCopy) {
 			return source
 		}
 	}
 	return nil
 }
 
-// mayHaveMissedCollection reports whether the switch source has not been served since an absence of at
-// least the tombstone retention. As on an old disk, nothing tells its live addresses from its deleted ones.
-func (c *routerCheck) mayHaveMissedCollection(source *router, at fabric.Instant) bool {
-	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(at) })
-	if source.isReflector || index < 0 || at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention {
+// hasTableCopy reports whether the table of source had a copy at the start of span, and has not lost it by the end.
+func (c *routerCheck) hasTableCopy(source *router, span interval, isCopy copyFilter) bool {
+	if !source.isReflector {
+		c.loadSwitchTables()
+	}
+	held := c.getHeldEntry(source, c.vmIndex, span.start)
+	if held.period == nil || held.period.end < span.end || !isCopy(heldRecord{source, held.rack, span.start}) {
 		return false
 	}
-	absences := c.current.listIntervals(func(state *network) bool { return !state.hasSession(source) })
+	isKept := held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, span.end).rack != fabric.NoRack || isCopy(heldRecord{source, fabric.NoRack, span.start})
+	return isKept && (source.hasRack(held.rack) || !c.isBeyondRetention(source, span))
+}
+
+// isBeyondRetention reports whether excuse 7 counts the table of source as lost during span: it is a switch that has not
+// been served since an absence of at least the tombstone retention, which ended less than restartDeadline before.
+func (c *routerCheck) isBeyondRetention(source *router, span interval) bool {
+	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(span.start) })
+	if source.isReflector || index < 0 || span.start.Sub(c.run.LoadStart) < c.truth.TombstoneRetention {
+		return false
+	}
+	at := span.start
+	absences := c.physical.current.listIntervals(func(state *network) bool { return !state.hasSession(source) })
 	return slices.ContainsFunc(absences, func(absence interval) bool {
 		isServedSince := slices.ContainsFunc(source.incarnations[index].servingStarts, interval{absence.start, at}.contains)
 		return !isServedSince && absence.extend(restartDeadline).contains(at) && min(absence.end, at).Sub(absence.start) >= c.truth.TombstoneRetention
 	})
 }
 
-// classifyAbsence returns the exemption of an address that no reachable router has at at.
+// classifyAbsence returns the excuse for an address of which no copy is required at at.
 func (c *routerCheck) classifyAbsence(at fabric.Instant) string {
+	excuse := excuseCopiesLost
 	for _, source := range c.routers {
 		if !source.isReflector {
 			c.loadSwitchTables()
 		}
-		if c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack {
-			return exemptCopyUnreachable
+		isAnyCopy := func(heldRecord) bool { return true }
+		switch process := source.findLastStart(at); {
+		case c.getHeldEntry(source, c.vmIndex, at).rack != fabric.NoRack:
+			if !c.isBeyondRetention(source, interval{at, at}) {
+				return excuseCopyUnreachable
+			}
+			excuse = excuseCopyBeyondRetention
+		case !source.isReflector:
+		case !process.contains(at) && c.hasKeptCopy(source, process.end, at, isAnyCopy):
+			return excuseCopyUnreachable
+		case c.hasOldDisk(source, process) && at.Sub(c.run.LoadStart) >= c.truth.TombstoneRetention && c.vm.findCreation(at) == 0:
+			excuse = excuseCopyBeyondRetention
 		}
 	}
-	return exemptNoCopy
+	return excuse
 }
 
-// findStoredRack returns the location that a reflector certainly read from its disk, if at is in the
-// startup of a restart, and otherwise NoRack. Another router can use that copy after moveDeadline.
-func (c *routerCheck) findStoredRack(source *router, at fabric.Instant) fabric.RackID {
-	index := slices.IndexFunc(source.incarnations, func(process *incarnation) bool { return process.contains(at) })
-	if index < 1 {
-		return fabric.NoRack
+// findLastStart returns the last incarnation of r that started by at.
+func (r *router) findLastStart(at fabric.Instant) *incarnation {
+	return r.incarnations[sort.Search(len(r.incarnations)-1, func(index int) bool { return r.incarnations[index+1].start > at })]
+}
+
+// findStartup returns the index of the incarnation of r that runs and has not served before at, or -1.
+func (r *router) findStartup(at fabric.Instant) int {
+	return slices.IndexFunc(r.incarnations, func(process *incarnation) bool { return process.contains(at) && at <= process.getServingStart() })
+}
+
+// hasStoredCopy reports whether the restarted incarnation index of source certainly read a copy from its disk that is usable at at.
+func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant, isCopy copyFilter) bool {
+	process := source.incarnations[index]
+	if !source.isReflector {
+		return false
 	}
-	process, killedAt := source.incarnations[index], source.incarnations[index-1].end
-	if at > process.getServingStart() || source != c.router && at < process.start.Add(moveDeadline) {
-		return fabric.NoRack
+	if c.hasOldDisk(source, process) {
+		// By excuse 7, the disk counts as lost once a tombstone may have been collected.
+		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index) && c.isDurable(at, 0) &&
+			isCopy(heldRecord{source, c.vm.stays[0].rack, 0})
 	}
-	// Once a tombstone may have been collected, nothing tells an old disk's live addresses from its deleted ones.
-	if at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasOldDisk(source, process) && c.hasLoadedAddress(source, index) && c.isDurable(at, 0) {
-		return c.vm.stays[0].rack
-	}
-	commit := interval{killedAt.Add(-commitAllowance), process.start}
-	if c.mayHaveLostWrite(source, commit) {
-		return fabric.NoRack
+	return c.hasKeptCopy(source, source.incarnations[index-1].end, process.start, isCopy)
+}
+
+// hasKeptCopy reports whether the disk of the reflector source, which was killed at killedAt, has a copy at at:
+// a location that it acknowledged, or held for maxCommitDelay.
+func (c *routerCheck) hasKeptCopy(source *router, killedAt, at fabric.Instant, isCopy copyFilter) bool {
+	if slices.ContainsFunc(c.listAcknowledgements(at), func(sent routeMessage) bool {
+		return sent.sender == source && !c.hasErasedDisk(source, interval{sent.Time, at + 1}) && isCopy(heldRecord{source, sent.Rack, 0})
+	}) {
+		return true
 	}
 	// A later change may have replaced the location on the disk.
-	held := c.getHeldEntry(source, c.vmIndex, killedAt-1)
-	if held.start > commit.start {
-		return fabric.NoRack
-	}
-	return held.rack
+	commit, held := interval{killedAt.Add(-maxCommitDelay), at}, c.getHeldEntry(source, c.vmIndex, killedAt-1)
+	return held.rack != fabric.NoRack && held.start <= commit.start && !c.mayHaveLostWrite(source, commit) && isCopy(heldRecord{source, held.rack, killedAt - 1})
+}
+
+// listAcknowledgements returns those of the checked address before at, since its last creation.
+func (c *routerCheck) listAcknowledgements(at fabric.Instant) []routeMessage {
+	span := interval{c.vm.stays[c.vm.findCreation(at)].start, at}
+	return slices.DeleteFunc(slices.Clone(c.vm.acknowledgements), func(sent routeMessage) bool { return !span.contains(sent.Time) })
+}
+
+// hasErasedDisk reports whether a kill during span replaced or damaged the disk of source.
+func (c *checker) hasErasedDisk(source *router, span interval) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(span) })
 }
 
 // hasLoadedAddress reports whether the given incarnation of source had the address at any time of its
@@ -148,13 +236,6 @@ func (c *routerCheck) hasLoadedAddress(source *router, incarnation int) bool {
 // hasOldDisk reports whether process, an incarnation of source, started with the disk from before the load.
 func (c *checker) hasOldDisk(source *router, process *incarnation) bool {
 	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.Disk == "old" && f.UndoneAt == process.start })
-}
-
-// isReadingOldDisk reports whether at is in the startup of a process of source that has the disk from before the load.
-func (c *checker) isReadingOldDisk(source *router, at fabric.Instant) bool {
-	return source.isReflector && slices.ContainsFunc(source.incarnations, func(process *incarnation) bool {
-		return process.contains(at) && at <= process.getServingStart() && c.hasOldDisk(source, process)
-	})
 }
 
 // mayHaveLostWrite reports whether a fault of source can keep a write before commit from reaching its next process.

@@ -79,13 +79,12 @@ var reachabilityCases = []violationCase{
 		s.moveVM(3000, managedVM, fabric.NoRack)
 		s.setAddress(3200, holders, managedVM, fabric.NoRack)
 	}},
-	{"more broadcasts are lost than injected loss explains", report.LateBroadcasts, exemptInjectedLoss, func(s *script, isBroken bool) {
-		s.addFault(0, 9000, history.Fault{Action: history.ActionImpair, Loss: 0.05, Nodes: list(switch1)})
-		for index := range choose(isBroken, 4, 3) {
-			s.send(milliseconds(2000+1100*index), fabric.BroadcastMAC)
-		}
+	{"broadcasts are lost over a hop with 5% loss", report.LateBroadcasts, excuseImpairedHop, func(s *script, isBroken bool) {
+		s.addFault(0, 9000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 0.05, 0.06), Nodes: importers[:2]})
+		s.send(2000, fabric.BroadcastMAC)
+		s.send(3100, fabric.BroadcastMAC)
 	}},
-	{"only peer of a dead end loses every packet", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"only peer of a dead end loses every packet", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", list(switch1), importers[1:])
 		s.partition(1000, 3000, "data", list(switch2), list(switch4))
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.2), Nodes: list(switch5)})
@@ -97,26 +96,28 @@ var reachabilityCases = []violationCase{
 		s.setNextHop(1020, allSwitches, rack2Link3, false)
 		s.setNextHop(choose[milliseconds](isBroken, 3989, 3991), list(switch1), rack2Link3, true)
 	}},
-	{"ingress has a relay to the destination", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"ingress has a relay to the destination", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), choose(isBroken, importers[2:], importers[1:]))
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"every ingress has a relay to the destination", report.LateFailovers, exemptMultipleRelays, func(s *script, isBroken bool) {
+	{"every ingress has a relay to the destination", report.LateFailovers, excuseMultipleRelays, func(s *script, isBroken bool) {
 		s.requireRelays(isBroken)
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"every ingress of a broadcast has a relay", report.LateBroadcasts, exemptMultipleRelays, func(s *script, isBroken bool) {
+	{"every ingress of a broadcast has a relay", report.LateBroadcasts, excuseMultipleRelays, func(s *script, isBroken bool) {
 		s.requireRelays(isBroken)
 		s.addFlow(fabric.BroadcastMAC, 1000, 3000)
 	}},
-	{"only a switch with a rack is a relay", report.LateFailovers, exemptMultipleRelays, func(s *script, isBroken bool) {
-		s.truth.Switches = append(s.truth.Switches, Node{ID: switch6, Name: "switch-6", Reflectors: reflectors})
-		s.requireRelays(isBroken)
-		s.setNextHop(920, choose(isBroken, nil, list(switch6)), rack2Link3, false)
-		s.setNextHop(3010, list(switch6), rack2Link3, true)
+	{"switch without a rack is a relay", report.LateFailovers, excuseMultipleRelays, func(s *script, isBroken bool) {
+		if isBroken {
+			s.truth.Switches = append(s.truth.Switches, Node{ID: switch6, Name: "switch-6", Reflectors: reflectors})
+			s.setNextHop(920, list(switch6), rack2Link3, false)
+			s.setNextHop(3010, list(switch6), rack2Link3, true)
+		}
+		s.requireRelays(false)
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"sibling reaches only a switch without a table", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"sibling reaches only a switch without a table", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.truth.Racks[1].Switches = list(switch2, switch3, switch4)
 		s.restart(900, switch5, nil)
 		s.steps[len(s.steps)-1].at = choose[milliseconds](isBroken, 1200, 3000)
@@ -126,7 +127,7 @@ var reachabilityCases = []violationCase{
 		s.partition(1000, 3000, "data", list(switch2), importers[2:])
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"ingress has imported the tenant segment of a broadcast", report.LateBroadcasts, exemptSegmentUnknown, func(s *script, isBroken bool) {
+	{"ingress has imported the tenant segment of a broadcast", report.LateBroadcasts, excuseLAGChoice, func(s *script, isBroken bool) {
 		for _, vm := range []int{vmInRack1, managedVM, unmanagedVM} {
 			s.moveVM(100, vm, 2)
 			s.setAddress(120, holders, vm, 2)
@@ -137,7 +138,7 @@ var reachabilityCases = []violationCase{
 		s.send(4000, fabric.BroadcastMAC)
 		s.send(6000, fabric.BroadcastMAC)
 	}},
-	{"rack keeps using a lossy link that has a path", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"rack keeps using a lossy link that has a path", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.truth.Racks[1].Switches = list(switch1, switch3, switch4)
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Loss: 0.2, Links: []history.Link{{Rack: 1, Switch: switch2}}})
 		s.partition(1000, 3000, "data", list(switch1), nil)
@@ -145,16 +146,16 @@ var reachabilityCases = []violationCase{
 		s.changeIngress(1000)
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"rack keeps using a switch without tunnels", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"rack keeps using a switch without tunnels", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", choose(isBroken, list(switch1), list(switch1, switch5)), nil)
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"flow stays down after the rack has left a dead end", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow stays down after the rack has left a dead end", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", list(switch1, switch5), nil)
 		s.changeIngress(choose[milliseconds](isBroken, 2400, 2600))
 		s.addFlow(2, 1000, 3000)
 	}},
-	{"flow stays down after the rack has left a cut-off ingress", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow stays down after the rack has left a cut-off ingress", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.isolate(0, 5000, switch1)
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(120, exclude(holders, switch1), managedVM, 2)
@@ -162,17 +163,17 @@ var reachabilityCases = []violationCase{
 		s.changeIngress(3000)
 		s.addFlow(3, 0, choose[milliseconds](isBroken, 3600, 3400))
 	}},
-	{"background broadcasts are lost by the sibling of a dead end", report.LateBroadcasts, "", func(s *script, isBroken bool) {
+	{"background broadcasts are lost by the sibling of a dead end", report.LateBroadcasts, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(0, 5000, "data", list(switch1, switch5), nil)
 		s.changeIngress(choose[milliseconds](isBroken, 0, 5000))
 		s.send(2000, fabric.BroadcastMAC)
 		s.send(4000, fabric.BroadcastMAC)
 	}},
-	{"flow stays down after a dead end", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow stays down after a dead end", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(1000, 3000, "data", list(switch1, switch5), nil)
 		s.addFlow(2, 1000, choose[milliseconds](isBroken, 3600, 3400))
 	}},
-	{"flow to a VM that has moved into a split rack fails", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow to a VM that has moved into a split rack fails", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		vm := choose(isBroken, managedVM, unmanagedVM)
 		s.partition(0, 5000, "all", list(switch3, reflector1), nil)
 		s.moveVM(1000, vm, 2)
@@ -180,7 +181,7 @@ var reachabilityCases = []violationCase{
 		s.setAddress(5100, holders, vm, 2)
 		s.addFlow(s.truth.VMs[vm].Key.MAC, 0, 5000)
 	}},
-	{"flow fails although a joined switch of the split rack has confirmed the move", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow fails although a joined switch of the split rack has confirmed the move", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.partition(0, 5000, "all", list(switch3, reflector1), nil)
 		s.moveVM(1000, unmanagedVM, 2)
 		s.addStep(1010, list(choose(isBroken, switch4, switch3)), func(n *fakeNode, now fabric.Instant) {
@@ -189,7 +190,7 @@ var reachabilityCases = []violationCase{
 		s.setAddress(1020, holders, unmanagedVM, 2)
 		s.addFlow(s.truth.VMs[unmanagedVM].Key.MAC, 0, 5000)
 	}},
-	{"flow stays down after its cut-off ingress has stopped", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow stays down after its cut-off ingress has stopped", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.isolate(0, 5000, switch1)
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(120, exclude(holders, switch1), managedVM, 2)
@@ -198,24 +199,24 @@ var reachabilityCases = []violationCase{
 		s.setNextHop(3020, allSwitches, history.Link{Rack: 1, Switch: switch1}, false)
 		s.addFlow(3, 0, choose[milliseconds](isBroken, 3600, 3400))
 	}},
-	{"flow fails before a switch that knows no path restarts", report.LateFailovers, exemptUnicastGap, func(s *script, isBroken bool) {
+	{"flow fails before a switch that knows no path restarts", report.LateFailovers, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.isolate(0, 5000, switch3, switch4)
 		s.restart(2000, switch1, nil)
 		s.addFlow(2, choose[milliseconds](isBroken, 1700, 2200), 4000)
 	}},
-	{"far link of a split rack loses packets", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"far link of a split rack loses packets", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.addFault(500, 5000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 1, 0.2), Links: []history.Link{rack2Link3}})
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
-	{"managed move into a split rack is late", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"managed move into a split rack is late", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		vm := choose(isBroken, managedVM, unmanagedVM)
 		s.splitRack2()
 		s.moveVM(1000, vm, 2)
 		s.setAddress(5100, holders, vm, 2)
 	}},
-	{"confirmed unmanaged move into a split rack is late", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"confirmed unmanaged move into a split rack is late", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.moveVM(1000, unmanagedVM, 2)
 		s.addStep(1010, list(choose(isBroken, switch4, switch3)), func(n *fakeNode, now fabric.Instant) {
@@ -224,7 +225,7 @@ var reachabilityCases = []violationCase{
 		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
-	{"move into a split rack is confirmed only while cut off", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"move into a split rack is confirmed only while cut off", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.isolate(choose[milliseconds](isBroken, 1020, 1005), 1200, switch4)
 		s.moveVM(1000, unmanagedVM, 2)
@@ -232,14 +233,14 @@ var reachabilityCases = []violationCase{
 		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
-	{"announcement goes to a switch whose reflector has just restarted", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"announcement goes to a switch whose reflector has just restarted", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.restart(0, reflector1, nil)
 		s.partition(500, 5000, "all", choose(isBroken, list(switch3), list(switch3, reflector1)), nil)
 		s.partition(500, 5000, "data", list(switch4), nil)
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(5100, holders, unmanagedVM, 2)
 	}},
-	{"move stays unknown after the far link of a split rack fails", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"move stays unknown after the far link of a split rack fails", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.moveVM(1000, unmanagedVM, 2)
 		s.setAddress(1020, list(switch3, reflector1), unmanagedVM, 2)
@@ -247,7 +248,7 @@ var reachabilityCases = []violationCase{
 		s.setNextHop(3020, allSwitches, rack2Link3, false)
 		s.setAddress(choose[milliseconds](isBroken, 4100, 3900), holders, unmanagedVM, 2)
 	}},
-	{"acknowledged move precedes a move into a split rack", report.LateMoves, exemptMoveSuperseded, func(s *script, isBroken bool) {
+	{"acknowledged move precedes a move into a split rack", report.LateMoves, excuseLAGChoice, func(s *script, isBroken bool) {
 		s.splitRack2()
 		s.moveVM(1000, unmanagedVM, 3)
 		s.moveVM(1012, unmanagedVM, 2)
@@ -323,14 +324,14 @@ var copyCases = []violationCase{
 		s.setAddress(choose[milliseconds](isBroken, 2900, 3100), list(reflector1), unmanagedVM, fabric.NoRack)
 		s.setAddress(4100, list(reflector1), unmanagedVM, 2)
 	}},
-	{"only a switch that was away for long has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"only a switch that was away for long has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.truth.TombstoneRetention = choose(isBroken, 4*time.Second, 2*time.Second)
 		s.isolate(100, 3000, importers[:2]...)
 		s.partition(500, 6000, "control", list(reflector1), list(reflector2, switch3, switch4))
 		s.restartWithLoss(5000, reflector1, "empty")
 		s.setAddress(6100, list(reflector1), vmInRack2, 2)
 	}},
-	{"only copy is from before a deletion and a new creation", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"only copy is from before a deletion and a new creation", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		if !isBroken {
 			s.moveVM(1000, managedVM, fabric.NoRack)
 		}
@@ -342,7 +343,7 @@ var copyCases = []violationCase{
 		s.restartWithOldDisk(3600, reflector1)
 		s.setAddress(4600, holders, managedVM, 2)
 	}},
-	{"kept disk lacks the last move", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"kept disk lacks the last move", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
 		s.partition(1100, 3900, "all", list(switch1, reflector1), nil)
@@ -366,7 +367,7 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(3001+index), list(switch1), vmInRack2, rack)
 		}
 	}},
-	{"claim of a short stay is confirmed after a return", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+	{"claim of a short stay is confirmed after a return", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(choose[milliseconds](isBroken, 1002.5, 1001), unmanagedVM, 3)
 		s.moveVM(1015, unmanagedVM, 2)
@@ -383,7 +384,7 @@ var copyCases = []violationCase{
 		s.setAddress(4000, choose(isBroken, list(switch1), nil), unmanagedVM, 2)
 		s.setAddress(4100, list(switch1), unmanagedVM, fabric.NoRack)
 	}},
-	{"short stay overrides a third rack", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+	{"short stay overrides a third rack", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(1001, unmanagedVM, 3)
 		s.moveVM(1100, unmanagedVM, 1)
@@ -395,7 +396,7 @@ var copyCases = []violationCase{
 			s.setAddress(milliseconds(1210+index), append(list(switch5), holders...), unmanagedVM, rack)
 		}
 	}},
-	{"short stay excuses an override after a late return", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+	{"short stay excuses an override after a late return", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 2)
 		s.moveVM(1001, unmanagedVM, 3)
 		s.joinSegment(1010, switch5, map[int]fabric.RackID{unmanagedVM: 3})
@@ -412,7 +413,7 @@ var copyCases = []violationCase{
 		s.setAddress(choose[milliseconds](isBroken, 2900, 3100), exclude(holders, switch3, switch4), unmanagedVM, fabric.NoRack)
 		s.setAddress(4100, holders, unmanagedVM, 2)
 	}},
-	{"location from an old disk is also that of a later stay", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"location from an old disk is also that of a later stay", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, holders, managedVM, 2)
 		s.partition(1500, 2900, "all", list(switch1, reflector1), nil)
@@ -424,7 +425,7 @@ var copyCases = []violationCase{
 		s.setAddress(2930, choose(isBroken, list(switch1), nil), managedVM, 2)
 		s.setAddress(2940, list(switch1), managedVM, 1)
 	}},
-	{"restarted switch goes back within its own process", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"restarted switch goes back within its own process", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
 		s.partition(1500, 3000, "all", list(switch1, reflector1), nil)
@@ -433,7 +434,7 @@ var copyCases = []violationCase{
 		s.setAddress(2600, choose(isBroken, list(switch1), nil), managedVM, 1)
 		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
 	}},
-	{"old disk receives a deletion from before the last boot", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"old disk receives a deletion from before the last boot", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, fabric.NoRack)
 		s.setAddress(110, holders, managedVM, fabric.NoRack)
 		s.moveVM(200, managedVM, 2)
@@ -444,7 +445,7 @@ var copyCases = []violationCase{
 		s.setAddress(3001, list(reflector1), managedVM, fabric.NoRack)
 		s.setAddress(3002, list(reflector1), managedVM, 2)
 	}},
-	{"copy is delayed by an impairment", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"copy is delayed by an impairment", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionImpair, Nodes: reflectors, Delay: 40 * time.Millisecond})
 		s.moveVM(2000, managedVM, 2)
 		s.setAddress(2001, list(switch1), managedVM, 2)
@@ -463,36 +464,37 @@ var copyCases = []violationCase{
 		s.joinSegment(2000, switch5, map[int]fabric.RackID{unmanagedVM: fabric.NoRack})
 		s.setAddress(2110, append(list(switch5), holders...), unmanagedVM, 1)
 	}},
-	{"only a switch of another rack has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"only a switch of another rack has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(500, 2000, "control", list(reflector1), choose(isBroken, list(reflector2, switch3, switch4), nil))
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
-	{"only a reflector that has just started leads to a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"only a reflector that was down for less than the recovery timeout leads to a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(0, 2000, "control", list(reflector1), allSwitches)
 		s.restartWithLoss(1000, reflector1, "empty")
-		s.restart(choose[milliseconds](isBroken, 990, 1010), reflector2, nil)
+		s.restart(1010, reflector2, nil)
+		s.truth.RecoveryTimeout = choose(isBroken, 101*time.Millisecond, 100*time.Millisecond)
 		s.setAddress(1400, list(reflector1), vmInRack2, 2)
 	}},
-	{"newer location was advertised again before the restart", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"newer location was advertised again before the restart", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.advertiseAroundRestart(choose[milliseconds](isBroken, 1590, 1610), 0.05)
 	}},
-	{"newer location was advertised after the restart over lossless hops", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"newer location was advertised after the restart over lossless hops", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.advertiseAroundRestart(1610, choose(isBroken, 0, 0.05))
 	}},
-	{"only a switch of another rack has the newer location", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"only a switch of another rack has the newer location", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
 		s.partition(1500, 3000, "all", choose(isBroken, list(switch1, switch2, reflector1), list(switch1, reflector1)), nil)
 		s.restart(2000, switch1, nil)
 		s.setAddress(3100, list(switch1, reflector1), managedVM, 2)
 	}},
-	{"reflector's own disk has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"reflector's own disk has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, choose(isBroken, "keep", "empty"))
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
-	{"reflector's old disk has a copy", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"reflector's old disk has a copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.truth.TombstoneRetention = choose(isBroken, 2*time.Second, time.Second)
 		s.restartWithOldDisk(1000, reflector1)
@@ -522,32 +524,32 @@ var copyCases = []violationCase{
 		s.setAddress(5250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(5410, holders, vmInRack2, 2)
 	}},
-	{"old disk was copied after the address was committed", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"old disk was copied after the address was committed", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, "old")
 		s.setAddress(1150, choose(isBroken, list(reflector1), nil), vmInRack2, 2)
 		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},
-	{"address stays absent after its copy becomes reachable", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"address stays absent after its copy becomes reachable", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 12_000, reflector1)
 		s.restartWithLoss(1000, reflector1, "empty")
 		s.setAddress(choose[milliseconds](isBroken, 13_100, 12_900), list(reflector1), vmInRack2, 2)
 	}},
-	{"every node loses its copy", report.LostAddresses, exemptNoCopy, func(s *script, isBroken bool) {
+	{"every node loses its copy", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
 		for _, id := range choose(isBroken, holders[1:], holders) {
 			s.restartWithLoss(1000, id, "empty")
 		}
 		s.setAddress(2000, holders, vmInRack2, 2)
 	}},
-	{"restarted switch misses a copy that had time to arrive", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"restarted switch misses a copy that had time to arrive", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(2000, managedVM, 2)
 		s.setAddress(2001, list(switch1), managedVM, 2)
 		s.restart(2010, switch1, nil)
 		s.setAddress(choose[milliseconds](isBroken, 2250, 2270), list(reflector2), managedVM, 2)
 		s.setAddress(2400, holders, managedVM, 2)
 	}},
-	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"restarted switch omits the tenant segment of its rack", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 3)
 		s.joinSegment(1005, switch5, map[int]fabric.RackID{managedVM: 3})
 		s.setAddress(choose[milliseconds](isBroken, 1010, 1400), holders, managedVM, 3)
@@ -560,7 +562,7 @@ var copyCases = []violationCase{
 		s.addStep(1300, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
 		s.joinSegment(1410, switch5, map[int]fabric.RackID{managedVM: 3})
 	}},
-	{"managed VM stays after the loss of every copy of its deletion", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
+	{"managed VM stays after the loss of every copy of its deletion", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
 		s.moveVM(1000, choose(isBroken, managedVM, unmanagedVM), fabric.NoRack)
 		s.restart(2000, switch1, nil)
 		s.restart(2000, switch2, nil)
@@ -570,14 +572,14 @@ var copyCases = []violationCase{
 }
 
 var isolationCases = []violationCase{
-	{"switch advertises after it has detected a short isolation", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"switch advertises after it has detected a short isolation", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 1400, switch3)
 		s.detectIsolation(1180, switch3, choose(isBroken, reflectors, reflectors[:1]))
 		s.moveVM(1200, managedVM, 2)
 		s.advertise(1201, switch3, managedVM, 2, false)
 		s.setAddress(1410, holders, managedVM, 2)
 	}},
-	{"route passes a one-way partition that the switch has detected", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"route passes a one-way partition that the switch has detected", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 3000, history.Fault{Action: history.ActionPartition, Plane: "control", Nodes: reflectors, From: list(switch3), IsOneWay: true})
 		s.detectIsolation(choose[milliseconds](isBroken, 1180, 1220), switch3, reflectors)
 		s.moveVM(1200, managedVM, 2)
@@ -585,7 +587,7 @@ var isolationCases = []violationCase{
 		s.setAddress(1210, exclude(holders, switch3), managedVM, 2)
 		s.setAddress(3100, list(switch3), managedVM, 2)
 	}},
-	{"switch removes an address after it has detected an isolation", report.IsolatedDrops, exemptRemovalUndetected, func(s *script, isBroken bool) {
+	{"switch removes an address after it has detected an isolation", report.IsolatedDrops, excuseUndetectedRemoval, func(s *script, isBroken bool) {
 		s.isolate(1000, 3000, switch1)
 		s.detectIsolation(choose[milliseconds](isBroken, 1180, 1220), switch1, reflectors)
 		s.moveVM(990, managedVM, fabric.NoRack)
@@ -596,7 +598,7 @@ var isolationCases = []violationCase{
 		s.moveVM(1990, managedVM, fabric.NoRack)
 		s.setAddress(2000, holders, managedVM, fabric.NoRack)
 	}},
-	{"route is repeated after a later isolation is detectable", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"route is repeated after a later isolation is detectable", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 2000, importers[2:]...)
 		s.moveVM(1100, managedVM, 2)
 		s.advertise(1110, switch3, managedVM, 2, false)
@@ -668,7 +670,7 @@ var isolationCases = []violationCase{
 	{"no switch holds the earlier stay that an empty disk gets", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.restoreIsolatedLocation("empty", choose(isBroken, nil, list(switch4))...)
 	}},
-	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
 		s.restart(1000, reflector1, map[int]fabric.RackID{managedVM: 2})
 		s.moveVM(1140, managedVM, 2)
@@ -678,7 +680,7 @@ var isolationCases = []violationCase{
 		s.addStep(1800, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: holders, From: choose(isBroken, holders, importers[2:]), IsOneWay: true})
 		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.moveVM(1090, managedVM, 2)
@@ -732,7 +734,7 @@ var isolationCases = []violationCase{
 		s.restart(2100, reflector1, map[int]fabric.RackID{managedVM: 2})
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"route reaches a lagging reflector before the detection, and the other later", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"route reaches a lagging reflector before the detection, and the other later", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.advertise(105, switch3, managedVM, 2, false)
 		s.setAddress(110, exclude(holders, reflector2), managedVM, 2)
@@ -752,14 +754,14 @@ var isolationCases = []violationCase{
 		s.advertise(choose[milliseconds](isBroken, 6900, 7100), switch1, unmanagedVM, 1, true)
 		s.setAddress(7110, holders, unmanagedVM, fabric.NoRack)
 	}},
-	{"route did not reach the paused reflector's socket", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"route did not reach the paused reflector's socket", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
 		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.moveVM(1090, managedVM, 2)
 		s.advertise(1100, switch3, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"no sibling's route waits in a paused reflector's socket", report.IsolatedAdvertisements, exemptIsolationUndetected, func(s *script, isBroken bool) {
+	{"no sibling's route waits in a paused reflector's socket", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, choose(isBroken, importers[2:], list(switch3))...)
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPause, Nodes: reflectors})
 		s.moveVM(1090, managedVM, 2)

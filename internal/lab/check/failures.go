@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (f *failure) getOverdueInterval() interval {
 // any reflector of a failed switch.
 func (f *failure) reaches(state *network, target *router) bool {
 	switch {
-	case state.hasFlags(target, flagStopped|flagUnsynchronized):
+	case state.isStarved || state.hasFlags(target, flagStopped|flagUnsynchronized):
 		return false
 	case f.isSwitch:
 		return slices.ContainsFunc(f.owner.reflectors, func(origin *router) bool { return state.areJoined(origin, target) })
@@ -125,33 +126,49 @@ func (c *checker) formatDetection(process *incarnation, record *history.Record) 
 // checkWithdrawals times each failure on one switch.
 func (c *routerCheck) checkWithdrawals() {
 	for _, current := range c.failures {
-		if current.isSwitch && current.owner == c.router {
-			continue
+		if !current.isSwitch || current.owner != c.router {
+			c.checkWithdrawal(current)
 		}
-		overdue := current.getOverdueInterval()
-		overdue.end = min(overdue.end, c.table.end)
-		isDue := func(state *network, _ fabric.Instant) bool { return current.reaches(state, c.router) }
-		stoppedAt, lateAt := current.fault.StartedAt, fabric.Never
-		for _, l := range current.links {
-			c.table.visitUsage(l, interval{current.fault.StartedAt, overdue.end}, func(used interval) {
-				lateAt = min(lateAt, c.failover.findFirst(interval{max(used.start, overdue.start), min(used.end, overdue.end)}, isDue))
-				if used.start < overdue.start {
-					stoppedAt = max(stoppedAt, min(used.end, overdue.end))
+	}
+}
+
+func (c *routerCheck) checkWithdrawal(current *failure) {
+	overdue := current.getOverdueInterval()
+	overdue.end = min(overdue.end, c.table.end)
+	isDue := func(state *network, _ fabric.Instant) bool { return current.reaches(state, c.router) }
+	stoppedAt, lateAt := current.fault.StartedAt, fabric.Never
+	// reason explains the last use beyond the deadline that is no violation, which ends at excusedUntil.
+	reason, excusedUntil := "", fabric.Instant(0)
+	for _, l := range current.links {
+		c.table.visitUsage(l, interval{current.fault.StartedAt, overdue.end}, func(used interval) {
+			late := interval{max(used.start, overdue.start), min(used.end, overdue.end)}
+			if used.start < overdue.start {
+				stoppedAt = max(stoppedAt, late.end)
+			}
+			if lateAt = min(lateAt, c.due.failover.findFirst(late, isDue)); lateAt == fabric.Never && late.end > excusedUntil {
+				if explanation := c.explainDelay(late, func(networks *view, _ bool) bool {
+					return networks.failover.findFirst(late, isDue) != fabric.Never
+				}); explanation != "" {
+					reason, excusedUntil = explanation, late.end
 				}
-			})
-		}
-		result := &c.failureOutcomes[current.index]
-		if lateAt != fabric.Never {
-			result.merge(outcome{late: c.router, lateAt: lateAt, lateCount: 1})
-		}
-		switch {
-		case lateAt == fabric.Never && stoppedAt == overdue.end && overdue.end <= overdue.start:
-			c.exempted[exemptFailureUndone]++
-		case lateAt < stoppedAt, isDue(c.failoverSampling.getNetwork(overdue.start), 0), stoppedAt < overdue.start && isDue(c.failoverSampling.getNetwork(stoppedAt), 0):
-			result.merge(outcome{last: c.router, lastAt: stoppedAt})
-		default:
-			c.exempted[exemptWithdrawalUnreachable]++
-		}
+			}
+		})
+	}
+	result := &c.failureOutcomes[current.index]
+	if lateAt != fabric.Never {
+		result.merge(outcome{late: c.router, lateAt: lateAt, lateCount: 1})
+	}
+	hasPath := func(networks *view, at fabric.Instant) bool { return isDue(networks.failover.getNetwork(at), at) }
+	switch {
+	case lateAt == fabric.Never && stoppedAt == overdue.end && overdue.end <= overdue.start:
+		c.exempted[exemptFailureUndone]++
+	case lateAt == fabric.Never && hasPhysicalPath(reason):
+		result.merge(outcome{excused: c.router, excusedDelay: excusedUntil.Sub(overdue.start) + failoverDeadline})
+		c.addExemption(report.LateWithdrawals, reason)
+	case lateAt < stoppedAt, hasPath(c.sampling, overdue.start), stoppedAt < overdue.start && (hasPath(c.physical, overdue.start) || hasPath(c.physical, stoppedAt)):
+		result.merge(outcome{last: c.router, lastAt: stoppedAt})
+	default:
+		c.exempted[cmp.Or(reason, exemptWithdrawalUnreachable)]++
 	}
 }
 
@@ -178,17 +195,23 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 	target := c.findLink(record.Rack, record.Node)
 	for _, current := range target.failures {
 		// While the attachment is a next hop, checkWithdrawals has counted the violation.
-		if current.getOverdueInterval().contains(record.Time) && !c.table.isNextHopUsed(target, record.Time) &&
-			current.reaches(c.failover.getNetwork(record.Time), c.router) {
+		if !current.getOverdueInterval().contains(record.Time) || c.table.isNextHopUsed(target, record.Time) {
+			continue
+		}
+		isOverdue := func(networks *view, _ bool) bool {
+			return current.reaches(networks.failover.getNetwork(record.Time), c.router)
+		}
+		if isOverdue(c.due, true) {
 			c.addViolation(report.LateWithdrawals, c.newLinkFinding(record.Time, target), "sent %s to the failed attachment %s",
 				formatPacket(record.Packet, record.Key, record.SourceRack), formatLink(target))
 			return
 		}
+		c.countDelay(report.LateWithdrawals, interval{record.Time, record.Time + 1}, isOverdue)
 	}
 }
 
 func (c *checker) reportFailures(results *findings, output *report.Report) {
-	var samples []float64
+	var samples, excused []float64
 	for index, result := range results.failureOutcomes {
 		current, subject := c.failures[index], c.failures[index].owner.Name
 		if !current.isSwitch {
@@ -199,6 +222,11 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 			location.at, location.router = result.lateAt, result.late
 			results.addViolation(report.LateWithdrawals, location, "still uses %s, %v after its %s (late switches: %d)",
 				subject, result.lateAt.Sub(current.fault.StartedAt), current.fault.Action, result.lateCount)
+		}
+		if result.excused != nil {
+			location.at, location.router = current.getOverdueInterval().start.Add(result.excusedDelay-failoverDeadline), result.excused
+			results.addSlowSample("excused_withdrawal_ms", result.excusedDelay, location, "used %s for %v after the first detection", subject, result.excusedDelay)
+			excused = append(excused, convertToMilliseconds(result.excusedDelay))
 		}
 		if current.detectedAt == fabric.Never {
 			results.exempted[exemptFailureUndetected]++
@@ -213,7 +241,7 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 			raiseFigure(&figures.Withdrawal, convertToMilliseconds(latency))
 		}
 	}
-	output.Withdrawal = report.NewDistribution(samples)
+	output.Withdrawal = report.NewFigure(samples, excused)
 }
 
 func raiseFigure(figure **float64, value float64) {

@@ -16,31 +16,6 @@ const (
 	noVM           = -1
 )
 
-// The keys of Report.Exempted. docs/checker.md defines each, and its unit.
-const (
-	exemptMoveUnreachable       = "move_switch_unreachable"
-	exemptMoveSuperseded        = "move_superseded_before_acceptance"
-	exemptMoveWithoutSample     = "move_without_reachable_switch"
-	exemptWithdrawalUnreachable = "withdrawal_switch_unreachable"
-	exemptFailureUndone         = "withdrawal_fault_undone_before_deadline"
-	exemptFailureUndetected     = "withdrawal_failure_undetected"
-	exemptUnicastGap            = "unicast_gap_without_path"
-	exemptBroadcastGap          = "broadcast_gap_without_path"
-	exemptMultipleRelays        = "gap_with_path_through_several_relays"
-	exemptSegmentUnknown        = "broadcast_of_unknown_tenant_segment"
-	exemptTimeoutAfterMove      = "address_timed_out_in_former_rack"
-	exemptTimedOut              = "address_not_acknowledged_since_timeout"
-	exemptInjectedLoss          = "broadcast_dropped_by_injected_loss"
-	exemptUnmanagedOrder        = "unmanaged_moves_within_2ms"
-	exemptRestartedSwitch       = "restarted_switch_without_source"
-	exemptNoCopy                = "address_in_no_running_node"
-	exemptCopyUnreachable       = "address_without_reachable_copy"
-	exemptAging                 = "deleted_unmanaged_vm_aging"
-	exemptResyncUnfinished      = "resync_unfinished"
-	exemptIsolationUndetected   = "advertisement_before_isolation_detected"
-	exemptRemovalUndetected     = "removal_before_isolation_detected"
-)
-
 // finding is a violation or a slow sample, with what its timeline should show.
 type finding struct {
 	at fabric.Instant
@@ -60,6 +35,9 @@ type findings struct {
 	examples map[report.Violation][]finding
 	slowest  map[string][]finding
 	exempted map[string]int
+	excused  map[report.Violation]int
+	// excusedGaps holds the gaps that excuse 5 or 6 covers, in milliseconds, by the key of their figure.
+	excusedGaps map[string][]float64
 	// moveOutcomes is indexed by event, failureOutcomes by failure, and the gaps by fault.
 	moveOutcomes, failureOutcomes []outcome
 	unicastGaps, broadcastGaps    []gap
@@ -71,7 +49,7 @@ type findings struct {
 func (c *checker) newFindings() *findings {
 	return &findings{
 		counts: map[report.Violation]int{}, examples: map[report.Violation][]finding{},
-		slowest: map[string][]finding{}, exempted: map[string]int{},
+		slowest: map[string][]finding{}, exempted: map[string]int{}, excused: map[report.Violation]int{}, excusedGaps: map[string][]float64{},
 		moveOutcomes: make([]outcome, len(c.truth.Events)), failureOutcomes: make([]outcome, len(c.failures)),
 		unicastGaps: make([]gap, len(c.faults)), broadcastGaps: make([]gap, len(c.faults)),
 	}
@@ -115,11 +93,20 @@ func keepLowest(candidates []finding, limit int) []finding {
 	return candidates[:min(len(candidates), limit)]
 }
 
-// merge adds the results of a worker. Workers keep no slow samples.
+// merge adds the results of a worker.
 func (f *findings) merge(other *findings) {
 	for violation, count := range other.counts {
 		f.counts[violation] += count
 		f.examples[violation] = keepLowest(append(f.examples[violation], other.examples[violation]...), maxExamples)
+	}
+	for key, samples := range other.slowest {
+		f.slowest[key] = keepLowest(append(f.slowest[key], samples...), maxSlowSamples)
+	}
+	for key, samples := range other.excusedGaps {
+		f.excusedGaps[key] = append(f.excusedGaps[key], samples...)
+	}
+	for violation, count := range other.excused {
+		f.excused[violation] += count
 	}
 	for reason, count := range other.exempted {
 		f.exempted[reason] += count

@@ -118,7 +118,7 @@ func newScript() *script {
 				{fabric.Key{VNI: testVNI, MAC: 3}, 1, true}, {fabric.Key{VNI: testVNI, MAC: 4}, 1, false},
 				{fabric.Key{VNI: otherVNI, MAC: 1}, 3, true},
 			},
-			AddressTimeout: 300 * time.Second, TombstoneRetention: 10 * time.Minute,
+			AddressTimeout: 300 * time.Second, TombstoneRetention: 10 * time.Minute, RecoveryTimeout: 300 * time.Millisecond,
 		},
 		run: history.Run{
 			LoadStart: milliseconds(0).toInstant(), SettledAt: milliseconds(settledAt).toInstant(),

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/history"
-	"bilvane.example/evpn/internal/lab/report"
 )
 
 // flow is a probe flow. Its interval runs from its first packet to its last.
@@ -19,8 +17,8 @@ type flow struct {
 // path is the pair of racks between which packets should pass.
 type path struct {
 	source, destination fabric.RackID
-	// arrivedAt is when the receiver came to destination.
-	arrivedAt fabric.Instant
+	// arrivedAt is when the receiver came to destination. From announcedAt on, the LAG cannot hide that from an ingress.
+	arrivedAt, announcedAt fabric.Instant
 	// Before initialUntil, every switch has known the receiver's location since before the load.
 	initialUntil fabric.Instant
 	// choices lists the links that the source really used. If it is nil, it may have used any.
@@ -73,22 +71,22 @@ func (g *gap) merge(other gap) {
 }
 
 func (c *checker) newBroadcastPath(sent *packet, destination fabric.RackID, host *hosting) path {
-	return c.postponeArrival(path{sent.source, destination, host.start, host.initialUntil, nil}, host.arrival)
+	return c.postponeArrival(path{sent.source, destination, host.start, host.start, host.initialUntil, nil}, host.arrival)
 }
 
 // postponeArrival dates an unmanaged VM's arrival from when no ingress can miss its announcement any more.
 // move is nil for a location from before the load.
 func (c *checker) postponeArrival(route path, move *stay) path {
-	for move != nil && route.arrivedAt != fabric.Never {
-		state := c.current.getNetwork(route.arrivedAt)
+	for move != nil && route.announcedAt != fabric.Never {
+		state := c.due.current.getNetwork(route.announcedAt)
 		if !slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
-			return state.isLinkWorking(ingress, flagUnsynchronized) && c.isAnnouncementMissed(state, move, ingress.owner, route.arrivedAt.Add(moveDeadline))
+			return state.isLinkWorking(ingress, flagUnsynchronized) && c.isAnnouncementMissed(state, move, ingress.owner, route.announcedAt.Add(moveDeadline))
 		}) {
 			break
 		}
-		route.arrivedAt = state.end
+		route.announcedAt = state.end
 	}
-	route.arrivedAt = min(route.arrivedAt, fabric.Never.Add(-moveDeadline))
+	route.announcedAt = min(route.announcedAt, fabric.Never.Add(-moveDeadline))
 	return route
 }
 
@@ -99,7 +97,7 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, span interval)
 	index := networks.findIndex(at)
 	state, ingresses := networks[index], c.racks[route.source].links
 	isInitial := at < route.initialUntil
-	if !isInitial && at < route.arrivedAt.Add(moveDeadline) {
+	if !isInitial && at < route.announcedAt.Add(moveDeadline) {
 		return false
 	}
 	if slices.ContainsFunc(ingresses, func(ingress *link) bool {
@@ -123,24 +121,37 @@ func (c *checker) hasSurvivingPath(networks timeline, route path, span interval)
 	})
 }
 
+// hasAnyPath is hasSurvivingPath at at without excuse 5: the source may use its best link, and any number of relays.
+func (c *checker) hasAnyPath(networks timeline, route path, at fabric.Instant) bool {
+	index := networks.findIndex(at)
+	state, isInitial := networks[index], at < route.initialUntil
+	return (isInitial || at >= route.arrivedAt.Add(moveDeadline)) && slices.ContainsFunc(c.racks[route.source].links, func(ingress *link) bool {
+		return state.isLinkWorking(ingress, flagCatchingUp) && slices.ContainsFunc(c.racks[route.destination].links, func(egress *link) bool {
+			return state.isLinkWorking(egress, flagCatchingUp) &&
+				(state.areJoined(ingress.owner, egress.owner) || isInitial && isLastKnownPath(networks[:index+1], ingress.owner, egress)) &&
+				(state.canExchange(ingress.owner, egress.owner) || state.getTunnelComponents()[ingress.owner.index] == state.getTunnelComponents()[egress.owner.index])
+		})
+	})
+}
+
 // isUninformed reports whether the source may choose ingress although no reflector joins it to the destination.
 // With isInitial, the receiver has not moved, and a last known path is enough.
-func (c *checker) isUninformed(state *network, ingress *link, route path, isInitial bool) bool {
-	past, destination := c.current[:c.current.findIndex(state.start)+1], &c.racks[route.destination]
+func (c *checker) isUninformed(networks timeline, state *network, ingress *link, route path, isInitial bool) bool {
+	past, destination := networks[:networks.findIndex(state.start)+1], &c.racks[route.destination]
 	return state.isLinkWorking(ingress, flagUnsynchronized) && !state.isReachable(ingress.owner, destination) &&
 		(!isInitial || !slices.ContainsFunc(destination.links, func(egress *link) bool { return isLastKnownPath(past, ingress.owner, egress) }))
 }
 
 // listDeadEnds returns, in order of start, the intervals in which the source used a dead end or an uninformed switch.
-func (c *checker) listDeadEnds(route path) (deadEnds []interval) {
+func (c *checker) listDeadEnds(networks timeline, route path) (deadEnds []interval) {
 	for _, current := range route.choices {
 		ingress := c.findLink(route.source, current.ingress)
 		if ingress == nil {
 			continue
 		}
-		for _, span := range c.current.listIntervals(func(state *network) bool {
+		for _, span := range networks.listIntervals(func(state *network) bool {
 			return state.overlaps(current.interval) && (c.isDeadEnd(state, ingress, route.destination) ||
-				c.isUninformed(state, ingress, route, max(state.start, current.start) < route.initialUntil))
+				c.isUninformed(networks, state, ingress, route, max(state.start, current.start) < route.initialUntil))
 		}) {
 			deadEnds = append(deadEnds, interval{max(span.start, current.start), min(span.end, current.end)})
 		}
@@ -181,10 +192,9 @@ func isClearlyHigher(higher, lower float64) bool {
 }
 
 // canForward reports whether ingress has a tunnel to egress, or a caught-up switch has tunnels to both.
-// A switch without a rack advertises no route, so no other knows its endpoint.
 func (c *checker) canForward(state *network, ingress, egress *router) bool {
 	return state.canExchange(ingress, egress) || slices.ContainsFunc(c.switches, func(relay *router) bool {
-		return len(relay.links) > 0 && !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
+		return !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
 	})
 }
 
@@ -236,137 +246,4 @@ func isLastKnownPath(past timeline, ingress *router, egress *link) bool {
 		}
 	}
 	return true
-}
-
-// gapRule holds what differs between unicast and broadcast flows.
-type gapRule struct {
-	violation report.Violation
-	deadline  time.Duration
-	networks  timeline
-	exemption string
-	// longest is indexed by fault.
-	longest []gap
-}
-
-func (w *worker) checkUnicastFlow(probes *flow) {
-	index, isKnown := w.vmsByKey[probes.first.destination]
-	if !isKnown {
-		return
-	}
-	vm := &w.vms[index]
-	rule := gapRule{report.LateFailovers, failoverDeadline, w.failover, exemptUnicastGap, w.unicastGaps}
-	for position, current := range vm.stays {
-		span := interval{max(probes.start, current.start), min(probes.end, vm.getStayEnd(position))}
-		if span.start < span.end && current.rack != fabric.NoRack && current.rack != probes.first.source && !w.isRackMissing(current.rack) {
-			route := path{probes.first.source, current.rack, current.start, vm.getStayEnd(0), nil}
-			if position > 0 {
-				route = w.postponeArrival(route, &current)
-			}
-			w.checkGaps(probes, span, route, rule)
-		}
-	}
-}
-
-func (w *worker) checkBroadcastFlow(probes *flow, destination fabric.RackID, host *hosting) {
-	span := interval{max(probes.start, host.start), min(probes.end, host.end)}
-	if span.start < span.end && destination != probes.first.source {
-		rule := gapRule{report.LateBroadcasts, broadcastDeadline, w.move, exemptBroadcastGap, w.broadcastGaps}
-		w.checkGaps(probes, span, w.newBroadcastPath(probes.first, destination, host), rule)
-	}
-}
-
-// checkGaps examines the intervals of span between the deliveries of a flow to one rack.
-func (w *worker) checkGaps(probes *flow, span interval, route path, rule gapRule) {
-	arrivals := w.arrivals[:0]
-	for _, current := range w.racks[route.destination].findReceipts(probes.firstIndex, probes.lastIndex) {
-		if span.contains(current.at) && (current.isDelivered || probes.first.isBroadcast()) {
-			arrivals = append(arrivals, current.at)
-		}
-	}
-	arrivals = append(arrivals, span.end)
-	w.arrivals = arrivals
-	slices.Sort(w.arrivals)
-	faults := slices.DeleteFunc(slices.Concat(w.racks[route.source].faults, w.racks[route.destination].faults), func(f *fault) bool {
-		return !f.getGapWindow().overlaps(span)
-	})
-	start := span.start
-	for index, end := range w.arrivals {
-		current := gap{interval{start, end}, probes, route.destination}
-		start = end
-		isLate := current.getDuration() > rule.deadline && w.checkLongGap(current, route, rule)
-		// The wait for the first delivery includes the transit time, so it is a gap only after a loss.
-		if index == 0 && !isLate && len(w.racks[route.destination].findReceipts(probes.firstIndex, probes.firstIndex)) > 0 {
-			continue
-		}
-		for _, f := range faults {
-			longest := &rule.longest[f.index]
-			if current.getDuration() >= longest.getDuration() && f.getGapWindow().overlaps(current.interval) && (isLate || w.hasPathThroughout(route, current.interval)) {
-				longest.merge(current)
-			}
-		}
-	}
-}
-
-// getGapWindow includes the return of the attachments, which can also interrupt traffic.
-func (f *fault) getGapWindow() interval {
-	if f.Action == history.ActionKill {
-		return f.possible.extend(restartDeadline)
-	}
-	return f.possible.extend(moveDeadline)
-}
-
-func (span interval) overlaps(other interval) bool {
-	return span.start < other.end && other.start < span.end
-}
-
-// hasPathThroughout reports whether a gap is a sample: some path worked at every instant of it, and
-// had not only just returned.
-func (c *checker) hasPathThroughout(route path, span interval) bool {
-	return c.hasSurvivingPath(c.failoverSampling, route, interval{span.start, span.start + 1}) && c.currentSampling.findFirst(span, func(_ *network, at fabric.Instant) bool {
-		return !c.hasSurvivingPath(c.currentSampling, route, interval{at, at + 1})
-	}) == fabric.Never
-}
-
-// checkLongGap reports whether a gap above the deadline is a violation.
-func (w *worker) checkLongGap(current gap, route path, rule gapRule) bool {
-	start := current.start
-	if start >= route.initialUntil {
-		start = max(start, route.arrivedAt.Add(moveDeadline))
-	}
-	// The deadline starts again when a dead end disappears, as it does when a path returns.
-	route.choices = w.listChoices(current.flow, current.interval)
-	at := fabric.Never
-	for _, deadEnd := range append(w.listDeadEnds(route), interval{current.end, current.end}) {
-		at = min(at, rule.networks.findFirst(interval{addSaturating(start, rule.deadline), deadEnd.start}, func(_ *network, at fabric.Instant) bool {
-			return w.hasSurvivingPath(rule.networks, route, interval{at.Add(-rule.deadline), at + 1})
-		}))
-		start = max(start, deadEnd.end)
-	}
-	if at == fabric.Never {
-		overdue := interval{current.start.Add(rule.deadline), current.end}
-		if rule.networks.findFirst(overdue, func(state *network, _ fabric.Instant) bool { return w.needsSeveralRelays(state, route) }) != fabric.Never {
-			rule.exemption = exemptMultipleRelays
-		}
-		w.exempted[rule.exemption]++
-		return false
-	}
-	w.addViolation(rule.violation, w.newGapFinding(current, at), "%s, although a path works", w.formatGap(current))
-	return true
-}
-
-func (c *checker) reportGaps(results *findings, output *report.Report) {
-	var outages, broadcastGaps []float64
-	for index := range c.faults {
-		if longest := results.unicastGaps[index]; longest.flow != nil {
-			outages = append(outages, convertToMilliseconds(longest.getDuration()))
-			raiseFigure(&output.Faults[index].Outage, convertToMilliseconds(longest.getDuration()))
-			results.addSlowSample("outage_ms", longest.getDuration(), c.newGapFinding(longest, longest.end), "fault %d: %s", index, c.formatGap(longest))
-		}
-		if longest := results.broadcastGaps[index]; longest.flow != nil {
-			broadcastGaps = append(broadcastGaps, convertToMilliseconds(longest.getDuration()))
-			raiseFigure(&output.Faults[index].BroadcastGap, convertToMilliseconds(longest.getDuration()))
-			results.addSlowSample("broadcast_gap_ms", longest.getDuration(), c.newGapFinding(longest, longest.end), "fault %d: %s", index, c.formatGap(longest))
-		}
-	}
-	output.Outage, output.BroadcastGap = report.NewDistribution(outages), report.NewDistribution(broadcastGaps)
 }

@@ -32,6 +32,7 @@ type Truth struct {
 	IsImportAll        bool
 	AddressTimeout     time.Duration
 	TombstoneRetention time.Duration
+	RecoveryTimeout    time.Duration
 	SiteRTT            time.Duration
 }
 

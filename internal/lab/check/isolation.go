@@ -96,12 +96,13 @@ func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fab
 		return
 	}
 	if _, isIsolated := c.router.findIsolation(record.Time); isIsolated {
-		c.exempted[exemptIsolationUndetected]++
+		c.exempted[excuseUndetectedRoute]++
+		return
 	}
 	span, wasIsolated := c.router.findDetectableIsolation(confirmedAt)
 	// Aging has no confirmation: its check is the silence of a whole address timeout.
 	isAged := record.Flag != 0 && record.Time.Sub(span.end) >= c.truth.AddressTimeout
-	if wasIsolated && !isAged && c.current.getNetwork(record.Time).hasSession(c.router) && record.Time >= span.end {
+	if wasIsolated && !isAged && record.Time >= span.end {
 		c.addViolation(report.IsolatedAdvertisements, c.newAddressFinding(record.Time),
 			"advertised rack %d after reconnection, with no confirmation since %s s, when it was cut off", record.Rack, c.formatTime(confirmedAt))
 	}
@@ -146,14 +147,14 @@ func (c *routerCheck) findAppearance(record *history.Record, isolation isolation
 	}
 	// Before it can detect the isolation, a switch's message may still pass a one-way partition.
 	// The appearance may also be that of the same route in a later isolation.
-	mayHavePassed := func(other advertisement) bool {
+	mayHavePassed := func(other routeMessage) bool {
 		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
 		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
 			isIsolated && other.Time < span.detectedAt &&
 			(at < max(span.end, span.start.Add(detectionAllowance)) || other.Time <= firstAt && firstAt < span.detectedAt || c.isBuffered(other.sender, other.Time, span))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
-		c.exempted[exemptIsolationUndetected]++
+		c.exempted[excuseUndetectedRoute]++
 		return fabric.Never
 	}
 	return at
@@ -169,7 +170,7 @@ func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabr
 	}
 	killed := entries[kill-1].getIncarnation()
 	// The last changes before the kill need not have been committed.
-	stored := entries[findEntry(entries, max(entries[kill].start.Add(-commitAllowance), 0)):kill]
+	stored := entries[findEntry(entries, max(entries[kill].start.Add(-maxCommitDelay), 0)):kill]
 	if slices.ContainsFunc(stored, func(held entry) bool { return held.period != nil && held.rack == location && held.start <= sentAt }) &&
 		!c.hasLostTable(reflector, killed, entries[kill+1].getIncarnation()) {
 		return reflector.incarnations[killed+1].start
@@ -250,7 +251,7 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 // hasAdvertisement reports whether a connected or buffered switch sent the route of record for the rack
 // id during span.
 func (c *routerCheck) hasAdvertisement(record *history.Record, id fabric.RackID, span interval) bool {
-	return slices.ContainsFunc(c.vm.advertisements, func(other advertisement) bool {
+	return slices.ContainsFunc(c.vm.advertisements, func(other routeMessage) bool {
 		if other.Rack != id || other.Flag != record.Flag || !span.contains(other.Time) {
 			return false
 		}
@@ -264,7 +265,7 @@ func (c *routerCheck) hasAdvertisement(record *history.Record, id fabric.RackID,
 func (c *routerCheck) isRemovalForbidden(at fabric.Instant) bool {
 	span, isIsolated := c.router.findIsolation(at)
 	if isIsolated && at < span.detectedAt {
-		c.exempted[exemptRemovalUndetected]++
+		c.exempted[excuseUndetectedRemoval]++
 		return false
 	}
 	return isIsolated
@@ -290,18 +291,28 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 		return
 	}
 	isolation, _ := c.router.findIsolation(record.Time)
-	state, ingress := c.failover.getNetwork(record.Time), c.packets[sent].ingress
+	// A path that has failed counts as working again after failoverDeadline.
+	past := c.physical.failover[:c.physical.failover.findIndex(record.Time)+1]
+	state, ingress, isExcused := past[len(past)-1], c.packets[sent].ingress, false
 	for _, l := range c.racks[held].links {
-		// Promise 1 outranks: a packet is redirected at most once, and never back to its ingress.
-		isLoopFree := l.owner == c.router || reason != node.DropAlreadyRedirected && l.owner.ID != ingress
-		if isLoopFree && c.table.isNextHopUsed(l, isolation.start) && state.isLinkWorking(l, flagCatchingUp) && state.canExchange(c.router, l.owner) &&
+		isLocal := l.owner == c.router
+		switch {
+		case !c.table.isNextHopUsed(l, isolation.start) || !state.isLinkWorking(l, flagUnsynchronized) || !state.canExchange(c.router, l.owner):
+		case !isLocal && !c.table.isNextHopUsed(l, record.Time) && !isLastKnownPath(past, c.router, l):
 			// Only the failure of a remote link, which the switch has learned, ends a last known path.
-			(l.owner == c.router || c.table.isNextHopUsed(l, record.Time) || isLastKnownPath(c.failover[:c.failover.findIndex(record.Time)+1], c.router, l)) {
+		case !isLocal && l.owner.ID == ingress:
+			// Promise 1 outranks: a packet never returns to its ingress.
+		case !isLocal && reason == node.DropAlreadyRedirected && ingress != c.router.ID:
+			isExcused = true
+		default:
 			location := c.newAddressFinding(record.Time)
 			location.links = c.racks[held].links
 			c.addViolation(report.IsolatedDrops, location, "dropped %s (%v) while cut off, although %s works",
 				formatPacket(record.Packet, record.Key, record.SourceRack), reason, formatLink(l))
 			return
 		}
+	}
+	if isExcused {
+		c.addExemption(report.IsolatedDrops, excuseRedirectedDrop)
 	}
 }

@@ -24,7 +24,7 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 	start := slices.IndexFunc(held, func(current entry) bool { return current.getIncarnation() == last })
 	if start > 0 && source.isReflector {
 		// A kept disk lacks the changes that were not committed yet.
-		commit := interval{source.incarnations[held[start-1].getIncarnation()].end.Add(-commitAllowance), source.incarnations[last].start}
+		commit := interval{source.incarnations[held[start-1].getIncarnation()].end.Add(-maxCommitDelay), source.incarnations[last].start}
 		if !c.mayHaveLostWrite(source, commit) {
 			earliest, previous = c.findEarliestStay(source, commit.start), entries[findEntry(entries, commit.start)]
 		}
@@ -46,9 +46,7 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 // hasLostTable reports whether source's incarnation last started without the table of its incarnation first.
 func (c *routerCheck) hasLostTable(source *router, first, last int32) bool {
 	restarts := interval{source.incarnations[first].end, source.incarnations[last].start + 1}
-	return !source.isReflector || slices.ContainsFunc(c.faults, func(f *fault) bool {
-		return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(restarts)
-	})
+	return !source.isReflector || c.hasErasedDisk(source, restarts)
 }
 
 // followRestart reports whether current is explained by a stay before known.stay, in a restarted router

@@ -144,10 +144,10 @@ func (c *checker) indexRoutes(r *router, process *incarnation) {
 		case record.Kind == history.KindAcknowledgement:
 			c.vms[index].applyAcknowledgement(record)
 			if record.Time >= c.run.LoadStart {
-				c.vms[index].acknowledgements = append(c.vms[index].acknowledgements, record.Time)
+				c.vms[index].acknowledgements = append(c.vms[index].acknowledgements, routeMessage{record, r})
 			}
 		case r.hasRack(record.Rack):
-			c.vms[index].advertisements = append(c.vms[index].advertisements, advertisement{record, r})
+			c.vms[index].advertisements = append(c.vms[index].advertisements, routeMessage{record, r})
 		}
 	}
 }

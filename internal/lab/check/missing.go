@@ -19,11 +19,6 @@ type Missing struct {
 
 func (missing *Missing) countProcesses() int { return len(missing.Routers) + missing.RackProcessCount }
 
-const (
-	exemptHistoryMissing = "process_history_missing"
-	exemptFaultPermanent = "final_mismatch_with_lost_machine"
-)
-
 // markMissing gives each missing router one empty log.
 func (c *checker) markMissing() {
 	for _, id := range c.missing.Routers {

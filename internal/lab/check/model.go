@@ -89,12 +89,13 @@ type vm struct {
 	// stays lists the true locations in order. The first starts at 0.
 	stays []stay
 	// advertisements holds the routes that switches sent for their own racks.
-	advertisements []advertisement
-	// acknowledgements holds the time of each acknowledgement during the load, in any order.
-	acknowledgements []fabric.Instant
+	advertisements []routeMessage
+	// acknowledgements holds those during the load, in any order.
+	acknowledgements []routeMessage
 }
 
-type advertisement struct {
+// routeMessage is an advertisement or an acknowledgement.
+type routeMessage struct {
 	*history.Record
 	sender *router
 }

@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
@@ -17,6 +19,9 @@ type outcome struct {
 	late      *router
 	lateAt    fabric.Instant
 	lateCount int
+	// excused is the switch with the longest delay that excuse 5 or 6 covers, or nil.
+	excused      *router
+	excusedDelay time.Duration
 }
 
 func (o *outcome) merge(other outcome) {
@@ -27,6 +32,9 @@ func (o *outcome) merge(other outcome) {
 		o.late, o.lateAt = other.late, other.lateAt
 	}
 	o.lateCount += other.lateCount
+	if other.excused != nil && (o.excused == nil || other.excusedDelay > o.excusedDelay || other.excusedDelay == o.excusedDelay && other.excused.index < o.excused.index) {
+		o.excused, o.excusedDelay = other.excused, other.excusedDelay
+	}
 }
 
 // checkMoves times each move and creation of one VM on one switch.
@@ -49,8 +57,9 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 	move, stayEnd := &c.vm.stays[index], c.vm.getStayEnd(index)
 	deadline, nextDeadline := move.start.Add(moveDeadline), addSaturating(stayEnd, moveDeadline)
 	isOwnRack := c.router.hasRack(move.rack)
-	isDue := func(state *network, at fabric.Instant) bool { return c.findMoveExemption(state, index, at) == "" }
 	convergedAt, lateAt := fabric.Instant(0), fabric.Never
+	// reason explains delay, the longest interval beyond the deadline that is no violation.
+	reason, delay := "", time.Duration(0)
 	for position := firstEntry; position < len(c.entries); position++ {
 		current := c.entries[position]
 		wrong := interval{max(current.start, move.start), c.table.getEntryEnd(c.entries, position)}
@@ -76,34 +85,54 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 			}
 		}
 		overdue := interval{max(wrong.start, concernedAt.Add(moveDeadline)), min(wrong.end, nextDeadline)}
-		lateAt = min(lateAt, c.findFirstDue(overdue, move, isDue))
+		if overdue.start >= overdue.end {
+			continue
+		}
+		if lateAt = min(lateAt, c.findFirstDue(c.due, overdue, index, true)); lateAt == fabric.Never && wrong.end.Sub(concernedAt) > delay {
+			if explanation := c.explainDelay(overdue, func(networks *view, hasLAGLimits bool) bool {
+				return c.findFirstDue(networks, overdue, index, hasLAGLimits) != fabric.Never
+			}); explanation != "" {
+				reason, delay = explanation, wrong.end.Sub(concernedAt)
+			}
+		}
 	}
 	result := &c.moveOutcomes[move.event]
 	if lateAt != fabric.Never {
 		result.merge(outcome{late: c.router, lateAt: lateAt, lateCount: 1})
+	} else if hasPhysicalPath(reason) {
+		result.merge(outcome{excused: c.router, excusedDelay: delay})
+		c.addExemption(report.LateMoves, reason)
+		return
 	}
 	if convergedAt == 0 {
 		return
 	}
-	reason := c.findMoveExemption(c.moveSampling.getNetwork(deadline), index, deadline)
-	if reason == "" || lateAt < convergedAt || convergedAt < deadline && isDue(c.moveSampling.getNetwork(convergedAt), convergedAt) {
+	hasPath := func(at fabric.Instant) bool {
+		return c.findMoveExemption(c.physical.move.getNetwork(at), index, at, false) == ""
+	}
+	exemption := c.findMoveExemption(c.sampling.move.getNetwork(deadline), index, deadline, true)
+	if exemption == "" || lateAt < convergedAt || convergedAt <= deadline && (hasPath(deadline) || hasPath(convergedAt)) {
 		result.merge(outcome{last: c.router, lastAt: convergedAt})
 	} else {
-		c.exempted[reason]++
+		c.exempted[cmp.Or(reason, exemption)]++
 	}
 }
 
 // findMoveExemption returns why the switch need not know the given stay at at, or "".
-func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant) string {
+func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Instant, hasLAGLimits bool) string {
+	isUnreachable := func(current *stay) bool {
+		return !state.isReachable(c.router, &c.racks[current.rack]) || hasLAGLimits && c.isAnnouncementMissed(state, current, c.router, at)
+	}
 	move := &c.vm.stays[index]
-	if !state.isReachable(c.router, &c.racks[move.rack]) || c.isAnnouncementMissed(state, move, c.router, at) {
+	if isUnreachable(move) {
 		return exemptMoveUnreachable
 	}
-	for _, later := range c.vm.stays[index+1:] {
+	for position := index + 1; position < len(c.vm.stays); position++ {
+		later := &c.vm.stays[position]
 		if later.start > at {
 			break
 		}
-		if !state.isReachable(c.router, &c.racks[later.rack]) || c.isAnnouncementMissed(state, &later, c.router, at) {
+		if isUnreachable(later) {
 			if move.acknowledgedAt <= at && !c.mayHaveTimedOut(at, index) && !c.vm.isUnadvertisedReturn(index, at) {
 				return ""
 			}
@@ -118,26 +147,29 @@ func (c *routerCheck) findMoveExemption(state *network, index int, at fabric.Ins
 func (v *vm) isUnadvertisedReturn(index int, at fabric.Instant) bool {
 	move := &v.stays[index]
 	return slices.ContainsFunc(v.stays[1:index], func(earlier stay) bool { return earlier.rack == move.rack }) &&
-		!slices.ContainsFunc(v.advertisements, func(sent advertisement) bool {
+		!slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool {
 			return sent.Rack == move.rack && sent.Flag == 0 && interval{move.start, at}.contains(sent.Time)
 		})
 }
 
-// findFirstDue returns the first instant of overdue at which isDue holds, or Never. The deadline of
-// move starts again when its announcement can no longer be missed, as it does when a path returns.
-func (c *routerCheck) findFirstDue(overdue interval, move *stay, isDue func(*network, fabric.Instant) bool) fabric.Instant {
+// findFirstDue returns the first instant of overdue at which the switch must know the given stay, or Never. The
+// deadline starts again when the announcement can no longer be missed, as it does when a path returns.
+func (c *routerCheck) findFirstDue(networks *view, overdue interval, index int, hasLAGLimits bool) fabric.Instant {
+	move := &c.vm.stays[index]
 	for {
-		at := c.move.findFirst(overdue, isDue)
-		if at == fabric.Never {
+		at := networks.move.findFirst(overdue, func(state *network, at fabric.Instant) bool {
+			return c.findMoveExemption(state, index, at, hasLAGLimits) == ""
+		})
+		if at == fabric.Never || !hasLAGLimits {
 			return at
 		}
-		missedAt := c.current.findFirst(interval{max(move.start, at.Add(-moveDeadline)), at}, func(state *network, _ fabric.Instant) bool {
+		missedAt := networks.current.findFirst(interval{max(move.start, at.Add(-moveDeadline)), at}, func(state *network, _ fabric.Instant) bool {
 			return c.isAnnouncementMissed(state, move, c.router, at)
 		})
 		if missedAt == fabric.Never {
 			return at
 		}
-		overdue.start = addSaturating(c.current.getNetwork(missedAt).end, moveDeadline)
+		overdue.start = addSaturating(networks.current.getNetwork(missedAt).end, moveDeadline)
 	}
 }
 
@@ -189,27 +221,37 @@ func (c *routerCheck) checkJoin(s *segment, period *importPeriod) {
 	if period.isInitial || period.start >= period.end {
 		return
 	}
-	start, at := period.start, c.findIncompleteJoin(period, period.start, nil)
+	if start, at := c.findLateJoin(c.due, s, period); at != fabric.Never {
+		c.addViolation(report.LateMoves, c.newFinding(at), "has not completed tenant segment %d, which it needs since %s s", s.vni, c.formatTime(start))
+		return
+	}
+	c.countDelay(report.LateMoves, interval{period.start, min(period.completeAt, period.end)}, func(networks *view, _ bool) bool {
+		_, at := c.findLateJoin(networks, s, period)
+		return at != fabric.Never
+	})
+}
+
+// findLateJoin returns the first instant at which the join of period is overdue, or Never, and since when it is needed.
+func (c *routerCheck) findLateJoin(networks *view, s *segment, period *importPeriod) (start, at fabric.Instant) {
+	start, at = period.start, c.findIncompleteJoin(networks, period, period.start, nil)
 	for _, l := range c.router.links {
 		hostings := c.racks[l.rack].hostings
 		first, _ := slices.BinarySearchFunc(hostings, s.index, func(h hosting, index int) int { return h.segment.index - index })
 		for ; first < len(hostings) && hostings[first].segment == s; first++ {
 			if current := hostings[first]; current.contains(period.start) && period.start.Sub(current.start) < moveDeadline {
-				if lateAt := c.findIncompleteJoin(period, current.start, &c.racks[l.rack]); lateAt < at {
+				if lateAt := c.findIncompleteJoin(networks, period, current.start, &c.racks[l.rack]); lateAt < at {
 					start, at = current.start, lateAt
 				}
 			}
 		}
 	}
-	if at != fabric.Never {
-		c.addViolation(report.LateMoves, c.newFinding(at), "has not completed tenant segment %d, which it needs since %s s", s.vni, c.formatTime(start))
-	}
+	return start, at
 }
 
 // findIncompleteJoin returns the first instant at which a join that is needed since start is overdue, or
 // Never. The deadline of a move into origin applies only while the switch is reachable from there.
-func (c *routerCheck) findIncompleteJoin(period *importPeriod, start fabric.Instant, origin *rack) fabric.Instant {
-	return c.move.findFirst(interval{start.Add(moveDeadline), min(period.completeAt, period.end, c.table.end)}, func(state *network, _ fabric.Instant) bool {
+func (c *routerCheck) findIncompleteJoin(networks *view, period *importPeriod, start fabric.Instant, origin *rack) fabric.Instant {
+	return networks.move.findFirst(interval{start.Add(moveDeadline), min(period.completeAt, period.end, c.table.end)}, func(state *network, _ fabric.Instant) bool {
 		return state.hasSession(c.router) && !state.hasFlags(c.router, flagUnsynchronized) && (origin == nil || state.isReachable(c.router, origin))
 	})
 }
@@ -222,7 +264,7 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 			resyncs = append(resyncs, interval{process.start, min(process.getServingStart(), process.end)})
 		}
 	}
-	var all, duringResync, withJoin []float64
+	var samples, excused moveSamples
 	bySecond := map[int][]float64{}
 	for index, result := range results.moveOutcomes {
 		vm, position := c.findEventStay(index)
@@ -235,23 +277,40 @@ func (c *checker) reportMoves(results *findings, output *report.Report) {
 		if move.rack == fabric.NoRack || vm.stays[position-1].rack == fabric.NoRack {
 			continue
 		}
+		isDuringResync := slices.ContainsFunc(resyncs, func(span interval) bool { return span.contains(move.start) })
+		if result.excused != nil {
+			location.at, location.router = move.start.Add(result.excusedDelay), result.excused
+			results.addSlowSample("excused_move_ms", result.excusedDelay, location, "did not point to rack %d for %v", move.rack, result.excusedDelay)
+			excused.add(result.excusedDelay, move.isJoin, isDuringResync)
+		}
 		if result.last == nil {
-			results.exempted[exemptMoveWithoutSample]++
+			if result.excused == nil {
+				results.exempted[exemptMoveWithoutSample]++
+			}
 			continue
 		}
 		latency := result.lastAt.Sub(move.start)
 		location.at, location.router = result.lastAt, result.last
 		results.addSlowSample("move_ms", latency, location, "was last to point to rack %d, %v after the move (join: %t)", move.rack, latency, move.isJoin)
-		all = append(all, convertToMilliseconds(latency))
+		samples.add(latency, move.isJoin, isDuringResync)
 		second := int(c.convertToSeconds(move.start))
 		bySecond[second] = append(bySecond[second], convertToMilliseconds(latency))
-		if move.isJoin {
-			withJoin = append(withJoin, convertToMilliseconds(latency))
-		}
-		if slices.ContainsFunc(resyncs, func(span interval) bool { return span.contains(move.start) }) {
-			duringResync = append(duringResync, convertToMilliseconds(latency))
-		}
 	}
 	output.MoveTimeline = report.NewTimeline(bySecond)
-	output.Move, output.MoveDuringResync, output.MoveWithJoin = report.NewDistribution(all), report.NewDistribution(duringResync), report.NewDistribution(withJoin)
+	output.Move = report.NewFigure(samples.all, excused.all)
+	output.MoveDuringResync = report.NewFigure(samples.duringResync, excused.duringResync)
+	output.MoveWithJoin = report.NewFigure(samples.withJoin, excused.withJoin)
+}
+
+// moveSamples holds the samples of each figure of moves, in milliseconds.
+type moveSamples struct{ all, duringResync, withJoin []float64 }
+
+func (samples *moveSamples) add(latency time.Duration, isJoin, isDuringResync bool) {
+	samples.all = append(samples.all, convertToMilliseconds(latency))
+	if isJoin {
+		samples.withJoin = append(samples.withJoin, convertToMilliseconds(latency))
+	}
+	if isDuringResync {
+		samples.duringResync = append(samples.duringResync, convertToMilliseconds(latency))
+	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -17,7 +18,20 @@ const (
 	maxHopLoss = 0.05
 )
 
-// condition is one cause of degradation: a fault, or else a phase of a router's restart.
+// hopLimits is the most delay and loss with which a hop works in a timeline.
+type hopLimits struct {
+	maxDelay time.Duration
+	maxLoss  float64
+}
+
+var (
+	// deadlineLimits are those of excuse 6, so they apply to deadlines only.
+	deadlineLimits = hopLimits{maxHopDelay, maxHopLoss}
+	// physicalLimits leave every hop that passes some packets.
+	physicalLimits = hopLimits{math.MaxInt64, math.Nextafter(1, 0)}
+)
+
+// condition is one cause of degradation: a fault, a phase of a router's restart, or else CPU starvation.
 type condition struct {
 	interval
 	fault  *fault
@@ -34,6 +48,8 @@ const (
 	flagUnsynchronized
 	// flagCatchingUp means restarted, and not yet required to serve others.
 	flagCatchingUp
+	// flagPaused accompanies flagStopped during a pause.
+	flagPaused
 )
 
 type impairment struct {
@@ -43,7 +59,7 @@ type impairment struct {
 
 func (total *impairment) add(source *fault) {
 	total.delay += source.Delay + source.Jitter
-	total.loss += source.Loss
+	total.loss += source.Loss * (1 - total.loss)
 }
 
 func (total impairment) isLossy() bool { return total.loss > maxHopLoss && total.loss < 1 }
@@ -60,6 +76,9 @@ type routerState struct {
 // network is what works during one interval, given the injected faults alone.
 type network struct {
 	interval
+	hopLimits
+	// isStarved means that the processes lack CPU time. No hop works then.
+	isStarved bool
 	// siteDelay is at most maxHopDelay, because distance alone is no fault and breaks no path.
 	siteDelay time.Duration
 	routers   []routerState
@@ -73,7 +92,7 @@ type network struct {
 // timeline is a sequence of networks that covers all time.
 type timeline []*network
 
-func (m *model) buildTimeline(conditions []condition) timeline {
+func (m *model) buildTimeline(conditions []condition, limits hopLimits) timeline {
 	boundaries := []fabric.Instant{0, fabric.Never}
 	for _, current := range conditions {
 		boundaries = append(boundaries, current.start, current.end)
@@ -83,7 +102,7 @@ func (m *model) buildTimeline(conditions []condition) timeline {
 	result := make(timeline, len(boundaries)-1)
 	for index := range result {
 		state := &network{
-			interval:  interval{boundaries[index], boundaries[index+1]},
+			interval: interval{boundaries[index], boundaries[index+1]}, hopLimits: limits,
 			siteDelay: min(m.truth.SiteRTT/2, maxHopDelay), routers: make([]routerState, len(m.routers)),
 		}
 		for _, current := range conditions {
@@ -99,6 +118,10 @@ func (m *model) buildTimeline(conditions []condition) timeline {
 
 func (n *network) applyCondition(current condition, linkCount int) {
 	source := current.fault
+	if source == nil && current.router == nil {
+		n.isStarved = true
+		return
+	}
 	if source == nil {
 		n.routers[current.router.index].flags |= current.phase
 		return
@@ -108,9 +131,12 @@ func (n *network) applyCondition(current condition, linkCount int) {
 		return
 	}
 	for _, target := range source.routers {
-		if source.stopsRouters() {
+		switch source.Action {
+		case history.ActionKill:
 			n.routers[target.index].flags |= flagStopped
-		} else if source.Action == history.ActionImpair {
+		case history.ActionPause:
+			n.routers[target.index].flags |= flagStopped | flagPaused
+		case history.ActionImpair:
 			n.routers[target.index].add(source)
 		}
 	}
@@ -163,21 +189,21 @@ func (n *network) connectRouters(m *model) {
 
 // canExchange reports whether a and b run, and packets pass directly between them both ways.
 func (n *network) canExchange(a, b *router) bool {
+	return !n.hasFlags(a, flagStopped) && !n.hasFlags(b, flagStopped) && (a == b || n.isHopWorking(a, b))
+}
+
+// isHopWorking is canExchange, whether a and b run or not.
+func (n *network) isHopWorking(a, b *router) bool {
 	first, second := &n.routers[a.index], &n.routers[b.index]
-	if (first.flags|second.flags)&flagStopped != 0 {
-		return false
-	}
-	if a == b {
-		return true
-	}
-	delay := max(first.delay, second.delay)
+	hop := impairment{max(first.delay, second.delay), max(first.loss, second.loss)}
 	if a.Site != b.Site {
-		delay += n.siteDelay
+		hop.delay += n.siteDelay
 	}
-	if delay > maxHopDelay || max(first.loss, second.loss) > maxHopLoss {
-		return false
-	}
-	return !n.isPartitioned(a, b)
+	return n.isWithinLimits(hop) && !n.isPartitioned(a, b)
+}
+
+func (n *network) isWithinLimits(hop impairment) bool {
+	return !n.isStarved && hop.delay <= n.maxDelay && hop.loss <= n.maxLoss
 }
 
 // mayExchange is canExchange for the packets that an impairment happens to let through.
@@ -238,15 +264,14 @@ func (n *network) sumImpairment(l *link) impairment {
 	total := n.routers[l.owner.index].impairment
 	if n.links != nil {
 		total.delay += n.links[l.index].delay
-		total.loss += n.links[l.index].loss
+		total.loss += n.links[l.index].loss * (1 - total.loss)
 	}
 	return total
 }
 
 // isLinkWorking reports whether l carries frames both ways, and its switch has none of excluded.
 func (n *network) isLinkWorking(l *link, excluded routerFlags) bool {
-	total := n.sumImpairment(l)
-	return !n.hasFlags(l.owner, flagStopped|excluded) && total.delay <= maxHopDelay && total.loss <= maxHopLoss
+	return !n.hasFlags(l.owner, flagStopped|excluded) && n.isWithinLimits(n.sumImpairment(l))
 }
 
 // isReachable reports whether target is reachable from an event in the rack origin.

@@ -15,9 +15,6 @@ import (
 // flightAllowance is how long a packet may be in flight, apart from the delay between sites.
 const flightAllowance = 200 * time.Millisecond
 
-// maxRandomLosses is how many consecutive broadcasts a share of maxHopLoss can plausibly drop.
-const maxRandomLosses = 3
-
 // packet is a test packet as its rack sent it.
 type packet struct {
 	id          history.PacketID
@@ -162,7 +159,7 @@ func (w *worker) checkRack(id fabric.RackID) {
 			w.packetCounts.UnicastDelivered++
 		}
 	}
-	var losses []*packet
+	var losses []broadcastLoss
 	for index := range target.hostings {
 		current := &target.hostings[index]
 		losses = w.checkBroadcasts(id, current, losses)
@@ -175,8 +172,8 @@ func (w *worker) checkRack(id fabric.RackID) {
 
 // checkBroadcasts counts the broadcasts that a rack should get during host, and verifies the
 // designated forwarder of the final ones. It appends to losses each lost background broadcast that
-// neither a missing path nor a re-election explains.
-func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []*packet) []*packet {
+// had a physical path and met no re-election.
+func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broadcastLoss) []broadcastLoss {
 	target, broadcasts, isMismatched := &w.racks[id], host.segment.broadcasts, false
 	flightTime := flightAllowance + w.truth.SiteRTT
 	for _, index := range broadcasts[sort.Search(len(broadcasts), func(index int) bool { return w.packets[broadcasts[index]].sentAt >= host.start }):] {
@@ -195,35 +192,12 @@ func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []*pack
 		case sent.sentAt >= w.run.SettledAt:
 			isMismatched = isMismatched || (len(receipts) > 0 || arrivalLimit < w.end) && !w.verifyForwarder(target, sent, receipts)
 		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
-			state := w.current.getNetwork(arrivalLimit)
-			route, instant := w.newBroadcastPath(sent, id, host), interval{sent.sentAt, sent.sentAt + 1}
-			route.choices = []choice{{instant, sent.ingress}}
-			if state.start.Add(moveDeadline) <= sent.sentAt && w.hasSurvivingPath(w.move, route, instant) {
-				if w.mustKnowSegment(sent, host.segment) {
-					losses = append(losses, sent)
-				} else {
-					w.exempted[exemptSegmentUnknown]++
-				}
+			if reason, hasPath := w.explainBroadcastLoss(sent, id, host, arrivalLimit); hasPath {
+				losses = append(losses, broadcastLoss{sent, reason})
 			}
 		}
 	}
 	return losses
-}
-
-// mustKnowSegment reports whether the ingress has had a reflector for long enough to import the
-// tenant segment of sent. One that joins it while cut off knows no other rack of it.
-func (w *worker) mustKnowSegment(sent *packet, s *segment) bool {
-	ingress := w.routersByID[sent.ingress]
-	if ingress == nil || w.importsAll(ingress) {
-		return true
-	}
-	hasSession := func(state *network, _ fabric.Instant) bool { return state.hasSession(ingress) }
-	return slices.ContainsFunc(ingress.links, func(l *link) bool {
-		return slices.ContainsFunc(w.racks[l.rack].hostings, func(host hosting) bool {
-			return host.segment == s && host.contains(sent.sentAt) &&
-				(host.start == 0 || w.move.findFirst(interval{host.start.Add(moveDeadline), sent.sentAt + 1}, hasSession) != fabric.Never)
-		})
-	})
 }
 
 func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt) bool {
@@ -236,38 +210,4 @@ func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt)
 			expected.rack, sent.format(), actual, expected.owner.Name)
 	}
 	return actual == expected.owner.Name
-}
-
-// hasInjectedLoss reports whether a link or switch of the source or destination rack of sent drops a share of its frames.
-func (c *checker) hasInjectedLoss(sent *packet, destination fabric.RackID) bool {
-	state := c.current.getNetwork(sent.sentAt)
-	return slices.ContainsFunc(slices.Concat(c.racks[sent.source].links, c.racks[destination].links), func(l *link) bool {
-		loss := state.sumImpairment(l).loss
-		return loss > 0 && loss <= maxHopLoss
-	})
-}
-
-// checkBroadcastLosses reports each interval between a rack's broadcast arrivals that contains
-// losses more than broadcastDeadline apart.
-func (w *worker) checkBroadcastLosses(id fabric.RackID, losses []*packet, arrivals []fabric.Instant) {
-	if len(losses) < 2 {
-		return
-	}
-	slices.SortStableFunc(losses, func(a, b *packet) int { return cmp.Compare(a.sentAt, b.sentAt) })
-	slices.Sort(arrivals)
-	firstLostAt, previousArrivalCount, lossCount := fabric.Never, -1, 0
-	for _, lost := range losses {
-		if arrivalCount, _ := slices.BinarySearch(arrivals, lost.sentAt); arrivalCount != previousArrivalCount {
-			firstLostAt, previousArrivalCount, lossCount = lost.sentAt, arrivalCount, 0
-		}
-		if lossCount++; lost.sentAt.Sub(firstLostAt) > broadcastDeadline {
-			if lossCount <= maxRandomLosses && w.hasInjectedLoss(lost, id) {
-				w.exempted[exemptInjectedLoss]++
-				continue
-			}
-			w.addViolation(report.LateBroadcasts, finding{at: lost.sentAt, vm: noVM, links: w.racks[id].links},
-				"rack %d received no broadcast from %s s up to and including %s", id, w.formatTime(firstLostAt), lost.format())
-			firstLostAt = fabric.Never
-		}
-	}
 }

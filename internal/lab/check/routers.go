@@ -16,13 +16,15 @@ type routerCheck struct {
 	vmIndex int32
 	vm      *vm
 	entries []entry
+	// skippable caches canSkipSource.
+	skippable map[recoverySource]bool
 }
 
 func (w *worker) checkRouter(r *router) {
 	if r.isMissing {
 		return
 	}
-	c := &routerCheck{worker: w, router: r}
+	c := &routerCheck{worker: w, router: r, skippable: map[recoverySource]bool{}}
 	if r.isReflector {
 		// The checks of the switches need these tables too.
 		c.table = r.getTable()

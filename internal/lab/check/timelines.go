@@ -10,22 +10,41 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 )
 
-// timelines holds views of the same faults. Prolonging every fault by a deadline gives the network
-// that has worked without interruption for that long, which restarts the deadline when a path returns.
-type timelines struct {
+// view is what works under one set of conditions and limits. Prolonging every condition by a deadline gives the
+// network that has worked without interruption for that long, which restarts the deadline when a path returns.
+type view struct {
 	// current is what works at an instant.
 	current timeline
 	// failover and move are what has worked for failoverDeadline and moveDeadline.
 	failover, move timeline
-	// The sampling timelines select the samples of the figures. A restarted router counts
-	// in them as soon as it serves, so that its restartDeadline hides no latency.
-	currentSampling, failoverSampling, moveSampling timeline
-	// recovery is what a restarting router can reach: move, but with restarts taking only the time to connect.
-	recovery timeline
+}
+
+// timelines holds views of the same faults. Only due and sampling apply excuse 6.
+type timelines struct {
+	// due decides the deadlines.
+	due *view
+	// sampling is due, except that a restarted router counts as soon as it serves, so that its
+	// restartDeadline hides no latency.
+	sampling *view
+	// physical is sampling with every hop that passes some packets.
+	physical *view
+	// lasting is what has worked for moveDeadline, with restarts taking only the time to connect.
+	lasting timeline
+	// getChains returns what the faults alone leave of the configured sessions, for excuse 1.
+	getChains func() timeline
+	// getWorkingLinks returns due.current without CPU starvation, for excuse 3.
+	getWorkingLinks func() timeline
+}
+
+func (m *model) buildView(conditions []condition, limits hopLimits) *view {
+	return &view{
+		m.buildTimeline(conditions, limits),
+		m.buildTimeline(extendConditions(conditions, failoverDeadline), limits), m.buildTimeline(extendConditions(conditions, moveDeadline), limits),
+	}
 }
 
 func (c *checker) buildTimelines(results *findings) {
-	var faults, recovery, certain []condition
+	var faults, lasting, certain, starvation []condition
 	for _, current := range c.faults {
 		if !current.affectsForwarding() || current.Action == history.ActionDrain {
 			continue
@@ -38,37 +57,65 @@ func (c *checker) buildTimelines(results *findings) {
 		if current.Action != history.ActionKill {
 			entry.interval = entry.extend(moveDeadline)
 		}
-		recovery = append(recovery, entry)
+		lasting = append(lasting, entry)
 	}
-	c.recovery = c.buildTimeline(append(recovery, c.listConnectionConditions()...))
-	// A switch's time to catch up runs only while it has a reflector that must serve it.
-	faults = append(faults, c.listRestartConditions(c.reflectors, faults, results)...)
-	faults = append(faults, c.listRestartConditions(c.switches, faults, results)...)
-	c.current = c.buildTimeline(faults)
-	c.failover = c.buildTimeline(extendConditions(faults, failoverDeadline))
-	c.move = c.buildTimeline(extendConditions(faults, moveDeadline))
-	c.currentSampling, c.failoverSampling, c.moveSampling = c.current, c.failover, c.move
-	if served := slices.DeleteFunc(slices.Clone(faults), func(entry condition) bool { return entry.phase == flagCatchingUp }); len(served) < len(faults) {
-		c.currentSampling = c.buildTimeline(served)
-		c.failoverSampling = c.buildTimeline(extendConditions(served, failoverDeadline))
-		c.moveSampling = c.buildTimeline(extendConditions(served, moveDeadline))
+	for _, period := range c.run.Starvation {
+		starvation = append(starvation, condition{interval: interval{period.Start, period.End}})
 	}
+	c.lasting = c.buildTimeline(append(lasting, c.listConnectionConditions()...), deadlineLimits)
+	c.getChains = sync.OnceValue(func() timeline {
+		return c.buildTimeline(faults, hopLimits{c.truth.RecoveryTimeout, physicalLimits.maxLoss})
+	})
 
-	certainTimeline := c.buildTimeline(certain)
+	// A switch's time to catch up runs only while it has a reflector that must serve it.
+	due := slices.Concat(faults, starvation)
+	due = append(due, c.listRestartConditions(c.reflectors, due, results)...)
+	due = append(due, c.listRestartConditions(c.switches, due, results)...)
+	c.due = c.buildView(due, deadlineLimits)
+	c.sampling = c.due
+	served := slices.DeleteFunc(slices.Clone(due), func(entry condition) bool { return entry.phase == flagCatchingUp })
+	if len(served) < len(due) {
+		c.sampling = c.buildView(served, deadlineLimits)
+	}
+	c.physical = c.sampling
+	if len(starvation) > 0 || slices.ContainsFunc(c.faults, func(f *fault) bool { return f.Action == history.ActionImpair }) {
+		c.physical = c.buildView(removeStarvation(served), physicalLimits)
+	}
+	c.getWorkingLinks = sync.OnceValue(func() timeline { return c.buildTimeline(removeStarvation(served), deadlineLimits) })
+
+	certainTimeline := c.buildTimeline(certain, physicalLimits)
 	for _, current := range c.switches {
 		current.isolations = listIsolations(certainTimeline, current)
 	}
+	// A VM is silent on a link whose round trip exceeds the address timeout.
+	getAttachments := sync.OnceValue(func() timeline {
+		return c.buildTimeline(faults, hopLimits{c.truth.AddressTimeout / 2, physicalLimits.maxLoss})
+	})
 	for index := range c.racks {
-		links := c.racks[index].links
-		c.racks[index].getDetachments = sync.OnceValue(func() []interval {
-			return c.failover.listIntervals(func(state *network) bool {
-				return !slices.ContainsFunc(links, func(l *link) bool { return state.isLinkWorking(l, flagUnsynchronized) })
-			})
-		})
+		c.racks[index].getDetachments = sync.OnceValue(func() []interval { return listDetachments(getAttachments(), c.racks[index].links) })
 	}
 }
 
-// connectionAllowance is how long, besides three round trips between sites, a session with a new process may take to open.
+func removeStarvation(conditions []condition) []condition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(entry condition) bool { return entry.fault == nil && entry.router == nil })
+}
+
+// listDetachments returns the intervals in which none of links works. A link that works for less than
+// failoverDeadline between two of them has not attached its rack.
+func listDetachments(networks timeline, links []*link) (detachments []interval) {
+	for _, span := range networks.listIntervals(func(state *network) bool {
+		return !slices.ContainsFunc(links, func(l *link) bool { return state.isLinkWorking(l, 0) })
+	}) {
+		if last := len(detachments) - 1; last >= 0 && span.start.Sub(detachments[last].end) < failoverDeadline {
+			detachments[last].end = span.end
+		} else {
+			detachments = append(detachments, span)
+		}
+	}
+	return detachments
+}
+
+// connectionAllowance is how long, besides its round trips, a session with a new process may take to open.
 const connectionAllowance = 200 * time.Millisecond
 
 // listConnectionConditions returns the start of each restart of a reflector, in which nobody can have reached it.
@@ -93,16 +140,21 @@ func extendConditions(conditions []condition, duration time.Duration) []conditio
 // listRestartConditions returns the phases of each restart of routers, and reports each switch that
 // was not synchronized after restartDeadline with a reflector.
 func (c *checker) listRestartConditions(routers []*router, faults []condition, results *findings) (conditions []condition) {
-	getTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(faults) })
+	getTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(faults, deadlineLimits) })
+	getPhysicalTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(removeStarvation(faults), physicalLimits) })
 	for _, current := range routers {
 		for _, process := range current.incarnations[1:] {
 			servingAt, deadline := process.getServingStart(), process.start.Add(restartDeadline)
 			if servingAt > deadline {
 				deadline = findRestartDeadline(getTimeline(), current, process.start)
 			}
-			if !current.isReflector && deadline < min(servingAt, process.end, c.end) {
+			switch waiting := (interval{process.start, min(servingAt, process.end, c.end)}); {
+			case current.isReflector || waiting.end.Sub(waiting.start) <= restartDeadline:
+			case deadline < waiting.end:
 				results.addViolation(report.LateMoves, finding{at: deadline, router: current, vm: noVM},
 					"had no table %v after its restart", deadline.Sub(process.start))
+			case findRestartDeadline(getPhysicalTimeline(), current, process.start) < waiting.end:
+				results.addExemption(report.LateMoves, c.nameResourceExcuse(waiting))
 			}
 			synchronizedAt := min(servingAt, deadline, process.end)
 			caughtUpAt := min(max(synchronizedAt, process.start.Add(restartDeadline)), process.end)

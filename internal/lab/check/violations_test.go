@@ -122,7 +122,7 @@ var moveCases = []violationCase{
 		s.setAddress(1010, exclude(holders, switch1), managedVM, 2)
 		s.setAddress(5100, list(switch1), managedVM, 2)
 	}},
-	{"small delay does not exempt", report.LateMoves, exemptMoveUnreachable, func(s *script, isBroken bool) {
+	{"small delay does not exempt", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {
 		delay := choose(isBroken, 20*time.Millisecond, time.Second)
 		s.addFault(0, 5000, history.Fault{Action: history.ActionImpair, Nodes: list(switch1), Delay: delay})
 		s.moveVM(1000, managedVM, 2)
@@ -160,14 +160,14 @@ var moveCases = []violationCase{
 		s.setAddress(1020, list(switch1), managedVM, choose[fabric.RackID](isBroken, 1, 2))
 		s.setAddress(1021, list(switch1), managedVM, 2)
 	}},
-	{"unmanaged moves arrive in reverse order", report.StaleOverrides, exemptUnmanagedOrder, func(s *script, isBroken bool) {
+	{"unmanaged moves arrive in reverse order", report.StaleOverrides, excuseUnmanagedOrder, func(s *script, isBroken bool) {
 		s.moveVM(1000, unmanagedVM, 3)
 		s.moveVM(choose[milliseconds](isBroken, 1003, 1001), unmanagedVM, 2)
 		s.setAddress(1010, holders, unmanagedVM, 2)
 		s.setAddress(1020, list(switch1), unmanagedVM, 3)
 		s.setAddress(1030, list(switch1), unmanagedVM, 2)
 	}},
-	{"restarted switch loads an older location", report.StaleOverrides, exemptRestartedSwitch, func(s *script, isBroken bool) {
+	{"restarted switch loads an older location", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(1010, exclude(holders, reflector1), managedVM, 2)
 		if !isBroken {
@@ -189,7 +189,7 @@ var tableCases = []violationCase{
 		s.setAddress(1000, list(reflector1), vmInRack2, choose(isBroken, fabric.NoRack, 2))
 		s.setAddress(1000.001, list(reflector1), vmInRack2, 2)
 	}},
-	{"restarted reflector serves without an address", report.LostAddresses, exemptCopyUnreachable, func(s *script, isBroken bool) {
+	{"restarted reflector serves without an address", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		if !isBroken {
 			s.isolate(500, 2000, reflector1)
 		}
@@ -246,8 +246,8 @@ var tableCases = []violationCase{
 		s.setAddress(-1500, list(switch1), vmInRack2, choose[fabric.RackID](isBroken, 3, 2))
 		s.setAddress(-500, list(switch1), vmInRack2, 2)
 	}},
-	{"deleted unmanaged VM never ages out", report.FinalMismatches, exemptAging, func(s *script, isBroken bool) {
-		s.truth.AddressTimeout = choose(isBroken, 10*time.Second, 20*time.Second)
+	{"deleted unmanaged VM never ages out", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = choose(isBroken, 21*time.Second, 23*time.Second)
 		s.moveVM(1000, unmanagedVM, fabric.NoRack)
 	}},
 	{"attachment stays unused", report.FinalMismatches, "", func(s *script, isBroken bool) {
@@ -257,7 +257,7 @@ var tableCases = []violationCase{
 
 func TestEachViolationFiresAlone(t *testing.T) {
 	untested := report.New().Violations
-	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases) {
+	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, excuseCases) {
 		delete(untested, current.violation)
 		t.Run(current.name, func(t *testing.T) {
 			clean, broken := newScript(), newScript()

@@ -27,12 +27,20 @@ type Run struct {
 	Processes ProcessCounts  `json:"processes"`
 	// Faults has one entry per injection, so a repeated fault has several and a skipped one none.
 	Faults []Fault `json:"faults"`
+	// Starvation lists the periods in which the simulator withheld CPU time from the processes.
+	Starvation []Period `json:"starvation,omitempty"`
 	// SwitchRSS and ReflectorRSS hold the peak resident set size of each node, in MiB.
 	SwitchRSS    []float64 `json:"switch_rss_mb"`
 	ReflectorRSS []float64 `json:"reflector_rss_mb"`
 	// CPUCores is the mean number of cores that all processes used during the load.
 	CPUCores  float64          `json:"cpu_cores"`
 	Resources []ResourceSample `json:"resources,omitempty"`
+}
+
+// Period includes Start and excludes End.
+type Period struct {
+	Start fabric.Instant `json:"start"`
+	End   fabric.Instant `json:"end"`
 }
 
 // ProcessCounts counts operating system processes by role.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 
 	"bilvane.example/evpn/internal/lab/history"
 )
@@ -32,6 +33,8 @@ type Report struct {
 	CPUCores         float64               `json:"cpu_cores"`
 	FalseDetections  int                   `json:"false_detections"`
 	Violations       map[Violation]int     `json:"violations"`
+	// Excused counts, by the counter that they would raise, the exemptions under excuses 5 and 6.
+	Excused map[Violation]int `json:"excused,omitempty"`
 
 	// MissingHistories counts the processes whose logs were lost. With any, the run has not passed.
 	MissingHistories int    `json:"missing_histories,omitempty"`
@@ -82,6 +85,18 @@ const (
 	FinalMismatches        Violation = "final_mismatches"
 )
 
+// IsDeadline reports whether violation is a missed deadline. Every other counter is a wrong answer.
+func (violation Violation) IsDeadline() bool { return strings.HasPrefix(string(violation), "late_") }
+
+// CountExcused returns the number of exemptions under excuses 5 and 6.
+func (report *Report) CountExcused() int {
+	total := 0
+	for _, count := range report.Excused {
+		total += count
+	}
+	return total
+}
+
 // FalseDetection is a key of Report.Examples only. It breaks no promise.
 const FalseDetection Violation = "false_detections"
 
@@ -122,6 +137,16 @@ type Distribution struct {
 	P50   float64 `json:"p50"`
 	P99   float64 `json:"p99"`
 	Max   float64 `json:"max"`
+	// ExcusedCount and ExcusedMax describe further samples, which missed their deadline under excuse 5 or 6.
+	ExcusedCount int     `json:"excused_count,omitempty"`
+	ExcusedMax   float64 `json:"excused_max,omitempty"`
+}
+
+// NewFigure summarizes samples, and beside them the excused ones.
+func NewFigure(samples, excused []float64) Distribution {
+	figure := NewDistribution(samples)
+	figure.ExcusedCount, figure.ExcusedMax = len(excused), NewDistribution(excused).Max
+	return figure
 }
 
 // NewDistribution summarizes samples, to three decimal places.

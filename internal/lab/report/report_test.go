@@ -45,7 +45,7 @@ func TestDistributionUsesNearestRank(t *testing.T) {
 	for value := 200.0; value > 0; value-- {
 		samples = append(samples, value)
 	}
-	if actual, expected := NewDistribution(samples), (Distribution{200, 100, 198, 200}); actual != expected {
+	if actual, expected := NewDistribution(samples), (Distribution{Count: 200, P50: 100, P99: 198, Max: 200}); actual != expected {
 		t.Errorf("distribution is %+v, expected %+v", actual, expected)
 	}
 }

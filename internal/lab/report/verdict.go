@@ -38,6 +38,8 @@ func (report *Report) FormatVerdict() string {
 		verdict := "kept"
 		if report.MissingHistories > 0 {
 			verdict = "unknown"
+		} else if slices.ContainsFunc(promise.Violations, func(violation Violation) bool { return report.Excused[violation] > 0 }) {
+			verdict = "excused"
 		}
 		var counters []string
 		for _, violation := range promise.Violations {
@@ -48,13 +50,26 @@ func (report *Report) FormatVerdict() string {
 		}
 		lines = append(lines, fmt.Sprintf("%-26s %-9s %s", promise.Title, verdict, strings.Join(counters, ", ")))
 	}
-	conclusion := "PASS: every promise was kept."
-	if count := report.CountViolations(); count > 0 {
-		conclusion = fmt.Sprintf("FAIL: violation count is %d.", count)
-	} else if report.MissingHistories > 0 {
-		conclusion = fmt.Sprintf("INCOMPLETE: no violation was found, but the history of %d processes is missing.", report.MissingHistories)
+	return strings.Join(append(lines, "", report.FormatConclusion(), ""), "\n")
+}
+
+// FormatConclusion returns the last line of the verdict.
+func (report *Report) FormatConclusion() string {
+	deadlineCount := 0
+	for violation, count := range report.Violations {
+		if violation.IsDeadline() {
+			deadlineCount += count
+		}
 	}
-	return strings.Join(append(lines, "", conclusion, ""), "\n")
+	switch count := report.CountViolations(); {
+	case count > 0:
+		return fmt.Sprintf("FAIL: violation count is %d: %d wrong answers and %d missed deadlines.", count, count-deadlineCount, deadlineCount)
+	case report.MissingHistories > 0:
+		return fmt.Sprintf("INCOMPLETE: no violation was found, but the history of %d processes is missing.", report.MissingHistories)
+	case report.CountExcused() > 0:
+		return fmt.Sprintf("PASS WITH EXCUSES: no violation, but %d delays or drops with a physical path are excused by item 5 or 6.", report.CountExcused())
+	}
+	return "PASS: every promise was kept."
 }
 
 func (report *Report) formatExamples() (lines []string) {
@@ -90,8 +105,12 @@ func (report *Report) formatFigures() []string {
 		{"outage_ms", report.Outage}, {"broadcast_gap_ms", report.BroadcastGap}, {"resync_s", report.Resync},
 		{"switch_rss_mb", report.SwitchRSS}, {"reflector_rss_mb", report.ReflectorRSS},
 	} {
-		if row.Count > 0 {
-			lines = append(lines, fmt.Sprintf("%-22s %8d %9.2f %9.2f %9.2f", row.key, row.Count, row.P50, row.P99, row.Max))
+		line := fmt.Sprintf("%-22s %8d %9.2f %9.2f %9.2f", row.key, row.Count, row.P50, row.P99, row.Max)
+		if row.ExcusedCount > 0 {
+			line += fmt.Sprintf("   and %d excused, max %.2f", row.ExcusedCount, row.ExcusedMax)
+		}
+		if row.Count+row.ExcusedCount > 0 {
+			lines = append(lines, line)
 		}
 	}
 	lines = append(lines, "",

@@ -73,7 +73,9 @@ function listSeries(entries, definitions) {
 const violationCount = Object.values(report.violations).reduce((sum, count) => sum + count, 0);
 const { processes, packets } = report;
 const isComplete = !report.missing_histories;
-const conclusion = isComplete ? "PASS: every promise was kept" : `INCOMPLETE: the history of ${report.missing_histories} processes is missing`;
+const excusedCount = Object.values(report.excused ?? {}).reduce((total, count) => total + count, 0);
+const passed = excusedCount ? `PASS WITH EXCUSES: ${excusedCount} delays or drops with a physical path are excused` : "PASS: every promise was kept";
+const conclusion = isComplete ? passed : `INCOMPLETE: the history of ${report.missing_histories} processes is missing`;
 getElement("verdict").append(createVerdict(violationCount === 0 && isComplete, violationCount === 0 ? conclusion : `FAIL: violation count is ${violationCount}`));
 getElement("summary").append(`${processes.switch} switches, ${processes.reflector} reflectors, ${report.addresses} addresses; startup ${report.startup_s.toFixed(1)} s`);
 getElement("promises").append(createTable(["promise", "verdict", "violations"], promises.map(({ title, violations }) => {

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// broadcastLoss is a background broadcast that a rack did not receive although it had a physical path.
+type broadcastLoss struct {
+	*packet
+	// reason is a key of Report.Exempted, or "" if the loss counts toward a violation.
+	reason string
+}
+
+// explainBroadcastLoss returns broadcastLoss.reason for sent, which should have reached the rack id by arrivalLimit.
+// hasPath is false without a physical path, and during a re-election.
+func (w *worker) explainBroadcastLoss(sent *packet, id fabric.RackID, host *hosting, arrivalLimit fabric.Instant) (reason string, hasPath bool) {
+	route, instant := w.newBroadcastPath(sent, id, host), interval{sent.sentAt, sent.sentAt + 1}
+	route.choices = []choice{{instant, sent.ingress}}
+	if w.mayReelect(route, interval{sent.sentAt.Add(-broadcastDeadline), arrivalLimit}) {
+		return "", false
+	}
+	isOverdue := func(networks *view, hasLAGLimits bool) bool {
+		if hasLAGLimits {
+			return w.hasSurvivingPath(networks.move, route, instant) && w.mustKnowSegment(networks, sent.ingress, host.segment, sent.sentAt)
+		}
+		return w.hasAnyPath(networks.move, route, sent.sentAt) && slices.ContainsFunc(w.racks[sent.source].links, func(l *link) bool {
+			return w.mustKnowSegment(networks, l.owner.ID, host.segment, sent.sentAt)
+		})
+	}
+	if isOverdue(w.due, true) {
+		return "", true
+	}
+	if reason = w.explainDelay(instant, isOverdue); reason == "" && w.hasAnyPath(w.physical.move, route, sent.sentAt) {
+		w.exempted[exemptSegmentUnknown]++
+	}
+	return reason, reason != ""
+}
+
+// mayReelect reports whether a partition, a reflector, or a link or switch of either rack of route changes during
+// span. A broadcast may be dropped then, and the background is too sparse to show for how long.
+func (c *checker) mayReelect(route path, span interval) bool {
+	first, links := c.due.current.getNetwork(span.start), slices.Concat(c.racks[route.source].links, c.racks[route.destination].links)
+	return c.due.current.findFirst(span, func(state *network, _ fabric.Instant) bool {
+		hasChanged := func(r *router) bool { return state.routers[r.index] != first.routers[r.index] }
+		return !slices.Equal(state.partitions, first.partitions) || slices.ContainsFunc(c.reflectors, hasChanged) ||
+			slices.ContainsFunc(links, func(l *link) bool { return hasChanged(l.owner) || state.sumImpairment(l) != first.sumImpairment(l) })
+	}) != fabric.Never
+}
+
+// mustKnowSegment reports whether, at at, the switch id has had a reflector for long enough to import s.
+// One that joins it while cut off knows no other rack of it.
+func (w *worker) mustKnowSegment(networks *view, id fabric.RouterID, s *segment, at fabric.Instant) bool {
+	ingress := w.routersByID[id]
+	if ingress == nil || w.importsAll(ingress) {
+		return true
+	}
+	hasSession := func(state *network, _ fabric.Instant) bool { return state.hasSession(ingress) }
+	return slices.ContainsFunc(ingress.links, func(l *link) bool {
+		return slices.ContainsFunc(w.racks[l.rack].hostings, func(host hosting) bool {
+			return host.segment == s && host.contains(at) &&
+				(host.start == 0 || networks.move.findFirst(interval{host.start.Add(moveDeadline), at + 1}, hasSession) != fabric.Never)
+		})
+	})
+}
+
+// checkBroadcastLosses examines each interval between a rack's broadcast arrivals that contains losses.
+func (w *worker) checkBroadcastLosses(id fabric.RackID, losses []broadcastLoss, arrivals []fabric.Instant) {
+	if len(losses) < 2 {
+		return
+	}
+	slices.SortStableFunc(losses, func(a, b broadcastLoss) int { return cmp.Compare(a.sentAt, b.sentAt) })
+	slices.Sort(arrivals)
+	for len(losses) > 0 {
+		count := len(losses)
+		if next, _ := slices.BinarySearch(arrivals, losses[0].sentAt); next < len(arrivals) {
+			count, _ = slices.BinarySearchFunc(losses, arrivals[next]+1, func(lost broadcastLoss, at fabric.Instant) int { return cmp.Compare(lost.sentAt, at) })
+		}
+		w.checkConsecutiveLosses(id, losses[:count])
+		losses = losses[count:]
+	}
+}
+
+// checkConsecutiveLosses counts losses, between which the rack id received nothing, if they span over broadcastDeadline.
+func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss) {
+	firstLostAt, reason := fabric.Never, ""
+	for _, lost := range losses {
+		if lost.reason != "" {
+			if !hasPhysicalPath(reason) {
+				reason = lost.reason
+			}
+		} else if firstLostAt = min(firstLostAt, lost.sentAt); lost.sentAt.Sub(firstLostAt) > broadcastDeadline {
+			w.addViolation(report.LateBroadcasts, finding{at: lost.sentAt, vm: noVM, links: w.racks[id].links},
+				"rack %d received no broadcast from %s s up to and including %s", id, w.formatTime(firstLostAt), lost.format())
+			return
+		}
+	}
+	if duration := losses[len(losses)-1].sentAt.Sub(losses[0].sentAt); duration > broadcastDeadline {
+		if w.addExemption(report.LateBroadcasts, reason); hasPhysicalPath(reason) {
+			w.excusedGaps["broadcast_gap_ms"] = append(w.excusedGaps["broadcast_gap_ms"], convertToMilliseconds(duration))
+		}
+	}
+}

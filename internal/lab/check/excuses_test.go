@@ -1,0 +1,206 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/node"
+)
+
+// The cases in this file fix the limits of the closed list of excuses.
+
+func (s *script) acknowledge(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[vm].Key, rack) })
+}
+
+// restartReflectorWithoutAddress makes reflector 1 start at 5.1 s with an empty disk, and serve at 5.3 s without vmInRack2.
+func (s *script) restartReflectorWithoutAddress() {
+	s.truth.RecoveryTimeout = 3 * time.Second
+	s.restartWithLoss(5000, reflector1, "empty")
+	s.setAddress(5900, list(reflector1), vmInRack2, 2)
+}
+
+// recreateVM deletes managedVM, and creates it in rack 2 at 990 ms. Only targets learn that.
+func (s *script) recreateVM(targets []fabric.RouterID) {
+	s.moveVM(100, managedVM, fabric.NoRack)
+	s.setAddress(110, holders, managedVM, fabric.NoRack)
+	s.moveVM(990, managedVM, 2)
+	s.setAddress(991, targets, managedVM, 2)
+}
+
+// loseRecreatedVM restarts every holder at 1 s without managedVM. disks has one entry per reflector.
+func (s *script) loseRecreatedVM(disks ...string) {
+	for index, id := range holders {
+		s.restart(1000, id, map[int]fabric.RackID{managedVM: fabric.NoRack})
+		if index >= len(importers) {
+			s.run.Faults[len(s.run.Faults)-1].Disk = disks[index-len(importers)]
+		}
+	}
+	s.setAddress(1500, holders, managedVM, 2)
+}
+
+var excuseCases = []violationCase{
+	{"partition is shorter than the recovery timeout", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.isolate(choose[milliseconds](isBroken, 2310, 2290), 5800, reflector1)
+		s.restartReflectorWithoutAddress()
+	}},
+	{"partition ended over 200 ms and two round trips before the answer", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.truth.SiteRTT = 20 * time.Millisecond
+		s.isolate(1000, choose[milliseconds](isBroken, 5050, 5070), reflector1)
+		s.restartReflectorWithoutAddress()
+	}},
+	{"partial loss does not excuse a missing copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		for _, loss := range []float64{0.5, choose(isBroken, 0.5, 1)} {
+			s.addFault(1000, 5800, history.Fault{Action: history.ActionImpair, Loss: loss, Nodes: list(reflector1)})
+		}
+		s.restartReflectorWithoutAddress()
+	}},
+	{"delay below the recovery timeout does not excuse a missing copy", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.addFault(1000, 5800, history.Fault{Action: history.ActionImpair, Delay: choose(isBroken, time.Second, 4*time.Second), Nodes: list(reflector1)})
+		s.restartReflectorWithoutAddress()
+	}},
+	{"copy was stopped only before the recovery", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.partition(1000, 5800, "control", reflectors, allSwitches)
+		s.addFault(4900, choose[milliseconds](isBroken, 5090, 5110), history.Fault{Action: history.ActionPause, Nodes: list(reflector2)})
+		s.restartReflectorWithoutAddress()
+	}},
+	{"downtime of the restarted node is no outage of its chains", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.isolate(choose[milliseconds](isBroken, 5000, 1000), 5800, reflector1)
+		s.restartReflectorWithoutAddress()
+		s.run.Faults[1].StartedAt = milliseconds(1000).toInstant()
+	}},
+	{"kept disk lacks an acknowledged record", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+		s.recreateVM(holders)
+		s.acknowledge(995, reflector1, managedVM, 2)
+		s.loseRecreatedVM(choose(isBroken, "keep", "empty"), "empty")
+	}},
+	{"acknowledged record has no replica on the kept disk of a peer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+		s.recreateVM(exclude(holders, reflector2))
+		s.acknowledge(995, reflector1, managedVM, 2)
+		if !isBroken {
+			s.isolate(900, 999, reflector2)
+		}
+		s.loseRecreatedVM("empty", "keep")
+	}},
+	{"restarted reflector lacks an address that was acknowledged while it was down", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.recreateVM(exclude(holders, reflector1))
+		s.restart(900, reflector1, map[int]fabric.RackID{managedVM: fabric.NoRack})
+		s.acknowledge(choose[milliseconds](isBroken, 995, 1005), reflector2, managedVM, 2)
+		s.setAddress(1300, list(reflector1), managedVM, 2)
+	}},
+	{"older location stays after the newer one becomes reachable", report.LateMoves, excuseOlderLocation, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, fabric.NoRack)
+		s.setAddress(1010, exclude(holders, reflector1), managedVM, fabric.NoRack)
+		s.partition(900, 12_000, "all", list(reflector1), exclude(holders, switch1, reflector1))
+		s.partition(1500, 12_000, "all", list(switch1), list(reflector2))
+		s.restart(2000, switch1, nil)
+		s.setAddress(choose[milliseconds](isBroken, 13_200, 12_900), list(switch1, reflector1), managedVM, fabric.NoRack)
+	}},
+	{"deleted address returns although a switch knows of the collection", report.StaleOverrides, excuseDeletionBeyondRetention, func(s *script, isBroken bool) {
+		s.truth.TombstoneRetention = time.Second
+		s.moveVM(1000, managedVM, fabric.NoRack)
+		s.setAddress(1010, holders, managedVM, fabric.NoRack)
+		s.isolate(4000, 5800, choose(isBroken, importers[2:], importers[1:])...)
+		s.restartWithOldDisk(5000, reflector1)
+		s.restartWithOldDisk(5000, reflector2)
+		s.restart(5000, switch1, nil)
+		s.setAddress(5900, holders, managedVM, fabric.NoRack)
+	}},
+	{"address times out on lossy links", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		s.addFault(1000, 4000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 0.5, 1), Links: []history.Link{rack2Link3, rack2Link4}})
+		s.setAddress(3100, holders, vmInRack2, fabric.NoRack)
+		s.setAddress(4100, holders, vmInRack2, 2)
+	}},
+	{"address times out after a shorter detachment", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		for _, l := range []history.Link{rack2Link3, rack2Link4} {
+			s.failLink(1000, choose[milliseconds](isBroken, 2900, 3010), l)
+			s.setNextHop(1020, allSwitches, l, false)
+		}
+		s.setAddress(3100, holders, vmInRack2, fabric.NoRack)
+		s.setAddress(3200, holders, vmInRack2, 2)
+	}},
+	{"deleted unmanaged VM stays although one link kept working", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 10 * time.Second
+		s.moveVM(1000, unmanagedVM, fabric.NoRack)
+		s.isolate(14_000, 20_000, switch1, switch2)
+		for _, owner := range choose(isBroken, list(switch1), list(switch1, switch2)) {
+			s.failLink(14_000, 20_000, history.Link{Rack: 1, Switch: owner})
+			s.setNextHop(14_020, allSwitches, history.Link{Rack: 1, Switch: owner}, false)
+		}
+	}},
+	{"cut-off switch drops a packet for a lossy next hop", report.IsolatedDrops, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1)
+		s.addFault(1500, 2500, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 0.5, 1), Nodes: importers[2:]})
+		s.dropPacket(switch1, node.DropNoNextHop)
+	}},
+	{"cut-off ingress claims that a packet was already redirected", report.IsolatedDrops, excuseRedirectedDrop, func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1, switch2)
+		s.dropPacket(choose(isBroken, switch1, switch2), node.DropAlreadyRedirected)
+	}},
+	{"route from the isolation is advertised unchecked over a lossy session", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.addFault(0, 5000, history.Fault{Action: history.ActionImpair, Loss: 0.06, Nodes: reflectors})
+		s.isolate(1000, 4000, switch3, switch4)
+		s.moveVM(2000, managedVM, 2)
+		s.addStep(choose[milliseconds](isBroken, 2001, 4050), list(switch3), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveConfirmation(now, s.truth.VMs[managedVM].Key, 2)
+		})
+		s.advertise(4100, switch3, managedVM, 2, false)
+		s.setAddress(4110, holders, managedVM, 2)
+	}},
+	{"move is late after the CPU starvation has ended", report.LateMoves, excuseStarvation, func(s *script, isBroken bool) {
+		s.run.Starvation = []history.Period{{Start: milliseconds(500).toInstant(), End: milliseconds(3000).toInstant()}}
+		s.moveVM(1000, managedVM, 2)
+		s.setAddress(choose[milliseconds](isBroken, 4100, 3900), holders, managedVM, 2)
+	}},
+	{"broadcasts are lost while a link of another rack changes", report.LateBroadcasts, "", func(s *script, isBroken bool) {
+		l := choose(isBroken, history.Link{Rack: 3, Switch: switch5}, rack2Link3)
+		s.failLink(1500, 8000, l)
+		s.setNextHop(1520, allSwitches, l, false)
+		s.send(2000, fabric.BroadcastMAC)
+		s.send(4000, fabric.BroadcastMAC)
+	}},
+}
+
+// dropPacket makes target drop a packet from rack 1 to rack 2 at 2 s.
+func (s *script) dropPacket(target fabric.RouterID, reason node.DropReason) {
+	frame := s.send(2000, 2)
+	s.addStep(2001, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, reason) })
+}
+
+func TestExcusedSamplesAreReportedBesideEachFigure(t *testing.T) {
+	s := newScript()
+	s.partition(1000, 3000, "data", list(switch1, switch5), nil)
+	s.addFlow(2, 1000, 3000)
+	s.addFlow(fabric.BroadcastMAC, 1000, 2500)
+	s.addFault(6000, 12_000, history.Fault{Action: history.ActionImpair, Loss: 0.2, Nodes: list(switch1)})
+	s.moveVM(7000, managedVM, 2)
+	s.setAddress(7010, exclude(holders, switch1), managedVM, 2)
+	s.setAddress(10_000, list(switch1), managedVM, 2)
+	s.failLink(7500, 11_000, rack2Link3)
+	s.setNextHop(7520, exclude(allSwitches, switch1), rack2Link3, false)
+	s.setNextHop(8310, list(switch1), rack2Link3, false)
+	// This move meets its deadline over the lossy hop, so it needs no excuse.
+	s.moveVM(8000, unmanagedVM, 2)
+	s.setAddress(8010, exclude(holders, switch1), unmanagedVM, 2)
+	s.setAddress(8700, list(switch1), unmanagedVM, 2)
+	result := s.check(t)
+	for key, pair := range map[string][2]report.Distribution{
+		"move_ms":          {result.Move, report.NewFigure([]float64{10, 700}, []float64{3000})},
+		"withdrawal_ms":    {result.Withdrawal, report.NewFigure([]float64{10}, []float64{800})},
+		"outage_ms":        {result.Outage, report.NewFigure([]float64{5}, []float64{2005})},
+		"broadcast_gap_ms": {result.BroadcastGap, report.NewFigure([]float64{5}, []float64{1505})},
+	} {
+		if pair[0] != pair[1] {
+			t.Errorf("%s is %+v, expected %+v", key, pair[0], pair[1])
+		}
+	}
+	if verdict := result.FormatVerdict(); result.CountViolations() != 0 || strings.Contains(verdict, "every promise was kept") || !strings.Contains(verdict, "1 excused, max 3000.00") {
+		t.Errorf("expected no violation, and a verdict that shows the excused samples:\n%s", verdict)
+	}
+}

@@ -1,0 +1,93 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// The closed list of excuses, as keys of Report.Exempted. Nothing else may excuse a violation.
+// docs/checker.md defines each item, and the unit of each key.
+const (
+	excuseCopiesLost              = "item_1_every_copy_lost"
+	excuseCopyUnreachable         = "item_1_address_without_reachable_copy"
+	excuseOlderLocation           = "item_1_newer_location_without_reachable_copy"
+	excuseUndetectedRoute         = "item_2_advertisement_before_isolation_detected"
+	excuseUndetectedRemoval       = "item_2_removal_before_isolation_detected"
+	excuseAging                   = "item_3_deleted_unmanaged_vm_aging"
+	excuseUnmanagedOrder          = "item_4_unmanaged_moves_within_2ms"
+	excuseLAGChoice               = "item_5_lag_cannot_choose_by_destination"
+	excuseMultipleRelays          = "item_5_path_through_several_relays"
+	excuseRedirectedDrop          = "item_5_drop_of_redirected_packet"
+	excuseStarvation              = "item_6_no_cpu_time"
+	excuseImpairedHop             = "item_6_impaired_hop"
+	excuseCopyBeyondRetention     = "item_7_copy_away_beyond_retention"
+	excuseDeletionBeyondRetention = "item_7_deletion_older_than_retention"
+)
+
+// The other keys of Report.Exempted count what is no violation by the definition of a promise, or has no sample.
+const (
+	exemptMoveUnreachable       = "move_switch_unreachable"
+	exemptMoveSuperseded        = "move_superseded_before_acceptance"
+	exemptMoveWithoutSample     = "move_without_reachable_switch"
+	exemptWithdrawalUnreachable = "withdrawal_switch_unreachable"
+	exemptFailureUndone         = "withdrawal_fault_undone_before_deadline"
+	exemptFailureUndetected     = "withdrawal_failure_undetected"
+	exemptUnicastGap            = "unicast_gap_without_path"
+	exemptBroadcastGap          = "broadcast_gap_without_path"
+	exemptCatchingUp            = "restarted_node_catching_up"
+	exemptSegmentUnknown        = "broadcast_of_unknown_tenant_segment"
+	exemptTimeoutAfterMove      = "address_timed_out_in_former_rack"
+	exemptTimedOut              = "address_not_acknowledged_since_timeout"
+	exemptResyncUnfinished      = "resync_unfinished"
+	exemptHistoryMissing        = "process_history_missing"
+	exemptFaultPermanent        = "final_mismatch_with_lost_machine"
+)
+
+// hasPhysicalPath reports whether reason belongs to excuse 5 or 6, whose samples the report shows beside each figure.
+func hasPhysicalPath(reason string) bool {
+	return strings.HasPrefix(reason, "item_5_") || strings.HasPrefix(reason, "item_6_")
+}
+
+// addExemption counts reason in place of an instance of violation.
+func (f *findings) addExemption(violation report.Violation, reason string) {
+	if f.exempted[reason]++; hasPhysicalPath(reason) {
+		f.excused[violation]++
+	}
+}
+
+// overdueTest reports whether a deadline was missed according to networks. With hasLAGLimits it applies excuse 5.
+type overdueTest func(networks *view, hasLAGLimits bool) bool
+
+// explainDelay returns why a delay during span is no violation, by removing one allowance after another until
+// isOverdue holds. It returns "" if it never does, which means that there was no path for a whole deadline.
+func (c *checker) explainDelay(span interval, isOverdue overdueTest) string {
+	switch {
+	case c.sampling != c.due && isOverdue(c.sampling, true):
+		return exemptCatchingUp
+	case isOverdue(c.sampling, false):
+		return excuseLAGChoice
+	case c.physical != c.sampling && isOverdue(c.physical, false):
+		return c.nameResourceExcuse(span)
+	}
+	return ""
+}
+
+// countDelay is explainDelay for a deadline that has no figure.
+func (w *worker) countDelay(violation report.Violation, span interval, isOverdue overdueTest) {
+	if reason := w.explainDelay(span, isOverdue); reason != "" {
+		w.addExemption(violation, reason)
+	}
+}
+
+// nameResourceExcuse returns the key of excuse 6 for a delay during span.
+func (c *checker) nameResourceExcuse(span interval) string {
+	if slices.ContainsFunc(c.run.Starvation, func(period history.Period) bool {
+		return interval{period.Start, period.End}.extend(moveDeadline).overlaps(span)
+	}) {
+		return excuseStarvation
+	}
+	return excuseImpairedHop
+}
