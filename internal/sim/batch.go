@@ -37,13 +37,13 @@ func (result *Result) ListWrongAnswers() []report.Violation {
 }
 
 // DrawScenario returns the random scenario of seed. A zero field of size is chosen by the seed: 4 to
-// 8 switches, and 3 s to 6 s of load.
+// 8 switches, and 3 s to 6 s of load unless the focus prescribes a duration.
 func DrawScenario(seed uint64, size chaos.Size) (*scenario.Scenario, error) {
 	if size.Switches == 0 {
 		size.Switches = []int{4, 4, 5, 6, 6, 7, 8}[seed%7]
 	}
 	if size.Duration == 0 {
-		size.Duration = time.Duration(3+seed%4) * time.Second
+		size.Duration = size.Focus.DrawDuration(seed, time.Duration(3+seed%4)*time.Second)
 	}
 	return chaos.Draw(seed, size)
 }

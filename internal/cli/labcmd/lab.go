@@ -167,6 +167,9 @@ With a SCENARIO, keep its topology and rates, and draw only the faults.`,
 			if len(arguments) > 0 && command.Flags().Changed("switches") {
 				return fmt.Errorf("--switches conflicts with the topology of %s", arguments[0])
 			}
+			if !command.Flags().Changed("duration") {
+				size.Duration = size.Focus.DrawDuration(seed, size.Duration)
+			}
 			source, err := drawScenario(arguments, seed, size)
 			if err != nil {
 				return err
@@ -182,7 +185,7 @@ With a SCENARIO, keep its topology and rates, and draw only the faults.`,
 	flags.register(command)
 	command.Flags().Uint64Var(&seed, "seed", 1, "draw the scenario from seed `N`")
 	command.Flags().IntVar(&size.Switches, "switches", 16, "number of switches; the other sizes follow from it")
-	command.Flags().DurationVar(&size.Duration, "duration", 30*time.Second, "duration of the load")
+	command.Flags().DurationVar(&size.Duration, "duration", 30*time.Second, "duration of the load; --focus dense draws its own unless this is given")
 	command.Flags().Var(&size.Focus, "focus", focusUsage)
 	command.Flags().StringVar(&scenarioPath, "save", "", "write the scenario to `FILE` (default chaos-N.yaml)")
 	return command

@@ -25,7 +25,7 @@ const (
 	simGCPercent = 800
 	// maxDetailedFailures is the number of failing seeds of a batch that get their timelines printed.
 	maxDetailedFailures = 3
-	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, recovery, extreme, loss, paths, split or (simulator only) saturation"
+	focusUsage          = "draw random scenarios from the distribution `NAME`: aging, dense, large, recovery, extreme, loss, paths, split or (simulator only) saturation"
 )
 
 type simFlags struct {
@@ -61,7 +61,7 @@ The exit code is 0 if every seed passed, and 1 otherwise.`,
 	set.Uint64Var(&flags.batch.Count, "count", 1, "run `K` consecutive seeds")
 	set.IntVar(&flags.batch.WorkerCount, "jobs", runtime.GOMAXPROCS(0), "number of parallel runs")
 	set.IntVar(&flags.size.Switches, "switches", 0, "number of switches of a random scenario (default 4 to 8)")
-	set.DurationVar(&flags.size.Duration, "duration", 0, "duration of a random scenario's load (default 3s to 6s)")
+	set.DurationVar(&flags.size.Duration, "duration", 0, "duration of a random scenario's load (default 3s to 6s, or 6s to 40s with --focus dense)")
 	set.Var(&flags.size.Focus, "focus", focusUsage)
 	set.StringVar(&flags.outputDirectory, "save", "", "write each failing scenario, or that of a single seed, to `DIR`/seed-N.yaml")
 	set.BoolVar(&flags.batch.ShouldShrink, "shrink", false, "drop faults and load from each failing scenario while it still fails")

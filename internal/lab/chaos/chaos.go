@@ -23,7 +23,8 @@ const (
 	// maxImportedEntries bounds the sum of all tables under import: all.
 	maxImportedEntries = 200_000_000
 	// chaosStream separates this package's random numbers from those of the topology and the plan.
-	chaosStream = 200
+	chaosStream    = 200
+	durationStream = 201
 )
 
 // Size fixes the two dimensions that decide the cost of a run, and the distribution of the rest.
@@ -94,6 +95,11 @@ func (source *generator) drawInt(minimum, maximum int) int {
 func (source *generator) drawDuration(minimum, maximum time.Duration) time.Duration {
 	factor := math.Pow(float64(maximum)/float64(minimum), source.Float64())
 	return time.Duration(float64(minimum) * factor).Round(time.Millisecond)
+}
+
+// drawScale is log-uniform.
+func (source *generator) drawScale(minimum, maximum int) int {
+	return int(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), source.Float64()))
 }
 
 // drawShortTimeout returns an address timeout that grows with vmCount, because aging probes each

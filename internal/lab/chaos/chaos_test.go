@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 		{50, 20 * time.Second, FocusRecovery}, {4, time.Second, FocusExtreme}, {50, 20 * time.Second, FocusExtreme},
 		{4, time.Second, FocusLoss}, {50, 20 * time.Second, FocusLoss}, {4, time.Second, FocusSplit}, {50, 20 * time.Second, FocusSplit},
 		{4, time.Second, FocusSaturation}, {50, 20 * time.Second, FocusSaturation},
+		{4, time.Second, FocusDense}, {50, 20 * time.Second, FocusDense}, {4, time.Second, FocusLarge}, {50, 20 * time.Second, FocusLarge},
 	} {
 		for seed := range uint64(50) {
 			drawn, err := Draw(seed, size)
@@ -107,9 +109,37 @@ func TestExtremeFocusReachesTheEndsOfRanges(t *testing.T) {
 	}
 }
 
+func TestDenseAndLargeFocusesCoverTheirRanges(t *testing.T) {
+	var durations []time.Duration
+	var vmCounts, rackSizes, moveRates []int
+	faultCounts := map[Focus]int{}
+	for seed := range uint64(300) {
+		durations = append(durations, FocusDense.DrawDuration(seed, 0))
+		for _, focus := range []Focus{"", FocusDense, FocusLarge} {
+			drawn, err := Draw(seed, Size{8, 10 * time.Second, focus})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if faultCounts[focus] += len(drawn.Faults); focus == FocusLarge {
+				vmCounts, rackSizes = append(vmCounts, drawn.Topology.VMs), append(rackSizes, drawn.Topology.LargeRacks.VMs)
+				moveRates = append(moveRates, int(drawn.Load.MovesPerSecond))
+			}
+		}
+	}
+	if ratio := float64(faultCounts[FocusDense]) / float64(faultCounts[""]); ratio < 2.8 || ratio > 3.2 {
+		t.Errorf("dense has %.2f times the default number of faults, expected 3", ratio)
+	}
+	if slices.Min(durations) != 6*time.Second || slices.Max(durations) != 40*time.Second {
+		t.Errorf("dense lasts %v to %v, expected 6s to 40s", slices.Min(durations), slices.Max(durations))
+	}
+	if slices.Min(vmCounts)/1000 != 4 || slices.Max(vmCounts)/5000 != 9 || slices.Max(rackSizes) != 20_000 || slices.Max(moveRates) != 2_000 {
+		t.Errorf("large has %d to %d VMs, racks of up to %d and up to %d moves/s", slices.Min(vmCounts), slices.Max(vmCounts), slices.Max(rackSizes), slices.Max(moveRates))
+	}
+}
+
 func TestUnknownFocusIsRejected(t *testing.T) {
 	var focus Focus
-	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging extreme loss paths recovery saturation split]") {
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme large loss paths recovery saturation split]") {
 		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

@@ -27,6 +27,18 @@ var actions = []scenario.Action{
 }
 
 func (source *generator) drawFaults() []scenario.Fault {
+	var faults []scenario.Fault
+	for range 1 + source.extraListCount {
+		faults = append(faults, source.drawFaultList()...)
+	}
+	if source.drawLongFaults != nil {
+		faults = slices.Concat(faults, source.drawLongFaults(source))
+	}
+	slices.SortStableFunc(faults, func(first, second scenario.Fault) int { return cmp.Compare(first.At, second.At) })
+	return faults
+}
+
+func (source *generator) drawFaultList() []scenario.Fault {
 	maxCount := max(2, int(source.duration/faultInterval))
 	faults := make([]scenario.Fault, source.drawInt(max(1, maxCount/3), maxCount))
 	// Faults that share a rack, or that start at another's start or end, interact the most.
@@ -51,10 +63,6 @@ func (source *generator) drawFaults() []scenario.Fault {
 			fault.Repeat, fault.Every = source.drawInt(2, 4), source.drawDuration(fault.For/2, 3*fault.For)
 		}
 	}
-	if source.drawLongFaults != nil {
-		faults = slices.Concat(faults, source.drawLongFaults(source))
-	}
-	slices.SortStableFunc(faults, func(first, second scenario.Fault) int { return cmp.Compare(first.At, second.At) })
 	return faults
 }
 

@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,6 +30,10 @@ const (
 	FocusSaturation Focus = "saturation"
 	// FocusPaths starts and ends failures around the start and the end of an impairment, with few moves.
 	FocusPaths Focus = "paths"
+	// FocusDense runs three general fault lists at once.
+	FocusDense Focus = "dense"
+	// FocusLarge has 4,000 to 50,000 VMs, up to 2,000 moves a second, and racks of up to 20,000 VMs.
+	FocusLarge Focus = "large"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -39,6 +44,8 @@ type bias struct {
 	drawLongFaults func(*generator) []scenario.Fault
 	// wideTargetShare is the share of kills and clock skews that hit a whole site, role or fabric.
 	wideTargetShare float64
+	// extraListCount is the number of fault lists that overlap the first.
+	extraListCount int
 }
 
 var biases = map[Focus]bias{
@@ -62,11 +69,21 @@ var biases = map[Focus]bias{
 	FocusLoss:       {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawLossFaults},
 	FocusSplit:      {actions: actions, adjustScenario: (*generator).adjustForMoves, drawLongFaults: (*generator).drawSplitFaults},
 	FocusPaths:      {actions: pathActions, adjustScenario: (*generator).adjustForPaths, drawLongFaults: (*generator).drawPathFaults},
+	FocusDense:      {actions: actions, extraListCount: 2},
+	FocusLarge:      {actions: actions, adjustScenario: (*generator).adjustForSize},
 }
 
 var pathActions = []scenario.Action{
 	scenario.ActionImpair, scenario.ActionPartition, scenario.ActionPartition, scenario.ActionLinkDown, scenario.ActionLinkBlackhole,
 	scenario.ActionKill, scenario.ActionPause,
+}
+
+// DrawDuration returns the duration of the load that focus prescribes for seed, or else fallback.
+func (focus Focus) DrawDuration(seed uint64, fallback time.Duration) time.Duration {
+	if focus != FocusDense {
+		return fallback
+	}
+	return time.Duration(6+rand.New(rand.NewPCG(seed, durationStream)).IntN(35)) * time.Second
 }
 
 func (focus Focus) String() string { return string(focus) }
@@ -119,6 +136,20 @@ func (source *generator) adjustForExtremes(drawn *scenario.Scenario) {
 	load.CrossSiteMoves = drawChoice(source, 0, 0.1, 1)
 	load.RacingMoves = drawChoice(source, 0, 0.05, 1)
 	load.ChurnPerSecond *= drawChoice(source, 0, 1, 10.0)
+}
+
+func (source *generator) adjustForSize(drawn *scenario.Scenario) {
+	size, load := &drawn.Topology, &drawn.Load
+	size.VMs = source.drawScale(4_000, 50_000)
+	size.Segments = drawChoice(source, size.Segments, size.Segments, size.VMs/200)
+	if size.LargeRacks = (scenario.LargeRacks{}); source.drawBool(0.6) {
+		size.LargeRacks = scenario.LargeRacks{Count: 1, VMs: min(int(float64(size.VMs)*drawChoice(source, 0.25, 0.5, 0.8)), 20_000)}
+	}
+	if size.AddressTimeout != 0 {
+		size.AddressTimeout = source.drawShortTimeout(size.VMs)
+	}
+	load.MovesPerSecond = float64(drawChoice(source, 2_000, source.drawScale(100, 2_000), source.drawScale(100, 2_000)))
+	load.ChurnPerSecond = float64(source.drawScale(5, 250))
 }
 
 func (source *generator) adjustForMoves(drawn *scenario.Scenario) {
