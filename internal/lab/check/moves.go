@@ -96,7 +96,12 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 			}
 		}
 	}
-	result := &c.moveOutcomes[move.event]
+	c.recordMove(index, convergedAt, lateAt, reason, delay)
+}
+
+// recordMove adds the result of checkMove to the outcome of the given stay. convergedAt is 0 if the switch is not concerned.
+func (c *routerCheck) recordMove(index int, convergedAt, lateAt fabric.Instant, reason string, delay time.Duration) {
+	result, deadline := &c.moveOutcomes[c.vm.stays[index].event], c.vm.stays[index].start.Add(moveDeadline)
 	if lateAt != fabric.Never {
 		result.merge(outcome{late: c.router, lateAt: lateAt, lateCount: 1})
 	} else if hasPhysicalPath(reason) {
