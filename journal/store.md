@@ -98,3 +98,52 @@ The load of a new table costs the same as before: 5.7 to 6.3 s of CPU time again
 Not built: packed chunks as values, which would remove most of the scan but change the format, and a parallel scan, which saves no CPU time.
 
 The format is unchanged. A store of 7 million addresses that 90d6f8c wrote, with files in L0, L5 and L6, opened with every record, before and after a compaction.
+
+## A damaged end of the log
+
+**Problem.** With one byte flipped in the last 32 KiB block of the log, a lone reflector served 2 of 20 acknowledged addresses and logged nothing. Pebble cannot tell that from
+a write that a crash interrupted. Its sync offsets expose damage only when a later block follows. The keys of "Holes in the history" expose only a hole, not a missing end.
+
+| option | verdict |
+|---|---|
+| pad each commit to the next block | not built: 32 KiB per commit, and the last commit is still unprotected |
+| the last commit's number in a second file, synced after the acknowledgement | not built: a power loss is when the log's last sector is torn, and also when that write is lost |
+| **the same, synced before it** | chosen: a commit of one address takes 0.70 ms instead of 0.33 (300 commits each), and a reflector commits at most every 50 ms |
+
+The number is written after the log's fsync, never beside it: a number ahead of the log would make a power loss look like corruption. Two slots survive a torn write. A missing or
+unreadable file proves nothing about the table, so it is ignored. The first read of a store is now read-only. Opening for writes flushed the readable part and deleted the
+damaged log, so `corrupt/` had no evidence. That also removed the fallback for a full disk, and a slow disk no longer delays the load.
+
+## Deleted files
+
+**Problem.** Writes and fsyncs of an unlinked file succeed, so a reflector went on acknowledging after `rm -r` of its `data_dir`.
+
+Checking only the directory misses one deleted log or table file. The fail-stop file system sees every creation and removal, so it keeps the set of names that must exist, and each commit
+ends with one directory listing and one comparison of inodes. A miss is a write error, and the existing recovery follows: reopen, find commits missing, rewrite from memory. An idle store checks
+once a second, because addresses that were acknowledged earlier are gone too. inotify was not built: its events are asynchronous, so a commit would still need the check.
+
+## One key per tenant segment
+
+**Problem.** 24 reflectors that restart empty spent 2 to 2.8 CPU-seconds each in their stores, and 0.5 to 0.85 s each to load one. The profile was flat inside Pebble: its cost is per key.
+
+`go test ./internal/store -bench Reference`, 1.8 million addresses in 9,000 tenant segments of Zipf sizes, batches of 32,768, GOMAXPROCS=4. Three alternating runs on a shared host. Wall / CPU seconds:
+
+| variant | commit, by segment | commit, random | load, by segment | load, random |
+|---|---|---|---|---|
+| 83e89df | 0.94–0.95 / 1.9 | 1.4–1.6 / 2.5–2.8 | 0.46–0.47 / 0.5 | 0.76–0.86 / 0.8–0.9 |
+| ingest each batch as a sorted table file; scan ranges on 4 threads (commit 6a38e08) | 1.3–1.5 / 1.5–1.7 | 1.5–1.8 / 1.7–2.0 | 0.17–0.19 / 0.6 | 0.61–0.62 / 1.6 |
+| **one key per tenant segment, changes as merge operands** | 0.45–0.48 / 0.7 | 1.1 / 1.8–1.9 | 0.22–0.24 / 0.25 | 0.38–0.45 / 0.4–0.5 |
+| the same without compression | 0.36–0.44 / 0.6 | 0.93–1.2 / 1.5–1.8 | 0.19–0.30 / 0.2–0.3 | 0.33–0.40 / 0.4 |
+
+Sorted ingestion was the plan, and lost. It saves the memtable's CPU time, but encodes the table file inside the commit, where the flush ran on another core. In random order every batch
+becomes an L0 sublevel, so the load merges 55 files instead of 7, and doubles in CPU time. The parallel scan only hid that, and splitting the ranges by `EstimateDiskUsage` took 10% of it.
+
+With packed values a load reads 8 million records a second on one thread (4.5 million if they were written in random order), and about a third of that time builds the tables. So the parallel
+scan went too. Compression stays: it costs about 15% of the CPU time, and reflectors that share a disk write less. A reflector should commit in table order where it can.
+
+A deletion is an entry of an operand, and the merger may drop it only when it has the key's base value. Pebble does not treat the bottom level as a base, so a key's first operand follows an empty `Set`.
+
+The load delivers parts of about 16,384 addresses, each with whole tenant segments, so that a reflector can relay changes meanwhile. Corruption can then be found after some parts. Those are still
+records of one commit, like an old disk, so the caller is only told that the rest is missing.
+
+The cost is format 2, which an older build refuses. The conversion is in place, and was tested with a write failure at each step, on a store that 83e89df's reflector wrote.

@@ -33,7 +33,7 @@ func (space *workspace) waitForReflector(name, description string, isDone func(*
 
 func (space *workspace) findDataDirectory(name string) string {
 	space.t.Helper()
-	paths, err := filepath.Glob(filepath.Join(space.directory, "*", name, "format-1"))
+	paths, err := filepath.Glob(filepath.Join(space.directory, "*", name, "format-2"))
 	if err != nil || len(paths) != 1 {
 		space.t.Fatalf("found the stores %v of %s: %v", paths, name, err)
 	}
@@ -79,7 +79,7 @@ func TestStorageFaults(t *testing.T) {
 		return isBlocked(status) && status.Counters.CommitFailures > 1
 	})
 	dataDirectory := space.findDataDirectory("reflector-0")
-	if err := os.Rename(filepath.Join(dataDirectory, "format-1"), filepath.Join(dataDirectory, "lost")); err != nil {
+	if err := os.Rename(filepath.Join(dataDirectory, "format-2"), filepath.Join(dataDirectory, "lost")); err != nil {
 		t.Fatal(err)
 	}
 	space.expectCommand("lab fault undo", 0, "undone")

@@ -20,7 +20,6 @@ const (
 // compactor compacts the whole database when enough of it is obsolete. Pebble's own policy bounds the
 // cost of a point lookup, which this store never does, and would rewrite a growing table several times.
 type compactor struct {
-	// obsoleteCount estimates the stored versions beyond the table's liveCount addresses.
 	versionCounts
 	minObsoleteCount int
 	// share is random, because every reflector stores the same changes, and they should not compact together.
@@ -55,7 +54,7 @@ func (c *compactor) recordCommit(db *pebble.DB, versionCount, liveCount int) {
 		defer close(done)
 		defer cancel()
 		// Pebble also reports a failure as a BackgroundError.
-		_ = db.Compact(ctx, []byte{addressPrefix}, []byte{originPrefix}, false)
+		_ = db.Compact(ctx, []byte{segmentPrefix}, []byte{originPrefix}, false)
 	}()
 }
 

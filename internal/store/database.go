@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"bilvane.example/evpn/internal/node"
@@ -26,12 +26,14 @@ type database struct {
 	tuning
 	commitNumber uint64
 	metadata     node.StoreMetadata
+	// discardedCount counts the changes that the merger has found obsolete.
+	discardedCount atomic.Int64
 
 	// The remaining fields are set by enableCommits.
 
-	compactor    *compactor
-	marker       commitMarker
-	tableOptions sstable.WriterOptions
+	compactor *compactor
+	marker    commitMarker
+	segments  segmentSet
 }
 
 // pebbleLogger adapts slog. Pebble calls Fatalf only for a violated invariant, because failStopFS
@@ -50,10 +52,12 @@ func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(
 
 // newPebbleOptions tunes Pebble for a store that is read once, by one scan: it needs no cache, and
 // only L0 and one level below it.
-func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebble.Options {
+func (db *database) newPebbleOptions(options Options, isReadOnly bool) *pebble.Options {
+	disk := db.disk
 	pebbleOptions := &pebble.Options{
 		FS:       disk,
 		ReadOnly: isReadOnly,
+		Merger:   newSegmentMerger(&db.discardedCount),
 		Logger:   pebbleLogger{options.Logger},
 		// Raising the version makes the store unreadable for older releases: raise formatVersion too.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
@@ -72,8 +76,6 @@ func newPebbleOptions(disk *failStopFS, options Options, isReadOnly bool) *pebbl
 	}
 	pebbleOptions.Levels[0].BlockSize = 32 << 10
 	pebbleOptions.Experimental.FileCacheShards = 1
-	// An ingested file is then durable with the MANIFEST, and never waits in the log.
-	pebbleOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Otherwise the scan would start a compaction, while the reflector is catching up.
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
 	return pebbleOptions
@@ -101,7 +103,7 @@ func openDatabase(path string, options Options, isReadOnly bool, minCommitNumber
 	db := &database{path: path, disk: newFailStopFS(path, options), tuning: options.tuning}
 	err = func() (err error) {
 		defer recoverPebblePanic(&err)
-		if db.pebble, err = pebble.Open(path, newPebbleOptions(db.disk, options, isReadOnly)); err != nil || db.disk.getError() != nil {
+		if db.pebble, err = pebble.Open(path, db.newPebbleOptions(options, isReadOnly)); err != nil || db.disk.getError() != nil {
 			return err
 		}
 		if err = db.readMetadata(); err == nil && db.commitNumber < minCommitNumber {
@@ -132,12 +134,13 @@ func (db *database) closeAfterError(err error) error {
 }
 
 // enableCommits closes db if it fails.
-func (db *database) enableCommits(options Options, compactor *compactor) (err error) {
-	pebbleOptions := newPebbleOptions(db.disk, options, false)
-	pebbleOptions.EnsureDefaults()
-	db.compactor, db.tableOptions = compactor, pebbleOptions.MakeWriterOptions(0, db.pebble.TableFormat())
+func (db *database) enableCommits(options Options, compactor *compactor, segments segmentSet) (err error) {
+	db.compactor, db.segments = compactor, segments
 	if err = options.Identity.writeFile(db.disk, db.path); err == nil {
 		db.marker, err = openCommitMarker(db.disk, db.path, db.commitNumber)
+	}
+	if err == nil {
+		err = db.convertFormat1()
 	}
 	return db.closeAfterError(err)
 }

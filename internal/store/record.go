@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -10,8 +11,11 @@ import (
 
 // The first byte of a key selects its kind. All integers are big-endian.
 const (
-	// addressPrefix: VNI (4), MAC (6) -> sequence (8), rack (4), IP (4), mobility (4), withdrawn at (4).
-	addressPrefix = 'a'
+	// segmentPrefix: VNI (4) -> a list of changes, newest first. A change is a deletion flag (1), MAC (6),
+	// and an address value: sequence (8), rack (4), IP (4), mobility (4), withdrawn at (4).
+	segmentPrefix = 'S'
+	// format1AddressPrefix: VNI (4), MAC (6) -> an address value.
+	format1AddressPrefix = 'a'
 	// bindingPrefix: VNI (4), IP (16) -> MAC (6), sequence (8), rack (4), withdrawn at (4), router flag (1).
 	bindingPrefix = 'b'
 	// metadataPrefix: commit number (8) -> saved at (8), verified at (8), horizon (8).
@@ -22,7 +26,10 @@ const (
 	// loss of commits from the start of the history.
 	originPrefix = 'o'
 
-	addressKeySize    = 11
+	segmentKeySize    = 5
+	changeHeaderSize  = 7
+	changeSize        = changeHeaderSize + addressValueSize
+	format1KeySize    = 11
 	addressValueSize  = 24
 	bindingKeySize    = 21
 	bindingValueSize  = 23
@@ -30,11 +37,27 @@ const (
 	metadataValueSize = 24
 )
 
-func appendAddressKey(data []byte, key fabric.Key) []byte {
-	return key.MAC.AppendTo(binary.BigEndian.AppendUint32(append(data, addressPrefix), uint32(key.VNI)))
+func appendSegmentKey(data []byte, vni fabric.VNI) []byte {
+	return binary.BigEndian.AppendUint32(append(data, segmentPrefix), uint32(vni))
 }
 
-func appendAddressValue(data []byte, address *fabric.Address) []byte {
+func decodeSegmentKey(key []byte) (fabric.VNI, error) {
+	if len(key) != segmentKeySize || key[0] != segmentPrefix {
+		return 0, fmt.Errorf("unknown key %x", key)
+	}
+	return fabric.VNI(binary.BigEndian.Uint32(key[1:])), nil
+}
+
+func appendDeletion(data []byte, mac fabric.MAC) []byte {
+	return append(mac.AppendTo(append(data, 1)), make([]byte, addressValueSize)...)
+}
+
+func isDeletion(change []byte) bool { return change[0] != 0 }
+
+func getChangedMAC(change []byte) fabric.MAC { return fabric.DecodeMAC(change[1:]) }
+
+func appendChange(data []byte, address *fabric.Address) []byte {
+	data = address.MAC.AppendTo(append(slices.Grow(data, changeSize), 0))
 	data = binary.BigEndian.AppendUint64(data, uint64(address.Sequence))
 	data = binary.BigEndian.AppendUint32(data, uint32(address.Rack))
 	data = binary.BigEndian.AppendUint32(data, uint32(address.IP))
@@ -42,18 +65,22 @@ func appendAddressValue(data []byte, address *fabric.Address) []byte {
 	return binary.BigEndian.AppendUint32(data, address.WithdrawnAt)
 }
 
-func decodeAddress(key, value []byte) (fabric.Address, error) {
-	if len(key) != addressKeySize || key[0] != addressPrefix || len(value) != addressValueSize {
+func decodeFormat1Address(key, value []byte) (fabric.Address, error) {
+	if len(key) != format1KeySize || len(value) != addressValueSize {
 		return fabric.Address{}, fmt.Errorf("invalid address record: key %x, value %x", key, value)
 	}
+	return decodeAddress(fabric.Key{VNI: fabric.VNI(binary.BigEndian.Uint32(key[1:])), MAC: fabric.DecodeMAC(key[5:])}, value), nil
+}
+
+func decodeAddress(key fabric.Key, value []byte) fabric.Address {
 	return fabric.Address{
-		Key:         fabric.Key{VNI: fabric.VNI(binary.BigEndian.Uint32(key[1:])), MAC: fabric.DecodeMAC(key[5:])},
+		Key:         key,
 		Sequence:    fabric.Sequence(binary.BigEndian.Uint64(value)),
 		Rack:        fabric.RackID(binary.BigEndian.Uint32(value[8:])),
 		IP:          fabric.IPv4(binary.BigEndian.Uint32(value[12:])),
 		Mobility:    binary.BigEndian.Uint32(value[16:]),
 		WithdrawnAt: binary.BigEndian.Uint32(value[20:]),
-	}, nil
+	}
 }
 
 func appendBindingKey(data []byte, key fabric.BindingKey) []byte {

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
-	"sort"
-	"sync"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -14,20 +11,19 @@ import (
 	"bilvane.example/evpn/internal/table"
 )
 
-const (
-	// defaultRangeSize is the size in table files of the VNIs that one goroutine scans: about 90,000 addresses.
-	defaultRangeSize = 2 << 20
-	// maxScanThreads leaves cores to the other processes of a large host.
-	maxScanThreads = 8
-)
+// defaultPartLength is the number of addresses after which a scan delivers its whole tenant segments.
+const defaultPartLength = 1 << 14
 
-// versionCounts is what a scan found, for the compactor.
-type versionCounts struct{ liveCount, obsoleteCount int }
+// versionCounts is the compactor's state.
+type versionCounts struct {
+	// obsoleteCount estimates the stored versions beyond the table's liveCount addresses.
+	obsoleteCount, liveCount int
+}
 
-type rangeResult struct {
-	part Contents
+// scanSummary is what commits need to know of the records.
+type scanSummary struct {
 	versionCounts
-	err error
+	segments segmentSet
 }
 
 // visitKeys calls visit for each key from lower up to upper, and returns the number of obsolete versions between them.
@@ -77,81 +73,52 @@ func (db *database) readMetadata() error {
 	return fmt.Errorf("commits before number %d are missing", db.commitNumber)
 }
 
-func encodeSegmentStart(vni int) []byte {
-	return binary.BigEndian.AppendUint32([]byte{addressPrefix}, uint32(vni))
-}
-
-// splitAddressRange returns the bounds of consecutive ranges of whole tenant segments, which cover
-// every key before the bindings. The bounds only balance the work, so an estimate may fail.
-func (db *database) splitAddressRange() [][]byte {
-	const vniCount = int(fabric.MaxVNI) + 1
-	estimateSizeBefore := func(vni int) uint64 {
-		size, _ := db.pebble.EstimateDiskUsage([]byte{addressPrefix}, encodeSegmentStart(vni))
-		return size
-	}
-	bounds, totalSize := [][]byte{nil}, estimateSizeBefore(vniCount)
-	for start, size := 0, uint64(0); size+db.rangeSize < totalSize && start < vniCount-1; size = estimateSizeBefore(start) {
-		start += 1 + sort.Search(vniCount-start-2, func(offset int) bool { return estimateSizeBefore(start+1+offset) >= size+db.rangeSize })
-		bounds = append(bounds, encodeSegmentStart(start))
-	}
-	return append(bounds, []byte{bindingPrefix})
-}
-
-func (db *database) scanAddresses(lower, upper []byte) (result rangeResult) {
+// scanRecords verifies every record. It calls deliver with the tenant segments in ascending order, and
+// with the bindings in the last part.
+func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummary, err error) {
 	var loader table.Loader
-	result.obsoleteCount, result.err = db.visitKeys(lower, upper, func(key, value []byte) error {
-		address, err := decodeAddress(key, value)
-		if loader.Add(&address); !address.IsWithdrawn() {
-			result.liveCount++
+	var address fabric.Address
+	pendingCount, lastVNI := 0, fabric.VNI(0)
+	addAddress := func(address *fabric.Address) {
+		if pendingCount >= db.partLength && address.VNI != lastVNI {
+			deliver(Contents{Tables: loader.Finish(), Metadata: db.metadata})
+			pendingCount = 0
 		}
-		return err
-	})
-	result.part.Tables = loader.Finish()
-	return result
-}
-
-func (db *database) scanBindings() (result rangeResult) {
-	result.obsoleteCount, result.err = db.visitKeys([]byte{bindingPrefix}, []byte{bindingPrefix + 1}, func(key, value []byte) error {
-		binding, err := decodeBinding(key, value)
-		result.part.Bindings = append(result.part.Bindings, binding)
-		return err
-	})
-	return result
-}
-
-// scanRecords verifies every record, on several goroutines. It calls deliver on the caller's goroutine
-// with the tenant segments in ascending order, and last with the bindings. A slow deliver pauses the scan.
-func (db *database) scanRecords(deliver func(part Contents)) (counts versionCounts, err error) {
-	defer recoverPebblePanic(&err)
-	bounds := db.splitAddressRange()
-	results := make([]chan rangeResult, len(bounds))
-	var scans sync.WaitGroup
-	defer scans.Wait()
-	startScan := func(index int) {
-		results[index] = make(chan rangeResult, 1)
-		scans.Go(func() {
-			if index+1 < len(bounds) {
-				results[index] <- db.scanAddresses(bounds[index], bounds[index+1])
-			} else {
-				results[index] <- db.scanBindings()
+		if loader.Add(address); !address.IsWithdrawn() {
+			summary.liveCount++
+		}
+		pendingCount, lastVNI = pendingCount+1, address.VNI
+	}
+	summary.segments = segmentSet{}
+	discardedBefore := db.discardedCount.Load()
+	if _, err = db.visitKeys(nil, []byte{format1AddressPrefix}, func(key, value []byte) error {
+		vni, err := decodeSegmentKey(key)
+		if err := errors.Join(err, checkChangeList(value)); err != nil {
+			return err
+		}
+		summary.segments[vni] = struct{}{}
+		for change := range slices.Chunk(value, changeSize) {
+			if !isDeletion(change) {
+				address = decodeAddress(fabric.Key{VNI: vni, MAC: getChangedMAC(change)}, change[changeHeaderSize:])
+				addAddress(&address)
 			}
-		})
-	}
-	threadCount := min(runtime.GOMAXPROCS(0), maxScanThreads, len(results))
-	for index := range threadCount {
-		startScan(index)
-	}
-	for index := range results {
-		result := <-results[index]
-		if result.err != nil {
-			return counts, result.err
 		}
-		if index+threadCount < len(results) {
-			startScan(index + threadCount)
-		}
-		counts.liveCount, counts.obsoleteCount = counts.liveCount+result.liveCount, counts.obsoleteCount+result.obsoleteCount
-		result.part.Metadata = db.metadata
-		deliver(result.part)
+		return nil
+	}); err != nil {
+		return summary, err
 	}
-	return counts, nil
+	if err := db.visitFormat1Addresses(addAddress); err != nil {
+		return summary, err
+	}
+	last := Contents{Tables: loader.Finish(), Metadata: db.metadata}
+	if summary.obsoleteCount, err = db.visitKeys([]byte{bindingPrefix}, []byte{bindingPrefix + 1}, func(key, value []byte) error {
+		binding, err := decodeBinding(key, value)
+		last.Bindings = append(last.Bindings, binding)
+		return err
+	}); err != nil {
+		return summary, err
+	}
+	summary.obsoleteCount += int(db.discardedCount.Load() - discardedBefore)
+	deliver(last)
+	return summary, nil
 }

@@ -1,6 +1,6 @@
 // Package store keeps a reflector's addresses on disk, in Pebble.
 //
-// A data directory holds LOCK, the database in format-1/, and the last corrupt database in corrupt/.
+// A data directory holds LOCK, the database in format-2/, and the last corrupt database in corrupt/.
 // Open returns exactly the state after the last reported commit or a later one, or else an empty state.
 package store
 
@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -28,7 +29,7 @@ import (
 const (
 	// formatVersion is in the name of the database's directory, so that it cannot be torn and is
 	// known before Pebble touches a file.
-	formatVersion       = 1
+	formatVersion       = 2
 	formatPrefix        = "format-"
 	corruptDirectory    = "corrupt"
 	defaultMemTableSize = 16 << 20
@@ -63,8 +64,8 @@ type Options struct {
 
 // tuning holds the constants that tests reduce.
 type tuning struct {
-	memTableSize, rangeSize     uint64
-	ingestCount                 int
+	memTableSize                uint64
+	partLength                  int
 	checkInterval, stallTimeout time.Duration
 }
 
@@ -97,8 +98,10 @@ type Store struct {
 	// db is nil from a disk failure until it is reopened.
 	db        *database
 	compactor *compactor
-	// isVerified means that every record has been read since the last disk failure.
-	isVerified bool
+	// databasePath names format 1 until the first write to such a store.
+	databasePath string
+	// segments is the result of Load, until the database is opened for commits.
+	segments segmentSet
 	// commitNumber is that of the last commit that was restored or reported as durable.
 	commitNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
@@ -134,8 +137,8 @@ func Open(directory string, options Options) (*Store, Contents, error) {
 func Lock(directory string, options Options) (*Store, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.tuning = tuning{
-		memTableSize: cmp.Or(options.memTableSize, defaultMemTableSize), rangeSize: cmp.Or(options.rangeSize, defaultRangeSize),
-		ingestCount: cmp.Or(options.ingestCount, defaultIngestCount), checkInterval: cmp.Or(options.checkInterval, defaultCheckInterval),
+		memTableSize: cmp.Or(options.memTableSize, defaultMemTableSize),
+		partLength:   cmp.Or(options.partLength, defaultPartLength), checkInterval: cmp.Or(options.checkInterval, defaultCheckInterval),
 		stallTimeout: cmp.Or(options.stallTimeout, defaultStallTimeout),
 	}
 	store := &Store{
@@ -149,7 +152,7 @@ func Lock(directory string, options Options) (*Store, error) {
 	err := store.lockDirectory()
 	if err == nil {
 		// Load sets a corrupt database aside.
-		if err = options.Identity.checkStore(options.FS, getDatabasePath(store.directory)); err == nil || errors.Is(err, ErrCorrupt) {
+		if err = options.Identity.checkStore(options.FS, store.databasePath); err == nil || errors.Is(err, ErrCorrupt) {
 			return store, nil
 		}
 	}
@@ -171,7 +174,10 @@ func (store *Store) Load(deliver func(part Contents)) (isIntact bool, err error)
 	if err != nil {
 		return false, fmt.Errorf("read data directory %s: %w", store.directory, err)
 	}
-	store.isVerified, store.stopped = true, make(chan struct{})
+	if store.segments == nil {
+		store.segments = segmentSet{}
+	}
+	store.stopped = make(chan struct{})
 	go store.serveRequests()
 	return isIntact, nil
 }
@@ -187,9 +193,7 @@ func (store *Store) GetFailure() error {
 	return nil
 }
 
-func getDatabasePath(directory string) string {
-	return filepath.Join(directory, formatPrefix+strconv.Itoa(formatVersion))
-}
+func getDatabasePath(directory string) string { return getFormatPath(directory, formatVersion) }
 
 func (store *Store) lockDirectory() error {
 	disk := store.options.FS
@@ -206,6 +210,13 @@ func (store *Store) lockDirectory() error {
 			return fmt.Errorf("%w: found version %d, this release reads version %d", ErrNewerFormat, version, formatVersion)
 		}
 	}
+	store.databasePath = getDatabasePath(store.directory)
+	if oldPath := getFormatPath(store.directory, 1); slices.Contains(names, filepath.Base(oldPath)) {
+		if slices.Contains(names, filepath.Base(store.databasePath)) {
+			return fmt.Errorf("both %s and %s exist: remove the one that is not current", oldPath, store.databasePath)
+		}
+		store.databasePath = oldPath
+	}
 	if store.lock, err = disk.Lock(filepath.Join(store.directory, "LOCK")); err != nil {
 		return fmt.Errorf("lock failed (is another reflector using it?): %w", err)
 	}
@@ -221,32 +232,33 @@ func (store *Store) unlockDirectory() error {
 }
 
 func (store *Store) readDatabase(deliver func(part Contents)) error {
-	db, err := openDatabase(getDatabasePath(store.directory), store.options, true, 0)
+	db, err := openDatabase(store.databasePath, store.options, true, 0)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) && !errors.Is(err, ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	counts, err := db.scanRecords(deliver)
+	summary, err := db.scanRecords(deliver)
 	if err := db.closeAfterError(err); err != nil {
 		return err
 	}
-	store.commitNumber, store.compactor.versionCounts = db.commitNumber, counts
+	store.commitNumber, store.compactor.versionCounts, store.segments = db.commitNumber, summary.versionCounts, summary.segments
 	return db.close()
 }
 
 // quarantineDatabase keeps only the last corrupt database, so that they cannot fill the disk.
 func (store *Store) quarantineDatabase() error {
 	disk, destination := store.options.FS, filepath.Join(store.directory, corruptDirectory)
-	if _, err := disk.Stat(getDatabasePath(store.directory)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := disk.Stat(store.databasePath); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := disk.RemoveAll(destination); err != nil {
 		return err
 	}
-	if err := disk.Rename(getDatabasePath(store.directory), destination); err != nil {
+	if err := disk.Rename(store.databasePath, destination); err != nil {
 		return err
 	}
+	store.databasePath = getDatabasePath(store.directory)
 	return syncDirectory(disk, store.directory)
 }
 
@@ -336,7 +348,6 @@ func (store *Store) closeDatabase() error {
 
 func (store *Store) discardFailedDatabase() {
 	if store.db != nil && store.db.disk.getError() != nil {
-		store.isVerified = false
 		store.options.Logger.Error("store failed, and will be reopened", "error", store.closeDatabase())
 	}
 }
@@ -356,24 +367,33 @@ func (store *Store) ensureOpen() error {
 }
 
 func (store *Store) openForCommits() error {
-	if !store.isVerified {
+	// Only the first attempt can rely on the scan of Load.
+	segments := store.segments
+	if store.segments = nil; segments == nil {
 		// The lock file may have been deleted with the rest.
 		if err := errors.Join(store.unlockDirectory(), store.lockDirectory()); err != nil {
 			return err
 		}
 	}
-	db, err := openDatabase(getDatabasePath(store.directory), store.options, false, store.commitNumber)
-	if err == nil {
-		err = db.enableCommits(store.options, store.compactor)
+	if err := store.renameFormat1(); err != nil {
+		return err
 	}
-	if err == nil && !store.isVerified {
-		store.compactor.versionCounts, err = db.scanRecords(func(Contents) {})
-		err = db.closeAfterError(err)
+	db, err := openDatabase(store.databasePath, store.options, false, store.commitNumber)
+	if err != nil {
+		return err
 	}
-	if store.isVerified = err == nil; err == nil {
-		store.db = db
+	if segments == nil || db.commitNumber != store.commitNumber {
+		summary, err := db.scanRecords(func(Contents) {})
+		if err := db.closeAfterError(err); err != nil {
+			return err
+		}
+		store.compactor.versionCounts, segments = summary.versionCounts, summary.segments
 	}
-	return err
+	if err := db.enableCommits(store.options, store.compactor, segments); err != nil {
+		return err
+	}
+	store.db = db
+	return nil
 }
 
 func (store *Store) writeBatch(batch *node.StoreBatch) error {

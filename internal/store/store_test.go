@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"maps"
@@ -25,8 +26,8 @@ import (
 // smallMemTable makes a few commits cause log rotations, flushes and compactions.
 const smallMemTable = 32 << 10
 
-// smallTuning also ingests about half of a model's batches, and splits the scan of its table.
-var smallTuning = tuning{memTableSize: smallMemTable, rangeSize: 2 << 10, ingestCount: 81}
+// smallTuning also splits the scan of a model's table into parts.
+var smallTuning = tuning{memTableSize: smallMemTable, partLength: 50}
 
 type testStore struct {
 	*Store
@@ -52,7 +53,7 @@ func (store testStore) commitAndWait(batch *node.StoreBatch) error {
 
 func readContents(t *testing.T, directory string, disk vfs.FS) Contents {
 	t.Helper()
-	store, contents := openStore(t, directory, Options{FS: disk, tuning: tuning{rangeSize: smallTuning.rangeSize}})
+	store, contents := openStore(t, directory, Options{FS: disk, tuning: tuning{partLength: smallTuning.partLength}})
 	requireNoError(t, store.Close())
 	return contents
 }
@@ -306,7 +307,7 @@ func TestOpenRefusesUnusableDirectory(t *testing.T) {
 		t.Errorf("Open of a locked directory returned %v", err)
 	}
 	requireNoError(t, store.Close())
-	requireNoError(t, os.Mkdir(filepath.Join(directory, "format-2"), 0o700))
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "format-3"), 0o700))
 	if _, _, err := Open(directory, options); !errors.Is(err, ErrNewerFormat) {
 		t.Errorf("Open of a newer format returned %v", err)
 	}
@@ -330,12 +331,21 @@ func TestSnapshotHoldsEarlierCommitsOnly(t *testing.T) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add(appendAddressKey(nil, fabric.Key{VNI: 1, MAC: 2}), appendAddressValue(nil, &fabric.Address{Rack: 3}))
+	f.Add(appendSegmentKey(nil, 1), appendDeletion(appendChange(nil, &fabric.Address{Rack: 3}), 0))
 	f.Add(encodeMetadataKey(1), encodeMetadataValue(node.StoreMetadata{SavedAt: 2}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		if address, err := decodeAddress(key, value); err == nil &&
-			(!slices.Equal(appendAddressKey(nil, address.Key)[1:], key[1:]) || !slices.Equal(appendAddressValue(nil, &address), value)) {
-			t.Errorf("address %+v does not encode to its input", address)
+		if vni, err := decodeSegmentKey(key); err == nil && !slices.Equal(appendSegmentKey(nil, vni), key) {
+			t.Errorf("VNI %d does not encode to its input", vni)
+		}
+		if merger, err := newSegmentMerger(new(atomic.Int64)).Merge(key, value); err == nil {
+			merged, _, err := merger.Finish(true)
+			requireNoError(t, err)
+			for change := range slices.Chunk(merged, changeSize) {
+				address := decodeAddress(fabric.Key{MAC: getChangedMAC(change)}, change[changeHeaderSize:])
+				if !bytes.Contains(value, appendChange(nil, &address)) {
+					t.Errorf("address %+v does not encode to its input", address)
+				}
+			}
 		}
 		if number, metadata, err := decodeMetadata(key, value); err == nil &&
 			(!slices.Equal(encodeMetadataKey(number)[1:], key[1:]) || !slices.Equal(encodeMetadataValue(metadata), value)) {
