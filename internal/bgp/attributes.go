@@ -24,6 +24,8 @@ const (
 	AttributeReach               AttributeType = 14
 	AttributeUnreach             AttributeType = 15
 	AttributeExtendedCommunities AttributeType = 16
+	AttributeAS4Path             AttributeType = 17
+	AttributeAS4Aggregator       AttributeType = 18
 	AttributePMSI                AttributeType = 22
 	AttributeTunnelEncapsulation AttributeType = 23
 	AttributeLargeCommunities    AttributeType = 32

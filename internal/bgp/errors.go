@@ -69,10 +69,19 @@ func NewNotification(code ErrorCode, format string, arguments ...any) *Notificat
 	return &Notification{Code: code, Reason: fmt.Sprintf(format, arguments...)}
 }
 
-// WithData sets Data and returns notification.
+// WithData sets Data to a copy of data and returns notification.
 func (notification *Notification) WithData(data ...byte) *Notification {
-	notification.Data = data
+	notification.Data = bytes.Clone(data)
 	return notification
+}
+
+// ConvertToHardReset encapsulates a local notification after which the session is not expected to return, so
+// that neither side retains routes (RFC 8538 section 5.1). It returns any other, or nil, unchanged.
+func (notification *Notification) ConvertToHardReset() *Notification {
+	if notification == nil || notification.Code < CeaseMaxPrefixes || notification.Code > CeaseDeconfigured {
+		return notification
+	}
+	return &Notification{Code: CeaseHardReset, Data: notification.AppendTo(nil)[HeaderLength:], Reason: notification.Reason}
 }
 
 func (notification *Notification) Error() string {

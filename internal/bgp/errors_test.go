@@ -3,6 +3,7 @@ package bgp_test
 import (
 	"bytes"
 	"errors"
+	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
@@ -54,10 +55,18 @@ func TestErrorActions(t *testing.T) {
 	encode := func(attributeType bgp.AttributeType, value ...byte) []byte {
 		return bgp.NewAttribute(attributeType, value).AppendTo(nil)
 	}
+	makePrefixBody := func(label uint32, gateway netip.Addr, routerMAC uint64) []byte {
+		route := bgp.Route{Type: bgp.RoutePrefix, IP: testIPv4, Gateway: gateway, Label: label}
+		return makeBody(route.AppendTo(nil), base, bgp.AppendExtendedCommunities(nil, bgp.NewExtendedCommunity(bgp.KindRouterMAC, routerMAC)))
+	}
 	for expected, cases := range map[string]map[string][]byte{
 		"accept": {
 			"type 2":                     makeBody(mac, base),
 			"type 3":                     makeBody(multicast, base, encode(bgp.AttributePMSI, 0, 6, 0, 0, 1, 10, 0, 0, 1)),
+			"ESI type 6":                 makeBody(replaceByte(mac, 10, 6), base),
+			"MAX-ESI":                    makeBody(slices.Concat(mac[:10], bytes.Repeat([]byte{0xff}, 10), mac[20:]), base),
+			"type 5 with unicast MAC":    makePrefixBody(0, netip.IPv4Unspecified(), 0x0200_0000_0001),
+			"type 5 with ignored MAC":    makePrefixBody(0, testIPv4, 0x0100_5e00_0001),
 			"unknown route type":         makeBody(slices.Concat([]byte{99, 2, 0, 0}, mac), base),
 			"malformed repeated ORIGIN":  makeBody(mac, base, encode(bgp.AttributeOrigin, 9, 9)),
 			"malformed AGGREGATOR":       makeBody(mac, base, encode(bgp.AttributeAggregator, 1)),
@@ -79,7 +88,9 @@ func TestErrorActions(t *testing.T) {
 			"community length":             makeBody(mac, base, encode(bgp.AttributeCommunities, 1, 2, 3)),
 			"extended community length":    makeBody(mac, base, encode(bgp.AttributeExtendedCommunities, 1, 2, 3, 4)),
 			"unknown well-known attribute": makeBody(mac, base, []byte{0x40, 200, 0}),
-			"ESI type":                     makeBody(replaceByte(mac, 10, 6), base),
+			"type 5 with multicast MAC":    makePrefixBody(1, netip.IPv4Unspecified(), 0x0100_5e00_0001),
+			"type 5 with broadcast MAC":    makePrefixBody(0, netip.IPv4Unspecified(), 0xffff_ffff_ffff),
+			"type 5 with all fields zero":  makePrefixBody(0, netip.IPv4Unspecified(), 0),
 			"type 5 with ESI and gateway":  makeBody(prefix, base),
 		},
 		"reset": {
@@ -102,6 +113,19 @@ func TestErrorActions(t *testing.T) {
 			if err := checkUpdate(&update, body); getAction(err) != expected || (expected == "withdraw" && len(update.Reach) == 0) {
 				t.Errorf("%s: error is %v with NLRI %x, expected action %s", name, err, update.Reach, expected)
 			}
+		}
+	}
+}
+
+func TestErrorDataHoldsTheInvalidInput(t *testing.T) {
+	attribute := bgp.NewAttribute(bgp.AttributeUnreach, []byte{7}).AppendTo(nil)
+	updateErr := new(bgp.Update).Parse(append([]byte{0, 0, 0, byte(len(attribute))}, attribute...))
+	refresh := append(bgp.RouteRefresh{Family: bgp.FamilyEVPN}.AppendTo(nil), 0)
+	bgp.EndMessage(refresh)
+	_, refreshErr := bgp.ParseRouteRefresh(refresh[bgp.HeaderLength:])
+	for err, expected := range map[error][]byte{updateErr: attribute, refreshErr: refresh} {
+		if notification, _ := errors.AsType[*bgp.Notification](err); notification == nil || !bytes.Equal(notification.Data, expected) {
+			t.Errorf("the error is %v, expected a NOTIFICATION with the data %x", err, expected)
 		}
 	}
 }

@@ -117,23 +117,30 @@ func (nlri NLRI) AppendKey(buffer []byte) []byte {
 func (nlri NLRI) getPrefixSize() int { return (len(nlri) - offsetPayload - 4) / 2 }
 
 // CheckRoute returns a WithdrawError if nlri, advertised by update, has an invalid field or lacks
-// an attribute that its type requires.
+// an attribute that its type requires. An ESI is opaque, and any value is valid.
 func (update *Update) CheckRoute(nlri NLRI) error {
-	const maxESIType = 5
 	switch {
-	case nlri.Type() == RouteMulticast:
-		if !update.HasPMSI {
-			return WithdrawError("type 3 route has no PMSI Tunnel attribute")
-		}
-	case nlri[offsetESI] > maxESIType:
-		return WithdrawError("ESI type is above 5")
+	case nlri.Type() == RouteMulticast && !update.HasPMSI:
+		return WithdrawError("type 3 route has no PMSI Tunnel attribute")
 	case nlri.Type() == RoutePrefix:
-		route := nlri.Decode()
-		hasESI, hasGateway := route.ESI != [10]byte{}, !route.Gateway.IsUnspecified()
-		_, hasRouterMAC := update.ExtendedCommunities.Find(KindRouterMAC)
-		if (hasESI && hasGateway) || (!hasESI && !hasGateway && !hasRouterMAC && route.Label == 0) {
-			return WithdrawError("type 5 route has an invalid overlay index (RFC 9136 section 3.2)")
-		}
+		return update.checkOverlayIndex(nlri.Decode())
+	}
+	return nil
+}
+
+// checkOverlayIndex applies RFC 9136 section 3.2, by which a gateway IP makes the Router's MAC irrelevant.
+func (update *Update) checkOverlayIndex(route Route) error {
+	const groupBit = 1 << 40
+	hasESI, hasGateway := route.ESI != [10]byte{}, !route.Gateway.IsUnspecified()
+	routerMAC, _ := update.ExtendedCommunities.Find(KindRouterMAC)
+	switch {
+	case hasESI && hasGateway:
+		return WithdrawError("type 5 route has both an ESI and a gateway IP")
+	case hasGateway:
+	case routerMAC.Value()&groupBit != 0:
+		return WithdrawError("type 5 route has a multicast or broadcast Router's MAC")
+	case !hasESI && routerMAC.Value() == 0 && route.Label == 0:
+		return WithdrawError("type 5 route has no ESI, gateway IP, Router's MAC or label")
 	}
 	return nil
 }

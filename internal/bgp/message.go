@@ -83,12 +83,16 @@ func BeginMessage(buffer []byte, messageType MessageType) []byte {
 // EndMessage sets the length of the message that occupies all of message.
 func EndMessage(message []byte) { binary.BigEndian.PutUint16(message[16:], uint16(len(message))) }
 
-// AppendKeepalive appends a KEEPALIVE.
-func AppendKeepalive(buffer []byte) []byte {
-	buffer = BeginMessage(buffer, TypeKeepalive)
-	EndMessage(buffer[len(buffer)-HeaderLength:])
+// AppendMessage appends a header and body.
+func AppendMessage(buffer []byte, messageType MessageType, body []byte) []byte {
+	start := len(buffer)
+	buffer = append(BeginMessage(buffer, messageType), body...)
+	EndMessage(buffer[start:])
 	return buffer
 }
+
+// AppendKeepalive appends a KEEPALIVE.
+func AppendKeepalive(buffer []byte) []byte { return AppendMessage(buffer, TypeKeepalive, nil) }
 
 // RouteRefresh is a ROUTE-REFRESH message (RFC 2918, RFC 7313).
 type RouteRefresh struct {
@@ -100,7 +104,8 @@ type RouteRefresh struct {
 // ParseRouteRefresh parses a message body.
 func ParseRouteRefresh(body []byte) (RouteRefresh, error) {
 	if len(body) != 4 {
-		return RouteRefresh{}, NewNotification(ErrorRefreshLength, "ROUTE-REFRESH body has length %d, expected 4", len(body))
+		return RouteRefresh{}, NewNotification(ErrorRefreshLength, "ROUTE-REFRESH body has length %d, expected 4", len(body)).
+			WithData(AppendMessage(nil, TypeRouteRefresh, body)...)
 	}
 	return RouteRefresh{Family: Family(binary.BigEndian.Uint16(body))<<8 | Family(body[3]), Subtype: body[2]}, nil
 }

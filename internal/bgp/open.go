@@ -218,7 +218,7 @@ func (open *Open) AppendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, ConvertToTwoOctetAS(open.ASN))
 	buffer = binary.BigEndian.AppendUint16(buffer, open.HoldSeconds)
 	buffer = binary.BigEndian.AppendUint32(buffer, open.RouterID)
-	if capabilities := open.encodeCapabilities(); len(capabilities) == 0 {
+	if capabilities := open.EncodeCapabilities(); len(capabilities) == 0 {
 		buffer = append(buffer, 0)
 	} else {
 		buffer = append(buffer, byte(len(capabilities)+2), parameterCapabilities, byte(len(capabilities)))
@@ -228,7 +228,8 @@ func (open *Open) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func (open *Open) encodeCapabilities() (encoded []byte) {
+// EncodeCapabilities returns the capabilities as they appear in the optional parameter.
+func (open *Open) EncodeCapabilities() (encoded []byte) {
 	addCapability := func(code uint8, value ...byte) { encoded = append(append(encoded, code, byte(len(value))), value...) }
 	for _, family := range open.Families {
 		addCapability(capabilityMultiprotocol, byte(family>>16), byte(family>>8), 0, byte(family))

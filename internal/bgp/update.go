@@ -12,6 +12,8 @@ type Update struct {
 
 	// Attributes lists the others in message order, without repeated and discarded ones.
 	Attributes []Attribute
+	// DiscardedType is the type of the last attribute that was repeated, or discarded as invalid, or zero.
+	DiscardedType AttributeType
 
 	Origin          uint8
 	ASPathLength    int
@@ -45,15 +47,21 @@ func (update *Update) Parse(body []byte) error {
 			}
 			return WithdrawError("an attribute overruns the attribute list")
 		}
+		encoded := data[:len(data)-len(rest)]
 		data = rest
 		word, bit := attribute.Type/64, uint64(1)<<(attribute.Type%64)
 		isRepeated := seen[word]&bit != 0
 		seen[word] |= bit
-		if attribute.Type == AttributeReach || attribute.Type == AttributeUnreach {
-			if err := update.parseMultiprotocol(attribute, isRepeated); err != nil {
-				return err
+		switch isMultiprotocol := attribute.Type == AttributeReach || attribute.Type == AttributeUnreach; {
+		case isMultiprotocol && isRepeated:
+			return NewNotification(ErrorMalformedAttributes, "attribute %d is repeated", attribute.Type)
+		case isMultiprotocol:
+			if notification := update.parseMultiprotocol(attribute); notification != nil {
+				return notification.WithData(encoded...)
 			}
-		} else if !isRepeated && withdrawError == nil {
+		case isRepeated:
+			update.DiscardedType = attribute.Type
+		case withdrawError == nil:
 			withdrawError = update.parseAttribute(attribute)
 		}
 	}
@@ -75,11 +83,10 @@ func findAttributes(body []byte) ([]byte, error) {
 	return nil, NewNotification(ErrorMalformedAttributes, "section lengths exceed the UPDATE body of %d bytes", len(body))
 }
 
-func (update *Update) parseMultiprotocol(attribute Attribute, isRepeated bool) error {
+// parseMultiprotocol returns nil or an Optional Attribute Error, whose data is the attribute (RFC 4271 section 6.3).
+func (update *Update) parseMultiprotocol(attribute Attribute) *Notification {
 	value := attribute.Value
 	switch {
-	case isRepeated:
-		return NewNotification(ErrorMalformedAttributes, "attribute %d is repeated", attribute.Type)
 	case len(value) < 3 || attribute.Flags&^FlagPartial != FlagOptional:
 		return NewNotification(ErrorOptionalAttribute, "attribute %d has length %d and flags %#x", attribute.Type, len(value), attribute.Flags)
 	case attribute.Type == AttributeUnreach:
@@ -98,13 +105,16 @@ func (update *Update) parseMultiprotocol(attribute Attribute, isRepeated bool) e
 
 func (update *Update) parseAttribute(attribute Attribute) error {
 	switch length := len(attribute.Value); {
+	case attribute.Type == AttributeAS4Path, attribute.Type == AttributeAS4Aggregator, // RFC 6793 section 4.1.
+		attribute.Type == AttributeAtomicAggregate && length != 0,
+		attribute.Type == AttributeAggregator && length != 8:
+		update.DiscardedType = attribute.Type
+		return nil
 	case !attribute.IsKnown():
 		if attribute.Flags&FlagOptional == 0 {
 			return WithdrawError("an unknown attribute is not optional")
 		}
-	case attribute.Type == AttributeNextHop,
-		attribute.Type == AttributeAtomicAggregate && length != 0,
-		attribute.Type == AttributeAggregator && length != 8:
+	case attribute.Type == AttributeNextHop:
 		return nil
 	case attribute.Flags&^FlagPartial != attributeFlags[attribute.Type]:
 		return WithdrawError("an attribute's flags conflict with its type")
@@ -212,6 +222,13 @@ func beginUpdate(buffer []byte, attributeType AttributeType, family Family) []by
 // EndNLRI sets the length of the first attribute, which extends to the end of message.
 func EndNLRI(message []byte) {
 	binary.BigEndian.PutUint16(message[attributesOffset+2:], uint16(len(message)-attributesOffset-AttributeHeaderLength))
+}
+
+// ShortenNLRI may follow EndNLRI if the NLRI is one route. It gives the attribute a 1-byte length field, after which
+// the caller drops the last byte of message.
+func ShortenNLRI(message []byte) {
+	message[attributesOffset] &^= flagExtendedLength
+	copy(message[attributesOffset+2:], message[attributesOffset+3:])
 }
 
 // EndUpdate sets the lengths of the UPDATE that occupies all of message.

@@ -105,7 +105,7 @@ func (check *validator) requireGateway(reflector *Reflector) {
 	}
 	for index, segment := range gateway.EthernetSegments {
 		path := fmt.Sprintf("gateway.ethernet_segments[%d]", index)
-		check.require(segment.ESI != fabric.ESI{} && segment.ESI.RackID() == fabric.NoRack, path+".esi",
+		check.require(!segment.ESI.IsReserved() && segment.ESI.RackID() == fabric.NoRack, path+".esi",
 			"%v is not the ESI of a third-party Ethernet segment", segment.ESI)
 		check.requireUnique("gateway", path+".esi", segment.ESI)
 		check.requireRackID(path+".rack", segment.Rack)

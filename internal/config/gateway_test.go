@@ -33,6 +33,7 @@ gateway:
 		{"speakers: [192.0.2.21]", "speakers: []", "speakers: empty list"},
 		{":88:99", "", "invalid ESI"},
 		{"00:11:22:33:44:55:66:77:88:99", "03:02:45:56:00:00:01:00:00:01", "is not the ESI of a third-party Ethernet segment"},
+		{"00:11:22:33:44:55:66:77:88:99", "ff:ff:ff:ff:ff:ff:ff:ff:ff:ff", "is not the ESI of a third-party Ethernet segment"},
 		{"vteps: [192.0.2.21]", "vteps: [192.0.2.23]", "192.0.2.23 is not in gateway.vteps"},
 	} {
 		path := filepath.Join(t.TempDir(), "reflector.yaml")

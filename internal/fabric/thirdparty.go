@@ -31,3 +31,8 @@ func (esi *ESI) UnmarshalText(text []byte) error {
 	*esi = ESI(octets)
 	return nil
 }
+
+// IsReserved reports whether esi is zero or MAX-ESI, neither of which names an Ethernet segment (RFC 7432 section 5).
+func (esi ESI) IsReserved() bool {
+	return esi == ESI{} || esi == ESI{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+}

@@ -14,13 +14,18 @@ import (
 // A standard speaker has no BFD and takes no part in the versioned table. Its peer is never
 // started, and its routes are in a separate RIB.
 
+var errSessionReplaced = errors.New("the speaker has restarted gracefully, and opened another session")
+
 func (r *Reflector) startStandardService() {
 	settings := rib.Config{
-		RouterID: r.config.RouterID, MaxPathsPerPeer: r.config.Limits.PathsPerSpeaker,
+		RouterID: r.config.RouterID, MaxPathsPerPeer: r.config.Limits.PathsPerSpeaker, Logger: r.logger,
 		ClosePeer: func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
 			p := r.byConnection[connection]
-			p.Close(notification)
-			r.closePeer(now, p, notification)
+			cause := errSessionReplaced
+			if p.Close(notification); notification != nil {
+				cause = notification
+			}
+			r.closePeer(now, p, cause)
 		},
 	}
 	if r.config.Gateway != nil {
@@ -61,7 +66,8 @@ func (p *peer) HandleStandardMessage(now fabric.Instant, messageType bgp.Message
 }
 
 func (r *Reflector) removeStandardPeer(now fabric.Instant, p *peer, cause error) {
-	notification, _ := errors.AsType[*bgp.Notification](cause)
+	sent, _ := errors.AsType[*bgp.Notification](cause)
+	notification := sent.ConvertToHardReset()
 	if received, isReceived := errors.AsType[*session.PeerError](cause); isReceived {
 		notification = received.Notification
 	}

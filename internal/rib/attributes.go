@@ -18,7 +18,7 @@ const (
 	// requiresLongLived marks a route with LLGR_STALE (RFC 9494 section 4.3).
 	requiresLongLived requirements = 1 << iota
 	requiresExtendedMessage
-	// neverAdvertised marks NO_ADVERTISE, or attributes that fit in no message.
+	// neverAdvertised marks NO_ADVERTISE, or a route that fits in no message.
 	neverAdvertised
 )
 
@@ -38,41 +38,11 @@ type attributeSet struct {
 	rank              rank
 }
 
-// rank holds the inputs of route selection.
-type rank struct {
-	mobility, localPreference, med, neighborAS, originator uint32
-	asPathLength, clusterListLength                        uint16
-	origin                                                 uint8
-	isSticky                                               bool
-}
-
 func convertToInt(value bool) int {
 	if value {
 		return 1
 	}
 	return 0
-}
-
-// comparePreference is negative if first is the better path: RFC 9494 section 4.4, MAC mobility
-// (RFC 7432 section 15), RFC 4271 section 9.1.2, then RFC 4456 section 9.
-func (rib *RIB) comparePreference(first, second *attributeSet) int {
-	left, right := &first.rank, &second.rank
-	medOrder := 0
-	if left.neighborAS == right.neighborAS {
-		medOrder = cmp.Compare(left.med, right.med)
-	}
-	return cmp.Or(
-		cmp.Compare(first.requirements&requiresLongLived, second.requirements&requiresLongLived),
-		convertToInt(right.isSticky)-convertToInt(left.isSticky),
-		cmp.Compare(right.mobility, left.mobility),
-		cmp.Compare(right.localPreference, left.localPreference),
-		cmp.Compare(left.asPathLength, right.asPathLength),
-		cmp.Compare(left.origin, right.origin),
-		medOrder,
-		cmp.Compare(left.originator, right.originator),
-		cmp.Compare(left.clusterListLength, right.clusterListLength),
-		cmp.Compare(rib.sources[first.source].routerID, rib.sources[second.source].routerID),
-	)
 }
 
 // addAttributes stores the attributes of update as they are reflected, with one reference.
@@ -119,14 +89,20 @@ func (rib *RIB) storeAttributes(set attributeSet, nextHop []byte, list []bgp.Att
 		}
 	}
 	rib.attributeList, rib.attributeBuffer = list, encoded
-	if length := bgp.ReachOverhead + len(encoded) + bgp.MaxNLRILength; length > bgp.MaxExtendedLength {
-		set.requirements |= neverAdvertised
-	} else if length > bgp.MaxLength {
-		set.requirements |= requiresExtendedMessage
-	}
 	set.block, set.length, set.referenceCount = rib.blocks.add(encoded), uint32(len(encoded)), 1
 	rib.sources[set.source].attributeSetCount++
 	return rib.attributeSets.add(set)
+}
+
+// getRequirements adds to those of the path's attributes what follows from the size of its shortest UPDATE.
+func (set *attributeSet) getRequirements(stored *path) requirements {
+	switch length := bgp.ReachOverhead - 1 + int(set.length) + int(stored.nlriLength); {
+	case length > bgp.MaxExtendedLength:
+		return set.requirements | neverAdvertised
+	case length > bgp.MaxLength:
+		return set.requirements | requiresExtendedMessage
+	}
+	return set.requirements
 }
 
 // addStaleAttributes copies a set with LLGR_STALE added. It returns zero if the set has NO_LLGR.
@@ -178,9 +154,10 @@ func (rib *RIB) hasSameAttributes(firstID, secondID attributesID) bool {
 	return first.nextHopLength == second.nextHopLength && bytes.Equal(rib.getBlock(first), rib.getBlock(second))
 }
 
-// keepsReceivers reports whether every peer that may be sent previous may also be sent next.
-func (rib *RIB) keepsReceivers(previous, next *attributeSet) bool {
-	if previous.source != next.source || next.requirements&^previous.requirements != 0 {
+// keepsReceivers reports whether every peer that may be sent the previous path may also be sent the next.
+func (rib *RIB) keepsReceivers(previousID, nextID pathID) bool {
+	previous, next := rib.getPathAttributes(previousID), rib.getPathAttributes(nextID)
+	if previous.source != next.source || next.getRequirements(rib.paths.get(nextID))&^previous.getRequirements(rib.paths.get(previousID)) != 0 {
 		return false
 	}
 	// The search is linear: route targets in a new order only cost a redundant withdrawal.

@@ -86,20 +86,21 @@ func (rib *RIB) appendMessage(data []byte, slots []logSlot) ([]byte, []logSlot, 
 	id := rib.paths.get(first.best).attributes
 	set := rib.attributeSets.get(id)
 	nextHop, attributes := rib.getEncoded(set)
-	isWithdrawal, maxLength := first.isTombstone() || set.requirements&neverAdvertised != 0, bgp.MaxLength
+	required := set.getRequirements(rib.paths.get(first.best))
+	isWithdrawal, maxLength := first.isTombstone() || required&neverAdvertised != 0, bgp.MaxLength
 	if isWithdrawal {
 		data, attributes = bgp.BeginUnreach(data, bgp.FamilyEVPN), nil
-	} else if data = bgp.BeginReach(data, bgp.FamilyEVPN, nextHop); set.requirements&requiresExtendedMessage != 0 {
+	} else if data = bgp.BeginReach(data, bgp.FamilyEVPN, nextHop); required&requiresExtendedMessage != 0 {
 		maxLength = bgp.MaxExtendedLength
 	}
-	for ; len(slots) > 0; slots = slots[1:] {
+	for nlriStart := len(data); len(slots) > 0; slots = slots[1:] {
 		if slots[0].route == 0 {
 			continue
 		}
 		entry := rib.routes.get(slots[0].route)
 		stored := rib.paths.get(entry.best)
 		if stored.attributes != id || entry.isTombstone() != first.isTombstone() || entry.hasLostReceivers != first.hasLostReceivers ||
-			len(data)-start+int(stored.nlriLength)+len(attributes) > maxLength {
+			set.getRequirements(stored) != required || len(data) > nlriStart && len(data)-start+int(stored.nlriLength)+len(attributes) > maxLength {
 			break
 		}
 		if isWithdrawal {
@@ -108,11 +109,14 @@ func (rib *RIB) appendMessage(data []byte, slots []logSlot) ([]byte, []logSlot, 
 			data = append(data, rib.getNLRI(stored)...)
 		}
 	}
-	bgp.EndNLRI(data[start:])
+	if bgp.EndNLRI(data[start:]); len(data)-start+len(attributes) > maxLength {
+		bgp.ShortenNLRI(data[start:])
+		data = data[:len(data)-1]
+	}
 	data = append(data, attributes...)
 	bgp.EndUpdate(data[start:])
 	return data, slots, span{end: uint32(len(data)), attributes: id, scope: scope{
-		source: set.source, requirements: set.requirements, hasLostReceivers: first.hasLostReceivers,
+		source: set.source, requirements: required, hasLostReceivers: first.hasLostReceivers,
 	}}
 }
 

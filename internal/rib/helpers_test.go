@@ -34,6 +34,7 @@ type client struct {
 	// received lists the keys of all advertisements and withdrawals, in order.
 	received []string
 	endCount int
+	isClosed bool
 	closedBy *bgp.Notification
 }
 
@@ -49,7 +50,7 @@ func newHarness(test failer, config Config) *harness {
 	setup := &harness{test: test, now: 1}
 	config.RouterID = reflectorID
 	config.ClosePeer = func(_ fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
-		setup.clients[connection-1].closedBy = notification
+		setup.clients[connection-1].isClosed, setup.clients[connection-1].closedBy = true, notification
 	}
 	setup.rib = New(config, setup)
 	return setup

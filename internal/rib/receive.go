@@ -1,7 +1,9 @@
 package rib
 
 import (
+	"encoding/hex"
 	"errors"
+	"fmt"
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
@@ -12,6 +14,8 @@ const (
 	// maxChangeBurst is the number of a source's changes per Advance that precede bulk.
 	maxChangeBurst = 256
 	maxMemberships = 1 << 18
+	// A source's malformed UPDATEs are logged at malformedLogRate a second, after a burst of malformedLogBurst.
+	malformedLogRate, malformedLogBurst = 1, 64
 )
 
 // HandleMessage applies the body of an UPDATE or ROUTE-REFRESH. After an error, which is a
@@ -45,14 +49,39 @@ func (rib *RIB) ApplyLocalUpdate(now fabric.Instant, body []byte) error {
 	return rib.applyUpdate(rib.sources[localSource], body)
 }
 
+// applyUpdate logs an UPDATE with any error once, with its NLRI and the whole message (RFC 7606 section 6).
 func (rib *RIB) applyUpdate(from *source, body []byte) error {
+	rib.withdrawError = nil
+	err := rib.applyUpdateBody(from, body)
+	switch {
+	case err != nil:
+		rib.logMalformed(from, body, "session reset", err)
+		return err
+	case rib.withdrawError != nil:
+		rib.logMalformed(from, body, "treat-as-withdraw", rib.withdrawError)
+	case rib.update.DiscardedType != 0:
+		rib.logMalformed(from, body, "attribute discard", fmt.Errorf("attribute %d is repeated or invalid", rib.update.DiscardedType))
+	}
+	return rib.checkLimits(from)
+}
+
+func (rib *RIB) logMalformed(from *source, body []byte, action string, cause error) {
+	if remaining, hasToken := from.logBucket.Take(rib.now, malformedLogRate, malformedLogBurst); hasToken {
+		from.logBucket = remaining
+		rib.config.Logger.Error("malformed UPDATE", "peer", from.routerID, "action", action, "cause", cause,
+			"nlri", hex.EncodeToString(rib.update.Reach), "withdrawn_nlri", hex.EncodeToString(rib.update.Unreach),
+			"update", hex.EncodeToString(bgp.AppendMessage(nil, bgp.TypeUpdate, body)))
+	}
+}
+
+func (rib *RIB) applyUpdateBody(from *source, body []byte) error {
 	update, isUsable := &rib.update, true
 	if err := update.Parse(body); err != nil {
 		if _, isWithdrawn := errors.AsType[bgp.WithdrawError](err); !isWithdrawn {
 			return err
 		}
 		rib.counters.MalformedUpdates++
-		isUsable = false
+		isUsable, rib.withdrawError = false, err
 	} else if update.IsEndOfRIB() {
 		rib.handleEndOfRIB(from, update.UnreachFamily)
 		return nil
@@ -108,15 +137,25 @@ func (rib *RIB) applyRoutes(from *source, data []byte, isAdvertised bool) error 
 			rib.counters.SkippedRoutes++
 		case !isAdvertised:
 			rib.withdrawRoute(from, nlri)
-		case rib.update.CheckRoute(nlri) != nil:
-			rib.counters.MalformedRoutes++
-			rib.withdrawRoute(from, nlri)
 		default:
-			rib.advertiseRoute(from, nlri, attributes)
+			if err := rib.update.CheckRoute(nlri); err != nil {
+				rib.counters.MalformedRoutes++
+				rib.withdrawError = err
+				rib.withdrawRoute(from, nlri)
+			} else {
+				rib.advertiseRoute(from, nlri, attributes)
+			}
 		}
 	}
-	if from.currentPathCount > rib.config.MaxPathsPerPeer {
+	return nil
+}
+
+func (rib *RIB) checkLimits(from *source) error {
+	switch {
+	case from.currentPathCount > rib.config.MaxPathsPerPeer:
 		return bgp.NewNotification(bgp.CeaseMaxPrefixes, "peer has %d paths, the limit is %d", from.currentPathCount, rib.config.MaxPathsPerPeer)
+	case from.peer != nil && len(from.peer.memberships) > maxMemberships:
+		return bgp.NewNotification(bgp.CeaseMaxPrefixes, "peer has %d RT constraint routes, the limit is %d", len(from.peer.memberships), maxMemberships)
 	}
 	return nil
 }
@@ -148,9 +187,6 @@ func (from *peer) applyMemberships(data []byte, isAdvertised bool) error {
 			delete(from.memberships, constraint)
 		}
 		from.needsScan = from.needsScan || len(from.memberships) != previousCount
-	}
-	if len(from.memberships) > maxMemberships {
-		return bgp.NewNotification(bgp.CeaseMaxPrefixes, "peer has %d RT constraint routes, the limit is %d", len(from.memberships), maxMemberships)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"hash/maphash"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -44,7 +45,9 @@ type Config struct {
 	RouterID fabric.RouterID
 	// MaxPathsPerPeer is the number of paths beyond which a peer's session is closed.
 	MaxPathsPerPeer int
-	// ClosePeer must close a session that the RIB has already removed.
+	// Logger, if not nil, is told of malformed UPDATEs.
+	Logger *slog.Logger
+	// ClosePeer must close a session that the RIB has already removed. notification may be nil.
 	ClosePeer func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification)
 	// OnBestPath, if not nil, is told of each change of a best path. It must not call the RIB.
 	OnBestPath func(BestPath)
@@ -116,8 +119,11 @@ type RIB struct {
 	maintenanceAt        fabric.Instant
 	counters             Counters
 
-	update                                     bgp.Update
+	update bgp.Update
+	// withdrawError is the last reason for which routes of update were treated as withdrawn, or nil.
+	withdrawError                              error
 	attributeList                              []bgp.Attribute
+	candidates                                 map[uint32]pathID
 	spanBuffer                                 []span
 	attributeBuffer, valueBuffer, outputBuffer []byte
 }
@@ -126,9 +132,10 @@ type RIB struct {
 func New(config Config, network node.Network) *RIB {
 	config.MaxPathsPerPeer = cmp.Or(config.MaxPathsPerPeer, DefaultMaxPathsPerPeer)
 	config.maxRetainedTombstones = cmp.Or(config.maxRetainedTombstones, maxRetainedTombstones)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	rib := &RIB{
 		config: config, network: network, hashSeed: maphash.MakeSeed(),
-		connections: map[node.ConnectionID]*peer{}, maintenanceAt: fabric.Never,
+		connections: map[node.ConnectionID]*peer{}, candidates: map[uint32]pathID{}, maintenanceAt: fabric.Never,
 	}
 	rib.findSource(config.RouterID)
 	return rib
@@ -144,7 +151,12 @@ func (rib *RIB) AddPeer(now fabric.Instant, description Peer) error {
 	}
 	if replaced := from.peer; replaced != nil {
 		rib.RemovePeer(now, replaced.Connection, nil)
-		rib.config.ClosePeer(now, replaced.Connection, bgp.NewNotification(bgp.CeaseCollision, "peer %s opened another session", description.RouterID))
+		// A NOTIFICATION would end the graceful restart (RFC 4724 section 4.2).
+		var notification *bgp.Notification
+		if replaced.Capabilities.GracefulRestart == nil {
+			notification = bgp.NewNotification(bgp.CeaseCollision, "peer %s opened another session", description.RouterID)
+		}
+		rib.config.ClosePeer(now, replaced.Connection, notification)
 	}
 	capabilities := &description.Capabilities
 	added := &peer{Peer: description, source: from, establishedAt: now, feed: feed{needsScan: true, needsFullScan: true, progressAt: now}}
@@ -160,6 +172,7 @@ func (rib *RIB) AddPeer(now fabric.Instant, description Peer) error {
 		rib.network.Write(added.Connection, bgp.AppendEndOfRIB(nil, bgp.FamilyConstraint))
 	}
 	from.peer, rib.connections[added.Connection], rib.peers = added, added, append(rib.peers, added)
+	from.address = description.Address
 	rib.resumePaths(from, capabilities)
 	rib.scheduleMaintenance()
 	return nil
@@ -182,9 +195,6 @@ func (rib *RIB) RemovePeer(now fabric.Instant, connection node.ConnectionID, not
 	rib.now, removed.source.peer = now, nil
 	delete(rib.connections, connection)
 	rib.peers = slices.DeleteFunc(rib.peers, func(other *peer) bool { return other == removed })
-	if notification != nil && notification.Code == bgp.CeaseMaxPrefixes {
-		notification = &bgp.Notification{Code: bgp.CeaseHardReset} // RFC 8538 section 5.1.
-	}
 	rib.retainPaths(removed.source, &removed.Capabilities, notification)
 }
 

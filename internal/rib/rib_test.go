@@ -116,7 +116,7 @@ func TestRestartWithoutForwardingStateDeletesPaths(t *testing.T) {
 	setup.connect(Peer{RouterID: 1})
 	setup.settle(0)
 	requireRouteCount(t, receiver, 0)
-	if sender.closedBy == nil || setup.rib.AddPeer(setup.now, Peer{RouterID: 1, Address: 5}) == nil {
+	if !sender.isClosed || setup.rib.AddPeer(setup.now, Peer{RouterID: 1, Address: 5}) == nil {
 		t.Fatal("expected the old session to be closed, and the router ID to be refused at another address")
 	}
 }

@@ -140,15 +140,6 @@ func (rib *RIB) replacePath(id routeID, link *pathID, added pathID, priority cla
 	}
 }
 
-func (rib *RIB) selectBest(best pathID) pathID {
-	for id := rib.paths.get(best).next; id != 0; id = rib.paths.get(id).next {
-		if rib.comparePreference(rib.getPathAttributes(id), rib.getPathAttributes(best)) < 0 {
-			best = id
-		}
-	}
-	return best
-}
-
 func (rib *RIB) getPathAttributes(id pathID) *attributeSet {
 	return rib.attributeSets.get(rib.paths.get(id).attributes)
 }
@@ -157,7 +148,7 @@ func (rib *RIB) publishRoute(id routeID, previous pathID, priority class) {
 	entry := rib.routes.get(id)
 	if previous != 0 {
 		rib.logs[entry.class].removeRoute(entry.position)
-		if previous != entry.best && !rib.keepsReceivers(rib.getPathAttributes(previous), rib.getPathAttributes(entry.best)) {
+		if previous != entry.best && !rib.keepsReceivers(previous, entry.best) {
 			entry.hasLostReceivers = true
 		}
 	}

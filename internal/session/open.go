@@ -1,7 +1,9 @@
 package session
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"bilvane.example/evpn/internal/bgp"
@@ -34,8 +36,12 @@ func (session *Session) handleOpen(now fabric.Instant, body []byte, handler Hand
 	if err != nil {
 		return session.failMalformed(err)
 	}
+	session.peer.Standard = open.Capabilities
 	capability, err := wire.FindCapability(open.Unknown)
 	if err != nil {
+		if notification, _ := errors.AsType[*bgp.Notification](err); notification != nil && notification.Code == bgp.ErrorUnsupportedCapability {
+			_, notification.Data = session.listMissingCapabilities(false)
+		}
 		return session.fail(err)
 	}
 	session.peer = Peer{RouterID: fabric.RouterID(open.RouterID), ASN: open.ASN, Capability: capability, Standard: open.Capabilities}
@@ -60,6 +66,7 @@ func (session *Session) handleOpen(now fabric.Instant, body []byte, handler Hand
 func (session *Session) checkPeer(handler Handler) error {
 	config, peer := &session.config, &session.peer
 	_, isStandardServed := handler.(StandardHandler)
+	missingNames, missing := session.listMissingCapabilities(isStandardServed)
 	switch {
 	case peer.ASN != config.ASN:
 		return bgp.NewNotification(bgp.ErrorBadPeerAS, "peer %s has ASN %d, expected %d: only iBGP is supported", peer.RouterID, peer.ASN, config.ASN)
@@ -67,16 +74,29 @@ func (session *Session) checkPeer(handler Handler) error {
 		return bgp.NewNotification(bgp.ErrorBadPeerAS, "peer %s is of fabric %q, expected %q", peer.RouterID, peer.Capability.Fabric, config.Capability.Fabric)
 	case peer.RouterID == config.RouterID:
 		return bgp.NewNotification(bgp.ErrorBadIdentifier, "peer has the local router ID %s", peer.RouterID)
-	case !slices.Contains(peer.Standard.Families, bgp.FamilyEVPN):
-		return bgp.NewNotification(bgp.ErrorUnsupportedCapability, "peer %s lacks the L2VPN EVPN family", peer.RouterID).WithData(1, 4, 0, 25, 0, 70)
-	case !peer.Standard.HasFourOctetAS:
-		return bgp.NewNotification(bgp.ErrorUnsupportedCapability, "peer %s lacks the 4-octet AS capability", peer.RouterID).WithData(65, 0)
-	case peer.Capability != nil && !peer.Standard.HasExtendedMessage:
-		return bgp.NewNotification(bgp.ErrorUnsupportedCapability, "fabric peer %s lacks extended messages", peer.RouterID).WithData(6, 0)
-	case peer.Capability == nil && !isStandardServed:
-		return bgp.NewNotification(bgp.ErrorUnsupportedCapability, "peer %s lacks the fabric capability", peer.RouterID).WithData(wire.CapabilityCode, 0)
+	case len(missingNames) > 0:
+		return bgp.NewNotification(bgp.ErrorUnsupportedCapability, "peer %s lacks %s", peer.RouterID, strings.Join(missingNames, " and ")).WithData(missing...)
 	case config.Admit != nil:
 		return config.Admit(*peer)
 	}
 	return nil
+}
+
+// listMissingCapabilities returns the required capabilities that the peer lacks: by name, and encoded as in this
+// node's OPEN (RFC 5492 section 5).
+func (session *Session) listMissingCapabilities(isStandardServed bool) (names []string, encoded []byte) {
+	peer, missing := &session.peer, bgp.Open{ASN: session.config.ASN}
+	if !slices.Contains(peer.Standard.Families, bgp.FamilyEVPN) {
+		names, missing.Families = append(names, "the L2VPN EVPN family"), []bgp.Family{bgp.FamilyEVPN}
+	}
+	if !peer.Standard.HasFourOctetAS {
+		names, missing.HasFourOctetAS = append(names, "the 4-octet AS capability"), true
+	}
+	if peer.Capability != nil && !peer.Standard.HasExtendedMessage {
+		names, missing.HasExtendedMessage = append(names, "extended messages"), true
+	}
+	if peer.Capability == nil && !isStandardServed {
+		names, missing.Unknown = append(names, "the fabric capability"), []bgp.RawCapability{session.config.Capability.Encode()}
+	}
+	return names, missing.EncodeCapabilities()
 }

@@ -117,7 +117,7 @@ func (session *Session) handleMessage(now fabric.Instant, messageType bgp.Messag
 	default:
 		// The subcodes of RFC 6608 follow the order of the states.
 		code := bgp.ErrorUnexpectedMessage + 1 + bgp.ErrorCode(session.state)
-		return session.failMalformed(bgp.NewNotification(code, "message of type %d arrived in state %s", messageType, session.state))
+		return session.failMalformed(bgp.NewNotification(code, "message of type %d arrived in state %s", messageType, session.state).WithData(byte(messageType)))
 	}
 	return nil
 }

@@ -201,6 +201,9 @@ func (session *Session) Close(notification *bgp.Notification) {
 	if session.state == Closed {
 		return
 	}
+	if restart := session.peer.Standard.GracefulRestart; restart != nil && restart.HasNotification && session.state == Established {
+		notification = notification.ConvertToHardReset()
+	}
 	if notification != nil {
 		session.write(notification.AppendTo(session.config.Buffers.output[:0]))
 	}

@@ -36,7 +36,7 @@ func FindCapability(capabilities []bgp.RawCapability) (*Capability, error) {
 		if value[0] != Version {
 			return nil, bgp.NewNotification(bgp.ErrorUnsupportedCapability,
 				"peer has fabric protocol version %d, expected %d: run the same release on both nodes", value[0], Version,
-			).WithData(CapabilityCode, byte(magicLength+1), 'E', 'V', 'P', 'N', Version)
+			)
 		}
 		if len(raw.Value) < capabilityLength || (Role(value[1]) != RoleSwitch && Role(value[1]) != RoleReflector) {
 			return nil, bgp.NewNotification(bgp.ErrorMalformedOpen, "fabric capability %x has an invalid length or role", raw.Value)
