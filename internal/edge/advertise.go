@@ -186,10 +186,13 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
 		s.endTask(t)
 		winner, _ := t.segment.Get(t.MAC)
 		hasLost := winner.Supersedes(&t.record) && winner.Location() != t.record.Location()
-		if t.isManaged && (!hasLost || t.record.IsWithdrawn()) {
+		switch {
+		case t.isManaged && (!hasLost || t.record.IsWithdrawn()):
 			s.queueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.record.Sequence, WinningSequence: winner.Sequence, IsAccepted: true})
-		} else if hasLost != t.record.IsWithdrawn() {
+		case hasLost != t.record.IsWithdrawn():
 			s.startReclaim(now, t.link, t.segment, t.Key, t.ip)
+		default:
+			s.acceptAnnouncement(t.link, t.Key, t.announcement)
 		}
 	}
 }

@@ -16,10 +16,14 @@ const (
 	// covering the tenant segments of one residue, so that probes share wake-ups without bursting.
 	agingPasses = 4
 	agingSteps  = 32
-	// agingRounds is the number of consecutive unanswered rounds of probes that precede a withdrawal.
+	// agingRounds is the number of unanswered rounds of probes that precede a withdrawal.
 	agingRounds = 8
 	// agingReplyTimeout is the shortest wait for the replies to a round. It exceeds the detection time of a link.
 	agingReplyTimeout = 250 * time.Millisecond
+	// A round does not count if its echo takes longer than maxEchoWait, which linkEchoes must cover.
+	maxEchoWait = time.Second
+	// agingPollInterval is how often a task checks for that echo, or whether the rack sends on the link again.
+	agingPollInterval = 80 * time.Millisecond
 	// agingGapIntervals is the longest loss of the link or the reflectors, in BFD intervals, that does not
 	// restart the address timeout.
 	agingGapIntervals = 20
@@ -27,9 +31,6 @@ const (
 	minUnattachedTime = 1500 * time.Millisecond
 	// reattachmentTime is how long a link may work before its switch's siblings know: BFD, damping and the feeds.
 	reattachmentTime = 750 * time.Millisecond
-	// maxUnclaimedReturnAge is the age of a record up to which its VM can leave and return without a new
-	// claim: announcementPeriod, plus the longest interval between two announcements.
-	maxUnclaimedReturnAge = announcementPeriod + 350*time.Millisecond
 	// meshMergeTime is the time in which a reflector that has returned passes on its records.
 	meshMergeTime = 1500 * time.Millisecond
 )
@@ -167,23 +168,18 @@ func (s *Switch) restartSiblingsAging(now fabric.Instant, t *task) {
 }
 
 // continueAsAging follows an unanswered learning task, which has kept its address out of the passes.
-// Its last two rounds count towards the address timeout if their replies would have arrived.
+// Its last round may count towards the address timeout.
 func (s *Switch) continueAsAging(now fabric.Instant, ended *task) {
 	record, _ := ended.segment.Get(ended.MAC)
 	if record.Location() != ended.rack {
 		return
 	}
-	t := s.startTask(ended.link, ended.segment, ended.Key, purposeAge, record.IP)
-	if t == nil {
-		return
-	}
-	t.record = record
-	if since := t.link.probePath.distributingSince; ended.purpose == purposeLearn && since != 0 && since <= ended.startedAt {
-		if t.round, t.probedAt = ended.round, ended.startedAt; ended.startedAt.Sub(since) >= roundIntervals[ended.round-2] {
-			t.startedAt = ended.startedAt
+	if t := s.startTask(ended.link, ended.segment, ended.Key, purposeAge, record.IP); t != nil {
+		if t.record = record; ended.purpose == purposeLearn {
+			t.round, t.probedAt, t.isRoundOpen = ended.round, ended.startedAt, true
 		}
+		s.schedule(t, now)
 	}
-	s.schedule(t, now)
 }
 
 // recheckTimeout follows a withdrawal that was abandoned with the last session. After a short gap the
@@ -200,43 +196,42 @@ func (s *Switch) recheckTimeout(now fabric.Instant, abandoned *task) {
 	}
 }
 
-// runAgingTask withdraws an address whose VM has answered no probe for the address timeout. While the
-// rack does not send on the link, the timeout keeps running, but it can neither start nor end.
+// runAgingTask withdraws an address whose VM has answered no probe for the address timeout. The timeout
+// starts with a round whose answers would have arrived, and ends once agingRounds such rounds are spread over it.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
-	path := &t.link.probePath
-	switch {
-	case !s.isSilenceValid(now, t, &record) || now.Sub(path.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < path.workingSince:
+	l := t.link
+	if !s.isSilenceValid(now, t, &record) || now.Sub(l.probePath.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < l.probePath.workingSince {
 		s.endTask(t)
 		return
-	case path.distributingSince == 0 || t.round == 1 && s.shouldDeferRetry(now, t.probedAt):
-		s.schedule(t, now.Add(2*agingReplyTimeout))
+	}
+	isAwaitingEcho := t.isRoundOpen && !l.echoes.hasReply(t.probedAt) && now.Sub(t.probedAt) < maxEchoWait
+	if isAwaitingEcho || l.probePath.distributingSince == 0 || t.round == 1 && s.shouldDeferRetry(now, t.probedAt) {
+		s.schedule(t, now.Add(agingPollInterval))
 		return
-	case t.round <= 1 || t.probedAt < path.distributingSince:
-		// The reply to the single probe of round 0 may have gone to a sibling.
-		t.missedRoundCount = 0
-	case t.link.echoes.latestAt >= t.probedAt:
-		// The margin covers probes that a slow link still holds.
-		t.startedAt = cmp.Or(t.startedAt, now.Add(agingReplyTimeout))
+	}
+	isMissed := t.isRoundOpen && l.distributedEchoes.hasReply(t.probedAt)
+	if t.isRoundOpen = false; isMissed {
+		t.startedAt = cmp.Or(t.startedAt, now)
 		t.missedRoundCount++
 	}
 	var remaining time.Duration
 	if t.startedAt != 0 {
-		remaining = t.startedAt.Add(s.config.AddressTimeout).Sub(now)
-		if age := s.getAge(now, record.Sequence); age >= 0 {
-			remaining = max(remaining, maxUnclaimedReturnAge+s.config.AddressTimeout-age)
-		}
+		remaining = t.startedAt.Add(s.config.AddressTimeout + agingReplyTimeout).Sub(now)
 	}
-	if t.missedRoundCount >= agingRounds && remaining <= 0 && t.link.hasSeenAllClaims {
+	switch pause := remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)) - agingReplyTimeout; {
+	case isMissed && t.missedRoundCount >= agingRounds && remaining <= 0 && l.hasSeenAllClaims:
 		if t.isRecheck {
 			s.observer.ObserveConfirmation(now, t.Key, t.rack)
 		}
-		s.withdraw(now, t.link, t.segment, &record)
-		return
+		s.withdraw(now, l, t.segment, &record)
+	case isMissed && pause > 0:
+		s.schedule(t, now.Add(pause))
+	default:
+		t.probedAt, t.isRoundOpen = now, t.isRoundDecisive()
+		s.sendProbes(now, t)
+		s.schedule(t, now.Add(agingReplyTimeout))
 	}
-	t.probedAt = now
-	s.sendProbes(now, t)
-	s.schedule(t, now.Add(max(remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)), agingReplyTimeout)))
 }
 
 // isSilenceValid reports whether the unanswered probes of t also count against record. A claim that

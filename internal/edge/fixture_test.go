@@ -118,7 +118,7 @@ func (f *fixture) answerDatagrams() {
 			f.rackBFD.Receive(f.Now, &control)
 		case packet.Decode(datagram.Payload, &sent) != nil:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
-			sent.Kind = packet.KindPathReply
+			sent.Kind, sent.Quality = packet.KindPathReply, packet.LinkGood
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind == packet.KindFloodLease:
 			if f.rackBFD.GetRemoteDiagnostic() == bfd.NoDiagnostic {

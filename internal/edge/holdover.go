@@ -41,7 +41,10 @@ func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
 		if step := time.Duration(earliest - h.sentTime.Add(age)); h.sentAt != 0 && age < holdoverRefreshInterval && step <= clock.Tolerance && step > -clock.MaxHoldoverDelay {
 			return
 		}
-		h.sentTime = earliest
+		if h.sentTime = earliest; now.Sub(l.echoes.requestedAt) >= holdoverRefreshInterval/2 {
+			// The rack's token drifts as its fabric time does.
+			s.sendLinkEcho(now, l)
+		}
 	}
 	h.sentAt = now
 	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})

@@ -2,24 +2,16 @@ package edge
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
 const (
-	// announcementPeriod covers the rounds in which a hypervisor announces one migration.
-	announcementPeriod = time.Second
-	// lastRoundAge lies between the last two of those rounds, at 450 ms and 800 ms.
-	lastRoundAge = 600 * time.Millisecond
-	// minRestartAge is the age from which a probe that a migration has invalidated is replaced without
-	// waiting for its answer.
-	minRestartAge = 20 * time.Millisecond
-	// maxSiblingClockError is the margin by which a sibling must have received an announcement before a
-	// number was taken, for that number to stay valid.
-	maxSiblingClockError = 20 * time.Millisecond
+	// datingMargin covers the variation of a link's delay between a frame and the answer to its probe.
+	datingMargin = 500 * time.Microsecond
 	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
 	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
 	freeReclaimCount  = 3
@@ -57,74 +49,123 @@ func (s *Switch) countConflict(now fabric.Instant, key localKey, rival *fabric.A
 	}
 }
 
-// learnSource starts to probe the sender of a frame if the table has it elsewhere, and returns its
-// tenant segment. The frame itself claims nothing: it may have waited in a socket for any time.
+// learnSource claims the sender of a frame if the table lacks this stay, or probes it if the frame
+// proves too little. It returns the tenant segment.
 func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *segment {
 	tenant := s.join(now, key.VNI)
 	record, _ := tenant.Get(key.MAC)
-	local, isMigration := localKey{key, l.Rack}, arp.Operation == packet.RARPRequest
 	var current *task
 	if tenant.taskCount > 0 {
-		current = s.learner.tasks[local]
+		current = s.learner.tasks[localKey{key, l.Rack}]
 	}
-	if record.Location() == l.Rack && !s.isReturn(now, &record, p, arp) && (arp.SenderIP == 0 || record.IP != 0) {
+	_, isReply := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
+	hasAddress := record.Location() == l.Rack && (arp.SenderIP == 0 || record.IP != 0)
+	if hasAddress && (p.IsManaged || !isReply && !arp.IsGratuitous()) {
 		if current != nil && current.purpose == purposeAge {
 			s.endTask(current)
 		}
 		return tenant
 	}
-	if isMigration {
-		delete(s.learner.conflicts, local)
-	}
-	ip := cmp.Or(arp.SenderIP, record.IP, packet.GetSourceIP(p.Frame))
-	if current != nil {
-		if p.Kind == packet.KindProbeRelay && current.purpose == purposeLearn && current.ip == ip && ip != 0 && current.round > 0 && current.round <= 2 {
-			// A relayed announcement entitles no number, so a new probe would only discard the outstanding answer.
-			numberedAt := min(fabric.Timestamp(current.sequence), s.clock.Read(now).Add(current.startedAt.Sub(now)))
-			if isMigration && p.ReceivedAt >= numberedAt.Add(-maxSiblingClockError) {
-				current.invalidateAttempts()
-			}
-			return tenant
-		}
-		if isMigration {
-			current.invalidateAttempts()
-		}
-		isRepeat := current.purpose == purposeLearn && current.round <= 1 && current.ip == ip &&
-			(!isMigration || current.round == 0 || now.Sub(current.startedAt) < minRestartAge)
-		// An acknowledgement can take longer than a move away and back.
-		isClaimed := current.purpose == purposeAdvertise && !current.record.IsWithdrawn() && (current.isManaged || !s.isReturn(now, &current.record, p, arp))
-		if isClaimed || current.purpose <= purposeReclaim && current.ip != 0 && (isRepeat || arp.Operation == 0) {
-			return tenant
-		}
-		if ip = cmp.Or(ip, current.ip); ip == 0 && current.purpose == purposeLearn {
-			return tenant
-		}
-	} else if s.refuseStickyAddress(now, l, tenant, key.MAC) || !s.admitAddress(now, l, tenant, record.Location()) {
+	seen := s.getPresence(now, l, p)
+	switch announcement := p.Presence.Announcement; {
+	case current != nil && current.purpose == purposeAdvertise && current.covers(&seen, announcement, arp):
+		current.announcement = cmp.Or(announcement, current.announcement)
+		return tenant
+	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
+		s.confirmStay(now, l, tenant, current, &record, p)
+		return tenant
+	case current == nil && !s.admitAddress(now, l, tenant, record.Location()):
 		return tenant
 	}
-	if t := s.startTask(l, tenant, key, purposeLearn, ip); t != nil {
-		// A relayed frame may be older than the VM's next move.
-		if t.isObserved = p.Kind != packet.KindProbeRelay; current != nil {
-			t.inheritAttempts(current)
+	t, isNewStay := current, current == nil || current.purpose > purposeReclaim || p.Presence.Announcement != 0 && p.Presence.Announcement != current.announcement
+	if isNewStay {
+		if t = s.startTask(l, tenant, key, purposeLearn, 0); t == nil {
+			return tenant
 		}
-		s.startProbing(now, t)
+		if t.announcement, t.isFromFrame = p.Presence.Announcement, true; current != nil {
+			t.ip, t.hasLostReplies, t.isFromFrame = current.ip, current.hasLostReplies, current.isFromFrame || current.purpose != purposeLearn
+		}
+	}
+	hadIP := t.ip != 0
+	t.ip = cmp.Or(arp.SenderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
+	s.noteRecord(now, t, &record)
+	shortfall := t.getShortfall(&seen, &record)
+	canClaim := !p.IsManaged && s.isOnline && seen.seenAt != 0 && record.Sequence < fabric.MaxSequence
+	switch ip := cmp.Or(arp.SenderIP, record.IP); {
+	case canClaim && shortfall <= 0 && (ip != 0 || t.mayClaimWithoutIP(isReply)):
+		s.claimAddress(now, t, &seen, &record, ip)
+	case !isNewStay && (hadIP || t.ip == 0) && (!isReply || !canClaim):
+		// The next round is scheduled.
+	case s.startLookup(now, t):
+	case canClaim && shortfall > 0:
+		t.round, t.isAwaitingClock = 0, true
+		s.schedule(t, now.Add(min(shortfall, maxPresenceAge)+datingMargin))
+	default:
+		t.round = 0
+		s.runProbeTask(now, t)
 	}
 	return tenant
 }
 
-// isReturn reports whether arp announces a VM that may have been in another rack since record, which
-// has it in this one. The record then needs a number above that rack's claim.
-func (s *Switch) isReturn(now fabric.Instant, record *fabric.Address, p *packet.Packet, arp *packet.ARP) bool {
-	if !arp.IsGratuitous() || p.IsRepeat {
-		return false
+// covers reports whether the route that t advertises makes another for the same frame unnecessary.
+func (t *task) covers(seen *presence, announcement uint32, arp *packet.ARP) bool {
+	isSameStay := announcement != 0 && announcement == t.announcement || seen.isCoveredBy(t.record.Sequence)
+	return !t.record.IsWithdrawn() && (t.isManaged || isSameStay && (arp.SenderIP == 0 || t.record.IP != 0))
+}
+
+// mayClaimWithoutIP is false while a record that has the VM's IP may be on its way, and while the
+// source of its IPv4 packets, which may be another host's, awaits the first answer to a probe.
+func (t *task) mayClaimWithoutIP(isReply bool) bool {
+	return isReply || t.segment.state == node.SegmentComplete && (t.ip == 0 || t.round > 1)
+}
+
+// claimAddress advertises the VM of t under the latest time at which seen proves it here.
+func (s *Switch) claimAddress(now fabric.Instant, t *task, seen *presence, record *fabric.Address, ip fabric.IPv4) {
+	if fabric.Timestamp(record.Sequence) < seen.getArrival() {
+		// The other stay ended before this one began.
+		delete(s.learner.conflicts, t.localKey)
+	} else if resumeAt := s.getReclaimTime(t); now < resumeAt {
+		t.round = 0
+		s.schedule(t, resumeAt)
+		return
+	} else {
+		s.countConflict(now, t.localKey, record)
 	}
-	age := s.getAge(now, record.Sequence)
-	if arp.Operation == packet.RARPRequest && age > announcementPeriod {
-		return true
+	sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)
+	s.advertiseStay(now, t.link, t.segment, &fabric.Address{Key: t.Key, Sequence: sequence, Rack: t.rack, IP: ip}, t.announcement)
+}
+
+// confirmStay handles a frame of a VM whose stay is in the table. Its rack gets the verdict on a new stay
+// only after an acknowledgement, so the record, which may be a sibling's, is advertised again.
+func (s *Switch) confirmStay(now fabric.Instant, l *link, tenant *segment, current *task, record *fabric.Address, p *packet.Packet) {
+	if current != nil && current.purpose != purposeAdvertise {
+		s.endTask(current)
 	}
-	// Beyond a partition the claim stays unseen, so a quick return and a new boot count too.
-	return age > lastRoundAge && !s.isMeshComplete() &&
-		(!s.isServing || slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return !r.isReachable }))
+	switch announcement := p.Presence.Announcement; {
+	case announcement == 0 || !s.isOnline:
+	case p.IsRepeat:
+		s.acceptAnnouncement(l, record.Key, announcement)
+	case p.Kind == packet.KindLinkFrame && packet.GetDestination(p.Frame).IsMulticast():
+		s.advertiseStay(now, l, tenant, record, announcement)
+	}
+}
+
+func (s *Switch) advertiseStay(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, announcement uint32) {
+	s.observer.ObserveConfirmation(now, record.Key, l.Rack)
+	s.advertise(now, l, tenant, record, false)
+	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil && t.purpose == purposeAdvertise {
+		t.announcement = announcement
+	} else if t != nil {
+		// The address is frozen.
+		s.endTask(t)
+	}
+}
+
+// acceptAnnouncement ends the retries of an unmanaged VM's announcement, unless its number is zero.
+func (s *Switch) acceptAnnouncement(l *link, key fabric.Key, announcement uint32) {
+	if announcement != 0 {
+		s.queueVerdict(l, packet.Verdict{Key: key, Sequence: fabric.Sequence(announcement), IsAccepted: true})
+	}
 }
 
 // startReclaim probes a VM whose address has left the rack of l.
@@ -162,8 +203,21 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 		case t.ip == 0 && record.IP != 0:
 			t.ip, t.round = record.IP, 0
 			s.startProbing(now, t)
-		case record.IsWithdrawn() && t.round == 0 && !t.isNumbered:
+		case record.IsWithdrawn() && t.round == 0 && !t.isAwaitingClock:
 			s.schedule(t, now)
+		}
+	}
+}
+
+func (s *Switch) receiveAnnouncements(now fabric.Instant, l *link, p *packet.Packet) {
+	isCurrent := s.areAnnouncementsCurrent(now, l, &p.Presence)
+	for index := range p.Announcements {
+		switch announcement := &p.Announcements[index]; {
+		case !s.admitSegment(now, l, announcement.VNI):
+		case isCurrent && s.isOnline:
+			s.receiveAnnouncement(now, l, announcement)
+		default:
+			s.deferAnnouncement(now, l, announcement)
 		}
 	}
 }
@@ -172,10 +226,6 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 // announcement is harmless, because that number is below every later location's.
 func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
 	local := localKey{announcement.Key, l.Rack}
-	if !s.isOnline || !s.isInputCurrent(now, l) {
-		s.deferAnnouncement(now, l, announcement)
-		return
-	}
 	s.observer.ObserveConfirmation(now, local.Key, l.Rack)
 	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
 	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}

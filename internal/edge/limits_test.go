@@ -51,7 +51,7 @@ func (fixture *limitFixture) announceVMs(vni fabric.VNI, first, count int) {
 		if key := makeKey(vni, index); index%2 == 1 {
 			fixture.receivePacket(packet.Packet{Kind: packet.KindAnnouncements, Announcements: []packet.Announcement{{Key: key, Sequence: 5}}})
 		} else {
-			fixture.receivePacket(packet.Packet{Kind: packet.KindLinkFrame, VNI: vni, Frame: packet.AppendGratuitousARP(nil, key.MAC, 1)})
+			fixture.receivePacket(packet.Packet{Kind: packet.KindLinkFrame, VNI: vni, IsRepeat: true, Frame: packet.AppendGratuitousARP(nil, key.MAC, 1)})
 		}
 	}
 }

@@ -46,8 +46,10 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 }
 
 func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet, isOptional bool) {
+	seen, date := s.getPresence(now, l, p), p.Presence
+	date.SeenAt = seen.seenAt
 	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{
-		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: s.clock.Read(now), VNI: p.VNI,
+		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
 		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsOptional: isOptional, Frame: p.Frame,
 	})
 }

@@ -9,7 +9,8 @@ import (
 )
 
 // No time is long enough to show that a VM is silent: its probes may wait in a busy rack's socket, or have been
-// dropped there. So a PathRequest follows each round whose silence would count. The rack returns it after the VM's replies.
+// dropped there. So a PathRequest follows each round whose silence would count. The rack returns it after the VM's
+// replies, and tells whether it sent on this link then. A reply on another link needs a relay, which may be lost.
 
 const (
 	// A retry waits for a saturated host for at most maxProbeDeferral, or the address timeout divided by
@@ -46,40 +47,24 @@ func (e *linkEchoes) hasReply(requestedAt fabric.Instant) bool {
 	return requestedAt <= e.latestAt && e.slots>>e.countSlotsSince(requestedAt)&1 != 0
 }
 
+// sendLinkEcho also gives the rack the token by which it dates its datagrams.
 func (s *Switch) sendLinkEcho(now fabric.Instant, l *link) {
 	l.echoes.requestedAt = now
-	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now})
+	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, Presence: packet.Presence{Epoch: s.epoch}})
 }
 
-func (s *Switch) receiveLinkEcho(now fabric.Instant, l *link, requestedAt fabric.Instant) {
-	if requestedAt > 0 && requestedAt <= now {
-		l.echoes.addReply(requestedAt)
+func (s *Switch) receiveLinkEcho(now fabric.Instant, l *link, reply *packet.Packet) {
+	if reply.RequestedAt > 0 && reply.RequestedAt <= now {
+		if l.echoes.addReply(reply.RequestedAt); reply.Quality == packet.LinkGood {
+			l.distributedEchoes.addReply(reply.RequestedAt)
+		}
 	}
-	l.delay.receiveReply(now, requestedAt, s.config.BFDInterval)
+	l.delay.receiveReply(now, reply.RequestedAt, s.config.BFDInterval)
 }
 
 // isRoundDecisive reports whether the silence after the next round of t ends the task or counts towards a timeout.
 func (t *task) isRoundDecisive() bool {
 	return t.purpose == purposeAge && t.round > 0 || t.purpose == purposeLearn && t.round == len(roundIntervals)-1
-}
-
-// noteStall precedes the handling of input that may have waited in a socket.
-func (s *Switch) noteStall(now fabric.Instant) {
-	if s.stall.GetLateness(now) > maxRelayedRouteAge && now.Sub(s.stalledAt) > maxRelayedRouteAge {
-		s.stalledAt = now
-		for _, l := range s.links {
-			s.sendLinkEcho(now, l)
-		}
-	}
-}
-
-// isInputCurrent reports whether l has delivered everything that waited for this process during a long
-// stall, and otherwise asks. Such an announcement may have outlived the tombstone of its VM.
-func (s *Switch) isInputCurrent(now fabric.Instant, l *link) bool {
-	if s.noteStall(now); l.echoes.latestAt < s.stalledAt && now.Sub(l.echoes.requestedAt) >= s.config.BFDInterval {
-		s.sendLinkEcho(now, l)
-	}
-	return l.echoes.latestAt >= s.stalledAt
 }
 
 // shouldDeferRetry reports whether the answer to the round at probedAt is probably waiting for a core.

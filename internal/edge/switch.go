@@ -46,8 +46,8 @@ type Switch struct {
 	isDrained              bool
 	// isClockStale means that a reflector's clock has taken a large step since the last sample.
 	isClockStale bool
-	// stalledAt is the end of the last stall that noteStall has seen.
-	stalledAt fabric.Instant
+	// epoch is packet.Presence.Epoch.
+	epoch uint32
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
 	staticCheckAt fabric.Instant
 
@@ -98,6 +98,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
 	s.addresses.rackDigests.Tracked = &s.localRacks
+	s.epoch = uint32(packet.Mix(uint64(environment.WallClock))) | 1
 	s.aging.phase = s.random.Float64()
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured)
@@ -160,13 +161,9 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:
-		s.receiveLinkEcho(now, l, p.RequestedAt)
+		s.receiveLinkEcho(now, l, p)
 	case p.Kind == packet.KindAnnouncements:
-		for index := range p.Announcements {
-			if announcement := &p.Announcements[index]; s.admitSegment(now, l, announcement.VNI) {
-				s.receiveAnnouncement(now, l, announcement)
-			}
-		}
+		s.receiveAnnouncements(now, l, p)
 	case s.isOversize(p.Frame):
 		s.rejectLinkFrame(now, l, p)
 	case s.admitSegment(now, l, p.VNI):
@@ -261,7 +258,6 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 // Advance implements node.Machine. BFD wakes the switch once per interval, so timers that tolerate
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
-	s.noteStall(now)
 	s.sampleCrowding(now)
 	allowance := s.stall.Measure(now, s.config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)

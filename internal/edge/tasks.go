@@ -43,29 +43,27 @@ type task struct {
 	purpose purpose
 	ip      fabric.IPv4
 
-	// startedAt is when the address timeout starts. round counts the rounds of probes sent, and sequence
-	// is the number of the latest.
+	// startedAt is when the address timeout starts, or when any other task sent its last round of probes.
 	startedAt fabric.Instant
 	round     int
 	nonce     uint32
-	sequence  fabric.Sequence
-	// isNumbered means that the next round has its sequence number and waits for the clock to pass it.
-	isNumbered bool
-	// isObserved means that a frame of the VM preceded the number of round 0.
-	isObserved bool
-	// isInvalidated means that an announcement has followed that frame.
-	isInvalidated bool
-	// attempts holds the latest rounds of a learning or reclaiming task and of those that it replaced, oldest first.
-	attempts []attempt
-	// observationAge is how long before that number the VM is known to have been here.
-	observationAge time.Duration
-	// isAwaitingIP means that the task started without any IP to probe.
+	// isFromFrame is false for a learning task that must renew the number even if the table has this stay.
+	isFromFrame bool
+	// isAwaitingClock means that the next round is due as soon as its answer can claim a number.
+	isAwaitingClock bool
+	// knownAt is a fabric time by which the table had knownSequence.
+	knownSequence fabric.Sequence
+	knownAt       fabric.Timestamp
+	// announcement is packet.Presence.Announcement of the VM's last frame.
+	announcement uint32
+	// isAwaitingIP means that the task has no IP to probe.
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
-	// probedAt is when an aging task sent its last round, and missedRoundCount counts the consecutive
-	// rounds whose replies would have arrived.
+	// probedAt is when an aging task sent its last round, which isRoundOpen until it has been counted or
+	// discarded. missedRoundCount counts the rounds whose replies would have arrived.
 	probedAt         fabric.Instant
+	isRoundOpen      bool
 	missedRoundCount int
 	// isRecheck means that the aging task repeats an abandoned withdrawal.
 	isRecheck bool
@@ -185,7 +183,7 @@ func (s *Switch) runTasks(now fabric.Instant) fabric.Instant {
 		}
 		s.runProbeTask(now, l.timers[0])
 	}
-	if len(l.timers) > 0 && l.timers[0].isNumbered {
+	if len(l.timers) > 0 && l.timers[0].isAwaitingClock {
 		return l.timers[0].dueAt
 	}
 	return fabric.Never

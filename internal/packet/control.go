@@ -21,7 +21,7 @@ const (
 
 const (
 	// MaxAnnouncements is the number of announcements that fit MaxDatagramSize.
-	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize) / announcementSize
+	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize - presenceSize) / announcementSize
 	// MaxVerdicts is the number of verdicts that fit MaxDatagramSize.
 	MaxVerdicts = (MaxDatagramSize - linkHeaderSize) / verdictSize
 )
@@ -39,7 +39,7 @@ type Announcement struct {
 // Verdict is a switch's answer to an announcement.
 type Verdict struct {
 	fabric.Key
-	// Sequence is the sequence number that was announced.
+	// Sequence is the sequence number that was announced, or Presence.Announcement of an unmanaged VM.
 	Sequence fabric.Sequence
 	// WinningSequence is the sequence number of the record that the fabric holds.
 	WinningSequence fabric.Sequence

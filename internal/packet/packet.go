@@ -21,6 +21,9 @@
 //	FailureNotice   sender(4) suspect(4)                                           none
 //	FloodLease      rack(4) requested(8)                                           none
 //
+// LinkFrame, ProbeRelay and Announcements may end their fields with a Presence. On a link, a PathRequest
+// has the epoch in place of the ingress.
+//
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
 package packet
 
@@ -35,7 +38,7 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, Presence, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, Frame.
@@ -48,14 +51,15 @@ const (
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
 	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, ReceivedAt,
-	// VNI, IsManaged, IsRepeat, IsOptional, Frame.
+	// VNI, IsManaged, IsRepeat, IsOptional, Presence, Frame.
 	KindProbeRelay
-	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Announcements.
+	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Presence, Announcements.
 	KindAnnouncements
 	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
 	KindVerdicts
 	// KindPathRequest asks whether the receiver can deliver into Rack: Sender, Rack, Ingress,
-	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has no Sender.
+	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has Presence.Epoch
+	// instead of Sender and Ingress.
 	KindPathRequest
 	// KindPathReply returns the fields of a request, and Quality. With a RequestedAt of zero it
 	// answers a tunneled frame for a link that is not good.
@@ -161,7 +165,7 @@ type Packet struct {
 	Kind Kind
 	// IsManaged marks a frame that a managed VM sent. A switch never numbers such a VM.
 	IsManaged bool
-	// IsRepeat marks the announcement of an unmanaged VM that has not left since an earlier one was complete.
+	// IsRepeat marks a frame of an unmanaged VM that has not left since a switch accepted its announcement.
 	IsRepeat bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool
@@ -188,6 +192,7 @@ type Packet struct {
 	Sequence fabric.Sequence
 	// ReceivedAt is when the sender of a relayed frame got it from the rack.
 	ReceivedAt fabric.Timestamp
+	Presence   Presence
 	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
 	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
@@ -208,7 +213,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 	buffer = appendPrefix(buffer, packet)
 	switch packet.Kind {
 	case KindLinkFrame:
-		buffer = appendUint32(buffer, packet.Rack)
+		buffer = appendPresence(appendUint32(buffer, packet.Rack), packet)
 	case KindUnicast:
 		buffer = appendUint32(appendTunnelFields(buffer, packet), packet.Rack)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.Sequence))
@@ -219,7 +224,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 		}
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt))
+		buffer = appendPresence(binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt)), packet)
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
 	case KindFloodLease:
@@ -231,7 +236,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 	case KindEchoRequest, KindEchoReply:
 		return appendEchoFields(buffer, packet)
 	case KindAnnouncements:
-		return appendAnnouncements(appendUint32(buffer, packet.Rack), packet.Announcements)
+		return appendAnnouncements(appendPresence(appendUint32(buffer, packet.Rack), packet), packet.Announcements)
 	case KindRouteRelay:
 		return appendAnnouncements(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Announcements)
 	case KindVerdicts:
@@ -244,6 +249,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	headerSize := headerSizes[packet.Kind]
 	if packet.Kind == KindBroadcast {
 		headerSize += 4 * len(packet.Racks)
+	} else if packet.hasPresence() {
+		headerSize += presenceSize
 	}
 	optionWords := uint64(headerSize-geneveHeaderSize) / 4
 	geneve := optionWords<<56 | (geneveControl|geneveCritical)<<48 | protocolControl<<32
@@ -302,6 +309,9 @@ func Decode(payload []byte, packet *Packet) error {
 		if packet.VNI == 0 {
 			return ErrValue
 		}
+	}
+	if size := headerSizes[packet.Kind]; packet.Kind.mayHavePresence() && headerSize > size && !decodePresence(payload[size:], &packet.Presence) {
+		return ErrValue
 	}
 	isValid := true
 	switch packet.Kind {
@@ -379,7 +389,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrHeader
 	}
 	headerSize := geneveHeaderSize + 4*int(optionWords)
-	isSizeValid := headerSize == headerSizes[kind]
+	isSizeValid := headerSize == headerSizes[kind] || kind.mayHavePresence() && headerSize == headerSizes[kind]+presenceSize
 	if kind == KindBroadcast {
 		isSizeValid = headerSize > broadcastHeaderSize && headerSize <= MaxHeaderSize
 	}
@@ -392,7 +402,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsRepeat, packet.IsOptional = flags&flagRepeat != 0, flags&flagOptional != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
-	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame = 0, 0, 0, nil
+	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence = 0, 0, 0, nil, Presence{}
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
 	return headerSize, nil
 }
@@ -414,7 +424,11 @@ func decodeEchoFields(fields []byte, packet *Packet) {
 }
 
 func appendPathFields(buffer []byte, packet *Packet) []byte {
-	buffer = appendUint32(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Ingress)
+	origin := uint32(packet.Ingress)
+	if packet.Sender == 0 {
+		origin = packet.Presence.Epoch
+	}
+	buffer = appendUint32(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), origin)
 	buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(packet.RequestedAt)), uint64(packet.RelayedAt))
 	if packet.Kind == KindPathReply {
 		buffer = appendUint32(buffer, uint32(packet.Quality))
@@ -424,6 +438,9 @@ func appendPathFields(buffer []byte, packet *Packet) []byte {
 
 func decodePathFields(fields []byte, packet *Packet) (isValid bool) {
 	packet.Sender, packet.Ingress = fabric.RouterID(binary.BigEndian.Uint32(fields)), fabric.RouterID(binary.BigEndian.Uint32(fields[8:]))
+	if packet.Sender == 0 {
+		packet.Presence.Epoch, packet.Ingress = uint32(packet.Ingress), 0
+	}
 	packet.RequestedAt, packet.RelayedAt = fabric.Instant(binary.BigEndian.Uint64(fields[12:])), fabric.Instant(binary.BigEndian.Uint64(fields[20:]))
 	if packet.Kind == KindPathReply {
 		quality := binary.BigEndian.Uint32(fields[28:])

@@ -18,7 +18,7 @@ var (
 	sampleFrame = AppendRARP(nil, sampleKey.MAC)
 )
 
-// makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full.
+// makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full. Those with a Presence follow.
 func makeSamples() []Packet {
 	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true, MayHaveExpired: true}
 	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, IsAccepted: true}
@@ -40,6 +40,10 @@ func makeSamples() []Packet {
 		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},
 		{Kind: KindRouteRelay, Sender: 1, Rack: 2, Announcements: []Announcement{announcement}},
+		{Kind: KindLinkFrame, Rack: 1, VNI: 2, Presence: Presence{Epoch: 3, SeenAt: 4, Stay: 5, Announcement: 6}, Frame: sampleFrame},
+		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Presence: Presence{Epoch: 3, SeenAt: 4}, Frame: sampleFrame},
+		{Kind: KindAnnouncements, Rack: 1, Presence: Presence{Epoch: 3}, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},
+		{Kind: KindPathRequest, Rack: 1, RequestedAt: 2, Presence: Presence{Epoch: 3}},
 	}
 }
 

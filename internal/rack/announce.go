@@ -8,9 +8,10 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// Bulk announcing runs in steps. Its budgets are in units of one batched announcement on one link.
+// Announcing runs in steps. Its budgets are in units of one batched announcement on one link.
 const (
-	bulkStepInterval = 5 * time.Millisecond
+	bulkStepInterval   = 5 * time.Millisecond
+	urgentStepInterval = time.Millisecond
 	// maxBulkPause is how long the steps wait for a saturated host, or for more than maxInFlight
 	// verdicts. Verdicts follow the reflectors' disks, so they pace the host to the whole fabric.
 	maxInFlight  = 8192
@@ -61,7 +62,7 @@ func (host *Host) AnnounceAll(now fabric.Instant) {
 
 // restartAnnouncements starts the announcement of every VM from its first round.
 func (rack *rack) restartAnnouncements(now fabric.Instant) {
-	rack.bulk, rack.restartEndsAt = make(timerQueue, 0, len(rack.vms.entries)), now.Add(learningTime)
+	rack.bulk = make(timerQueue, 0, len(rack.vms.entries))
 	// The second round of a VM that arrived without a link must not wait for the first of all others.
 	lastBulkOrder := rack.vms.arrivalCount
 	if rack.detachedAt != 0 {
@@ -101,12 +102,9 @@ func (rack *rack) announceArrivals(now fabric.Instant, lastArrivalOrder uint32) 
 }
 
 // repeatUnmanaged follows the failure or standby of a link, which may have been the only one that an unmanaged VM's
-// announcement took. Shortly after a restart of all announcements, that is true of every VM. An older
-// arrival is repeated if only switches without a reflector may have heard it.
+// announcement took. Even if its switch has accepted that, its reflectors may be cut off from the others.
 func (rack *rack) repeatUnmanaged(now fabric.Instant) {
-	rack.repeatAnnouncements(now, func(entry *vm) bool {
-		return !entry.isManaged && (entry.isRecent(now) || entry.arrivedAt != 0 && !entry.wasHeard || now < rack.restartEndsAt)
-	})
+	rack.repeatAnnouncements(now, func(entry *vm) bool { return !entry.isManaged && (entry.isRecent(now) || entry.isPending) })
 }
 
 func (entry *vm) isRecent(now fabric.Instant) bool {
@@ -139,8 +137,12 @@ func (rack *rack) startTimer(at fabric.Instant, index slot, isUrgent bool) {
 	if entry.isRetained {
 		at = at.Add(deletionRepeatDelay)
 	}
-	if entry.isManaged && !isUrgent {
+	if !isUrgent {
 		entry.round = firstBulkRetryRound
+	}
+	if !entry.isManaged {
+		rack.vms.announcementCount = max(rack.vms.announcementCount+1, 1)
+		entry.announcement = rack.vms.announcementCount
 	}
 	rack.scheduleRound(at, index)
 }
@@ -156,10 +158,21 @@ func (rack *rack) scheduleRound(at fabric.Instant, index slot) {
 	}
 }
 
+// runUrgentTimers delays only a burst of arrivals, which would overflow the switches' sockets.
 func (host *Host) runUrgentTimers(now fabric.Instant, rack *rack) {
-	for rack.urgent.getDeadline() <= now {
-		host.runTimer(now, rack, rack.urgent.pop())
+	if now >= rack.nextUrgentStepAt {
+		rack.nextUrgentStepAt, rack.urgentCost = now.Add(urgentStepInterval), 0
 	}
+	for rack.getUrgentDeadline() <= now {
+		rack.urgentCost += host.runTimer(now, rack, rack.urgent.pop())
+	}
+}
+
+func (rack *rack) getUrgentDeadline() fabric.Instant {
+	if rack.urgentCost >= rackStepBudget {
+		return max(rack.urgent.getDeadline(), rack.nextUrgentStepAt)
+	}
+	return rack.urgent.getDeadline()
 }
 
 // runBulkStep serves the racks in rotation until the step's budget is spent.
@@ -186,9 +199,7 @@ func (host *Host) runBulkStep(now fabric.Instant) {
 		for rackCost < min(rackStepBudget, budget) && rack.bulk.getDeadline() <= now {
 			rackCost += host.runTimer(now, rack, rack.bulk.pop())
 		}
-		if hostCost += rackCost; rackCost > 0 && now < rack.restartEndsAt {
-			rack.restartEndsAt = now.Add(learningTime)
-		}
+		hostCost += rackCost
 	}
 	if hostCost > 0 {
 		host.lastBulkStepAt, host.nextBulkStepAt = now, now.Add(bulkStepInterval)
@@ -220,16 +231,7 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
 	}
-	host.sendUnmanagedRound(now, rack, entry)
-	if int(entry.round) < len(roundDelays) {
-		rack.scheduleRound(now.Add(roundDelays[entry.round]), due.slot)
-		entry.round++
-	} else {
-		// A migration is announced as one until a switch with a reflector has had the chance to learn it.
-		entry.wasHeard = entry.wasHeard || rack.bestPreference >= preferenceDrained
-		entry.isMigration = entry.isMigration && !entry.wasHeard
-		rack.vms.setPending(entry, false)
-	}
+	host.sendUnmanagedRound(now, rack, due.slot)
 	return datagramCost
 }
 
@@ -242,7 +244,7 @@ func (host *Host) sendManagedRound(now fabric.Instant, rack *rack, index slot) {
 	for linkIndex := range rack.links {
 		// At the first retry, the other switches' verdicts are probably still on their way.
 		if link := &rack.links[linkIndex]; link.session.IsUp() && entry.acceptedLinks>>linkIndex&1 == 0 && (!isAccepted || entry.round > 1) {
-			host.queueAnnouncement(rack, link, entry)
+			host.queueAnnouncement(now, rack, link, entry)
 		}
 	}
 	if isAccepted && entry.round >= lastRetryRound-1 {
@@ -275,42 +277,70 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 
 // sendUnmanagedRound sends the hypervisor's RARP after a migration, and the guest's gratuitous ARP.
 // The guest of a migrated VM misses the first round, and one without an IP address has only RARP.
-func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, entry *vm) {
-	isRepeat := entry.wasHeard && !entry.isRecent(now)
-	if entry.isMigration || entry.ip == 0 {
-		host.frame = packet.AppendRARP(host.frame[:0], entry.key.MAC)
-		host.sendMarkedFrame(rack, entry, host.frame, isRepeat)
+// After their five rounds the rack resends the last frame until a switch accepts it.
+func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot) {
+	entry := &rack.vms.entries[index]
+	isResend, isFirstRound := int(entry.round) > len(roundDelays), entry.round == 0
+	if !entry.hasPort && !isResend {
+		entry.seenAt = now
 	}
-	if entry.ip != 0 && (!entry.isMigration || entry.round > 0) {
+	isMigration := entry.isMigration && entry.isUrgent && !isResend
+	if isMigration || entry.ip == 0 {
+		host.frame = packet.AppendRARP(host.frame[:0], entry.key.MAC)
+		host.sendFrame(now, rack, entry, host.frame)
+	}
+	if entry.ip != 0 && (!isMigration || !isFirstRound) {
 		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, entry.ip)
-		host.sendMarkedFrame(rack, entry, host.frame, isRepeat)
+		host.sendFrame(now, rack, entry, host.frame)
+	}
+	rack.vms.setInFlight(entry, entry.announcement != 0)
+	switch {
+	case entry.isUrgent && int(entry.round) < len(roundDelays):
+		rack.scheduleRound(now.Add(roundDelays[entry.round]), index)
+	case entry.announcement == 0:
+		rack.vms.setPending(entry, false)
+	default:
+		rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), index)
+	}
+	entry.round = min(entry.round+1, uint8(len(roundDelays)+1))
+}
+
+// acceptUnmanaged ends the resending of entry. The guest's own rounds continue.
+func (rack *rack) acceptUnmanaged(entry *vm) {
+	entry.announcement, entry.isAccepted = 0, true
+	if rack.vms.setInFlight(entry, false); !entry.isUrgent || int(entry.round) > len(roundDelays) {
+		rack.vms.setPending(entry, false)
 	}
 }
 
-func (host *Host) queueAnnouncement(rack *rack, link *link, entry *vm) {
+func (host *Host) queueAnnouncement(now fabric.Instant, rack *rack, link *link, entry *vm) {
 	rack.hasBatch = true
 	link.batch = append(link.batch, packet.Announcement{
 		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
 	})
 	if len(link.batch) == packet.MaxAnnouncements {
-		host.flushAnnouncements(rack, link)
+		host.flushAnnouncements(now, rack, link)
 	}
 }
 
-func (host *Host) flushAnnouncements(rack *rack, link *link) {
+func (host *Host) flushAnnouncements(now fabric.Instant, rack *rack, link *link) {
 	if len(link.batch) > 0 && link.hasCarrier {
 		host.counters.AnnouncementsSent += uint64(len(link.batch))
-		host.sendPacket(link, &packet.Packet{Kind: packet.KindAnnouncements, Rack: rack.id, Announcements: link.batch})
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindAnnouncements, Rack: rack.id, Presence: link.token.getPresence(now, now), Announcements: link.batch})
 	}
 	link.batch = link.batch[:0]
 }
 
 func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, verdict packet.Verdict) {
 	index, isFound := rack.vms.byKey[verdict.Key]
-	if !isFound || !rack.vms.entries[index].isManaged {
+	if !isFound {
 		return
 	}
 	switch entry := &rack.vms.entries[index]; {
+	case !entry.isManaged:
+		if verdict.IsAccepted && entry.announcement != 0 && verdict.Sequence == fabric.Sequence(entry.announcement) {
+			rack.acceptUnmanaged(entry)
+		}
 	case entry.state == vmDeleted:
 		if verdict.Sequence == entry.sequence && verdict.IsAccepted {
 			rack.vms.retainDeletion(now, index)

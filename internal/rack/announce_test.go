@@ -18,12 +18,13 @@ import (
 // expectOutputs runs for duration and compares the output with expected. A frame is its time and
 // type, and an announcement its time and sequence number. It compares announcements on the first
 // link only, and requires as many on every other.
-func (f *fixture) expectOutputs(duration time.Duration, expected ...string) {
+func (f *fixture) expectOutputs(duration time.Duration, expected ...string) []racktest.Output {
 	f.t.Helper()
 	var actual []string
 	start, counts := f.Now, make(map[*racktest.Link]int)
 	f.RunFor(duration)
-	for _, output := range f.TakeOutputs() {
+	outputs := f.TakeOutputs()
+	for _, output := range outputs {
 		if arp, isARP := packet.DecodeARP(output.Frame); isARP {
 			actual = append(actual, fmt.Sprint(output.At.Sub(start), [...]string{1: " GARP", 2: " reply", 3: " RARP"}[arp.Operation]))
 		}
@@ -36,6 +37,7 @@ func (f *fixture) expectOutputs(duration time.Duration, expected ...string) {
 	if !slices.Equal(actual, expected) || counts[f.Links[1]] != counts[f.Links[0]] || counts[f.Links[2]] != counts[f.Links[0]] {
 		f.t.Fatalf("got %q with counts %v, expected %q on each link", actual, counts, expected)
 	}
+	return outputs
 }
 
 func (f *fixture) deliverVerdict(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) {
@@ -154,14 +156,43 @@ func TestCreationCancelsAPendingDeletion(t *testing.T) {
 	f.expectPendingCount(1)
 }
 
+// acceptFrames gives a verdict on each unmanaged VM's announcement among outputs.
+func (f *fixture) acceptFrames(outputs ...racktest.Output) {
+	for _, output := range outputs {
+		if number := fabric.Sequence(output.Presence.Announcement); number != 0 {
+			key := fabric.Key{VNI: output.VNI, MAC: packet.GetSource(output.Frame)}
+			f.Deliver(output.Link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: key, Sequence: number, IsAccepted: true}}})
+		}
+	}
+}
+
 func TestUnmanagedVMAnnouncesLikeQEMU(t *testing.T) {
 	f := newFixture(t, nil)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(1, false), IsMigration: true}))
-	f.expectOutputs(2*time.Second, "0s RARP", "50ms RARP", "50ms GARP", "200ms RARP", "200ms GARP", "450ms RARP", "450ms GARP", "800ms RARP", "800ms GARP")
+	f.acceptFrames(f.expectOutputs(0, "0s RARP")...)
+	f.expectOutputs(2*time.Second, "50ms RARP", "50ms GARP", "200ms RARP", "200ms GARP", "450ms RARP", "450ms GARP", "800ms RARP", "800ms GARP")
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(2, false)}))
-	f.expectOutputs(2*time.Second, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP")
+	f.acceptFrames(f.expectOutputs(0, "0s GARP")...)
+	f.expectOutputs(2*time.Second, "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP")
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(makeVM(2, false))))
 	f.expectOutputs(2 * time.Second)
+	f.expectPendingCount(0)
+}
+
+func TestAnnouncementIsResentUntilItsOwnVerdict(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, false)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
+	earlierStay := f.expectOutputs(0, "0s GARP")
+	_, err := f.host.RemoveVM(testRack, getKey(vm))
+	f.requireNoError(err)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
+	f.acceptFrames(earlierStay...)
+	outputs := f.expectOutputs(3*time.Second, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP", "1.8s GARP", "2.8s GARP")
+	if last, resent := outputs[4].Presence, outputs[6].Presence; resent.SeenAt > last.SeenAt || resent.Stay != 2800*time.Millisecond {
+		t.Errorf("the resent frame has %+v, expected the date of the guest's last frame, %+v", resent, last)
+	}
+	f.acceptFrames(outputs[6])
+	f.expectOutputs(3 * time.Second)
 	f.expectPendingCount(0)
 }
 
@@ -200,11 +231,11 @@ func TestBroadcastARPIsAnsweredOnlyInItsTenantSegment(t *testing.T) {
 }
 
 func TestRackAnnouncesOnItsFirstLinkAndFirstActiveLink(t *testing.T) {
-	rounds := []string{"0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP"}
+	rounds := []string{"0s GARP", "400ms GARP"}
 	f := newFixture(t, []config.VM{makeVM(1, false)})
 	f.expectOutputs(time.Second)
 	f.host.AnnounceAll(f.Now)
-	f.expectOutputs(time.Second, rounds...)
+	f.acceptFrames(f.expectOutputs(time.Second, rounds...)...)
 	for _, link := range f.Links {
 		link.Session.SetAdminDown(true)
 	}
@@ -212,7 +243,7 @@ func TestRackAnnouncesOnItsFirstLinkAndFirstActiveLink(t *testing.T) {
 	f.Links[0].Session.SetDiagnostic(bfd.ConcatenatedPathDown)
 	for index, expected := range [][]string{rounds, rounds, nil} {
 		f.Links[index].Session.SetAdminDown(false)
-		f.expectOutputs(time.Second, expected...)
+		f.acceptFrames(f.expectOutputs(time.Second, expected...)...)
 	}
 }
 
@@ -222,6 +253,28 @@ func makeRacks(rackCount, vmsPerRack int) [][]config.VM {
 		racks[index/vmsPerRack] = append(racks[index/vmsPerRack], makeVM(index+1, index%2 == 0))
 	}
 	return racks
+}
+
+func makeUnmanagedRacks(rackCount, vmsPerRack int) [][]config.VM {
+	racks := makeRacks(rackCount, vmsPerRack)
+	for _, vms := range racks {
+		for index := range vms {
+			vms[index].IsManaged = false
+		}
+	}
+	return racks
+}
+
+func TestBurstOfArrivalsIsPaced(t *testing.T) {
+	f := newFixture(t, nil)
+	for _, vm := range makeUnmanagedRacks(1, 1000)[0] {
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsMigration: true}))
+	}
+	f.RunFor(0)
+	firstCount := len(f.TakeOutputs())
+	if f.RunFor(20 * time.Millisecond); firstCount > 64 || firstCount+len(f.TakeOutputs()) != 1000 {
+		t.Errorf("%d announcements left at once, expected at most 64, and all 1,000 within 20 ms", firstCount)
+	}
 }
 
 func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
@@ -237,6 +290,7 @@ func TestBulkIsPacedAndDoesNotDelayMigrations(t *testing.T) {
 		f.RunFor(bulkStepInterval - time.Millisecond)
 		counts, isMigrationSent := make(map[fabric.Instant]map[fabric.RackID]int), false
 		for _, output := range f.TakeOutputs() {
+			f.acceptFrames(output)
 			for _, entry := range output.Announcements {
 				announced[entry.MAC] = true
 				verdict := packet.Verdict{Key: entry.Key, Sequence: entry.Sequence, WinningSequence: entry.Sequence, IsAccepted: true}
@@ -270,7 +324,7 @@ func TestBulkWaitsForVerdicts(t *testing.T) {
 	f.host.AnnounceAll(f.Now)
 	f.RunFor(100 * bulkStepInterval)
 	if count := f.host.countInFlight(); count <= maxInFlight || count > maxInFlight+maxStepBudget {
-		t.Errorf("%d of 20,000 managed VMs were announced without a verdict, expected just over %d", count, maxInFlight)
+		t.Errorf("%d of 40,000 VMs were announced without a verdict, expected just over %d", count, maxInFlight)
 	}
 }
 
@@ -330,15 +384,20 @@ func BenchmarkAnnounceAll(b *testing.B) {
 
 func TestBulkSlowsDownWhileLinksAreOverdue(t *testing.T) {
 	countOutputs := func(mutedCount int) int {
-		f := newFixture(t, makeRacks(40, 2000)...)
+		f := newFixture(t, makeUnmanagedRacks(40, 2000)...)
 		f.host.AnnounceAll(f.Now)
 		for _, link := range f.Links[:mutedCount] {
 			link.IsMuted = true
 		}
-		f.RunFor(250 * time.Millisecond)
-		f.TakeOutputs()
-		f.RunFor(100 * time.Millisecond)
-		return len(f.TakeOutputs())
+		count := 0
+		for step := range 70 {
+			f.RunFor(bulkStepInterval)
+			outputs := f.TakeOutputs()
+			if f.acceptFrames(outputs...); step >= 50 {
+				count += len(outputs)
+			}
+		}
+		return count
 	}
 	if normal, oneFailure, congested := countOutputs(0), countOutputs(1), countOutputs(10); oneFailure < normal*3/4 || congested > normal/4 {
 		t.Errorf("datagrams in 100 ms: %d normally, %d with one silent link, %d with ten", normal, oneFailure, congested)

@@ -42,8 +42,9 @@ func (host *Host) HasVM(id fabric.RackID, key fabric.Key) bool {
 
 // SendFrame sends frame from the VM that its source address names, on the link that the LAG hashes
 // it to, and returns that link's switch. It does no switching between the VMs of one rack: the
-// caller checks HasVM for a destination that may be local.
-func (host *Host) SendFrame(id fabric.RackID, vni fabric.VNI, frame []byte) (fabric.RouterID, error) {
+// caller checks HasVM for a destination that may be local. A late caller may send for a VM that has left,
+// so the frame does not advance the time at which the VM was last seen.
+func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI, frame []byte) (fabric.RouterID, error) {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return 0, ErrUnknownRack
@@ -55,27 +56,24 @@ func (host *Host) SendFrame(id fabric.RackID, vni fabric.VNI, frame []byte) (fab
 	if source == nil {
 		return 0, ErrUnknownVM
 	}
-	if link := host.sendFrame(rack, source, frame); link != nil {
+	if link := host.sendFrame(now, rack, source, frame); link != nil {
 		return link.peer.RouterID, nil
 	}
 	return 0, ErrNoLink
 }
 
 // sendFrame returns the link that it used, or nil if it dropped frame.
-func (host *Host) sendFrame(rack *rack, source *vm, frame []byte) *link {
-	return host.sendMarkedFrame(rack, source, frame, false)
-}
-
-// sendMarkedFrame also sets packet.Packet.IsRepeat.
-func (host *Host) sendMarkedFrame(rack *rack, source *vm, frame []byte, isRepeat bool) *link {
+func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []byte) *link {
 	link := rack.selectLink(frame)
 	if link == nil {
 		host.counters.NoLink++
 		return nil
 	}
 	host.counters.FramesSent++
+	presence := link.token.getPresence(now, source.seenAt)
+	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	host.sendPacket(link, &packet.Packet{
-		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: isRepeat, Frame: frame,
+		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted, Presence: presence, Frame: frame,
 	})
 	return link
 }
@@ -89,14 +87,14 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, vni fa
 	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
 	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
 	if isTaken {
-		host.deliverLocally(rack, link, vni, target, frame)
+		host.deliverLocally(now, rack, link, vni, target, frame)
 	}
 	host.receive(now, Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame, IsTaken: isTaken})
 }
 
 // deliverLocally passes frame to target, or to every VM of vni if target is nil. ingress is nil for a
 // frame from a port.
-func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, target *vm, frame []byte) {
+func (host *Host) deliverLocally(now fabric.Instant, rack *rack, ingress *link, vni fabric.VNI, target *vm, frame []byte) {
 	request, isARP := packet.DecodeARP(frame)
 	isRequest := isARP && request.Operation == packet.ARPRequest && !request.IsGratuitous()
 	_, isProbe := packet.DecodeProbeMAC(request.SenderMAC)
@@ -112,27 +110,24 @@ func (host *Host) deliverLocally(rack *rack, ingress *link, vni fabric.VNI, targ
 		}
 		target = &rack.vms.entries[index]
 	}
-	host.answerARP(rack, ingress, target, &request, isProbe)
+	host.answerARP(now, rack, ingress, target, &request, isProbe)
 }
 
 // answerARP answers a request that reached target over ingress.
-func (host *Host) answerARP(rack *rack, ingress *link, target *vm, request *packet.ARP, isProbe bool) {
+func (host *Host) answerARP(now fabric.Instant, rack *rack, ingress *link, target *vm, request *packet.ARP, isProbe bool) {
 	switch {
 	case isProbe && target.isManaged && request.TargetMAC == 0:
 		// The guest does not know the sequence number, so its own reply confirms only its IP.
-		host.queueAnnouncement(rack, ingress, target)
-	case request.TargetIP == target.ip && !target.hasPort:
+		host.queueAnnouncement(now, rack, ingress, target)
+	case (request.TargetIP == target.ip || isProbe && request.TargetIP == 0) && !target.hasPort:
+		target.seenAt, request.TargetIP = now, target.ip
 		if host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC); !host.writeToPorts(rack, target.key.VNI, host.frame) {
-			host.sendFrame(rack, target, host.frame)
+			host.sendFrame(now, rack, target, host.frame)
 		}
 	default:
 		return
 	}
 	if isProbe {
 		host.counters.ProbesAnswered++
-		if target.isPending && !target.isManaged && !target.isUrgent && !target.isMigration {
-			// A switch has noticed the bulk announcement, so one more round is enough.
-			target.round = uint8(len(roundDelays))
-		}
 	}
 }

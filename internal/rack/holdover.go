@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -12,4 +13,26 @@ func (host *Host) handleHoldover(now fabric.Instant, rack *rack, source *link, s
 		return
 	}
 	host.sendPacket(source, &packet.Packet{Kind: packet.KindHoldover, Rack: rack.id, ReceivedAt: rack.holdover.Read(now)})
+}
+
+// token is the best lower bound of a switch's monotonic clock that its path requests have given.
+type token struct {
+	epoch uint32
+	clock clock.Holdover
+}
+
+func (t *token) update(now fabric.Instant, request *packet.Packet) {
+	if request.Presence.Epoch != t.epoch {
+		*t = token{epoch: request.Presence.Epoch}
+	}
+	t.clock.Add(now, fabric.Timestamp(request.RequestedAt))
+}
+
+// getPresence dates an event at seenAt, unless that is zero.
+func (t *token) getPresence(now, seenAt fabric.Instant) packet.Presence {
+	presence := packet.Presence{Epoch: t.epoch}
+	if held := t.clock.Read(now); held != 0 && seenAt != 0 {
+		presence.SeenAt = max(0, held.Add(min(0, seenAt.Sub(now))))
+	}
+	return presence
 }

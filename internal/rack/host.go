@@ -59,13 +59,14 @@ type rack struct {
 	vms                  vmTable
 	holdover             clock.Holdover
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
-	// that restartAnnouncements started. Only bulk is paced.
+	// that restartAnnouncements started. Only bulk yields to congestion.
 	urgent, bulk timerQueue
-	floodLease   floodLease
+	// urgentCost is what the step that ends at nextUrgentStepAt has spent of rackStepBudget.
+	urgentCost       int
+	nextUrgentStepAt fabric.Instant
+	floodLease       floodLease
 	// hasBatch means that some link may have unsent announcements.
 	hasBatch bool
-	// restartEndsAt is learningTime after the last announcement that restartAnnouncements caused.
-	restartEndsAt fabric.Instant
 	// ports holds the interfaces of the VMs that are real hosts.
 	ports map[fabric.VNI][]attachedPort
 }
@@ -119,7 +120,12 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 	case packet.KindFloodLease:
 		host.handleFloodLeaseRequest(now, rack, link, input.RequestedAt)
 	case packet.KindPathRequest:
-		host.sendPacket(link, &packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt})
+		link.token.update(now, input)
+		reply := packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt}
+		if link.isDistributing {
+			reply.Quality = packet.LinkGood
+		}
+		host.sendPacket(link, &reply)
 	default:
 		for _, verdict := range input.Verdicts {
 			host.handleVerdict(now, rack, link, verdict)
@@ -159,11 +165,11 @@ func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 		rack := &host.racks[index]
 		if rack.hasBatch {
 			for linkIndex := range rack.links {
-				host.flushAnnouncements(rack, &rack.links[linkIndex])
+				host.flushAnnouncements(now, rack, &rack.links[linkIndex])
 			}
 			rack.hasBatch = false
 		}
-		deadline = min(deadline, rack.urgent.getDeadline(), max(rack.bulk.getDeadline(), host.nextBulkStepAt))
+		deadline = min(deadline, rack.getUrgentDeadline(), max(rack.bulk.getDeadline(), host.nextBulkStepAt))
 	}
 	return host.stall.RecordDeadline(now, deadline)
 }

@@ -25,6 +25,7 @@ type link struct {
 	isDistributing bool
 	// lastArrivalOrder is that of the rack's latest VM when the link last came up or went down.
 	lastArrivalOrder uint32
+	token            token
 	// batch holds fewer than packet.MaxAnnouncements entries, which the next Advance sends.
 	batch []packet.Announcement
 }

@@ -49,6 +49,10 @@ func newFixture(t testing.TB, racks ...[]config.VM) *fixture {
 	f.host.HoldAnnouncements()
 	f.Machine = f.host
 	f.RunFor(0)
+	for _, link := range f.Links {
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	}
+	f.TakeOutputs()
 	if status := f.getStatus(); !status.IsSettled || !status.IsServing {
 		t.Fatalf("status after the handshake: %+v", status)
 	}
@@ -72,7 +76,7 @@ func (f *fixture) deliverFrame(linkIndex int, vni fabric.VNI, frame []byte) {
 func (f *fixture) sendFlows(source config.VM) (byFlow, distinct []fabric.RouterID) {
 	seen := make(map[fabric.RouterID]bool)
 	for port := range uint16(300) {
-		id, err := f.host.SendFrame(testRack, testVNI, packet.AppendUDP(nil, &packet.UDP{SourceMAC: source.MAC, SourcePort: port}))
+		id, err := f.host.SendFrame(f.Now, testRack, testVNI, packet.AppendUDP(nil, &packet.UDP{SourceMAC: source.MAC, SourcePort: port}))
 		f.requireNoError(err)
 		byFlow, seen[id] = append(byFlow, id), true
 	}
@@ -117,7 +121,7 @@ func TestStandbyLinksAreUsedOnlyWithoutAnActiveOne(t *testing.T) {
 		f.Links[2-step].Session.SetAdminDown(true)
 	}
 	f.RunFor(time.Second)
-	if _, err := f.host.SendFrame(testRack, testVNI, packet.AppendRARP(nil, source.MAC)); !errors.Is(err, ErrNoLink) || f.getStatus().IsServing {
+	if _, err := f.host.SendFrame(f.Now, testRack, testVNI, packet.AppendRARP(nil, source.MAC)); !errors.Is(err, ErrNoLink) || f.getStatus().IsServing {
 		t.Errorf("got %v, expected %v and a host that is not serving", err, ErrNoLink)
 	}
 	if len(f.Detections) != 0 {
@@ -188,7 +192,7 @@ func TestInvalidCallsReturnErrors(t *testing.T) {
 	local, absent := makeVM(1, true), makeVM(2, true)
 	f := newFixture(t, []config.VM{local})
 	sendFrame := func(frame []byte) error {
-		_, err := f.host.SendFrame(testRack, testVNI, frame)
+		_, err := f.host.SendFrame(f.Now, testRack, testVNI, frame)
 		return err
 	}
 	for index, test := range []struct{ actual, expected error }{

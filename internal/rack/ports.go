@@ -72,7 +72,7 @@ func (host *Host) HandlePortFrame(now fabric.Instant, id fabric.RackID, key fabr
 	if mac := packet.GetSource(frame); mac == key.MAC {
 		_, source = rack.vms.findHosted(key)
 	} else if isVirtualMAC(mac) {
-		source = rack.claimVirtualMAC(key, mac)
+		source = rack.claimVirtualMAC(now, key, mac)
 	}
 	if source == nil {
 		host.counters.PortSource++
@@ -82,13 +82,14 @@ func (host *Host) HandlePortFrame(now fabric.Instant, id fabric.RackID, key fabr
 		host.rejectOversize(now, rack, key.VNI, frame)
 		return
 	}
+	source.seenAt = now
 	destination := packet.GetDestination(frame)
 	_, target := rack.vms.findHosted(fabric.Key{VNI: key.VNI, MAC: destination})
 	if target == nil {
-		host.sendFrame(rack, source, frame)
+		host.sendFrame(now, rack, source, frame)
 	}
 	if target != nil || destination.IsMulticast() {
-		host.deliverLocally(rack, nil, key.VNI, target, frame)
+		host.deliverLocally(now, rack, nil, key.VNI, target, frame)
 	}
 }
 

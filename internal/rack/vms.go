@@ -35,7 +35,11 @@ type vm struct {
 	sequence fabric.Sequence
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
-	ip        fabric.IPv4
+	// presentAt is the start of the stay, and seenAt the time of the guest's last frame, or zero.
+	presentAt, seenAt fabric.Instant
+	ip                fabric.IPv4
+	// announcement is the number of an unmanaged VM's announcement while that awaits a verdict.
+	announcement uint32
 	// generation rises whenever the slot's timer is canceled, and survives reuse of the slot.
 	generation uint32
 	// arrivalOrder is zero for a configured VM, and higher for each later arrival in the rack.
@@ -48,9 +52,9 @@ type vm struct {
 	isManaged     bool
 	isMigration   bool
 	hasPort       bool
-	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM has rounds left.
+	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM awaits one or has rounds left.
 	isPending bool
-	// isInFlight is set while a pending managed VM has been announced.
+	// isInFlight is set while an announced VM awaits its first verdict.
 	isInFlight bool
 	// isUrgent tells which queue holds the timer of a pending VM.
 	isUrgent bool
@@ -58,8 +62,8 @@ type vm struct {
 	isRetained bool
 	// wasAnnouncedOnStandby is set if no link was active at the last announcement.
 	wasAnnouncedOnStandby bool
-	// wasHeard is set once a switch with a reflector has had the chance to learn this stay of an unmanaged VM.
-	wasHeard bool
+	// isAccepted is set once a switch has accepted an announcement of this stay of an unmanaged VM.
+	isAccepted bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
@@ -82,7 +86,7 @@ type vmTable struct {
 	// deletions is in the order of acceptance.
 	deletions []retainedDeletion
 
-	arrivalCount                               uint32
+	arrivalCount, announcementCount            uint32
 	hostedCount, pendingCount, unacceptedCount int
 }
 
@@ -207,7 +211,7 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, settings config.VM, s
 		sequence = max(sequence, incrementSequence(previous.sequence))
 		rack.vms.release(index)
 	}
-	return rack.vms.insert(vm{key: key, ip: settings.IP, sequence: sequence, state: vmHosted, isManaged: settings.IsManaged}), nil
+	return rack.vms.insert(vm{key: key, ip: settings.IP, sequence: sequence, presentAt: now, state: vmHosted, isManaged: settings.IsManaged}), nil
 }
 
 // RemoveVM ends the hosting of a VM that migrates away, and returns its last sequence number.

@@ -20,7 +20,7 @@ func (attached *attachedPort) hasMAC(mac fabric.MAC) bool {
 
 // claimVirtualMAC moves virtual to the port of owner, and returns its VM. That is nil if owner has no
 // port, or if virtual is the MAC of an attached VM.
-func (rack *rack) claimVirtualMAC(owner fabric.Key, virtual fabric.MAC) *vm {
+func (rack *rack) claimVirtualMAC(now fabric.Instant, owner fabric.Key, virtual fabric.MAC) *vm {
 	key, ports := fabric.Key{VNI: owner.VNI, MAC: virtual}, rack.ports[owner.VNI]
 	index := slices.IndexFunc(ports, func(attached attachedPort) bool { return attached.mac == owner.MAC })
 	if index < 0 {
@@ -31,7 +31,7 @@ func (rack *rack) claimVirtualMAC(owner fabric.Key, virtual fabric.MAC) *vm {
 		if _, isTaken := rack.vms.byKey[key]; isTaken {
 			return nil
 		}
-		rack.vms.insert(vm{key: key, state: vmHosted, hasPort: true})
+		rack.vms.insert(vm{key: key, presentAt: now, state: vmHosted, hasPort: true})
 		ports[index].virtualMACs = append(ports[index].virtualMACs, virtual)
 	}
 	_, entry := rack.vms.findHosted(key)

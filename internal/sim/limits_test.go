@@ -87,7 +87,7 @@ func TestOtherTenantKeepsDeadlinesWhileRackIsPastLimits(t *testing.T) {
 				vmCount++
 			}
 			frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: newVM(excessVNI, 0, true).MAC, DestinationMAC: fabric.BroadcastMAC})
-			_, err := s.wakeRackHost(rackA).SendFrame(rackA, excessVNI, frame)
+			_, err := s.wakeRackHost(rackA).SendFrame(s.now, rackA, excessVNI, frame)
 			s.requireNoError(err)
 		}
 		s.waitUnderLoad(addLoad, restartDeadline, "the rack is past its limits", func() bool {

@@ -71,7 +71,7 @@ func (workload *Workload) sendTestPacket(now fabric.Instant, udp packet.UDP, con
 	workload.payload = content.AppendPayload(append(workload.payload[:0], udp.Payload...))
 	udp.Payload = workload.payload
 	workload.frame = packet.AppendUDP(workload.frame[:0], &udp)
-	linkSwitch, err := workload.SendFrame(content.SourceRack, content.VNI, workload.frame)
+	linkSwitch, err := workload.SendFrame(now, content.SourceRack, content.VNI, workload.frame)
 	workload.recorder.ObserveSent(now, workload.frame, linkSwitch)
 	return err
 }

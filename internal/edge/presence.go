@@ -1,0 +1,94 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The number of an unmanaged VM is a fabric time within its stay, so a later stay has a higher one. Each
+// frame bounds that stay by packet.Presence. A probe only makes the VM send another frame.
+
+// maxPresenceAge is below the shortest time in which an address can time out or a tombstone be
+// collected, so no datagram that has waited in a socket outlives its VM's withdrawal.
+const maxPresenceAge = time.Second
+
+// presence is what one frame proves about its sender, in fabric time and whatever the errors of the clocks are.
+type presence struct {
+	// receivedAt is an upper bound of when the frame was sent.
+	receivedAt fabric.Timestamp
+	// seenAt is a lower bound of when the VM was last in the rack, or zero.
+	seenAt fabric.Timestamp
+	stay   time.Duration
+	// isRepeat means that a switch has accepted an announcement of this stay.
+	isRepeat bool
+}
+
+// getArrival returns an upper bound of the start of the stay.
+func (p *presence) getArrival() fabric.Timestamp { return p.receivedAt.Add(-p.stay) }
+
+// isCoveredBy reports whether sequence, a number for the same rack, dates from this stay. After an
+// acceptance the lower bound of the start decides, so that a delayed frame takes no further number.
+func (p *presence) isCoveredBy(sequence fabric.Sequence) bool {
+	if p.isRepeat {
+		return fabric.Timestamp(sequence) >= p.seenAt.Add(-p.stay)
+	}
+	return fabric.Timestamp(sequence) >= p.getArrival()
+}
+
+// getPresence converts the date of p, a frame from l or from a sibling.
+func (s *Switch) getPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
+	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat}
+	if p.Kind == packet.KindProbeRelay {
+		if result.receivedAt = p.ReceivedAt; s.getAge(now, fabric.Sequence(p.Presence.SeenAt)) <= maxPresenceAge {
+			result.seenAt = p.Presence.SeenAt
+		}
+		return result
+	}
+	latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
+	if result.receivedAt = latest; s.isRecent(now, l, &p.Presence) && !s.isClockStale {
+		result.seenAt = latest.Add(fabric.Instant(p.Presence.SeenAt).Sub(passedAt))
+	}
+	return result
+}
+
+// isRecent reports whether date, from the rack of l, is at most maxPresenceAge old. Otherwise the rack
+// may lack a good token, and gets one.
+func (s *Switch) isRecent(now fabric.Instant, l *link, date *packet.Presence) bool {
+	if age := now.Sub(fabric.Instant(date.SeenAt)); date.Epoch == s.epoch && age >= 0 && age <= maxPresenceAge {
+		return true
+	}
+	if now.Sub(l.echoes.requestedAt) >= s.config.BFDInterval {
+		s.sendLinkEcho(now, l)
+	}
+	return false
+}
+
+// areAnnouncementsCurrent is isRecent for managed VMs. Undated ones that have waited precede the
+// return of the first token, which makes the link usable.
+func (s *Switch) areAnnouncementsCurrent(now fabric.Instant, l *link, date *packet.Presence) bool {
+	return date.Epoch == 0 && l.delay.isUsable || s.isRecent(now, l, date)
+}
+
+// getShortfall returns how much later a frame must be dated to entitle t to a number above record.
+func (t *task) getShortfall(seen *presence, record *fabric.Address) time.Duration {
+	// A number that is ahead of the clock was taken before this switch saw it.
+	required := fabric.Timestamp(record.Sequence) + 1
+	if record.Sequence == t.knownSequence {
+		required = min(required, t.knownAt)
+	}
+	return time.Duration(max(required, seen.getArrival()) - seen.seenAt)
+}
+
+// noteRecord records since when t has known the number of record.
+func (s *Switch) noteRecord(now fabric.Instant, t *task, record *fabric.Address) {
+	if t.knownAt == 0 || record.Sequence != t.knownSequence {
+		t.knownSequence = record.Sequence
+		t.knownAt, _ = s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
+	}
+}
+
+func (s *Switch) getAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
+	return time.Duration(s.clock.Read(now) - fabric.Timestamp(sequence))
+}
