@@ -50,3 +50,37 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} keeps dropping packets ({{ $labels.reason }}). Run 'evpn trace'."}
+      - alert: EVPNCertificateExpiring
+        expr: (evpn_certificate_expiry_timestamp_seconds or evpn_client_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ or $labels.node \"evpn web\" }} expires within 14 days. Renew it with 'evpn cert'."}
+      - alert: EVPNCertificateExpiring
+        expr: (evpn_certificate_expiry_timestamp_seconds or evpn_client_certificate_expiry_timestamp_seconds) - time() < 2 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "The certificate of {{ or $labels.node \"evpn web\" }} expires within 2 days. Renew it with 'evpn cert'."}
+      - alert: EVPNCertificateNotReloaded
+        expr: evpn_certificate_reload_failed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} refuses its new certificate files, and would not start with them. See 'evpn show status --node'."}
+      - alert: EVPNTombstonesNotCollected
+        expr: evpn_reflector_tombstones > 0 and evpn_reflector_collection_lag_seconds > 2 * evpn_reflector_tombstone_retention_seconds
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} keeps {{ $value }} tombstones, because a reflector is away or cannot write. Repair or retire that one."}
+      - alert: EVPNDiskFailing
+        expr: evpn_unsettled_reasons{kind="disk_failing"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The store of {{ $labels.node }} has failed, so it acknowledges nothing."}
+      - alert: EVPNDiskStalled
+        expr: >-
+          min_over_time(evpn_reflector_unsaved_addresses[2m]) > 0
+          and increase(evpn_reflector_commits_total[2m]) + increase(evpn_reflector_commit_failures_total[2m]) == 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} has records to write, and no commit has ended for 2 minutes."}
+      - alert: EVPNDiskNearlyFull
+        expr: evpn_disk_available_bytes / evpn_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The data directory of {{ $labels.node }} has {{ $value | humanizePercentage }} of its file system left."}

@@ -29,3 +29,107 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: More than 1% of address changes take over 1 s to reach a switch.}
       - {eval_time: 10m, alertname: EVPNSlowWithdrawals}
+
+  - name: certificates
+    interval: 1m
+    input_series:
+      # The times count from 0. These expire after 30 days, 14 days and 10 minutes, and 2 days and 20 minutes.
+      - {series: 'evpn_certificate_expiry_timestamp_seconds{node="leaf-1"}', values: 2592000x30}
+      - {series: 'evpn_certificate_expiry_timestamp_seconds{node="leaf-2"}', values: 1210200x15 2592000x15}
+      - {series: 'evpn_client_certificate_expiry_timestamp_seconds', values: _x17 174000x15}
+      - {series: 'evpn_certificate_reload_failed{node="leaf-1"}', values: 0 1 0x30}
+      - {series: 'evpn_certificate_reload_failed{node="leaf-2"}', values: 0 1x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: EVPNCertificateExpiring}
+      - eval_time: 11m
+        alertname: EVPNCertificateExpiring
+        exp_alerts:
+          - exp_labels: {node: leaf-2, severity: warning}
+            exp_annotations: {summary: The certificate of leaf-2 expires within 14 days. Renew it with 'evpn cert'.}
+      - eval_time: 21m
+        alertname: EVPNCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: The certificate of evpn web expires within 14 days. Renew it with 'evpn cert'.}
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: The certificate of evpn web expires within 2 days. Renew it with 'evpn cert'.}
+      - eval_time: 7m
+        alertname: EVPNCertificateNotReloaded
+        exp_alerts:
+          - exp_labels: {node: leaf-2, severity: warning}
+            exp_annotations: {summary: "leaf-2 refuses its new certificate files, and would not start with them. See 'evpn show status --node'."}
+
+  - name: tombstones
+    interval: 1m
+    input_series:
+      # rr-1 collects, rr-2 has stopped, and rr-3 has nothing to collect.
+      - {series: 'evpn_reflector_tombstones{node="rr-1"}', values: 900x60}
+      - {series: 'evpn_reflector_tombstones{node="rr-2"}', values: 900x60}
+      - {series: 'evpn_reflector_tombstones{node="rr-3"}', values: 0x60}
+      - {series: 'evpn_reflector_collection_lag_seconds{node="rr-1"}', values: 750x60}
+      - {series: 'evpn_reflector_collection_lag_seconds{node="rr-2"}', values: 600+60x60}
+      - {series: 'evpn_reflector_collection_lag_seconds{node="rr-3"}', values: 600+60x60}
+      - {series: 'evpn_reflector_tombstone_retention_seconds{node="rr-1"}', values: 600x60}
+      - {series: 'evpn_reflector_tombstone_retention_seconds{node="rr-2"}', values: 600x60}
+      - {series: 'evpn_reflector_tombstone_retention_seconds{node="rr-3"}', values: 600x60}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: EVPNTombstonesNotCollected}
+      - eval_time: 42m
+        alertname: EVPNTombstonesNotCollected
+        exp_alerts:
+          - exp_labels: {node: rr-2, severity: warning}
+            exp_annotations: {summary: "rr-2 keeps 900 tombstones, because a reflector is away or cannot write. Repair or retire that one."}
+
+  - name: disks
+    interval: 30s
+    input_series:
+      # rr-1 is busy, rr-2 hangs, rr-3 is idle, and rr-4 fails.
+      - {series: 'evpn_reflector_unsaved_addresses{node="rr-1"}', values: 50x20}
+      - {series: 'evpn_reflector_unsaved_addresses{node="rr-2"}', values: 50+50x20}
+      - {series: 'evpn_reflector_unsaved_addresses{node="rr-3"}', values: 0x11 1 0x8}
+      - {series: 'evpn_reflector_commits_total{node="rr-1"}', values: 0+60x20}
+      - {series: 'evpn_reflector_commits_total{node="rr-2"}', values: 7x20}
+      - {series: 'evpn_reflector_commits_total{node="rr-3"}', values: 7x20}
+      - {series: 'evpn_reflector_commit_failures_total{node="rr-1"}', values: 0x20}
+      - {series: 'evpn_reflector_commit_failures_total{node="rr-2"}', values: 0x20}
+      - {series: 'evpn_reflector_commit_failures_total{node="rr-3"}', values: 0x20}
+      - {series: 'evpn_reflector_commit_failures_total{node="rr-4"}', values: 0+60x20}
+      - {series: 'evpn_unsettled_reasons{node="rr-1", kind="session_down"}', values: 1x20}
+      - {series: 'evpn_unsettled_reasons{node="rr-4", kind="disk_failing"}', values: 1x20}
+      - {series: 'evpn_disk_size_bytes{node="rr-1"}', values: 1000x20}
+      - {series: 'evpn_disk_size_bytes{node="rr-2"}', values: 1000x20}
+      - {series: 'evpn_disk_available_bytes{node="rr-1"}', values: 50x20}
+      - {series: 'evpn_disk_available_bytes{node="rr-2"}', values: 500x20}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: EVPNDiskStalled
+        exp_alerts:
+          - exp_labels: {node: rr-2, severity: critical}
+            exp_annotations: {summary: "rr-2 has records to write, and no commit has ended for 2 minutes."}
+      - eval_time: 6m
+        alertname: EVPNDiskFailing
+        exp_alerts:
+          - exp_labels: {node: rr-4, kind: disk_failing, severity: critical}
+            exp_annotations: {summary: "The store of rr-4 has failed, so it acknowledges nothing."}
+      - eval_time: 6m
+        alertname: EVPNCommitFailures
+        exp_alerts:
+          - exp_labels: {node: rr-4, severity: critical}
+            exp_annotations: {summary: rr-4 cannot write to its data directory.}
+      - eval_time: 6m
+        alertname: EVPNDiskNearlyFull
+        exp_alerts:
+          - exp_labels: {node: rr-1, severity: warning}
+            exp_annotations: {summary: The data directory of rr-1 has 5% of its file system left.}
+
+  - name: partition
+    interval: 1m
+    input_series:
+      - {series: evpn_partitions, values: 1 1 2x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: EVPNPartition}
+      - eval_time: 3m
+        alertname: EVPNPartition
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: The reflectors form 2 groups that do not reach each other. Run 'evpn show status'.}

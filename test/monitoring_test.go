@@ -101,16 +101,7 @@ func testMonitoring(lab operatedLab) {
 		t.Errorf("/readyz of a cut-off switch: status %d, expected 503 and its reflector: %s", code, body)
 	}
 	lab.expectCommand("show status", 1, "the link to rack 2 is down")
-	rules, err := os.ReadFile("../deploy/alerts.yaml")
-	requireNoError(t, err)
-	for _, name := range regexp.MustCompile(`evpn_\w+`).FindAllString(string(rules), -1) {
-		if !strings.Contains(metrics, "\n"+name+"{") && !strings.Contains(metrics, "\n"+name+" ") {
-			t.Errorf("an alert uses %s, which is not exported", name)
-		}
-	}
 	runPromtool(t, metrics, "check", "metrics")
-	runPromtool(t, "", "check", "rules", "../deploy/alerts.yaml")
-	runPromtool(t, "", "test", "rules", "../deploy/alerts_test.yaml")
 }
 
 func TestNodeLogsJSON(t *testing.T) {

@@ -48,8 +48,16 @@ type Status struct {
 	TLS *mtls.Counters `json:"tls,omitempty"`
 	// Certificate is nil without TLS.
 	Certificate *pki.CertificateStatus `json:"certificate,omitempty"`
+	// Disk is nil for a node without a data directory.
+	Disk *DiskSpace `json:"disk,omitempty"`
 	// Detail is the status of the role's state machine, with its counters.
 	Detail json.RawMessage `json:"detail"`
+}
+
+// DiskSpace describes the file system of a data directory.
+type DiskSpace struct {
+	AvailableBytes uint64 `json:"available_bytes"`
+	SizeBytes      uint64 `json:"size_bytes"`
 }
 
 // Link is a link as its rack sees it.

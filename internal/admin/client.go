@@ -24,7 +24,7 @@ type refusalError string
 
 func (reason refusalError) Error() string { return string(reason) }
 
-// Client calls one node. It holds no connection between calls, so it needs no closing and stays
+// Client calls one node. By default it holds no connection between calls, so it needs no closing and stays
 // valid across restarts of the node. A paused node never answers: give each context a deadline.
 type Client struct {
 	// description names the socket or the endpoint in errors.
@@ -45,6 +45,14 @@ func newClient(description string, dial func(context.Context) (net.Conn, error))
 			return dial(ctx.Value(requestContextKey{}).(context.Context))
 		},
 	}}}
+}
+
+// KeepConnections makes client reuse its connections, which saves a caller that polls a TLS handshake per call.
+// It must precede any concurrent use. The connections close once they are idle, before the server's timeout.
+func (client *Client) KeepConnections() {
+	transport := client.http.Transport.(*http.Transport).Clone()
+	transport.DisableKeepAlives, transport.IdleConnTimeout = false, readTimeout*3/4
+	client.http.Transport = transport
 }
 
 // requestContextKey holds the context of a request in that of its dial.

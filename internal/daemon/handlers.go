@@ -64,6 +64,7 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 		if process.credentials != nil {
 			status.Certificate = new(process.credentials.GetStatus())
 		}
+		status.Disk = readDiskSpace(process.dataDirectory)
 		status.GoroutineCount = runtime.NumGoroutine()
 		status.Sockets = process.driver.GetCounters()
 		status.Detail, err = json.Marshal(detail)

@@ -21,6 +21,9 @@ import (
 
 // process holds what every role needs.
 type process struct {
+	// dataDirectory is empty for a node without a store.
+	dataDirectory string
+
 	settings    config.Process
 	role        admin.Role
 	router      config.Router

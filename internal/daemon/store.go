@@ -18,7 +18,7 @@ type loopStore struct {
 }
 
 func (process *process) openStore(settings *config.Reflector) (disk *loopStore, contents store.Contents, err error) {
-	disk = &loopStore{}
+	disk, process.dataDirectory = &loopStore{}, settings.DataDir
 	// Do fails only during shutdown, when nothing is acknowledged any more.
 	options := store.Options{
 		Identity: store.NewIdentity(settings), Logger: process.environment.Logger,

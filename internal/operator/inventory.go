@@ -21,6 +21,14 @@ func OpenInventory(inventory *deploy.Inventory, credentials *pki.Credentials, ti
 	return opened
 }
 
+// GetCertificateStatus describes the certificate with which the nodes are called. It is nil without an inventory.
+func (f *Fabric) GetCertificateStatus() *pki.CertificateStatus {
+	if f.credentials == nil {
+		return nil
+	}
+	return new(f.credentials.GetStatus())
+}
+
 // ListRackProcesses returns the rack processes that may host rack. An inventory names at most one.
 func (f *Fabric) ListRackProcesses(rack fabric.RackID) []*Node {
 	return slices.DeleteFunc(f.ListNodes(admin.RoleRack), func(member *Node) bool { return f.Inventory != nil && !slices.Contains(member.Racks, rack) })

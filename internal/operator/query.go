@@ -118,7 +118,11 @@ func (progress *queryProgress) watchRequest(ctx context.Context) (context.Contex
 			}
 		}
 	}()
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}), cancel
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		// A connection from an earlier request does not show that the node is still reachable.
+		GotConn:              func(info httptrace.GotConnInfo) { isConnected.Store(!info.Reused) },
+		GotFirstResponseByte: func() { isConnected.Store(true) },
+	}), cancel
 }
 
 // maxListedNames keeps a message short, and still names each node of a few machines.

@@ -3,6 +3,7 @@ package reflector
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/gateway"
@@ -38,6 +39,7 @@ type Status struct {
 	FabricTime          fabric.Timestamp `json:"fabric_time"`
 	Horizon             fabric.Timestamp `json:"collection_horizon"`
 	AddressCount        int              `json:"addresses"`
+	TombstoneCount      int              `json:"tombstones"`
 	ReflectorCount      int              `json:"reachable_reflectors"`
 	SwitchCount         int              `json:"reachable_switches"`
 	UnsavedCount        int              `json:"unsaved_addresses"`
@@ -45,15 +47,22 @@ type Status struct {
 	Counters            Counters         `json:"counters"`
 	Standard            rib.Status       `json:"standard"`
 	Gateway             *gateway.Status  `json:"gateway,omitempty"`
+	// CollectionLagSeconds is the age of Horizon. It stays below twice RetentionSeconds while tombstones are collected.
+	CollectionLagSeconds float64 `json:"collection_lag_s"`
+	RetentionSeconds     float64 `json:"tombstone_retention_s"`
 }
 
-// GetStatus returns the summary. Its cost does not depend on the size of the table.
+// GetStatus returns the summary. Its cost does not depend on the number of addresses.
 func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
 		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
+	}
+	status.CollectionLagSeconds, status.RetentionSeconds = time.Duration(status.FabricTime-status.Horizon).Seconds(), r.config.TombstoneRetention.Seconds()
+	for _, s := range r.addresses.segments {
+		status.TombstoneCount += s.CountTombstones()
 	}
 	if r.gateway != nil {
 		status.Gateway = new(r.gateway.GetStatus())

@@ -106,7 +106,7 @@ func (o *observation) listElements() []element {
 		member := &o.nodes[index]
 		kind, links := kindsByRole[member.Role], linksBySwitch[member.RouterID]
 		current := element{Kind: kind, Index: kindCounts[kind], Name: member.Name, RouterID: member.RouterID, Detail: o.describeNode(member, links)}
-		if kindCounts[kind]++; member.RouterID != 0 {
+		if kindCounts[kind]++; member.RouterID != 0 || o.fabric.Inventory != nil {
 			current.Site = &member.Site
 		}
 		current.State, current.Problem = o.assessNode(member, links)

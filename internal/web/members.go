@@ -42,6 +42,9 @@ func (members *Members) reopenSource() {
 	opened, err := members.source.Open()
 	if members.openError = err; opened != nil {
 		members.listed, members.revision, members.openError = opened, revision, nil
+		for _, member := range opened.Nodes {
+			member.Client.KeepConnections()
+		}
 	}
 }
 
@@ -76,7 +79,7 @@ func (members *Members) applyAnswers(nodes *operator.Fabric, answers []operator.
 	listedCount := len(members.listed.Nodes)
 	for index, answer := range answers {
 		member, status := nodes.Nodes[index], &answer.Result
-		if answer.Error == "" {
+		if answer.Error == "" && nodes.Inventory == nil {
 			member.Role, member.RouterID, member.Site = status.Role, status.RouterID, status.Site
 		}
 		for _, reason := range status.Reasons {

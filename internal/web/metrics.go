@@ -72,6 +72,14 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 	s.addMetric("settled", "1 if every session and link is up and no resynchronization is in progress.", status.IsSettled, labels)
 	s.addMetric("uptime_seconds", "Time since the process started.", status.UptimeSeconds, labels)
 	s.addMetric("socket_overflows_total", "Datagrams dropped at a full socket buffer.", float64(status.Sockets.DataOverflows+status.Sockets.LivenessOverflows), labels)
+	if certificate := status.Certificate; certificate != nil {
+		s.addMetric("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(certificate.ExpiresAt.Unix()), labels)
+		s.addMetric("certificate_reload_failed", "1 if the node has refused its present certificate files.", certificate.ReloadError != "", labels)
+	}
+	if disk := status.Disk; disk != nil {
+		s.addMetric("disk_available_bytes", "Free space in the data directory.", float64(disk.AvailableBytes), labels)
+		s.addMetric("disk_size_bytes", "Size of the data directory's file system.", float64(disk.SizeBytes), labels)
+	}
 	reasonCounts := map[node.ReasonKind]float64{}
 	for _, reason := range status.Reasons {
 		reasonCounts[reason.Kind]++
@@ -96,10 +104,17 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 				s.addMetric(prefix+"drops_total", "Dropped packets.", count, prometheus.Labels{"node": name, "reason": reason})
 			}
 		default:
-			// Prometheus reserves the suffix _count for histograms.
-			s.addMetric(prefix+strings.Replace(key, "_count", "s", 1), "The value "+key+" of the node's status.", value, labels)
+			s.addMetric(prefix+convertToMetricName(key), "The value "+key+" of the node's status.", value, labels)
 		}
 	}
+}
+
+// convertToMetricName follows Prometheus, which spells out units and reserves the suffix _count for histograms.
+func convertToMetricName(key string) string {
+	if stem, isSeconds := strings.CutSuffix(key, "_s"); isSeconds {
+		return stem + "_seconds"
+	}
+	return strings.Replace(key, "_count", "s", 1)
 }
 
 func (o *observation) collectMetrics() *snapshot {
@@ -113,6 +128,9 @@ func (o *observation) collectMetrics() *snapshot {
 	s.addHistogram("address_convergence_seconds", "Time from the creation or move of an address to its arrival, per switch.", o.latencies.Address)
 	s.addHistogram("withdrawal_convergence_seconds", "Time from a link going down or standby to the arrival of that record, per switch.", o.latencies.Withdrawal)
 	s.addMetric("partitions", "Groups of serving reflectors that do not reach each other.", float64(len(o.mesh.partitions)), nil)
+	if certificate := o.fabric.GetCertificateStatus(); certificate != nil {
+		s.addMetric("client_certificate_expiry_timestamp_seconds", "When the certificate of this server expires.", float64(certificate.ExpiresAt.Unix()), nil)
+	}
 	racks, _ := o.describeRacks()
 	counts := map[healthState]float64{stateUp: 0, stateDegraded: 0, stateDown: 0}
 	for _, rack := range racks {

@@ -15,11 +15,9 @@ import (
 )
 
 const (
-	// An observation is shared for minLifetime, or lifetimePerNode for each node if that is longer. This
-	// bounds the load on the nodes, however many clients there are.
-	minLifetime, lifetimePerNode = 500 * time.Millisecond, time.Millisecond
-	// defaultNodeTimeout keeps the page current even if most nodes do not answer.
-	defaultNodeTimeout = time.Second
+	// An observation is shared for at least minLifetime, and two start at least intervalPerNode per node
+	// apart. This bounds the load on the nodes, however many clients there are.
+	minLifetime, intervalPerNode = 500 * time.Millisecond, time.Millisecond
 )
 
 // observedNode is a node with its status, or else with failure, the error of the query.
@@ -78,7 +76,7 @@ func (observer *observer) getObservation(ctx context.Context) *observation {
 		// Other callers get the result too, so this one's disconnection must not cancel it.
 		o := observer.observeFabric(context.WithoutCancel(ctx))
 		observer.latest.Store(o)
-		observer.expiresAt = time.Now().Add(max(minLifetime, time.Duration(len(o.nodes))*lifetimePerNode))
+		observer.expiresAt = time.Now().Add(max(minLifetime, time.Duration(len(o.nodes))*intervalPerNode-time.Since(o.startedAt)))
 	}
 	return observer.latest.Load()
 }
@@ -94,16 +92,13 @@ func (observer *observer) getFabric(ctx context.Context) *operator.Fabric {
 func (observer *observer) observeFabric(ctx context.Context) *observation {
 	o := &observation{startedAt: time.Now(), fabric: observer.members.listNodes(), routers: map[fabric.RouterID]*observedNode{}}
 	o.revision = observer.members.revision
-	nodes := *o.fabric
-	if nodes.StragglerTimeout != 0 {
-		nodes.Timeout = min(nodes.Timeout, defaultNodeTimeout)
-	}
+	nodes := o.fabric
 	// These queries run together, so that a node that does not answer costs one timeout.
 	var group sync.WaitGroup
 	var sessions []operator.Answer[[]node.PeerInfo]
 	var faultsError error
 	reflectors := nodes.ListNodes(admin.RoleReflector, "")
-	group.Go(func() { sessions, _ = operator.AskNodes(ctx, &nodes, reflectors, (*admin.Client).GetPeers) })
+	group.Go(func() { sessions, _ = operator.AskNodes(ctx, nodes, reflectors, (*admin.Client).GetPeers) })
 	if nodes.Lab != nil && observer.members.openError == nil {
 		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodes.Timeout)
@@ -111,10 +106,10 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 			o.faults, faultsError = nodes.Lab.ListFaults(ctx)
 		})
 	}
-	statuses, _ := operator.AskNodes(ctx, &nodes, nodes.Nodes, (*admin.Client).GetStatus)
+	statuses, _ := operator.AskNodes(ctx, nodes, nodes.Nodes, (*admin.Client).GetStatus)
 	group.Wait()
 
-	o.nodes = observer.members.applyAnswers(o.fabric, statuses)
+	o.nodes = observer.members.applyAnswers(nodes, statuses)
 	for index := range o.nodes {
 		if member := &o.nodes[index]; member.RouterID != 0 {
 			o.routers[member.RouterID] = member
@@ -128,7 +123,7 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 		previous = latest.racks.segments
 	}
 	var racksError error
-	o.racks, racksError = o.queryRacks(ctx, &nodes, previous)
+	o.racks, racksError = o.queryRacks(ctx, previous)
 	o.errors = slices.DeleteFunc([]error{observer.members.openError, faultsError, racksError}, func(err error) bool { return err == nil })
 	return o
 }

@@ -48,12 +48,23 @@ func (o *observation) selectRackSources() (sources []*operator.Node, isServing b
 	return sources, false
 }
 
+// listConfiguredLinks returns the links of an inventory as down, with a version below any record's. So a rack
+// is shown even if its switches have never advertised it.
+func (o *observation) listConfiguredLinks() (segments []node.EthernetSegmentInfo) {
+	for _, member := range o.fabric.ListNodes(admin.RoleSwitch) {
+		for _, rack := range member.Racks {
+			segments = append(segments, node.EthernetSegmentInfo{Rack: rack, Members: []node.MemberInfo{{Switch: member.RouterID, State: string(linkDown)}}})
+		}
+	}
+	return segments
+}
+
 // queryRacks keeps the racks of previous unless every source answers and serves.
-func (o *observation) queryRacks(ctx context.Context, nodes *operator.Fabric, previous []node.EthernetSegmentInfo) (rackTable, error) {
+func (o *observation) queryRacks(ctx context.Context, previous []node.EthernetSegmentInfo) (rackTable, error) {
 	sources, isServing := o.selectRackSources()
-	answers, err := operator.AskNodes(ctx, nodes, sources, admin.ListRacks())
+	answers, err := operator.AskNodes(ctx, o.fabric, sources, admin.ListRacks())
 	table := rackTable{isCurrent: isServing && err == nil, isReachable: map[fabric.RouterID]bool{}}
-	var segments []node.EthernetSegmentInfo
+	segments := o.listConfiguredLinks()
 	for _, answer := range answers {
 		segments = append(segments, answer.Result...)
 	}

@@ -1,0 +1,40 @@
+package web
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
+)
+
+func TestRoutineWorkCountsOnlyOnceItHasLasted(t *testing.T) {
+	var tracker reasonTracker
+	now := time.Now()
+	// observe advances the time by step, stepCount times, and returns the number of lasting reasons at the end.
+	observe := func(step time.Duration, stepCount int, kind node.ReasonKind) int {
+		var nodes []observedNode
+		for index := range stepCount {
+			now = now.Add(step)
+			nodes = []observedNode{{Node: &operator.Node{Name: "leaf-1"}, status: admin.Status{Reasons: node.Reasons{{Kind: kind, Count: index}}}}}
+			tracker.markLastingReasons(now, nodes)
+		}
+		return len(nodes[0].lastingReasons)
+	}
+	for index, test := range []struct {
+		step                     time.Duration
+		stepCount, expectedCount int
+		kind                     node.ReasonKind
+	}{
+		{time.Second, 9, 0, node.ReasonRoutesUnacknowledged},
+		{time.Second, 1, 1, node.ReasonLinkDown},
+		{time.Second, 10, 0, node.ReasonRoutesUnacknowledged},
+		{time.Second, 1, 1, node.ReasonRoutesUnacknowledged},
+		{15 * time.Second, 3, 0, node.ReasonRoutesUnacknowledged},
+	} {
+		if count := observe(test.step, test.stepCount, test.kind); count != test.expectedCount {
+			t.Errorf("step %d: %d lasting reasons, expected %d", index, count, test.expectedCount)
+		}
+	}
+}
