@@ -158,6 +158,7 @@ func TestReportShowsViolationsAndKeepsTextAsText(t *testing.T) {
 	const markup = `</script><b id="markup">x</b>`
 	result := report.New()
 	result.Violations[report.Loops] = 2
+	result.Excused, result.Move = map[report.Violation]int{report.LateMoves: 1}, report.NewFigure(nil, []float64{1500})
 	result.Faults = []report.Fault{{Action: "kill", Targets: []string{markup}, Seconds: 1}}
 	result.Faults = append(result.Faults, report.Fault{Action: "pause", Targets: []string{"switch-2"}, Seconds: 3, UndoneSeconds: new(5.0), Outage: new(180.0)})
 	result.Examples[report.FalseDetection] = []report.Example{{Seconds: 4, Summary: "switch-0 declared rack 1 dead"}}
@@ -165,7 +166,9 @@ func TestReportShowsViolationsAndKeepsTextAsText(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report.html")
 	requireNoError(t, web.WriteReport(path, result))
 	page := openBrowser(t, "file://"+path)
-	page.waitForScript(`getElement("verdict").textContent === "FAIL: violation count is 2"`)
+	page.waitForScript(`getElement("verdict").textContent === "FAIL: violation count is 2: 2 wrong answers and 0 missed deadlines."`)
+	page.waitForText("promises", "in orderexcused")
+	page.waitForText("figures", "1, max 1500.00")
 	page.waitForScript(`getElement("promises").textContent.includes("VIOLATEDloops 2")`)
 	page.waitForScript(`getElement("examples").textContent.includes('` + markup + `') && !getElement("markup")`)
 	page.waitForScript(`["timeline", "faults", "failover"].every((id) => getElement(id).textContent.includes("#2"))`)

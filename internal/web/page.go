@@ -46,7 +46,15 @@ func renderPage(title, body, script string, data []byte) []byte {
 
 // WriteReport saves result as one HTML file that needs no network.
 func WriteReport(path string, result *report.Report) error {
-	data, err := json.Marshal(map[string]any{"report": result, "promises": report.ListPromises()})
+	type judgedPromise struct {
+		report.Promise
+		Verdict string `json:"verdict"`
+	}
+	var promises []judgedPromise
+	for _, promise := range report.ListPromises() {
+		promises = append(promises, judgedPromise{promise, result.JudgePromise(promise)})
+	}
+	data, err := json.Marshal(map[string]any{"report": result, "promises": promises, "conclusion": result.FormatConclusion()})
 	if err == nil {
 		err = os.WriteFile(path, renderPage("EVPN lab report", reportBody, reportScript, data), 0o644)
 	}

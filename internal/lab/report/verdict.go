@@ -35,22 +35,29 @@ func (report *Report) FormatVerdict() string {
 	lines = append(lines, formatTrends(report.ResourceTrends)...)
 	lines = append(append(lines, report.Hosts.formatFigures()...), "")
 	for _, promise := range promises {
-		verdict := "kept"
-		if report.MissingHistories > 0 {
-			verdict = "unknown"
-		} else if slices.ContainsFunc(promise.Violations, func(violation Violation) bool { return report.Excused[violation] > 0 }) {
-			verdict = "excused"
-		}
 		var counters []string
 		for _, violation := range promise.Violations {
 			counters = append(counters, fmt.Sprintf("%s %d", violation, report.Violations[violation]))
-			if report.Violations[violation] > 0 {
-				verdict = "VIOLATED"
-			}
 		}
-		lines = append(lines, fmt.Sprintf("%-26s %-9s %s", promise.Title, verdict, strings.Join(counters, ", ")))
+		lines = append(lines, fmt.Sprintf("%-26s %-9s %s", promise.Title, report.JudgePromise(promise), strings.Join(counters, ", ")))
 	}
 	return strings.Join(append(lines, "", report.FormatConclusion(), ""), "\n")
+}
+
+// JudgePromise returns VIOLATED, unknown, excused or kept.
+func (report *Report) JudgePromise(promise Promise) string {
+	isCounted := func(counts map[Violation]int) bool {
+		return slices.ContainsFunc(promise.Violations, func(violation Violation) bool { return counts[violation] > 0 })
+	}
+	switch {
+	case isCounted(report.Violations):
+		return "VIOLATED"
+	case report.MissingHistories > 0:
+		return "unknown"
+	case isCounted(report.Excused):
+		return "excused"
+	}
+	return "kept"
 }
 
 // FormatConclusion returns the last line of the verdict.

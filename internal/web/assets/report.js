@@ -1,11 +1,11 @@
-const { report, promises } = JSON.parse(getElement("data").textContent);
+const { report, promises, conclusion } = JSON.parse(getElement("data").textContent);
 const moves = report.move_timeline ?? [];
 const faults = report.faults.map((fault, index) => ({ ...fault, number: index + 1 }));
 const examples = Object.entries(report.examples)
   .flatMap(([name, list]) => list.map((example) => ({ name, isViolation: name in report.violations, ...example })))
   .sort((left, right) => left.time_s - right.time_s);
 const endSeconds = 1 + Math.ceil([...moves, ...(report.resources ?? []), ...report.faults, ...examples].reduce((end, entry) => Math.max(end, entry.undone_s ?? entry.time_s), 1));
-const createVerdict = (isKept, text) => createElement("span", { class: isKept ? "kept" : "violated" }, text);
+const createVerdict = (verdict, text) => createElement("span", { class: verdict.toLowerCase() }, text);
 const describeTargets = ({ targets }) => {
   const names = targets ?? [];
   return names.length > 2 ? `${names[0]} and ${names.length - 1} others` : names.join(", ");
@@ -70,22 +70,19 @@ function listSeries(entries, definitions) {
   return definitions.map(([key, name, color]) => ({ name, color, points: entries.filter((entry) => key in entry).map((entry) => [entry.time_s, entry[key], entry.number && `#${entry.number}`]) }));
 }
 
-const violationCount = Object.values(report.violations).reduce((sum, count) => sum + count, 0);
 const { processes, packets } = report;
-const isComplete = !report.missing_histories;
-const excusedCount = Object.values(report.excused ?? {}).reduce((total, count) => total + count, 0);
-const passed = excusedCount ? `PASS WITH EXCUSES: ${excusedCount} delays or drops with a physical path are excused` : "PASS: every promise was kept";
-const conclusion = isComplete ? passed : `INCOMPLETE: the history of ${report.missing_histories} processes is missing`;
-getElement("verdict").append(createVerdict(violationCount === 0 && isComplete, violationCount === 0 ? conclusion : `FAIL: violation count is ${violationCount}`));
+const worstVerdict = ["VIOLATED", "unknown", "excused", "kept"].find((expected) => promises.some(({ verdict }) => verdict === expected));
+getElement("verdict").append(createVerdict(worstVerdict, conclusion));
 getElement("summary").append(`${processes.switch} switches, ${processes.reflector} reflectors, ${report.addresses} addresses; startup ${report.startup_s.toFixed(1)} s`);
-getElement("promises").append(createTable(["promise", "verdict", "violations"], promises.map(({ title, violations }) => {
+getElement("promises").append(createTable(["promise", "verdict", "violations"], promises.map(({ title, verdict, violations }) => {
   const counts = violations.filter((name) => report.violations[name] > 0).map((name) => `${name} ${report.violations[name]}`);
-  return [title, createVerdict(counts.length === 0 && isComplete, counts.length > 0 ? "VIOLATED" : isComplete ? "kept" : "unknown"), counts.join(", ") || 0];
+  return [title, createVerdict(verdict, verdict), counts.join(", ") || 0];
 })), createElement("p", { class: "muted" },
   `Unicast delivered: ${packets.unicast_delivered} of ${packets.unicast_sent}. Broadcast copies: ${packets.broadcast_delivered} of ${packets.broadcast_expected}. ` +
   `False detections: ${report.false_detections}. Exempted samples: ${Object.entries(report.exempted).map((entry) => entry.join(" ")).join(", ") || "none"}.`));
-getElement("figures").append(createTable(["", "count", "p50", "p99", "max"],
-  Object.entries(report).filter(([, value]) => value?.count > 0).map(([key, { count, p50, p99, max }]) => [key, count, ...[p50, p99, max].map((value) => value.toFixed(2))])));
+getElement("figures").append(createTable(["", "count", "p50", "p99", "max", "excused"],
+  Object.entries(report).filter(([, value]) => value?.count > 0 || value?.excused_count > 0).map(([key, figure]) => [
+    key, figure.count, ...[figure.p50, figure.p99, figure.max].map((value) => value.toFixed(2)), figure.excused_count && `${figure.excused_count}, max ${figure.excused_max?.toFixed(2) ?? 0}`])));
 getElement("timeline").append(faults.length > 0 ? "" : "No fault was injected.");
 if (faults.length + examples.length > 0) {
   getElement("timeline").append(createTimeline());
@@ -100,8 +97,8 @@ for (const trend of report.resource_trends ?? []) {
   getElement("resources").hidden = false;
   getElement("resource-plots").append(createResourcePlot(trend));
 }
-const faultKeys = ["time_s", "undone_s", "detection_ms", "withdrawal_ms", "outage_ms", "broadcast_gap_ms", "resync_s"];
-getElement("faults").append(createTable(["fault", "action", "targets", ...faultKeys], faults.map((fault) => [`#${fault.number}`, fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(2))])));
+const faultKeys = [...new Set(report.faults.flatMap((fault) => Object.keys(fault).filter((key) => typeof fault[key] === "number")))];
+getElement("faults").append(createTable(["fault", "action", "targets", ...faultKeys], faults.map((fault) => [`#${fault.number}`, fault.action, describeTargets(fault), ...faultKeys.map((key) => fault[key]?.toFixed(/_m?s$/.test(key) ? 2 : 0))])));
 for (const example of examples) {
   const section = getElement(example.isViolation ? "examples" : "false-detections");
   const summary = createElement("summary", {}, createElement("span", { class: example.isViolation ? "violated" : "" }, example.name), ` ${describeExample(example)}`);
