@@ -13,8 +13,8 @@ Only the chosen options were built.
 | Inside one rack | the same limit | none: the path MTU would fall at a migration |
 
 The driver coalesced only datagrams of up to 1,472 bytes, which would have sent every full-size frame of a 1500-byte guest with its own pass through the kernel. It now bounds the
-coalesced message instead. One TCP stream of 50 MB between TAP devices, through two racks and two switches on one shared AMD EPYC VM, one run each (`go test ./test -run UnderlayMTU -v`): 0.9 Gbit/s at a
-guest MTU of 1500, and 3.2 Gbit/s at 9106.
+coalesced message instead. One TCP stream of 50 MB between TAP devices, through two racks and two switches on one shared AMD EPYC VM, two runs each (`go test ./test -run UnderlayMTU -v`): 0.9 and 1.3 Gbit/s at a
+guest MTU of 1500, and 3.2 and 5.4 Gbit/s at 9106.
 
 The flow hash shares the IP parser. It covered only whole IPv4 UDP datagrams: 128 TCP, SCTP, ESP or IPv6 flows had one hash. It uses ports in preference to the IPv6 flow label, which Linux changes after a
 retransmission timeout. No fragment uses ports, so the fragments of a packet stay in order. `BenchmarkHashFlow` fell from 35 ns to 15 to 17 ns, because it no longer decodes a whole datagram, and the value for IPv4 UDP is unchanged.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtu"
 )
 
@@ -58,7 +59,8 @@ func TestGuestsUseTheWholeUnderlayMTU(t *testing.T) {
 			nodes.setUnderlayMTU(underlayMTU, "switch1", "switch2", "rack1", "rack2")
 			for index, guest := range []*namespace{client, server} {
 				guest.expectSuccess(fmt.Sprint("ip link set eth0 mtu ", guestMTU))
-				nodes.attachGuest(guest, index+1, "--vni 100")
+				nodes.attachGuest(guest, index+1, fmt.Sprint("--vni 100 --ip 192.168.0.", index+1))
+				nodes.waitForLocation(getGuestMAC(index+1), fabric.RackID(index+1))
 			}
 			client.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 -M do -s %d 192.168.0.2", guestMTU-28))
 			client.waitForSuccess(fmt.Sprintf("ping -c 1 -W 1 -M do -s %d fd00::2", guestMTU-48))
