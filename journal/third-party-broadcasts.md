@@ -7,7 +7,7 @@ millisecond from a host behind FRR 8.4, and injects each fault twice per switch.
 
 | fault | most duplicates in one event, before | after | longest gap before | after |
 |---|---|---|---|---|
-| link failure | 1,357 | 0 | 142 ms | 453 to 680 ms, over all four faults |
+| link failure | 1,357 | 0 | 142 ms | 304 to 680 ms, over all four faults |
 | loss of the reflector | 336 | 0 | under 100 ms | |
 | pause | 1,771 | 0 | 172 ms | |
 | kill | 1,847 | 0 | under 100 ms | |
@@ -36,6 +36,7 @@ grants nothing for one lease. The lease does not revert, so the return of a swit
 
 - A failover of the holder drops third-party broadcasts for about 0.5 s instead of 0.15 s. The promise allows 1 s.
 - All third-party broadcasts of a rack use one link, where HRW spread them by tenant segment.
-- A switch with `vxlan: true` sends 20 requests a second per link. Other switches send none.
+- A switch with `vxlan: true` sends 20 requests a second per link while it reaches a third party. In the first version it always did, so a holder on the side of a
+  partition without a gateway would have kept the lease and got no copies. If a partition separates two third parties, a rack gets the broadcasts of the holder's side only.
 - Plain VXLAN has no identity per frame. So no design excludes a duplicate if the underlay delays one copy by more than the guard interval
   beyond the other, across a change of the holder.

@@ -19,6 +19,8 @@ type floodScratch struct {
 	queue  []flood
 	// seenRacks has one bit per rack ID, and is all zero between uses.
 	seenRacks []uint64
+	// nextLeaseRequestAt is when the flood leases of all links are next requested.
+	nextLeaseRequestAt fabric.Instant
 }
 
 const (

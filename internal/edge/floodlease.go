@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -20,7 +21,7 @@ const (
 )
 
 // floodLease is a switch's side of the lease of one rack.
-type floodLease struct{ nextRequestAt, startsAt, expiresAt fabric.Instant }
+type floodLease struct{ startsAt, expiresAt fabric.Instant }
 
 func (lease *floodLease) isValid(now fabric.Instant) bool {
 	return lease.startsAt <= now && now < lease.expiresAt
@@ -37,22 +38,21 @@ func (lease *floodLease) applyGrant(now, requestedAt fabric.Instant) {
 	lease.expiresAt = max(lease.expiresAt, requestedAt.Add(packet.FloodLeaseDuration))
 }
 
-// requestFloodLeases returns its next deadline. A switch without VXLAN sends nothing.
+// requestFloodLeases returns its next deadline. A switch that a partition separates from every gateway gets no
+// copies, so it leaves the leases to its siblings.
 func (s *Switch) requestFloodLeases(now fabric.Instant) fabric.Instant {
-	deadline := fabric.Never
 	if !s.config.HasVXLAN {
-		return deadline
+		return fabric.Never
 	}
+	if now < s.flood.nextLeaseRequestAt {
+		return s.flood.nextLeaseRequestAt
+	}
+	s.flood.nextLeaseRequestAt = now.Add(floodLeaseRenewalInterval)
+	hasThirdParty := slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return r.isReachable && r.endpoint.IsThirdParty() })
 	for _, l := range s.links {
-		if !l.isWorking() {
-			continue
-		}
-		if now >= l.floodLease.nextRequestAt {
-			// The requests of all links share one wake-up.
-			l.floodLease.nextRequestAt = (now/fabric.Instant(floodLeaseRenewalInterval) + 1) * fabric.Instant(floodLeaseRenewalInterval)
+		if hasThirdParty && l.isWorking() {
 			s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
 		}
-		deadline = min(deadline, l.floodLease.nextRequestAt)
 	}
-	return deadline
+	return s.flood.nextLeaseRequestAt
 }

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
 )
 
 func TestFloodLeaseCountsFromTheRequestAndStartsAfterTheGuardInterval(t *testing.T) {
@@ -33,4 +34,16 @@ func TestFloodLeaseCountsFromTheRequestAndStartsAfterTheGuardInterval(t *testing
 	}
 	lease.applyGrant(resumedAt+millisecond, resumedAt)
 	expectValidity("grant after an expiry", (resumedAt + millisecond).Add(floodGuardInterval), resumedAt.Add(packet.FloodLeaseDuration))
+}
+
+func TestSwitchThatReachesNoThirdPartyYieldsTheFloodLease(t *testing.T) {
+	f := newVXLANFixture(t)
+	lease := &f.edge.findLink(localRack).floodLease
+	if !lease.isValid(f.Now) {
+		t.Fatalf("the lease is %+v at %d, expected it to be valid", *lease, f.Now)
+	}
+	f.send(&wire.Reachability{Removed: []fabric.RouterID{vtepID}})
+	if f.RunFor(packet.FloodLeaseDuration); lease.isValid(f.Now) {
+		t.Error("a switch that gets no copies keeps the lease from its siblings")
+	}
 }

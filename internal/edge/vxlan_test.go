@@ -30,6 +30,7 @@ func newVXLANFixture(t *testing.T) *fixture {
 			{Key: fabric.Key{VNI: testVNI, MAC: packet.GetRackMAC(vtepRack)}, Rack: vtepRack, Sequence: 1},
 			{Key: fabric.Key{VNI: testVNI, MAC: thirdPartyMAC}, Rack: segmentRack, Sequence: 1},
 		}})
+	f.RunFor(floodGuardInterval)
 	return f
 }
 
