@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"fabric", "bgp", "release"},
 	{"node", "config"},
 	protocolPackages,
-	{"driver", "store", "mtls", "pki", "tap"},
+	{"driver", "store", "mtls", "pki", "tap", "atomicfile", "backup"},
 	{"admin"},
 	{"daemon"},
 	{"lab"},

@@ -14,11 +14,11 @@ import (
 func newTestServer() *Server {
 	server := NewServer(slog.New(slog.DiscardHandler))
 	GetStatus.Handle(server, func(context.Context, Empty) (Status, error) { return Status{Name: "switch-7"}, nil })
-	SetDrain.Handle(server, func(_ context.Context, request DrainRequest) (Empty, error) {
+	SetDrain.Handle(server, func(_ context.Context, request DrainRequest) (DrainResult, error) {
 		if request.IsDrained {
-			return Empty{}, errors.New("drain refused")
+			return DrainResult{}, errors.New("drain refused")
 		}
-		return Empty{}, nil
+		return DrainResult{}, nil
 	})
 	return server
 }

@@ -85,6 +85,12 @@ type DrainRequest struct {
 	IsForced bool `json:"force,omitempty"`
 }
 
+// DrainResult answers a DrainRequest that has taken effect.
+type DrainResult struct {
+	// SaveError is why a restart would undo the request.
+	SaveError string `json:"save_error,omitempty"`
+}
+
 // LastLinkMessage is in the error of a DrainRequest that needs IsForced.
 const LastLinkMessage = "refusing to drain the last active link"
 
@@ -94,7 +100,7 @@ type Operation[Request, Response any] string
 // The operations of every deployment.
 const (
 	GetStatus           Operation[Empty, Status]                          = "/v1/status"
-	SetDrain            Operation[DrainRequest, Empty]                    = "/v1/drain"
+	SetDrain            Operation[DrainRequest, DrainResult]              = "/v1/drain"
 	GetPeers            Operation[Empty, []node.PeerInfo]                 = "/v1/peers"
 	GetEthernetSegments Operation[RackFilter, []node.EthernetSegmentInfo] = "/v1/ethernet-segments"
 	GetAddress          Operation[fabric.Key, *node.AddressInfo]          = "/v1/address"

@@ -24,6 +24,12 @@ type refusalError string
 
 func (reason refusalError) Error() string { return string(reason) }
 
+// IsRefusal reports whether err holds a node's own answer.
+func IsRefusal(err error) bool {
+	_, isRefusal := errors.AsType[refusalError](err)
+	return isRefusal
+}
+
 // Client calls one node. By default it holds no connection between calls, so it needs no closing and stays
 // valid across restarts of the node. A paused node never answers: give each context a deadline.
 type Client struct {
@@ -113,7 +119,7 @@ func (client *Client) copyResponse(ctx context.Context, path string, request any
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
-		if _, isRefusal := errors.AsType[refusalError](err); err != nil && !isRefusal {
+		if err != nil && !IsRefusal(err) {
 			err = fmt.Errorf("%s: %s: %w", client.description, path, err)
 		}
 	}()

@@ -28,7 +28,8 @@ func TestNetworkAccessFollowsTheCertificate(t *testing.T) {
 		return requireResult(pki.OpenUserCredentials(requireResult(authority.IssueUser(pki.User{Access: access, Name: "alice"}, pki.DefaultValidity))))
 	}
 	address := fabric.Endpoint{IP: fabric.IPv4(127<<24 | 3<<16 | rand.N(1<<16)), Port: 9401}
-	defer requireResult(newTestServer().StartNetwork(address, own))()
+	stop := requireResult(newTestServer().StartNetwork(address, own))
+	defer func() { requireResult(0, stop()) }()
 
 	for _, test := range []struct {
 		name                    string

@@ -79,10 +79,12 @@ type ConfigRequest struct {
 	ShouldApply bool `json:"apply"`
 }
 
-// ConfigResult answers a ConfigRequest.
+// ConfigResult answers a ConfigRequest or an InstallRequest.
 type ConfigResult struct {
 	Changes   []config.Change `json:"changes"`
 	IsApplied bool            `json:"applied"`
+	// IsFileDifferent compares the content of an InstallRequest with the file that the node starts with.
+	IsFileDifferent bool `json:"file_differs,omitempty"`
 	// Refusal is the reason why a request with ShouldApply changed nothing.
 	Refusal string `json:"refusal,omitempty"`
 }

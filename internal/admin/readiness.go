@@ -14,8 +14,6 @@ const readinessPollInterval = 50 * time.Millisecond
 // Readiness is what WaitUntilReady requires of a node besides that it is serving.
 type Readiness struct {
 	MustSettle bool
-	// StartedAfter rejects a process that is older.
-	StartedAfter time.Time
 }
 
 // CheckReadiness returns an error with the node's reasons unless it is serving with a working disk, and with mustSettle also settled.
@@ -38,8 +36,6 @@ func (client *Client) WaitUntilReady(ctx context.Context, required Readiness) (r
 		case err != nil && ctx.Err() != nil && reason != nil:
 		case err != nil:
 			reason = err
-		case status.UptimeSeconds > time.Since(required.StartedAfter).Seconds():
-			reason = fmt.Errorf("the node is still the old process %d", status.PID)
 		default:
 			if reason = status.CheckReadiness(required.MustSettle); reason == nil {
 				return nil

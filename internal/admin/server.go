@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"strconv"
 	"time"
 )
 
@@ -41,9 +42,13 @@ func NewServer(logger *slog.Logger) *Server {
 
 // Handle registers handler for operation. Handlers run concurrently.
 func (operation Operation[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
+	sizeLimit := int64(maxRequestSize)
+	if string(operation) == string(InstallConfig) {
+		sizeLimit = maxInstallSize
+	}
 	server.mux.HandleFunc("POST "+string(operation), func(writer http.ResponseWriter, httpRequest *http.Request) {
 		var request Request
-		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxRequestSize))
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, sizeLimit))
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(&request)
 		switch any(request).(type) {
@@ -61,11 +66,22 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 			return
 		}
-		writer.Header().Set("Content-Type", "application/json")
-		if err := json.NewEncoder(writer).Encode(response); err != nil {
+		if err := sendResponse(writer, response); err != nil {
 			server.logger.Debug("admin response not sent", "operation", operation, "error", err)
 		}
 	})
+}
+
+// sendResponse returns once the whole response has left, so before the context of the request ends.
+func sendResponse(writer http.ResponseWriter, response any) error {
+	body, err := json.Marshal(response)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
+	_, err = writer.Write(append(body, '\n'))
+	return errors.Join(err, http.NewResponseController(writer).Flush())
 }
 
 // EnableProfiling serves the runtime's profiles under /debug/pprof/.

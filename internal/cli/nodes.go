@@ -42,7 +42,12 @@ func newNodeCommand[Settings any](
 			if result.IsJSON(command) {
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
-			return run(command.Context(), settings, slog.New(handler))
+			logger := slog.New(handler)
+			if err = run(command.Context(), settings, logger); errors.Is(err, daemon.ErrRestart) && command.Context().Err() == nil {
+				logger.Info("restarting", "cause", err)
+				return daemon.Reexecute()
+			}
+			return err
 		},
 	}
 	command.Flags().StringVar(&path, "config", "", "YAML configuration `file`, described in docs/configuration.md")

@@ -74,8 +74,11 @@ func LoadRackHost(path string) (RackHost, error) {
 	return host, err
 }
 
+func (process *Process) setPath(path string) { process.Path = path }
+
 type nodeConfig interface {
 	ApplyDefaults()
+	setPath(path string)
 	Validate(newError ErrorFunc) error
 }
 
@@ -92,6 +95,7 @@ func loadFile(path string, target nodeConfig, listPathFields func() []*string) e
 	if err != nil {
 		return err
 	}
+	target.setPath(filepath.Join(directory, filepath.Base(path)))
 	for _, field := range listPathFields() {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)

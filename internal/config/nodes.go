@@ -11,6 +11,8 @@ import (
 
 // Process holds the settings that every kind of node has.
 type Process struct {
+	// Path is the absolute path of the file that holds these settings, or empty.
+	Path string `yaml:"-"`
 	// Listen is the node's endpoint. Peers must be configured with the same address and port.
 	Listen fabric.Endpoint `yaml:"listen"`
 	// Admin is the path of the admin API's Unix socket.

@@ -48,6 +48,7 @@ func (host RackHost) MergeReloadable(next RackHost) RackHost {
 // Reloadable is the configuration of a node that can change some settings while it runs.
 type Reloadable[Settings any] interface {
 	MergeReloadable(next Settings) Settings
+	KeepRemoved(running Settings) Settings
 }
 
 // ListChanges returns the differences between running and next, in the order of their keys.

@@ -34,6 +34,8 @@ type process struct {
 	environment node.Environment
 	// lab is nil outside a lab.
 	lab Lab
+	// drain is nil in a rack process.
+	drain *drainFile
 	// tls and credentials are nil without TLS. A rack process has only credentials.
 	tls         *mtls.Layer
 	credentials *pki.Credentials
@@ -91,6 +93,9 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, in
 	if process.lab != nil {
 		machine = process.lab.WrapMachine(machine, inputs)
 	}
+	ctx, stopMachine := context.WithCancelCause(ctx)
+	defer stopMachine(nil)
+	process.handleRestart(stopMachine)
 	if process.settings.Admin != "" {
 		if err := process.admin.Start(process.settings.Admin); err != nil {
 			return err
@@ -106,7 +111,10 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, in
 	}
 	process.environment.Logger.Info("started", "role", process.role, "listen", process.settings.Listen, "admin", process.settings.Admin)
 	defer process.environment.Logger.Info("stopped")
-	return process.driver.Run(ctx, machine)
+	if err := process.driver.Run(ctx, machine); err != nil || !errors.Is(context.Cause(ctx), ErrRestart) {
+		return err
+	}
+	return ErrRestart
 }
 
 func (process *process) close() error {

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 
 	"bilvane.example/evpn/internal/admin"
@@ -52,14 +51,11 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	})
 	process.handleInspection(machine)
 	handleReload(process, settings, config.LoadReflector, machine.Reconfigure)
-	handleCommand(process, admin.SetDrain, func(_ fabric.Instant, request admin.DrainRequest) error {
-		if request.Rack != fabric.NoRack {
-			return fmt.Errorf("rack is %d, but a reflector has no links", request.Rack)
-		}
-		process.environment.Logger.Info("drain request", "drained", request.IsDrained)
-		machine.SetDrained(request.IsDrained)
-		return nil
-	})
+	process.handleRetirement(machine)
+	process.handleBackup(machine, disk.Store, settings.DataDir)
+	if err := process.handleDrain(&reflectorDrain{machine: machine}, getReflectorDrainPath(settings)); err != nil {
+		return err
+	}
 	handleQuery(process, admin.ListChanges, func(_ fabric.Instant, key fabric.Key) []node.AddressChange { return machine.GetChanges(key) })
 	handleQuery(process, admin.ListBFDSessions, func(now fabric.Instant, _ admin.Empty) []node.BFDSessionInfo {
 		return listPeerSessions(machine.GetPeers(now))

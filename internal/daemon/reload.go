@@ -2,49 +2,117 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// handleReload serves admin.LoadConfig. The file is read off the event loop, and apply runs on it.
+// reloader changes the configuration of a running node. Files are read off the event loop, and apply runs on it.
+type reloader[Settings config.Reloadable[Settings]] struct {
+	process *process
+	load    func(path string) (Settings, error)
+	apply   func(fabric.Instant, Settings) error
+	mutex   sync.Mutex
+	running Settings
+}
+
+// handleReload serves admin.LoadConfig and admin.InstallConfig.
 func handleReload[Settings config.Reloadable[Settings]](
 	process *process, running Settings, load func(string) (Settings, error), apply func(fabric.Instant, Settings) error,
 ) {
-	var mutex sync.Mutex
-	admin.LoadConfig.Handle(process.admin, func(_ context.Context, request admin.ConfigRequest) (result admin.ConfigResult, err error) {
-		// Opening a FIFO would block with the mutex held.
-		if info, err := os.Stat(request.Path); !filepath.IsAbs(request.Path) || err == nil && !info.Mode().IsRegular() {
-			return result, fmt.Errorf("path %q: expected the absolute path of a regular file", request.Path)
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		next, err := load(request.Path)
-		if err == nil {
-			result.Changes, err = config.ListChanges(running, next)
-		}
-		if err != nil || !request.ShouldApply {
-			return result, err
-		}
-		if index := slices.IndexFunc(result.Changes, func(change config.Change) bool { return change.NeedsRestart }); index >= 0 {
-			result.Refusal = "the change of " + result.Changes[index].Key + " needs a restart"
-			return result, nil
-		}
-		return callOnLoop(process, func(now fabric.Instant) (admin.ConfigResult, error) {
-			merged := running.MergeReloadable(next)
-			if refusal := apply(now, merged); refusal != nil {
-				result.Refusal = refusal.Error()
-			} else {
-				running, result.IsApplied = merged, true
-				process.environment.Logger.Info("configuration applied", "path", request.Path, "changes", len(result.Changes))
-			}
-			return result, nil
-		})
-	})
+	service := &reloader[Settings]{process: process, load: load, apply: apply, running: running}
+	admin.LoadConfig.Handle(process.admin, service.loadFile)
+	admin.InstallConfig.Handle(process.admin, service.installContent)
+}
+
+func (service *reloader[Settings]) loadFile(_ context.Context, request admin.ConfigRequest) (result admin.ConfigResult, err error) {
+	// Opening a FIFO would block with the mutex held.
+	if info, err := os.Stat(request.Path); !filepath.IsAbs(request.Path) || err == nil && !info.Mode().IsRegular() {
+		return result, fmt.Errorf("path %q: expected the absolute path of a regular file", request.Path)
+	}
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	next, err := service.load(request.Path)
+	if err == nil {
+		result.Changes, err = config.ListChanges(service.running, next)
+	}
+	if err != nil || !request.ShouldApply {
+		return result, err
+	}
+	if index := slices.IndexFunc(result.Changes, func(change config.Change) bool { return change.NeedsRestart }); index >= 0 {
+		result.Refusal = "the change of " + result.Changes[index].Key + " needs a restart"
+		return result, nil
+	}
+	return service.applyReloadable(next, result)
+}
+
+// installContent loads the content from a temporary file beside the node's own. So relative paths mean the
+// same as at the next start, and even a comparison shows whether the file can be replaced.
+func (service *reloader[Settings]) installContent(_ context.Context, request admin.InstallRequest) (result admin.ConfigResult, err error) {
+	if err := request.Phase.Validate(); err != nil {
+		return result, err
+	}
+	path := service.process.settings.Path
+	if path == "" {
+		return result, errors.New("the node was started without --config, so it has no file to replace")
+	}
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	pending, err := atomicfile.Create(path, 0o644)
+	if err != nil {
+		return result, fmt.Errorf("the node cannot replace %s: %w", path, err)
+	}
+	defer pending.Discard()
+	if _, err := pending.WriteString(request.Content); err != nil {
+		return result, err
+	}
+	next, err := service.load(pending.Name())
+	if err != nil {
+		return result, errors.New(strings.ReplaceAll(err.Error(), pending.Name(), "the new "+path))
+	}
+	if request.Phase == admin.PhaseAdd {
+		next = next.KeepRemoved(service.running)
+	}
+	// A file that cannot be read is one that differs.
+	current, _ := os.ReadFile(path)
+	result.IsFileDifferent = string(current) != request.Content
+	if result.Changes, err = config.ListChanges(service.running, next); err != nil || request.Phase == admin.PhaseCompare {
+		return result, err
+	}
+	if result, err = service.applyReloadable(next, result); !result.IsApplied || request.Phase == admin.PhaseAdd {
+		return result, err
+	}
+	if err := pending.Commit(); err != nil {
+		return result, fmt.Errorf("the changes are applied, but a restart would lose them: %w", err)
+	}
+	return result, nil
+}
+
+// applyReloadable applies those settings of next that need no restart, and records the outcome in result.
+func (service *reloader[Settings]) applyReloadable(next Settings, result admin.ConfigResult) (admin.ConfigResult, error) {
+	process, merged := service.process, service.running.MergeReloadable(next)
+	var refusal error
+	if err := process.driver.Do(func(now fabric.Instant) { refusal = service.apply(now, merged) }); err != nil {
+		return result, err
+	}
+	if refusal != nil {
+		result.Refusal = refusal.Error()
+		return result, nil
+	}
+	service.running, result.IsApplied = merged, true
+	process.environment.Logger.Info("configuration applied", "changes", len(result.Changes))
+	if process.drain != nil {
+		// The drain of a link ends with the link. saveState logs a failure.
+		_ = process.drain.saveState()
+	}
+	return result, nil
 }

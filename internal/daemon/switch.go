@@ -38,27 +38,14 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 	process.handleSwitchOperations(machine)
 	handleReload(process, settings, config.LoadSwitch, machine.Reconfigure)
 
-	// The switch is drained while either the operator or a lab's fault asks for it.
-	var isDrainedByOperator, isDrainedByFault bool
-	handleCommand(process, admin.SetDrain, func(now fabric.Instant, request admin.DrainRequest) error {
-		if err := checkDrain(machine, request); err != nil {
-			return err
-		}
-		process.environment.Logger.Info("drain request", "drained", request.IsDrained, "rack", request.Rack)
-		if request.Rack != fabric.NoRack {
-			return machine.SetLinkDrained(request.Rack, request.IsDrained)
-		}
-		isDrainedByOperator = request.IsDrained
-		machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)
-		return nil
-	})
+	drain := &switchDrain{machine: machine}
+	if err := process.handleDrain(drain, settings.Path+drainSuffix); err != nil {
+		return err
+	}
 	return process.runMachine(ctx, machine, LocalInputs{
 		SetCarrier: func(now fabric.Instant, rack fabric.RackID, _ fabric.RouterID, isUp bool) {
 			machine.SetCarrier(now, rack, isUp)
 		},
-		SetDrained: func(now fabric.Instant, isDrained bool) {
-			isDrainedByFault = isDrained
-			machine.SetDrained(now, isDrainedByOperator || isDrainedByFault)
-		},
+		SetDrained: drain.setFault,
 	})
 }

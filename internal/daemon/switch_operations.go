@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
@@ -43,15 +42,4 @@ func (process *process) handleSwitchOperations(machine *edge.Switch) {
 		})
 		return elections, err
 	})
-}
-
-// checkDrain refuses a request that would leave a rack without an attachment that is up.
-func checkDrain(machine *edge.Switch, request admin.DrainRequest) error {
-	racks := slices.DeleteFunc(machine.ListLastLinks(), func(rack fabric.RackID) bool {
-		return request.Rack != fabric.NoRack && rack != request.Rack
-	})
-	if request.IsDrained && !request.IsForced && len(racks) > 0 {
-		return fmt.Errorf("%s of the racks %v", admin.LastLinkMessage, racks)
-	}
-	return nil
 }

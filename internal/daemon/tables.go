@@ -17,7 +17,12 @@ const scanBudget = 32 << 10
 
 // scanTables calls visit on the event loop for tenant segment vni, or for each one if vni is zero,
 // until visit returns false.
-func (process *process) scanTables(ctx context.Context, machine router, vni fabric.VNI, visit func(*table.Segment) bool) (err error) {
+func (process *process) scanTables(ctx context.Context, machine router, vni fabric.VNI, visit func(*table.Segment) bool) error {
+	return process.scanTablesAt(ctx, machine, vni, func(_ fabric.Instant, segment *table.Segment) bool { return visit(segment) })
+}
+
+// scanTablesAt is scanTables for a visit that needs the time.
+func (process *process) scanTablesAt(ctx context.Context, machine router, vni fabric.VNI, visit func(fabric.Instant, *table.Segment) bool) (err error) {
 	remaining := []fabric.VNI{vni}
 	if vni == 0 {
 		remaining = nil
@@ -29,13 +34,13 @@ func (process *process) scanTables(ctx context.Context, machine router, vni fabr
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		err = process.driver.Do(func(fabric.Instant) {
+		err = process.driver.Do(func(now fabric.Instant) {
 			for budget := scanBudget; budget > 0 && len(remaining) > 0; budget-- {
 				segment := machine.GetTable(remaining[0])
 				if remaining = remaining[1:]; segment == nil {
 					continue
 				}
-				if budget -= segment.CountLive() + segment.CountTombstones() + len(segment.Bindings.List()); !visit(segment) {
+				if budget -= segment.CountLive() + segment.CountTombstones() + len(segment.Bindings.List()); !visit(now, segment) {
 					remaining = nil
 				}
 			}

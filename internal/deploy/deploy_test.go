@@ -37,6 +37,14 @@ func renderText(t *testing.T, directory, text string) (string, error) {
 	return strings.ReplaceAll(fmt.Sprint(changes), directory+"/", ""), err
 }
 
+func renderFiles(path string, data []byte) (map[string][]byte, error) {
+	source, err := parseInventory(path, data)
+	if err != nil {
+		return nil, err
+	}
+	return source.renderFiles()
+}
+
 func TestRenderedFilesLoadAndAgree(t *testing.T) {
 	directory := t.TempDir()
 	if _, err := renderText(t, directory, testInventory); err != nil {

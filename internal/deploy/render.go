@@ -11,6 +11,9 @@ import (
 	"slices"
 
 	"go.yaml.in/yaml/v3"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
 )
 
 // generatedHeader starts every rendered file. Render replaces and removes only files that have it.
@@ -22,25 +25,52 @@ type Change struct {
 	Path   string `json:"path"`
 }
 
-// renderFiles returns each file's content by its path in the output directory.
-func renderFiles(inventoryPath string, data []byte) (map[string][]byte, error) {
-	source, err := parseInventory(inventoryPath, data)
-	if err != nil {
-		return nil, err
-	}
+// ConfigFile is the configuration of one node.
+type ConfigFile struct {
+	Content string
+	// Reflectors lists those with which the node has a session.
+	Reflectors []fabric.RouterID
+}
+
+// RenderConfigs validates the configuration of each node, and returns them by name.
+func (source *Inventory) RenderConfigs() (map[string]ConfigFile, error) {
 	nodes := source.buildNodes()
 	if err := source.validateNodes(nodes); err != nil {
 		return nil, err
 	}
-	files := map[string][]byte{}
+	files := map[string]ConfigFile{}
 	for _, current := range nodes {
 		settings, err := yaml.Marshal(current.settings)
 		if err != nil {
 			return nil, err
 		}
-		machine := current.Listen.IP.String()
-		files[filepath.Join(machine, current.Name+".yaml")] = append([]byte(generatedHeader), settings...)
-		files[filepath.Join(machine, "evpn-"+current.Name+".service")] = source.renderUnit(current.Member)
+		var peers []config.Peer
+		switch settings := current.settings.(type) {
+		case *config.Reflector:
+			peers = settings.Mesh
+		case *config.Switch:
+			peers = settings.Reflectors
+		}
+		file := ConfigFile{Content: generatedHeader + string(settings)}
+		for _, peer := range peers {
+			file.Reflectors = append(file.Reflectors, peer.RouterID)
+		}
+		files[current.Name] = file
+	}
+	return files, nil
+}
+
+// renderFiles returns each file's content by its path in the output directory.
+func (source *Inventory) renderFiles() (map[string][]byte, error) {
+	configs, err := source.RenderConfigs()
+	if err != nil {
+		return nil, err
+	}
+	files := map[string][]byte{}
+	for _, member := range source.ListMembers() {
+		machine := member.Listen.IP.String()
+		files[filepath.Join(machine, member.Name+".yaml")] = []byte(configs[member.Name].Content)
+		files[filepath.Join(machine, "evpn-"+member.Name+".service")] = source.renderUnit(member)
 	}
 	return files, nil
 }
@@ -48,11 +78,11 @@ func renderFiles(inventoryPath string, data []byte) (map[string][]byte, error) {
 // Render makes outputDirectory hold one subdirectory per machine, named by its address, with the
 // files of that machine's nodes. It changes nothing if the inventory is invalid.
 func Render(inventoryPath, outputDirectory string) (changes []Change, err error) {
-	data, err := os.ReadFile(inventoryPath)
+	source, err := LoadInventory(inventoryPath)
 	if err != nil {
 		return nil, err
 	}
-	files, err := renderFiles(inventoryPath, data)
+	files, err := source.renderFiles()
 	if err != nil {
 		return nil, err
 	}

@@ -50,6 +50,16 @@ func (s *Switch) SetLinkDrained(rack fabric.RackID, isDrained bool) error {
 	return nil
 }
 
+// ListDrainedLinks returns the racks whose link SetLinkDrained has drained.
+func (s *Switch) ListDrainedLinks() (racks []fabric.RackID) {
+	for _, l := range s.links {
+		if l.isDrained {
+			racks = append(racks, l.Rack)
+		}
+	}
+	return racks
+}
+
 // selectDrainBypass returns the sibling that takes a frame from another local rack instead of the drained
 // link of rack, which may be unplugged at any time. At any doubt about that sibling it returns nil.
 func (s *Switch) selectDrainBypass(rack *ethernetSegment, p *packet.Packet) *remote {

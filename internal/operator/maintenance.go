@@ -22,10 +22,15 @@ var ErrRefused = errors.New("refused")
 
 // Drain applies request to target. For a switch it returns once a reflector has the new state and
 // the other switches have had propagationTime to follow. A reflector's switches get feedTimeout to leave it.
-func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest, feedTimeout time.Duration) error {
-	if err := f.requestDrain(ctx, target, request); err != nil {
-		return err
+func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainRequest, feedTimeout time.Duration) (admin.DrainResult, error) {
+	result, err := f.requestDrain(ctx, target, request)
+	if err != nil {
+		return result, err
 	}
+	return result, f.waitForDrain(ctx, target, request, feedTimeout)
+}
+
+func (f *Fabric) waitForDrain(ctx context.Context, target *Node, request admin.DrainRequest, feedTimeout time.Duration) error {
 	if !request.IsDrained {
 		return sleepFor(ctx, propagationTime)
 	}
@@ -63,23 +68,27 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 
 // requestDrain repeats a request that is refused for a rack's last link during propagationTime, because
 // target may not have heard yet of a sibling's link that has just come up.
-func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.DrainRequest) error {
+func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.DrainRequest) (admin.DrainResult, error) {
 	for deadline := time.Now().Add(propagationTime); ; {
-		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
+		result, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
 		if err == nil {
-			return nil
+			return result, nil
 		}
 		_, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage)
 		if !isLastLink {
-			return err
+			return result, err
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%w: %s has the last active link%s; --force drains it anyway", ErrRefused, target.Name, racks)
+			return result, fmt.Errorf("%w: %s has the last active link%s; --force drains it anyway", ErrRefused, target.Name, racks)
 		}
 		if err := sleepFor(ctx, pollInterval); err != nil {
-			return err
+			return result, err
 		}
 	}
+}
+
+func newLastReflectorError(switchName string, target *Node) error {
+	return fmt.Errorf("%w: %s has no other reflector to use; --force drains %s anyway", ErrRefused, switchName, target.Name)
 }
 
 // finishReflectorDrain waits until no switch has target as its active feed. Unless isForced, it undoes
@@ -96,7 +105,7 @@ func (f *Fabric) finishReflectorDrain(ctx context.Context, target *Node, isForce
 			return err
 		case isLate:
 			_, err = AskNode(ctx, f, target, admin.SetDrain.Bind(admin.DrainRequest{}))
-			return errors.Join(fmt.Errorf("%w: %s has no other reflector to use; --force drains %s anyway", ErrRefused, f.GetName(peers[index].RouterID), target.Name), err)
+			return errors.Join(newLastReflectorError(f.GetName(peers[index].RouterID), target), err)
 		}
 	}
 }

@@ -16,29 +16,47 @@ import (
 
 // Restart describes a rolling restart.
 type Restart struct {
-	// RestartNode ends the process of a node and starts a new one.
+	// RestartNode ends the process of a node and starts a new one. If it is nil, the node executes its binary again.
 	RestartNode func(context.Context, *Node) error
+	// BatchSize limits the switches or rack processes that restart at once.
+	BatchSize int
 	// SettleTimeout limits each wait for a node to be settled, and for the switches to leave a drained reflector.
 	SettleTimeout time.Duration
-	// IsForced also restarts a switch that has the last link of a rack.
+	// IsForced also restarts a node that is not settled, or has a rack's last link or a switch's last session.
 	IsForced bool
 }
 
-// PlanRestart orders targets in batches: each reflector alone, and then up to batchSize switches of
-// which no two share a rack.
-func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, batchSize int) ([][]*Node, error) {
-	source, err := f.SelectSource(ctx)
-	if err != nil {
-		return nil, err
-	}
-	segments, err := AskNode(ctx, f, source, admin.ListRacks())
-	if err != nil {
-		return nil, err
-	}
-	return groupBatches(targets, segments, batchSize)
+// RollingRestart is the plan of a Restart.
+type RollingRestart struct {
+	Restart
+	// Batches holds each reflector alone, then switches of which no two share a rack, then rack processes.
+	Batches [][]*Node
+	// Skipped holds the targets that did not answer, and those that RunBatch could not safely drain.
+	Skipped []Skip
+
+	nodes  *Fabric
+	survey *Survey
 }
 
-func groupBatches(targets []*Node, segments []node.EthernetSegmentInfo, batchSize int) ([][]*Node, error) {
+// PlanRestart orders those of targets that answer.
+func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, restart Restart) (*RollingRestart, error) {
+	plan := &RollingRestart{Restart: restart, nodes: f, survey: f.SurveyNodes(ctx)}
+	targets, plan.Skipped = plan.survey.splitNodes(targets)
+	var segments []node.EthernetSegmentInfo
+	if slices.ContainsFunc(targets, func(target *Node) bool { return target.Role == admin.RoleSwitch }) {
+		source, err := f.SelectSource(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if segments, err = AskNode(ctx, f, source, admin.ListRacks()); err != nil {
+			return nil, err
+		}
+	}
+	plan.Batches = groupBatches(targets, segments, restart.BatchSize)
+	return plan, nil
+}
+
+func groupBatches(targets []*Node, segments []node.EthernetSegmentInfo, batchSize int) [][]*Node {
 	areSiblings := map[[2]fabric.RouterID]bool{}
 	for _, segment := range segments {
 		for _, first := range segment.Members {
@@ -47,72 +65,181 @@ func groupBatches(targets []*Node, segments []node.EthernetSegmentInfo, batchSiz
 			}
 		}
 	}
-	var reflectors, switches [][]*Node
+	byRole := map[admin.Role][][]*Node{}
 	for _, target := range targets {
-		if target.Role == admin.RoleReflector {
-			reflectors = append(reflectors, []*Node{target})
-			continue
-		}
-		if target.Role != admin.RoleSwitch {
-			return nil, fmt.Errorf("%s is not a switch or reflector that answers", target.Name)
-		}
-		index := slices.IndexFunc(switches, func(batch []*Node) bool {
-			return len(batch) < batchSize && !slices.ContainsFunc(batch, func(other *Node) bool {
+		batches := byRole[target.Role]
+		index := slices.IndexFunc(batches, func(batch []*Node) bool {
+			return target.Role != admin.RoleReflector && len(batch) < batchSize && !slices.ContainsFunc(batch, func(other *Node) bool {
 				return other == target || areSiblings[[2]fabric.RouterID{target.RouterID, other.RouterID}]
 			})
 		})
 		if index < 0 {
-			index, switches = len(switches), append(switches, nil)
+			index, batches = len(batches), append(batches, nil)
 		}
-		switches[index] = append(switches[index], target)
+		batches[index] = append(batches[index], target)
+		byRole[target.Role] = batches
 	}
-	return append(reflectors, switches...), nil
+	return slices.Concat(byRole[admin.RoleReflector], byRole[admin.RoleSwitch], byRole[admin.RoleRack])
 }
 
-// RestartBatch drains and restarts the nodes of one batch together, and returns once each is settled
-// and the fabric uses it again. A failure does not interrupt the other nodes.
-func (f *Fabric) RestartBatch(ctx context.Context, batch []*Node, restart Restart) error {
+// RunBatch drains and restarts the nodes of batch together, and returns the names of those that are back
+// and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
+func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
 	var group errgroup.Group
-	for _, target := range batch {
-		group.Go(func() error { return f.restartNode(ctx, target, restart) })
+	results := make([]error, len(batch))
+	for index, target := range batch {
+		group.Go(func() error {
+			results[index] = plan.restartNode(ctx, target)
+			return nil
+		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return sleepFor(ctx, propagationTime)
-}
-
-func (f *Fabric) restartNode(ctx context.Context, target *Node, restart Restart) error {
-	if err := waitUntilSettled(ctx, target, restart.SettleTimeout, time.Time{}); err != nil {
-		return err
-	}
-	// The switches may still be synchronizing with the reflector that restarted before target.
-	feedTimeout := restart.SettleTimeout
-	if restart.IsForced {
-		feedTimeout = f.Timeout
-	}
-	err := f.Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: restart.IsForced}, feedTimeout)
-	stoppedAt := time.Now()
-	if err == nil {
-		err = restart.RestartNode(ctx, target)
-	}
-	if err == nil {
-		err = waitUntilSettled(ctx, target, restart.SettleTimeout, stoppedAt)
+	_ = group.Wait() // Each error is in results.
+	for index, result := range results {
+		switch name := batch[index].Name; {
+		case result == nil:
+			restarted = append(restarted, name)
+		case errors.Is(result, ErrRefused):
+			plan.Skipped = append(plan.Skipped, Skip{Node: name, Reason: result.Error()})
+		default:
+			err = errors.Join(err, result)
+		}
 	}
 	if err != nil {
-		// The old process may still run. It was settled, so no one else had drained it.
-		_, undrainErr := AskNode(context.WithoutCancel(ctx), f, target, admin.SetDrain.Bind(admin.DrainRequest{}))
-		return errors.Join(err, undrainErr)
+		return restarted, err
+	}
+	return restarted, sleepFor(ctx, propagationTime)
+}
+
+func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error {
+	damage, err := plan.waitUntilStable(ctx, target)
+	if err != nil {
+		return err
+	}
+	if target.Role == admin.RoleRack {
+		return plan.replaceProcess(ctx, target, damage.contains)
+	}
+	if err = plan.drainNode(ctx, target); err == nil {
+		// The new process restores the drain, so it takes no traffic until its sessions are back.
+		err = plan.replaceProcess(ctx, target, func(reason node.Reason) bool { return reason.Kind == node.ReasonDrained || damage.contains(reason) })
+	}
+	if !damage.contains(node.Reason{Kind: node.ReasonDrained}) {
+		// After a failure the old process may still run.
+		if _, undrainErr := AskNode(context.WithoutCancel(ctx), plan.nodes, target, admin.SetDrain.Bind(admin.DrainRequest{})); undrainErr != nil {
+			return fmt.Errorf("%s may stay drained until 'evpn undrain %[1]s': %s", target.Name, errors.Join(err, undrainErr).Error())
+		}
+	}
+	if err == nil {
+		_, err = plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, damage.contains)
+	}
+	return err
+}
+
+func (plan *RollingRestart) drainNode(ctx context.Context, target *Node) error {
+	// The switches may still be synchronizing with the reflector that restarted before target.
+	feedTimeout := plan.SettleTimeout
+	if plan.IsForced {
+		feedTimeout = plan.nodes.Timeout
+	} else if target.Role == admin.RoleReflector {
+		if err := plan.requireOtherReflectors(ctx, target); err != nil {
+			return err
+		}
+	}
+	_, err := plan.nodes.Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced}, feedTimeout)
+	return err
+}
+
+// requireOtherReflectors refuses at once a drain that could only time out, because the other reflectors of
+// one of target's switches are dead.
+func (plan *RollingRestart) requireOtherReflectors(ctx context.Context, target *Node) error {
+	peers, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetPeers)
+	if err != nil {
+		return err
+	}
+	var switches []*Node
+	for _, peer := range peers {
+		if member := plan.nodes.FindRouter(peer.RouterID); member != nil && member.Role == admin.RoleSwitch && isConnected(peer) {
+			switches = append(switches, member)
+		}
+	}
+	answers, _ := AskNodes(ctx, plan.nodes, switches, (*admin.Client).GetPeers)
+	for _, answer := range answers {
+		if answer.Error == "" && !slices.ContainsFunc(answer.Result, func(peer node.PeerInfo) bool {
+			return peer.RouterID != target.RouterID && (isConnected(peer) || plan.survey.liveRouters[peer.RouterID])
+		}) {
+			return newLastReflectorError(answer.Node, target)
+		}
 	}
 	return nil
 }
 
-// waitUntilSettled waits for an undrained process of target that started after startedAfter.
-func waitUntilSettled(ctx context.Context, target *Node, timeout time.Duration, startedAfter time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if err := target.Client.WaitUntilReady(ctx, admin.Readiness{MustSettle: true, StartedAfter: startedAfter}); err != nil {
-		return fmt.Errorf("%s, after up to %v: %w", target.Name, timeout, err)
+func isConnected(peer node.PeerInfo) bool { return peer.State != "connecting" }
+
+// replaceProcess returns once the new process has no reason to be unsettled but those that isTolerated accepts.
+func (plan *RollingRestart) replaceProcess(ctx context.Context, target *Node, isTolerated func(node.Reason) bool) (err error) {
+	stoppedAt := time.Now()
+	if plan.RestartNode != nil {
+		err = plan.RestartNode(ctx, target)
+	} else {
+		_, err = AskNode(ctx, plan.nodes.withTimeout(plan.SettleTimeout), target, admin.RestartProcess.Bind(admin.Empty{}))
 	}
-	return nil
+	if err == nil {
+		_, err = plan.waitForReasons(ctx, target, plan.SettleTimeout, stoppedAt, isTolerated)
+	}
+	return err
+}
+
+// damage holds the reasons for which a node was not settled before its restart, and may be so afterwards.
+type damage []node.Reason
+
+// contains also matches another state of the same session, since a dead peer's changes with time.
+func (known damage) contains(reason node.Reason) bool {
+	return slices.ContainsFunc(known, func(other node.Reason) bool {
+		return other.Peer == reason.Peer && other.Rack == reason.Rack && (other.Kind == reason.Kind || isLostSession(other) && isLostSession(reason))
+	})
+}
+
+func isLostSession(reason node.Reason) bool {
+	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended
+}
+
+// isLasting reports whether reason ends only with a repair, so that there is no point in waiting for that.
+func (survey *Survey) isLasting(reason node.Reason) bool {
+	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]node.ReasonKind{
+		node.ReasonDrained, node.ReasonLinkDrained, node.ReasonLinkDown, node.ReasonLinkSlow, node.ReasonLinkStandby,
+		node.ReasonRackUnattached, node.ReasonDiskFailing,
+	}, reason.Kind)
+}
+
+// waitUntilStable waits until target has only lasting reasons, and returns them. A forced restart waits
+// briefly, and then takes any.
+func (plan *RollingRestart) waitUntilStable(ctx context.Context, target *Node) (damage, error) {
+	if !plan.IsForced {
+		return plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, plan.survey.isLasting)
+	}
+	if reasons, err := plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, plan.survey.isLasting); err == nil {
+		return reasons, nil
+	}
+	return plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, func(node.Reason) bool { return true })
+}
+
+// waitForReasons waits for a process of target that started after startedAfter, and each of whose reasons isTolerated accepts.
+func (plan *RollingRestart) waitForReasons(
+	ctx context.Context, target *Node, timeout time.Duration, startedAfter time.Time, isTolerated func(node.Reason) bool,
+) (reasons damage, err error) {
+	err = waitUntil(ctx, timeout, func(ctx context.Context) error {
+		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
+		reasons = damage(status.Reasons)
+		switch remaining := slices.DeleteFunc(slices.Clone(status.Reasons), isTolerated); {
+		case err != nil:
+			return err
+		case status.UptimeSeconds > time.Since(startedAfter).Seconds():
+			return fmt.Errorf("%s is still the old process %d", target.Name, status.PID)
+		case len(remaining) > 0:
+			return fmt.Errorf("%s is not settled: %s", target.Name, remaining.Summarize(plan.nodes.GetName))
+		case !status.IsSettled && len(status.Reasons) == 0:
+			return fmt.Errorf("%s is not settled, and its release %s gives no reason", target.Name, status.Version)
+		}
+		return nil
+	})
+	return reasons, err
 }

@@ -195,6 +195,9 @@ func (store *Store) GetFailure() error {
 
 func getDatabasePath(directory string) string { return getFormatPath(directory, formatVersion) }
 
+// GetDatabasePath returns the subdirectory that holds the store's data. It exists at the latest after Load.
+func (store *Store) GetDatabasePath() string { return getDatabasePath(store.directory) }
+
 func (store *Store) lockDirectory() error {
 	disk := store.options.FS
 	if err := createDirectory(disk, store.directory); err != nil {

@@ -14,7 +14,8 @@ import (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newShowCommand(), newLocateCommand(), newTraceCommand(), newCaptureCommand(), newDrainCommand(true), newDrainCommand(false),
-		newRestartCommand(), newConfigCommand(), newDuplicatesCommand(), newWebCommand(), newVMCommand(),
+		newRestartCommand(), newRetireCommand(), newForgetCommand(), newBackupCommand(), newRestoreCommand(),
+		newConfigCommand(), newDuplicatesCommand(), newWebCommand(), newVMCommand(),
 	}
 }
 

@@ -24,18 +24,22 @@ func newConfigCommand() *cobra.Command {
 		RunE:    result.ShowHelp,
 	}
 	command.AddCommand(newConfigValidateCommand(), newConfigLoadCommand(false, &cobra.Command{
-		Use:     "diff [NODE] FILE",
+		Use:     "diff {[NODE] FILE | --inventory FILE}",
 		Short:   "Show how a file differs from a node's running configuration",
-		Long:    "Show how FILE differs from the running configuration of NODE.\n\nExit codes: 0 if they are equal; 1 if they differ; 2 if FILE is invalid.",
-		Example: "  evpn config diff switch-0 switch-0.yaml",
+		Long:    "Show how FILE differs from the running configuration of NODE, or how each node differs from the inventory.\n\nExit codes: 0 if they are equal; 1 if they differ; 2 if FILE is invalid.",
+		Example: "  evpn config diff switch-0 switch-0.yaml\n  evpn config diff --inventory inventory.yaml",
 	}), newConfigLoadCommand(true, &cobra.Command{
-		Use:   "apply [NODE] FILE",
-		Short: "Apply a file to a running node, without resetting a session",
+		Use:   "apply {[NODE] FILE | --inventory FILE}",
+		Short: "Apply a file to a running node, or an inventory to all, without resetting a session",
 		Long: `Apply FILE to NODE. Only the sessions and links that FILE removes are closed.
-Either every change applies or none does.
+Either every change applies or none does. FILE is a path on the node's machine.
 
-Exit codes: 0 once applied; 1 if a change needs a restart or would cut off a rack; 2 if FILE is invalid.`,
-		Example: "  evpn config apply switch-0 switch-0.yaml",
+Without FILE, bring every node to the inventory, and replace the file that it starts with. All nodes
+first gain their new peers and links, and then lose the others. The first failure stops the command.
+
+Exit codes: 0 once applied; 1 if a change needs a restart or would cut off a rack, or a node does not
+answer; 2 if FILE is invalid.`,
+		Example: "  evpn config apply switch-0 switch-0.yaml\n  evpn config apply --inventory inventory.yaml",
 	}))
 	return command
 }
@@ -81,13 +85,23 @@ func newConfigValidateCommand() *cobra.Command {
 }
 
 func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Command {
-	var options queryOptions
-	options.register(command)
-	command.Args, command.ValidArgsFunction = cobra.RangeArgs(1, 2), completeFirstArgument(options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack))
+	var options rolloutOptions
+	if options.register(command); shouldApply {
+		options.registerPacing(command)
+		command.Flags().BoolVar(&options.shouldSkipUnreachable, "skip-unreachable", false, "apply the inventory although some nodes do not answer")
+	}
+	command.Args, command.ValidArgsFunction = cobra.RangeArgs(0, 2), completeFirstArgument(options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack))
 	return options.withFabric(command, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
-		if len(arguments) == 1 && len(nodes.Nodes) > 1 {
+		switch {
+		case len(arguments) == 0 && nodes.Inventory == nil:
+			return errors.New("expected FILE or --inventory")
+		case len(arguments) == 0 && shouldApply:
+			return options.applyInventory(command, nodes)
+		case len(arguments) == 0:
+			return compareInventory(command, nodes)
+		case len(arguments) == 1 && len(nodes.Nodes) > 1:
 			return errors.New("NODE is required unless --admin names one socket")
-		} else if len(arguments) == 1 {
+		case len(arguments) == 1:
 			arguments = []string{nodes.Nodes[0].Name, arguments[0]}
 		}
 		target, findErr := nodes.FindNode(arguments[0])
@@ -105,9 +119,7 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 			}
 			var rows [][]field
 			for _, change := range outcome.Changes {
-				rows = append(rows, []field{
-					{"key", change.Key}, {"from", change.From}, {"to", change.To}, {"needs_restart", change.NeedsRestart}, {"applied", outcome.IsApplied},
-				})
+				rows = append(rows, append(formatChange(change), field{"applied", outcome.IsApplied}))
 			}
 			return writeTable(output, rows)
 		})
@@ -119,4 +131,8 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 		}
 		return result.NewNegative(nil)
 	})
+}
+
+func formatChange(change config.Change) []field {
+	return []field{{"key", change.Key}, {"from", change.From}, {"to", change.To}, {"needs_restart", change.NeedsRestart}}
 }

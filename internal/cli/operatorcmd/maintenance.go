@@ -28,7 +28,7 @@ func newDrainCommand(isDrained bool) *cobra.Command {
 			Short: "Move traffic off a node or a link for maintenance",
 			Long: `Move traffic off a switch, or off its link to one rack. It keeps forwarding what still reaches it,
 so no packet is lost. Draining a reflector moves its switches to their other reflectors.
-The command returns once the fabric has followed.
+The command returns once the fabric has followed. A drain lasts until undrain, also across restarts.
 
 Exit codes: 0 once drained; 1 if that would take a rack's last active link or a switch's last
 reflector; 2 after any other error.`,
@@ -48,8 +48,12 @@ reflector; 2 after any other error.`,
 		if request.Rack != fabric.NoRack {
 			subject = fmt.Sprintf("The link of %s to rack %d", target.Name, request.Rack)
 		}
-		if err := nodes.Drain(command.Context(), target, request, nodes.Timeout); err != nil {
+		drained, err := nodes.Drain(command.Context(), target, request, nodes.Timeout)
+		if err != nil {
 			return err
+		}
+		if drained.SaveError != "" {
+			command.PrintErrf("evpn: warning: a restart of %s undoes this, because it could not save the change: %s\n", target.Name, drained.SaveError)
 		}
 		return result.Write(command, nodeAnswer[admin.DrainRequest]{Node: target.Name, Result: request}, result.FormatLine("%s %s.", subject, outcome))
 	})

@@ -8,8 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
-	"time"
 
 	"bilvane.example/evpn/internal/cli/result"
 
@@ -20,78 +20,115 @@ import (
 	"bilvane.example/evpn/internal/operator"
 )
 
+// restartOptions holds the flags of 'evpn restart'.
+type restartOptions struct {
+	queryOptions
+	operator.Restart
+	shellCommand, binaryPath string
+	isDryRun, isAll          bool
+}
+
 func newRestartCommand() *cobra.Command {
-	var options queryOptions
-	var restart operator.Restart
-	var shellCommand, binaryPath string
-	var batchSize int
-	var isDryRun, isAll bool
+	var options restartOptions
 	command := options.withFabric(&cobra.Command{
 		Use:   "restart {NODE... | --all}",
 		Short: "Drain and restart nodes in turn, never two switches of one rack at once",
-		Long: `Drain and restart reflectors one at a time, and then switches in batches that share no rack.
-Each batch must be settled again before the next starts. The first failure stops the command.
+		Long: `Drain and restart reflectors one at a time, then switches in batches that share no rack, and then
+rack processes. Each batch must be as healthy as before when the next starts. A node that does not
+answer, or cannot be drained safely, is skipped. The first failure stops the command.
 
-Outside a lab, --exec restarts or upgrades one node. It runs in sh with the variables EVPN_NODE
-(its name), EVPN_ROLE and EVPN_ROUTER_ID.
+A node executes the binary that is now at its path, so an upgrade only has to install it first.
+--exec restarts a node in another way. It runs in sh with the variables EVPN_NODE (its name),
+EVPN_ROLE, EVPN_ROUTER_ID and, with --inventory, EVPN_HOST.
 
-Exit codes: 0 once every node is back; 1 if a drain is refused; 2 after any other error.`,
-		Example:           "  evpn restart --all\n  evpn restart --all --admin /run/evpn --exec 'systemctl restart evpn-$EVPN_NODE'",
-		ValidArgsFunction: options.completeNodes(admin.RoleReflector, admin.RoleSwitch),
-	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
-		if err := resolveBinary(command.Context(), &binaryPath); err != nil {
-			return fmt.Errorf("--binary: %w", err)
-		}
-		restart.RestartNode = func(ctx context.Context, target *operator.Node) error {
-			return nodes.Lab.RestartNode(ctx, control.Restart{Node: target.Name, Binary: binaryPath})
-		}
-		switch {
-		case isAll == (len(arguments) > 0):
-			return errors.New("expected either node names or --all")
-		case batchSize < 1 || restart.SettleTimeout <= 0:
-			return fmt.Errorf("--parallel (%d) and --settle-timeout (%v) must be positive", batchSize, restart.SettleTimeout)
-		case shellCommand != "":
-			restart.RestartNode = func(ctx context.Context, target *operator.Node) error {
-				return runRestartCommand(ctx, shellCommand, target)
-			}
-		case nodes.Lab == nil && !isDryRun:
-			return errors.New("--exec is required with --admin")
-		}
-		options.nodeNames = arguments
-		targets, err := options.selectTargets(nodes, admin.RoleReflector, admin.RoleSwitch)
-		if err != nil {
-			return err
-		}
-		batches, err := nodes.PlanRestart(command.Context(), targets, batchSize)
-		finished := [][]string{}
-		for index := 0; err == nil && index < len(batches); index++ {
-			var names []string
-			for _, target := range batches[index] {
-				names = append(names, target.Name)
-			}
-			if !result.IsJSON(command) {
-				fmt.Fprintf(command.OutOrStdout(), "batch %d of %d: %s\n", index+1, len(batches), strings.Join(names, " "))
-			}
-			if !isDryRun {
-				err = nodes.RestartBatch(command.Context(), batches[index], restart)
-			}
-			if err == nil {
-				finished = append(finished, names)
-			}
-		}
-		return errors.Join(err, result.Write(command, finished, result.WriteNothing))
-	})
+Exit codes: 0 once every node is back; 1 if some were skipped; 2 after any other error.`,
+		Example: "  evpn restart --all\n  evpn restart --all --inventory inventory.yaml\n" +
+			"  evpn restart --all --admin /run/evpn --exec 'systemctl restart evpn-$EVPN_NODE'",
+		ValidArgsFunction: options.completeNodes(admin.RoleReflector, admin.RoleSwitch, admin.RoleRack),
+	}, options.restartNodes)
 	options.register(command)
 	flags := command.Flags()
-	flags.BoolVar(&isAll, "all", false, "restart every reflector and switch")
-	flags.BoolVar(&isDryRun, "dry-run", false, "only print the batches")
-	flags.BoolVar(&restart.IsForced, "force", false, "restart even a switch that has a rack's last link")
-	flags.IntVar(&batchSize, "parallel", 8, "restart at most `N` switches at once")
-	flags.StringVar(&shellCommand, "exec", "", "shell `command` that restarts one node")
-	flags.StringVar(&binaryPath, "binary", "", "in a lab, upgrade the nodes to the evpn binary at `PATH`")
+	flags.BoolVar(&options.isAll, "all", false, "restart every node, except the rack processes of a lab")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the batches")
+	flags.BoolVar(&options.IsForced, "force", false, "restart even a node that is not settled, or has a rack's last link or a switch's last session")
+	flags.IntVar(&options.BatchSize, "parallel", defaultBatchSize, "restart at most `N` switches or rack processes at once")
+	flags.StringVar(&options.shellCommand, "exec", "", "shell `command` that restarts one node")
+	flags.StringVar(&options.binaryPath, "binary", "", "in a lab, upgrade the nodes to the evpn binary at `PATH`")
 	command.MarkFlagsMutuallyExclusive("exec", "binary")
-	flags.DurationVar(&restart.SettleTimeout, "settle-timeout", time.Minute, "how long to wait for a node to be settled")
+	flags.DurationVar(&options.SettleTimeout, "settle-timeout", defaultSettleTimeout, "how long to wait for a node to be settled")
 	return command
+}
+
+// selectMethod sets RestartNode, and returns the roles that it can restart.
+func (options *restartOptions) selectMethod(ctx context.Context, nodes *operator.Fabric) ([]admin.Role, error) {
+	if err := resolveBinary(ctx, &options.binaryPath); err != nil {
+		return nil, fmt.Errorf("--binary: %w", err)
+	}
+	switch {
+	case options.shellCommand != "":
+		options.RestartNode = func(ctx context.Context, target *operator.Node) error {
+			return runRestartCommand(ctx, options.shellCommand, target)
+		}
+	case nodes.Lab != nil:
+		options.RestartNode = func(ctx context.Context, target *operator.Node) error {
+			return nodes.Lab.RestartNode(ctx, control.Restart{Node: target.Name, Binary: options.binaryPath})
+		}
+	case options.binaryPath != "":
+		return nil, errors.New("--binary applies only to a lab: install the binary on each machine instead")
+	}
+	if nodes.Lab != nil {
+		// Its rack processes hold the workload, which is the checker's ground truth.
+		return []admin.Role{admin.RoleReflector, admin.RoleSwitch}, nil
+	}
+	return []admin.Role{admin.RoleReflector, admin.RoleSwitch, admin.RoleRack}, nil
+}
+
+func (options *restartOptions) planRestart(ctx context.Context, nodes *operator.Fabric, names []string) (*operator.RollingRestart, error) {
+	if options.isAll == (len(names) > 0) {
+		return nil, errors.New("expected either node names or --all")
+	}
+	if err := validatePacing(options.BatchSize, options.SettleTimeout); err != nil {
+		return nil, err
+	}
+	roles, err := options.selectMethod(ctx, nodes)
+	if err != nil {
+		return nil, err
+	}
+	options.nodeNames = names
+	targets, err := options.selectTargets(nodes, roles...)
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range targets {
+		if target.Role != "" && !slices.Contains(roles, target.Role) {
+			return nil, fmt.Errorf("%s is not a switch or reflector, which are all that a lab restarts", target.Name)
+		}
+	}
+	return nodes.PlanRestart(ctx, targets, options.Restart)
+}
+
+func (options *restartOptions) restartNodes(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+	plan, err := options.planRestart(command.Context(), nodes, arguments)
+	if err != nil {
+		return err
+	}
+	finished := [][]string{}
+	for index := 0; err == nil && index < len(plan.Batches); index++ {
+		var names []string
+		for _, target := range plan.Batches[index] {
+			names = append(names, target.Name)
+		}
+		if !result.IsJSON(command) {
+			fmt.Fprintf(command.OutOrStdout(), "batch %d of %d: %s\n", index+1, len(plan.Batches), strings.Join(names, " "))
+		}
+		if !options.isDryRun {
+			names, err = plan.RunBatch(command.Context(), plan.Batches[index])
+		}
+		if len(names) > 0 {
+			finished = append(finished, names)
+		}
+	}
+	return joinSkipped(errors.Join(err, result.Write(command, finished, result.WriteNothing)), plan.Skipped)
 }
 
 // resolveBinary makes a non-empty path absolute, and checks that it runs: a node that exits by itself stops the lab.
@@ -112,6 +149,9 @@ func resolveBinary(ctx context.Context, path *string) (err error) {
 func runRestartCommand(ctx context.Context, shellCommand string, target *operator.Node) error {
 	child := exec.CommandContext(ctx, "sh", "-c", shellCommand)
 	child.Env = append(os.Environ(), "EVPN_NODE="+target.Name, "EVPN_ROLE="+string(target.Role), "EVPN_ROUTER_ID="+target.RouterID.String())
+	if target.Host != 0 {
+		child.Env = append(child.Env, "EVPN_HOST="+target.Host.String())
+	}
 	// With a pipe, Run would wait for a node that the command leaves in the background.
 	child.Stdout, child.Stderr = os.Stderr, os.Stderr
 	if err := child.Run(); err != nil {

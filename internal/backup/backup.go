@@ -1,0 +1,112 @@
+// Package backup turns a reflector's store into one file, a gzipped tar archive, and back.
+package backup
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"bilvane.example/evpn/internal/atomicfile"
+	"bilvane.example/evpn/internal/store"
+)
+
+// temporaryName is in the data directory, so that a snapshot can link the store's files, and a restored
+// store can be renamed.
+const temporaryName = "backup.tmp"
+
+// Write archives a consistent snapshot of disk, whose directory is dataDirectory. Calls must not overlap.
+func Write(output io.Writer, disk *store.Store, dataDirectory string) (err error) {
+	snapshotPath := filepath.Join(dataDirectory, temporaryName)
+	if err := os.RemoveAll(snapshotPath); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(snapshotPath)) }()
+	if err := disk.Snapshot(snapshotPath); err != nil {
+		return fmt.Errorf("snapshot of the store: %w", err)
+	}
+	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
+	if err != nil {
+		return err
+	}
+	archive := tar.NewWriter(compressor)
+	if err := archive.AddFS(os.DirFS(snapshotPath)); err != nil {
+		return err
+	}
+	return errors.Join(archive.Close(), compressor.Close())
+}
+
+// Restore makes the archive in input the store of dataDirectory, which must not have one, and returns its
+// number of live addresses. It first opens the store with options, and after an error leaves none.
+func Restore(input io.Reader, dataDirectory string, options store.Options) (addressCount int, err error) {
+	stagingPath := filepath.Join(dataDirectory, temporaryName)
+	if err := errors.Join(os.RemoveAll(stagingPath), os.MkdirAll(stagingPath, 0o700)); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(stagingPath)) }()
+	if err := extractArchive(input, stagingPath); err != nil {
+		return 0, fmt.Errorf("not an intact backup: %w", err)
+	}
+	disk, err := store.Lock(stagingPath, options)
+	if err != nil {
+		return 0, err
+	}
+	stagedPath := disk.GetDatabasePath()
+	addressCount, err = countAddresses(disk)
+	if err := errors.Join(err, disk.Close()); err != nil {
+		return 0, err
+	}
+	targetPath := filepath.Join(dataDirectory, filepath.Base(stagedPath))
+	if _, err := os.Lstat(targetPath); !errors.Is(err, fs.ErrNotExist) {
+		return 0, fmt.Errorf("%s already has a store: stop the reflector, and move %s away first", dataDirectory, targetPath)
+	}
+	return addressCount, atomicfile.Rename(stagedPath, targetPath)
+}
+
+func extractArchive(input io.Reader, directory string) error {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return err
+	}
+	for archive := tar.NewReader(decompressor); ; {
+		header, err := archive.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			// The checksum follows the end of the archive.
+			_, err = io.Copy(io.Discard, decompressor)
+			return err
+		case err != nil:
+		case !filepath.IsLocal(header.Name):
+			err = fmt.Errorf("the path %q leaves the archive", header.Name)
+		case header.Typeflag == tar.TypeDir:
+			err = os.Mkdir(filepath.Join(directory, header.Name), 0o700)
+		case header.Typeflag == tar.TypeReg:
+			err = atomicfile.Write(filepath.Join(directory, header.Name), archive, 0o600)
+		default:
+			err = fmt.Errorf("%q is not a file or a directory", header.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func countAddresses(disk *store.Store) (addressCount int, err error) {
+	// Load would create an empty store.
+	if files, _ := os.ReadDir(disk.GetDatabasePath()); len(files) == 0 {
+		return 0, errors.New("the archive holds no store")
+	}
+	isIntact, err := disk.Load(func(part store.Contents) {
+		for _, segment := range part.Tables {
+			addressCount += segment.CountLive()
+		}
+	})
+	if err == nil && !isIntact {
+		err = errors.New("the store in the backup is damaged")
+	}
+	return addressCount, err
+}

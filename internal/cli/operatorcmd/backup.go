@@ -1,0 +1,89 @@
+package operatorcmd
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/atomicfile"
+	"bilvane.example/evpn/internal/backup"
+	"bilvane.example/evpn/internal/cli/result"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/operator"
+	"bilvane.example/evpn/internal/store"
+)
+
+func newBackupCommand() *cobra.Command {
+	var options queryOptions
+	var path string
+	command := options.withFabric(&cobra.Command{
+		Use:   "backup [REFLECTOR] --output FILE",
+		Short: "Copy the store of a running reflector to a file",
+		Long: `Copy the store of REFLECTOR, or of any serving reflector, to FILE. Each holds every address.
+An existing FILE is replaced only by a complete backup.`,
+		Example:           "  evpn backup --inventory inventory.yaml --output fabric.tar.gz",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: options.completeNodes(admin.RoleReflector),
+	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
+		options.nodeNames = arguments
+		sources, err := options.selectTable(command.Context(), nodes)
+		if err != nil {
+			return err
+		}
+		source := sources[0]
+		if source.Role != admin.RoleReflector {
+			return fmt.Errorf("%s is not a reflector that answers", source.Name)
+		}
+		output, err := atomicfile.Create(path, 0o600)
+		if err != nil {
+			return fmt.Errorf("--output: %w", err)
+		}
+		defer output.Discard()
+		if err := nodes.CopyBackup(command.Context(), source, output); err != nil {
+			return err
+		}
+		if err := output.Commit(); err != nil {
+			return fmt.Errorf("--output: %w", err)
+		}
+		return result.Write(command, map[string]string{"node": source.Name, "path": path}, result.FormatLine("Wrote the store of %s to %s.", source.Name, path))
+	})
+	options.register(command)
+	command.Flags().StringVar(&path, "output", "", "write the backup to `FILE`")
+	requireFlags(command, "output")
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   "restore FILE --config FILE",
+		Short: "Create the store of a stopped reflector from a backup",
+		Long: `Check a file of 'evpn backup', and make it the store of the reflector that --config describes.
+Run it on the reflector's machine, as its user. It never replaces an existing store.`,
+		Example: "  evpn restore fabric.tar.gz --config /etc/evpn/rr-1.yaml",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			settings, err := config.LoadReflector(configPath)
+			if err != nil {
+				return fmt.Errorf("--config: %w", err)
+			}
+			input, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+			addressCount, err := backup.Restore(input, settings.DataDir, store.Options{Identity: store.NewIdentity(&settings), Logger: logger})
+			if err != nil {
+				return fmt.Errorf("%s: %w", arguments[0], err)
+			}
+			return result.Write(command, map[string]int{"addresses": addressCount}, result.FormatLine("Restored %d addresses to %s.", addressCount, settings.DataDir))
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "the reflector's configuration `file`")
+	requireFlags(command, "config")
+	return command
+}

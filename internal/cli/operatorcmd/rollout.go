@@ -1,0 +1,120 @@
+package operatorcmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/cli/result"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/operator"
+)
+
+const (
+	defaultBatchSize     = 8
+	defaultSettleTimeout = time.Minute
+)
+
+// rolloutOptions holds the flags of the commands that apply an inventory.
+type rolloutOptions struct {
+	queryOptions
+	operator.Apply
+	shouldSkipUnreachable bool
+}
+
+func (options *rolloutOptions) registerPacing(command *cobra.Command) {
+	command.Flags().IntVar(&options.BatchSize, "parallel", defaultBatchSize, "change at most `N` switches or rack processes of the inventory at once")
+	command.Flags().DurationVar(&options.SettleTimeout, "settle-timeout", defaultSettleTimeout, "how long to wait for a new session or link of the inventory")
+}
+
+func validatePacing(batchSize int, settleTimeout time.Duration) error {
+	if batchSize < 1 || settleTimeout <= 0 {
+		return fmt.Errorf("--parallel (%d) and --settle-timeout (%v) must be positive", batchSize, settleTimeout)
+	}
+	return nil
+}
+
+// joinSkipped adds one line per skipped node to err. Those alone are a negative result.
+func joinSkipped(err error, skipped []operator.Skip) error {
+	joined := err
+	for _, skip := range skipped {
+		joined = errors.Join(joined, fmt.Errorf("skipped %s: %s", skip.Node, skip.Reason))
+	}
+	if err == nil && joined != nil {
+		return result.NewNegative(joined)
+	}
+	return joined
+}
+
+func compareInventory(command *cobra.Command, nodes *operator.Fabric) error {
+	rollout, err := nodes.PlanRollout(command.Context(), nodes.SurveyNodes(command.Context()), operator.Apply{SettleTimeout: defaultSettleTimeout})
+	if err != nil {
+		return err
+	}
+	err = result.Write(command, rollout, func(output io.Writer) error {
+		if len(rollout.Differences) == 0 {
+			return result.FormatLine("No change.")(output)
+		}
+		var answers []nodeAnswer[[]config.Change]
+		for _, difference := range rollout.Differences {
+			changes := difference.Changes
+			if len(changes) == 0 {
+				changes = []config.Change{{Key: "(only the node's file)"}}
+			}
+			answers = append(answers, nodeAnswer[[]config.Change]{Node: difference.Node, Result: changes})
+		}
+		return writeTable(output, groupRows(answers, formatChange, true))
+	})
+	if err = joinSkipped(err, rollout.Skipped); err == nil && len(rollout.Differences) > 0 {
+		return result.NewNegative(nil)
+	}
+	return err
+}
+
+func (options *rolloutOptions) applyInventory(command *cobra.Command, nodes *operator.Fabric) error {
+	if err := validatePacing(options.BatchSize, options.SettleTimeout); err != nil {
+		return err
+	}
+	rollout, err := options.planRollout(command, nodes)
+	if err != nil {
+		return fmt.Errorf("nothing was applied: %w", err)
+	}
+	if len(rollout.Skipped) > 0 && !options.shouldSkipUnreachable {
+		return fmt.Errorf("%w, and nothing was applied: start or retire these nodes, or add --skip-unreachable\n%w", operator.ErrRefused, joinSkipped(nil, rollout.Skipped))
+	}
+	return finishRollout(command, rollout, rollout.Run(command.Context()), rollout)
+}
+
+func (options *rolloutOptions) planRollout(command *cobra.Command, nodes *operator.Fabric) (*operator.Rollout, error) {
+	options.ReportStep = func(name string, phase admin.InstallPhase) {
+		if !result.IsJSON(command) {
+			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[admin.InstallPhase]string{admin.PhaseAdd: "additions applied", admin.PhaseFinish: "applied and saved"}[phase])
+		}
+	}
+	return nodes.PlanRollout(command.Context(), nodes.SurveyNodes(command.Context()), options.Apply)
+}
+
+// finishRollout prints the outcome of rollout, whose Run returned runErr. With --json it prints value.
+func finishRollout(command *cobra.Command, rollout *operator.Rollout, runErr error, value any) error {
+	var appliedCount int
+	var restartNames []string
+	for _, difference := range rollout.Differences {
+		if difference.IsApplied {
+			if appliedCount++; difference.NeedsRestart() {
+				restartNames = append(restartNames, difference.Node)
+			}
+		}
+	}
+	if runErr != nil {
+		runErr = fmt.Errorf("%w; 'evpn config apply' continues once that is fixed", runErr)
+	}
+	err := errors.Join(runErr, result.Write(command, value, result.FormatLine("%d of %d nodes that differed from the inventory are changed.", appliedCount, len(rollout.Differences))))
+	if err == nil && len(restartNames) > 0 {
+		err = result.NewNegative(fmt.Errorf("some changes take effect only after 'evpn restart' of %s; 'evpn config diff' lists them", operator.JoinNames(restartNames)))
+	}
+	return joinSkipped(err, rollout.Skipped)
+}

@@ -1,0 +1,164 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/atomicfile"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/edge"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/reflector"
+)
+
+// drainSuffix follows the path of the configuration file. A reflector is often drained to replace the disk
+// of its data directory, and a switch has none.
+const drainSuffix = ".drain"
+
+// drainState is what an operator has drained.
+type drainState struct {
+	IsDrained bool            `json:"drained"`
+	Racks     []fabric.RackID `json:"racks,omitempty"`
+}
+
+// drainable is a state machine as the operator drains it. Its methods run on the event loop, or before it.
+type drainable interface {
+	applyDrain(now fabric.Instant, request admin.DrainRequest) error
+	getDrainState() drainState
+}
+
+// drainFile keeps the drainState of target across restarts.
+type drainFile struct {
+	process *process
+	target  drainable
+	path    string
+	mutex   sync.Mutex
+	saved   drainState
+}
+
+// handleDrain restores the drains saved at path, and serves admin.SetDrain.
+func (process *process) handleDrain(target drainable, path string) error {
+	file, logger := &drainFile{process: process, target: target, path: path}, process.environment.Logger
+	if err := file.restoreState(); err != nil {
+		return fmt.Errorf("%s: %w; remove the file to start without a drain", path, err)
+	}
+	process.drain = file
+	admin.SetDrain.Handle(process.admin, func(_ context.Context, request admin.DrainRequest) (result admin.DrainResult, err error) {
+		if _, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, target.applyDrain(now, request) }); err != nil {
+			return result, err
+		}
+		logger.Info("drain request", "drained", request.IsDrained, "rack", request.Rack)
+		// A failing disk is a reason to drain a node, so it must not prevent that.
+		if err := file.saveState(); err != nil {
+			result.SaveError = err.Error()
+		}
+		return result, nil
+	})
+	return nil
+}
+
+func (file *drainFile) restoreState() error {
+	data, err := os.ReadFile(file.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, &file.saved); err != nil {
+		return err
+	}
+	logger := file.process.environment.Logger
+	logger.Info("drain restored", "drained", file.saved.IsDrained, "racks", file.saved.Racks)
+	for _, rack := range file.saved.Racks {
+		if err := file.target.applyDrain(driver.Now(), admin.DrainRequest{IsDrained: true, Rack: rack, IsForced: true}); err != nil {
+			logger.Info("drain of a removed link ignored", "rack", rack)
+		}
+	}
+	return file.target.applyDrain(driver.Now(), admin.DrainRequest{IsDrained: file.saved.IsDrained, IsForced: true})
+}
+
+// saveState writes the present state if it differs from the saved one, and logs a failure.
+func (file *drainFile) saveState() error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	state, err := callOnLoop(file.process, func(fabric.Instant) (drainState, error) { return file.target.getDrainState(), nil })
+	if err != nil || state.IsDrained == file.saved.IsDrained && slices.Equal(state.Racks, file.saved.Racks) {
+		return err
+	}
+	data, err := json.Marshal(state)
+	if err == nil {
+		err = atomicfile.Write(file.path, bytes.NewReader(data), 0o644)
+	}
+	if err != nil {
+		file.process.environment.Logger.Warn("drain not saved", "error", err)
+		return err
+	}
+	file.saved = state
+	return nil
+}
+
+// switchDrain drains a switch while either the operator or a lab's fault asks for it.
+type switchDrain struct {
+	machine                               *edge.Switch
+	isDrainedByOperator, isDrainedByFault bool
+}
+
+func (drain *switchDrain) applyDrain(now fabric.Instant, request admin.DrainRequest) error {
+	lastLinks := slices.DeleteFunc(drain.machine.ListLastLinks(), func(rack fabric.RackID) bool {
+		return request.Rack != fabric.NoRack && rack != request.Rack
+	})
+	if request.IsDrained && !request.IsForced && len(lastLinks) > 0 {
+		return fmt.Errorf("%s of the racks %v", admin.LastLinkMessage, lastLinks)
+	}
+	if request.Rack != fabric.NoRack {
+		return drain.machine.SetLinkDrained(request.Rack, request.IsDrained)
+	}
+	drain.isDrainedByOperator = request.IsDrained
+	drain.setFault(now, drain.isDrainedByFault)
+	return nil
+}
+
+func (drain *switchDrain) setFault(now fabric.Instant, isDrained bool) {
+	drain.isDrainedByFault = isDrained
+	drain.machine.SetDrained(now, drain.isDrainedByOperator || drain.isDrainedByFault)
+}
+
+func (drain *switchDrain) getDrainState() drainState {
+	return drainState{IsDrained: drain.isDrainedByOperator, Racks: drain.machine.ListDrainedLinks()}
+}
+
+type reflectorDrain struct {
+	machine   *reflector.Reflector
+	isDrained bool
+}
+
+func (drain *reflectorDrain) applyDrain(_ fabric.Instant, request admin.DrainRequest) error {
+	if request.Rack != fabric.NoRack {
+		return fmt.Errorf("rack is %d, but a reflector has no links", request.Rack)
+	}
+	drain.isDrained = request.IsDrained
+	drain.machine.SetDrained(request.IsDrained)
+	return nil
+}
+
+func (drain *reflectorDrain) getDrainState() drainState {
+	return drainState{IsDrained: drain.isDrained}
+}
+
+// getReflectorDrainPath uses the data directory for a reflector that is configured by flags.
+func getReflectorDrainPath(settings config.Reflector) string {
+	if settings.Path == "" {
+		return filepath.Join(settings.DataDir, "reflector"+drainSuffix)
+	}
+	return settings.Path + drainSuffix
+}

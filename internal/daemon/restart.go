@@ -1,0 +1,44 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"bilvane.example/evpn/internal/admin"
+)
+
+// ErrRestart is in the result of a node that has stopped for admin.RestartProcess. The caller then calls Reexecute.
+var ErrRestart = errors.New("restart requested")
+
+// handleRestart serves admin.RestartProcess, which calls stop. It refuses while the binary at the process's
+// path does not run or rejects the configuration file, since the node would then stay down.
+func (process *process) handleRestart(stop context.CancelCauseFunc) {
+	admin.RestartProcess.Handle(process.admin, func(ctx context.Context, _ admin.Empty) (admin.Empty, error) {
+		arguments := []string{"config", "validate", string(process.role), process.settings.Path}
+		if process.settings.Path == "" {
+			arguments = []string{"version"}
+		}
+		check := exec.CommandContext(ctx, os.Args[0], arguments...)
+		if output, err := check.CombinedOutput(); err != nil {
+			return admin.Empty{}, fmt.Errorf("not restarting, because %q failed: %w: %s", check, err, bytes.TrimSpace(output))
+		}
+		// ctx ends once the response is sent.
+		context.AfterFunc(ctx, func() { stop(ErrRestart) })
+		return admin.Empty{}, nil
+	})
+}
+
+// Reexecute replaces the process by the binary that is now at its path, with the same arguments and
+// process ID. It returns only on failure.
+func Reexecute() error {
+	path, err := exec.LookPath(os.Args[0])
+	if err == nil {
+		err = syscall.Exec(path, os.Args, os.Environ())
+	}
+	return fmt.Errorf("restart %s: %w", os.Args[0], err)
+}

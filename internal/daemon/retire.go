@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/reflector"
+	"bilvane.example/evpn/internal/table"
+)
+
+// linkID names one attachment.
+type linkID struct {
+	rack     fabric.RackID
+	routerID fabric.RouterID
+}
+
+func (process *process) handleRetirement(machine *reflector.Reflector) {
+	admin.Retire.Handle(process.admin, func(ctx context.Context, request admin.RetireRequest) (admin.RetireResult, error) {
+		return process.retire(ctx, machine, request)
+	})
+	handleCommand(process, admin.ForgetAddress, func(now fabric.Instant, request admin.ForgetRequest) error {
+		info, isKnown := machine.GetAddress(request.Key)
+		if isKnown && !info.IsWithdrawn() {
+			if info.Sequence > request.Sequence {
+				return fmt.Errorf("%v has a later record in rack %d, with sequence %d", request.MAC, info.Rack, info.Sequence)
+			}
+			process.environment.Logger.Info("address forgotten", "vni", request.VNI, "mac", request.MAC, "rack", info.Rack)
+			machine.WithdrawAddress(now, info.Address)
+		}
+		return nil
+	})
+}
+
+func (process *process) retire(ctx context.Context, machine *reflector.Reflector, request admin.RetireRequest) (result admin.RetireResult, err error) {
+	if slices.ContainsFunc(request.Racks, func(rack fabric.RackID) bool { return rack == fabric.NoRack || rack > fabric.MaxRackID }) {
+		return result, fmt.Errorf("racks is %v: expected IDs from 1 to %d", request.Racks, fabric.MaxRackID)
+	}
+	result.AttachmentCount, err = callOnLoop(process, func(now fabric.Instant) (int, error) {
+		if !machine.GetStatus(now).IsServing {
+			return 0, errors.New("the reflector is catching up, so it cannot tell which switches work")
+		}
+		links, err := listRetiredLinks(machine.GetEthernetSegments(), request)
+		for index := 0; !request.IsDryRun && index < len(links); index++ {
+			machine.RemoveAttachment(now, links[index].rack, links[index].routerID)
+		}
+		return len(links), err
+	})
+	if err == nil && len(request.Racks) > 0 {
+		var racks table.RackSet
+		for _, rack := range request.Racks {
+			racks.Add(rack)
+		}
+		err = process.scanTablesAt(ctx, machine, 0, func(now fabric.Instant, segment *table.Segment) bool {
+			for _, record := range segment.AppendAtRacks(nil, &racks) {
+				if record.IsWithdrawn() {
+					continue
+				}
+				if result.AddressCount++; !request.IsDryRun {
+					machine.WithdrawAddress(now, record)
+				}
+			}
+			return true
+		})
+	}
+	if !request.IsDryRun && result != (admin.RetireResult{}) {
+		process.environment.Logger.Info("retired", "racks", request.Racks, "switches", request.Switches, "addresses", result.AddressCount, "attachments", result.AttachmentCount)
+	}
+	return result, err
+}
+
+// listRetiredLinks leaves out the links of reachable switches, which only their own configuration removes.
+func listRetiredLinks(segments []node.EthernetSegmentInfo, request admin.RetireRequest) (links []linkID, err error) {
+	for _, segment := range segments {
+		for _, member := range segment.Members {
+			isRetiredRack, isRetiredSwitch := slices.Contains(request.Racks, segment.Rack), slices.Contains(request.Switches, member.Switch)
+			switch {
+			case isRetiredSwitch && member.IsReachable:
+				return nil, fmt.Errorf("a reflector still hears switch %v: drain it and stop it first", member.Switch)
+			case isRetiredRack && member.IsReachable && member.State != fabric.LinkDown.String():
+				return nil, fmt.Errorf("rack %d still has a working link to switch %v: migrate its VMs and stop its process first", segment.Rack, member.Switch)
+			case (isRetiredRack || isRetiredSwitch) && !member.IsReachable:
+				links = append(links, linkID{segment.Rack, member.Switch})
+			}
+		}
+	}
+	return links, nil
+}

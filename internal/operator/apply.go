@@ -1,0 +1,261 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/deploy"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// Apply describes how to bring the nodes of a fabric to their inventory.
+type Apply struct {
+	// BatchSize limits the switches or rack processes that change at once.
+	BatchSize int
+	// SettleTimeout limits each request with a file, and each wait for a new session or link.
+	SettleTimeout time.Duration
+	// ReportStep is called after each change of a node, never concurrently.
+	ReportStep func(name string, phase admin.InstallPhase)
+}
+
+// Difference is how a node differs from its inventory.
+type Difference struct {
+	Node string `json:"node"`
+	// Changes is empty if only the node's file differs.
+	Changes   []config.Change `json:"changes"`
+	IsApplied bool            `json:"applied"`
+
+	target *Node
+	file   deploy.ConfigFile
+}
+
+// NeedsRestart reports whether a change takes effect only at the node's next start.
+func (difference *Difference) NeedsRestart() bool {
+	return slices.ContainsFunc(difference.Changes, func(change config.Change) bool { return change.NeedsRestart })
+}
+
+// Rollout is the plan of an Apply.
+type Rollout struct {
+	Apply       `json:"-"`
+	Differences []*Difference `json:"differences"`
+	// Skipped holds the nodes that did not answer.
+	Skipped []Skip `json:"skipped"`
+
+	nodes  *Fabric
+	survey *Survey
+	// segments holds the attachments before the first change.
+	segments    []node.EthernetSegmentInfo
+	reportMutex sync.Mutex
+}
+
+// PlanRollout compares each node that answered survey with the fabric's inventory. It fails if one of them
+// rejects its file, or cannot replace it.
+func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (*Rollout, error) {
+	files, err := f.Inventory.RenderConfigs()
+	if err != nil {
+		return nil, err
+	}
+	rollout := &Rollout{Apply: apply, nodes: f, survey: survey, Differences: []*Difference{}}
+	targets, skipped := survey.splitNodes(f.Nodes)
+	rollout.Skipped = append([]Skip{}, skipped...)
+	answers, err := askEach(ctx, f.withTimeout(apply.SettleTimeout), targets, func(index int) Query[admin.ConfigResult] {
+		return admin.InstallConfig.Bind(admin.InstallRequest{Content: files[targets[index].Name].Content, Phase: admin.PhaseCompare})
+	})
+	for index, answer := range answers {
+		if len(answer.Result.Changes) > 0 || answer.Result.IsFileDifferent {
+			rollout.Differences = append(rollout.Differences, &Difference{Node: answer.Node, Changes: answer.Result.Changes, target: targets[index], file: files[answer.Node]})
+		}
+	}
+	return rollout, err
+}
+
+// Run first gives every node the peers and links that it gains, and then removes the others, each once its
+// replacement works. It starts no change after the first failure, and may be planned and run again.
+func (rollout *Rollout) Run(ctx context.Context) error {
+	if len(rollout.Differences) == 0 {
+		return nil
+	}
+	if err := rollout.checkRemovals(ctx); err != nil {
+		return err
+	}
+	for _, step := range []struct {
+		role   admin.Role
+		change func(context.Context, *Difference) error
+	}{
+		// A reflector must admit a switch and its racks before that switch uses it.
+		{admin.RoleReflector, rollout.addPeers}, {admin.RoleReflector, rollout.waitForMesh},
+		{admin.RoleSwitch, rollout.addPeers}, {admin.RoleRack, rollout.addPeers},
+		// A reflector refuses to drop a rack that its switch still has.
+		{admin.RoleSwitch, rollout.finishSwitch}, {admin.RoleRack, rollout.finishNode}, {admin.RoleReflector, rollout.finishNode},
+	} {
+		if err := rollout.changeNodes(ctx, step.role, step.change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changeNodes lets the changes in progress end after a failure, so that no node is left in an unknown state.
+func (rollout *Rollout) changeNodes(ctx context.Context, role admin.Role, change func(context.Context, *Difference) error) error {
+	var group errgroup.Group
+	var hasFailed atomic.Bool
+	if group.SetLimit(rollout.BatchSize); role == admin.RoleReflector {
+		group.SetLimit(1)
+	}
+	for _, difference := range rollout.Differences {
+		if difference.target.Role != role {
+			continue
+		}
+		group.Go(func() (err error) {
+			if !hasFailed.Load() {
+				if err = change(ctx, difference); err != nil {
+					hasFailed.Store(true)
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (rollout *Rollout) installFile(ctx context.Context, difference *Difference, phase admin.InstallPhase) error {
+	query := admin.InstallConfig.Bind(admin.InstallRequest{Content: difference.file.Content, Phase: phase})
+	// A refusal may be due to a change of another node that has not arrived yet.
+	for deadline := time.Now().Add(rollout.nodes.Timeout); ; {
+		outcome, err := AskNode(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), difference.target, query)
+		switch {
+		case err != nil:
+			return err
+		case outcome.IsApplied:
+			if phase == admin.PhaseFinish || len(outcome.Changes) > 0 {
+				rollout.reportMutex.Lock()
+				defer rollout.reportMutex.Unlock()
+				rollout.ReportStep(difference.Node, phase)
+			}
+			return nil
+		case time.Now().After(deadline) || sleepFor(ctx, 2*pollInterval) != nil:
+			return fmt.Errorf("%w by %s: %s", ErrRefused, difference.Node, outcome.Refusal)
+		}
+	}
+}
+
+func (rollout *Rollout) addPeers(ctx context.Context, difference *Difference) error {
+	return rollout.installFile(ctx, difference, admin.PhaseAdd)
+}
+
+func (rollout *Rollout) finishNode(ctx context.Context, difference *Difference) error {
+	err := rollout.installFile(ctx, difference, admin.PhaseFinish)
+	difference.IsApplied = err == nil
+	return err
+}
+
+// waitForMesh lets a new reflector get the table before any switch uses it.
+func (rollout *Rollout) waitForMesh(ctx context.Context, difference *Difference) error {
+	return rollout.waitForReflectors(ctx, difference, func([]node.PeerInfo) bool { return true })
+}
+
+// waitForReflectors waits, while isNeeded holds for its sessions, until a node is synchronized with each of the
+// reflectors in its new file that answered the survey. A switch needs at least one.
+func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Difference, isNeeded func([]node.PeerInfo) bool) error {
+	expected := slices.DeleteFunc(slices.Clone(difference.file.Reflectors), func(id fabric.RouterID) bool { return !rollout.survey.liveRouters[id] })
+	return waitUntil(ctx, rollout.SettleTimeout, func(ctx context.Context) error {
+		peers, err := AskNode(ctx, rollout.nodes, difference.target, (*admin.Client).GetPeers)
+		if err != nil || !isNeeded(peers) {
+			return err
+		}
+		if len(expected) == 0 && difference.target.Role == admin.RoleSwitch {
+			return fmt.Errorf("%w: no reflector of %s in the inventory answers", ErrRefused, difference.Node)
+		}
+		for _, id := range expected {
+			if !slices.ContainsFunc(peers, func(peer node.PeerInfo) bool { return peer.RouterID == id && peer.State == "synchronized" }) {
+				return fmt.Errorf("%s is not synchronized with %s", difference.Node, rollout.nodes.GetName(id))
+			}
+		}
+		return nil
+	})
+}
+
+// finishSwitch first moves the traffic off each working session and link that the switch loses.
+func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference) error {
+	target := difference.target
+	if err := rollout.waitForReflectors(ctx, difference, func(peers []node.PeerInfo) bool {
+		return slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
+			return isConnected(peer) && !slices.Contains(difference.file.Reflectors, peer.RouterID)
+		})
+	}); err != nil {
+		return err
+	}
+	for _, segment := range rollout.segments {
+		isUsed := slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool { return member.Switch == target.RouterID && isWorking(member) })
+		if isUsed && !slices.Contains(target.Racks, segment.Rack) && len(rollout.nodes.ListRackProcesses(segment.Rack)) > 0 {
+			if err := rollout.drainLink(ctx, target, segment.Rack); err != nil {
+				return err
+			}
+		}
+	}
+	return rollout.finishNode(ctx, difference)
+}
+
+func isWorking(member node.MemberInfo) bool {
+	return member.IsReachable && member.State != fabric.LinkDown.String()
+}
+
+// drainLink waits for a link that stays. Any other could be in the middle of its own removal.
+func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric.RackID) error {
+	nodes := rollout.nodes
+	err := waitUntil(ctx, rollout.SettleTimeout, func(ctx context.Context) error {
+		segments, err := AskNode(ctx, nodes, target, admin.ListRacks(rack))
+		if err != nil || len(segments) > 0 && slices.ContainsFunc(segments[0].Members, func(member node.MemberInfo) bool {
+			other := nodes.FindRouter(member.Switch)
+			return member.IsReachable && member.State == fabric.LinkUp.String() && other != nil && slices.Contains(other.Racks, rack)
+		}) {
+			return err
+		}
+		return fmt.Errorf("%w: %s keeps its link to rack %d, because none of the rack's links in the inventory is up", ErrRefused, target.Name, rack)
+	})
+	if err == nil {
+		_, err = nodes.Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack}, nodes.Timeout)
+	}
+	return err
+}
+
+// checkRemovals refuses, before any change, an inventory that lacks a working switch or a rack with addresses.
+func (rollout *Rollout) checkRemovals(ctx context.Context) (refusal error) {
+	nodes := rollout.nodes
+	source, err := nodes.SelectSource(ctx)
+	if err != nil {
+		return err
+	}
+	if rollout.segments, err = AskNode(ctx, nodes, source, admin.ListRacks()); err != nil {
+		return err
+	}
+	for _, segment := range rollout.segments {
+		if isThirdParty(segment.Members) {
+			continue
+		}
+		for _, member := range segment.Members {
+			if member.IsReachable && nodes.FindRouter(member.Switch) == nil {
+				return fmt.Errorf("%w: switch %v has a link to rack %d, but is not in the inventory; drain it, stop it and use 'evpn retire'", ErrRefused, member.Switch, segment.Rack)
+			}
+		}
+		if len(nodes.ListRackProcesses(segment.Rack)) > 0 {
+			continue
+		}
+		records, err := AskNode(ctx, nodes, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: segment.Rack, Limit: 1}))
+		if err == nil && len(records) > 0 {
+			err = fmt.Errorf("%w: rack %d has addresses, but is not in the inventory; migrate its VMs, or use 'evpn retire --rack %[2]d'", ErrRefused, segment.Rack)
+		}
+		refusal = errors.Join(refusal, err)
+	}
+	return refusal
+}

@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Survey tells which nodes answered when a change began. The change waits only for those.
+type Survey struct {
+	// silent holds the error of each node that did not answer.
+	silent      map[*Node]string
+	liveRouters map[fabric.RouterID]bool
+}
+
+// SurveyNodes asks every node for its status. Each gets the whole timeout, since a change treats a silent one as dead.
+func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
+	answers, _ := AskNodes(ctx, f.withTimeout(f.Timeout), f.Nodes, (*admin.Client).GetStatus)
+	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}}
+	for index, answer := range answers {
+		if answer.Error != "" {
+			survey.silent[f.Nodes[index]] = answer.Error
+		} else if answer.Result.RouterID != 0 {
+			survey.liveRouters[answer.Result.RouterID] = true
+		}
+	}
+	return survey
+}
+
+// withTimeout returns a copy of the fabric in which every request gets timeout.
+func (f *Fabric) withTimeout(timeout time.Duration) *Fabric {
+	changed := *f
+	changed.Timeouts = Timeouts{Timeout: timeout}
+	return &changed
+}
+
+// Skip is a node that a change left as it was.
+type Skip struct {
+	Node   string `json:"node"`
+	Reason string `json:"reason"`
+}
+
+// splitNodes returns those of nodes that answered, and the others.
+func (survey *Survey) splitNodes(nodes []*Node) (live []*Node, silent []Skip) {
+	for _, member := range nodes {
+		if reason, isSilent := survey.silent[member]; isSilent {
+			silent = append(silent, Skip{Node: member.Name, Reason: "no answer from " + reason})
+		} else {
+			live = append(live, member)
+		}
+	}
+	return live, silent
+}
+
+// waitUntil repeats check until it returns nil, and after timeout returns its last reason.
+func waitUntil(ctx context.Context, timeout time.Duration, check func(context.Context) error) (reason error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		if sleepFor(ctx, pollInterval) != nil {
+			return fmt.Errorf("after up to %v: %w", timeout, reason)
+		}
+	}
+}
