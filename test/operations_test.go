@@ -248,6 +248,8 @@ func testDrain(lab operatedLab) {
 			lab.expectCommand("drain switch-"+index, 0, "is drained")
 			lab.expectCommand("lab fault kill --role switch --index "+index, 0, "")
 			lab.expectCommand("lab fault undo", 0, "")
+			lab.waitForCommand("show status --node switch-"+index, 0, "drained: true")
+			lab.expectCommand("undrain switch-"+index, 0, "no longer drained")
 		}
 		lab.waitUntilSettled()
 	})

@@ -100,13 +100,13 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 // applyReloadable applies those settings of next that need no restart, and records the outcome in result.
 func (service *reloader[Settings]) applyReloadable(next Settings, result admin.ConfigResult) (admin.ConfigResult, error) {
 	process, merged := service.process, service.running.MergeReloadable(next)
-	var refusal error
-	if err := process.driver.Do(func(now fabric.Instant) { refusal = service.apply(now, merged) }); err != nil {
+	err := process.driver.Do(func(now fabric.Instant) {
+		if refusal := service.apply(now, merged); refusal != nil {
+			result.Refusal = refusal.Error()
+		}
+	})
+	if err != nil || result.Refusal != "" {
 		return result, err
-	}
-	if refusal != nil {
-		result.Refusal = refusal.Error()
-		return result, nil
 	}
 	service.running, result.IsApplied = merged, true
 	process.environment.Logger.Info("configuration applied", "changes", len(result.Changes))
