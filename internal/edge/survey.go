@@ -84,9 +84,15 @@ func (v *survey) countAnswer(r *remote, sentAt fabric.Instant) {
 	v.reach, v.isRunning = min(v.reach, measured), v.isRunning && measured != reachTwoThirds
 }
 
+// isRetired reports whether every link of the switch has been removed, so that its silence means nothing.
+func (r *remote) isRetired() bool { return len(r.racks) == 0 && r.endpoint.Port != 0 }
+
 // drawSample overwrites buffer with up to sampleSize other switches, by Floyd's algorithm.
 func (s *Switch) drawSample(buffer []*remote) []*remote {
 	sample, remotes := buffer[:0], s.topology.remoteList
+	if slices.ContainsFunc(remotes, (*remote).isRetired) {
+		remotes = slices.DeleteFunc(slices.Clone(remotes), (*remote).isRetired)
+	}
 	for limit := max(0, len(remotes)-sampleSize); limit < len(remotes); limit++ {
 		drawn := remotes[s.random.IntN(limit+1)]
 		if slices.Contains(sample, drawn) {
@@ -104,6 +110,9 @@ func (s *Switch) startSurvey(now fabric.Instant) {
 		return
 	}
 	v.silent = s.drawSample(v.silent)
+	if !slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return len(r.racks) > 0 && r.endpoint.Port != 0 }) {
+		v.reach = reachTwoThirds
+	}
 	v.witnessCount, v.isRunning, v.hasAnswer, v.round, v.startedAt, v.dueAt = len(v.silent), len(v.silent) > 0, false, 0, now, now
 }
 

@@ -1,0 +1,32 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestRetiredSwitchesAreNoWitnesses(t *testing.T) {
+	for name, f := range map[string]*fixture{"one other switch remains": newConvergedFixture(t), "none remains": newFixture(t)} {
+		var links, removals []fabric.Attachment
+		for _, dead := range []config.Peer{peeringtest.NewIdentity(6), peeringtest.NewIdentity(7), peeringtest.NewIdentity(8)} {
+			link := fabric.Attachment{Rack: otherRack, Switch: dead.RouterID, Sequence: 1, Endpoint: dead.Address, State: fabric.LinkUp}
+			links = append(links, link)
+			link.Sequence, link.State, link.IsRemoved = 2, fabric.LinkDown, true
+			removals = append(removals, link)
+		}
+		f.send(&wire.Attachments{Records: links})
+		f.edge.startSurvey(f.Now)
+		if f.RunFor(time.Second); !f.edge.survey.isMinority() {
+			t.Fatalf("%s: three silent switches left the switch in the majority", name)
+		}
+		f.send(&wire.Attachments{Records: removals})
+		if f.RunFor(time.Second); f.edge.survey.isMinority() {
+			t.Errorf("%s: the switch is in the minority after the silent switches were retired", name)
+		}
+	}
+}
