@@ -37,7 +37,9 @@ type checker struct {
 	failures                 []*failure
 	processes, rackProcesses []*incarnation
 	packets                  []packet
-	unicastFlows             []*flow
+	// deliveries holds, by packet, the first delivery of a unicast packet to its VM, or 0.
+	deliveries   []atomic.Int64
+	unicastFlows []*flow
 	// end is the time of the last final checkpoint.
 	end     fabric.Instant
 	workers []*worker
@@ -86,6 +88,9 @@ func Check(input *Input) (*report.Report, error) {
 	c.reportFailures(results, output)
 	c.reportGaps(results, output)
 	c.reportFindings(results, output)
+	c.reportRecovery(results, output)
+	c.reportForwarding(output)
+	c.reportDeliveries(results, output)
 	c.reportMissing(output)
 	return output, nil
 }

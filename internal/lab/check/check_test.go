@@ -4,16 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
-	"bilvane.example/evpn/internal/lab/plan"
 	"bilvane.example/evpn/internal/lab/report"
-	"bilvane.example/evpn/internal/lab/scenario"
-	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -157,48 +153,4 @@ func BenchmarkCheckSmallHistory(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-}
-
-// BenchmarkCheckReferenceSize checks the moves of the reference scenario, each reaching every switch
-// that ever imports its tenant segment 20 ms later.
-func BenchmarkCheckReferenceSize(b *testing.B) {
-	source, err := scenario.LoadFile("../../../scenarios/bilvane.yaml")
-	if err != nil {
-		b.Fatal(err)
-	}
-	source.Faults = nil
-	schedule := plan.Build(topology.Build(source, 20000))
-	run := &history.Run{LoadStart: fabric.Instant(time.Second), SettledAt: fabric.Instant(time.Second + schedule.SettledAt)}
-	input := &Input{Truth: NewTruth(schedule), Run: run}
-	indexed, changeCount := newModel(input.Truth, run.LoadStart), 0
-	for _, current := range indexed.routers {
-		imported := map[fabric.VNI]bool{}
-		for _, l := range current.links {
-			for _, host := range indexed.racks[l.rack].hostings {
-				imported[host.segment.vni] = true
-			}
-		}
-		recorder := history.NewMemoryRecorder(history.Header{Role: choose(current.isReflector, history.RoleReflector, history.RoleSwitch), Node: current.ID})
-		recorder.ObserveServing(1, true)
-		table := &fakeNode{segments: map[fabric.VNI]map[fabric.MAC]fabric.RackID{}}
-		for vni := range imported {
-			table.segments[vni] = nil
-		}
-		recorder.Checkpoint(1, table)
-		for _, event := range input.Truth.Events {
-			if key := input.Truth.VMs[event.VM].Key; current.isReflector || imported[key.VNI] {
-				recorder.ObserveAddress(run.LoadStart.Add(event.At+20*time.Millisecond), key, event.Rack)
-				changeCount++
-			}
-		}
-		recorder.Checkpoint(run.SettledAt, table)
-		input.Logs = append(input.Logs, recorder.GetLog())
-	}
-	for b.Loop() {
-		// The checkpoints are empty, so only final_mismatches may fire.
-		if result, err := Check(input); err != nil || result.Move.Max != 20 || result.CountViolations() != result.Violations[report.FinalMismatches] {
-			b.Fatalf("error %v, report %+v", err, result)
-		}
-	}
-	b.ReportMetric(float64(changeCount), "changes")
 }

@@ -121,7 +121,6 @@ func (f *findings) merge(other *findings) {
 		f.unicastGaps[index].merge(other.unicastGaps[index])
 		f.broadcastGaps[index].merge(other.broadcastGaps[index])
 	}
-	f.packetCounts.UnicastDelivered += other.packetCounts.UnicastDelivered
 	f.packetCounts.BroadcastExpected += other.packetCounts.BroadcastExpected
 	f.packetCounts.BroadcastDelivered += other.packetCounts.BroadcastDelivered
 	f.addressCounts = append(f.addressCounts, other.addressCounts...)

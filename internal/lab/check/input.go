@@ -28,7 +28,10 @@ type Truth struct {
 	// VMs has one entry per address, including those that are created during the load.
 	VMs []VM
 	// Events is in order of time.
-	Events             []Event
+	Events []Event
+	// MoveFlows and RestartFlows hold the IDs of the flows that only measure a figure. A restart flow hashes to a restarted switch.
+	MoveFlows          map[uint32]bool
+	RestartFlows       map[uint32]fabric.RouterID
 	IsImportAll        bool
 	AddressTimeout     time.Duration
 	TombstoneRetention time.Duration

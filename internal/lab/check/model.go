@@ -246,6 +246,12 @@ func (m *model) findLink(id fabric.RackID, switchID fabric.RouterID) *link {
 	return nil
 }
 
+// findHostings returns the rack's hostings of s, in order of time.
+func (r *rack) findHostings(s *segment) []hosting {
+	hostings := r.hostings[sort.Search(len(r.hostings), func(index int) bool { return r.hostings[index].segment.index >= s.index }):]
+	return hostings[:sort.Search(len(hostings), func(index int) bool { return hostings[index].segment != s })]
+}
+
 func (r *router) hasRack(id fabric.RackID) bool {
 	return slices.ContainsFunc(r.links, func(candidate *link) bool { return candidate.rack == id })
 }

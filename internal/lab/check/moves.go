@@ -22,6 +22,8 @@ type outcome struct {
 	// excused is the switch with the longest delay that excuse 5 or 6 covers, or nil.
 	excused      *router
 	excusedDelay time.Duration
+	// reachedAt is when a move had reached every running switch, with no exemption.
+	reachedAt fabric.Instant
 }
 
 func (o *outcome) merge(other outcome) {
@@ -31,7 +33,7 @@ func (o *outcome) merge(other outcome) {
 	if other.late != nil && (o.late == nil || other.lateAt < o.lateAt || other.lateAt == o.lateAt && other.late.index < o.late.index) {
 		o.late, o.lateAt = other.late, other.lateAt
 	}
-	o.lateCount += other.lateCount
+	o.lateCount, o.reachedAt = o.lateCount+other.lateCount, max(o.reachedAt, other.reachedAt)
 	if other.excused != nil && (o.excused == nil || other.excusedDelay > o.excusedDelay || other.excusedDelay == o.excusedDelay && other.excused.index < o.excused.index) {
 		o.excused, o.excusedDelay = other.excused, other.excusedDelay
 	}
@@ -47,6 +49,7 @@ func (c *routerCheck) checkMoves() {
 		}
 		if current.rack != fabric.NoRack {
 			c.checkMove(index, first)
+			c.moveOutcomes[current.event].merge(outcome{reachedAt: c.findArrival(index, first)})
 		}
 	}
 }
@@ -240,10 +243,8 @@ func (c *routerCheck) checkJoin(s *segment, period *importPeriod) {
 func (c *routerCheck) findLateJoin(networks *view, s *segment, period *importPeriod) (start, at fabric.Instant) {
 	start, at = period.start, c.findIncompleteJoin(networks, period, period.start, nil)
 	for _, l := range c.router.links {
-		hostings := c.racks[l.rack].hostings
-		first, _ := slices.BinarySearchFunc(hostings, s.index, func(h hosting, index int) int { return h.segment.index - index })
-		for ; first < len(hostings) && hostings[first].segment == s; first++ {
-			if current := hostings[first]; current.contains(period.start) && period.start.Sub(current.start) < moveDeadline {
+		for _, current := range c.racks[l.rack].findHostings(s) {
+			if current.contains(period.start) && period.start.Sub(current.start) < moveDeadline {
 				if lateAt := c.findIncompleteJoin(networks, period, current.start, &c.racks[l.rack]); lateAt < at {
 					start, at = current.start, lateAt
 				}

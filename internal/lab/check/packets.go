@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -52,6 +53,7 @@ func (c *checker) indexPackets(output *report.Packets) error {
 		c.packets, process.sent = append(c.packets, process.sent...), nil
 	}
 	slices.SortFunc(c.packets, func(a, b packet) int { return comparePacketIDs(a.id, b.id) })
+	c.deliveries = make([]atomic.Int64, len(c.packets))
 	var current *flow
 	for index := range c.packets {
 		sent := &c.packets[index]
@@ -62,8 +64,6 @@ func (c *checker) indexPackets(output *report.Packets) error {
 		if sent.isBroadcast() {
 			output.BroadcastSent++
 			segment.broadcasts = append(segment.broadcasts, int32(index))
-		} else {
-			output.UnicastSent++
 		}
 		if !sent.isProbe {
 			continue
@@ -156,7 +156,7 @@ func (w *worker) checkRack(id fabric.RackID) {
 		case sent.isBroadcast():
 			broadcastArrivals = append(broadcastArrivals, current.at)
 		case current.isDelivered:
-			w.packetCounts.UnicastDelivered++
+			w.deliveries[current.packet].Store(int64(current.at))
 		}
 	}
 	var losses []broadcastLoss

@@ -40,5 +40,12 @@ func NewTruth(schedule *plan.Plan) *Truth {
 	for index, event := range schedule.Events {
 		truth.Events[index] = Event{event.At, int(event.VM), event.To}
 	}
+	truth.MoveFlows, truth.RestartFlows = map[uint32]bool{}, map[uint32]fabric.RouterID{}
+	for _, flow := range schedule.MoveFlows {
+		truth.MoveFlows[uint32(flow.ID)] = true
+	}
+	for _, flow := range schedule.RestartFlows {
+		truth.RestartFlows[uint32(flow.ID)] = layout.Nodes[flow.Switch].RouterID
+	}
 	return truth
 }

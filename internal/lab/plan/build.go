@@ -41,6 +41,8 @@ func Build(layout *topology.Topology) *Plan {
 	prober.addFaultFlows()
 	changed := plan.addEvents(resolver, prober.pinned)
 	prober.addFinalFlows(changed)
+	prober.addMoveFlows(changed)
+	prober.addRestartFlows(changed)
 	return plan
 }
 

@@ -26,6 +26,9 @@ type Plan struct {
 	SkippedFaults []string
 	// Flows is in ascending order of Start. Flows[i].ID is i+1.
 	Flows []Flow
+	// MoveFlows and RestartFlows only measure a figure: no deadline applies to their gaps. Their IDs follow those of Flows.
+	MoveFlows    []Flow
+	RestartFlows []RestartFlow
 	// LoadEnd is the end of VM events and background traffic.
 	LoadEnd time.Duration
 	// SettledAt is when the fabric must have converged: 5 s after LoadEnd and the last undo, and
@@ -111,7 +114,9 @@ type Packet struct {
 	// Sequence counts the packets of Flow from 0, so (Flow, Sequence) is unique in a run.
 	Sequence    uint32
 	IsBroadcast bool
-	VNI         fabric.VNI
+	// IsProbe means that Flow is in Plan.Flows.
+	IsProbe bool
+	VNI     fabric.VNI
 	// Source and Destination are never deleted before the packet. Those of background traffic move,
 	// and may share a rack. Destination is meaningless in a background broadcast.
 	Source, Destination topology.VMID

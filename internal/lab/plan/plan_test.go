@@ -165,6 +165,33 @@ func TestReferenceLoad(t *testing.T) {
 	}
 }
 
+func TestMeasurementFlowsCoverMovesAndRestartedSwitches(t *testing.T) {
+	source := scenario.NewBuiltIn()
+	source.Topology.Switches, source.Topology.Racks = 16, 32
+	source.Faults = []scenario.Fault{{At: time.Second, For: time.Second, Action: scenario.ActionKill, Target: scenario.Target{Role: scenario.RoleSwitch, Site: new(1)}}}
+	schedule := Build(topology.Build(source, topology.DefaultBasePort))
+	flowCounts := map[topology.NodeID]int{}
+	for _, flow := range schedule.RestartFlows {
+		flowCounts[flow.Switch]++
+	}
+	for _, id := range schedule.Faults[0].Nodes {
+		if flowCounts[id] != 2 {
+			t.Errorf("restarted switch %d has %d flows, expected one in each direction", id, flowCounts[id])
+		}
+	}
+	for _, flow := range schedule.MoveFlows {
+		events := slices.DeleteFunc(slices.Clone(schedule.Events), func(event Event) bool {
+			return event.VM != flow.Source && (event.VM != flow.Destination || event.At < flow.Start || event.At >= flow.End)
+		})
+		if len(events) != 1 || !events[0].IsMove() || flow.SourceRack == events[0].From || flow.SourceRack == events[0].To || flow.Interval != time.Millisecond {
+			t.Errorf("flow %+v has the events %+v, expected one move between two other racks", flow, events)
+		}
+	}
+	if len(schedule.MoveFlows) < 8 {
+		t.Errorf("%d of %d events have a flow, expected at least 8", len(schedule.MoveFlows), len(schedule.Events))
+	}
+}
+
 func BenchmarkBuildReference(b *testing.B) {
 	layout := loadReference(b)
 	for b.Loop() {

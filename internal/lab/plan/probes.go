@@ -54,6 +54,7 @@ type prober struct {
 	pinned   map[topology.VMID]bool
 	// evacuatedAt holds the start of the first evacuation of each rack.
 	evacuatedAt map[fabric.RackID]time.Duration
+	lastFlowID  FlowID
 }
 
 func newProber(plan *Plan, resolver *Resolver) *prober {
@@ -248,14 +249,20 @@ func (probes *prober) findPair(link topology.Link, isUsable func(topology.VMID) 
 
 // addFlow completes flow and pins its VMs.
 func (probes *prober) addFlow(flow Flow, source, destination topology.VMID) *Flow {
+	probes.pinned[source], probes.pinned[destination] = true, true
+	probes.plan.Flows = append(probes.plan.Flows, probes.completeFlow(flow, source, destination))
+	return &probes.plan.Flows[len(probes.plan.Flows)-1]
+}
+
+// completeFlow gives flow the next ID, its VMs and a source port.
+func (probes *prober) completeFlow(flow Flow, source, destination topology.VMID) Flow {
 	vms := probes.plan.Topology.VMs
-	flow.ID = FlowID(len(probes.plan.Flows) + 1)
+	probes.lastFlowID++
+	flow.ID = probes.lastFlowID
 	flow.VNI, flow.Source, flow.Destination = vms[source].VNI, source, destination
 	flow.SourceRack, flow.DestinationRack = vms[source].Rack, vms[destination].Rack
 	flow.SourcePort = firstSourcePort + uint16(probes.random.IntN(firstSourcePort))
-	probes.pinned[source], probes.pinned[destination] = true, true
-	probes.plan.Flows = append(probes.plan.Flows, flow)
-	return &probes.plan.Flows[flow.ID-1]
+	return flow
 }
 
 // steerFlow changes the source port of flow until it hashes to the link of rack at position, by the

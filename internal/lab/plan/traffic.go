@@ -91,10 +91,19 @@ func (plan *Plan) IteratePackets(includeFlow func(*Flow) bool) *PacketIterator {
 			})
 		}
 	}
-	for index := range plan.Flows {
-		if flow := &plan.Flows[index]; includeFlow == nil || includeFlow(flow) {
-			heap.Push(&iterator.sources, packetSource{next: flow.Start, end: flow.End, interval: flow.Interval, order: 2 + index, flow: flow})
+	addFlow := func(flow *Flow) {
+		if includeFlow == nil || includeFlow(flow) {
+			heap.Push(&iterator.sources, packetSource{next: flow.Start, end: flow.End, interval: flow.Interval, order: 1 + int(flow.ID), flow: flow})
 		}
+	}
+	for index := range plan.Flows {
+		addFlow(&plan.Flows[index])
+	}
+	for index := range plan.MoveFlows {
+		addFlow(&plan.MoveFlows[index])
+	}
+	for index := range plan.RestartFlows {
+		addFlow(&plan.RestartFlows[index].Flow)
 	}
 	return iterator
 }
@@ -116,7 +125,7 @@ func (iterator *PacketIterator) Next() (Packet, bool) {
 		if flow := source.flow; flow != nil {
 			return Packet{
 				At: source.next, Flow: flow.ID, Sequence: uint32((source.next - flow.Start) / flow.Interval),
-				IsBroadcast: flow.IsBroadcast, VNI: flow.VNI,
+				IsBroadcast: flow.IsBroadcast, IsProbe: int(flow.ID) <= len(iterator.plan.Flows), VNI: flow.VNI,
 				Source: flow.Source, Destination: flow.Destination, SourcePort: flow.SourcePort,
 			}, true
 		}

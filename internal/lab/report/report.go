@@ -21,6 +21,7 @@ type Report struct {
 	Move             Distribution          `json:"move_ms"`
 	MoveDuringResync Distribution          `json:"move_during_resync_ms"`
 	MoveWithJoin     Distribution          `json:"move_with_join_ms"`
+	MoveBlackout     Distribution          `json:"move_blackout_ms"`
 	Withdrawal       Distribution          `json:"withdrawal_ms"`
 	Outage           Distribution          `json:"outage_ms"`
 	BroadcastGap     Distribution          `json:"broadcast_gap_ms"`
@@ -120,12 +121,17 @@ type Fault struct {
 	Outage        *float64 `json:"outage_ms,omitempty"`
 	BroadcastGap  *float64 `json:"broadcast_gap_ms,omitempty"`
 	Resync        *float64 `json:"resync_s,omitempty"`
+	// Recovery and Forwarding count from the undo.
+	Recovery    *float64 `json:"recovery_s,omitempty"`
+	Forwarding  *float64 `json:"forwarding_s,omitempty"`
+	LostPackets int      `json:"lost_packets"`
 }
 
 // Packets counts test packets. A broadcast is expected and delivered once per rack.
 type Packets struct {
 	UnicastSent        int `json:"unicast_sent"`
 	UnicastDelivered   int `json:"unicast_delivered"`
+	UnicastReordered   int `json:"unicast_reordered"`
 	BroadcastSent      int `json:"broadcast_sent"`
 	BroadcastExpected  int `json:"broadcast_expected"`
 	BroadcastDelivered int `json:"broadcast_delivered"`

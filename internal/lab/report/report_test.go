@@ -24,7 +24,7 @@ func TestFileHasEveryPublicKey(t *testing.T) {
 		"move_ms": distribution, "move_during_resync_ms": distribution, "move_with_join_ms": distribution,
 		"withdrawal_ms": distribution, "outage_ms": distribution, "broadcast_gap_ms": distribution, "resync_s": distribution,
 		"switch_rss_mb": distribution, "reflector_rss_mb": distribution, "cpu_cores": "", "false_detections": "",
-		"packets": "unicast_sent unicast_delivered broadcast_sent broadcast_expected broadcast_delivered",
+		"packets": "unicast_sent unicast_delivered unicast_reordered broadcast_sent broadcast_expected broadcast_delivered",
 		"violations": "loops duplicates echoes late_withdrawals late_failovers late_broadcasts late_moves stale_overrides " +
 			"lost_addresses isolated_advertisements isolated_drops tenant_leaks final_mismatches",
 	} {

@@ -108,7 +108,7 @@ func (report *Report) formatFigures() []string {
 		Distribution
 	}{
 		{"move_ms", report.Move}, {"move_during_resync_ms", report.MoveDuringResync},
-		{"move_with_join_ms", report.MoveWithJoin}, {"withdrawal_ms", report.Withdrawal},
+		{"move_with_join_ms", report.MoveWithJoin}, {"move_blackout_ms", report.MoveBlackout}, {"withdrawal_ms", report.Withdrawal},
 		{"outage_ms", report.Outage}, {"broadcast_gap_ms", report.BroadcastGap}, {"resync_s", report.Resync},
 		{"switch_rss_mb", report.SwitchRSS}, {"reflector_rss_mb", report.ReflectorRSS},
 	} {
@@ -121,11 +121,32 @@ func (report *Report) formatFigures() []string {
 		}
 	}
 	lines = append(lines, "",
-		fmt.Sprintf("unicast delivered %d of %d; broadcast copies delivered %d of %d",
-			packets.UnicastDelivered, packets.UnicastSent, packets.BroadcastDelivered, packets.BroadcastExpected),
+		fmt.Sprintf("unicast delivered %d of %d, %d reordered; broadcast copies delivered %d of %d",
+			packets.UnicastDelivered, packets.UnicastSent, packets.UnicastReordered, packets.BroadcastDelivered, packets.BroadcastExpected),
 		fmt.Sprintf("false detections %d; CPU %.1f cores", report.FalseDetections, report.CPUCores))
+	lines = append(lines, report.formatRecovery()...)
 	for _, reason := range slices.Sorted(maps.Keys(report.Exempted)) {
 		lines = append(lines, fmt.Sprintf("exempted: %s %d", reason, report.Exempted[reason]))
 	}
 	return lines
+}
+
+// formatRecovery returns the worst recovery figures of any fault.
+func (report *Report) formatRecovery() []string {
+	if len(report.Faults) == 0 {
+		return nil
+	}
+	var worst struct {
+		recovery, forwarding float64
+		lostPackets          int
+	}
+	for _, fault := range report.Faults {
+		if worst.lostPackets = max(worst.lostPackets, fault.LostPackets); fault.Recovery != nil {
+			worst.recovery = max(worst.recovery, *fault.Recovery)
+		}
+		if fault.Forwarding != nil {
+			worst.forwarding = max(worst.forwarding, *fault.Forwarding)
+		}
+	}
+	return []string{fmt.Sprintf("worst of any fault: recovery_s %.2f, forwarding_s %.2f, lost_packets %d", worst.recovery, worst.forwarding, worst.lostPackets)}
 }

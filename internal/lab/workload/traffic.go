@@ -51,7 +51,7 @@ func (workload *Workload) sendPlannedPacket(now fabric.Instant, planned *plan.Pa
 	}
 	err := workload.sendTestPacket(now, udp, history.Packet{
 		ID:      history.PacketID{Flow: uint32(planned.Flow), Index: planned.Sequence},
-		IsProbe: planned.Flow != plan.BackgroundFlow, SourceRack: sourceRack, VNI: planned.VNI,
+		IsProbe: planned.IsProbe, SourceRack: sourceRack, VNI: planned.VNI,
 	})
 	if err != nil && !errors.Is(err, rack.ErrNoLink) {
 		workload.environment.Logger.Error("cannot send a planned packet", "at", planned.At, "vm", planned.Source, "error", err)

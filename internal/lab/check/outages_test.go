@@ -1,0 +1,100 @@
+package check
+
+import (
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+func TestRecoveryEndsWithTheLastDelayedMove(t *testing.T) {
+	s := newScript()
+	// The first move is delayed by the partition, and the second only starts after its undo.
+	s.isolate(1000, 4000, switch1)
+	s.moveVM(2000, managedVM, 2)
+	s.setAddress(2010, exclude(holders, switch1), managedVM, 2)
+	s.setAddress(4300, list(switch1), managedVM, 2)
+	s.moveVM(4200, unmanagedVM, 2)
+	s.setAddress(5400, holders, unmanagedVM, 2)
+	// A switch that is down during a move gets it with its table, 200 ms after its restart.
+	s.restart(10_000, switch3, map[int]fabric.RackID{managedVM: 1, unmanagedVM: 2})
+	s.run.Faults[1].StartedAt = milliseconds(8000).toInstant()
+	s.moveVM(9000, managedVM, 1)
+	s.setAddress(9010, exclude(holders, switch3), managedVM, 1)
+	// This fault delays a move by less than 1 s.
+	s.isolate(22_000, 22_500, switch1)
+	s.moveVM(22_100, managedVM, 2)
+	s.setAddress(22_900, holders, managedVM, 2)
+	for index, entry := range s.check(t).Faults {
+		if expected := []float64{1.4, 0.2, 0}[index]; entry.Recovery == nil || *entry.Recovery != expected {
+			t.Errorf("fault %d is %+v, expected a recovery of %v s", index, entry, expected)
+		}
+	}
+}
+
+func TestForwardingEndsWithTheLaterDirection(t *testing.T) {
+	s := newScript()
+	s.restart(1000, switch1, nil)
+	s.truth.RestartFlows = map[uint32]fabric.RouterID{100: switch1}
+	for index, at := range []milliseconds{1150, 1400, 1500} {
+		frame := s.sendPacket(at, history.Packet{ID: history.PacketID{Flow: 100, Index: uint32(index)}, Destination: 2})
+		if index > 0 {
+			s.receive(at+1, frame, rack2Link3, testVNI)
+		}
+	}
+	// A packet that reaches rack 1 through switch 2 does not show that switch 1 forwards.
+	for index, owner := range list(switch2, switch1) {
+		inbound := history.Packet{ID: history.PacketID{Flow: 101, Index: uint32(index)}, SourceRack: 2, VNI: testVNI, Destination: 1}
+		frame, at := inbound.AppendPayload(nil), milliseconds(1600+100*index)
+		s.addStep(at, list(rackProcess), func(n *fakeNode, now fabric.Instant) { n.ObserveSent(now, frame, switch3) })
+		s.receive(at+1, frame, history.Link{Rack: 1, Switch: owner}, testVNI)
+	}
+	result := s.check(t)
+	if entry := result.Faults[0]; entry.Forwarding == nil || *entry.Forwarding != 0.601 || entry.LostPackets != 0 || result.Packets.UnicastSent != 2 {
+		t.Errorf("fault is %+v with packets %+v, expected forwarding after 0.601 s, and no count of the restart flow", entry, result.Packets)
+	}
+}
+
+func TestLostPacketsBelongToTheFaultsThatTouchThem(t *testing.T) {
+	s := newScript()
+	s.failLink(1000, 4000, rack2Link3)
+	s.failLink(1000, 4000, history.Link{Rack: 3, Switch: switch5})
+	s.addFlow(2, 1000, 1040)
+	s.send(1020, 2)
+	s.addFault(10_000, 12_000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+	s.send(11_000, 2)
+	// A move that meets its deadline explains this loss, and no fault the last.
+	s.moveVM(11_000, managedVM, 2)
+	s.setAddress(11_020, holders, managedVM, 2)
+	s.send(11_010, 3)
+	s.send(20_000, 2)
+	for index, entry := range s.check(t).Faults {
+		if expected := []int{9, 0, 1}[index]; entry.LostPackets != expected {
+			t.Errorf("fault %d lost %d packets, expected %d", index, entry.LostPackets, expected)
+		}
+	}
+}
+
+func TestReorderingAndMoveBlackout(t *testing.T) {
+	s := newScript()
+	// Packets 2 and 3 overtake packet 1.
+	for index, at := range []milliseconds{101, 117, 111, 116, 121} {
+		frame := s.sendPacket(milliseconds(100+5*index), history.Packet{ID: history.PacketID{Flow: 1, Index: uint32(index)}, IsProbe: true, Destination: 2})
+		s.receive(at, frame, rack2Link3, testVNI)
+	}
+	// The first flow resumes after 8 lost packets, and the second never does.
+	s.truth.MoveFlows = map[uint32]bool{2: true, 3: true}
+	for flow, lossEnd := range map[uint32]int{2: 28, 3: 100} {
+		for index := range 100 {
+			frame := s.sendPacket(milliseconds(1000+index), history.Packet{ID: history.PacketID{Flow: flow, Index: uint32(index)}, Destination: 2})
+			if index < 20 || index >= lossEnd {
+				s.receive(milliseconds(1010+index), frame, rack2Link3, testVNI)
+			}
+		}
+	}
+	result := s.check(t)
+	if result.Packets != (report.Packets{UnicastSent: 5, UnicastDelivered: 5, UnicastReordered: 2}) || result.MoveBlackout != report.NewDistribution([]float64{9, 70}) {
+		t.Errorf("packets are %+v and blackouts %+v, expected 2 of 5 reordered, and 9 ms and 70 ms", result.Packets, result.MoveBlackout)
+	}
+}
