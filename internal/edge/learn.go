@@ -74,7 +74,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		s.confirmStay(now, l, tenant, current, &record, p)
 		return tenant
-	case current == nil && !s.admitAddress(now, l, tenant, record.Location()):
+	case current == nil && (s.refuseStickyAddress(now, l, tenant, key.MAC) || !s.admitAddress(now, l, tenant, record.Location())):
 		return tenant
 	}
 	t, isNewStay := current, current == nil || current.purpose > purposeReclaim || p.Presence.Announcement != 0 && p.Presence.Announcement != current.announcement
