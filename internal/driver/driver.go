@@ -54,9 +54,11 @@ type Driver struct {
 
 	pollFD, timerFD, wakeFD        int
 	dataFD, livenessFD, listenerFD int
-	// vxlanFD and vxlanSender exist only after OpenVXLAN.
-	vxlanFD     int
-	vxlanSender *sendBatch
+	dataSockets                    sendSockets
+	// vxlanFD, vxlanSockets and vxlanSender exist only after OpenVXLAN.
+	vxlanSockets sendSockets
+	vxlanFD      int
+	vxlanSender  *sendBatch
 
 	loop       loopState
 	receiver   *receiveBatch
@@ -136,6 +138,7 @@ func (driver *Driver) openSockets(options Options) (err error) {
 	if driver.dataFD, err = openDatagramSocket(driver.local); err != nil {
 		return err
 	}
+	driver.dataSockets = newSendSockets(driver.dataFD, driver.local)
 	if driver.livenessFD, err = openDatagramSocket(getChannelEndpoint(driver.local, node.LivenessChannel)); err != nil {
 		return err
 	}
@@ -166,12 +169,21 @@ func (driver *Driver) Do(function func(now fabric.Instant)) error {
 	return <-result
 }
 
+// runTasks runs the oldest tasks for minInputTime, and leaves the others for the next poll.
 func (driver *Driver) runTasks() {
-	driver.mutex.Lock()
-	tasks := driver.tasks
-	driver.tasks = nil
-	driver.mutex.Unlock()
-	for _, next := range tasks {
+	for now, end := Now(), Now().Add(minInputTime); ; now = Now() {
+		driver.mutex.Lock()
+		if len(driver.tasks) == 0 || now >= end {
+			if len(driver.tasks) > 0 {
+				signalEventFD(driver.wakeFD)
+				driver.loop.hasPendingWork = true
+			}
+			driver.mutex.Unlock()
+			return
+		}
+		next := driver.tasks[0]
+		driver.tasks[0], driver.tasks = task{}, driver.tasks[1:]
+		driver.mutex.Unlock()
 		next.run(Now())
 		next.result <- nil
 	}
@@ -195,6 +207,8 @@ func (driver *Driver) Release() {
 func (driver *Driver) releaseResources() {
 	driver.isReleased = true
 	driver.closeConnections()
+	driver.dataSockets.closeAdded()
+	driver.vxlanSockets.closeAdded()
 	for _, descriptor := range driver.getDescriptors() {
 		if *descriptor != noDescriptor {
 			closeDescriptor(*descriptor)

@@ -3,6 +3,7 @@ package driver
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -102,28 +103,50 @@ func (batch *sendBatch) buildMessages() {
 }
 
 func (driver *Driver) flushDatagrams() {
-	if driver.flushBatch(&driver.sender, driver.dataFD); driver.vxlanSender != nil {
-		driver.flushBatch(driver.vxlanSender, driver.vxlanFD)
+	if driver.flushBatch(&driver.sender, &driver.dataSockets); driver.vxlanSender != nil {
+		driver.flushBatch(driver.vxlanSender, &driver.vxlanSockets)
 	}
 }
 
-func (driver *Driver) flushBatch(batch *sendBatch, socket int) {
+func (driver *Driver) flushBatch(batch *sendBatch, sockets *sendSockets) {
 	if len(batch.runs) == 0 {
 		return
 	}
 	batch.buildMessages()
-	lostCount := 0
-	for index := 0; index < len(batch.messages); {
-		count, errno := transferMessages(unix.SYS_SENDMMSG, socket, batch.messages[index:])
-		if errno != 0 {
-			// The error belongs to the first message, which is dropped.
-			count, lostCount = 1, lostCount+int(batch.runs[index].count)
-			isRefused := errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE
-			batch.isOffloadDisabled = batch.isOffloadDisabled || isRefused && batch.runs[index].count > 1
-		}
-		index += count
-	}
+	lostCount := batch.sendMessages(sockets, batch.messages)
 	driver.counters.sendErrors.Add(uint64(lostCount))
 	driver.counters.datagramsSent.Add(uint64(len(batch.datagrams) - lostCount))
 	batch.payloads, batch.datagrams, batch.runs = batch.payloads[:0], batch.datagrams[:0], batch.runs[:0]
+}
+
+// sendMessages returns the number of datagrams that the kernel refused.
+func (batch *sendBatch) sendMessages(sockets *sendSockets, messages []messageHeader) (lostCount int) {
+	for len(messages) > 0 {
+		count, errno := sockets.sendMessages(messages)
+		// An error belongs to the first message.
+		switch first := &messages[0]; {
+		case errno == 0:
+		case errno == unix.EAGAIN:
+			// The other messages would try every socket again.
+			for count = 0; count < len(messages); count++ {
+				lostCount += int(messages[count].header.Iovlen)
+			}
+		case first.header.Iovlen > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
+			batch.isOffloadDisabled = true
+			count, lostCount = 1, lostCount+batch.sendMessages(sockets, splitMessage(first))
+		default:
+			count, lostCount = 1, lostCount+int(first.header.Iovlen)
+		}
+		messages = messages[count:]
+	}
+	return lostCount
+}
+
+// splitMessage returns one message for each datagram of a coalesced one.
+func splitMessage(coalesced *messageHeader) (messages []messageHeader) {
+	address := (*socketAddress)(unsafe.Pointer(coalesced.header.Name))
+	for vectors := range slices.Chunk(unsafe.Slice(coalesced.header.Iov, coalesced.header.Iovlen), 1) {
+		messages = append(messages, makeMessageHeader(address, vectors))
+	}
+	return messages
 }

@@ -11,6 +11,6 @@ func (driver *Driver) OpenVXLAN(local fabric.Endpoint) (err error) {
 	if driver.vxlanFD, err = openDatagramSocket(local); err != nil {
 		return err
 	}
-	driver.vxlanSender = &sendBatch{}
+	driver.vxlanSender, driver.vxlanSockets = &sendBatch{}, newSendSockets(driver.vxlanFD, local)
 	return driver.controlPoller(unix.EPOLL_CTL_ADD, driver.vxlanFD, unix.EPOLLIN, vxlanToken)
 }
