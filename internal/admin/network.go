@@ -9,18 +9,13 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/pki"
 )
 
-const (
-	// maxNetworkConnections and handshakeTimeout bound what clients without a certificate can occupy.
-	maxNetworkConnections = 256
-	handshakeTimeout      = 10 * time.Second
-)
+// handshakeTimeout bounds how long a client without a certificate stays connected.
+const handshakeTimeout = 10 * time.Second
 
 // isReadOnly reports whether a reader may call path. A new operation needs an operator until it is listed.
 func isReadOnly(path string) bool {
@@ -45,7 +40,7 @@ func (server *Server) StartNetwork(listen fabric.Endpoint, credentials *pki.Cred
 		ErrorLog: slog.NewLogLogger(server.logger.Handler(), slog.LevelDebug),
 	}
 	settings := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return credentials.Reload(), nil }}
-	return server.serveListener(network, tls.NewListener(netutil.LimitListener(listener, maxNetworkConnections), settings)), nil
+	return server.serveListener(network, tls.NewListener(newEvictingListener(listener), settings)), nil
 }
 
 // serveUser checks the access of the client's certificate, and logs each request that needs an operator.

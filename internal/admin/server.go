@@ -61,7 +61,8 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 			http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		response, err := handler(httpRequest.Context(), request)
+		var response Response
+		runHandler(httpRequest.Context(), func() { response, err = handler(httpRequest.Context(), request) })
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 			return
@@ -97,12 +98,13 @@ func (server *Server) Start(socketPath string) error {
 	if err != nil {
 		return fmt.Errorf("create admin socket %s: %w", socketPath, err)
 	}
-	server.socketPath, server.stopSocket = socketPath, server.serveListener(&server.http, listener)
+	server.socketPath, server.stopSocket = socketPath, server.serveListener(&server.http, newEvictingListener(listener))
 	return nil
 }
 
 // serveListener serves listener until stop is called, which aborts the requests in progress.
 func (server *Server) serveListener(httpServer *http.Server, listener net.Listener) (stop func() error) {
+	httpServer.ConnContext = attachConnection
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)

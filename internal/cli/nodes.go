@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/netip"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"bilvane.example/evpn/internal/cli/result"
 
@@ -37,14 +40,18 @@ func newNodeCommand[Settings any](
 				return err
 			}
 			daemon.TuneRuntime(role)
-			options := &slog.HandlerOptions{Level: level}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
-			if result.IsJSON(command) {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
-			}
-			logger := slog.New(handler)
+			// By default, a write to a closed pipe on stderr would end the process.
+			signal.Ignore(syscall.SIGPIPE)
+			logger, flushLog := daemon.OpenLog(command.ErrOrStderr(), func(output io.Writer) slog.Handler {
+				if result.IsJSON(command) {
+					return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})
+				}
+				return slog.NewTextHandler(output, &slog.HandlerOptions{Level: level})
+			})
+			defer flushLog()
 			if err = run(command.Context(), settings, logger); errors.Is(err, daemon.ErrRestart) && command.Context().Err() == nil {
 				logger.Info("restarting", "cause", err)
+				flushLog()
 				return daemon.Reexecute()
 			}
 			return err

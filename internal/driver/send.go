@@ -128,9 +128,10 @@ func (batch *sendBatch) sendMessages(sockets *sendSockets, messages []messageHea
 		case errno == 0:
 		case errno == unix.EAGAIN:
 			// The other messages would try every socket again.
-			for count = 0; count < len(messages); count++ {
-				lostCount += int(messages[count].header.Iovlen)
+			for index := range messages {
+				lostCount += int(messages[index].header.Iovlen)
 			}
+			return lostCount
 		case first.header.Iovlen > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
 			batch.isOffloadDisabled = true
 			count, lostCount = 1, lostCount+batch.sendMessages(sockets, splitMessage(first))

@@ -1,0 +1,124 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxConnections bounds the goroutines that compete with the event loop, per listener.
+	maxConnections = 512
+	// evictionDelay is how long a client may keep the server waiting before a new one may take its slot.
+	evictionDelay        = 250 * time.Millisecond
+	evictionPollInterval = 10 * time.Millisecond
+)
+
+// evictingListener has at most maxConnections open. At the limit it closes the connection whose client
+// has kept it waiting longest, so slow clients lock out nobody. A running handler is never interrupted.
+type evictingListener struct {
+	net.Listener
+	isClosed    atomic.Bool
+	mutex       sync.Mutex
+	connections map[*clientConnection]struct{}
+}
+
+type clientConnection struct {
+	net.Conn
+	listener *evictingListener
+	// waitingSince is the first read or write since the last handler, or nil.
+	waitingSince atomic.Pointer[time.Time]
+	isInHandler  atomic.Bool
+}
+
+func newEvictingListener(listener net.Listener) *evictingListener {
+	return &evictingListener{Listener: listener, connections: map[*clientConnection]struct{}{}}
+}
+
+func (listener *evictingListener) Accept() (net.Conn, error) {
+	accepted, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	connection := &clientConnection{Conn: accepted, listener: listener}
+	for !listener.admitConnection(connection) {
+		if listener.isClosed.Load() {
+			accepted.Close()
+			return nil, net.ErrClosed
+		}
+		time.Sleep(evictionPollInterval)
+	}
+	return connection, nil
+}
+
+func (listener *evictingListener) admitConnection(added *clientConnection) (isAdmitted bool) {
+	listener.mutex.Lock()
+	defer listener.mutex.Unlock()
+	if len(listener.connections) >= maxConnections {
+		var slowest *clientConnection
+		earliest := time.Now().Add(-evictionDelay)
+		for connection := range listener.connections {
+			if since := connection.waitingSince.Load(); since != nil && since.Before(earliest) && !connection.isInHandler.Load() {
+				slowest, earliest = connection, *since
+			}
+		}
+		if slowest == nil {
+			return false
+		}
+		delete(listener.connections, slowest)
+		slowest.Conn.Close()
+	}
+	listener.connections[added] = struct{}{}
+	return true
+}
+
+func (listener *evictingListener) Close() error {
+	listener.isClosed.Store(true)
+	return listener.Listener.Close()
+}
+
+func (connection *clientConnection) startWaiting() {
+	if connection.waitingSince.Load() == nil {
+		connection.waitingSince.Store(new(time.Now()))
+	}
+}
+
+func (connection *clientConnection) Read(buffer []byte) (int, error) {
+	connection.startWaiting()
+	return connection.Conn.Read(buffer)
+}
+
+func (connection *clientConnection) Write(data []byte) (int, error) {
+	connection.startWaiting()
+	return connection.Conn.Write(data)
+}
+
+func (connection *clientConnection) Close() error {
+	connection.listener.mutex.Lock()
+	delete(connection.listener.connections, connection)
+	connection.listener.mutex.Unlock()
+	return connection.Conn.Close()
+}
+
+type connectionKey struct{}
+
+// attachConnection is the ConnContext of a server on an evictingListener.
+func attachConnection(ctx context.Context, connection net.Conn) context.Context {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// runHandler keeps the connection of the request with ctx from being evicted while handler runs.
+func runHandler(ctx context.Context, handler func()) {
+	if connection, isTracked := ctx.Value(connectionKey{}).(*clientConnection); isTracked {
+		connection.isInHandler.Store(true)
+		defer connection.isInHandler.Store(false)
+		defer connection.waitingSince.Store(nil)
+	}
+	handler()
+}

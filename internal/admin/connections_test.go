@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestSlowClientsAreEvictedButRunningHandlerIsNot(t *testing.T) {
+	const excessCount = 100
+	const wait, echo Operation[Empty, Empty] = "/wait", "/echo"
+	server, path := NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "admin.sock")
+	started, release, waitResult := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	echo.Handle(server, func(context.Context, Empty) (Empty, error) { return Empty{}, nil })
+	wait.Handle(server, func(context.Context, Empty) (Empty, error) {
+		close(started)
+		<-release
+		return Empty{}, nil
+	})
+	if err := server.Start(path); err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	go func() {
+		_, err := wait.Call(t.Context(), NewClient(path), Empty{})
+		waitResult <- err
+	}()
+	<-started
+
+	var slowClients []net.Conn
+	for index := range maxConnections + excessCount {
+		connection, err := dialSocket(t.Context(), path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		stalledRequests := []string{"", "POST /echo HTTP/1.1\r\nHo", "POST /echo HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\n{"}
+		if _, err := connection.Write([]byte(stalledRequests[index%len(stalledRequests)])); err != nil {
+			t.Fatal(err)
+		}
+		slowClients = append(slowClients, connection)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), readTimeout/2)
+	defer cancel()
+	_, err := echo.Call(ctx, NewClient(path), Empty{})
+	close(release)
+	if err := errors.Join(err, <-waitResult); err != nil {
+		t.Fatal(err)
+	}
+	openCount := 0
+	for _, connection := range slowClients {
+		if connection.SetReadDeadline(time.Now().Add(time.Millisecond)) == nil {
+			if _, err := connection.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+				openCount++
+			}
+		}
+	}
+	if openCount > maxConnections {
+		t.Errorf("%d slow clients are connected, expected at most %d", openCount, maxConnections)
+	}
+}
