@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newVersionCommand())
 	addUsageToArgumentErrors(root)
+	wrapIntegerFlags(root)
 	return root
 }
 

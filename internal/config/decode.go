@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -59,7 +58,7 @@ func (document *Document) Errorf(path, format string, arguments ...any) error {
 
 // DecodeFile reads the file at path and calls Decode.
 func DecodeFile(path string, target any) (*Document, error) {
-	data, err := os.ReadFile(path)
+	data, err := ReadInputFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +159,13 @@ func (walker *decoder) decodeValue(node *yaml.Node, path string, line int, targe
 			return walker.decodeValue(anchor, path, line, target)
 		})
 	}
-	// An explicit null, or a section without entries, is the same as an omitted key.
+	// A list without entries is empty, which differs from an omitted one where that means no restriction.
+	if isNull(node) && !strings.HasSuffix(path, "]") && target.Kind() == reflect.Slice && isSection(target.Type()) {
+		walker.document.lines[path] = line
+		target.Set(reflect.MakeSlice(target.Type(), 0, 0))
+		return nil
+	}
+	// Any other explicit null, or a mapping without entries, is the same as an omitted key.
 	if isNull(node) && !strings.HasSuffix(path, "]") && (node.Value != "" || isSection(target.Type())) {
 		return nil
 	}

@@ -82,9 +82,10 @@ func decodeBoolean(text string, target reflect.Value) error {
 	return nil
 }
 
-// decodeInteger accepts 1_800_000, 1.8e6, 12.0 and 0x2a. As in YAML 1.2, 010 is ten.
-func decodeInteger(text string, target reflect.Value) error {
-	digits, base := strings.TrimPrefix(strings.ToLower(strings.ReplaceAll(text, "_", "")), "+"), 10
+// NormalizeInteger returns the arguments of strconv.ParseInt for 1_800_000, 1.8e6, 12.0 or 0x2a. As in
+// YAML 1.2, 010 is ten. Files and flags both use it, so that one spelling has one meaning.
+func NormalizeInteger(text string) (digits string, base int) {
+	digits, base = strings.TrimPrefix(strings.ToLower(strings.ReplaceAll(strings.TrimSpace(text), "_", "")), "+"), 10
 	if hexDigits, isHexadecimal := strings.CutPrefix(digits, "0x"); isHexadecimal {
 		digits, base = hexDigits, 16
 	} else if strings.ContainsAny(digits, ".e") {
@@ -95,6 +96,17 @@ func decodeInteger(text string, target reflect.Value) error {
 			digits = strconv.FormatFloat(number, 'f', 0, 64)
 		}
 	}
+	return digits, base
+}
+
+// ParseUnsigned parses an integer of up to 32 bits in any spelling of NormalizeInteger.
+func ParseUnsigned(text string) (uint64, error) {
+	digits, base := NormalizeInteger(text)
+	return strconv.ParseUint(digits, base, 32)
+}
+
+func decodeInteger(text string, target reflect.Value) error {
+	digits, base := NormalizeInteger(text)
 	bitCount := target.Type().Bits()
 	if target.CanUint() {
 		number, err := strconv.ParseUint(digits, base, bitCount)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -82,8 +81,8 @@ func (span *VNIRange) UnmarshalText(text []byte) error {
 	if !isRange {
 		lastText = firstText
 	}
-	first, firstErr := strconv.ParseUint(firstText, 10, 32)
-	last, lastErr := strconv.ParseUint(lastText, 10, 32)
+	first, firstErr := ParseUnsigned(firstText)
+	last, lastErr := ParseUnsigned(lastText)
 	if firstErr != nil || lastErr != nil || first == 0 || first > last || last > uint64(fabric.MaxVNI) {
 		return fmt.Errorf("invalid VNI range %q: expected a VNI from 1 to %d, or FIRST-LAST", text, fabric.MaxVNI)
 	}

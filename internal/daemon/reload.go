@@ -79,6 +79,10 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if err != nil {
 		return result, errors.New(strings.ReplaceAll(err.Error(), pending.Name(), "the new "+path))
 	}
+	// The node would fail at its next start. A fault of its current files must not block another change.
+	if err := CheckFiles(next); err != nil && CheckFiles(service.running) == nil {
+		return result, err
+	}
 	if request.Phase == admin.PhaseAdd {
 		next = next.KeepRemoved(service.running)
 	}

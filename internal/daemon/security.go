@@ -3,7 +3,6 @@ package daemon
 import (
 	"bytes"
 	"fmt"
-	"os"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
@@ -36,7 +35,7 @@ func (process *process) loadCredentials(files config.TLS, self node.Identity) (e
 
 func readMD5Keys(configured []config.MD5Key) (keys []driver.MD5Key, err error) {
 	for _, entry := range configured {
-		text, err := os.ReadFile(entry.KeyFile)
+		text, err := config.ReadInputFile(entry.KeyFile)
 		if err != nil {
 			return nil, fmt.Errorf("read TCP-MD5 key of %v: %w", entry.Prefix, err)
 		}
@@ -44,6 +43,9 @@ func readMD5Keys(configured []config.MD5Key) (keys []driver.MD5Key, err error) {
 		// The kernel drops segments with another key silently, so a byte order mark would be hard to find.
 		if index := bytes.IndexFunc(key, func(character rune) bool { return character < ' ' || character > '~' }); index >= 0 {
 			return nil, fmt.Errorf("%s: byte %d is 0x%02x: expected one line of printable ASCII, without a byte order mark", entry.KeyFile, index, key[index])
+		}
+		if len(key) == 0 || len(key) > driver.MaxMD5KeyLength {
+			return nil, fmt.Errorf("%s: the TCP-MD5 key has %d bytes: expected 1 to %d", entry.KeyFile, len(key), driver.MaxMD5KeyLength)
 		}
 		keys = append(keys, driver.MD5Key{Prefix: entry.Prefix, Key: key})
 	}

@@ -107,6 +107,7 @@ func TestInvalidInventoryNamesLineAndKey(t *testing.T) {
 		{"[leaf-2]", "[]", ":12: rack_processes[0].racks[1].switches: expected 1 to"},
 		{"id: 2", "id: 1", ":12: rack_processes[0].racks[1].id: 1 is already used"},
 		{"id: 2", "id: 0", ":12: rack_processes[0].racks[1].id: rack ID 0"},
+		{"segments: [100-199]", "segments: ", ":11: rack_processes[0].racks[0].segments: empty list"},
 		{"100-199", "100-199, 5", ":11: rack_processes[0].racks[0].segments[1]: expected disjoint"},
 		{"vni: 100", "vni: 0", ":12: rack_processes[0].racks[1].vms[0].vni:"},
 		{"10.0.0.2,", "10.255.0.1,", ":15: switches[1].router_id: 10.255.0.1 is already used"},

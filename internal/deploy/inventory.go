@@ -5,7 +5,6 @@ package deploy
 import (
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -90,7 +89,7 @@ type rack struct {
 
 // LoadInventory reads the inventory at path. The settings of single nodes are checked only when they are rendered.
 func LoadInventory(path string) (*Inventory, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadInputFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +138,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 // requireSpeakers runs after the racks are known. A reflector checks only the racks of its own switches.
 func (check *validator) requireSpeakers(source *Inventory) {
 	hasReflector := slices.ContainsFunc(source.Reflectors, func(entry routeReflector) bool { return entry.HasSpeakers })
-	hasSettings := source.Allow != nil || source.MD5Keys != nil || source.Filters != nil || source.Gateway != nil
+	hasSettings := len(source.Allow)+len(source.MD5Keys)+len(source.Filters) > 0 || source.Gateway != nil
 	check.require(hasReflector || !hasSettings, "reflectors", "allow, tcp_md5, filters and gateway need a reflector with speakers: true")
 	check.require(!hasReflector || len(source.Allow) > 0, "allow", "required with speakers: true: expected the prefixes of the standard speakers")
 	for index, key := range source.MD5Keys {

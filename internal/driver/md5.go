@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// MaxMD5KeyLength is the longest key that the kernel takes, in bytes.
+const MaxMD5KeyLength = unix.TCP_MD5SIG_MAXKEYLEN
+
 // MD5Key makes the kernel require and send TCP-MD5 signatures (RFC 2385) on the connections that the
 // listener accepts from Prefix.
 type MD5Key struct {

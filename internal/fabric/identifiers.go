@@ -64,6 +64,9 @@ type MAC uint64
 // BroadcastMAC is ff:ff:ff:ff:ff:ff.
 const BroadcastMAC MAC = 1<<48 - 1
 
+// ReservedMACPrefix is the first octet of the addresses that switches use for probes. No VM may have it.
+const ReservedMACPrefix = 0xbe
+
 // DecodeMAC reads the first 6 bytes of data.
 func DecodeMAC(data []byte) MAC {
 	return MAC(binary.BigEndian.Uint16(data))<<32 | MAC(binary.BigEndian.Uint32(data[2:]))

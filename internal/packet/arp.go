@@ -93,7 +93,7 @@ func AppendRARP(buffer []byte, mac fabric.MAC) []byte {
 const (
 	// probeMACPrefix is the first octet of a probe's source: unicast and locally administered.
 	// No VM may use a MAC address that starts with it.
-	probeMACPrefix = 0xbe
+	probeMACPrefix = fabric.ReservedMACPrefix
 	// MaxProbeNonce is the largest value of Probe.Nonce.
 	MaxProbeNonce = 1<<24 - 1
 )

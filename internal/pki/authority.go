@@ -55,7 +55,7 @@ func OpenAuthority(directory string) (*Authority, error) {
 // LoadAuthority loads the existing authority in directory.
 func LoadAuthority(directory string) (authority *Authority, err error) {
 	authority = &Authority{directory: directory}
-	if authority.keyPair, err = tls.LoadX509KeyPair(authority.GetCertificatePath(), filepath.Join(directory, keyFileName)); err != nil {
+	if authority.keyPair, err = loadKeyPair(authority.GetCertificatePath(), filepath.Join(directory, keyFileName)); err != nil {
 		return nil, fmt.Errorf("load certificate authority in %s: %w", directory, err)
 	}
 	return authority, nil

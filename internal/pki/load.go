@@ -4,8 +4,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -16,7 +16,7 @@ func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls
 	if err != nil {
 		return nil, fmt.Errorf("tls.ca: %w", err)
 	}
-	keyPair, err := tls.LoadX509KeyPair(certificatePath, certificatePath)
+	keyPair, err := loadKeyPair(certificatePath, certificatePath)
 	if err == nil {
 		err = checkOwnCertificate(keyPair.Leaf, roots, self)
 	}
@@ -30,8 +30,20 @@ func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls
 	}, nil
 }
 
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := config.ReadInputFile(certificatePath)
+	key := certificate
+	if err == nil && keyPath != certificatePath {
+		key, err = config.ReadInputFile(keyPath)
+	}
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func loadRoots(authorityPath string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(authorityPath)
+	text, err := config.ReadInputFile(authorityPath)
 	if err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func loadUserConfig(authorityPath, certificatePath string) (*tls.Config, error) 
 	if err != nil {
 		return nil, err
 	}
-	keyPair, err := tls.LoadX509KeyPair(certificatePath, certificatePath)
+	keyPair, err := loadKeyPair(certificatePath, certificatePath)
 	if err == nil {
 		_, err = keyPair.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	}

@@ -5,15 +5,16 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"net/http"
-	"os"
 	"strings"
+
+	"bilvane.example/evpn/internal/config"
 )
 
 const minTokenLength = 16
 
 // ReadToken returns the contents of the file at path, without surrounding white space.
 func ReadToken(path string) (string, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadInputFile(path)
 	token := strings.TrimSpace(string(data))
 	if err == nil && len(token) < minTokenLength {
 		err = fmt.Errorf("%s has a token of %d bytes, expected at least %d", path, len(token), minTokenLength)

@@ -3,10 +3,10 @@ package operatorcmd
 
 import (
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -32,7 +32,7 @@ func (rack *rackFlag) Type() string   { return "ID" }
 func (rack *rackFlag) String() string { return fmt.Sprint(*rack) }
 
 func (rack *rackFlag) Set(text string) error {
-	number, err := strconv.ParseUint(text, 10, 32)
+	number, err := config.ParseUnsigned(text)
 	if *rack = rackFlag(number); err != nil || number == 0 || number > uint64(fabric.MaxRackID) {
 		return fmt.Errorf("expected a rack ID from 1 to %d; a scenario's rack r has the ID r+1", fabric.MaxRackID)
 	}

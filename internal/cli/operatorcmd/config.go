@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"bilvane.example/evpn/internal/cli/result"
+	"bilvane.example/evpn/internal/daemon"
 
 	"github.com/spf13/cobra"
 
@@ -58,20 +59,24 @@ func newConfigValidateCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:               "validate ROLE FILE",
 		Short:             "Check the file of a switch, reflector or rack process",
-		Long:              "Check FILE as a node of ROLE (switch, reflector or rack) would at start.\n\nExit codes: 0 if it is valid; 1 if not; 2 if ROLE is unknown.",
+		Long:              "Check FILE as a node of ROLE (switch, reflector or rack) would at start, with the certificates and keys that it names.\n\nExit codes: 0 if it is valid; 1 if not; 2 if ROLE is unknown.",
 		Example:           "  evpn config validate switch switch.yaml",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeFirstArgument(cobra.FixedCompletions([]string{"switch", "reflector", "rack"}, cobra.ShellCompDirectiveNoFileComp)),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			var settings any
 			switch path := arguments[1]; admin.Role(arguments[0]) {
 			case admin.RoleSwitch:
-				_, err = config.LoadSwitch(path)
+				settings, err = config.LoadSwitch(path)
 			case admin.RoleReflector:
-				_, err = config.LoadReflector(path)
+				settings, err = config.LoadReflector(path)
 			case admin.RoleRack:
-				_, err = config.LoadRackHost(path)
+				settings, err = config.LoadRackHost(path)
 			default:
 				return fmt.Errorf("unknown role %q: expected switch, reflector or rack", arguments[0])
+			}
+			if err == nil {
+				err = daemon.CheckFiles(settings)
 			}
 			if err == nil {
 				return result.Write(command, map[string]any{"valid": true}, result.FormatLine("%s is valid.", arguments[1]))

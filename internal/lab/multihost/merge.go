@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"runtime"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/archive"
 	"bilvane.example/evpn/internal/lab/check"
@@ -48,7 +48,7 @@ func Check(records []*Record, externalFaultsPath string) (*report.Report, error)
 	hosts := m.summarizeHosts()
 	m.mergeRuns()
 	if externalFaultsPath != "" {
-		data, err := os.ReadFile(externalFaultsPath)
+		data, err := config.ReadInputFile(externalFaultsPath)
 		if err == nil {
 			err = m.addExternalFaults(externalFaultsPath, data)
 		}

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/lab/multihost"
 	"bilvane.example/evpn/internal/lab/rendezvous"
@@ -50,7 +50,7 @@ type share struct {
 }
 
 func loadShare(ctx context.Context, source *scenario.Scenario, options HostOptions) (*share, error) {
-	data, err := os.ReadFile(options.HostsPath)
+	data, err := config.ReadInputFile(options.HostsPath)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -28,7 +29,7 @@ func NewBuiltIn() *Scenario {
 
 // LoadFile reads the file at path and calls Parse.
 func LoadFile(path string) (*Scenario, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadInputFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +159,9 @@ func (indexes *Indexes) UnmarshalYAML(node *yaml.Node) error {
 	}
 	*indexes = make(Indexes, len(elements))
 	for position, element := range elements {
-		if element.ShortTag() != "!!int" || element.Decode(&(*indexes)[position]) != nil {
+		digits, base := config.NormalizeInteger(element.Value)
+		index, err := strconv.ParseInt(digits, base, 32)
+		if (*indexes)[position] = int(index); err != nil {
 			return fmt.Errorf("invalid value %q: expected an integer or a list of integers", element.Value)
 		}
 	}

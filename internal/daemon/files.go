@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"errors"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pki"
+)
+
+// CheckFiles reads the certificates and keys that settings names, as the node would at its start.
+// settings is a config.Reflector, config.Switch or config.RackHost.
+func CheckFiles(settings any) error {
+	switch settings := settings.(type) {
+	case config.Reflector:
+		_, err := readMD5Keys(settings.MD5Keys)
+		return errors.Join(err, checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedReflector, RouterID: settings.RouterID}))
+	case config.Switch:
+		return checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedSwitch, RouterID: settings.RouterID})
+	case config.RackHost:
+		return checkCredentials(settings.TLS, node.NewRackIdentity(settings.Listen))
+	}
+	return nil
+}
+
+func checkCredentials(files config.TLS, self node.Identity) (err error) {
+	if files.IsEnabled() {
+		_, err = pki.LoadConfig(files.CA, files.Certificate, self)
+	}
+	return err
+}
