@@ -145,10 +145,10 @@ func (check *validator) requireSwitchSecurity(edge *Switch) {
 	check.requireLimit("limits.learning_rate", edge.Limits.LearningRate)
 	check.requireLimit("limits.broadcast_rate", edge.Limits.BroadcastRate)
 	check.requireTLS(&edge.Router, edge.Listen, true)
-	check.requireStaticSegments(edge.Links)
 	for index, link := range edge.Links {
 		check.requireVNIRanges(fmt.Sprintf("links[%d].segments", index), link.Segments)
 	}
+	check.requireStaticSegments(edge.Links)
 }
 
 func (check *validator) requireStaticSegments(links []Link) {
