@@ -35,6 +35,11 @@ func TestMain(m *testing.M) {
 	}
 }
 
+func isRaceBuild() bool {
+	info, hasInfo := debug.ReadBuildInfo()
+	return hasInfo && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
 // buildAndRun gives the binary the race detector if the tests have it.
 func buildAndRun(m *testing.M) error {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
@@ -46,9 +51,7 @@ func buildAndRun(m *testing.M) error {
 	}
 	defer os.RemoveAll(directory)
 	binaryPath = filepath.Join(directory, "evpn")
-	info, hasInfo := debug.ReadBuildInfo()
-	isRaceBuild := hasInfo && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	build := exec.Command("go", "build", fmt.Sprint("-race=", isRaceBuild), "-buildvcs=false", "-o", binaryPath, "../cmd/evpn")
+	build := exec.Command("go", "build", fmt.Sprint("-race=", isRaceBuild()), "-buildvcs=false", "-o", binaryPath, "../cmd/evpn")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}

@@ -163,6 +163,9 @@ func logOverviewCost(t *testing.T, description, url string, pid int) {
 
 // This test is not parallel, because its handshakes would disturb the deadlines of others.
 func TestPageOfReferenceSizeNamesUnreachableSite(t *testing.T) {
+	if isRaceBuild() {
+		t.Skip("with the race detector, 1,536 TLS handshakes exceed the query timeout on a few cores; .ci/run runs this test without it")
+	}
 	findProgram(t, "chromium")
 	f := startMockFabric(t)
 	url, server := f.startWebProcess(asReader)

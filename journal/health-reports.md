@@ -1,0 +1,76 @@
+# Health reports
+
+## Problem
+
+An operator's trial found that the page and the metrics were wrong whenever the fabric was damaged.
+
+| situation | shown | cause |
+|---|---|---|
+| a site is partitioned | the dead site alternates | the state of every switch and rack came from whichever reflector answered first |
+| all reflectors are dead | every switch down, no racks | the same, with no reflector to ask |
+| the server is stopped | green for 120 s | the page changed only when a request ended, and requests had no timeout |
+| a node is dead at the start, or the lab is replaced | left out; never recovers | names and roles were read once |
+| a switch restarts | withdrawals of 10 to 20 s | see below |
+| a node is not settled | one sentence for every cause | `settled` was a conjunction of booleans |
+
+## Where the state comes from
+
+| option | for | against |
+|---|---|---|
+| one reflector per partition, and 32 sampled switches | few queries | nothing without a reflector; cannot tell a dead switch from a cut-off one, or see a switch's own problem |
+| **every node's status, and one reflector per partition for the racks** | each claim comes from the node that knows; the page and the metrics share it | a query per node, so they are limited to 1,000 a second |
+
+Only the second was built. `settled` is now defined as an empty list of typed reasons, so the two cannot disagree. A switch's reasons
+also give the state of its links, which is why racks need no reflector. The reflectors' sessions give the partitions, and tell a dead node from an unreachable admin API.
+
+A dead switch leaves its reflectors and rack processes unsettled, and a dead reflector over a hundred switches. The page drops a reason
+whose peer is itself down, so that one fault is one row.
+
+## Busy or stuck
+
+24 switches at 400 moves/s, 30 observations a second apart, no fault:
+
+| a node is degraded if | result |
+|---|---|
+| it is not settled | 741 of 990 node samples |
+| it has had the same routine reason in every observation for 10 s | at least 3 switches in each of the last 20 observations |
+| **that reason's count has not fallen for 10 s** | 0 of 990 |
+
+The second rule was a wrong guess: I expected a busy switch to be idle in one sample of ten. With 17 routes a second that each wait for two fsyncs, it rarely is.
+The same figure means that a wait for `settled` under load succeeds only because it polls every 50 ms.
+
+## Withdrawal samples
+
+A restarted switch must withdraw its links before it has fabric time, so it increments their old sequence numbers. Receivers read those
+as times, and the sample was the link's uptime: 15 and 17 s in the simulator.
+
+| option | |
+|---|---|
+| the switch uses its wall clock, or waits for fabric time | changes the protocol for a metric; a wrong clock would win, and waiting delays the withdrawal |
+| sample only a reachable switch | its return and its withdrawal race |
+| **no sample if the number rose by less than 1 µs** | an increment is then recognizable from the two records alone |
+
+## Connections
+
+1,536 mock nodes with mutual TLS and 80 ms per answer, `GOMAXPROCS=4` on a shared host, per refresh:
+
+| | healthy | one site unreachable | CPU time |
+|---|---|---|---|
+| a connection per query | 0.81 to 0.84 s | 1.45 to 1.51 s | 2.4 to 2.7 s |
+| **kept connections** | 0.73 to 0.74 s | 1.35 to 1.36 s | 0.6 to 0.8 s |
+
+A kept connection proves nothing about reachability. Counting it as one made the first query after a fault wait for the full timeout instead of 600 ms.
+
+The first refresh still needs every handshake: 1.3 s on two cores shared with the mocks, and 5.1 s on one, where some exceed their timeout and succeed at the next.
+With the race detector on two cores, 1,200 still timed out after 30 s, because queries start at 3,200 a second whatever the CPU can complete.
+Letting a handshake outlive its query should converge there. It was not built: a pending dial would also delay the return of a healed site.
+
+## Names
+
+A rack had three names on one page: `rack ID 2`, `rack 2` and, in faults, `rack-1`. It is now `rack 2`, as in the nodes' logs, the operator's commands and the report.
+The `lab` commands keep `rack-1`, since that is what they accept.
+
+## Double click
+
+Disabling the button during the request is not enough, because the lab can answer between the two clicks. The second `link_down` then cut the rack's
+new designated forwarder too. The page also ignores a click whose count exceeds one.
