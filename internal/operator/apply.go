@@ -231,13 +231,9 @@ func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric
 
 // checkRemovals refuses, before any change, an inventory that lacks a working switch or a rack with addresses.
 func (rollout *Rollout) checkRemovals(ctx context.Context) (refusal error) {
-	nodes := rollout.nodes
-	source, err := nodes.SelectSource(ctx)
-	if err != nil {
-		return err
-	}
-	if rollout.segments, err = AskNode(ctx, nodes, source, admin.ListRacks()); err != nil {
-		return err
+	nodes, source := rollout.nodes, rollout.survey.source
+	if rollout.segments, refusal = rollout.survey.listAttachments(ctx, nodes); refusal != nil {
+		return refusal
 	}
 	for _, segment := range rollout.segments {
 		if isThirdParty(segment.Members) {

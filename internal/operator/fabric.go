@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/deploy"
@@ -93,32 +92,6 @@ func (f *Fabric) GetName(id fabric.RouterID) string {
 		return member.Name
 	}
 	return id.String()
-}
-
-// SelectSource returns the serving reflector that answers first, so a paused one costs no timeout.
-// A fabric that lists no reflector uses its switches, whose tables may be partial.
-func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
-	candidates := f.ListNodes(admin.RoleReflector)
-	if len(candidates) == 0 {
-		candidates = f.ListNodes(admin.RoleSwitch)
-	}
-	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var source atomic.Pointer[Node]
-	answers, _ := askEach(ctx, f, candidates, func(index int) Query[admin.Status] {
-		return func(client *admin.Client, ctx context.Context) (admin.Status, error) {
-			status, err := client.GetStatus(ctx)
-			if err == nil && status.IsServing && source.CompareAndSwap(nil, candidates[index]) {
-				cancel()
-			}
-			return status, err
-		}
-	})
-	if source.Load() != nil {
-		return source.Load(), nil
-	}
-	return nil, errors.Join(errors.New("no reflector is serving; see 'evpn show status'"), DescribeUnanswered(answers))
 }
 
 // ListRackSwitches returns the nodes that source knows as attached to any of racks, those

@@ -44,11 +44,8 @@ func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, restart Resta
 	targets, plan.Skipped = plan.survey.splitNodes(targets)
 	var segments []node.EthernetSegmentInfo
 	if slices.ContainsFunc(targets, func(target *Node) bool { return target.Role == admin.RoleSwitch }) {
-		source, err := f.SelectSource(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if segments, err = AskNode(ctx, f, source, admin.ListRacks()); err != nil {
+		var err error
+		if segments, err = plan.survey.listAttachments(ctx, f); err != nil {
 			return nil, err
 		}
 	}

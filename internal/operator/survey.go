@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 // Survey tells which nodes answered when a change began. The change waits only for those.
@@ -14,20 +15,37 @@ type Survey struct {
 	// silent holds the error of each node that did not answer.
 	silent      map[*Node]string
 	liveRouters map[fabric.RouterID]bool
+	// source has the largest table, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
+	source    *Node
+	sourceErr error
 }
 
 // SurveyNodes asks every node for its status. Each gets the whole timeout, since a change treats a silent one as dead.
 func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 	answers, _ := AskNodes(ctx, f.withTimeout(f.Timeout), f.Nodes, (*admin.Client).GetStatus)
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}}
+	candidates := f.listSourceCandidates()
+	var candidateAnswers []Answer[admin.Status]
 	for index, answer := range answers {
+		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
+			candidateAnswers = append(candidateAnswers, answer)
+		}
 		if answer.Error != "" {
 			survey.silent[f.Nodes[index]] = answer.Error
 		} else if answer.Result.RouterID != 0 {
 			survey.liveRouters[answer.Result.RouterID] = true
 		}
 	}
+	survey.source, survey.sourceErr = selectLargestTable(candidates, candidateAnswers)
 	return survey
+}
+
+// listAttachments returns every rack with its attachments.
+func (survey *Survey) listAttachments(ctx context.Context, f *Fabric) ([]node.EthernetSegmentInfo, error) {
+	if survey.source == nil {
+		return nil, survey.sourceErr
+	}
+	return AskNode(ctx, f, survey.source, admin.ListRacks())
 }
 
 // withTimeout returns a copy of the fabric in which every request gets timeout.

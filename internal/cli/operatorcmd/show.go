@@ -70,7 +70,7 @@ func requireServing(answers []nodeAnswer[admin.Status]) error {
 	var names []string
 	for _, answer := range answers {
 		if !answer.Result.IsServing {
-			names = append(names, answer.Result.Name)
+			names = append(names, answer.Node)
 		}
 	}
 	if len(names) > 0 {

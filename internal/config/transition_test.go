@@ -1,0 +1,29 @@
+package config
+
+import (
+	"slices"
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+func listPeers(numbers ...int) (peers []Peer) {
+	for _, number := range numbers {
+		peers = append(peers, Peer{RouterID: fabric.RouterID(number), Address: fabric.Endpoint{IP: fabric.IPv4(number)}})
+	}
+	return peers
+}
+
+func TestRackKeepsRunningLinksDuringChange(t *testing.T) {
+	replacement := Peer{RouterID: 9, Address: listPeers(2)[0].Address}
+	for _, test := range [][3][]Peer{
+		{listPeers(1, 2), listPeers(3, 4), listPeers(3, 4, 1, 2)},
+		{listPeers(1, 2, 3), listPeers(1, 5, 6), listPeers(1, 2, 3, 5)},
+		{listPeers(1, 2), {replacement}, append([]Peer{replacement}, listPeers(1)...)},
+	} {
+		running, next := RackHost{Racks: []Rack{{ID: 1, Switches: test[0]}, {ID: 2}}}, RackHost{Racks: []Rack{{ID: 1, Switches: test[1]}}}
+		if racks := next.KeepRemoved(running).Racks; len(racks) != 2 || !slices.Equal(racks[0].Switches, test[2]) || !slices.Equal(next.Racks[0].Switches, test[1]) {
+			t.Errorf("from %v to %v: the racks are %v, expected the links %v", test[0], test[1], racks, test[2])
+		}
+	}
+}
