@@ -16,9 +16,13 @@ func listPeers(numbers ...int) (peers []Peer) {
 
 func TestRackKeepsRunningLinksDuringChange(t *testing.T) {
 	replacement := Peer{RouterID: 9, Address: listPeers(2)[0].Address}
+	var almostFull []Peer
+	for number := 1; number < fabric.MaxLinksPerRack; number++ {
+		almostFull = append(almostFull, listPeers(number)...)
+	}
 	for _, test := range [][3][]Peer{
 		{listPeers(1, 2), listPeers(3, 4), listPeers(3, 4, 1, 2)},
-		{listPeers(1, 2, 3), listPeers(1, 5, 6), listPeers(1, 2, 3, 5)},
+		{almostFull, listPeers(1, 101, 102), slices.Concat(almostFull, listPeers(101))},
 		{listPeers(1, 2), {replacement}, append([]Peer{replacement}, listPeers(1)...)},
 	} {
 		running, next := RackHost{Racks: []Rack{{ID: 1, Switches: test[0]}, {ID: 2}}}, RackHost{Racks: []Rack{{ID: 1, Switches: test[1]}}}
