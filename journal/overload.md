@@ -103,3 +103,34 @@ a deadline first fails. A cold lookup costs about 2 µs here, and 4,000 moves/s 
 
 The cold start did not finish: switches used 20 cores, the reflectors grew to 16 GB, and sessions closed at 300 a second until the lab gave up after 90 s. Not profiled. A guess: the
 first 16,384 addresses, which still travel as changes, cost every switch a new tenant segment each, and a switch that then loses its sessions cannot synchronize until the storm ends.
+
+## Containers and CPU sets
+
+**Problem.** The depth was the runnable threads of `/proc/loadavg` over the CPUs of `/proc/stat`. Under LXCFS the first is the host's and the second the container's: 64 over 4 made an idle
+container look overloaded, and a failover took 1.95 s instead of 0.14. In a CPU set the error has either sign.
+
+| signal | verdict |
+|---|---|
+| own scheduling delay alone | tried above: it comes after the first false detections |
+| `cpu.pressure` of the cgroup | a share of time, which is 100% at any depth from 2, and is blind to affinity |
+| per-CPU `run_delay` of `/proc/schedstat` | exact, but the kernel at hand is built without it |
+| scanning `/proc/*/task` | one read per thread of the host, by each of 1,500 switches |
+| **the host's runnable threads, distributed over its saturated CPUs** | chosen |
+
+A CPU with idle time has no queue. So the threads that wait are on the CPUs that `/proc/stat` shows as over 90% busy, and only the node's own among those count. The number of threads is still
+instantaneous, which is what made the signal early enough. If other CPUs are saturated too, the split is unknown: the estimate takes the even share, or the node's own timer lateness at 3 ms per thread if that is
+more, up to all threads. A pause on idle CPUs therefore still counts for nothing. A node that may use every CPU computes what it did before, so the figures above stand. A quota throttles without any
+queue, so the share of throttled periods is a separate input.
+
+The depth that a node with a 50 ms timer reports, as minimum, median and maximum over 3 s. One run each, on 32 cores that other work loaded to about 24:
+
+| case | true depth | 83e89df | now |
+|---|---|---|---|
+| no confinement | under 1 | 0, 0, 0 | 0, 0, 1 |
+| 4 CPUs, which also run 80 busy loops | 20 | 2, 2, 3 | 10, 11, 16 |
+| 4 CPUs; the loops run on 4 others | about 1 | 2, 2, 4 | 0, 2, 4 |
+| `/proc/stat` replaced by 4 idle CPUs, `/proc/loadavg` by 64 threads | under 1 | 16, 16, 16 | 0, 0, 0 |
+| a quota of 0.2 CPUs, shared with a busy loop | throttled in every period | 0, 0, 0 | 6, 6, 6 |
+
+The second and third rows are blurred by the other work, which saturated further CPUs at times, the node's own among them. An estimate that reads `/proc/stat` costs about 130 µs instead of 35, so it is read
+only in a confined process, at most every 50 ms, and outside LXCFS only while the host has two runnable threads per CPU of the node.

@@ -20,7 +20,7 @@ const (
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
 	{"fabric", "bgp", "release"},
-	{"node", "config"},
+	{"node", "pressure", "config"},
 	protocolPackages,
 	{"driver", "store", "mtls", "pki", "tap", "atomicfile", "backup"},
 	{"admin"},
@@ -39,7 +39,7 @@ var protocolPackages = []string{
 }
 
 // deterministicPackages run unchanged in the simulator.
-var deterministicPackages = append([]string{"fabric", "node", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
+var deterministicPackages = append([]string{"fabric", "node", "pressure", "lab/topology", "lab/plan", "lab/workload"}, protocolPackages...)
 
 // parsePackages returns the files, without tests, of each package under internal/.
 func parsePackages(t *testing.T) map[string][]*ast.File {

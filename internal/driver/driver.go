@@ -17,6 +17,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pressure"
 )
 
 // ErrStopped is returned by Do and Run once the driver has shut down.
@@ -66,7 +67,8 @@ type Driver struct {
 	streams    streamTable
 	writers    writerPool
 	counters   counters
-	saturation saturationProbe
+	statistics statistics
+	pressure   *pressure.Estimator
 	pacing     pacing
 	devices    map[int]DeviceReader
 
@@ -95,7 +97,7 @@ func Open(options Options) (*Driver, error) {
 		*descriptor = noDescriptor
 	}
 	driver.streams.connections = map[node.ConnectionID]*connection{}
-	driver.saturation.open()
+	driver.pressure = pressure.New(&driver.statistics, driver.statistics.open())
 	err := driver.openPoller()
 	if err == nil {
 		err = driver.openSockets(options)
@@ -108,7 +110,10 @@ func Open(options Options) (*Driver, error) {
 }
 
 func (driver *Driver) getDescriptors() []*int {
-	return []*int{&driver.pollFD, &driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.vxlanFD, &driver.saturation.descriptor}
+	return []*int{
+		&driver.pollFD, &driver.timerFD, &driver.wakeFD, &driver.dataFD, &driver.livenessFD, &driver.listenerFD, &driver.vxlanFD,
+		&driver.statistics.loadFD, &driver.statistics.timesFD, &driver.statistics.throttlingFD,
+	}
 }
 
 func (driver *Driver) openPoller() (err error) {

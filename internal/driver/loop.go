@@ -73,6 +73,7 @@ func (driver *Driver) runUntilIdle() error {
 	loop := &driver.loop
 	driver.counters.wakeUps.Add(1)
 	now := Now()
+	driver.pressure.RecordWakeUp(now, loop.armedDeadline)
 	if driver.pacing.isSampleDue(now, loop.deadline) {
 		driver.pacing.addSample(now, driver.GetRunQueueDepth(now))
 	}
