@@ -22,7 +22,7 @@ reflectors and a rack process with up to 125 other racks. The options below were
 | A new link stays down until each connected reflector confirms its rack | closing the session, as for a first Hello | applying the switch's file first would cut it off from every reflector. Skipping its routes instead would let a barrier acknowledge them |
 | A removed link is an attachment tombstone | leaving it `down` | its rack would be degraded forever, and an unreachable member stops the aging of an unattached rack |
 | The last link of a rack with addresses cannot be removed | withdrawing them at once | re-cabling a rack in the wrong order would delete live addresses |
-| A reflector does not remove a deleted switch's links | writing their tombstones | a reflector knows only its own switches, so it cannot tell a deleted switch from a reassigned one |
+| A reflector does not remove a deleted switch's links | writing their tombstones | a reflector knows only its own switches, so it cannot tell a deleted switch from a reassigned one. An operator can: see `damaged-fabric.md` |
 
 Found on the way:
 
