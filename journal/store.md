@@ -141,6 +141,9 @@ becomes an L0 sublevel, so the load merges 55 files instead of 7, and doubles in
 With packed values a load reads 8 million records a second on one thread (4.5 million if they were written in random order), and about a third of that time builds the tables. So the parallel
 scan went too. Compression stays: it costs about 15% of the CPU time, and reflectors that share a disk write less. A reflector should commit in table order where it can.
 
+The worst case for this layout is all 1.8 million addresses in one tenant segment, a value of 56 MB. In three alternating runs it commits in 0.86 to 1.0 s instead of 1.4 to 1.6, and loads in
+0.7 to 1.4 s against 1.0 to 1.5, which is no gain.
+
 A deletion is an entry of an operand, and the merger may drop it only when it has the key's base value. Pebble does not treat the bottom level as a base, so a key's first operand follows an empty `Set`.
 
 The load delivers parts of about 16,384 addresses, each with whole tenant segments, so that a reflector can relay changes meanwhile. Corruption can then be found after some parts. Those are still

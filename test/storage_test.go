@@ -78,6 +78,7 @@ func TestStorageFaults(t *testing.T) {
 	space.waitForReflector("reflector-0", "has failed to commit", func(status *reflector.Status) bool {
 		return isBlocked(status) && status.Counters.CommitFailures > 1
 	})
+	space.expectCommand("deploy ready --timeout 1s --admin current/reflector-0.sock", 1, "cannot acknowledge")
 	dataDirectory := space.findDataDirectory("reflector-0")
 	if err := os.Rename(filepath.Join(dataDirectory, "format-2"), filepath.Join(dataDirectory, "lost")); err != nil {
 		t.Fatal(err)

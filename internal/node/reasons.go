@@ -52,7 +52,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonSwitchReturning:      "the return of {peer} is not yet verified",
 	ReasonRoutesUnacknowledged: "unacknowledged routes: {count}",
 	ReasonAnnouncementsPending: "pending announcements in {rack}: {count}",
-	ReasonDiskFailing:          "the last commit to the data directory failed",
+	ReasonDiskFailing:          "commits to the data directory fail",
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
 }
 
