@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,11 +134,22 @@ func TestDestroyedNodesAreRetiredAndReplaced(t *testing.T) {
 	f.waitForLinks("1-2:up 2-2:up 3-3:up 3-4:up", "rr-2", "rr-3", "leaf-2", "leaf-3")
 
 	t.Log("a rack with one of its switches")
+	url, _ := f.startWebProcess(asReader)
+	waitForMetrics := func(lines ...string) {
+		waitUntil(t, fmt.Sprint("the metrics have ", lines), func() bool {
+			_, metrics := sendRequest(t, http.DefaultClient, http.MethodGet, url+"metrics")
+			return !slices.ContainsFunc(lines, func(line string) bool { return !strings.Contains(metrics, line) })
+		})
+	}
 	f.killNodes("racks-2", "leaf-4")
+	waitForMetrics(`evpn_racks{state="down"} 1`)
+	f.expectCommand("deploy ready --timeout 1s"+asReader, 1, "leaf-4, racks-2 (")
+	f.expectCommand("deploy ready rr-2 leaf-2"+asReader, 0, "")
 	f.waitForCommand("retire racks-2 leaf-4"+asOperator, 0, "rack 3: 1 addresses, and 1 links")
 	f.waitUntilSettled()
 	f.waitForLinks("1-2:up 2-2:up", "rr-2", "rr-3", "leaf-2", "leaf-3")
 	f.waitForWithdrawal("02:00:00:00:00:03", "rr-2", "rr-3", "leaf-2")
+	waitForMetrics(`evpn_racks{state="down"} 0`, `evpn_racks{state="degraded"} 0`)
 
 	t.Log("replacements, which take the same addresses")
 	f.writeFile("inventory.yaml", original)

@@ -124,17 +124,7 @@ func (f *inventoryFabric) signalNodes(signal syscall.Signal, names ...string) {
 
 func (f *inventoryFabric) waitUntilSettled() {
 	f.t.Helper()
-	var output string
-	defer func() {
-		if f.t.Failed() {
-			f.t.Log(output)
-		}
-	}()
-	waitUntil(f.t, "every node is settled", func() bool {
-		var code int
-		output, code = f.runCommand("show status --json" + asReader)
-		return code == 0 && !strings.Contains(output, `"settled": false`)
-	})
+	f.expectCommand("deploy ready --settled --timeout 30s"+asReader, 0, "")
 }
 
 // getStatus also returns the status of a node that is not serving.

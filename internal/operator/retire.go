@@ -30,7 +30,7 @@ type Retirement struct {
 // stands for its racks. A router ID that is not among the nodes is taken for a switch.
 func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fabric.RackID) (*Retirement, error) {
 	plan, survey := &Retirement{Nodes: []string{}, Racks: append([]fabric.RackID{}, racks...), nodes: f}, f.SurveyNodes(ctx)
-	plan.reflectors, _ = survey.splitNodes(f.ListNodes(admin.RoleReflector))
+	plan.reflectors = survey.servingReflectors
 	for _, name := range names {
 		if err := plan.addNode(ctx, survey, name); err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (plan *Retirement) requireNoSession(ctx context.Context, target *Node) erro
 // since they may be on different sides of a partition.
 func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error {
 	if len(plan.reflectors) == 0 {
-		return errors.New("no reflector answers; see 'evpn show status'")
+		return errors.New("no reflector is serving; see 'evpn show status'")
 	}
 	query := admin.Retire.Bind(admin.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun})
 	for _, target := range plan.reflectors {

@@ -15,6 +15,8 @@ type Survey struct {
 	// silent holds the error of each node that did not answer.
 	silent      map[*Node]string
 	liveRouters map[fabric.RouterID]bool
+	// servingReflectors leaves out those that are catching up.
+	servingReflectors []*Node
 	// source has the largest table, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
 	source    *Node
 	sourceErr error
@@ -29,6 +31,9 @@ func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 	for index, answer := range answers {
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
+		}
+		if answer.Result.Role == admin.RoleReflector && answer.Result.IsServing {
+			survey.servingReflectors = append(survey.servingReflectors, f.Nodes[index])
 		}
 		if answer.Error != "" {
 			survey.silent[f.Nodes[index]] = answer.Error

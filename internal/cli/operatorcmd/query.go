@@ -1,12 +1,10 @@
 package operatorcmd
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -15,25 +13,22 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
-	"bilvane.example/evpn/internal/pki"
 )
 
 const (
 	defaultQueryTimeout = 3 * time.Second
 	// stragglerTimeout keeps a command within 1 s while a node is paused.
-	stragglerTimeout    = 600 * time.Millisecond
-	certificateVariable = "EVPN_CERTIFICATE"
+	stragglerTimeout = 600 * time.Millisecond
 )
 
 // queryOptions holds the flags that select nodes.
 type queryOptions struct {
-	socketPaths                    []string
-	inventoryPath, certificatePath string
-	nodeNames                      []string
-	timeout                        time.Duration
+	inventoryOptions
+	socketPaths []string
+	nodeNames   []string
+	timeout     time.Duration
 }
 
 // nodeAnswer is one element of the JSON output of 'evpn show'.
@@ -42,9 +37,7 @@ type nodeAnswer[Result any] = operator.Answer[Result]
 func (options *queryOptions) register(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&options.socketPaths, "admin", nil, "`paths` of the nodes' admin sockets, or of directories that hold them, instead of the running lab; may be repeated")
-	flags.StringVarP(&options.inventoryPath, "inventory", "i", "", "reach the nodes of this inventory `file` over mutual TLS, instead of the running lab")
-	flags.StringVar(&options.certificatePath, "certificate", "", "operator or reader certificate `file` for --inventory, beside its ca.crt (default $"+certificateVariable+")")
-	command.MarkFlagsMutuallyExclusive("admin", "inventory")
+	options.registerInventory(command)
 	flags.DurationVar(&options.timeout, "timeout", defaultQueryTimeout, "how long to wait for each node; without this flag, 600ms for one that is unreachable or slower than most")
 }
 
@@ -68,25 +61,6 @@ func (options *queryOptions) openFabric(command *cobra.Command) (*operator.Fabri
 		err = fmt.Errorf("%w, or name the nodes with --inventory or --admin", err)
 	}
 	return opened, err
-}
-
-func (options *queryOptions) openInventory(timeouts operator.Timeouts) (*operator.Fabric, error) {
-	inventory, err := deploy.LoadInventory(options.inventoryPath)
-	if err != nil {
-		return nil, fmt.Errorf("--inventory: %w", err)
-	}
-	if inventory.IsInsecure {
-		return nil, errors.New("--inventory: with insecure: true the nodes serve the admin API only on their sockets; set tls_directory, or use --admin")
-	}
-	certificatePath := cmp.Or(options.certificatePath, os.Getenv(certificateVariable))
-	if certificatePath == "" {
-		return nil, fmt.Errorf("--inventory needs --certificate or %s: a file from 'evpn cert --operator NAME' or 'evpn cert --reader NAME'", certificateVariable)
-	}
-	credentials, err := pki.OpenUserCredentials(certificatePath)
-	if err != nil {
-		return nil, fmt.Errorf("--certificate: %w", err)
-	}
-	return operator.OpenInventory(inventory, credentials, timeouts), nil
 }
 
 // fabricAction is the body of a command that works on a fabric.

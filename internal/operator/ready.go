@@ -1,0 +1,41 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+)
+
+// readinessPollInterval is longer than pollInterval, because each round makes a TLS handshake per node.
+const readinessPollInterval = 200 * time.Millisecond
+
+// WaitUntilReady returns nil once each of targets has been ready. Once ctx has ended it returns the others, with the reason of the first.
+func (f *Fabric) WaitUntilReady(ctx context.Context, targets []*Node, required admin.Readiness) (reason error) {
+	for {
+		answers, firstErr := AskNodes(ctx, f, targets, func(client *admin.Client, ctx context.Context) (admin.Empty, error) {
+			status, err := client.GetStatus(ctx)
+			if err == nil {
+				err = status.CheckReadiness(required.MustSettle)
+			}
+			return admin.Empty{}, err
+		})
+		if firstErr == nil {
+			return nil
+		}
+		var remaining []*Node
+		var names []string
+		for index, answer := range answers {
+			if answer.Error != "" {
+				remaining, names = append(remaining, targets[index]), append(names, answer.Node)
+			}
+		}
+		if targets = remaining; reason == nil || ctx.Err() == nil {
+			reason = fmt.Errorf("%s (%w)", JoinNames(names), firstErr)
+		}
+		if sleepFor(ctx, readinessPollInterval) != nil {
+			return reason
+		}
+	}
+}
