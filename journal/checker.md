@@ -50,6 +50,21 @@ now use the time at which a node serves, and only violations use the 10 s.
 of the same busy VM, in one run. The largest single item in its profile is the lookup from address to
 VM, 14 of 63 CPU seconds. `BenchmarkCheckSmallHistory` (2,000 packets, 2 faults) takes 2 ms.
 
+## Memory after wide faults
+
+A full-size history in which all reflectors or a site restart needed over 16 GB. `BenchmarkCheckWideFaults` has two restarts of all 24
+reflectors, one of a site's 125 switches, every route advertised again after each, and one absent address, which makes the checker keep every
+switch's table. Peak memory of the Go runtime with 32 workers, one run each:
+
+| variant | MiB |
+|---|---|
+| 24 bytes per table change, 72 per route | 18,717 |
+| one bit for a loaded address of a VM that never moves, 24 bytes per route, slices without spare capacity (kept) | 6,091 |
+
+The three changes were measured together only. By count, the 180 million loaded addresses were 4.3 GB and the 38 million routes 2.7 GB, before
+spare capacity and the collector's factor of two. A loaded address loses its own time, and takes that of the last one in its tenant segment. The reports of
+20 failing scenarios were identical before and after.
+
 ## A 30-minute run
 
 One 90 s cycle of `scenarios/bilvane-soak.yaml` on real processes, at 64697b7, wrote 1,369 MiB: 45.6 million address

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
 )
 
@@ -149,7 +148,7 @@ func (c *routerCheck) mayExcusedLocationTimeOut(at fabric.Instant, known *knowle
 // router had got the location that it removes at at. That removal need not be the later deletion.
 func (c *routerCheck) wasWithdrawnDuringStay(index int, at fabric.Instant) bool {
 	held := c.entries[findEntry(c.entries, at-1)]
-	return c.hasAdvertisement(&history.Record{Flag: 1}, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
+	return c.hasAdvertisement(&routeRecord{Flag: 1}, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
 }
 
 func (e entry) getIncarnation() int32 {

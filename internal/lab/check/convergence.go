@@ -122,12 +122,18 @@ func (c *routerCheck) deriveDigests() map[fabric.VNI]history.Digest {
 		if period.isInitial {
 			digest = current.initialDigest
 		}
+		for position := range len(period.loaded) * 64 {
+			if period.loaded.contains(int32(position)) {
+				source := &c.truth.VMs[current.vms[position]]
+				digest.Add(uint64(source.Key.MAC), source.Rack)
+			}
+		}
 		for index, last := range period.changes {
 			if index+1 < len(period.changes) && period.changes[index+1].vm == last.vm {
 				continue
 			}
 			source := c.truth.VMs[last.vm]
-			if period.isInitial && source.Rack != fabric.NoRack {
+			if period.isInitial && source.Rack != fabric.NoRack || period.loaded.contains(c.vms[last.vm].position) {
 				digest.Remove(uint64(source.Key.MAC), source.Rack)
 			}
 			if last.rack != fabric.NoRack {

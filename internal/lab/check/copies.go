@@ -228,7 +228,7 @@ func (c *checker) hasErasedDisk(source *router, span interval) bool {
 // startup. An old disk lacks the initial addresses that were not committed when it was copied.
 func (c *routerCheck) hasLoadedAddress(source *router, incarnation int) bool {
 	return slices.ContainsFunc(source.getTable().imports[c.vm.segment.index], func(period *importPeriod) bool {
-		changes := period.findChanges(c.vmIndex)
+		changes := period.findChanges(c.vmIndex, c.vm, nil)
 		return int(period.incarnation) == incarnation && len(changes) > 0 && changes[0].isDeferred && changes[0].rack != fabric.NoRack
 	})
 }

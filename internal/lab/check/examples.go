@@ -148,7 +148,7 @@ func (c *checker) listRouterLines(subject finding) []timelineSource {
 // reflectors recorded for it near the finding.
 func (c *checker) listAddressLines(subject finding) []timelineSource {
 	var stays, routes, acknowledgements timelineSource
-	vm, key := &c.vms[subject.vm], c.truth.VMs[subject.vm].Key
+	vm := &c.vms[subject.vm]
 	current := vm.findStay(subject.at)
 	origins := slices.Clone(c.reflectors)
 	for _, entry := range vm.stays[max(0, current-linesBefore):min(len(vm.stays), current+linesAfter+1)] {
@@ -163,7 +163,7 @@ func (c *checker) listAddressLines(subject finding) []timelineSource {
 		for _, process := range origin.incarnations {
 			for index := range process.routes {
 				switch record := &process.routes[index]; {
-				case record.Key != key:
+				case record.vm != subject.vm:
 				case record.Kind == history.KindAcknowledgement:
 					acknowledgements.addLine(record.Time, "%s acknowledged %s", origin.Name, formatRack(record.Rack))
 				case record.Kind == history.KindConfirmation:

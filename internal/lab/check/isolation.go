@@ -10,7 +10,7 @@ import (
 )
 
 type route struct {
-	key  fabric.Key
+	vm   int32
 	rack fabric.RackID
 }
 
@@ -70,12 +70,11 @@ func (c *routerCheck) checkIsolatedAdvertisements() {
 		confirmedAt := map[route]fabric.Instant{}
 		for index := range process.routes {
 			record := &process.routes[index]
-			id := route{record.Key, record.Rack}
-			vmIndex, isKnown := c.vmsByKey[record.Key]
+			id := route{record.vm, record.Rack}
 			if record.Kind == history.KindConfirmation {
 				confirmedAt[id] = record.Time
-			} else if record.Kind == history.KindAdvertisement && isKnown {
-				c.vmIndex, c.vm = vmIndex, &c.vms[vmIndex]
+			} else if record.Kind == history.KindAdvertisement {
+				c.vmIndex, c.vm = record.vm, &c.vms[record.vm]
 				c.checkAdvertisement(record, confirmedAt[id])
 				delete(confirmedAt, id)
 				if _, isIsolated := c.router.findDetectableIsolation(record.Time); isIsolated {
@@ -87,7 +86,7 @@ func (c *routerCheck) checkIsolatedAdvertisements() {
 }
 
 // checkAdvertisement handles a route that was last confirmed, or originated while cut off, at confirmedAt.
-func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fabric.Instant) {
+func (c *routerCheck) checkAdvertisement(record *routeRecord, confirmedAt fabric.Instant) {
 	if span, isIsolated := c.router.findDetectableIsolation(record.Time); isIsolated {
 		if at := c.findAppearance(record, span); at != fabric.Never {
 			c.addViolation(report.IsolatedAdvertisements, c.newAddressFinding(at),
@@ -110,7 +109,7 @@ func (c *routerCheck) checkAdvertisement(record *history.Record, confirmedAt fab
 
 // findAppearance returns when the route that the switch originated during isolation first reached
 // a reflector, or Never. A route that a connected switch also advertised does not count.
-func (c *routerCheck) findAppearance(record *history.Record, isolation isolation) fabric.Instant {
+func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) fabric.Instant {
 	location, at := record.Rack, fabric.Never
 	if record.Flag != 0 {
 		location = fabric.NoRack
@@ -189,7 +188,7 @@ func (c *checker) hasOldDiskStart(span interval) bool {
 
 // mayBeEarlierRoute reports whether reflector, which gets the location of record at at, was still behind
 // an earlier stay in that rack which a connected switch had advertised.
-func (c *routerCheck) mayBeEarlierRoute(record *history.Record, reflector *router, at fabric.Instant) bool {
+func (c *routerCheck) mayBeEarlierRoute(record *routeRecord, reflector *router, at fabric.Instant) bool {
 	if record.Flag != 0 {
 		return false
 	}
@@ -231,7 +230,7 @@ func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolatio
 
 // hasConnectedAdvertisement reports whether a switch advertised the same route as record by until,
 // during the same stay of the VM or later, while it was not cut off or its message could be buffered.
-func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fabric.Instant) bool {
+func (c *routerCheck) hasConnectedAdvertisement(record *routeRecord, until fabric.Instant) bool {
 	index := c.vm.findStay(record.Time)
 	for index > 0 && c.vm.stays[index].rack != record.Rack {
 		index--
@@ -250,7 +249,7 @@ func (c *routerCheck) hasConnectedAdvertisement(record *history.Record, until fa
 
 // hasAdvertisement reports whether a connected or buffered switch sent the route of record for the rack
 // id during span.
-func (c *routerCheck) hasAdvertisement(record *history.Record, id fabric.RackID, span interval) bool {
+func (c *routerCheck) hasAdvertisement(record *routeRecord, id fabric.RackID, span interval) bool {
 	return slices.ContainsFunc(c.vm.advertisements, func(other routeMessage) bool {
 		if other.Rack != id || other.Flag != record.Flag || !span.contains(other.Time) {
 			return false

@@ -23,8 +23,18 @@ type incarnation struct {
 	lastRecordAt                    fabric.Instant
 	detections                      []history.Record
 	// routes holds the confirmations, advertisements and acknowledgements.
-	routes []history.Record
+	routes []routeRecord
 	sent   []packet
+}
+
+// routeRecord is a history.Record of a confirmation, an advertisement or an acknowledgement, in a third of the space.
+type routeRecord struct {
+	Time fabric.Instant
+	// vm is an index into Truth.VMs.
+	vm   int32
+	Rack fabric.RackID
+	Kind history.Kind
+	Flag uint8
 }
 
 func (process *incarnation) getServingStart() fabric.Instant {
@@ -67,7 +77,7 @@ func (c *checker) assignLogs(logs []history.Log) error {
 // scanLogs is the first pass. It validates every log and collects all but table changes and receipts.
 func (c *checker) scanLogs() error {
 	failures := make([]error, len(c.processes))
-	c.runParallel(len(c.processes), func(_ *worker, index int) { failures[index] = c.processes[index].scanLog() })
+	c.runParallel(len(c.processes), func(_ *worker, index int) { failures[index] = c.scanLog(c.processes[index]) })
 	if err := errors.Join(failures...); err != nil {
 		return err
 	}
@@ -87,8 +97,9 @@ func (c *checker) scanLogs() error {
 	return nil
 }
 
-func (process *incarnation) scanLog() error {
+func (c *checker) scanLog(process *incarnation) error {
 	isServing := false
+	defer func() { process.routes = slices.Clone(process.routes) }()
 	return process.log.Visit(func(record *history.Record) {
 		process.lastRecordAt = record.Time
 		switch record.Kind {
@@ -103,7 +114,9 @@ func (process *incarnation) scanLog() error {
 		case history.KindDetection:
 			process.detections = append(process.detections, *record)
 		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
-			process.routes = append(process.routes, *record)
+			if index, isKnown := c.vmsByKey[record.Key]; isKnown {
+				process.routes = append(process.routes, routeRecord{record.Time, index, record.Rack, record.Kind, record.Flag})
+			}
 		case history.KindSent:
 			process.sent = append(process.sent, newPacket(record))
 		}
@@ -139,8 +152,7 @@ func (c *checker) indexRoutes(r *router, process *incarnation) {
 		if record.Kind == history.KindConfirmation || record.Rack == fabric.NoRack {
 			continue
 		}
-		switch index, isKnown := c.vmsByKey[record.Key]; {
-		case !isKnown:
+		switch index := record.vm; {
 		case record.Kind == history.KindAcknowledgement:
 			c.vms[index].applyAcknowledgement(record)
 			if record.Time >= c.run.LoadStart {
@@ -153,7 +165,7 @@ func (c *checker) indexRoutes(r *router, process *incarnation) {
 }
 
 // applyAcknowledgement attributes record to the VM's latest stay in that rack.
-func (v *vm) applyAcknowledgement(record *history.Record) {
+func (v *vm) applyAcknowledgement(record *routeRecord) {
 	for position := v.findStay(record.Time); position > 0; position-- {
 		if current := &v.stays[position]; current.rack == record.Rack {
 			current.acknowledgedAt = min(current.acknowledgedAt, record.Time)

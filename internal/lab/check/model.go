@@ -86,6 +86,8 @@ type segment struct {
 
 type vm struct {
 	segment *segment
+	// position is the VM's index in segment.vms.
+	position int32
 	// stays lists the true locations in order. The first starts at 0.
 	stays []stay
 	// advertisements holds the routes that switches sent for their own racks.
@@ -96,7 +98,7 @@ type vm struct {
 
 // routeMessage is an advertisement or an acknowledgement.
 type routeMessage struct {
-	*history.Record
+	*routeRecord
 	sender *router
 }
 
@@ -172,7 +174,7 @@ func (m *model) indexVMs(loadStart fabric.Instant) {
 			current.initialDigest.Add(uint64(source.Key.MAC), source.Rack)
 		}
 		initialStays[index].rack = source.Rack
-		m.vms[index] = vm{segment: current, stays: initialStays[index : index+1 : index+1]}
+		m.vms[index] = vm{segment: current, position: int32(len(current.vms) - 1), stays: initialStays[index : index+1 : index+1]}
 		m.vmsByKey[source.Key] = int32(index)
 	}
 	for index, event := range m.truth.Events {

@@ -207,10 +207,10 @@ func (c *checker) mayMissAnnouncement(state *network, origin *rack, target *rout
 // had confirmed the move half a deadline before at, and has not restarted since. Promise 5 forbids
 // advertising what it confirmed while cut off.
 func (c *checker) hasJoinedConfirmation(state *network, move *stay, target *router, at fabric.Instant) bool {
-	window, key := interval{move.start, at.Add(-moveDeadline / 2)}, c.truth.VMs[c.truth.Events[move.event].VM].Key
+	window, index := interval{move.start, at.Add(-moveDeadline / 2)}, int32(c.truth.Events[move.event].VM)
 	return slices.ContainsFunc(c.racks[move.rack].links, func(l *link) bool {
-		isConfirmation := func(record history.Record) bool {
-			if record.Kind != history.KindConfirmation || record.Key != key || record.Rack != move.rack || !window.contains(record.Time) {
+		isConfirmation := func(record routeRecord) bool {
+			if record.Kind != history.KindConfirmation || record.vm != index || record.Rack != move.rack || !window.contains(record.Time) {
 				return false
 			}
 			_, isIsolated := l.owner.findIsolation(record.Time)

@@ -44,7 +44,23 @@ type importPeriod struct {
 	isLeft bool
 	// changes is ordered by VM, then by order in the log.
 	changes []change
+	// loaded stands for the first change of each VM that never moves, if that brought its rack by completeAt.
+	// It is indexed by vm.position. A restart of all reflectors has 43 million such changes.
+	loaded bitSet
+	// loadedAt is the time of the last of those.
+	loadedAt fabric.Instant
+	// hasStaticChange means that changes has one of a VM that never moves, so no later change can be the first for certain.
+	hasStaticChange bool
 }
+
+// bitSet is a set of small integers.
+type bitSet []uint64
+
+func (set bitSet) contains(value int32) bool {
+	return int(value/64) < len(set) && set[value/64]>>(value%64)&1 != 0
+}
+
+func (set bitSet) add(value int32) { set[value/64] |= 1 << (value % 64) }
 
 type change struct {
 	at         fabric.Instant
@@ -90,6 +106,7 @@ func (c *checker) parseTable(r *router) *table {
 	}
 	for _, periods := range result.imports {
 		for _, period := range periods {
+			period.changes = slices.Clone(period.changes)
 			slices.SortFunc(period.changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.vm, b.vm), cmp.Compare(a.order, b.order)) })
 		}
 	}
@@ -166,6 +183,17 @@ func (p *tableParser) parseAddress(record *history.Record) {
 		return
 	}
 	period := p.openPeriod(segment, at)
+	if v := &p.vms[index]; len(v.stays) == 1 {
+		if !period.hasStaticChange && !period.isInitial && record.Rack == v.stays[0].rack && at <= period.completeAt {
+			if period.loaded == nil {
+				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
+			}
+			period.loaded.add(v.position)
+			period.loadedAt = at
+			return
+		}
+		period.hasStaticChange = true
+	}
 	period.changes = append(period.changes, change{
 		at: at, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
 	})
@@ -274,6 +302,7 @@ type entry struct {
 
 // appendEntries appends the history of one address to entries. The first starts at 0.
 func (t *table) appendEntries(entries []entry, index int32, v *vm) []entry {
+	var buffer [1]change
 	entries = append(entries, entry{cause: causeKill})
 	for _, period := range t.imports[v.segment.index] {
 		if period.start >= period.end {
@@ -284,7 +313,7 @@ func (t *table) appendEntries(entries []entry, index int32, v *vm) []entry {
 			current.rack = v.stays[0].rack
 		}
 		entries = append(entries, current)
-		changes := period.findChanges(index)
+		changes := period.findChanges(index, v, buffer[:0])
 		for position, next := range changes {
 			isOverwritten := position+1 < len(changes) && changes[position+1].isDeferred && changes[position+1].at == next.at
 			if next.at > min(period.end, t.end) || next.isDeferred && isOverwritten {
@@ -308,11 +337,15 @@ func (t *table) appendEntries(entries []entry, index int32, v *vm) []entry {
 	return entries
 }
 
-func (period *importPeriod) findChanges(index int32) []change {
+// findChanges returns the changes of v, whose index is given. It may use buffer.
+func (period *importPeriod) findChanges(index int32, v *vm, buffer []change) []change {
 	changes := period.changes[sort.Search(len(period.changes), func(position int) bool { return period.changes[position].vm >= index }):]
 	count := 0
 	for count < len(changes) && changes[count].vm == index {
 		count++
+	}
+	if period.loaded.contains(v.position) {
+		return append(append(buffer, change{at: period.loadedAt, vm: index, rack: v.stays[0].rack, isDeferred: true}), changes[:count]...)
 	}
 	return changes[:count]
 }
