@@ -1,0 +1,74 @@
+# A closed list of excuses
+
+## Problem
+
+The checker had grown one exemption per failing seed, some of them unnamed. At 83e89df it passed a reflector that acknowledges
+before fsync, and one that serves without catching up under 6% loss. It reported a 2,009 ms outage as 75 ms, and a 5,513 ms move as 57 ms.
+The promises now name seven excuses, and none may be wider than it was.
+
+## What each old allowance became
+
+| allowance | hid | now |
+|---|---|---|
+| a hop with over 5% loss or 125 ms counted as cut in every rule | lost and stale addresses, early timeouts, drops while cut off, unchecked routes | deadlines only |
+| a copy was unreachable for 1 s after a heal, and during any partition however short | empty reflectors that served after 1.4 s | `recovery_timeout`, until 200 ms and two round trips before the answer |
+| a change reached a disk after 1 s | acknowledgement before fsync, or without a replica | an acknowledgement puts the record on the sender's disk and on one peer's |
+| only addresses that a node had held were required of it | a restart that misses what was acknowledged meanwhile | required too |
+| only reflectors knew of a deletion | a deleted address that returns beside a switch that has the tombstone | any node |
+| a rack stayed unattached for 500 ms after a link returned, and while its switch had no table | timeouts up to 500 ms early | the real detachment must last `address_timeout` |
+| aging had 1.5 timeouts from the last fault of any link or session of the rack | addresses that never aged under repeated faults | 1.25 timeouts on any one link |
+| dead ends, missed announcements and heavy impairment counted as no path | the worst samples | items 5 and 6, shown beside each figure |
+| up to 3 broadcasts lost to 5% loss | | counted |
+| a switch without a rack was no relay | | it is one |
+| a lost background broadcast was ignored for 1 s after any fault anywhere | | only after one that can change that election |
+| any `saturation` entry excused every deadline of the run, outside the checker | late moves on a host that only reports a long run queue | only periods that delay processes |
+| two impairments with 50% loss added up to 100% | | 75% |
+
+## Not wider than before
+
+Read alone, items 1 and 3 excuse some things that 83e89df counted: a copy that was paused for a moment early in a long recovery, and a VM whose five announcements
+were all lost. The checker applies the intersection. The old rule for copies stays as a second test, which also needs no recovery: a copy that has been reachable for 1 s is required of every answer.
+Lost announcements stay counted. Of 600 `dense` seeds, each of the 5 that the old checker failed has the same counters in the new one.
+
+One thing changed category. An address that is still absent 1 s after its copy became reachable stays `lost_addresses`, but it has the deadline of a move, so a lack of CPU time now excuses it.
+
+## Readings that the text left open
+
+| question | choice | why |
+|---|---|---|
+| Does a node's own downtime count as time without a chain? | no | after a kill of 3 s, any answer in the first 200 ms would be excused |
+| May a chain pass through a switch? | no | a switch carries only the tenant segments that it imports, and for those it is a copy itself |
+| Is a running switch excused because its only reflector refuses connections? | only after `recovery_timeout` | the copy's own process was not stopped |
+| Which copies must a recovery find? | those that existed at its start | no flush can cover later ones. They have the deadline of a move |
+| Does a cut-off switch's link work, for aging? | yes, once the switch has had a reflector since the deletion | it can probe. Before that it may not know the address |
+| Does an answer that passes on a reflector's excused answer inherit the excuse? | a later join does, a restarted switch's first table does not | a join has no recovery of its own |
+
+## Counted, although no design can always meet them
+
+- **A brief heal.** Two partitions of 2 s, 1 ms apart, are two outages below `recovery_timeout`. If no packet is in flight in that millisecond, the node's inputs equal those of
+  one outage of 4 s. So a design either answers in both runs, and is wrong in one, or waits in both, and never uses item 1. Waiting for ever breaks no promise, but it makes the timeout useless.
+- **Sparse broadcasts under 5% loss.** Two broadcasts 1.1 s apart are both lost with probability 1 in 400 per lossy hop. Repeating them needs a filter in the rack, and duplicates are counted before any filter.
+  A sender cannot tell a lost frame from a lost acknowledgement, so it risks either a duplicate or the gap. Promise 1 prefers the gap.
+
+## Results with the protocol of 83e89df
+
+| seeds | wrong answers | missed deadlines only | passed with item 5 or 6 |
+|---|---|---|---|
+| default, 1 to 3,000 | 2 | 0 | 66 |
+| `recovery`, 1 to 600 | 3 | 0 | 9 |
+| `loss`, 1 to 600 | 2 | 0 | 135 |
+| `aging`, 1 to 600 | 34 | 0 | 28 |
+| `saturation`, 1 to 600 | 8 | 5 | 294 |
+| `dense`, 1 to 600 | 38 (old checker: 0) | 5 (5) | 110 |
+
+With `recovery_timeout` at 1.2 s, below that protocol's own wait of 1.4 s, 15 of the 43 failed `dense` seeds still fail. The first saturation run had 37 seeds with missed deadlines.
+That was the checker's error: input that is delayed at the end of a period stays delayed for up to 3 s after it.
+
+| mutant of that protocol | scenario | seeds caught | unchanged |
+|---|---|---|---|
+| no wait for any fsync | `power-loss` | 6 of 50 | 0 |
+| no wait for its own fsync only | `power-loss` | 0 of 400: the replica has the record, so no answer is wrong | 0 |
+| no replica | `power-loss-with-one-lost-disk` | 2 of 25 | 0 |
+| serves without catching up, under 6% loss | `empty-restart-under-loss` | 25 of 25 | 0 |
+
+`--focus recovery` alone is a weak test of the first and third: 7 of 800 seeds against 2, and none of 400.
