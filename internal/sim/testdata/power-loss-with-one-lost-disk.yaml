@@ -1,0 +1,7 @@
+# Every node loses power, and one reflector its disk: an acknowledgement without a replica would lose addresses.
+seed: 1
+topology: {sites: 2, reflectors_per_site: 1, switches: 4, racks: 4, links_per_rack: [2, 2], segments: 2, vms: 40, unmanaged_vms: 0.5, site_rtt: 40ms}
+load: {duration: 5s, moves_per_second: 30, cross_site_moves: 0.5, churn_per_second: 100, unicast_pps: 20, broadcast_pps: 5}
+faults:
+  - {at: 3s, action: kill, target: {role: reflector, index: 0}, for: 1s, disk: empty}
+  - {at: 3s, action: kill, target: {role: any}, for: 1s, disk: keep}
