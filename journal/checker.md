@@ -63,7 +63,7 @@ switch's table. Peak memory of the Go runtime with 32 workers, one run each:
 
 The three changes were measured together only. By count, the 180 million loaded addresses were 4.3 GB and the 38 million routes 2.7 GB, before
 spare capacity and the collector's factor of two. A loaded address loses its own time, and takes that of the last one in its tenant segment. The reports of
-20 failing scenarios were identical before and after.
+14 scenarios were identical before and after.
 
 ## A 30-minute run
 

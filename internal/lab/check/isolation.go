@@ -71,9 +71,10 @@ func (c *routerCheck) checkIsolatedAdvertisements() {
 		for index := range process.routes {
 			record := &process.routes[index]
 			id := route{record.vm, record.Rack}
-			if record.Kind == history.KindConfirmation {
+			switch record.Kind {
+			case history.KindConfirmation:
 				confirmedAt[id] = record.Time
-			} else if record.Kind == history.KindAdvertisement {
+			case history.KindAdvertisement:
 				c.vmIndex, c.vm = record.vm, &c.vms[record.vm]
 				c.checkAdvertisement(record, confirmedAt[id])
 				delete(confirmedAt, id)
