@@ -52,7 +52,7 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 		decoder.DisallowUnknownFields()
 		err := decoder.Decode(&request)
 		switch any(request).(type) {
-		case Empty, RackFilter:
+		case Empty, RackFilter, VMFilter:
 			if errors.Is(err, io.EOF) {
 				err = nil
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 // VM is a virtual machine in a rack.
@@ -13,8 +14,12 @@ type VM struct {
 	// MAC defaults to the address of the TAP device.
 	MAC fabric.MAC  `json:"mac,omitempty"`
 	IP  fabric.IPv4 `json:"ip,omitempty"`
-	// TAP is an existing TAP device, in the network namespace whose file is Namespace.
+	// MACs holds the further source addresses that the VM may use.
+	MACs []fabric.MAC `json:"macs,omitempty"`
+	// TAP is an existing TAP device whose interface is the VM. Interface is instead the host's end of a VM's link,
+	// such as a TAP device that QEMU has open. Either is in the network namespace whose file is Namespace.
 	TAP       string `json:"tap,omitempty"`
+	Interface string `json:"interface,omitempty"`
 	Namespace string `json:"netns,omitempty"`
 	IsManaged bool   `json:"managed,omitempty"`
 	// Sequence orders the locations of a managed VM. It is a string, because many JSON parsers round
@@ -22,13 +27,51 @@ type VM struct {
 	Sequence fabric.Sequence `json:"sequence,string,omitempty"`
 	// IsMigration distinguishes a live migration from a boot.
 	IsMigration bool `json:"migration,omitempty"`
+	// IsInactive leaves the address where it is until ActivateVM or the guest's first RARP.
+	IsInactive bool `json:"inactive,omitempty"`
 }
 
-// DetachRequest ends the hosting of a VM.
-type DetachRequest struct {
+// GetName returns what identifies vm.
+func (vm *VM) GetName() VMName { return VMName{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC} }
+
+// VMName identifies a VM in a rack.
+type VMName struct {
 	Rack fabric.RackID `json:"rack"`
 	VNI  fabric.VNI    `json:"vni"`
 	MAC  fabric.MAC    `json:"mac"`
+}
+
+// GetKey returns the address of the VM.
+func (name VMName) GetKey() fabric.Key { return fabric.Key{VNI: name.VNI, MAC: name.MAC} }
+
+// VMStatus is a hosted VM with its current sequence number and MACs.
+type VMStatus struct {
+	VM
+	State node.VMState `json:"state"`
+	// Cause explains node.VMRefused and node.VMFailed.
+	Cause string `json:"cause,omitempty"`
+}
+
+// VMFilter selects VMs. A zero field selects all.
+type VMFilter struct {
+	Rack fabric.RackID `json:"rack,omitempty"`
+	VNI  fabric.VNI    `json:"vni,omitempty"`
+	MAC  fabric.MAC    `json:"mac,omitempty"`
+}
+
+// WaitRequest waits until the address of a VM is durable, or it is refused or has failed.
+type WaitRequest struct {
+	VMName
+	// TimeoutSeconds defaults to DefaultWaitSeconds.
+	TimeoutSeconds float64 `json:"timeout_s,omitempty"`
+}
+
+// The default and the maximum of WaitRequest.TimeoutSeconds.
+const DefaultWaitSeconds, MaxWaitSeconds = 10, 3600
+
+// DetachRequest ends the hosting of a VM.
+type DetachRequest struct {
+	VMName
 	// IsMigration keeps the address from being withdrawn, and makes the response the AttachVM request
 	// for the destination, but for its rack.
 	IsMigration bool `json:"migration,omitempty"`
@@ -36,8 +79,11 @@ type DetachRequest struct {
 
 // The operations of a rack process outside a lab.
 const (
-	AttachVM Operation[VM, VM]            = "/v1/vm/attach"
-	DetachVM Operation[DetachRequest, VM] = "/v1/vm/detach"
+	AttachVM   Operation[VM, VM]                = "/v1/vm/attach"
+	ActivateVM Operation[VMName, VM]            = "/v1/vm/activate"
+	DetachVM   Operation[DetachRequest, VM]     = "/v1/vm/detach"
+	ListVMs    Operation[VMFilter, []VMStatus]  = "/v1/vm/list"
+	WaitForVM  Operation[WaitRequest, VMStatus] = "/v1/vm/wait"
 )
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.

@@ -27,7 +27,11 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 		host := rack.New(settings, process.getEnvironment())
 		process.handleRackQueries(host)
 		handleReload(process, settings, config.LoadRackHost, host.Reconfigure)
-		defer process.handleVMs(host).closeDevices()
+		stopVMService, err := process.startVMService(host)
+		if err != nil {
+			return err
+		}
+		defer stopVMService()
 		return process.runMachine(ctx, host, LocalInputs{})
 	}
 

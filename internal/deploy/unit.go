@@ -65,6 +65,10 @@ func (source *Inventory) listDirectorySettings(member Member) (lines []string) {
 			writable = append(writable, directory.path)
 		}
 	}
+	if member.Role == admin.RoleRack {
+		// It holds the attached VMs, which the next process restores.
+		lines = append(lines, "RuntimeDirectoryPreserve=yes")
+	}
 	lines = append(lines, "ReadWritePaths="+strings.Join(writable, " "))
 	if filepath.IsAbs(source.TLSDirectory) && filepath.Clean(source.TLSDirectory) != filepath.Clean(source.ConfigDirectory) {
 		lines = append(lines, "ReadOnlyPaths="+source.TLSDirectory)

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"cmp"
+
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -14,10 +16,14 @@ const (
 
 // DeviceReader receives the input of a watched device, on the loop.
 type DeviceReader struct {
-	// HandleFrame gets a frame that is valid only during the call.
-	HandleFrame func(now fabric.Instant, frame []byte)
+	// HandleFrame gets a frame that is valid only during the call. It reached the device after sentAfter,
+	// which is long ago if the process has been paused.
+	HandleFrame func(now, sentAfter fabric.Instant, frame []byte)
 	// HandleError reports a failed read, after which the device is no longer watched.
 	HandleError func(err error)
+
+	// backlogSince is sentAfter of the frames that the last read has left, or zero.
+	backlogSince fabric.Instant
 }
 
 // WatchDevice reads frames from a non-blocking descriptor, which the caller keeps open until
@@ -27,9 +33,9 @@ func (driver *Driver) WatchDevice(descriptor int, reader DeviceReader) error {
 		return err
 	}
 	if driver.devices == nil {
-		driver.devices = map[int]DeviceReader{}
+		driver.devices = map[int]*DeviceReader{}
 	}
-	driver.devices[descriptor] = reader
+	driver.devices[descriptor] = &reader
 	return nil
 }
 
@@ -46,7 +52,8 @@ func (driver *Driver) readDevice(descriptor int) {
 	if !isWatched {
 		return
 	}
-	buffer := driver.receiver.getSlot(0)
+	buffer, sentAfter := driver.receiver.getSlot(0), cmp.Or(reader.backlogSince, driver.loop.completePollAt)
+	reader.backlogSince = 0
 	for range maxFramesPerPoll {
 		count, err := unix.Read(descriptor, buffer)
 		if err != nil {
@@ -56,7 +63,7 @@ func (driver *Driver) readDevice(descriptor int) {
 			}
 			return
 		}
-		reader.HandleFrame(Now(), buffer[:count])
+		reader.HandleFrame(Now(), sentAfter, buffer[:count])
 	}
-	driver.loop.hasPendingWork = true
+	driver.loop.hasPendingWork, reader.backlogSince = true, sentAfter
 }

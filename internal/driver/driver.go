@@ -70,7 +70,7 @@ type Driver struct {
 	statistics statistics
 	pressure   *pressure.Estimator
 	pacing     pacing
-	devices    map[int]DeviceReader
+	devices    map[int]*DeviceReader
 
 	isStopRequested atomic.Bool
 	// mutex guards the fields below, and keeps descriptors open while other goroutines use them.

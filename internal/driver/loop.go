@@ -41,6 +41,8 @@ type loopState struct {
 	// deadline is the last result of Advance, and armedDeadline is the setting of the timerfd.
 	deadline, armedDeadline fabric.Instant
 	livenessReadAt          fabric.Instant
+	// completePollAt precedes the last poll whose events were not truncated, and have all been handled.
+	completePollAt fabric.Instant
 	// advanceTime is how long the last iteration that left bulk input spent after its poll.
 	advanceTime time.Duration
 	// hasPendingWork forbids parking. The network poller is edge-triggered, so it never reports
@@ -60,6 +62,7 @@ func (driver *Driver) Run(ctx context.Context, machine node.Machine) error {
 	defer driver.shutDown()
 	defer context.AfterFunc(ctx, driver.Release)()
 	driver.machine = machine
+	driver.loop.completePollAt = Now()
 	driver.advanceMachine(Now())
 	for !driver.isStopRequested.Load() {
 		if err := driver.runParked(); err != nil {
@@ -102,13 +105,13 @@ func yieldProcessor() {
 
 func (driver *Driver) runIteration(startedAt fabric.Instant) error {
 	driver.loop.hasPendingWork = false
-	if err := driver.pollInput(); err != nil {
+	if err := driver.pollInput(startedAt); err != nil {
 		return err
 	}
 	now := driver.drainLiveness()
 	if now >= driver.loop.deadline && now.Sub(startedAt) > maxPollAge {
 		// The process may have been paused since the poll. It reads before it declares a peer dead.
-		if err := driver.pollInput(); err != nil {
+		if err := driver.pollInput(now); err != nil {
 			return err
 		}
 		now = driver.drainLiveness()
@@ -134,7 +137,7 @@ func (driver *Driver) advanceMachine(now fabric.Instant) {
 	driver.flushStreams()
 }
 
-func (driver *Driver) pollInput() error {
+func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 	eventCount, errno := pollEvents(driver.pollFD, driver.loop.events[:])
 	if errno != 0 {
 		return fmt.Errorf("epoll_pwait: %w", errno)
@@ -179,6 +182,9 @@ func (driver *Driver) pollInput() error {
 				driver.handleStreamEvent(node.ConnectionID(token), event.Events)
 			}
 		}
+	}
+	if eventCount < maxEventsPerPoll {
+		driver.loop.completePollAt = polledAt
 	}
 	driver.readBulkConnections(clampInputTime(driver.loop.advanceTime))
 	driver.loop.hasUnreadInput = eventCount == maxEventsPerPoll || driver.streams.bulkReads.roundLength > 0

@@ -75,6 +75,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		s.confirmStay(now, l, tenant, current, &record, p)
 		return tenant
 	case current == nil && (s.refuseStickyAddress(now, l, tenant, key.MAC) || !s.admitAddress(now, l, tenant, record.Location())):
+		s.reportFrameRefusal(l, p)
 		return tenant
 	}
 	t, isNewStay := current, current == nil || current.purpose > purposeReclaim || p.Presence.Announcement != 0 && p.Presence.Announcement != current.announcement
@@ -87,11 +88,12 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 		}
 	}
 	hadIP := t.ip != 0
-	t.ip = cmp.Or(arp.SenderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
+	t.senderIP = cmp.Or(arp.SenderIP, t.senderIP)
+	t.ip = cmp.Or(t.senderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
 	s.noteRecord(now, t, &record)
 	shortfall := t.getShortfall(&seen, &record)
 	canClaim := !p.IsManaged && s.isOnline && seen.seenAt != 0 && record.Sequence < fabric.MaxSequence
-	switch ip := cmp.Or(arp.SenderIP, record.IP); {
+	switch ip := cmp.Or(t.senderIP, record.IP); {
 	case canClaim && shortfall <= 0 && (ip != 0 || t.mayClaimWithoutIP(isReply)):
 		s.claimAddress(now, t, &seen, &record, ip)
 	case !isNewStay && (hadIP || t.ip == 0) && (!isReply || !canClaim):
@@ -213,7 +215,10 @@ func (s *Switch) receiveAnnouncements(now fabric.Instant, l *link, p *packet.Pac
 	isCurrent := s.areAnnouncementsCurrent(now, l, &p.Presence)
 	for index := range p.Announcements {
 		switch announcement := &p.Announcements[index]; {
+		case announcement.IsQuery:
+			s.answerQuery(now, l, announcement.Key)
 		case !s.admitSegment(now, l, announcement.VNI):
+			s.reportRefusal(l, announcement.Key)
 		case isCurrent && s.isOnline:
 			s.receiveAnnouncement(now, l, announcement)
 		default:
@@ -237,6 +242,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 	switch {
 	case !claim.IsWithdrawn() && s.refuseStickyAddress(now, l, tenant, claim.MAC):
 	case current == nil && !claim.IsWithdrawn() && !s.admitAddress(now, l, tenant, record.Location()):
+		s.reportRefusal(l, claim.Key)
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
 	case isKnown && record.Supersedes(&claim):
 		s.rejectAnnouncement(now, l, current, &claim, &record)

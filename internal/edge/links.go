@@ -247,6 +247,11 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 
 // deliver sends a frame into the rack.
 func (s *Switch) deliver(l *link, vni fabric.VNI, frame []byte) {
+	s.deliverMarked(l, vni, frame, false)
+}
+
+// deliverMarked also sets packet.Packet.IsSuperseded.
+func (s *Switch) deliverMarked(l *link, vni fabric.VNI, frame []byte, isSuperseded bool) {
 	if !l.isPermitted(vni) {
 		s.drops[node.DropSegmentDenied]++
 		return
@@ -254,7 +259,7 @@ func (s *Switch) deliver(l *link, vni fabric.VNI, frame []byte) {
 	if l.capture != nil {
 		s.captureFrame(l, vni, frame)
 	}
-	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkFrame, Rack: l.Rack, VNI: vni, Frame: frame})
+	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkFrame, Rack: l.Rack, VNI: vni, IsSuperseded: isSuperseded, Frame: frame})
 }
 
 func (s *Switch) queueVerdict(l *link, verdict packet.Verdict) {

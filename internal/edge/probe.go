@@ -109,9 +109,11 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	getProbe := func(index int) packet.Probe {
 		return packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.getRoundNonce() | uint32(index)}
 	}
+	record, _ := t.segment.Get(t.MAC)
+	isSuperseded := t.purpose == purposeReclaim && record.Location() != fabric.NoRack && record.Rack != t.rack
 	for index := range count {
 		s.frame = packet.AppendProbe(s.frame[:0], getProbe(index), t.MAC, t.ip)
-		s.deliver(t.link, t.VNI, s.frame)
+		s.deliverMarked(t.link, t.VNI, s.frame, isSuperseded)
 	}
 	s.probeFurtherIPs(t, count, getProbe)
 	if s.counters.Probes += uint64(count); t.isRoundDecisive() {

@@ -168,6 +168,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.rejectLinkFrame(now, l, p)
 	case s.admitSegment(now, l, p.VNI):
 		s.receiveFrame(now, l, p)
+	default:
+		s.reportFrameRefusal(l, p)
 	}
 }
 

@@ -94,22 +94,10 @@ func (s *Switch) withdrawIP(now fabric.Instant, l *link, tenant *segment, owner 
 	}
 }
 
-// getClaimedIP returns the IP that the sender of an ARP or neighbor discovery frame uses, or the zero value.
-func getClaimedIP(frame []byte) (ip fabric.IP) {
-	if arp, isARP := packet.DecodeARP(frame); isARP && arp.SenderIP != 0 {
-		return arp.SenderIP.ToIP()
-	}
-	nd, isND := packet.DecodeND(frame)
-	if isND && nd.IsAdvertisement {
-		return nd.TargetIP
-	}
-	return nd.SourceIP
-}
-
 // receiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it.
 func (s *Switch) receiveSearchReply(now fabric.Instant, l *link, source fabric.Key, p *packet.Packet) {
 	arp, _ := packet.DecodeARP(p.Frame)
-	tenant, ip := s.learnSource(now, l, source, p, &arp), getClaimedIP(p.Frame)
+	tenant, ip := s.learnSource(now, l, source, p, &arp), packet.GetClaimedIP(p.Frame)
 	if binding, _ := tenant.resolveIP(ip); binding.MAC != source.MAC {
 		s.confirmBinding(now, l, tenant, source.MAC, ip)
 	}
@@ -118,7 +106,7 @@ func (s *Switch) receiveSearchReply(now fabric.Instant, l *link, source fabric.K
 // snoopThirdParty ends the answers for an IP of a local VM that a host behind a third-party switch uses.
 // No switch can probe that host, so the IP gets no new binding.
 func (s *Switch) snoopThirdParty(now fabric.Instant, tenant *segment, frame []byte) {
-	ip := getClaimedIP(frame)
+	ip := packet.GetClaimedIP(frame)
 	if !ip.IsUnicast() || isTracing(s.network) {
 		return
 	}

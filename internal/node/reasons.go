@@ -30,6 +30,8 @@ const (
 	ReasonSwitchReturning      ReasonKind = "switch_returning"
 	ReasonRoutesUnacknowledged ReasonKind = "routes_unacknowledged"
 	ReasonAnnouncementsPending ReasonKind = "announcements_pending"
+	ReasonVMsRefused           ReasonKind = "vms_refused"
+	ReasonDevicesFailed        ReasonKind = "devices_failed"
 	ReasonDiskFailing          ReasonKind = "disk_failing"
 	ReasonDiskBacklog          ReasonKind = "disk_backlog"
 )
@@ -53,6 +55,8 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonRoutesUnacknowledged: "unacknowledged routes: {count}",
 	ReasonAnnouncementsPending: "pending announcements in {rack}: {count}",
 	ReasonDiskFailing:          "commits to the data directory fail",
+	ReasonVMsRefused:           "VMs in {rack} that a switch refuses: {count}",
+	ReasonDevicesFailed:        "VMs in {rack} whose device has failed: {count}",
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
 }
 

@@ -94,6 +94,9 @@ const (
 	// probeMACPrefix is the first octet of a probe's source: unicast and locally administered.
 	// No VM may use a MAC address that starts with it.
 	probeMACPrefix = fabric.ReservedMACPrefix
+	// probeSenderIP is 169.254.255.1, which no host may configure (RFC 3927 section 2.1). With 0.0.0.0, a probe would
+	// make a host that is detecting conflicts give up its address (RFC 5227 section 2.1.1).
+	probeSenderIP fabric.IPv4 = 0xa9feff01
 	// MaxProbeNonce is the largest value of Probe.Nonce.
 	MaxProbeNonce = 1<<24 - 1
 )
@@ -121,8 +124,23 @@ func DecodeProbeMAC(mac fabric.MAC) (probe Probe, isProbe bool) {
 	return Probe{Tag: uint16(mac >> 24), Nonce: uint32(mac) & MaxProbeNonce}, mac>>40 == probeMACPrefix
 }
 
-// AppendProbe appends a unicast ARP request to the VM at target. Its sender IP is zero (RFC 5227),
-// so it changes no ARP cache. An unmanaged VM answers only if targetIP is its address.
+// AppendProbe appends a unicast ARP request to the VM at target. An unmanaged VM answers it if targetIP is its address.
 func AppendProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabric.IPv4) []byte {
-	return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), TargetIP: targetIP})
+	return AppendUnicastARP(buffer, &ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), SenderIP: probeSenderIP, TargetIP: targetIP}, target)
+}
+
+// AppendUnicastARP appends request in a frame to target.
+func AppendUnicastARP(buffer []byte, request *ARP, target fabric.MAC) []byte {
+	return appendARP(buffer, target, EtherTypeARP, *request)
+}
+
+// AppendSelfProbe appends the probe request in the form that leaves no trace in the host at target. Its sender IP
+// is zero, so it changes no ARP cache. Its sender MAC is the host's own, so it is no conflict (RFC 5227 section 2.1.1).
+// The host addresses its answer to itself.
+func AppendSelfProbe(buffer []byte, request *ARP, target fabric.MAC) []byte {
+	start := len(buffer)
+	buffer = appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: target, TargetIP: request.TargetIP})
+	// A bridge in the host must not see its own MAC as the frame's source.
+	request.SenderMAC.AppendTo(buffer[start+6 : start+6])
+	return buffer
 }

@@ -17,6 +17,10 @@ const (
 	entryFlag = 0x01
 	// expiryFlag is Announcement.MayHaveExpired.
 	expiryFlag = 0x02
+	// queryFlag is Announcement.IsQuery.
+	queryFlag = 0x04
+	// refusalShift is the position of Verdict.Refusal in the flags.
+	refusalShift = 4
 )
 
 const (
@@ -34,7 +38,19 @@ type Announcement struct {
 	IsDeleted bool
 	// MayHaveExpired means that the rack has been without links since it first announced Sequence.
 	MayHaveExpired bool
+	// IsQuery claims nothing, and only asks for Verdict.Refusal.
+	IsQuery bool
 }
+
+// Refusal is the setting of a switch that keeps a rack from hosting a VM.
+type Refusal uint8
+
+// The values of Refusal.
+const (
+	NotRefused Refusal = iota
+	RefusedSegment
+	RefusedAddressLimit
+)
 
 // Verdict is a switch's answer to an announcement.
 type Verdict struct {
@@ -44,6 +60,8 @@ type Verdict struct {
 	// WinningSequence is the sequence number of the record that the fabric holds.
 	WinningSequence fabric.Sequence
 	IsAccepted      bool
+	// Refusal comes with both numbers at zero.
+	Refusal Refusal
 }
 
 func appendEntryPrefix(buffer []byte, key fabric.Key, sequence fabric.Sequence, isFlagSet bool) []byte {
@@ -67,7 +85,7 @@ func IsValidKey(key fabric.Key) bool {
 func appendAnnouncements(buffer []byte, announcements []Announcement) []byte {
 	for _, entry := range announcements {
 		buffer = appendUint32(appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsDeleted), entry.IP)
-		buffer[len(buffer)-announcementSize] |= selectFlag(entry.MayHaveExpired, expiryFlag)
+		buffer[len(buffer)-announcementSize] |= selectFlag(entry.MayHaveExpired, expiryFlag) | selectFlag(entry.IsQuery, queryFlag)
 	}
 	return buffer
 }
@@ -77,7 +95,7 @@ func decodeAnnouncements(body []byte, packet *Packet) error {
 		return ErrLength
 	}
 	for ; len(body) > 0; body = body[announcementSize:] {
-		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:])), MayHaveExpired: body[0]&expiryFlag != 0}
+		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:])), MayHaveExpired: body[0]&expiryFlag != 0, IsQuery: body[0]&queryFlag != 0}
 		entry.Key, entry.Sequence, entry.IsDeleted = decodeEntryPrefix(body)
 		if !IsValidKey(entry.Key) || entry.Sequence > fabric.MaxSequence {
 			return ErrValue
@@ -91,6 +109,7 @@ func appendVerdicts(buffer []byte, verdicts []Verdict) []byte {
 	for _, entry := range verdicts {
 		buffer = appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsAccepted)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.WinningSequence))
+		buffer[len(buffer)-verdictSize] |= byte(entry.Refusal) << refusalShift
 	}
 	return buffer
 }
@@ -100,9 +119,9 @@ func decodeVerdicts(body []byte, packet *Packet) error {
 		return ErrLength
 	}
 	for ; len(body) > 0; body = body[verdictSize:] {
-		entry := Verdict{WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:]))}
+		entry := Verdict{WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] >> refusalShift)}
 		entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body)
-		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence {
+		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedAddressLimit {
 			return ErrValue
 		}
 		packet.Verdicts = append(packet.Verdicts, entry)

@@ -47,7 +47,7 @@ func TestARPFramesMatchGopacket(t *testing.T) {
 		"reply":   {AppendARPReply(nil, &request, secondMAC), firstMAC, EtherTypeARP, ARP{ARPReply, secondMAC, firstMAC, secondIP, firstIP}, false},
 		"GARP":    {AppendGratuitousARP(nil, firstMAC, firstIP), fabric.BroadcastMAC, EtherTypeARP, ARP{ARPRequest, firstMAC, 0, firstIP, firstIP}, true},
 		"RARP":    {AppendRARP(nil, firstMAC), fabric.BroadcastMAC, EtherTypeRARP, ARP{RARPRequest, firstMAC, firstMAC, 0, 0}, true},
-		"probe":   {AppendProbe(nil, Probe{0x1234, 0xff56789a}, firstMAC, 0), firstMAC, EtherTypeARP, ARP{ARPRequest, 0xbe_1234_56789a, 0, 0, 0}, false},
+		"probe":   {AppendProbe(nil, Probe{0x1234, 0xff56789a}, firstMAC, 0), firstMAC, EtherTypeARP, ARP{ARPRequest, 0xbe_1234_56789a, 0, 0xa9feff01, 0}, false},
 	} {
 		expected := serializeLayers(t, makeEthernet(test.destination, test.arp.SenderMAC, test.etherType), &layers.ARP{
 			AddrType: layers.LinkTypeEthernet, Protocol: layers.EthernetTypeIPv4, Operation: uint16(test.arp.Operation),

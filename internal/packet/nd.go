@@ -165,8 +165,20 @@ func AppendBindingAnnouncement(buffer []byte, binding *fabric.Binding) []byte {
 func AppendIPProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabric.IP) []byte {
 	if ip := targetIP.ToIPv4(); ip != 0 {
 		// TargetMAC tells a rack that the announcement of a managed VM does not answer this probe.
-		return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), TargetMAC: target, TargetIP: ip})
+		return appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: probe.getMAC(), SenderIP: probeSenderIP, TargetMAC: target, TargetIP: ip})
 	}
 	sourceIP := fabric.IP{0: 0xfe, 1: 0x80, 8: probeMACPrefix, 14: byte(probe.Tag >> 8), 15: byte(probe.Tag)}
 	return AppendND(buffer, target, probe.getMAC(), &ND{SourceIP: sourceIP, DestinationIP: getSolicitedNodeIP(targetIP), TargetIP: targetIP, LinkMAC: probe.getMAC()})
+}
+
+// GetClaimedIP returns the IP that the sender of an ARP or neighbor discovery frame uses, or the zero value.
+func GetClaimedIP(frame []byte) fabric.IP {
+	if arp, isARP := DecodeARP(frame); isARP && arp.SenderIP != 0 {
+		return arp.SenderIP.ToIP()
+	}
+	nd, isND := DecodeND(frame)
+	if isND && nd.IsAdvertisement {
+		return nd.TargetIP
+	}
+	return nd.SourceIP
 }

@@ -38,7 +38,7 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, Presence, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, Frame.
@@ -120,6 +120,7 @@ const (
 	flagRelayed    = 0x08
 	flagAlert      = 0x10
 	flagRepeat     = 0x20
+	flagSuperseded = 0x40
 	flagOptional   = 0x80
 
 	geneveHeaderSize = 8
@@ -167,6 +168,8 @@ type Packet struct {
 	IsManaged bool
 	// IsRepeat marks a frame of an unmanaged VM that has not left since a switch accepted its announcement.
 	IsRepeat bool
+	// IsSuperseded marks a probe of a VM that the switch has in another rack.
+	IsSuperseded bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
@@ -259,7 +262,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	}
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRepeat, flagRepeat) | selectFlag(packet.IsRedirected, flagRedirected) |
 		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert) |
-		selectFlag(packet.IsOptional, flagOptional)
+		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
@@ -268,7 +271,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 // getFlagMask returns the flags that kind defines.
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
-		KindLinkFrame: flagManaged | flagRepeat, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
+		KindLinkFrame: flagManaged | flagRepeat | flagSuperseded, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
 		KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 		KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 	}[kind]
@@ -399,7 +402,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	flags := payload[13] & getFlagMask(kind)
 	packet.Kind = kind
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
-	packet.IsRepeat, packet.IsOptional = flags&flagRepeat != 0, flags&flagOptional != 0
+	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence = 0, 0, 0, nil, Presence{}

@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -129,9 +130,12 @@ func (rack *rack) repeatAnnouncements(now fabric.Instant, shouldRepeat func(*vm)
 	}
 }
 
-// startTimer replaces the timer of a VM by one for its first round.
+// startTimer replaces the timer of a VM by one for its first round. It does nothing to an inactive VM.
 func (rack *rack) startTimer(at fabric.Instant, index slot, isUrgent bool) {
 	entry := &rack.vms.entries[index]
+	if entry.activity != activityActive {
+		return
+	}
 	rack.vms.setPending(entry, true)
 	entry.round, entry.isUrgent, entry.acceptedLinks = 0, isUrgent, 0
 	if entry.isRetained {
@@ -227,6 +231,12 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 	if entry.generation != due.generation {
 		return 1
 	}
+	if entry.activity == activityPrepared {
+		// The queries keep the switches in the tenant segment for as long as the migration takes.
+		host.sendQueries(now, rack, entry, nil)
+		rack.urgent.push(timer{at: now.Add(maxRetryDelay), slot: due.slot, generation: entry.generation})
+		return len(rack.links)
+	}
 	if entry.wasAnnouncedOnStandby = rack.bestPreference < preferenceActive; entry.isManaged {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
@@ -270,34 +280,36 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 		}
 	}
 	rack.vms.setInFlight(entry, false)
-	if entry.mayHaveExpired = false; isComplete || entry.arrivalOrder == 0 {
+	if entry.mayHaveExpired, entry.isAccepted, entry.isRestored = false, true, false; isComplete || entry.arrivalOrder == 0 {
 		rack.vms.setPending(entry, false)
 	}
 }
 
 // sendUnmanagedRound sends the hypervisor's RARP after a migration, and the guest's gratuitous ARP.
 // The guest of a migrated VM misses the first round, and one without an IP address has only RARP.
-// After their five rounds the rack resends the last frame until a switch accepts it.
+// After their five rounds the rack resends the last frame until a switch accepts it, unless
+// the guest of a port has not started yet, or has stopped.
 func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	isResend, isFirstRound := int(entry.round) > len(roundDelays), entry.round == 0
 	if !entry.hasPort && !isResend {
 		entry.seenAt = now
 	}
-	isMigration := entry.isMigration && entry.isUrgent && !isResend
-	if isMigration || entry.ip == 0 {
+	ip := cmp.Or(entry.ip, entry.senderIP)
+	isMigration := entry.isMigration && entry.isUrgent && !isResend && entry.senderIP == 0
+	if isMigration || ip == 0 {
 		host.frame = packet.AppendRARP(host.frame[:0], entry.key.MAC)
 		host.sendFrame(now, rack, entry, host.frame)
 	}
-	if entry.ip != 0 && (!isMigration || !isFirstRound) {
-		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, entry.ip)
+	if ip != 0 && (!isMigration || !isFirstRound) {
+		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, ip)
 		host.sendFrame(now, rack, entry, host.frame)
 	}
 	rack.vms.setInFlight(entry, entry.announcement != 0)
 	switch {
 	case entry.isUrgent && int(entry.round) < len(roundDelays):
 		rack.scheduleRound(now.Add(roundDelays[entry.round]), index)
-	case entry.announcement == 0:
+	case entry.announcement == 0, int(entry.round) >= len(roundDelays) && (entry.seenAt == 0 || entry.unansweredProbeCount == maxUnansweredProbes):
 		rack.vms.setPending(entry, false)
 	default:
 		rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), index)
@@ -307,17 +319,20 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 
 // acceptUnmanaged ends the resending of entry. The guest's own rounds continue.
 func (rack *rack) acceptUnmanaged(entry *vm) {
-	entry.announcement, entry.isAccepted = 0, true
+	entry.announcement, entry.senderIP, entry.isAccepted, entry.isRestored = 0, 0, true, false
 	if rack.vms.setInFlight(entry, false); !entry.isUrgent || int(entry.round) > len(roundDelays) {
 		rack.vms.setPending(entry, false)
 	}
 }
 
 func (host *Host) queueAnnouncement(now fabric.Instant, rack *rack, link *link, entry *vm) {
-	rack.hasBatch = true
-	link.batch = append(link.batch, packet.Announcement{
+	host.queueEntry(now, rack, link, packet.Announcement{
 		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
 	})
+}
+
+func (host *Host) queueEntry(now fabric.Instant, rack *rack, link *link, entry packet.Announcement) {
+	rack.hasBatch, link.batch = true, append(link.batch, entry)
 	if len(link.batch) == packet.MaxAnnouncements {
 		host.flushAnnouncements(now, rack, link)
 	}
@@ -336,7 +351,14 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 	if !isFound {
 		return
 	}
+	rack.recordAdmission(source, &verdict)
 	switch entry := &rack.vms.entries[index]; {
+	case verdict.Refusal != packet.NotRefused:
+		// A hosted VM keeps being announced, because the switch's settings can change.
+		if entry.state == vmDeleted && rack.isRefusedByAll(entry.key) {
+			rack.vms.release(index)
+		}
+	case entry.activity != activityActive:
 	case !entry.isManaged:
 		if verdict.IsAccepted && entry.announcement != 0 && verdict.Sequence == fabric.Sequence(entry.announcement) {
 			rack.acceptUnmanaged(entry)
@@ -353,8 +375,6 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 		}
 	case verdict.WinningSequence >= entry.sequence && verdict.WinningSequence < fabric.MaxSequence:
 		// A lower winning number is a late rejection of a number that the VM has already raised.
-		host.counters.Rejections++
-		entry.sequence, entry.mayHaveExpired = verdict.WinningSequence+1, false
-		rack.startTimer(now, index, true)
+		host.handleRejection(now, rack, index, verdict.WinningSequence)
 	}
 }

@@ -25,6 +25,7 @@ type retainedDeletion struct {
 // retainDeletion ends the announcement of the deleted VM at index, and keeps its slot.
 func (table *vmTable) retainDeletion(now fabric.Instant, index slot) {
 	entry := &table.entries[index]
+	delete(table.admissions, entry.key)
 	if table.setPending(entry, false); !entry.isRetained {
 		entry.isRetained = true
 		table.deletions = append(table.deletions, retainedDeletion{entry.key, entry.sequence, now})

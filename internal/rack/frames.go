@@ -30,13 +30,13 @@ func (host *Host) SetReceiver(receive func(now fabric.Instant, delivery Delivery
 	host.receive = receive
 }
 
-// HasVM reports whether rack id is in this process and hosts the VM with key.
+// HasVM reports whether rack id is in this process and hosts an active VM with key.
 func (host *Host) HasVM(id fabric.RackID, key fabric.Key) bool {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return false
 	}
-	_, entry := rack.vms.findHosted(key)
+	_, entry := rack.vms.findActive(key)
 	return entry != nil
 }
 
@@ -52,7 +52,7 @@ func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI
 	if len(frame) < packet.EthernetHeaderSize || host.isOversize(frame) {
 		return 0, ErrFrameSize
 	}
-	_, source := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})
+	_, source := rack.vms.findActive(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})
 	if source == nil {
 		return 0, ErrUnknownVM
 	}
@@ -78,29 +78,28 @@ func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []
 	return link
 }
 
-func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, vni fabric.VNI, frame []byte) {
+func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input *packet.Packet) {
 	host.counters.FramesReceived++
-	if source := packet.GetSource(frame); isVirtualMAC(source) {
-		rack.releaseVirtualMAC(fabric.Key{VNI: vni, MAC: source})
+	vni, frame := input.VNI, input.Frame
+	if len(rack.ports.byKey) > 0 {
+		host.yieldFloatingMAC(now, rack, vni, frame)
 	}
 	destination := packet.GetDestination(frame)
-	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
+	_, target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: destination})
 	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
-	if isTaken {
-		host.deliverLocally(now, rack, link, vni, target, frame)
+	if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); isProbe {
+		host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
+	} else if isTaken {
+		host.deliverLocally(now, rack, vni, target, frame)
 	}
 	host.receive(now, Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame, IsTaken: isTaken})
 }
 
-// deliverLocally passes frame to target, or to every VM of vni if target is nil. ingress is nil for a
-// frame from a port.
-func (host *Host) deliverLocally(now fabric.Instant, rack *rack, ingress *link, vni fabric.VNI, target *vm, frame []byte) {
-	request, isARP := packet.DecodeARP(frame)
-	isRequest := isARP && request.Operation == packet.ARPRequest && !request.IsGratuitous()
-	_, isProbe := packet.DecodeProbeMAC(request.SenderMAC)
-	isProbe = isProbe && isRequest && ingress != nil
+// deliverLocally passes frame to target, or to every VM of vni if target is nil.
+func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI, target *vm, frame []byte) {
 	host.writeToPorts(rack, vni, frame)
-	if !isRequest {
+	request, isARP := packet.DecodeARP(frame)
+	if !isARP || request.Operation != packet.ARPRequest || request.IsGratuitous() {
 		return
 	}
 	if target == nil {
@@ -110,24 +109,17 @@ func (host *Host) deliverLocally(now fabric.Instant, rack *rack, ingress *link, 
 		}
 		target = &rack.vms.entries[index]
 	}
-	host.answerARP(now, rack, ingress, target, &request, isProbe)
+	host.answerARP(now, rack, target, &request)
 }
 
-// answerARP answers a request that reached target over ingress.
-func (host *Host) answerARP(now fabric.Instant, rack *rack, ingress *link, target *vm, request *packet.ARP, isProbe bool) {
-	switch {
-	case isProbe && target.isManaged && request.TargetMAC == 0:
-		// The guest does not know the sequence number, so its own reply confirms only its IP.
-		host.queueAnnouncement(now, rack, ingress, target)
-	case (request.TargetIP == target.ip || isProbe && request.TargetIP == 0) && !target.hasPort:
-		target.seenAt, request.TargetIP = now, target.ip
-		if host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC); !host.writeToPorts(rack, target.key.VNI, host.frame) {
-			host.sendFrame(now, rack, target, host.frame)
-		}
-	default:
-		return
+// answerARP answers request for target if that is emulated and has the IP, and reports whether it did.
+func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request *packet.ARP) bool {
+	if request.TargetIP != target.ip || target.hasPort || target.activity != activityActive {
+		return false
 	}
-	if isProbe {
-		host.counters.ProbesAnswered++
+	target.seenAt, host.frame = now, packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
+	if _, requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToPorts(rack, target.key.VNI, host.frame) {
+		host.sendFrame(now, rack, target, host.frame)
 	}
+	return true
 }

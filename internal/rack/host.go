@@ -19,15 +19,16 @@ import (
 // Host is the node.Machine of a process that hosts racks. After any method that changes its state,
 // the caller runs Advance, which sends the resulting announcements.
 type Host struct {
-	environment node.Environment
-	bfdInterval time.Duration
-	stall       bfd.StallDetector
-	racks       []rack
-	racksByID   map[fabric.RackID]*rack
-	receive     func(now fabric.Instant, delivery Delivery)
-	counters    Counters
-	underlayMTU int
-	oversize    mtu.Reporter
+	environment   node.Environment
+	bfdInterval   time.Duration
+	stall         bfd.StallDetector
+	racks         []rack
+	racksByID     map[fabric.RackID]*rack
+	receive       func(now fabric.Instant, delivery Delivery)
+	observeChange func(fabric.RackID, fabric.Key)
+	counters      Counters
+	underlayMTU   int
+	oversize      mtu.Reporter
 
 	// linksDueAt is the earliest deadline of any BFD session.
 	linksDueAt fabric.Instant
@@ -68,7 +69,7 @@ type rack struct {
 	// hasBatch means that some link may have unsent announcements.
 	hasBatch bool
 	// ports holds the interfaces of the VMs that are real hosts.
-	ports map[fabric.VNI][]attachedPort
+	ports portTable
 }
 
 var _ node.Machine = (*Host)(nil)
@@ -77,13 +78,14 @@ var _ node.Machine = (*Host)(nil)
 // first link, unless HoldAnnouncements is called first.
 func New(settings config.RackHost, environment node.Environment) *Host {
 	host := &Host{
-		environment: environment,
-		stall:       bfd.StallDetector{Host: environment.Host},
-		bfdInterval: settings.BFDInterval,
-		underlayMTU: settings.UnderlayMTU,
-		racks:       make([]rack, len(settings.Racks)),
-		racksByID:   make(map[fabric.RackID]*rack, len(settings.Racks)),
-		receive:     func(fabric.Instant, Delivery) {},
+		environment:   environment,
+		stall:         bfd.StallDetector{Host: environment.Host},
+		bfdInterval:   settings.BFDInterval,
+		underlayMTU:   settings.UnderlayMTU,
+		racks:         make([]rack, len(settings.Racks)),
+		racksByID:     make(map[fabric.RackID]*rack, len(settings.Racks)),
+		receive:       func(fabric.Instant, Delivery) {},
+		observeChange: func(fabric.RackID, fabric.Key) {},
 	}
 	for index, rackSettings := range settings.Racks {
 		rack := &host.racks[index]
@@ -114,7 +116,7 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 	}
 	switch input.Kind {
 	case packet.KindLinkFrame:
-		host.handleFrame(now, rack, link, input.VNI, input.Frame)
+		host.handleFrame(now, rack, link, input)
 	case packet.KindHoldover:
 		host.handleHoldover(now, rack, link, input.ReceivedAt)
 	case packet.KindFloodLease:

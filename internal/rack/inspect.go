@@ -26,7 +26,9 @@ type Counters struct {
 	// address, and PortWrite those that a port did not take.
 	PortFrameSize uint64 `json:"dropped_port_frame_size"`
 	PortSource    uint64 `json:"dropped_port_source"`
-	PortWrite     uint64 `json:"dropped_port_write"`
+	// PortInactive counts the frames from a port that is not active.
+	PortInactive uint64 `json:"dropped_port_inactive"`
+	PortWrite    uint64 `json:"dropped_port_write"`
 }
 
 // Status summarizes a host.
@@ -45,7 +47,7 @@ type Status struct {
 	VMCount          int  `json:"vm_count"`
 	// UnacceptedCount is the number of managed VMs and deletions that await a verdict.
 	UnacceptedCount int `json:"unaccepted_count"`
-	// PendingCount is UnacceptedCount plus the number of unmanaged VMs that have rounds left.
+	// PendingCount is UnacceptedCount plus the number of unmanaged VMs that await one or have rounds left.
 	PendingCount int      `json:"pending_count"`
 	Counters     Counters `json:"counters"`
 }
@@ -86,6 +88,9 @@ func (host *Host) listReasons() node.Reasons {
 			links.AddIf(link.getState() == fabric.LinkDown, node.Reason{Kind: node.ReasonLinkDown, Rack: rack.id, Peer: link.peer.RouterID})
 			links.AddIf(link.getState() == fabric.LinkStandby, node.Reason{Kind: node.ReasonLinkStandby, Rack: rack.id, Peer: link.peer.RouterID})
 		}
+		refusedCount, failedCount := rack.countUnservedVMs()
+		pending.AddIf(refusedCount > 0, node.Reason{Kind: node.ReasonVMsRefused, Rack: rack.id, Count: refusedCount})
+		pending.AddIf(failedCount > 0, node.Reason{Kind: node.ReasonDevicesFailed, Rack: rack.id, Count: failedCount})
 		pending.AddIf(rack.vms.pendingCount > 0, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: rack.vms.pendingCount})
 	}
 	return slices.Concat(unattached, links, pending)

@@ -3,7 +3,6 @@ package rack
 import (
 	"slices"
 
-	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -14,95 +13,116 @@ type Port interface {
 	WriteFrame(frame []byte) error
 }
 
+// attachedPort is a Port with the state of its guest.
 type attachedPort struct {
-	mac  fabric.MAC
-	port Port
-	// virtualMACs holds the VRRP addresses that the port has sent from last.
-	virtualMACs []fabric.MAC
+	device Port
+	// key is the port's own address.
+	key fabric.Key
+	// allowedMACs may be sources too, as may the virtual MACs of VRRP. floatingMACs holds those that the port has now.
+	allowedMACs, floatingMACs []fabric.MAC
+	// lastIP is the IP that key has used last in ARP or neighbor discovery.
+	lastIP fabric.IP
+	// supersededAt is when an address of the port last became inactive.
+	supersededAt fabric.Instant
+	prober       guestProber
 }
 
-func (rack *rack) addPort(key fabric.Key, port Port) {
-	if rack.ports == nil {
-		rack.ports = map[fabric.VNI][]attachedPort{}
+// portTable holds the ports of one rack.
+type portTable struct {
+	// byKey has each port under its own address and under its floating MACs.
+	byKey map[fabric.Key]*attachedPort
+	byVNI map[fabric.VNI][]*attachedPort
+}
+
+func (ports *portTable) add(port *attachedPort) {
+	if ports.byKey == nil {
+		ports.byKey, ports.byVNI = map[fabric.Key]*attachedPort{}, map[fabric.VNI][]*attachedPort{}
 	}
-	rack.ports[key.VNI] = append(rack.ports[key.VNI], attachedPort{mac: key.MAC, port: port})
+	ports.byKey[port.key], ports.byVNI[port.key.VNI] = port, append(ports.byVNI[port.key.VNI], port)
 }
 
+// removePort ends the use of key by a port. If that is the port's own address, its floating MACs go too.
 func (rack *rack) removePort(key fabric.Key) {
-	rack.unlistVirtualMAC(key)
-	for _, attached := range rack.ports[key.VNI] {
-		if attached.mac == key.MAC {
-			for _, mac := range slices.Clone(attached.virtualMACs) {
-				rack.releaseVirtualMAC(fabric.Key{VNI: key.VNI, MAC: mac})
-			}
-		}
+	ports := &rack.ports
+	port := ports.byKey[key]
+	if port == nil {
+		return
 	}
-	if ports := slices.DeleteFunc(rack.ports[key.VNI], func(attached attachedPort) bool { return attached.mac == key.MAC }); len(ports) > 0 {
-		rack.ports[key.VNI] = ports
-	} else {
-		delete(rack.ports, key.VNI)
+	if delete(ports.byKey, key); key != port.key {
+		port.floatingMACs = slices.DeleteFunc(port.floatingMACs, func(mac fabric.MAC) bool { return mac == key.MAC })
+		return
+	}
+	for _, mac := range slices.Clone(port.floatingMACs) {
+		rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
+	}
+	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
+		delete(ports.byVNI, key.VNI)
 	}
 }
 
-// GetVM returns the settings of a hosted VM.
-func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (config.VM, error) {
-	rack := host.racksByID[id]
-	if rack == nil {
-		return config.VM{}, wrapVMError(id, key, ErrUnknownRack)
-	}
-	_, entry := rack.vms.findHosted(key)
-	if entry == nil {
-		return config.VM{}, wrapVMError(id, key, ErrUnknownVM)
-	}
-	return config.VM{VNI: key.VNI, MAC: key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, nil
-}
-
-// HandlePortFrame switches a frame that the port of the VM with key has sent. Switches never return
-// a frame to its source rack, so the rack itself serves the destinations inside it.
-func (host *Host) HandlePortFrame(now fabric.Instant, id fabric.RackID, key fabric.Key, frame []byte) {
+// HandlePortFrame switches a frame that the port of the VM with key has sent, no earlier than sentAfter.
+// Switches never return a frame to its source rack, so the rack itself serves the destinations inside it.
+func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackID, key fabric.Key, frame []byte) {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return
 	}
-	if len(frame) < packet.EthernetHeaderSize {
+	port := rack.ports.byKey[key]
+	switch {
+	case len(frame) < packet.EthernetHeaderSize:
 		host.counters.PortFrameSize++
 		return
-	}
-	var source *vm
-	if mac := packet.GetSource(frame); mac == key.MAC {
-		_, source = rack.vms.findHosted(key)
-	} else if isVirtualMAC(mac) {
-		source = rack.claimVirtualMAC(now, key, mac)
-	}
-	if source == nil {
+	case port == nil || !port.isAllowed(packet.GetSource(frame)):
 		host.counters.PortSource++
+		return
+	}
+	source := host.admitPortFrame(now, sentAfter, rack, port, frame)
+	if source == nil || host.answerProbes(now, rack, port, source, frame) {
 		return
 	}
 	if host.isOversize(frame) {
 		host.rejectOversize(now, rack, key.VNI, frame)
 		return
 	}
-	source.seenAt = now
 	destination := packet.GetDestination(frame)
-	_, target := rack.vms.findHosted(fabric.Key{VNI: key.VNI, MAC: destination})
-	if target == nil {
+	_, target := rack.vms.findActive(fabric.Key{VNI: key.VNI, MAC: destination})
+	// A port whose guest has sent nothing may be attached ahead of a migration.
+	if target == nil || target.hasPort && target.seenAt == 0 {
 		host.sendFrame(now, rack, source, frame)
 	}
 	if target != nil || destination.IsMulticast() {
-		host.deliverLocally(now, rack, nil, key.VNI, target, frame)
+		host.deliverLocally(now, rack, key.VNI, target, frame)
+	}
+	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
+		host.suggestFloatingMAC(now, rack, port, mac)
 	}
 }
 
-// writeToPorts passes frame to its destination's port, or to every port but its source's if it is
+// writeToPorts passes frame to its destination's port, or to every active port but its source's if it is
 // multicast, and reports whether there was any.
 func (host *Host) writeToPorts(rack *rack, vni fabric.VNI, frame []byte) (hasPort bool) {
-	source, destination := packet.GetSource(frame), packet.GetDestination(frame)
-	for _, attached := range rack.ports[vni] {
-		if attached.hasMAC(destination) || destination.IsMulticast() && !attached.hasMAC(source) {
-			if hasPort = true; attached.port.WriteFrame(frame) != nil {
-				host.counters.PortWrite++
-			}
+	if len(rack.ports.byKey) == 0 {
+		return false
+	}
+	if destination := (fabric.Key{VNI: vni, MAC: packet.GetDestination(frame)}); !destination.MAC.IsMulticast() {
+		port := rack.ports.byKey[destination]
+		if port != nil {
+			host.writeToPort(port, frame)
+		}
+		return port != nil
+	}
+	source := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
+	for _, port := range rack.ports.byVNI[vni] {
+		if _, owner := rack.vms.findActive(port.key); port != source && owner != nil {
+			hasPort = true
+			host.writeToPort(port, frame)
 		}
 	}
 	return hasPort
+}
+
+func (host *Host) writeToPort(port *attachedPort, frame []byte) {
+	if port.device == nil || port.device.WriteFrame(frame) != nil {
+		host.counters.PortWrite++
+	}
 }

@@ -17,6 +17,10 @@ func (port *recordingPort) WriteFrame(frame []byte) error {
 	return nil
 }
 
+func (f *fixture) sendFromPort(vm config.VM, frame []byte) {
+	f.host.HandlePortFrame(f.Now, f.Now, testRack, getKey(vm), frame)
+}
+
 func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	sender, neighbor, managed, otherTenant, emulated := makeVM(1, false), makeVM(2, false), makeVM(3, true), makeVM(4, false), makeVM(5, false)
 	otherTenant.VNI++
@@ -24,6 +28,7 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	var ports [4]recordingPort
 	for index, vm := range []config.VM{sender, neighbor, managed, otherTenant} {
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Port: &ports[index]}))
+		f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
 	}
 	f.RunFor(time.Second)
 	expectDelivery := func(description string, expectedCounts [4]int, expectedUplinkCount uint64, send func()) {
@@ -38,7 +43,7 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	}
 	sendUDP := func(source, destination fabric.MAC) func() {
 		return func() {
-			f.host.HandlePortFrame(f.Now, testRack, getKey(sender), packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: destination}))
+			f.host.HandlePortFrame(f.Now, f.Now, testRack, getKey(sender), packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: destination}))
 		}
 	}
 	sendProbe := func(vm config.VM) func() {
@@ -49,12 +54,12 @@ func TestPortsAreSwitchedInsideTheRack(t *testing.T) {
 	expectDelivery("broadcast", [4]int{0, 1, 1, 0}, 1, sendUDP(sender.MAC, fabric.BroadcastMAC))
 	expectDelivery("another VM's source", [4]int{}, 0, sendUDP(neighbor.MAC, fabric.BroadcastMAC))
 	expectDelivery("probe of an unmanaged VM", [4]int{0, 1, 0, 0}, 0, sendProbe(neighbor))
-	expectDelivery("probe of a managed VM", [4]int{0, 0, 1, 0}, 0, sendProbe(managed))
+	expectDelivery("probe of a managed VM", [4]int{}, 0, sendProbe(managed))
 	expectDelivery("ARP for a VM without a port", [4]int{1, 0, 0, 0}, 0, func() {
 		request := packet.AppendProbe(nil, packet.Probe{}, emulated.MAC, emulated.IP)
 		sender.MAC.AppendTo(request[6:6])
 		sender.MAC.AppendTo(request[22:22])
-		f.host.HandlePortFrame(f.Now, testRack, getKey(sender), request)
+		f.host.HandlePortFrame(f.Now, f.Now, testRack, getKey(sender), request)
 	})
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(neighbor)))
 	expectDelivery("broadcast after a deletion", [4]int{0, 0, 1, 0}, 1, sendUDP(sender.MAC, fabric.BroadcastMAC))

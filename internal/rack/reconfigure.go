@@ -14,7 +14,7 @@ import (
 func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) error {
 	for index := range host.racks {
 		current := &host.racks[index]
-		if len(current.ports) > 0 && !slices.ContainsFunc(settings.Racks, func(configured config.Rack) bool { return configured.ID == current.id }) {
+		if len(current.ports.byKey) > 0 && !slices.ContainsFunc(settings.Racks, func(configured config.Rack) bool { return configured.ID == current.id }) {
 			return fmt.Errorf("rack %d has VMs with TAP devices: detach them first", current.id)
 		}
 	}
@@ -42,7 +42,7 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 func (host *Host) initializeRack(now fabric.Instant, rack *rack, settings config.Rack) {
 	rack.id, rack.vms = settings.ID, newVMTable(len(settings.VMs))
 	for _, vm := range settings.VMs {
-		if _, err := host.insertVM(now, rack, vm, 0); err != nil {
+		if _, err := host.insertVM(now, rack, &Arrival{VM: vm}); err != nil {
 			host.environment.Logger.Error("ignoring a configured VM", "error", err)
 		}
 	}

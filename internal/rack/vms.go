@@ -1,12 +1,14 @@
 package rack
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -15,8 +17,14 @@ var (
 	ErrUnknownRack = errors.New("the rack is not in this process")
 	ErrUnknownVM   = errors.New("the rack does not host the VM")
 	ErrDuplicateVM = errors.New("the rack already hosts the VM")
-	ErrInvalidVM   = errors.New("expected a VNI from 1 to 16777215, a unicast MAC address outside be:00:00:00:00:00/8 and a sequence number below 2^63")
+	ErrInvalidVM   = errors.New("expected a VNI from 1 to 16777215, and unicast MAC addresses outside be:00:00:00:00:00/8")
+	ErrSequence    = errors.New("sequence must be below 2^62 plus the Unix time in nanoseconds, so that later moves can raise it")
+	ErrMACCount    = fmt.Errorf("macs must have at most %d addresses", MaxAllowedMACs)
+	ErrFailedVM    = errors.New("the VM's device has failed: attach the VM again")
 )
+
+// sequenceHeadroom plus the wall clock bounds Arrival.Sequence. The bound rises faster than any VM's number.
+const sequenceHeadroom fabric.Sequence = 1 << 62
 
 // slot is an index into vmTable.entries.
 type slot uint32
@@ -35,9 +43,12 @@ type vm struct {
 	sequence fabric.Sequence
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
-	// presentAt is the start of the stay, and seenAt the time of the guest's last frame, or zero.
+	// presentAt is the start of the stay, and seenAt the time until which the guest is known to be here, or zero.
 	presentAt, seenAt fabric.Instant
 	ip                fabric.IPv4
+	// senderIP is the IP that a port's guest has used in ARP while its announcement awaits a verdict. The rack's own
+	// frames repeat it, or a switch that gets only those would replace the route by one without an IP.
+	senderIP fabric.IPv4
 	// announcement is the number of an unmanaged VM's announcement while that awaits a verdict.
 	announcement uint32
 	// generation rises whenever the slot's timer is canceled, and survives reuse of the slot.
@@ -45,6 +56,9 @@ type vm struct {
 	// arrivalOrder is zero for a configured VM, and higher for each later arrival in the rack.
 	arrivalOrder uint32
 	state        vmState
+	activity     activity
+	// unansweredProbeCount counts the probes since the last frame of a port's guest.
+	unansweredProbeCount uint8
 	// round counts the announcements sent since the timer started.
 	round uint8
 	// acceptedLinks has the bit of each link whose switch has accepted the running announcement.
@@ -52,6 +66,10 @@ type vm struct {
 	isManaged     bool
 	isMigration   bool
 	hasPort       bool
+	// isRestored is Arrival.IsRestored, until a switch accepts the VM.
+	isRestored bool
+	// hasLeft means that the VM was inactive when its device failed.
+	hasLeft bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM awaits one or has rounds left.
 	isPending bool
 	// isInFlight is set while an announced VM awaits its first verdict.
@@ -62,7 +80,7 @@ type vm struct {
 	isRetained bool
 	// wasAnnouncedOnStandby is set if no link was active at the last announcement.
 	wasAnnouncedOnStandby bool
-	// isAccepted is set once a switch has accepted an announcement of this stay of an unmanaged VM.
+	// isAccepted is set once a switch has accepted an announcement of this stay.
 	isAccepted bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
@@ -83,6 +101,7 @@ type vmTable struct {
 	byKey        map[fabric.Key]slot
 	byIP         map[ipKey]slot
 	segmentSizes map[fabric.VNI]int32
+	admissions   map[fabric.Key]admission
 	// deletions is in the order of acceptance.
 	deletions []retainedDeletion
 
@@ -95,6 +114,7 @@ func newVMTable(capacity int) vmTable {
 		entries:      make([]vm, 0, capacity),
 		byKey:        make(map[fabric.Key]slot, capacity),
 		byIP:         make(map[ipKey]slot, capacity),
+		admissions:   make(map[fabric.Key]admission),
 		segmentSizes: make(map[fabric.VNI]int32),
 	}
 }
@@ -103,6 +123,14 @@ func newVMTable(capacity int) vmTable {
 func (table *vmTable) findHosted(key fabric.Key) (slot, *vm) {
 	if index, isFound := table.byKey[key]; isFound && table.entries[index].state == vmHosted {
 		return index, &table.entries[index]
+	}
+	return 0, nil
+}
+
+// findActive is findHosted for a VM that sends and receives.
+func (table *vmTable) findActive(key fabric.Key) (slot, *vm) {
+	if index, entry := table.findHosted(key); entry != nil && entry.activity == activityActive {
+		return index, entry
 	}
 	return 0, nil
 }
@@ -127,6 +155,7 @@ func (table *vmTable) insert(entry vm) slot {
 func (table *vmTable) markDeleted(index slot) {
 	entry := &table.entries[index]
 	entry.state = vmDeleted
+	delete(table.admissions, entry.key)
 	if address := (ipKey{entry.key.VNI, entry.ip}); table.byIP[address] == index {
 		delete(table.byIP, address)
 	}
@@ -142,6 +171,7 @@ func (table *vmTable) release(index slot) {
 	table.setPending(entry, false)
 	entry.state = slotFree
 	delete(table.byKey, entry.key)
+	delete(table.admissions, entry.key)
 	table.freeSlots = append(table.freeSlots, index)
 }
 
@@ -168,10 +198,17 @@ type Arrival struct {
 	// IsMigration distinguishes a live migration from a boot.
 	IsMigration bool
 	// Sequence is the number of a managed VM. It must exceed that of the VM's previous location.
-	// Zero takes the wall clock.
+	// Zero takes the wall clock at the VM's activation.
 	Sequence fabric.Sequence
 	// Port is nil for a VM that the rack emulates.
 	Port Port
+	// MACs holds the further source addresses that Port may use. The rack announces them when the guest arrives.
+	MACs []fabric.MAC
+	// State is node.VMInactive ahead of a migration, node.VMSuperseded for a VM that an earlier process had in that
+	// state, and otherwise ignored.
+	State node.VMState
+	// IsRestored means that an earlier process hosted the VM, which may have moved since.
+	IsRestored bool
 }
 
 // AddVM starts to host a VM in rack id and announces it. It cancels an unanswered deletion of the
@@ -181,37 +218,74 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	if rack == nil {
 		return fmt.Errorf("rack %d: %w", id, ErrUnknownRack)
 	}
-	index, err := host.insertVM(now, rack, arrival.VM, arrival.Sequence)
+	index, err := host.insertVM(now, rack, &arrival)
 	if err != nil {
 		return err
 	}
-	rack.vms.arrivalCount++
 	entry := &rack.vms.entries[index]
-	entry.arrivalOrder, entry.arrivedAt, entry.isMigration = rack.vms.arrivalCount, now, arrival.IsMigration
-	if entry.hasPort = arrival.Port != nil; entry.hasPort {
-		rack.addPort(entry.key, arrival.Port)
+	rack.recordArrival(now, entry)
+	if rack.startTimer(now, index, true); entry.activity == activityPrepared {
+		rack.urgent.push(timer{at: now, slot: index, generation: entry.generation})
 	}
-	rack.startTimer(now, index, true)
+	if entry.hasPort {
+		port := &attachedPort{device: arrival.Port, key: entry.key, allowedMACs: slices.Clone(arrival.MACs)}
+		if rack.ports.add(port); entry.activity == activityActive {
+			host.announceFloatingMACs(now, rack, port)
+		}
+	}
 	return nil
 }
 
-func (host *Host) insertVM(now fabric.Instant, rack *rack, settings config.VM, sequence fabric.Sequence) (slot, error) {
-	key := fabric.Key{VNI: settings.VNI, MAC: settings.MAC}
-	if !packet.IsValidKey(key) || sequence > fabric.MaxSequence {
-		return 0, wrapVMError(rack.id, key, ErrInvalidVM)
+func (rack *rack) recordArrival(now fabric.Instant, entry *vm) {
+	rack.vms.arrivalCount++
+	entry.arrivalOrder, entry.arrivedAt = rack.vms.arrivalCount, now
+}
+
+func (host *Host) readWallClock(now fabric.Instant) fabric.Sequence {
+	return fabric.Sequence(max(host.environment.WallClock.Add(now.Sub(host.environment.Now)), 1))
+}
+
+// ValidateArrival returns the error of AddVM that depends on arrival alone.
+func (host *Host) ValidateArrival(now fabric.Instant, arrival *Arrival) error {
+	isInvalid := func(mac fabric.MAC) bool { return !packet.IsValidKey(fabric.Key{VNI: arrival.VNI, MAC: mac}) }
+	switch {
+	case isInvalid(arrival.MAC) || slices.ContainsFunc(arrival.MACs, isInvalid):
+		return ErrInvalidVM
+	case len(slices.DeleteFunc(slices.Clone(arrival.MACs), packet.IsVRRPMAC)) > MaxAllowedMACs:
+		return ErrMACCount
+	case arrival.Sequence >= min(sequenceHeadroom+host.readWallClock(now), fabric.MaxSequence):
+		return ErrSequence
 	}
-	if sequence == 0 {
-		sequence = fabric.Sequence(max(host.environment.WallClock.Add(now.Sub(host.environment.Now)), 1))
+	return nil
+}
+
+func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (slot, error) {
+	key := fabric.Key{VNI: arrival.VNI, MAC: arrival.MAC}
+	if err := host.ValidateArrival(now, arrival); err != nil {
+		return 0, wrapVMError(rack.id, key, err)
 	}
+	entry := vm{
+		key: key, ip: arrival.IP, sequence: arrival.Sequence, presentAt: now, state: vmHosted,
+		isManaged: arrival.IsManaged, isMigration: arrival.IsMigration, hasPort: arrival.Port != nil, isRestored: arrival.IsRestored,
+	}
+	switch {
+	case arrival.State == node.VMInactive:
+		entry.activity = activityPrepared
+	case arrival.State == node.VMSuperseded:
+		entry.activity = activitySuperseded
+	case entry.sequence == 0:
+		entry.sequence = host.readWallClock(now)
+	}
+	rack.releaseFloatingMAC(key)
 	if index, isFound := rack.vms.byKey[key]; isFound {
 		previous := &rack.vms.entries[index]
 		if previous.state == vmHosted {
 			return 0, wrapVMError(rack.id, key, ErrDuplicateVM)
 		}
-		sequence = max(sequence, incrementSequence(previous.sequence))
+		entry.sequence = max(cmp.Or(entry.sequence, host.readWallClock(now)), incrementSequence(previous.sequence))
 		rack.vms.release(index)
 	}
-	return rack.vms.insert(vm{key: key, ip: settings.IP, sequence: sequence, presentAt: now, state: vmHosted, isManaged: settings.IsManaged}), nil
+	return rack.vms.insert(entry), nil
 }
 
 // RemoveVM ends the hosting of a VM that migrates away, and returns its last sequence number.
@@ -226,13 +300,14 @@ func (host *Host) RemoveVM(id fabric.RackID, key fabric.Key) (fabric.Sequence, e
 }
 
 // DeleteVM destroys a VM. The deletion of a managed VM is announced until a switch answers it.
-// An unmanaged VM just stops answering.
+// An unmanaged VM just stops answering, and the address of an inactive one belongs to another rack.
 func (host *Host) DeleteVM(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
 	rack, index, err := host.stopVM(id, key)
 	if err != nil {
 		return err
 	}
-	if entry := &rack.vms.entries[index]; entry.isManaged {
+	if entry := &rack.vms.entries[index]; entry.isManaged && (entry.activity == activityActive || entry.activity == activityFailed && !entry.hasLeft) {
+		entry.activity = activityActive
 		// With the same number, a late verdict on the live VM would pass for one on its deletion.
 		entry.sequence = incrementSequence(entry.sequence)
 		rack.startTimer(now, index, true)
@@ -242,8 +317,7 @@ func (host *Host) DeleteVM(now fabric.Instant, id fabric.RackID, key fabric.Key)
 	return nil
 }
 
-// stopVM marks a hosted VM deleted, and discards its unsent announcements.
-func (host *Host) stopVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) {
+func (host *Host) findVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return nil, 0, wrapVMError(id, key, ErrUnknownRack)
@@ -252,13 +326,25 @@ func (host *Host) stopVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) 
 	if entry == nil {
 		return nil, 0, wrapVMError(id, key, ErrUnknownVM)
 	}
-	rack.vms.markDeleted(index)
-	rack.removePort(key)
+	return rack, index, nil
+}
+
+// stopVM marks a hosted VM deleted, and discards its unsent announcements.
+func (host *Host) stopVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) {
+	rack, index, err := host.findVM(id, key)
+	if err == nil {
+		rack.vms.markDeleted(index)
+		rack.removePort(key)
+		rack.discardAnnouncements(key)
+	}
+	return rack, index, err
+}
+
+func (rack *rack) discardAnnouncements(key fabric.Key) {
 	for linkIndex := range rack.links {
 		link := &rack.links[linkIndex]
 		link.batch = slices.DeleteFunc(link.batch, func(unsent packet.Announcement) bool { return unsent.Key == key })
 	}
-	return rack, index, nil
 }
 
 func incrementSequence(sequence fabric.Sequence) fabric.Sequence {

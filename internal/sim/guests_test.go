@@ -112,7 +112,7 @@ func (s *guestScript) runGuests(duration time.Duration) {
 			output := g.output
 			g.output = nil
 			for _, frame := range output {
-				s.wakeRackHost(g.rack).HandlePortFrame(s.now, g.rack, g.key, frame)
+				s.wakeRackHost(g.rack).HandlePortFrame(s.now, s.now, g.rack, g.key, frame)
 			}
 		}
 	}

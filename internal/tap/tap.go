@@ -16,13 +16,24 @@ import (
 type Device struct {
 	// Descriptor is non-blocking. Each read or write is one Ethernet frame.
 	Descriptor int
-	MAC        fabric.MAC
-	MTU        int
+	// MAC is zero for a device of OpenInterface.
+	MAC fabric.MAC
+	MTU int
+	// redirection is nil for a device of Open.
+	redirection *redirection
 }
 
 // Open attaches to the existing TAP device name in the network namespace at namespacePath, or in the
 // process's own if that is empty.
-func Open(name, namespacePath string) (device *Device, err error) {
+func Open(name, namespacePath string) (*Device, error) {
+	device, err := openInNamespace(namespacePath, func() (*Device, error) { return openDevice(name) })
+	if err != nil {
+		return nil, fmt.Errorf("open TAP device %q: %w", name, err)
+	}
+	return device, nil
+}
+
+func openInNamespace(namespacePath string, open func() (*Device, error)) (device *Device, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -33,12 +44,10 @@ func Open(name, namespacePath string) (device *Device, err error) {
 				return
 			}
 		}
-		device, err = openDevice(name)
+		device, err = open()
 	}()
-	if <-done; err != nil {
-		return nil, fmt.Errorf("open TAP device %q: %w", name, err)
-	}
-	return device, nil
+	<-done
+	return device, err
 }
 
 func enterNamespace(path string) error {
@@ -71,10 +80,25 @@ func openDevice(name string) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	device := &Device{}
-	if device.MTU, err = readMTU(request); err != nil {
+	mtu, err := readMTU(request)
+	if err != nil {
 		return nil, err
 	}
+	device, err := attachDescriptor(name)
+	if err != nil {
+		return nil, fmt.Errorf("%w; expected a single-queue TAP device that is not in use. Attach one that a hypervisor opens as 'interface'", err)
+	}
+	device.MTU = mtu
+	return device, nil
+}
+
+// attachDescriptor opens the TAP device name. If that does not exist, it does so until Close.
+func attachDescriptor(name string) (*Device, error) {
+	request, err := unix.NewIfreq(name)
+	if err != nil {
+		return nil, err
+	}
+	device := &Device{}
 	if device.Descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
@@ -84,7 +108,7 @@ func openDevice(name string) (*Device, error) {
 	}
 	if err != nil {
 		device.Close()
-		return nil, fmt.Errorf("%w; expected a single-queue TAP device that is not in use", err)
+		return nil, err
 	}
 	// Ifreq has no accessor for the address, which follows the name and the address family.
 	device.MAC = fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
@@ -100,4 +124,7 @@ func (device *Device) WriteFrame(frame []byte) error {
 // Close releases the device, and leaves its interface in place.
 func (device *Device) Close() {
 	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
+	if device.redirection != nil {
+		device.redirection.handle.Close()
+	}
 }

@@ -3,18 +3,18 @@ package operatorcmd
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/cli/result"
-
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 const vmCallTimeout = 10 * time.Second
@@ -27,12 +27,24 @@ type vmOptions struct {
 
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "vm", Short: "Attach, migrate and detach the VMs and TAP devices of a rack process",
+		Use: "vm", Short: "Attach, list, migrate and detach the VMs of a rack process",
 		Example: "  evpn vm attach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ip 192.168.0.20",
 		Args:    cobra.NoArgs, RunE: result.ShowHelp,
 	}
-	command.AddCommand(newAttachCommand(), newMigrateCommand(), newDetachCommand())
+	command.AddCommand(newAttachCommand(), newVMListCommand(), newWaitCommand(), newPrepareCommand(), newActivateCommand(), newMigrateCommand(), newDetachCommand())
 	return command
+}
+
+func (options *vmOptions) newClient() *admin.Client { return admin.NewClient(options.socketPath) }
+
+func (options *vmOptions) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&options.socketPath, "admin", "", "admin `socket` of the rack process")
+	flags.Uint32Var((*uint32)(&options.vm.Rack), "rack", 0, "rack `ID`")
+	flags.Uint32Var((*uint32)(&options.vm.VNI), "vni", 0, "`VNI` of the tenant segment")
+	flags.TextVar(&options.vm.MAC, "mac", fabric.MAC(0), "MAC `address` of the VM")
+	flags.Lookup("mac").DefValue = ""
+	requireFlags(command, "admin")
 }
 
 // newCommand returns a command that prints the VM that run returns, after outcome.
@@ -46,76 +58,127 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 		}
 		return result.Write(command, vm, result.FormatLine("VM %v of VNI %d %s rack %d", vm.MAC, vm.VNI, outcome, vm.Rack))
 	}}
-	flags := command.Flags()
-	flags.StringVar(&options.socketPath, "admin", "", "admin `socket` of the rack process")
-	flags.Uint32Var((*uint32)(&options.vm.Rack), "rack", 0, "rack `ID`")
-	flags.Uint32Var((*uint32)(&options.vm.VNI), "vni", 0, "`VNI` of the tenant segment")
-	flags.TextVar(&options.vm.MAC, "mac", fabric.MAC(0), "MAC `address` of the VM")
-	flags.Lookup("mac").DefValue = ""
-	requireFlags(command, "admin", "rack", "vni")
+	options.addFlags(command)
+	requireFlags(command, "rack", "vni")
 	return command
 }
 
 func (options *vmOptions) detachVM(ctx context.Context, isMigration bool) (admin.VM, error) {
-	vm := &options.vm
-	return admin.NewClient(options.socketPath).DetachVM(ctx, admin.DetachRequest{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC, IsMigration: isMigration})
+	return options.newClient().DetachVM(ctx, admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: isMigration})
+}
+
+func getNamespacePath(nameOrPath string) string {
+	if nameOrPath == "" || strings.HasPrefix(nameOrPath, "/") {
+		return nameOrPath
+	}
+	return filepath.Join("/run/netns", nameOrPath)
+}
+
+func addDeviceFlags(command *cobra.Command, vm *admin.VM, prefix string) {
+	flags := command.Flags()
+	flags.StringVar(&vm.TAP, prefix+"tap", "", "existing TAP `device` whose interface is the VM")
+	flags.StringVar(&vm.Interface, prefix+"interface", "", "the host's `device` of the VM, such as a TAP device that QEMU has open")
+	flags.StringVar(&vm.Namespace, prefix+"netns", "", "`name` or absolute path of the device's network namespace")
 }
 
 func newAttachCommand() *cobra.Command {
 	var options vmOptions
+	var allowedMACs []string
 	vm := &options.vm
 	command := options.newCommand("attach", "Attach a VM to a tenant segment", "attached to", func(ctx context.Context) (admin.VM, error) {
-		if vm.Namespace != "" && !strings.HasPrefix(vm.Namespace, "/") {
-			vm.Namespace = filepath.Join("/run/netns", vm.Namespace)
+		vm.Namespace, vm.MACs = getNamespacePath(vm.Namespace), make([]fabric.MAC, len(allowedMACs))
+		for index, text := range allowedMACs {
+			if err := vm.MACs[index].UnmarshalText([]byte(text)); err != nil {
+				return *vm, fmt.Errorf("--macs: %w", err)
+			}
 		}
-		return admin.NewClient(options.socketPath).AttachVM(ctx, *vm)
+		return options.newClient().AttachVM(ctx, *vm)
 	})
-	command.Example = "  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20"
+	command.Long = "Attach a VM to a tenant segment. Repeating the command changes nothing. With --tap, --mac defaults to the device's address."
+	command.Example = `  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20
+  evpn vm attach --admin rack.sock --rack 1 --vni 100 --interface vm1 --mac 02:00:00:00:00:14 --managed`
+	addDeviceFlags(command, vm, "")
 	flags := command.Flags()
-	flags.StringVar(&vm.TAP, "tap", "", "existing TAP `device`, whose address is the default of --mac")
-	flags.StringVar(&vm.Namespace, "netns", "", "`name` or absolute path of the device's network namespace")
 	flags.TextVar(&vm.IP, "ip", fabric.IPv4(0), "IPv4 `address` of the VM")
 	flags.Lookup("ip").DefValue = ""
+	flags.StringSliceVar(&allowedMACs, "macs", nil, "further MAC `addresses` that the VM may send from")
 	flags.BoolVar(&vm.IsManaged, "managed", false, "announce a sequence number instead of RARP and gratuitous ARP")
+	flags.Uint64Var((*uint64)(&vm.Sequence), "sequence", 0, "`number` of a managed VM, above that of its previous location (default: the wall clock)")
+	flags.BoolVar(&vm.IsInactive, "inactive", false, "leave the address where it is until the guest's first RARP, or 'evpn vm activate'")
 	return command
 }
 
 func newDetachCommand() *cobra.Command {
 	var options vmOptions
-	command := options.newCommand("detach", "Delete a VM and release its TAP device", "detached from", func(ctx context.Context) (admin.VM, error) {
-		return options.detachVM(ctx, false)
+	command := options.newCommand("detach", "Delete a VM and release its device", "detached from", func(ctx context.Context) (admin.VM, error) {
+		return options.detachVM(ctx, options.vm.IsMigration)
 	})
 	command.Example = "  evpn vm detach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14"
+	command.Flags().BoolVar(&options.vm.IsMigration, "migration", false, "the VM has moved to another rack, so do not withdraw its address")
 	requireFlags(command, "mac")
 	return command
 }
 
-func newMigrateCommand() *cobra.Command {
+func writeVMs(list ...admin.VMStatus) func(io.Writer) error {
+	return func(output io.Writer) error {
+		var rows [][]field
+		for _, vm := range list {
+			sequence := ""
+			if vm.Sequence != 0 {
+				sequence = fmt.Sprint(uint64(vm.Sequence))
+			}
+			rows = append(rows, []field{
+				{"rack", vm.Rack}, {"vni", vm.VNI}, {"mac", vm.MAC}, {"ip", vm.IP}, {"state", vm.State}, {"sequence", sequence},
+				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(vm.MACs)}, {"cause", vm.Cause},
+			})
+		}
+		return writeTable(output, rows)
+	}
+}
+
+func newVMListCommand() *cobra.Command {
 	var options vmOptions
-	var destinationRack uint32
-	var destinationSocket string
-	command := options.newCommand("migrate", "Move a VM to another rack", "migrated to", func(ctx context.Context) (admin.VM, error) {
-		departed, err := options.detachVM(ctx, true)
-		if err != nil {
-			return departed, err
-		}
-		vm := departed
-		vm.Rack = fabric.RackID(destinationRack)
-		if vm, err = admin.NewClient(cmp.Or(destinationSocket, options.socketPath)).AttachVM(ctx, vm); err == nil {
-			return vm, nil
-		}
-		if ctx.Err() != nil {
-			// The destination may still attach the VM, so a rollback could leave it in both racks.
-			return vm, fmt.Errorf("the VM left rack %d, and rack %d did not confirm it: %w", departed.Rack, destinationRack, err)
-		}
-		if _, rollbackErr := admin.NewClient(options.socketPath).AttachVM(ctx, departed); rollbackErr != nil {
-			return vm, fmt.Errorf("the VM is in no rack: %w", errors.Join(err, rollbackErr))
-		}
-		return vm, fmt.Errorf("the VM stays in rack %d: %w", departed.Rack, err)
-	})
-	command.Example = "  evpn vm migrate --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2"
-	command.Flags().Uint32Var(&destinationRack, "to-rack", 0, "`ID` of the destination rack")
-	command.Flags().StringVar(&destinationSocket, "to-admin", "", "admin `socket` of the destination's process, if it is another")
-	requireFlags(command, "mac", "to-rack")
+	command := &cobra.Command{
+		Use: "list", Short: "List the VMs of a rack process, with their states", Example: "  evpn vm list --admin rack.sock --vni 100", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
+			defer cancel()
+			list, err := admin.ListVMs.Call(ctx, options.newClient(), admin.VMFilter(options.vm.GetName()))
+			if err != nil {
+				return err
+			}
+			return result.Write(command, list, writeVMs(list...))
+		},
+	}
+	options.addFlags(command)
+	return command
+}
+
+func newWaitCommand() *cobra.Command {
+	var options vmOptions
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use: "wait", Short: "Wait until a VM's address is durable in its rack", Args: cobra.NoArgs,
+		Long:    "Wait until a VM's address is durable in its rack. The exit code is 1 if the VM is refused, has failed, or is in another state at the timeout.",
+		Example: "  evpn vm wait --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --timeout 30s",
+		RunE: func(command *cobra.Command, _ []string) error {
+			if timeout <= 0 {
+				return fmt.Errorf("--timeout is %v, expected a positive duration", timeout)
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout+vmCallTimeout)
+			defer cancel()
+			vm, err := admin.WaitForVM.Call(ctx, options.newClient(), admin.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: timeout.Seconds()})
+			if err == nil {
+				err = result.Write(command, vm, writeVMs(vm))
+			}
+			if err == nil && vm.State != node.VMDurable {
+				return result.NewNegative(fmt.Errorf("the VM is %s, not durable", vm.State))
+			}
+			return err
+		},
+	}
+	options.addFlags(command)
+	command.Flags().DurationVar(&timeout, "timeout", admin.DefaultWaitSeconds*time.Second, "how long to wait")
+	requireFlags(command, "rack", "vni", "mac")
 	return command
 }

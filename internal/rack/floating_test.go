@@ -20,7 +20,7 @@ func TestVirtualMACFollowsItsLastSender(t *testing.T) {
 	expectDelivery := func(description string, senderIndex int, source, destination fabric.MAC, expected [3]int) {
 		t.Helper()
 		ports = [3]recordingPort{}
-		f.host.HandlePortFrame(f.Now, testRack, getKey(makeVM(1+senderIndex, false)), encodeFrame(source, destination))
+		f.host.HandlePortFrame(f.Now, f.Now, testRack, getKey(makeVM(1+senderIndex, false)), encodeFrame(source, destination))
 		if counts := [3]int{len(ports[0].frames), len(ports[1].frames), len(ports[2].frames)}; counts != expected {
 			t.Errorf("%s: the ports got %v frames, expected %v", description, counts, expected)
 		}

@@ -1,0 +1,64 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
+	const stay = time.Minute
+	for name, test := range map[string]struct {
+		age, stay     time.Duration
+		epochError    uint32
+		rivalAge      time.Duration
+		expectedCount uint64
+	}{
+		"recent":                         {stay: stay, rivalAge: time.Hour, expectedCount: 1},
+		"delayed":                        {age: maxPresenceAge / 2, stay: stay, rivalAge: time.Hour, expectedCount: 1},
+		"older than a tombstone can be":  {age: 2 * maxPresenceAge, stay: stay, rivalAge: time.Hour},
+		"token of another process":       {stay: stay, epochError: 2, rivalAge: time.Hour},
+		"shorter than the clock's error": {age: time.Millisecond, rivalAge: time.Hour},
+		"before another rack's claim":    {age: maxPresenceAge * 3 / 4, stay: stay, rivalAge: maxPresenceAge / 4},
+	} {
+		f := newConvergedFixture(t)
+		rival := remoteAddress
+		rival.Sequence = fabric.Sequence(f.edge.clock.Read(f.Now).Add(-test.rivalAge))
+		f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &rival)
+		sentAt := f.edge.clock.Read(f.Now).Add(-test.age)
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: packet.AppendRARP(nil, remoteMAC),
+			Presence: packet.Presence{Epoch: f.edge.epoch + test.epochError, SeenAt: fabric.Timestamp(f.Now.Add(-test.age)), Stay: test.stay},
+		}))
+		if count := f.edge.counters.Advertised; count != test.expectedCount {
+			t.Errorf("%s: %d routes, expected %d", name, count, test.expectedCount)
+		} else if route := f.edge.learner.tasks[localKey{rival.Key, localRack}].record; count > 0 && fabric.Timestamp(route.Sequence) > sentAt {
+			t.Errorf("%s: the number %d is after the frame, at %d", name, route.Sequence, sentAt)
+		}
+	}
+}
+
+func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
+	f, pinned := newConvergedFixture(t), remoteAddress
+	pinned.Sequence = fabric.MaxSequence
+	f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &pinned)
+	reply := packet.AppendRARP(nil, remoteMAC)
+	for range 1000 {
+		date := packet.Presence{Epoch: f.edge.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: time.Minute}
+		if reply != nil {
+			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Presence: date, Frame: reply}))
+		}
+		f.RunFor(time.Millisecond)
+		reply = nil
+		for _, frame := range f.takeFrames(rackHost.Address) {
+			probe, _ := packet.DecodeARP(frame)
+			reply = packet.AppendARPReply(nil, &probe, remoteMAC)
+		}
+	}
+	if count := f.edge.counters.Probes; count == 0 || count > uint64(len(roundIntervals)*probesPerRound) {
+		t.Errorf("%d probes in 1 s, expected at most the rounds of one task", count)
+	}
+}

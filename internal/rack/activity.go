@@ -1,0 +1,177 @@
+package rack
+
+import (
+	"cmp"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A port can outlive its guest's stay, and precede it. So only the guest's own frames, or the orchestrator's
+// word, make a rack take an address from another.
+
+// activity tells whether a hosted VM sends, receives and is announced.
+type activity uint8
+
+const (
+	activityActive activity = iota
+	// activityPrepared is the destination of a migration, until ActivateVM or the guest's first RARP.
+	activityPrepared
+	// activitySuperseded has lost its address to another rack, until its guest sends another frame.
+	activitySuperseded
+	// activityFailed has lost its device.
+	activityFailed
+)
+
+const (
+	// announcementPeriod covers the RARP frames with which a hypervisor announces one migration.
+	announcementPeriod = time.Second
+	// minPortStay is how long a real guest stays after its first frame, at least: no live migration is faster.
+	// One frame therefore suffices for a switch's clock wait.
+	minPortStay = 100 * time.Millisecond
+)
+
+// SetChangeObserver sets the function that is called when the VMStatus of a VM with key changes by itself, in a
+// way that must survive a restart. It must not call the host.
+func (host *Host) SetChangeObserver(observeChange func(id fabric.RackID, key fabric.Key)) {
+	host.observeChange = observeChange
+}
+
+// ActivateVM moves the address of an inactive VM to rack id. It does nothing to an active one.
+func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+	rack, index, err := host.findVM(id, key)
+	if err != nil {
+		return err
+	}
+	switch rack.vms.entries[index].activity {
+	case activityFailed:
+		return wrapVMError(id, key, ErrFailedVM)
+	case activityPrepared, activitySuperseded:
+		host.beginStay(now, now, rack, index)
+	case activityActive:
+	}
+	return nil
+}
+
+// FailVM stops announcing a VM whose device is gone, so its address ages out unless another rack takes it.
+func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
+	rack, index, err := host.findVM(id, key)
+	if err != nil {
+		return
+	}
+	if port := rack.ports.byKey[key]; port != nil {
+		for len(port.floatingMACs) > 0 {
+			rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: port.floatingMACs[0]})
+		}
+		port.device = nil
+	}
+	// The device of a VM that has migrated away goes with its hypervisor process.
+	entry := &rack.vms.entries[index]
+	entry.hasLeft = entry.hasLeft || entry.activity != activityActive
+	rack.deactivate(entry, activityFailed)
+}
+
+func (rack *rack) deactivate(entry *vm, reason activity) {
+	entry.activity, entry.announcement, entry.senderIP, entry.isAccepted = reason, 0, 0, false
+	rack.vms.setPending(entry, false)
+	rack.discardAnnouncements(entry.key)
+}
+
+func (host *Host) supersedeVM(now fabric.Instant, rack *rack, entry *vm) {
+	rack.deactivate(entry, activitySuperseded)
+	owner := entry.key
+	if port := rack.ports.byKey[entry.key]; port != nil {
+		owner, port.supersededAt = port.key, now
+	}
+	host.observeChange(rack.id, owner)
+}
+
+// handleRejection raises the number of a managed VM above winning. A higher number may be that of the VM's
+// next stay, so a real guest must first show that it is still here.
+func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, winning fabric.Sequence) {
+	entry := &rack.vms.entries[index]
+	isHigher := winning > entry.sequence
+	host.counters.Rejections++
+	entry.sequence, entry.mayHaveExpired, entry.isAccepted = winning, false, false
+	if isHigher && (entry.hasPort || entry.isRestored) {
+		host.supersedeVM(now, rack, entry)
+		if port := rack.ports.byKey[entry.key]; port != nil {
+			host.probeOwner(now, port, entry)
+		}
+		return
+	}
+	entry.sequence++
+	rack.startTimer(now, index, true)
+	host.observeChange(rack.id, entry.key)
+}
+
+// activate announces the VM at index, under a number above the one that has superseded it.
+func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
+	entry := &rack.vms.entries[index]
+	previous, owner := entry.activity, entry.key
+	switch {
+	case previous == activitySuperseded:
+		entry.sequence = incrementSequence(entry.sequence)
+	case entry.sequence == 0:
+		entry.sequence = host.readWallClock(now)
+	}
+	entry.activity, entry.isAccepted = activityActive, false
+	rack.recordArrival(now, entry)
+	rack.startTimer(now, index, true)
+	if port := rack.ports.byKey[entry.key]; port != nil {
+		owner = port.key
+	}
+	if previous != activityActive {
+		host.observeChange(rack.id, owner)
+	}
+}
+
+// beginStay follows the first sign, no earlier than seenAt, that the guest of the VM at index is here.
+func (host *Host) beginStay(now, seenAt fabric.Instant, rack *rack, index slot) {
+	entry := &rack.vms.entries[index]
+	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortStay), entry.isMigration || entry.activity != activityActive
+	if entry.activity != activityActive || !entry.isManaged {
+		host.activate(now, rack, index)
+	}
+	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
+		host.announceFloatingMACs(now, rack, port)
+	}
+}
+
+// admitPortFrame records that the guest of port has sent frame. It returns the source VM, or nil if it drops frame.
+func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) *vm {
+	index, entry := rack.vms.findHosted(port.key)
+	mac, isRARP := packet.GetSource(frame), packet.GetEtherType(frame) == packet.EtherTypeRARP
+	// The activation of a restored VM may not have been saved.
+	if entry.activity == activityFailed || entry.activity == activityPrepared && (mac != port.key.MAC || !isRARP && !entry.isRestored) {
+		host.counters.PortInactive++
+		return nil
+	}
+	if mac != port.key.MAC {
+		if index, entry = host.claimFloatingMAC(now, rack, port, mac); entry == nil {
+			host.counters.PortSource++
+			return nil
+		}
+	} else if ip := packet.GetClaimedIP(frame); ip.IsUnicast() {
+		port.lastIP = ip
+	}
+	switch {
+	case entry.activity == activitySuperseded && sentAfter < port.supersededAt && !isProbeReply(frame):
+		// The guest may have sent it just before it left.
+		host.counters.PortInactive++
+		return nil
+	case entry.seenAt == 0 || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
+		host.beginStay(now, sentAfter, rack, index)
+	case entry.activity == activitySuperseded:
+		// The stay continues, so that the switches back off if the MAC is alive in two racks.
+		host.activate(now, rack, index)
+	}
+	// beginStay may have moved the entries.
+	entry = &rack.vms.entries[index]
+	entry.seenAt, entry.unansweredProbeCount = max(entry.seenAt, sentAfter), 0
+	if entry.announcement != 0 {
+		entry.senderIP = cmp.Or(packet.GetClaimedIP(frame).ToIPv4(), entry.senderIP)
+	}
+	return entry
+}

@@ -1,0 +1,157 @@
+package rack
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
+)
+
+func newPortFixture(t *testing.T, arrival Arrival) (*fixture, *recordingPort) {
+	f, port := newFixture(t, nil), &recordingPort{}
+	arrival.Port = port
+	f.requireNoError(f.host.AddVM(f.Now, testRack, arrival))
+	return f, port
+}
+
+func (f *fixture) expectState(vm config.VM, expected node.VMState) {
+	f.t.Helper()
+	if status, err := f.host.GetVM(testRack, getKey(vm)); err != nil || status.State != expected {
+		f.t.Fatalf("the state is %q with error %v, expected %q", status.State, err, expected)
+	}
+}
+
+func newDataFrame(source fabric.MAC) []byte {
+	return packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: makeVM(99, false).MAC})
+}
+
+func TestPreparedPortWaitsForRARP(t *testing.T) {
+	vm := makeVM(1, true)
+	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 10, State: node.VMInactive})
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.deliverFrame(0, testVNI, packet.AppendRARP(nil, 2))
+	f.host.AnnounceAll(f.Now)
+	f.RunFor(2500 * time.Millisecond)
+	outputs := f.TakeOutputs()
+	isClaim := func(output racktest.Output) bool {
+		return len(output.Announcements) != 1 || !output.Announcements[0].IsQuery
+	}
+	if len(outputs) != 3*linkCount || slices.ContainsFunc(outputs, isClaim) || len(port.frames) > 0 {
+		t.Fatalf("got %+v and %d frames on the port, expected only one query per second and link", outputs, len(port.frames))
+	}
+	f.expectPendingCount(0)
+	f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))
+	f.expectOutputs(0, "0s RARP", "0s #10")
+	f.deliverVerdict(vm, 10, 10, true)
+	f.expectState(vm, node.VMDurable)
+}
+
+func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
+	vm := makeVM(1, true)
+	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 100})
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.expectOutputs(0, "0s #100")
+	f.deliverVerdict(vm, 100, 100, false)
+	f.expectOutputs(time.Millisecond, "0s #101")
+
+	f.deliverVerdict(vm, 101, 200, false)
+	f.host.HandlePortFrame(f.Now, f.Now.Add(-time.Millisecond), testRack, getKey(vm), newDataFrame(vm.MAC))
+	f.host.AnnounceAll(f.Now)
+	f.expectOutputs(3 * time.Second)
+	if f.expectState(vm, node.VMSuperseded); len(port.frames) == 0 {
+		t.Error("the guest was not probed")
+	}
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.expectOutputs(0, "0s #201")
+
+	f.deliverVerdict(vm, 201, 300, false)
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.expectOutputs(time.Second)
+}
+
+func TestProbeOfGuestIsNoAddressConflict(t *testing.T) {
+	vm := makeVM(1, false)
+	f, port := newPortFixture(t, Arrival{VM: vm})
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.RunFor(time.Second)
+	f.TakeOutputs()
+	for _, destination := range []fabric.MAC{vm.MAC, vm.MAC, fabric.BroadcastMAC} {
+		f.deliverFrame(0, testVNI, packet.AppendIPProbe(nil, packet.Probe{Tag: 1, Nonce: uint32(len(port.frames))}, destination, vm.IP.ToIP()))
+	}
+	for _, frame := range port.frames {
+		// RFC 5227 section 2.1.1.
+		if arp, _ := packet.DecodeARP(frame); arp.SenderIP == vm.IP || arp.SenderIP == 0 && arp.SenderMAC != vm.MAC {
+			t.Errorf("the guest got %+v, which is a conflict", arp)
+		}
+	}
+	first, _ := packet.DecodeARP(port.frames[0])
+	f.sendFromPort(vm, packet.AppendARPReply(nil, &first, vm.MAC))
+	var nonces []uint32
+	for _, output := range f.TakeOutputs() {
+		if probe, _ := packet.DecodeProbeMAC(packet.GetDestination(output.Frame)); packet.GetSourceIP(output.Frame) == vm.IP {
+			nonces = append(nonces, probe.Nonce)
+		}
+	}
+	if expected := []uint32{0, 1, 3}; !slices.Equal(nonces, expected) {
+		t.Errorf("the replies have the nonces %v, expected %v", nonces, expected)
+	}
+}
+
+func TestStoppedGuestEndsItsAnnouncement(t *testing.T) {
+	vm := makeVM(1, false)
+	f, _ := newPortFixture(t, Arrival{VM: vm})
+	f.RunFor(3 * time.Second)
+	f.expectPendingCount(0)
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.RunFor(3 * time.Second)
+	f.expectPendingCount(1)
+	for range maxUnansweredProbes {
+		f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP))
+	}
+	f.RunFor(maxRetryDelay)
+	f.expectPendingCount(0)
+}
+
+func TestVRRPAdvertisementSuggestsItsVirtualMAC(t *testing.T) {
+	const virtualMAC fabric.MAC = 0x00005e000107
+	encodeAdvertisement := func(source fabric.MAC) []byte {
+		// The source port takes the position of the version, the type and the router's ID.
+		frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: source, DestinationMAC: 0x01005e000012, SourcePort: 0x3107})
+		frame[packet.EthernetHeaderSize+9] = 112
+		return frame
+	}
+	vm, key := makeVM(1, false), fabric.Key{VNI: testVNI, MAC: virtualMAC}
+	f, _ := newPortFixture(t, Arrival{VM: vm})
+	f.sendFromPort(vm, encodeAdvertisement(vm.MAC))
+	f.RunFor(0)
+	if !slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool {
+		return packet.GetSource(output.Frame) == virtualMAC && output.Presence.SeenAt == 0
+	}) {
+		t.Error("the virtual MAC has no announcement without a date")
+	}
+	if f.deliverFrame(0, testVNI, encodeAdvertisement(makeVM(2, false).MAC)); f.host.HasVM(testRack, key) {
+		t.Error("the virtual MAC is active after the advertisement of a master in another rack")
+	}
+}
+
+func TestRefusedDeletionIsDropped(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	refuse := func() {
+		for _, link := range f.Links {
+			f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: getKey(vm), Refusal: packet.RefusedSegment}}})
+		}
+	}
+	refuse()
+	if f.expectState(vm, node.VMRefused); f.getStatus().Reasons[0].Kind != node.ReasonVMsRefused {
+		t.Errorf("the reasons are %v, expected the refusal first", f.getStatus().Reasons)
+	}
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	if refuse(); !f.getStatus().IsSettled {
+		t.Errorf("the rack is not settled: %v", f.getStatus().Reasons)
+	}
+}

@@ -1,0 +1,83 @@
+package rack
+
+import (
+	"fmt"
+	"maps"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// admission holds the latest answer of each switch to whether the rack may host one VM.
+type admission map[fabric.RouterID]packet.Refusal
+
+// QueryAdmission asks the switches that have not answered yet whether rack id may host its VM with key.
+// VMStatus has the result.
+func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabric.Key) {
+	if rack, index, err := host.findVM(id, key); err == nil {
+		answers := rack.getAdmission(key)
+		host.sendQueries(now, rack, &rack.vms.entries[index], answers)
+	}
+}
+
+// sendQueries skips the switches in answers. A query also makes a switch join the tenant segment.
+func (host *Host) sendQueries(now fabric.Instant, rack *rack, entry *vm, answers admission) {
+	for index := range rack.links {
+		if link := &rack.links[index]; link.isAwaited(answers) {
+			host.queueEntry(now, rack, link, packet.Announcement{Key: entry.key, IsQuery: true})
+		}
+	}
+}
+
+// isAwaited reports whether the switch of link can answer, and is not in answers.
+func (link *link) isAwaited(answers admission) bool {
+	_, isAnswered := answers[link.peer.RouterID]
+	return !isAnswered && link.session.IsUp() && link.token.epoch != 0
+}
+
+func (rack *rack) getAdmission(key fabric.Key) admission {
+	table := &rack.vms
+	if table.admissions[key] == nil {
+		table.admissions[key] = admission{}
+	}
+	return table.admissions[key]
+}
+
+// recordAdmission keeps no state for a VM that has neither been queried nor refused. An acceptance ends
+// the announcement, so nothing would correct the other switches' refusals afterwards.
+func (rack *rack) recordAdmission(source *link, verdict *packet.Verdict) {
+	if verdict.IsAccepted {
+		maps.DeleteFunc(rack.vms.admissions[verdict.Key], func(_ fabric.RouterID, refusal packet.Refusal) bool { return refusal != packet.NotRefused })
+	}
+	if verdict.Refusal != packet.NotRefused || rack.vms.admissions[verdict.Key] != nil {
+		rack.getAdmission(verdict.Key)[source.peer.RouterID] = verdict.Refusal
+	}
+}
+
+// isRefusedByAll reports whether no switch that is up would take an announcement of key.
+func (rack *rack) isRefusedByAll(key fabric.Key) bool {
+	for index := range rack.links {
+		if link := &rack.links[index]; link.session.IsUp() && rack.vms.admissions[key][link.peer.RouterID] == packet.NotRefused {
+			return false
+		}
+	}
+	return true
+}
+
+// describeRefusal returns why a switch refuses key, or "", and whether every switch that is up has answered.
+func (rack *rack) describeRefusal(key fabric.Key) (cause string, isComplete bool) {
+	answers := rack.vms.admissions[key]
+	isComplete = true
+	for index := range rack.links {
+		link := &rack.links[index]
+		isComplete = isComplete && !link.isAwaited(answers)
+		switch answers[link.peer.RouterID] {
+		case packet.RefusedSegment:
+			cause = fmt.Sprintf("VNI %d is not in the segments of the link of switch %v to rack %d", key.VNI, link.peer.RouterID, rack.id)
+		case packet.RefusedAddressLimit:
+			cause = fmt.Sprintf("rack %d is at limits.addresses_per_rack of switch %v", rack.id, link.peer.RouterID)
+		case packet.NotRefused:
+		}
+	}
+	return cause, isComplete
+}

@@ -1,0 +1,94 @@
+package rack
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A port may also send from its allowed MACs and from those of VRRP. Such a MAC floats: the rack hosts it as an
+// unmanaged VM on the port that has sent from it last, because it can fail over to another guest.
+
+// MaxAllowedMACs bounds Arrival.MACs, apart from the virtual MACs of VRRP.
+const MaxAllowedMACs = 64
+
+func (port *attachedPort) isAllowed(mac fabric.MAC) bool {
+	return mac == port.key.MAC || packet.IsVRRPMAC(mac) || slices.Contains(port.allowedMACs, mac)
+}
+
+// claimFloatingMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address.
+func (host *Host) claimFloatingMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) (slot, *vm) {
+	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
+	if previous := rack.ports.byKey[key]; previous != port {
+		if rack.releaseFloatingMAC(key) {
+			host.observeChange(rack.id, previous.key)
+		}
+		if _, isTaken := rack.vms.byKey[key]; isTaken {
+			return 0, nil
+		}
+		rack.vms.insert(vm{key: key, presentAt: now, state: vmHosted, hasPort: true})
+		rack.ports.byKey[key], port.floatingMACs = port, append(port.floatingMACs, mac)
+		host.observeChange(rack.id, port.key)
+	}
+	return rack.vms.findHosted(key)
+}
+
+// releaseFloatingMAC reports whether key was a floating MAC of a port.
+func (rack *rack) releaseFloatingMAC(key fabric.Key) bool {
+	if port := rack.ports.byKey[key]; port == nil || port.key == key {
+		return false
+	}
+	rack.removePort(key)
+	index, _ := rack.vms.findHosted(key)
+	rack.vms.markDeleted(index)
+	rack.vms.release(index)
+	return true
+}
+
+// suggestFloatingMAC announces a MAC that port probably has, but has not sent from. The announcement has no
+// date, so the switches learn the MAC only if the guest answers their probe.
+func (host *Host) suggestFloatingMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) {
+	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
+	if _, current := rack.vms.findActive(key); current != nil && rack.ports.byKey[key] == port {
+		return
+	}
+	if index, entry := host.claimFloatingMAC(now, rack, port, mac); entry != nil {
+		rack.announceUnseen(now, index)
+	}
+}
+
+// yieldFloatingMAC deactivates a floating MAC that frame, from a link, shows in use in another rack.
+func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+	key := fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}
+	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
+		key.MAC = mac
+	}
+	if port := rack.ports.byKey[key]; port != nil && port.key != key {
+		if _, entry := rack.vms.findActive(key); entry != nil {
+			host.supersedeVM(now, rack, entry)
+		}
+	}
+}
+
+// announceFloatingMACs suggests each MAC that may have arrived with the guest of port.
+func (host *Host) announceFloatingMACs(now fabric.Instant, rack *rack, port *attachedPort) {
+	for _, mac := range port.allowedMACs {
+		// Within the rack, a MAC moves only by a frame from it.
+		if _, isTaken := rack.vms.byKey[fabric.Key{VNI: port.key.VNI, MAC: mac}]; !isTaken {
+			host.claimFloatingMAC(now, rack, port, mac)
+		}
+	}
+	for _, mac := range port.floatingMACs {
+		if index, entry := rack.vms.findHosted(fabric.Key{VNI: port.key.VNI, MAC: mac}); entry.seenAt == 0 || now.Sub(entry.presentAt) > announcementPeriod {
+			rack.announceUnseen(now, index)
+		}
+	}
+}
+
+// announceUnseen announces a floating MAC as one whose guest has sent nothing yet.
+func (rack *rack) announceUnseen(now fabric.Instant, index slot) {
+	entry := &rack.vms.entries[index]
+	entry.activity, entry.presentAt, entry.seenAt, entry.isAccepted = activityActive, now, 0, false
+	rack.startTimer(now, index, true)
+}

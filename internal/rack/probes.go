@@ -1,0 +1,183 @@
+package rack
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A real guest gets a switch's ARP probe in the form of packet.AppendSelfProbe, which changes nothing in it and
+// passes its reverse-path filter. The answer to that does not name the probe, so the rack remembers them.
+// Any other frame answers too, for the MAC alone, so a guest need not have an IP address or answer ARP.
+
+const (
+	maxOpenProbes = 64
+	// probeLifetime is how long a probe whose MAC has answered still waits for an answer at its IP.
+	probeLifetime = time.Second
+	// maxUnansweredProbes ends the resending of an announcement whose guest has stopped.
+	maxUnansweredProbes = 32
+)
+
+type openProbe struct {
+	request packet.ARP
+	target  fabric.MAC
+	sentAt  fabric.Instant
+	// awaitsFrame means that any frame of target is an answer.
+	awaitsFrame bool
+}
+
+// guestProber holds the unanswered ARP probes of one port, oldest first.
+type guestProber struct {
+	open []openProbe
+	// ignoresSelfProbes is set for a guest that has answered only a probe's original form, as BSD and a macvlan do.
+	ignoresSelfProbes bool
+}
+
+// isProbeReply also recognizes the answer to packet.AppendSelfProbe.
+func isProbeReply(frame []byte) bool {
+	destination := packet.GetDestination(frame)
+	_, isProbe := packet.DecodeProbeMAC(destination)
+	return isProbe || destination == packet.GetSource(frame)
+}
+
+// handleProbe serves a frame from a probe MAC, which has arrived on ingress. isSuperseded means that the
+// switch has the destination in another rack.
+func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni fabric.VNI, frame []byte, isSuperseded bool) {
+	request, isARP := packet.DecodeARP(frame)
+	destination := packet.GetDestination(frame)
+	if destination.IsMulticast() {
+		host.searchIP(now, rack, vni, frame, &request)
+		return
+	}
+	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
+	if target == nil || target.activity == activityPrepared || target.activity == activityFailed {
+		return
+	}
+	if isARP && request.TargetMAC == 0 && target.isManaged && target.activity == activityActive {
+		// The guest does not know the sequence number, so its own reply confirms only its IP.
+		host.counters.ProbesAnswered++
+		host.queueAnnouncement(now, rack, ingress, target)
+		return
+	}
+	port := rack.ports.byKey[target.key]
+	if port == nil {
+		if request.TargetIP == 0 {
+			request.TargetIP = target.ip
+		}
+		if isARP && host.answerARP(now, rack, target, &request) {
+			host.counters.ProbesAnswered++
+		}
+		return
+	}
+	if isSuperseded && !target.isManaged && target.isAccepted {
+		host.supersedeVM(now, rack, target)
+	}
+	if isARP {
+		host.probeGuest(now, rack, port, target, &request)
+	} else {
+		host.writeToPort(port, frame)
+	}
+}
+
+// searchIP passes a broadcast probe to each VM of vni.
+func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte, request *packet.ARP) {
+	if request.Operation != packet.ARPRequest {
+		host.writeToPorts(rack, vni, frame)
+		return
+	}
+	for _, port := range rack.ports.byVNI[vni] {
+		for _, mac := range append([]fabric.MAC{port.key.MAC}, port.floatingMACs...) {
+			if _, target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}); target != nil {
+				host.writeProbe(now, port, mac, request)
+			}
+		}
+	}
+	if index, isFound := rack.vms.byIP[ipKey{vni, request.TargetIP}]; isFound && host.answerARP(now, rack, &rack.vms.entries[index], request) {
+		host.counters.ProbesAnswered++
+	}
+}
+
+func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort, target *vm, request *packet.ARP) {
+	if request.TargetIP == 0 {
+		request.TargetIP = target.ip
+	}
+	target.unansweredProbeCount = min(target.unansweredProbeCount+1, maxUnansweredProbes)
+	if host.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
+		host.answerProbes(now, rack, port, target, nil)
+	}
+}
+
+// probeOwner makes the guest of a superseded VM send a frame, if it is still here and has a known IP.
+func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) {
+	ip := port.lastIP
+	if owner.ip != 0 && ip.ToIPv4() == 0 {
+		ip = owner.ip.ToIP()
+	}
+	if !ip.IsUnicast() {
+		return
+	}
+	host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, owner.key.MAC, ip)
+	if request, isARP := packet.DecodeARP(host.frame); isARP {
+		// There is no retry that could use the other form.
+		host.writeToPort(port, host.frame)
+		host.writeProbe(now, port, owner.key.MAC, &request)
+	} else {
+		host.writeToPort(port, host.frame)
+	}
+}
+
+// writeProbe adds the original form of request if the guest has left an earlier probe for that IP unanswered.
+func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
+	prober := &port.prober
+	isRetry := slices.ContainsFunc(prober.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
+	if len(prober.open) == maxOpenProbes {
+		prober.open = slices.Delete(prober.open, 0, 1)
+	}
+	prober.open = append(prober.open, openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
+	if request.TargetIP == 0 {
+		return
+	}
+	host.frame = packet.AppendSelfProbe(host.frame[:0], request, target)
+	if host.writeToPort(port, host.frame); isRetry || prober.ignoresSelfProbes {
+		host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
+		host.writeToPort(port, host.frame)
+	}
+}
+
+func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {
+	return probe.target == target && probe.request.TargetIP == ip
+}
+
+// answerProbes sends the replies that frame, from source, stands for. It reports whether frame has no other use.
+func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) (isConsumed bool) {
+	prober := &port.prober
+	if len(prober.open) == 0 {
+		return frame != nil && packet.GetDestination(frame) == source.key.MAC
+	}
+	reply, _ := packet.DecodeARP(frame)
+	isAnswer := reply.Operation == packet.ARPReply && isProbeReply(frame)
+	prober.open = slices.DeleteFunc(prober.open, func(probe openProbe) bool {
+		if !isAnswer || !probe.isFor(source.key.MAC, reply.SenderIP) {
+			return !probe.awaitsFrame && now.Sub(probe.sentAt) > probeLifetime
+		}
+		isConsumed, prober.ignoresSelfProbes = true, prober.ignoresSelfProbes || reply.TargetMAC != source.key.MAC
+		host.sendProbeReply(now, rack, source, probe.request)
+		return true
+	})
+	for index := range prober.open {
+		if probe := &prober.open[index]; probe.awaitsFrame && probe.target == source.key.MAC {
+			request := probe.request
+			probe.awaitsFrame, request.TargetIP = false, source.senderIP
+			host.sendProbeReply(now, rack, source, request)
+		}
+	}
+	return isConsumed || frame != nil && packet.GetDestination(frame) == source.key.MAC
+}
+
+func (host *Host) sendProbeReply(now fabric.Instant, rack *rack, source *vm, request packet.ARP) {
+	host.counters.ProbesAnswered++
+	host.frame = packet.AppendARPReply(host.frame[:0], &request, source.key.MAC)
+	host.sendFrame(now, rack, source, host.frame)
+}

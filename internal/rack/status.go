@@ -1,0 +1,103 @@
+package rack
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// VMStatus describes a hosted VM.
+type VMStatus struct {
+	config.VM
+	Rack fabric.RackID
+	// Sequence is zero for an unmanaged VM, and for a prepared one that will take the wall clock.
+	// For a superseded VM it is the number of the other rack.
+	Sequence fabric.Sequence
+	// MACs is Arrival.MACs for the VM's next rack.
+	MACs  []fabric.MAC
+	State node.VMState
+	// Refusal is the cause of node.VMRefused.
+	Refusal string
+	// IsAnswered means that each switch that is up has answered QueryAdmission.
+	IsAnswered bool
+}
+
+// GetVM returns the status of a hosted VM.
+func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (VMStatus, error) {
+	rack, index, err := host.findVM(id, key)
+	if err != nil {
+		return VMStatus{}, err
+	}
+	return rack.describeVM(&rack.vms.entries[index]), nil
+}
+
+// ListVMs returns the hosted VMs in the order of rack, VNI and MAC, without the floating MACs of their ports.
+func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list []VMStatus) {
+	for rackIndex := range host.racks {
+		rack := &host.racks[rackIndex]
+		for index := range rack.vms.entries {
+			if entry := &rack.vms.entries[index]; entry.state == vmHosted && isSelected(rack.id, entry.key) && (!entry.hasPort || rack.ports.byKey[entry.key].key == entry.key) {
+				list = append(list, rack.describeVM(entry))
+			}
+		}
+	}
+	slices.SortFunc(list, func(left, right VMStatus) int {
+		return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.VNI, right.VNI), cmp.Compare(left.MAC, right.MAC))
+	})
+	return list
+}
+
+func (rack *rack) describeVM(entry *vm) VMStatus {
+	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
+	if entry.isManaged {
+		status.Sequence = entry.sequence
+	}
+	status.Refusal, status.IsAnswered = rack.describeRefusal(entry.key)
+	switch {
+	case entry.activity == activityFailed:
+		status.State = node.VMFailed
+	case entry.activity == activityPrepared:
+		status.State = node.VMInactive
+	case entry.activity == activitySuperseded:
+		status.State = node.VMSuperseded
+	case status.Refusal != "":
+		status.State = node.VMRefused
+	case entry.isAccepted:
+		status.State = node.VMDurable
+	default:
+		status.State = node.VMPending
+	}
+	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
+		status.MACs = slices.Clone(port.allowedMACs)
+		for _, mac := range port.floatingMACs {
+			if _, floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
+				status.MACs = append(status.MACs, mac)
+			}
+		}
+		slices.Sort(status.MACs)
+		status.MACs = slices.Compact(status.MACs)
+	}
+	return status
+}
+
+// countUnservedVMs returns the numbers of VMs that a switch refuses, and of those whose device has failed under them.
+func (rack *rack) countUnservedVMs() (refusedCount, failedCount int) {
+	for key := range rack.vms.admissions {
+		if cause, _ := rack.describeRefusal(key); cause != "" {
+			refusedCount++
+		}
+	}
+	for key, port := range rack.ports.byKey {
+		if port.device != nil {
+			continue
+		}
+		if _, entry := rack.vms.findHosted(key); !entry.hasLeft {
+			failedCount++
+		}
+	}
+	return refusedCount, failedCount
+}
