@@ -46,7 +46,7 @@ func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
 	pinned.Sequence = fabric.MaxSequence
 	f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &pinned)
 	reply := packet.AppendRARP(nil, remoteMAC)
-	for range 1000 {
+	for end := f.Now.Add(time.Second); f.Now < end; {
 		date := packet.Presence{Epoch: f.edge.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: time.Minute}
 		if reply != nil {
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Presence: date, Frame: reply}))

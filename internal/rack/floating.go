@@ -50,7 +50,7 @@ func (rack *rack) releaseFloatingMAC(key fabric.Key) bool {
 // date, so the switches learn the MAC only if the guest answers their probe.
 func (host *Host) suggestFloatingMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) {
 	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
-	if _, current := rack.vms.findActive(key); current != nil && rack.ports.byKey[key] == port {
+	if current := rack.vms.findActive(key); current != nil && rack.ports.byKey[key] == port {
 		return
 	}
 	if index, entry := host.claimFloatingMAC(now, rack, port, mac); entry != nil {
@@ -65,7 +65,7 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 		key.MAC = mac
 	}
 	if port := rack.ports.byKey[key]; port != nil && port.key != key {
-		if _, entry := rack.vms.findActive(key); entry != nil {
+		if entry := rack.vms.findActive(key); entry != nil {
 			host.supersedeVM(now, rack, entry)
 		}
 	}

@@ -36,7 +36,7 @@ func (host *Host) HasVM(id fabric.RackID, key fabric.Key) bool {
 	if rack == nil {
 		return false
 	}
-	_, entry := rack.vms.findActive(key)
+	entry := rack.vms.findActive(key)
 	return entry != nil
 }
 
@@ -52,7 +52,7 @@ func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI
 	if len(frame) < packet.EthernetHeaderSize || host.isOversize(frame) {
 		return 0, ErrFrameSize
 	}
-	_, source := rack.vms.findActive(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})
+	source := rack.vms.findActive(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)})
 	if source == nil {
 		return 0, ErrUnknownVM
 	}
@@ -85,7 +85,7 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 		host.yieldFloatingMAC(now, rack, vni, frame)
 	}
 	destination := packet.GetDestination(frame)
-	_, target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: destination})
+	target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: destination})
 	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
 	if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); isProbe {
 		host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
@@ -118,7 +118,7 @@ func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request 
 		return false
 	}
 	target.seenAt, host.frame = now, packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
-	if _, requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToPorts(rack, target.key.VNI, host.frame) {
+	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToPorts(rack, target.key.VNI, host.frame) {
 		host.sendFrame(now, rack, target, host.frame)
 	}
 	return true

@@ -85,7 +85,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		return
 	}
 	destination := packet.GetDestination(frame)
-	_, target := rack.vms.findActive(fabric.Key{VNI: key.VNI, MAC: destination})
+	target := rack.vms.findActive(fabric.Key{VNI: key.VNI, MAC: destination})
 	// A port whose guest has sent nothing may be attached ahead of a migration.
 	if target == nil || target.hasPort && target.seenAt == 0 {
 		host.sendFrame(now, rack, source, frame)
@@ -113,7 +113,7 @@ func (host *Host) writeToPorts(rack *rack, vni fabric.VNI, frame []byte) (hasPor
 	}
 	source := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
 	for _, port := range rack.ports.byVNI[vni] {
-		if _, owner := rack.vms.findActive(port.key); port != source && owner != nil {
+		if owner := rack.vms.findActive(port.key); port != source && owner != nil {
 			hasPort = true
 			host.writeToPort(port, frame)
 		}

@@ -89,7 +89,7 @@ func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, frame
 	}
 	for _, port := range rack.ports.byVNI[vni] {
 		for _, mac := range append([]fabric.MAC{port.key.MAC}, port.floatingMACs...) {
-			if _, target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}); target != nil {
+			if target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}); target != nil {
 				host.writeProbe(now, port, mac, request)
 			}
 		}

@@ -74,7 +74,7 @@ func (rack *rack) describeVM(entry *vm) VMStatus {
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
 		status.MACs = slices.Clone(port.allowedMACs)
 		for _, mac := range port.floatingMACs {
-			if _, floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
+			if floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
 				status.MACs = append(status.MACs, mac)
 			}
 		}

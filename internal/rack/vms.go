@@ -128,11 +128,11 @@ func (table *vmTable) findHosted(key fabric.Key) (slot, *vm) {
 }
 
 // findActive is findHosted for a VM that sends and receives.
-func (table *vmTable) findActive(key fabric.Key) (slot, *vm) {
-	if index, entry := table.findHosted(key); entry != nil && entry.activity == activityActive {
-		return index, entry
+func (table *vmTable) findActive(key fabric.Key) *vm {
+	if _, entry := table.findHosted(key); entry != nil && entry.activity == activityActive {
+		return entry
 	}
-	return 0, nil
+	return nil
 }
 
 func (table *vmTable) insert(entry vm) slot {
