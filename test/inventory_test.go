@@ -18,6 +18,16 @@ func TestCommandsReachEveryMachineOfAnInventory(t *testing.T) {
 	}
 	f.expectCommand("duplicates"+asReader, 0, "No duplicate")
 
+	const vm = " --vni 100 --mac 02:00:00:00:00:09"
+	f.expectCommand("vm attach --rack 1 --ip 10.1.0.9 --managed"+vm+asOperator, 0, "attached to rack 1")
+	f.expectCommand("vm migrate --rack 1 --to-rack 9"+vm+asOperator, 2, "rack 9 is not in inventory.yaml")
+	f.expectCommand("vm migrate --rack 1 --to-rack 3"+vm+asOperator, 0, "migrated to rack 3")
+	f.expectCommand("vm wait --rack 3"+vm+asReader, 0, "durable")
+	f.expectCommand("restart racks-2"+asOperator, 0, "batch 1 of 1: racks-2")
+	f.expectCommand("vm list"+vm+asReader, 0, "10.1.0.9")
+	f.expectCommand("vm detach --rack 3"+vm+asReader, 2, "read-only")
+	f.expectCommand("vm detach"+vm+asOperator, 2, `"rack" not set`)
+
 	t.Log("only an operator changes a node or reads frames")
 	f.expectCommand("drain leaf-1"+asReader, 2, "reader monitoring is read-only")
 	f.expectCommand("capture leaf-1 --rack 1 --output link.pcap --duration 100ms"+asReader, 2, "read-only")

@@ -68,7 +68,7 @@ func selectRack(ctx context.Context) (fabric.RackID, *operator.Node) {
 // moveVM returns the VM at its new rack. A VM whose process does not answer stays, unless that has been retired.
 func moveVM(ctx context.Context, vm admin.VM) (admin.VM, bool) {
 	if hosts := nodes.Load().ListRackProcesses(vm.Rack); len(hosts) > 0 {
-		request := admin.DetachRequest{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC, IsMigration: true}
+		request := admin.DetachRequest{VMName: vm.GetName(), IsMigration: true}
 		if _, err := operator.AskNode(ctx, nodes.Load(), hosts[0], admin.DetachVM.Bind(request)); admin.IsRefusal(err) {
 			report("missing", vm.MAC, vm.Rack, err)
 		} else if err != nil {

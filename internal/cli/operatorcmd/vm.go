@@ -15,14 +15,19 @@ import (
 	"bilvane.example/evpn/internal/cli/result"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
 )
 
 const vmCallTimeout = 10 * time.Second
 
 // vmOptions holds the flags that name a VM and its rack process.
 type vmOptions struct {
+	inventoryOptions
 	socketPath string
 	vm         admin.VM
+	// nodes is nil without --inventory. client is that of the process of vm.Rack.
+	nodes  *operator.Fabric
+	client *admin.Client
 }
 
 func newVMCommand() *cobra.Command {
@@ -35,7 +40,26 @@ func newVMCommand() *cobra.Command {
 	return command
 }
 
-func (options *vmOptions) newClient() *admin.Client { return admin.NewClient(options.socketPath) }
+// openClient sets nodes and client. With an inventory, only a command that needs no rack has no client.
+func (options *vmOptions) openClient(command *cobra.Command, _ []string) (err error) {
+	if !command.Flags().Changed("inventory") {
+		options.client = admin.NewClient(options.socketPath)
+		return nil
+	}
+	options.nodes, err = options.openInventory(operator.Timeouts{Timeout: vmCallTimeout, StragglerTimeout: stragglerTimeout})
+	if err == nil && command.Flags().Changed("rack") {
+		options.client, err = options.findClient(options.vm.Rack)
+	}
+	return err
+}
+
+func (options *vmOptions) findClient(rack fabric.RackID) (*admin.Client, error) {
+	hosts := options.nodes.ListRackProcesses(rack)
+	if len(hosts) == 0 {
+		return nil, fmt.Errorf("rack %d is not in %s", rack, options.inventoryPath)
+	}
+	return hosts[0].Client, nil
+}
 
 func (options *vmOptions) addFlags(command *cobra.Command) {
 	flags := command.Flags()
@@ -44,7 +68,9 @@ func (options *vmOptions) addFlags(command *cobra.Command) {
 	flags.Uint32Var((*uint32)(&options.vm.VNI), "vni", 0, "`VNI` of the tenant segment")
 	flags.TextVar(&options.vm.MAC, "mac", fabric.MAC(0), "MAC `address` of the VM")
 	flags.Lookup("mac").DefValue = ""
-	requireFlags(command, "admin")
+	options.registerInventory(command)
+	command.MarkFlagsOneRequired("admin", "inventory")
+	command.PreRunE = options.openClient
 }
 
 // newCommand returns a command that prints the VM that run returns, after outcome.
@@ -64,7 +90,7 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 }
 
 func (options *vmOptions) detachVM(ctx context.Context, isMigration bool) (admin.VM, error) {
-	return options.newClient().DetachVM(ctx, admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: isMigration})
+	return options.client.DetachVM(ctx, admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: isMigration})
 }
 
 func getNamespacePath(nameOrPath string) string {
@@ -92,7 +118,7 @@ func newAttachCommand() *cobra.Command {
 				return *vm, fmt.Errorf("--macs: %w", err)
 			}
 		}
-		return options.newClient().AttachVM(ctx, *vm)
+		return options.client.AttachVM(ctx, *vm)
 	})
 	command.Long = "Attach a VM to a tenant segment. Repeating the command changes nothing. With --tap, --mac defaults to the device's address."
 	command.Example = `  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20
@@ -143,7 +169,11 @@ func newVMListCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 			defer cancel()
-			list, err := admin.ListVMs.Call(ctx, options.newClient(), admin.VMFilter(options.vm.GetName()))
+			query := admin.ListVMs.Bind(admin.VMFilter(options.vm.GetName()))
+			if options.client == nil {
+				return listFabricVMs(command, options.nodes, query)
+			}
+			list, err := query(options.client, ctx)
 			if err != nil {
 				return err
 			}
@@ -152,6 +182,19 @@ func newVMListCommand() *cobra.Command {
 	}
 	options.addFlags(command)
 	return command
+}
+
+func listFabricVMs(command *cobra.Command, nodes *operator.Fabric, query operator.Query[[]admin.VMStatus]) error {
+	answers, _ := operator.AskNodes(command.Context(), nodes, nodes.ListNodes(admin.RoleRack), query)
+	list := []admin.VMStatus{}
+	for _, answer := range answers {
+		list = append(list, answer.Result...)
+	}
+	err := result.Write(command, list, writeVMs(list...))
+	if unanswered := operator.DescribeUnanswered(answers); err == nil && unanswered != nil {
+		return result.NewNegative(unanswered)
+	}
+	return err
 }
 
 func newWaitCommand() *cobra.Command {
@@ -167,7 +210,7 @@ func newWaitCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout+vmCallTimeout)
 			defer cancel()
-			vm, err := admin.WaitForVM.Call(ctx, options.newClient(), admin.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: timeout.Seconds()})
+			vm, err := admin.WaitForVM.Call(ctx, options.client, admin.WaitRequest{VMName: options.vm.GetName(), TimeoutSeconds: timeout.Seconds()})
 			if err == nil {
 				err = result.Write(command, vm, writeVMs(vm))
 			}

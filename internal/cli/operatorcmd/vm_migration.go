@@ -16,17 +16,26 @@ import (
 type vmDestination struct {
 	rack       fabric.RackID
 	socketPath string
+	client     *admin.Client
 }
 
-func (destination *vmDestination) addFlags(command *cobra.Command) {
+func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOptions) {
 	command.Flags().Uint32Var((*uint32)(&destination.rack), "to-rack", 0, "`ID` of the destination rack")
 	command.Flags().StringVar(&destination.socketPath, "to-admin", "", "admin `socket` of the destination's process, if it is another")
 	requireFlags(command, "mac", "to-rack")
+	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
+	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
+		destination.client = admin.NewClient(cmp.Or(destination.socketPath, source.socketPath))
+		if err = source.openClient(command, arguments); err == nil && source.nodes != nil && command.Flags().Changed("to-rack") {
+			destination.client, err = source.findClient(destination.rack)
+		}
+		return err
+	}
 }
 
-func (destination *vmDestination) attachVM(ctx context.Context, source *vmOptions, vm admin.VM) (admin.VM, error) {
+func (destination *vmDestination) attachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
 	vm.Rack = destination.rack
-	return admin.NewClient(cmp.Or(destination.socketPath, source.socketPath)).AttachVM(ctx, vm)
+	return destination.client.AttachVM(ctx, vm)
 }
 
 func newMigrateCommand() *cobra.Command {
@@ -37,7 +46,7 @@ func newMigrateCommand() *cobra.Command {
 		if err != nil {
 			return departed, err
 		}
-		vm, err := destination.attachVM(ctx, &options, departed)
+		vm, err := destination.attachVM(ctx, departed)
 		if err == nil {
 			return vm, nil
 		}
@@ -45,13 +54,13 @@ func newMigrateCommand() *cobra.Command {
 			// The destination may still attach the VM, so a rollback could leave it in both racks.
 			return vm, fmt.Errorf("the VM left rack %d, and rack %d did not confirm it: %w", departed.Rack, destination.rack, err)
 		}
-		if _, rollbackErr := options.newClient().AttachVM(ctx, departed); rollbackErr != nil {
+		if _, rollbackErr := options.client.AttachVM(ctx, departed); rollbackErr != nil {
 			return vm, fmt.Errorf("the VM is in no rack: %w", errors.Join(err, rollbackErr))
 		}
 		return vm, fmt.Errorf("the VM stays in rack %d: %w", departed.Rack, err)
 	})
 	command.Example = "  evpn vm migrate --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2"
-	destination.addFlags(command)
+	destination.addFlags(command, &options)
 	return command
 }
 
@@ -61,7 +70,7 @@ func newPrepareCommand() *cobra.Command {
 	var device admin.VM
 	command := options.newCommand("prepare", "Attach the destination of a live migration, inactive", "prepared in", func(ctx context.Context) (admin.VM, error) {
 		name := options.vm.GetName()
-		list, err := admin.ListVMs.Call(ctx, options.newClient(), admin.VMFilter(name))
+		list, err := admin.ListVMs.Call(ctx, options.client, admin.VMFilter(name))
 		if err != nil {
 			return admin.VM{}, err
 		}
@@ -77,12 +86,12 @@ func newPrepareCommand() *cobra.Command {
 			vm.TAP, vm.Interface = device.TAP, device.Interface
 		}
 		vm.Namespace = cmp.Or(getNamespacePath(device.Namespace), vm.Namespace)
-		return destination.attachVM(ctx, &options, vm)
+		return destination.attachVM(ctx, vm)
 	})
 	command.Long = `Copy a VM's settings to an inactive port in another rack. Its traffic stays in its rack until the guest
 sends RARP from that port, or until 'evpn vm activate'. The device's name and namespace default to the source's.`
 	command.Example = "  evpn vm prepare --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2 --to-interface vm2"
-	destination.addFlags(command)
+	destination.addFlags(command, &options)
 	addDeviceFlags(command, &device, "to-")
 	return command
 }
@@ -90,7 +99,7 @@ sends RARP from that port, or until 'evpn vm activate'. The device's name and na
 func newActivateCommand() *cobra.Command {
 	var options vmOptions
 	command := options.newCommand("activate", "Move a VM's address to its inactive port", "activated in", func(ctx context.Context) (admin.VM, error) {
-		return admin.ActivateVM.Call(ctx, options.newClient(), options.vm.GetName())
+		return admin.ActivateVM.Call(ctx, options.client, options.vm.GetName())
 	})
 	command.Example = "  evpn vm activate --admin rack.sock --rack 2 --vni 100 --mac 02:00:00:00:00:14"
 	requireFlags(command, "mac")
