@@ -1,7 +1,10 @@
 package test
 
 import (
+	"bufio"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/operator"
 )
@@ -107,6 +111,38 @@ func TestRestartSkipsWhatIsDeadOrUnsafe(t *testing.T) {
 	if reasons := f.getStatus("leaf-1").Reasons; slices.Contains(reasons, node.Reason{Kind: node.ReasonDrained}) {
 		t.Errorf("leaf-1 has the reasons %v after the failure", reasons)
 	}
+}
+
+func TestRestartAnswersRequestsInProgress(t *testing.T) {
+	t.Parallel()
+	f := startInventoryFabric(t, twoSiteNodes)
+	connection, err := net.Dial("unix", filepath.Join(f.directory, "run/racks-1/admin.sock"))
+	requireNoError(t, err)
+	defer connection.Close()
+	const body = `{"rack": 1, "vni": 100, "mac": "02:00:00:00:00:09", "ip": "10.1.0.9"}`
+	_, err = fmt.Fprintf(connection, "POST /v1/vm/attach HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", len(body))
+	requireNoError(t, err)
+	responses := bufio.NewReader(connection)
+	expectResponse := func(expectedCode int) {
+		response, err := http.ReadResponse(responses, nil)
+		requireNoError(t, err)
+		if requireNoError(t, response.Body.Close()); response.StatusCode != expectedCode {
+			t.Fatalf("the response is %s, expected %d", response.Status, expectedCode)
+		}
+	}
+	expectResponse(http.StatusContinue)
+	client := admin.NewClient(filepath.Join(f.directory, "run/racks-1/admin.sock"))
+	_, err = admin.RestartProcess.Call(t.Context(), client, admin.Empty{})
+	requireNoError(t, err)
+	waitUntil(t, "racks-1 accepts no request", func() bool {
+		_, err := client.GetStatus(t.Context())
+		return err != nil
+	})
+	_, err = io.WriteString(connection, body)
+	requireNoError(t, err)
+	expectResponse(http.StatusOK)
+	f.waitForLog("racks-1", "msg=restarting")
+	f.waitForCommand("vm list --rack 1"+asReader, 0, "10.1.0.9")
 }
 
 func TestDestroyedNodesAreRetiredAndReplaced(t *testing.T) {

@@ -46,6 +46,8 @@ func TestCommandsReachEveryMachineOfAnInventory(t *testing.T) {
 	}
 	f.expectCommand("locate 10.1.0.1"+asReader, 1, "DISAGREES rr-3")
 	f.expectCommand("trace 10.1.0.3 10.1.0.1 --ingress leaf-3"+asReader, 1, "no answer within 600ms")
+	f.expectCommand("trace 10.1.0.3 10.1.0.1"+asReader, 1, "no answer from racks-2")
+	f.expectCommand("config diff"+asOperator, 1, "no answer within 600ms")
 	f.waitForCommand("trace 10.1.0.1 10.1.0.2"+asReader, 0, "delivers into rack 2")
 }
 

@@ -11,13 +11,14 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
-	"strconv"
+	"sync"
 	"time"
 )
 
 const (
 	maxRequestSize = 64 << 10
 	readTimeout    = time.Minute
+	finishTimeout  = time.Second
 )
 
 // Server serves the operations that were registered with Handle. It runs no timer while idle.
@@ -27,6 +28,8 @@ type Server struct {
 	socketPath string
 	logger     *slog.Logger
 	stopSocket func() error
+	// started holds the server of each listener.
+	started []*http.Server
 }
 
 // NewServer returns a server with no operations.
@@ -67,22 +70,11 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 			return
 		}
-		if err := sendResponse(writer, response); err != nil {
+		writer.Header().Set("Content-Type", "application/json")
+		if err := json.NewEncoder(writer).Encode(response); err != nil {
 			server.logger.Debug("admin response not sent", "operation", operation, "error", err)
 		}
 	})
-}
-
-// sendResponse returns once the whole response has left, so before the context of the request ends.
-func sendResponse(writer http.ResponseWriter, response any) error {
-	body, err := json.Marshal(response)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body)+1))
-	_, err = writer.Write(append(body, '\n'))
-	return errors.Join(err, http.NewResponseController(writer).Flush())
 }
 
 // EnableProfiling serves the runtime's profiles under /debug/pprof/.
@@ -106,6 +98,7 @@ func (server *Server) Start(socketPath string) error {
 func (server *Server) serveListener(httpServer *http.Server, listener net.Listener) (stop func() error) {
 	httpServer.ConnContext = attachConnection
 	stopped := make(chan struct{})
+	server.started = append(server.started, httpServer)
 	go func() {
 		defer close(stopped)
 		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -117,6 +110,19 @@ func (server *Server) serveListener(httpServer *http.Server, listener net.Listen
 		<-stopped
 		return err
 	}
+}
+
+// FinishRequests accepts no further request, and waits up to finishTimeout for the responses to those in
+// progress. Without it, a client could not tell whether its change was made.
+func (server *Server) FinishRequests() {
+	ctx, cancel := context.WithTimeout(context.Background(), finishTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, httpServer := range server.started {
+		// It fails at the timeout, and Close then aborts the remaining requests.
+		group.Go(func() { _ = httpServer.Shutdown(ctx) })
+	}
+	group.Wait()
 }
 
 // Close removes the socket of a started server and aborts the requests in progress.

@@ -111,7 +111,14 @@ func (process *process) runMachine(ctx context.Context, machine node.Machine, in
 	}
 	process.environment.Logger.Info("started", "role", process.role, "listen", process.settings.Listen, "admin", process.settings.Admin)
 	defer process.environment.Logger.Info("stopped")
-	if err := process.driver.Run(ctx, machine); err != nil || !errors.Is(context.Cause(ctx), ErrRestart) {
+	// The requests in progress need the loop.
+	loopCtx, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() {
+		process.admin.FinishRequests()
+		stopLoop()
+	})()
+	defer stopLoop()
+	if err := process.driver.Run(loopCtx, machine); err != nil || !errors.Is(context.Cause(ctx), ErrRestart) {
 		return err
 	}
 	return ErrRestart

@@ -27,8 +27,7 @@ func (process *process) handleRestart(stop context.CancelCauseFunc) {
 		if output, err := check.CombinedOutput(); err != nil {
 			return admin.Empty{}, fmt.Errorf("not restarting, because %q failed: %w: %s", check, err, bytes.TrimSpace(output))
 		}
-		// ctx ends once the response is sent.
-		context.AfterFunc(ctx, func() { stop(ErrRestart) })
+		stop(ErrRestart)
 		return admin.Empty{}, nil
 	})
 }

@@ -24,7 +24,12 @@ type Survey struct {
 
 // SurveyNodes asks every node for its status. Each gets the whole timeout, since a change treats a silent one as dead.
 func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
-	answers, _ := AskNodes(ctx, f.withTimeout(f.Timeout), f.Nodes, (*admin.Client).GetStatus)
+	return f.withTimeout(f.Timeout).SurveyForQuery(ctx)
+}
+
+// SurveyForQuery is SurveyNodes with the straggler timeout, for a caller that changes nothing.
+func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
+	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}}
 	candidates := f.listSourceCandidates()
 	var candidateAnswers []Answer[admin.Status]

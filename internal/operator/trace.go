@@ -43,8 +43,10 @@ type Trace struct {
 	Source      fabric.Address `json:"source"`
 	Destination fabric.MAC     `json:"destination"`
 	// IsFromThirdParty means that the hops begin with the arrival of the source's VXLAN.
-	IsFromThirdParty bool  `json:"from_third_party,omitempty"`
-	Hops             []Hop `json:"hops"`
+	IsFromThirdParty bool `json:"from_third_party,omitempty"`
+	// IngressError names the rack processes that did not answer, if the ingress was taken from the attachments instead.
+	IngressError string `json:"ingress_error,omitempty"`
+	Hops         []Hop  `json:"hops"`
 	// DeliveryCount counts the racks and third-party switches that get the frame. IsComplete means that no copy is lost.
 	DeliveryCount int  `json:"deliveries"`
 	IsComplete    bool `json:"complete"`
@@ -137,6 +139,9 @@ func (f *Fabric) selectIngresses(ctx context.Context, source *Node, flow *Flow, 
 		if answer.Result != 0 {
 			return []fabric.RouterID{answer.Result}, nil
 		}
+	}
+	if err := DescribeUnanswered(answers); err != nil {
+		trace.IngressError = err.Error()
 	}
 	usable := listUsableSwitches(origin.Members)
 	return usable[:min(len(usable), 1)], nil

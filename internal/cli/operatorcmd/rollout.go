@@ -51,7 +51,7 @@ func joinSkipped(err error, skipped []operator.Skip) error {
 }
 
 func compareInventory(command *cobra.Command, nodes *operator.Fabric) error {
-	rollout, err := nodes.PlanRollout(command.Context(), nodes.SurveyNodes(command.Context()), operator.Apply{SettleTimeout: defaultSettleTimeout})
+	rollout, err := nodes.PlanRollout(command.Context(), nodes.SurveyForQuery(command.Context()), operator.Apply{SettleTimeout: defaultSettleTimeout})
 	if err != nil {
 		return err
 	}

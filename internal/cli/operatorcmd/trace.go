@@ -85,6 +85,9 @@ func explainDrop(reason string) string {
 
 func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace) error {
 	lines := []string{fmt.Sprintf("%v in rack %d -> %v, VNI %d", trace.Source.MAC, trace.Source.Rack, trace.Destination, trace.Source.VNI)}
+	if trace.IngressError != "" {
+		lines = append(lines, "the rack's links are as a reflector has them: "+trace.IngressError)
+	}
 	switch {
 	case trace.IsFromThirdParty && len(trace.Hops) == 0:
 		lines = append(lines, "the source is behind a third-party switch, which has no route into the fabric for this destination")
