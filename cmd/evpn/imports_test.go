@@ -19,7 +19,7 @@ const (
 // layers lists the packages from the bottom up. A package imports only from its own layer or lower
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
-	{"fabric", "bgp", "release"},
+	{"fabric", "bgp", "tuning", "release"},
 	{"node", "pressure", "config"},
 	protocolPackages,
 	{"driver", "store", "mtls", "pki", "tap", "atomicfile", "backup"},
@@ -35,7 +35,7 @@ var layers = [][]string{
 
 // protocolPackages hold the state machines of the nodes, and what they are built from.
 var protocolPackages = []string{
-	"bgp", "wire", "packet", "mtu", "bfd", "clock", "table", "session", "peering", "rib", "gateway", "reflector", "edge", "rack",
+	"bgp", "wire", "packet", "mtu", "bfd", "clock", "table", "session", "peering", "readiness", "replica", "rib", "gateway", "reflector", "edge", "rack",
 }
 
 // deterministicPackages run unchanged in the simulator.

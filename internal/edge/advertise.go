@@ -1,25 +1,21 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
 
 const (
-	// barrierInterval groups advertisements for acknowledgement. They are sent without waiting for it.
-	barrierInterval = 20 * time.Millisecond
-	// Without progress, the oldest resendWindow routes go to every reflector after firstResendDelay,
+	// Without progress, the oldest resendWindow routes go to every reflector after ResendDelay,
 	// which then doubles. Resending all of them would overload the reflectors that are merely slow.
-	resendWindow     = 64
-	firstResendDelay = 500 * time.Millisecond
-	maxResendDelay   = 8 * time.Second
-	// For restorationTime after the first table, the standby feeds get routes at once too. The racks then announce
-	// their VMs again, and such a route may restore an acknowledged address of which every copy was lost.
-	restorationTime = 2 * time.Second
+	resendWindow   = 64
+	maxResendDelay = 8 * time.Second
 )
 
 // advertiser sends this switch's routes until a reflector has made them durable.
@@ -33,17 +29,15 @@ type advertiser struct {
 	// progressAt is when the oldest batch was first sent, resent or acknowledged.
 	progressAt  fabric.Instant
 	resendDelay time.Duration
-	// hasAbandonedRoutes means that the connections may hold routes that no batch has any more.
-	hasAbandonedRoutes bool
-}
-
-func (a *advertiser) hasUnacknowledgedRoutes() bool {
-	return len(a.open)+len(a.batches) > 0 || a.hasAbandonedRoutes
+	// retryAt is when the refused batches are sent again, or zero.
+	retryAt fabric.Instant
 }
 
 type batch struct {
 	id    uint64
 	tasks []*task
+	// refusedBy has the bit of each feed whose reflector found the lease expired.
+	refusedBy uint64
 }
 
 func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, isManaged bool) {
@@ -79,16 +73,14 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 	if records := s.listRecords(a.open[a.sentCount:]); len(records) > 0 {
 		for _, f := range s.feeds {
 			if f.isActive {
-				f.connection.Send(&wire.Addresses{Records: records})
+				f.sendRoutes(&wire.Addresses{Records: records}, false)
 			} else if f.isIntroduced {
-				if f.copies = append(f.copies, records...); now.Sub(s.sync.tableAt) < restorationTime {
-					f.lazyAt = now
-				}
+				f.standbyRoutes = append(f.standbyRoutes, records...)
 			}
 		}
 	}
 	if a.sentCount = len(a.open); a.sentCount > 0 && now >= a.nextBarrierAt {
-		a.nextBarrierAt = now.Add(barrierInterval)
+		a.nextBarrierAt = now.Add(s.parameters.BarrierInterval)
 		s.closeBatch(now)
 		for _, f := range s.feeds {
 			if f.isActive {
@@ -96,15 +88,33 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 			}
 		}
 	}
-	if len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, firstResendDelay) {
+	if a.retryAt != 0 && now >= a.retryAt {
+		s.resendRefused()
+	}
+	if len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.parameters.ResendDelay) {
 		s.resendOldest(now)
 	}
+}
+
+// resendRefused sends the refused batches with a new token. The epoch has not ended, so they still stand.
+func (s *Switch) resendRefused() {
+	a := &s.advertiser
+	for index := range a.batches {
+		b := &a.batches[index]
+		for _, f := range s.feeds {
+			if b.refusedBy&f.bit != 0 && f.isActive {
+				s.sendBatch(f, b)
+			}
+		}
+		b.refusedBy = 0
+	}
+	a.retryAt = 0
 }
 
 // resendOldest offers the oldest batches to every reflector, in case the active one cannot store them.
 func (s *Switch) resendOldest(now fabric.Instant) {
 	a, sentCount := &s.advertiser, 0
-	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, firstResendDelay), maxResendDelay)
+	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, s.parameters.ResendDelay), maxResendDelay)
 	for index := range a.batches {
 		b := &a.batches[index]
 		if b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) }); sentCount < resendWindow {
@@ -129,7 +139,7 @@ func (s *Switch) closeBatch(now fabric.Instant) {
 
 func (s *Switch) sendBatch(f *feed, b *batch) {
 	if records := s.listRecords(b.tasks); f.hasStatus && len(records) > 0 {
-		f.connection.Send(&wire.Addresses{Records: records})
+		f.sendRoutes(&wire.Addresses{Records: records}, false)
 		f.connection.Send(&wire.Barrier{ID: b.id})
 	}
 }
@@ -144,7 +154,7 @@ func (s *Switch) resendAdvertisements(now fabric.Instant, f *feed) {
 	}
 }
 
-// abandonAdvertisements runs when the last reflector is lost. Nothing is advertised later on the
+// abandonAdvertisements runs at the end of a lease epoch. Nothing is advertised later on the
 // strength of an old answer: a rack repeats its announcements, and an unmanaged VM is probed again.
 func (s *Switch) abandonAdvertisements(now fabric.Instant) {
 	a := &s.advertiser
@@ -168,10 +178,14 @@ func (s *Switch) abandonAdvertisements(now fabric.Instant) {
 
 // receiveAcknowledgement ends a batch. The reflector has sent the winning records first, so the table
 // tells which advertisements lost. Their VMs are probed, in case they are here after all.
-func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
+func (s *Switch) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.BarrierAck) {
 	a := &s.advertiser
-	index := slices.IndexFunc(a.batches, func(b batch) bool { return b.id == id })
+	index := slices.IndexFunc(a.batches, func(b batch) bool { return b.id == ack.ID })
 	if index < 0 {
+		return
+	}
+	if ack.IsRefused {
+		a.batches[index].refusedBy, a.retryAt = a.batches[index].refusedBy|f.bit, cmp.Or(a.retryAt, now.Add(s.config.BFDInterval/2))
 		return
 	}
 	if index == 0 {
@@ -179,8 +193,16 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, id uint64) {
 	}
 	tasks := a.batches[index].tasks
 	a.batches = slices.Delete(a.batches, index, index+1)
+	s.finishAdvertisements(now, tasks)
+}
+
+// finishAdvertisements ends the acknowledged tasks whose tenant segment is complete.
+func (s *Switch) finishAdvertisements(now fabric.Instant, tasks []*task) {
 	for _, t := range tasks {
 		if !s.isCurrent(t) {
+			continue
+		}
+		if t.isAcknowledged = true; t.segment.state != node.SegmentComplete {
 			continue
 		}
 		s.endTask(t)

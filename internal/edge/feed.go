@@ -1,16 +1,16 @@
 package edge
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -21,19 +21,17 @@ type feed struct {
 	config.Peer
 	edge *Switch
 	// index is the position in the order of preference. bit is constant while the feed exists.
-	index  int
-	bit    uint64
-	dialer peering.Dialer
-	// syncedUntil is the fabric time at which a synchronized session last ended.
-	syncedUntil fabric.Timestamp
+	index   int
+	bit     uint64
+	dialer  peering.Dialer
+	replica *replica.Feed
+	contact peering.Contact
 	// roundTrip is the shortest of the clock exchanges.
 	roundTrip time.Duration
 	// farthestRoundTrip is from the last ClockReply.
 	farthestRoundTrip time.Duration
 	// laggedUntil carries the lag of a closed session over to the next.
 	laggedUntil fabric.Instant
-	// wasSeparate means that the reflector was last synchronized on one side of a partition of the mesh.
-	wasSeparate bool
 	// lastFailure keeps a refused session from filling the log.
 	lastFailure string
 	feedSession
@@ -50,46 +48,24 @@ type feedSession struct {
 	// racks is the list in the last Hello. awaitsRackSegments means that the reflector has not confirmed a change of it.
 	racks              []fabric.RackID
 	awaitsRackSegments bool
-	// returnAt paces returnLatestChanges.
-	returnAt fabric.Instant
-	// hasOfferedCopies and wasAskedForCopies limit offerCopies to one offer and one answer.
-	hasOfferedCopies, wasAskedForCopies bool
-	// offeredCount counts the offered tenant segments that the reflector has not requested.
-	offeredCount int
-	copyRequests []copyRequest
 	// clockLag and isClockProvisional are from the last ClockReply.
 	clockLag           time.Duration
 	isClockProvisional bool
-	// servingAt is when the reflector was first seen serving.
-	servingAt fabric.Instant
 	// isIntroduced means that a Status has arrived, and hasStatus that the session is not suspended either.
 	isIntroduced, hasStatus bool
 	// isAbsent follows connection.IsSuspended.
 	isAbsent bool
 	isActive bool
 	lag      peering.Lag
-	phase    syncPhase
-	// compareBy ends phaseReplayed.
-	compareBy   fabric.Instant
-	earlyReplay replayState
-	// isSynced means that a whole synchronization has completed, and needsSync that one is due.
-	isSynced, needsSync bool
-	// awaitedCount counts the unanswered subscriptions, of which syncCount belong to the running
-	// synchronization. laterJoins holds the others meanwhile, which the reflector may answer first.
-	awaitedCount, syncCount int
-	laterJoins              []*segment
-	// The output that waits for the next flush, which for a standby feed is at lazyAt.
-	unsubscribed  []*segment
-	left          []fabric.VNI
-	queries       []fabric.Key
-	copies        []fabric.Address
-	upload        upload
-	bindingUpload bindingUpload
+	// isSynced means that the table has had all of this reflector's records, at some time in this session.
+	isSynced bool
+	// standbyRoutes waits for the next flush, which for a standby feed is at lazyAt.
+	standbyRoutes []fabric.Address
 	lazyAt        fabric.Instant
-	// rackDigests describes the records that the reflector has reported or has been sent, by local rack.
-	rackDigests map[fabric.RackID]fabric.RackDigest
-	// surplusCount counts the records of uploadSurplus.
-	surplusCount int
+}
+
+func (s *Switch) newFeed(now fabric.Instant, configured config.Peer, bit uint64) *feed {
+	return &feed{Peer: configured, edge: s, bit: bit, replica: s.addresses.replica.AddFeed(now, configured.RouterID)}
 }
 
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
@@ -129,22 +105,10 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 		f.lastFailure = text
 		s.logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
 	}
-	if f.isSynced {
-		f.syncedUntil = s.clock.Read(now).Add(f.connection.GetSuspendedAt(now).Sub(now) - s.stall.GetLateness(now))
-	}
-	if f.phase >= phaseReplayed || f.isSynced {
-		for tenant := range s.addresses.segments.Values() {
-			tenant.subscribed, tenant.awaited = tenant.subscribed&^f.bit, tenant.awaited&^f.bit
-		}
-	}
-	if s.sync.sweeper == f {
-		s.sync.sweeper = nil
-	}
+	f.dialer.RecordOutcome(!f.connection.IsStarted() && peering.IsRefusal(cause))
+	f.replica.CloseSession()
 	if f.connection.IsLagging() {
 		f.laggedUntil = now.Add(peering.LagHoldDown)
-	}
-	if f.isIntroduced {
-		s.addresses.latest.removeHolder(f)
 	}
 	f.feedSession = feedSession{}
 	s.selectFeeds(now)
@@ -153,6 +117,7 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) fabric.Instant {
 	deadline := fabric.Never
 	for _, f := range s.feeds {
+		s.probeFeed(now, f)
 		attempt := peering.Attempt{Network: s.network, Self: s.config.RouterID, Peer: f.Address, Connection: f.connection}
 		if s.checkError(now, f, f.dialer.WatchAttempt(now, attempt, s.config.BFDInterval, allowance)); f.connection == nil {
 			f.dialer.Advance(now, s.network, f.Address, allowance.Slack)
@@ -182,18 +147,32 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 	return deadline
 }
 
+// probeFeed tells the replica whether it may skip a reflector without a working session.
+func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
+	isSilent := false
+	if f.hasStatus {
+		f.contact = peering.Contact{}
+	} else {
+		isSilent = f.contact.Advance(now, s.network, f.Address, s.config.BFDInterval, s.config.RecoveryTimeout)
+	}
+	f.replica.SetSkipped(isSilent || f.dialer.IsRefused())
+}
+
 // HandleEstablished implements session.Handler.
 func (f *feed) HandleEstablished(now fabric.Instant) {
 	s := f.edge
 	f.connection.Start(now, f.Address, s.config.BFDInterval, s.seed)
+	f.connection.Lease.SetEpoch(s.leaseEpoch)
+	f.dialer.RecordOutcome(false)
+	s.counters.Resyncs++
 	f.racks = s.listConfirmedRacks()
 	s.requestAttachments(f)
 	s.sendHello(f)
-	s.requestEarlyReplay(now, f)
+	f.replica.OpenSession(now, f.connection)
 }
 
 func (s *Switch) sendHello(f *feed) {
-	f.connection.Send(&wire.Hello{Racks: f.racks, Horizon: s.sync.heardHorizon})
+	f.connection.Send(&wire.Hello{Racks: f.racks, ImportsAll: s.config.Import == config.ImportAll})
 }
 
 func (s *Switch) requestAttachments(f *feed) {
@@ -207,11 +186,12 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		s.updateSuspension(now, f)
 		return
 	}
+	if isHandled, err := f.replica.HandleMessage(now, message); err != nil {
+		s.closeFeed(now, f, f.connection.Fail(bgp.CeaseReset, "%v", err))
+	} else if isHandled {
+		return
+	}
 	switch message := message.(type) {
-	case *wire.Addresses:
-		s.receiveAddresses(now, f, message)
-	case *wire.Bindings:
-		s.receiveBindings(now, f, message.Records)
 	case *wire.Attachments:
 		s.receiveAttachments(now, message.Records)
 	case *wire.Reachability:
@@ -223,18 +203,8 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 			s.join(now, vni)
 		}
 		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
-	case *wire.RackDigest:
-		s.receiveRackDigest(f, message)
-	case *wire.Subscribe:
-		f.receiveCopyRequests(message.Subscriptions)
-	case *wire.RangeSizes:
-		s.uploadSurplus(f, message)
-	case *wire.SegmentsComplete:
-		s.completeSegments(now, f, message.VNIs)
-	case *wire.Signal:
-		s.continueSync(now, f, message.Kind)
 	case *wire.BarrierAck:
-		s.receiveAcknowledgement(now, message.ID)
+		s.receiveAcknowledgement(now, f, message)
 	case *wire.ClockRequest:
 		f.connection.AnswerClock(now, message, &s.clock, 0)
 	case *wire.ClockReply:
@@ -244,150 +214,40 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	}
 }
 
-const (
-	// A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
-	// claims wait for the next sample instead, in steps of staleClockRetry.
-	maxWidenedStep  = 50 * time.Millisecond
-	staleClockRetry = 5 * time.Millisecond
-)
-
-// receiveClockStep samples every reflector again, because the others follow the one that stepped.
-func (s *Switch) receiveClockStep(step time.Duration) {
-	if step > maxWidenedStep {
-		s.estimate.Restart()
-		s.isClockStale = true
-	} else if s.clock.IsEstablished() {
-		s.estimate.Widen(step)
-		s.clock.Follow(&s.estimate)
+func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
+	isFirst := !f.isIntroduced
+	if !isFirst && status.IsServing && !f.status.IsServing {
+		// A reflector that is catching up passes on only the attachments that are news.
+		s.requestAttachments(f)
 	}
-	for _, f := range s.feeds {
-		if f.connection != nil {
-			f.connection.RestartClockPolling()
+	if f.status, f.isIntroduced, f.hasStatus = status.Clone(), true, !f.isAbsent; isFirst {
+		// The switch has received the reflector's records of its links, so its own are above them.
+		s.sendAttachments(f)
+		s.uploadThirdPartyAttachments(f)
+		f.connection.SendSignal(wire.Ready)
+	}
+	s.selectFeeds(now)
+}
+
+func (s *Switch) sendAttachments(f *feed) {
+	var attachments wire.Attachments
+	for _, l := range s.links {
+		if l.isAnnounced {
+			attachments.Records = append(attachments.Records, l.attachment)
+			l.damping.sentState = max(l.damping.sentState, l.attachment.State)
 		}
 	}
+	f.connection.Send(&attachments)
 }
 
-func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockReply) {
-	sample, isValid := f.connection.ConvertClockReply(now, reply)
-	if !isValid {
-		return
-	}
-	s.estimate.Add(sample)
-	s.clock.Follow(&s.estimate)
-	s.isClockStale = false
-	f.clockLag, f.isClockProvisional = reply.Lag, reply.IsProvisional
-	s.clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
-	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
-	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
-		f.roundTrip = elapsed
-	}
-	f.farthestRoundTrip = reply.FarthestRoundTrip
-	s.updateDefaultRoundTrip()
-}
-
-// selectFeeds makes one feed active per component of the mesh, so that the switch hears at once from
-// every side of a partition that it can reach. A reflector that is catching up is active only if no
-// other is connected, and its view of the switches never counts.
-func (s *Switch) selectFeeds(now fabric.Instant) {
-	var viewMask, laggingMask uint64
-	isServing, hasReflector := false, false
-	for _, f := range s.feeds {
-		isActive := f.hasStatus
-		for _, other := range s.feeds {
-			isRival := other.hasStatus && (other.sharesComponent(f) || other.status.IsServing && !f.status.IsServing)
-			isActive = isActive && (!isRival || !other.isPreferredTo(f))
-		}
-		if isActive != f.isActive {
-			f.isActive = isActive
-			f.connection.Send(&wire.FeedMode{IsActive: isActive})
-			if isActive {
-				s.resendAdvertisements(now, f)
-			}
-			if isActive && f.isSynced && f.connection.Peer().Capability.Site != s.config.Site {
-				// The site's reflectors may have failed before they passed on a sibling's last routes.
-				s.uploadAddresses(f)
-			}
-		}
-		if isActive && f.status.IsServing {
-			viewMask |= f.bit
-		}
-		if f.lag != peering.NoLag {
-			laggingMask |= f.bit
-		}
-		isServing, hasReflector = isServing || f.isFollowed() && s.hasTable, hasReflector || isActive && s.hasTable
-	}
-	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
-	s.updateBridging()
-	if isServing != s.isServing {
-		s.isServing = isServing
-		s.observer.ObserveServing(now, isServing)
-	}
-	s.hasReflector = hasReflector
-	if s.updateOnline(now); !hasReflector && s.advertiser.hasUnacknowledgedRoutes() && !slices.ContainsFunc(s.feeds, (*feed).isAnswering) {
-		s.abandonAdvertisements(now)
-		s.closeSuspendedFeeds(now)
-	}
-}
-
-// isAnswering reports whether the path to the reflector works both ways, even if no Status has arrived yet.
-func (f *feed) isAnswering() bool {
-	return f.connection != nil && f.connection.HasBeenUp() && !f.isAbsent
-}
-
-// isFollowed reports whether the switch has the reflector's table and receives its changes.
-func (f *feed) isFollowed() bool { return f.isSynced && f.hasStatus }
-
-// isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
-func (s *Switch) isMeshComplete() bool {
-	return s.isServing && s.isOnline && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isFollowed() && f.status.IsMeshComplete })
-}
-
-// sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long
-// as one of the two has not heard of it.
-func (f *feed) sharesComponent(other *feed) bool {
-	return slices.Contains(f.status.Component, other.RouterID) && slices.Contains(other.status.Component, f.RouterID)
-}
-
-func (f *feed) getProgress() int {
-	switch {
-	case f.isSynced:
-		return 3
-	case f.phase != phaseIdle:
-		return 2
-	case f.status.IsServing:
-		return 1
-	}
-	return 0
-}
-
-func (f *feed) isPreferredTo(other *feed) bool {
-	switch {
-	case f.getProgress() != other.getProgress():
-		return f.getProgress() > other.getProgress()
-	case f.lag != other.lag:
-		return f.lag < other.lag
-	case f.lag != peering.NoLag && f.isActive != other.isActive:
-		// The other feed is no better, and its reachable set may be older.
-		return f.isActive
-	case f.status.IsDrained != other.status.IsDrained:
-		return other.status.IsDrained
-	}
-	return f.index < other.index
-}
-
-// flushFeed sends the queued output. Queries go first, because a move waits for their answers.
+// flushFeed sends the queued output.
 func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
-	if !f.hasStatus || !f.isActive && now < f.lazyAt {
+	if !f.hasStatus || !f.isActive && now < f.lazyAt && !f.replica.HasUrgentOutput() {
 		return
 	}
-	f.lazyAt = now.Add(peering.LazyInterval)
-	if len(f.queries) > 0 {
-		f.connection.Send(&wire.Query{Keys: f.queries})
+	if f.lazyAt = now.Add(s.parameters.LazyInterval); len(f.standbyRoutes) > 0 {
+		f.sendRoutes(&wire.Addresses{Records: f.standbyRoutes}, true)
+		f.standbyRoutes = nil
 	}
-	if len(f.copies) > 0 {
-		f.connection.Send(&wire.Addresses{IsBulk: true, Records: f.copies})
-	}
-	f.queries, f.copies = nil, nil
-	s.returnLatestChanges(now, f)
-	s.flushSubscriptions(now, f)
+	f.replica.Flush()
 }

@@ -130,7 +130,7 @@ func (f *feed) describeState() string {
 		return "connecting"
 	case !f.status.IsServing:
 		return "catching-up"
-	case f.phase != phaseFollowing || f.needsSync || f.awaitedCount+len(f.unsubscribed) > 0:
+	case !f.isSynced || !f.replica.IsSynchronized():
 		return "syncing"
 	}
 	return "synchronized"

@@ -4,31 +4,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/wire"
 )
-
-// prefetchChanges overlaps the cache misses of the batch of records that begins at start, if one does.
-// A bulk copy is in hash order, and needs none.
-func (t *addressTable) prefetchChanges(message *wire.Addresses, start int) {
-	if !message.IsBulk && start%table.PrefetchBatchSize == 0 {
-		t.prefetchRecords(message.Records[start:min(len(message.Records), start+table.PrefetchBatchSize)])
-	}
-}
-
-func (t *addressTable) prefetchRecords(records []fabric.Address) {
-	for index := range records {
-		t.segments.PrefetchKey(records[index].VNI)
-	}
-	var prefetcher table.Prefetcher
-	for index := range records {
-		record := &records[index]
-		if tenant := t.segments.Get(record.VNI); tenant != nil {
-			table.Prefetch(tenant)
-			prefetcher.Add(&tenant.Segment, record.MAC)
-		}
-	}
-	prefetcher.Flush()
-}
 
 // frameLookup is the progress of one frame through PrefetchDatagrams.
 type frameLookup struct {

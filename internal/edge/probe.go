@@ -40,15 +40,10 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 	}
 }
 
-// startLookup fetches the record of a VM that has no known IP, and reports whether it did.
+// startLookup waits for the join that may bring the IP of a VM, and reports whether it does.
 func (s *Switch) startLookup(now fabric.Instant, t *task) bool {
 	if t.ip != 0 || !s.isOnline || s.hasProbeTargets(t) || t.segment.state == node.SegmentComplete {
 		return false
-	}
-	for _, f := range s.feeds {
-		if f.isActive {
-			f.queries = append(f.queries, t.Key)
-		}
 	}
 	t.round, t.isAwaitingIP = 1, true
 	s.schedule(t, now.Add(lookupTimeout))

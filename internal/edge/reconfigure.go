@@ -56,18 +56,18 @@ func (s *Switch) removeLink(now fabric.Instant, l *link) {
 	}
 	maps.DeleteFunc(s.frozen, func(key localKey, _ frozenAddress) bool { return key.rack == l.Rack })
 	maps.DeleteFunc(s.learner.conflicts, func(key localKey, _ conflict) bool { return key.rack == l.Rack })
-	s.countLocalAddresses(now, l, -1)
 	s.links, l.rack.link, s.localRacks = slices.DeleteFunc(s.links, func(other *link) bool { return other == l }), nil, table.RackSet{}
 	for _, other := range s.links {
 		s.localRacks.Add(other.Rack)
 	}
+	s.countLocalAddresses(now, l, -1)
 	s.advertiseRemoval(now, l.attachment)
 }
 
 // countLocalAddresses adds the addresses in the rack of l to the local counts, or with a sign of -1 subtracts them.
 func (s *Switch) countLocalAddresses(now fabric.Instant, l *link, sign int32) {
 	for _, tenant := range s.addresses.listSegments() {
-		s.addresses.rackDigests.AccountRack(&tenant.Segment, l.Rack, sign)
+		tenant.TrackRacks(&s.localRacks)
 		previousCount := tenant.localCount
 		tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
 			if rack == l.Rack {
@@ -153,7 +153,7 @@ func (s *Switch) advanceRacks() {
 		}
 	}
 	isBehind := func(f *feed) bool {
-		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized")
+		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized" || !s.addresses.replica.IsComplete())
 	}
 	for _, l := range s.links {
 		l.isPending = l.isPending && (!s.isServing || slices.ContainsFunc(s.feeds, isBehind))
@@ -166,15 +166,18 @@ func (s *Switch) replaceFeeds(now fabric.Instant) {
 	for _, f := range s.feeds {
 		if slices.Contains(s.config.Reflectors, f.Peer) {
 			kept[f.Peer], usedBits = f, usedBits|f.bit
-		} else if f.dialer.Cancel(s.network); f.connection != nil {
+			continue
+		}
+		if f.dialer.Cancel(s.network); f.connection != nil {
 			s.closeFeed(now, f, f.connection.Fail(bgp.CeaseDeconfigured, "the reflector was removed from the configuration"))
 		}
+		f.replica.Remove()
 	}
 	s.feeds = nil
 	for _, configured := range s.config.Reflectors {
 		f := kept[configured]
 		if f == nil {
-			f = &feed{Peer: configured, edge: s, bit: 1 << bits.TrailingZeros64(^usedBits)}
+			f = s.newFeed(now, configured, 1<<bits.TrailingZeros64(^usedBits))
 			usedBits |= f.bit
 		}
 		f.index, s.feeds = len(s.feeds), append(s.feeds, f)

@@ -143,7 +143,7 @@ func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *pac
 		}
 		for _, f := range s.feeds {
 			if f.hasStatus {
-				f.copies = append(f.copies, fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP, Mobility: record.Mobility})
+				f.standbyRoutes = append(f.standbyRoutes, fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP, Mobility: record.Mobility})
 			}
 		}
 	}

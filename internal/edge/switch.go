@@ -3,6 +3,7 @@
 package edge
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -14,8 +15,11 @@ import (
 	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
 	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 var errConnectionLost = errors.New("connection lost")
@@ -23,6 +27,7 @@ var errConnectionLost = errors.New("connection lost")
 // Switch implements node.Machine and node.TableReader.
 type Switch struct {
 	config        config.Switch
+	parameters    *tuning.Parameters
 	network       node.Network
 	observer      node.Observer
 	logger        *slog.Logger
@@ -41,9 +46,10 @@ type Switch struct {
 	hasTable bool
 	// isServing means that some feed is synchronized.
 	isServing bool
-	// hasReflector means that there is a table and an active feed, and isOnline that new routes may go to it.
-	hasReflector, isOnline bool
-	isDrained              bool
+	// isOnline means that there is a table, and a lease for new routes. leaseEpoch counts its ends.
+	isOnline   bool
+	leaseEpoch uint32
+	isDrained  bool
 	// isClockStale means that a reflector's clock has taken a large step since the last sample.
 	isClockStale bool
 	// epoch is packet.Presence.Epoch.
@@ -54,7 +60,6 @@ type Switch struct {
 	links      []*link
 	localRacks table.RackSet
 	feeds      []*feed
-	sync       syncState
 	addresses  addressTable
 	topology   topology
 	echo       echoState
@@ -85,6 +90,7 @@ type Switch struct {
 func New(settings config.Switch, environment node.Environment) *Switch {
 	s := &Switch{
 		config:        settings,
+		parameters:    cmp.Or(environment.Tuning, tuning.GetDefaults()),
 		network:       environment.Network,
 		observer:      environment.Observer,
 		logger:        environment.Logger,
@@ -97,15 +103,15 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		flows:         newFlowCache(),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
-	s.addresses.rackDigests.Tracked = &s.localRacks
+	s.addresses.replica = replica.NewClient(replica.ClientConfig{
+		Racks: &s.localRacks, ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.parameters,
+	}, replicaHost{s})
 	s.epoch = uint32(packet.Mix(uint64(environment.WallClock))) | 1
 	s.aging.phase = s.random.Float64()
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured)
 	}
-	for index, configured := range settings.Reflectors {
-		s.feeds = append(s.feeds, &feed{Peer: configured, edge: s, index: index, bit: 1 << index})
-	}
+	s.replaceFeeds(environment.Now)
 	return s
 }
 
@@ -114,6 +120,10 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 	var control bfd.Packet
 	if channel == node.LivenessChannel && bfd.Decode(payload, &control) == nil {
 		s.receiveBFD(now, from, &control, payload)
+		return
+	}
+	if channel == node.LivenessChannel && peering.IsContactDatagram(payload) {
+		s.receiveContact(from, payload)
 		return
 	}
 	if channel == node.VXLANChannel {
@@ -132,10 +142,21 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 	}
 }
 
+func (s *Switch) receiveContact(from fabric.Endpoint, payload []byte) {
+	for _, f := range s.feeds {
+		if f.Address == from {
+			f.contact.Receive(s.network, from, payload, f.dialer.IsRefused())
+			return
+		}
+	}
+	s.drops[node.DropUnknownSource]++
+}
+
 func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet, datagram []byte) {
 	for _, f := range s.feeds {
 		if f.Address == from {
 			if f.connection != nil && f.connection.IsStarted() {
+				s.updateOnline(now)
 				f.connection.ReceiveBFD(now, control, datagram)
 				s.updateSuspension(now, f)
 			}
@@ -251,7 +272,9 @@ func (s *Switch) HandleStream(now fabric.Instant, connection node.ConnectionID, 
 // HandleDisconnect implements node.Machine.
 func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.ConnectionID) {
 	for _, f := range s.feeds {
-		if !f.dialer.Finish(now, connection) && f.connection != nil && f.connection.Connection == connection {
+		if f.dialer.Finish(now, connection) {
+			f.dialer.RecordOutcome(true)
+		} else if f.connection != nil && f.connection.Connection == connection {
 			s.closeFeed(now, f, errConnectionLost)
 		}
 	}
@@ -266,13 +289,11 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
 	deadline = min(deadline, s.advanceRemovals(now, allowance))
 	s.advanceRacks()
-	s.advanceSync(now)
-	s.completeJoins(now)
+	s.advanceReplica(now)
 	s.expireSearches(now)
 	s.releaseHeld(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now, allowance), s.requestFloodLeases(now))
-	s.mergeDeferredTombstones(now, false)
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))
 	s.advanceBindings(now)
@@ -280,10 +301,11 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.leaveIdleSegments(now)
 	s.flushAdvertisements(now)
 	s.relayRoutes(now)
+	// The tasks may have joined tenant segments.
+	s.addresses.replica.Advance(now)
 	for _, f := range s.feeds {
 		s.flushFeed(now, f)
-		s.continueBindingUpload(now, f)
-		deadline = min(deadline, s.continueUpload(now, f), s.answerCopyRequests(now, f))
+		deadline = min(deadline, s.answerRequests(now, f))
 	}
 	return s.stall.RecordDeadline(now, deadline)
 }

@@ -58,6 +58,8 @@ type task struct {
 	knownAt       fabric.Timestamp
 	// announcement is packet.Presence.Announcement of the VM's last frame.
 	announcement uint32
+	// isAcknowledged means that the advertisement waits only for the join, whose table tells whether it has won.
+	isAcknowledged bool
 	// isAwaitingIP means that the task has no IP to probe.
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
@@ -132,7 +134,9 @@ func (s *Switch) startTask(l *link, tenant *segment, key fabric.Key, purpose pur
 	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.takeNonce()}
 	s.learner.tasks[local] = t
 	s.learner.peakCount = max(s.learner.peakCount, len(s.learner.tasks))
-	tenant.taskCount++
+	if tenant.taskCount++; tenant.state == node.SegmentJoining {
+		s.addJoinTask(t)
+	}
 	*s.learner.getFilterSlot(key)++
 	return t
 }

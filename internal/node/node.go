@@ -8,6 +8,7 @@ import (
 	"log/slog"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 // Channel selects which of a peer's UDP sockets receives a datagram.
@@ -88,6 +89,8 @@ type Environment struct {
 	WallClock fabric.Timestamp
 	// Seed makes nonces and timer phases differ between nodes and between restarts.
 	Seed uint64
+	// Tuning is nil for the defaults.
+	Tuning *tuning.Parameters
 	// Host may be nil.
 	Host Host
 	// Authenticator is nil without TLS.

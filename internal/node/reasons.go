@@ -15,6 +15,8 @@ type ReasonKind string
 const (
 	ReasonNoReflector          ReasonKind = "no_reflector"
 	ReasonCatchingUp           ReasonKind = "catching_up"
+	ReasonSourceAwaited        ReasonKind = "source_awaited"
+	ReasonSourceSkipped        ReasonKind = "source_skipped"
 	ReasonRackUnattached       ReasonKind = "rack_unattached"
 	ReasonDrained              ReasonKind = "drained"
 	ReasonIsolated             ReasonKind = "isolated"
@@ -39,6 +41,8 @@ const (
 var reasonTemplates = map[ReasonKind]string{
 	ReasonNoReflector:          "no reflector is synchronized",
 	ReasonCatchingUp:           "catching up",
+	ReasonSourceAwaited:        "waiting for the records of {peer}",
+	ReasonSourceSkipped:        "degraded: recovered without {peer}",
 	ReasonRackUnattached:       "{rack} has no usable link",
 	ReasonDrained:              "drained",
 	ReasonIsolated:             "most other switches do not answer",

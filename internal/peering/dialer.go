@@ -1,10 +1,13 @@
 package peering
 
 import (
+	"errors"
 	"time"
 
+	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/session"
 )
 
 const (
@@ -20,6 +23,8 @@ type Dialer struct {
 	// deadline is when pending times out, or else when the next attempt starts.
 	deadline fabric.Instant
 	monitor  attemptMonitor
+	// isRefused means that the peer ended the last attempt before a session was established.
+	isRefused bool
 }
 
 // Advance dials or gives up if it is time to, and returns the next deadline. The owner calls it
@@ -36,7 +41,7 @@ func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.E
 func (d *Dialer) Cancel(network node.Network) {
 	if d.pending != 0 {
 		network.Close(d.pending)
-		d.pending = 0
+		d.pending, d.isRefused = 0, false
 	}
 }
 
@@ -47,4 +52,19 @@ func (d *Dialer) Finish(now fabric.Instant, connection node.ConnectionID) bool {
 	}
 	d.pending, d.deadline, d.monitor.steppedAt = 0, now.Add(redialInterval), now
 	return true
+}
+
+// RecordOutcome follows the end of an attempt: by an established session, by the peer, or by a timeout of this end.
+func (d *Dialer) RecordOutcome(isRefused bool) { d.isRefused = isRefused }
+
+// IsRefused reports whether the peer is stopped, or does not accept this node.
+func (d *Dialer) IsRefused() bool { return d.isRefused }
+
+// IsRefusal reports whether cause, which ended a handshake, is anything but a timeout of either end.
+func IsRefusal(cause error) bool {
+	notification, _ := errors.AsType[*bgp.Notification](cause)
+	if received, isReceived := errors.AsType[*session.PeerError](cause); isReceived {
+		notification = received.Notification
+	}
+	return notification == nil || notification.Code != bgp.ErrorHoldTimerExpired && notification.Code != bgp.CeaseReset
 }

@@ -47,10 +47,6 @@ type lagMonitor struct {
 	// pendingExpiresAt replaces expiresAt when the stream reaches pendingOffset. Zero means none.
 	pendingExpiresAt fabric.Instant
 	pendingOffset    streamOffset
-	// lastOffset is from the last BFD packet that was ahead of the stream.
-	lastOffset streamOffset
-	// currentAt and pendingAt are the arrivals of the BFD packets behind expiresAt and pendingExpiresAt.
-	currentAt, pendingAt fabric.Instant
 	// stalledAt is the first BFD packet that was ahead of the stream since its last progress, or zero.
 	stalledAt fabric.Instant
 	isBulk    bool
@@ -75,12 +71,12 @@ func (m *lagMonitor) recordPacket(now fabric.Instant, sent trailer, received str
 		return false
 	}
 	if received.hasReached(sent.written) {
-		m.expiresAt, m.currentAt, m.stalledAt, m.isOnSlowerPath = expiresAt, now, 0, false
+		m.expiresAt, m.stalledAt, m.isOnSlowerPath = expiresAt, 0, false
 		return true
 	}
-	m.isBulk, m.lastOffset = sent.written-received > minBulkSize, sent.written
+	m.isBulk = sent.written-received > minBulkSize
 	if m.stalledAt = cmp.Or(m.stalledAt, now); m.pendingExpiresAt == 0 {
-		m.pendingOffset, m.pendingExpiresAt, m.pendingAt = sent.written, expiresAt, now
+		m.pendingOffset, m.pendingExpiresAt = sent.written, expiresAt
 	}
 	return true
 }
@@ -88,7 +84,6 @@ func (m *lagMonitor) recordPacket(now fabric.Instant, sent trailer, received str
 func (m *lagMonitor) recordProgress(received streamOffset) {
 	if m.pendingExpiresAt != 0 && received.hasReached(m.pendingOffset) {
 		m.expiresAt, m.pendingExpiresAt, m.isOnSlowerPath = max(m.expiresAt, m.pendingExpiresAt), 0, false
-		m.currentAt = max(m.currentAt, m.pendingAt)
 	}
 	if !m.isOnSlowerPath {
 		m.stalledAt = 0

@@ -16,11 +16,6 @@ import (
 )
 
 const (
-	// LazyInterval is the batching interval of a standby feed, in both directions.
-	LazyInterval = 200 * time.Millisecond
-	// UnfilteredPeriod is how long after a Replay a reflector sends a switch every change, so that none
-	// waits for the subscriptions.
-	UnfilteredPeriod = 4 * time.Second
 	// OpenTimeout bounds the OPEN exchange of a dialed connection.
 	OpenTimeout = 2 * time.Second
 	// handshakeIntervals is the silence after which a session is suspended while its BFD is not up yet.
@@ -38,6 +33,7 @@ type Peering struct {
 	// Endpoint and EstablishedAt are zero before Start.
 	Endpoint      fabric.Endpoint
 	EstablishedAt fabric.Instant
+	Lease         Lease
 
 	network  node.Network
 	bfd      bfd.Session
@@ -49,7 +45,6 @@ type Peering struct {
 	isBFDActive bool
 	hasBeenUp   bool
 	suspension  suspension
-	exchange    exchange
 	clockPoller clock.Poller
 	lag         lagMonitor
 	lastNumber  datagramNumber
@@ -68,11 +63,9 @@ func New(config session.Config, network node.Network, connection node.Connection
 func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval time.Duration, seed uint64) {
 	p.Endpoint, p.EstablishedAt, p.interval = endpoint, now, interval
 	p.bfd = bfd.NewSession(bfd.Discriminator(seed+uint64(p.Connection))|1<<31, interval)
+	p.Lease, p.heardAt = NewLease(interval), now
 	p.lag.expiresAt = now.Add(handshakeIntervals * interval)
 }
-
-// HasBeenUp reports whether BFD has ever been up on this connection.
-func (p *Peering) HasBeenUp() bool { return p.hasBeenUp }
 
 // GetDetectionTime returns the silence that precedes a suspension.
 func (p *Peering) GetDetectionTime() time.Duration {
@@ -111,8 +104,11 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 	p.heardAt, p.firstBFDAt = now, cmp.Or(p.firstBFDAt, now)
 	// An overtaken packet shows that the peer is alive, but not its state.
 	expiresAt := now.Add(bfd.DetectMultiplier * max(p.interval, packet.DesiredMinTX))
-	if sent, hasTrailer := decodeTrailer(datagram); !hasTrailer || !isCurrent || p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), expiresAt) {
-		p.exchange.recordPacket(now, packet)
+	sent, hasTrailer := decodeTrailer(datagram)
+	if hasTrailer && isCurrent {
+		p.Lease.ReceiveFields(now, sent.lease)
+	}
+	if !hasTrailer || !isCurrent || p.lag.recordPacket(now, sent, streamOffset(p.Counters().Bytes), expiresAt) {
 		p.applyTransition(now, p.bfd.Receive(now, packet))
 	}
 	p.extendDetection(now)
@@ -194,26 +190,17 @@ func (p *Peering) sendBFD(now fabric.Instant) {
 	// The backlog waits for the peer's window, which is flow control and not loss.
 	written := streamOffset(p.Counters().SentBytes) - streamOffset(p.GetBacklog())
 	p.lastNumber++
-	p.bfd.SetDiagnostic(p.getDiagnostic(now))
-	datagram := appendTrailer(p.bfd.AppendPacket(now, p.packet[:0]), trailer{written, p.lastNumber})
+	stampedAt := now
+	if p.Peer().Capability.Role == wire.RoleSwitch {
+		stampedAt = p.heardAt
+	}
+	datagram := appendTrailer(p.bfd.AppendPacket(now, p.packet[:0]), trailer{written, p.lastNumber, p.Lease.GetFields(stampedAt)})
 	p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
 }
 
 // IsLagging reports whether the peer's messages arrive late, or did so within LagHoldDown. Only
 // RunTimers changes it.
 func (p *Peering) IsLagging() bool { return p.lag.level != NoLag }
-
-// HasUnreadStream reports whether bytes that the peer wrote before sentAt may be outstanding, although the
-// session does not count as lagging. Only the allowance for a slow host makes that last.
-func (p *Peering) HasUnreadStream(sentAt fabric.Instant) bool {
-	m := &p.lag
-	return m.level != CurrentLag && m.currentAt < sentAt && m.lastOffset != 0 && !streamOffset(p.Counters().Bytes).hasReached(m.lastOffset)
-}
-
-// GetStreamStall returns for how long bytes have been outstanding without any progress.
-func (p *Peering) GetStreamStall(now fabric.Instant) time.Duration {
-	return now.Sub(cmp.Or(p.lag.stalledAt, now))
-}
 
 // GetLag refines IsLagging.
 func (p *Peering) GetLag() Lag { return p.lag.level }

@@ -1,8 +1,6 @@
 package peering
 
 import (
-	"time"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -28,9 +26,6 @@ func (p *Peering) IsSuspended() bool { return p.suspension.startedAt != 0 }
 func (p *Peering) IsSilent() bool {
 	return p.IsSuspended() && !p.suspension.hasRequested && !p.suspension.owesAnswer
 }
-
-// GetSilence returns the time since the last input from the peer.
-func (p *Peering) GetSilence(now fabric.Instant) time.Duration { return now.Sub(p.heardAt) }
 
 // GetSuspendedAt returns the start of the current suspension, or now without one.
 func (p *Peering) GetSuspendedAt(now fabric.Instant) fabric.Instant {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	trailerSize = 5
+	trailerSize = 17
 	// lossWindow is the longest time between two gaps that show loss, and how long that verdict lasts.
 	lossWindow = 2 * time.Second
 	// minHeavyLossCount missing datagrams among the last 32 are rare at a loss of 5%, and usual at 20%.
@@ -30,10 +30,15 @@ type trailer struct {
 	// written is what the sender's transport has taken.
 	written streamOffset
 	number  datagramNumber
+	lease   LeaseFields
 }
 
 func appendTrailer(packet []byte, value trailer) []byte {
-	return append(binary.BigEndian.AppendUint32(packet, uint32(value.written)), byte(value.number))
+	packet = append(binary.BigEndian.AppendUint32(packet, uint32(value.written)), byte(value.number))
+	for _, word := range [...]uint32{uint32(value.lease.Stamp), uint32(value.lease.Echo), value.lease.Epoch} {
+		packet = binary.BigEndian.AppendUint32(packet, word)
+	}
+	return packet
 }
 
 // decodeTrailer returns the trailer of a datagram that bfd.Decode accepted.
@@ -41,7 +46,9 @@ func decodeTrailer(datagram []byte) (value trailer, isPresent bool) {
 	if len(datagram) != bfd.PacketSize+trailerSize {
 		return trailer{}, false
 	}
-	return trailer{streamOffset(binary.BigEndian.Uint32(datagram[bfd.PacketSize:])), datagramNumber(datagram[len(datagram)-1])}, true
+	fields := datagram[bfd.PacketSize:]
+	readWord := func(offset int) uint32 { return binary.BigEndian.Uint32(fields[offset:]) }
+	return trailer{streamOffset(readWord(0)), datagramNumber(fields[4]), LeaseFields{Stamp(readWord(5)), Stamp(readWord(9)), readWord(13)}}, true
 }
 
 // lossDetector tells a lossy path from a busy peer, which sends its datagrams late but skips no number.
@@ -52,8 +59,6 @@ type lossDetector struct {
 	lastAt, gapAt, lossyUntil fabric.Instant
 	// missing has bit i set if the datagram last-i has not arrived.
 	missing uint32
-	// arrivedCount and lostCount count the datagrams that arrived in order, and the numbers that they skipped.
-	arrivedCount, lostCount uint64
 }
 
 // recordDatagram returns how many later datagrams have overtaken this one.
@@ -68,12 +73,12 @@ func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber)
 		if d.gapAt != 0 && now.Sub(d.gapAt) < lossWindow {
 			d.lossyUntil = now.Add(lossWindow)
 		}
-		d.gapAt, d.lostCount = now, d.lostCount+uint64(step-1)
+		d.gapAt = now
 	}
 	if d.lastAt != 0 && step > 0 {
 		d.missing = d.missing<<step | (1<<step - 2)
 	}
-	d.last, d.lastAt, d.arrivedCount = number, now, d.arrivedCount+1
+	d.last, d.lastAt = number, now
 	return 0
 }
 

@@ -10,10 +10,10 @@ import (
 )
 
 // sendAttachments sends the groups of records that differ from p's. While this table may be incomplete,
-// a switch that has any record gets none. It asks again when it synchronizes.
+// a switch that has any record gets none. It asks again once this reflector serves.
 func (r *Reflector) sendAttachments(p *peer, digests fabric.AttachmentDigests) {
 	p.needsAttachments = !slices.ContainsFunc(digests, func(digest uint32) bool { return digest != 0 })
-	if p.neighbor == nil && !p.needsAttachments && !r.catchUp.isServing || slices.Equal(digests, r.attachmentDigest) {
+	if p.neighbor == nil && !p.needsAttachments && !r.recovery.isServing || slices.Equal(digests, r.attachmentDigest) {
 		return
 	}
 	var differing wire.Attachments
@@ -28,25 +28,24 @@ func (r *Reflector) sendAttachments(p *peer, digests fabric.AttachmentDigests) {
 // sendOwnAttachments lets a switch go above the records that it wrote before a restart.
 func (r *Reflector) sendOwnAttachments(p *peer) {
 	var own wire.Attachments
-	for _, rack := range p.racks.List() {
+	for _, rack := range p.replica.Racks.List() {
 		own.Records = append(own.Records, r.attachments[rack]...)
 	}
 	p.Send(&own)
 }
 
-func (r *Reflector) receiveAttachments(now fabric.Instant, source *peer, records []fabric.Attachment) {
+func (r *Reflector) receiveAttachments(source *peer, records []fabric.Attachment) {
 	for _, record := range records {
-		isOwn := record.Switch == source.id && (source.racks.Contains(record.Rack) || record.IsRemoved &&
+		isOwn := record.Switch == source.id && (source.replica.Racks.Contains(record.Rack) || record.IsRemoved &&
 			slices.ContainsFunc(r.attachments[record.Rack], func(known fabric.Attachment) bool { return known.Switch == source.id }))
 		if source.neighbor == nil && record.Endpoint.IsThirdParty() {
-			r.restoreThirdPartyAttachment(now, source, &record)
+			r.restoreThirdPartyAttachment(source, &record)
 			continue
 		}
 		if source.neighbor == nil && !isOwn {
 			r.counters.RefusedRoutes++
 			continue
 		}
-		source.hasWorkingLink = source.hasWorkingLink || record.State != fabric.LinkDown
 		r.applyAttachment(source, &record)
 	}
 }
@@ -54,7 +53,7 @@ func (r *Reflector) receiveAttachments(now fabric.Instant, source *peer, records
 // applyAttachment stores and distributes record if it is newer. source is nil for the gateway.
 func (r *Reflector) applyAttachment(source *peer, record *fabric.Attachment) {
 	// The working links that a starting reflector first hears of are no news to the peers that have a table.
-	isCopy := !r.catchUp.isServing && record.State == fabric.LinkUp &&
+	isCopy := !r.recovery.isServing && record.State == fabric.LinkUp &&
 		!slices.ContainsFunc(r.attachments[record.Rack], func(known fabric.Attachment) bool { return known.Switch == record.Switch })
 	if !r.mergeAttachment(record) {
 		return

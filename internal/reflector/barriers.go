@@ -2,17 +2,12 @@ package reflector
 
 import (
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
 
 const (
-	// groupInterval is the least time between two requests to a replica.
-	groupInterval = 20 * time.Millisecond
-	// replicaTimeout is how long a group waits for one reflector before it asks the next.
-	replicaTimeout = time.Second
 	// claimWindow bounds the claims that await a replica, and those of one group and of one Advance.
 	// Without it a slow replica causes retries whose work makes this reflector slow in turn.
 	claimWindow = 8192
@@ -61,19 +56,24 @@ func (p *peer) addClaim(key fabric.Key) {
 
 func (r *Reflector) receiveBarrier(p *peer, id uint64) {
 	b, w := &r.barriers, waiter{peer: p, id: id, position: r.disk.enqueuedCount, claims: p.claims}
-	p.claims, b.position = nil, w.position
-	if p.neighbor == nil && len(b.open) < maxWaiters && len(w.claims) < maxClaims {
+	isRefused := p.replica.TakeDropped() || p.hasRefusedRoutes
+	p.claims, p.hasRefusedRoutes, b.position = nil, false, w.position
+	if isRefused {
+		p.Send(&wire.BarrierAck{ID: id, IsRefused: true})
+	} else if p.neighbor == nil && len(b.open) < maxWaiters && len(w.claims) < maxClaims {
 		b.open = append(b.open, w)
-	} else if p.neighbor != nil && len(b.fromMesh) < maxWaiters && !r.isObsolete(p) {
+	} else if p.neighbor != nil && len(b.fromMesh) < maxWaiters {
 		b.fromMesh = append(b.fromMesh, w)
 	}
 }
 
-func (b *barriers) confirmReplica(now fabric.Instant, p *peer, id uint64) {
+func (b *barriers) confirmReplica(now fabric.Instant, p *peer, ack *wire.BarrierAck) {
 	p.confirmedAt = now
 	for index := range b.groups {
-		if g := &b.groups[index]; g.replica == p && g.replicaID == id {
-			g.isReplicated = true
+		if g := &b.groups[index]; g.replica == p && g.replicaID == ack.ID {
+			if g.isReplicated = !ack.IsRefused; ack.IsRefused {
+				g.replica = nil
+			}
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 	}
 	if len(b.open) > 0 && now >= b.nextGroupAt {
 		b.closeGroups()
-		b.nextGroupAt = now.Add(groupInterval)
+		b.nextGroupAt = now.Add(r.parameters.BarrierInterval)
 	}
 	deadline, replicatingCount, acknowledgedCount := fabric.Never, 0, 0
 	for index := range b.groups {
@@ -98,7 +98,7 @@ func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 				replicatingCount += g.claimCount
 				r.replicate(now, g)
 			}
-		case !r.catchUp.isServing || !r.disk.isStored(g.waiters[len(g.waiters)-1].position):
+		case !r.recovery.isServing || !r.disk.isStored(g.waiters[len(g.waiters)-1].position):
 		case acknowledgedCount >= claimWindow:
 			deadline = now
 		default:
@@ -129,9 +129,8 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 	if w.peer.isClosed {
 		return
 	}
-	r.sendCurrentRecords(w.peer, w.claims)
-	for index := range r.scratch.Records {
-		if record := &r.scratch.Records[index]; !record.IsWithdrawn() && w.peer.racks.Contains(record.Rack) {
+	for _, record := range w.peer.replica.SendRecords(now, w.claims) {
+		if !record.IsWithdrawn() && w.peer.replica.Racks.Contains(record.Rack) {
 			r.observer.ObserveAcknowledgement(now, record.Key, record.Rack)
 		}
 	}
@@ -139,22 +138,34 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 }
 
 // replicate asks a reflector to store g's routes, unless one has been asked recently or is working
-// through earlier groups. It tries the other sites first.
+// through earlier groups. It tries the other sites first, and last a reflector that is silent or cannot commit.
 func (r *Reflector) replicate(now fabric.Instant, g *group) {
-	if g.replica != nil && !g.replica.isClosed && now.Sub(max(g.askedAt, g.replica.confirmedAt)) < replicaTimeout<<min(g.attemptCount-1, 4) {
+	isUsable := func(p *peer) bool { return !p.isAbsent && !p.status.IsDiskFailing }
+	var remote, local, unusable []*peer
+	isAwaited := g.replica != nil && !g.replica.isClosed && now.Sub(max(g.askedAt, g.replica.confirmedAt)) < r.parameters.ReplicaTimeout<<min(g.attemptCount-1, 4)
+	if isAwaited && (isUsable(g.replica) || !slices.ContainsFunc(r.mesh, isUsable)) {
 		return
 	}
-	var remote, local []*peer
 	for index := range r.mesh {
-		p := r.mesh[(index+int(r.seed%uint64(len(r.mesh))))%len(r.mesh)]
-		if !r.isLocal(p) {
-			remote = append(remote, p)
-		} else {
+		switch p := r.mesh[(index+int(r.seed%uint64(len(r.mesh))))%len(r.mesh)]; {
+		case !p.replica.IsIntroduced():
+		case !isUsable(p):
+			unusable = append(unusable, p)
+		case r.isLocal(p):
 			local = append(local, p)
+		default:
+			remote = append(remote, p)
 		}
 	}
+	candidates := append(remote, local...)
+	if len(candidates) == 0 && !isAwaited {
+		candidates = unusable
+	}
+	if len(candidates) == 0 {
+		return
+	}
 	r.barriers.lastID++
-	g.replica, g.replicaID, g.askedAt = append(remote, local...)[g.attemptCount%len(r.mesh)], r.barriers.lastID, now
+	g.replica, g.replicaID, g.askedAt = candidates[g.attemptCount%len(candidates)], r.barriers.lastID, now
 	g.attemptCount++
 	var claims []fabric.Key
 	for _, w := range g.waiters {
@@ -162,6 +173,6 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) {
 			claims = append(claims, w.claims...)
 		}
 	}
-	r.sendCurrentRecords(g.replica, claims)
+	g.replica.replica.SendRecords(now, claims)
 	g.replica.Send(&wire.Barrier{ID: g.replicaID})
 }

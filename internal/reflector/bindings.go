@@ -1,6 +1,8 @@
 package reflector
 
 import (
+	"cmp"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
@@ -29,131 +31,53 @@ func (b *bindingState) markDirty(key fabric.BindingKey) {
 	}
 }
 
-func (r *Reflector) mergeBinding(s *segment, record *fabric.Binding) (isNew, isApplied bool) {
-	previous, isApplied := s.MergeBinding(record)
-	if !isApplied {
-		return false, false
+// RecordBinding implements replica.ServerHost.
+func (host replicaHost) RecordBinding(previous, current *fabric.Binding) {
+	host.countBinding(previous, -1)
+	host.countBinding(current, 1)
+	host.bindings.markDirty(cmp.Or(current, previous).BindingKey)
+}
+
+// countBinding does nothing if record is nil.
+func (r *Reflector) countBinding(record *fabric.Binding, delta int) {
+	if record == nil {
+		return
 	}
 	if r.gateway != nil {
-		r.gateway.NoteBinding(&previous)
 		r.gateway.NoteBinding(record)
 	}
 	if r.bindings.rackCounts == nil {
 		r.bindings.rackCounts = map[fabric.RackID]int{}
 	}
-	if isNew = previous.Rack == fabric.NoRack; !isNew {
-		r.bindings.rackCounts[previous.Rack]--
-	}
-	r.bindings.rackCounts[record.Rack]++
-	return isNew, true
+	r.bindings.rackCounts[record.Rack] += delta
 }
 
 // RestoreBindings loads records from the disk.
 func (r *Reflector) RestoreBindings(records []fabric.Binding) {
 	for index := range records {
-		r.mergeBinding(r.addresses.getOrCreate(records[index].VNI), &records[index])
+		r.server.RestoreBinding(&records[index])
+		r.countBinding(&records[index], 1)
 	}
 }
 
-func (r *Reflector) receiveBindings(now fabric.Instant, p *peer, records []fabric.Binding) {
-	if p.neighbor != nil && r.isObsolete(p) || r.rejectStaleRoutes(now, p, true) {
-		return
+func (r *Reflector) getBinding(key fabric.BindingKey) (record fabric.Binding, isKnown bool) {
+	if s := r.server.GetTable(key.VNI); s != nil {
+		return s.Bindings.Get(key.IP)
 	}
-	for index := range records {
-		record := &records[index]
-		if p.neighbor == nil && !r.admitBinding(now, p, record) {
-			r.counters.RefusedRoutes++
-			continue
-		}
-		s := r.addresses.getOrCreate(record.VNI)
-		if isNew, isApplied := r.mergeBinding(s, record); isApplied {
-			r.bindings.markDirty(record.BindingKey)
-			r.distributeBinding(now, s, record, p, isNew)
-		}
-	}
+	return fabric.Binding{}, false
 }
 
-// admitBinding keeps the session of a switch past the limit, because an IP without a binding is
-// still resolved, by flooding.
-func (r *Reflector) admitBinding(now fabric.Instant, p *peer, record *fabric.Binding) bool {
-	isKnown := false
-	if s := r.addresses.segments[record.VNI]; s != nil {
-		_, isKnown = s.Bindings.Get(record.IP)
+// AdmitBinding implements replica.Session. It keeps the session of a switch past the limit, because an IP
+// without a binding is still resolved, by flooding.
+func (p *peer) AdmitBinding(record *fabric.Binding, isRoute bool) bool {
+	r := p.reflector
+	_, isKnown := r.getBinding(record.BindingKey)
+	isPermitted := p.replica.Racks.Contains(record.Rack) || !isRoute && p.replica.AcceptsCopies(record.VNI)
+	if isPermitted && (isKnown || r.bindings.rackCounts[record.Rack] < r.config.Limits.AddressesPerRack) {
+		return true
 	}
-	if !p.racks.Contains(record.Rack) {
-		return isKnown && r.recovery.acceptsCorrections(now)
-	}
-	return isKnown || r.bindings.rackCounts[record.Rack] < r.config.Limits.AddressesPerRack
-}
-
-// distributeBinding queues a change for the next flush of each peer that needs it, and so wakes none.
-func (r *Reflector) distributeBinding(now fabric.Instant, s *segment, record *fabric.Binding, source *peer, isNew bool) {
-	switch {
-	case !r.catchUp.isServing && isNew:
-		// Every peer compares digests with this reflector once it serves.
-		return
-	case isNew && !r.feed.admitCreation(now):
-		r.deferCreation(now)
-		return
-	}
-	r.feed.changeCount++
-	for _, p := range r.clients {
-		if (getWord(s.subscribers, p.slot/64)|getWord(r.feed.wildcards, p.slot/64))>>(p.slot%64)&1 == 1 {
-			enqueueRecord(r, now, p, &p.queue.bindings, record, maxLazyRecords)
-		}
-	}
-	for _, p := range r.mesh {
-		if p != source {
-			enqueueRecord(r, now, p, &p.queue.bindings, record, maxLazyRecords)
-		}
-	}
-}
-
-func (p *peer) sendBindings(records []fabric.Binding) {
-	if len(records) > 0 {
-		p.Send(&wire.Bindings{Records: records})
-	}
-}
-
-func (t *segmentTransfer) appendBindings(records []fabric.Binding, limit int) (_ []fabric.Binding, visitedCount int, isDone bool) {
-	if !t.hasCompared {
-		t.bindings, t.hasCompared = table.NewBindingDifference(t.segment.Bindings, t.peerBindingDigests), true
-	}
-	return t.bindings.AppendNext(t.segment.Bindings, records, limit)
-}
-
-// sendOwnedBindings answers a Query: a VM without an IPv4 address can be probed only at these.
-func (r *Reflector) sendOwnedBindings(p *peer, keys []fabric.Key) {
-	var records []fabric.Binding
-	for _, key := range keys {
-		if s := r.addresses.segments[key.VNI]; s != nil {
-			for _, ip := range s.Bindings.ListByMAC(key.MAC) {
-				record, _ := s.Bindings.Get(ip)
-				records = append(records, record)
-			}
-		}
-	}
-	p.sendBindings(records)
-}
-
-func (r *Reflector) deleteBindings(shouldDelete func(*segment, *fabric.Binding) bool) {
-	if r.bindings.rackCounts == nil {
-		return
-	}
-	for _, vni := range r.addresses.listVNIs() {
-		s := r.addresses.segments[vni]
-		s.DeleteBindingsFunc(func(record *fabric.Binding) bool {
-			if !shouldDelete(s, record) {
-				return false
-			}
-			if r.gateway != nil {
-				r.gateway.NoteBinding(record)
-			}
-			r.bindings.rackCounts[record.Rack]--
-			r.bindings.markDirty(record.BindingKey)
-			return true
-		})
-	}
+	r.counters.RefusedRoutes++
+	return false
 }
 
 // addDirtyBindings moves up to maxBatchRecords changes into batch.
@@ -162,7 +86,7 @@ func (r *Reflector) addDirtyBindings(batch *node.StoreBatch) {
 	count := min(len(b.dirty), maxBatchRecords)
 	for _, key := range b.dirty[:count] {
 		delete(b.isDirty, key)
-		if record, isKnown := r.addresses.getOrCreate(key.VNI).Bindings.Get(key.IP); isKnown {
+		if record, isKnown := r.getBinding(key); isKnown {
 			batch.Bindings = append(batch.Bindings, record)
 		} else {
 			batch.DeletedBindings = append(batch.DeletedBindings, key)

@@ -6,14 +6,12 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 const (
-	maxBatchRecords = 1 << 15
-	// The group commit intervals: while a Barrier waits, otherwise, and after a failure.
-	awaitedCommitInterval = 50 * time.Millisecond
-	idleCommitInterval    = 500 * time.Millisecond
-	retryCommitInterval   = 500 * time.Millisecond
+	maxBatchRecords     = 1 << 15
+	retryCommitInterval = 500 * time.Millisecond
 )
 
 // disk tracks which changes are durable. A change propagates at once and never waits for it.
@@ -41,7 +39,7 @@ func (d *disk) enqueue(key fabric.Key) {
 	d.enqueuedCount++
 }
 
-func (d *disk) markDirty(s *segment, key fabric.Key) {
+func (d *disk) markDirty(s *table.Segment, key fabric.Key) {
 	if !s.SetMark(key.MAC, true) {
 		d.enqueue(key)
 	}
@@ -57,8 +55,8 @@ func (r *Reflector) startRewrite(cause error) {
 	r.counters.StoreRewrites++
 	d := &r.disk
 	d.dirty, d.storedCount, d.metadata = nil, d.enqueuedCount, node.StoreMetadata{}
-	for _, vni := range r.addresses.listVNIs() {
-		s := r.addresses.segments[vni]
+	for _, vni := range r.server.ListVNIs() {
+		s := r.server.GetTable(vni)
 		s.MarkAll()
 		s.ContainsFunc(func(record *fabric.Address) bool {
 			d.enqueue(record.Key)
@@ -68,7 +66,8 @@ func (r *Reflector) startRewrite(cause error) {
 			r.bindings.markDirty(record.BindingKey)
 		}
 	}
-	d.rewriteEnd, d.needsClear, r.topology.isLocalStale = d.enqueuedCount, true, true
+	d.rewriteEnd, d.needsClear = d.enqueuedCount, true
+	r.server.RecordStored(node.Retention{})
 }
 
 // HandleCommit reports the end of the commit in progress.
@@ -79,30 +78,33 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 	} else if err != nil && !d.hasFailed {
 		r.logger.Error("commit failed; acknowledgements are suspended", "error", err)
 	}
+	if d.hasFailed != (err != nil) {
+		r.announceStatus()
+	}
 	if d.isCommitting, d.hasFailed = false, err != nil; d.hasFailed {
 		r.counters.CommitFailures++
 		return
 	}
 	r.counters.Commits++
 	d.storedCount += uint64(d.batchKeyCount)
-	r.topology.isLocalStale = r.topology.isLocalStale || d.metadata.Retention != d.batch.Metadata.Retention
+	r.server.RecordStored(d.batch.Metadata.Retention)
 	d.metadata = d.batch.Metadata
 }
 
 func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 	d := &r.disk
-	interval := idleCommitInterval
+	interval := r.parameters.IdleCommitInterval
 	switch {
 	case d.isCommitting:
 		return fabric.Never
 	case d.hasFailed:
 		interval = retryCommitInterval
-	case len(d.dirty)+len(r.bindings.dirty) == 0 && d.metadata.Retention == r.retention:
+	case len(d.dirty)+len(r.bindings.dirty) == 0 && d.metadata.Retention == r.server.GetRetention():
 		return fabric.Never
 	case max(len(d.dirty), len(r.bindings.dirty)) >= maxBatchRecords:
 		interval = 0
 	case r.barriers.position > d.storedCount:
-		interval = awaitedCommitInterval
+		interval = r.parameters.AwaitedCommitInterval
 	}
 	if dueAt := d.lastCommitAt.Add(interval); now < dueAt {
 		return dueAt
@@ -121,11 +123,10 @@ func (r *Reflector) buildBatch(now fabric.Instant) {
 	d.batch = node.StoreBatch{Clear: d.needsClear, Addresses: make([]fabric.Address, 0, d.batchKeyCount), Metadata: d.metadata, LiveCount: r.addresses.liveCount}
 	d.needsClear = false
 	for index, key := range d.dirty[:d.batchKeyCount] {
-		r.addresses.prefetchBatch(index, d.batchKeyCount, func(index int) fabric.Key { return d.dirty[index] })
-		s := r.addresses.getOrCreate(key.VNI)
-		if record, isKnown := s.Get(key.MAC); isKnown {
-			s.SetMark(key.MAC, false)
-			d.batch.Addresses = append(d.batch.Addresses, r.addresses.deferred.GetLatest(record))
+		r.server.PrefetchBatch(index, d.batchKeyCount, func(index int) fabric.Key { return d.dirty[index] })
+		if record, isKnown := r.server.GetAddress(key); isKnown {
+			r.server.GetTable(key.VNI).SetMark(key.MAC, false)
+			d.batch.Addresses = append(d.batch.Addresses, record)
 		} else {
 			d.batch.Deleted = append(d.batch.Deleted, key)
 		}
@@ -133,8 +134,8 @@ func (r *Reflector) buildBatch(now fabric.Instant) {
 	r.addDirtyBindings(&d.batch)
 	// The metadata describes the whole table, so it waits for the batch that completes the table.
 	if d.dirty = d.dirty[d.batchKeyCount:]; len(d.dirty)+len(r.bindings.dirty) == 0 {
-		d.dirty, d.batch.Metadata.Retention = nil, r.retention
-		if r.catchUp.isServing {
+		d.dirty, d.batch.Metadata.Retention = nil, r.server.GetRetention()
+		if r.recovery.isServing {
 			d.batch.Metadata.SavedAt = r.clock.Read(now)
 		}
 	}

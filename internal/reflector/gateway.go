@@ -22,7 +22,7 @@ type gatewayLink struct {
 // advanceGateway waits for the end of a catch-up, because an import must go above the current record.
 func (r *Reflector) advanceGateway(now fabric.Instant) fabric.Instant {
 	link := r.gateway
-	if link == nil || !r.catchUp.isServing {
+	if link == nil || !r.recovery.isServing {
 		return fabric.Never
 	}
 	if link.hasUnseenTopology() {
@@ -34,7 +34,7 @@ func (r *Reflector) advanceGateway(now fabric.Instant) fabric.Instant {
 
 // getGatewayDeadline returns now if the steps after advanceGateway have left it work.
 func (r *Reflector) getGatewayDeadline(now fabric.Instant) fabric.Instant {
-	if link := r.gateway; link != nil && r.catchUp.isServing && (link.hasUnseenTopology() || link.HasWork()) {
+	if link := r.gateway; link != nil && r.recovery.isServing && (link.hasUnseenTopology() || link.HasWork()) {
 		return now
 	}
 	return fabric.Never
@@ -82,11 +82,11 @@ func (link *gatewayLink) GetFabricTime(now fabric.Instant) fabric.Timestamp {
 
 func (link *gatewayLink) WriteAddress(now fabric.Instant, record *fabric.Address) error {
 	r := link.reflector
-	s, limit := r.addresses.getOrCreate(record.VNI), r.config.Limits.AddressesPerRack
-	if current, _ := s.Get(record.MAC); !record.IsWithdrawn() && current.Location() != record.Rack && r.addresses.getRack(record.Rack).addressCount >= limit {
+	limit := r.config.Limits.AddressesPerRack
+	if current, _ := r.server.GetAddress(record.Key); !record.IsWithdrawn() && current.Location() != record.Rack && r.addresses.getRack(record.Rack).addressCount >= limit {
 		return fmt.Errorf("rack %d is at limits.addresses_per_rack (%d)", record.Rack, limit)
 	}
-	r.applyAddress(now, s, record, nil, false)
+	r.server.MergeAddress(now, record)
 	return nil
 }
 

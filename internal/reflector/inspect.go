@@ -9,13 +9,22 @@ import (
 	"bilvane.example/evpn/internal/gateway"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rib"
+	"bilvane.example/evpn/internal/table"
+)
+
+const (
+	// maxSettledUnsavedCount is the backlog of the disk from which a reflector is not settled.
+	maxSettledUnsavedCount = 1 << 13
+	maxListedChanges       = 16
 )
 
 // Counters counts events since the start of the process.
 type Counters struct {
 	RefusedConnections uint64 `json:"refused_connections"`
 	// RefusedRoutes counts routes that a switch advertised for a rack that is not its own, or is full.
-	RefusedRoutes     uint64 `json:"refused_routes"`
+	RefusedRoutes uint64 `json:"refused_routes"`
+	// ExpiredLeases counts the messages with routes that were refused because their switch may have been cut off.
+	ExpiredLeases     uint64 `json:"expired_leases"`
 	MalformedMessages uint64 `json:"malformed_messages"`
 	IgnoredDatagrams  uint64 `json:"ignored_datagrams"`
 	QueueOverflows    uint64 `json:"queue_overflows"`
@@ -55,14 +64,16 @@ type Status struct {
 // GetStatus returns the summary. Its cost does not depend on the number of addresses.
 func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
-		RouterID: r.config.RouterID, IsServing: r.catchUp.isServing, FabricTime: r.clock.Read(now), Horizon: r.retention.Horizon,
+		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
 		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
 	status.CollectionLagSeconds, status.RetentionSeconds = time.Duration(status.FabricTime-status.Horizon).Seconds(), r.config.TombstoneRetention.Seconds()
-	for _, s := range r.addresses.segments {
-		status.TombstoneCount += s.CountTombstones()
+	replicated := r.server.Counters
+	status.Counters.QueueOverflows, status.Counters.Resyncs, status.Counters.BulkRecordsSent = replicated.Overflows, replicated.Reconciliations, replicated.BulkRecordsSent
+	for _, vni := range r.server.ListVNIs() {
+		status.TombstoneCount += r.server.GetTable(vni).CountTombstones()
 	}
 	if r.gateway != nil {
 		status.Gateway = new(r.gateway.GetStatus())
@@ -76,11 +87,18 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 
 // listReasons returns why the reflector is not settled.
 func (r *Reflector) listReasons() (reasons node.Reasons) {
-	reasons.AddIf(!r.catchUp.isServing, node.Reason{Kind: node.ReasonCatchingUp})
+	reasons.AddIf(!r.recovery.isServing, node.Reason{Kind: node.ReasonCatchingUp})
 	reasons.AddIf(r.isDrained, node.Reason{Kind: node.ReasonDrained})
 	reasons.AddIf(r.disk.hasFailed, node.Reason{Kind: node.ReasonDiskFailing})
 	unsavedCount := r.countUnsaved()
-	reasons.AddIf(unsavedCount >= maxLazyRecords, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
+	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
+	awaited, skipped := r.server.Tracker.ListUncovered()
+	for _, id := range awaited {
+		reasons = append(reasons, node.Reason{Kind: node.ReasonSourceAwaited, Peer: id})
+	}
+	for _, id := range skipped {
+		reasons = append(reasons, node.Reason{Kind: node.ReasonSourceSkipped, Peer: id})
+	}
 	isConnected := map[fabric.RouterID]bool{}
 	for _, p := range r.byEndpoint {
 		isConnected[p.id] = true
@@ -105,8 +123,8 @@ func (p *peer) describeState() string {
 		return "suspended"
 	case p.neighbor != nil && !p.status.IsServing:
 		return "catching-up"
-	case p.neighbor != nil && (!p.isSynchronized() || !p.HasClockSamples()), p.neighbor == nil && !p.isReady,
-		p.queue.overflowedAt != 0, len(p.transfers.segments) > 0:
+	case p.neighbor != nil && !p.HasClockSamples(), p.neighbor == nil && (!p.isReady || !p.replica.IsServed()),
+		p.neighbor != nil && !p.replica.HasBeenFlushed(), !p.replica.IsReconciled(), !p.replica.IsStreamCurrent():
 		return "syncing"
 	}
 	return "synchronized"
@@ -160,24 +178,37 @@ func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node
 
 // GetAddress returns the record of key, which may be a tombstone.
 func (r *Reflector) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
-	info.Address, isKnown = r.addresses.get(key)
+	info.Address, isKnown = r.server.GetAddress(key)
 	info.ESI, info.Members = r.formatESI(info.Rack), r.describeMembers(info.Rack)
 	return info, isKnown
 }
 
 // VisitSegments implements node.TableReader.
 func (r *Reflector) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
-	for _, vni := range r.addresses.listVNIs() {
+	for _, vni := range r.server.ListVNIs() {
 		visit(vni, node.SegmentComplete)
 	}
 }
 
 // VisitAddresses implements node.TableReader.
 func (r *Reflector) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.RackID)) {
-	if s := r.addresses.segments[vni]; s != nil {
+	if s := r.server.GetTable(vni); s != nil {
 		s.VisitLive(visit)
 	}
 }
 
 // VisitNextHops implements node.TableReader.
 func (r *Reflector) VisitNextHops(func(fabric.RackID, fabric.RouterID)) {}
+
+// GetChanges returns the latest changes of key that are still in the change log, newest first.
+func (r *Reflector) GetChanges(key fabric.Key) (changes []node.AddressChange) {
+	for record, appliedAt := range r.server.ListChanges(key) {
+		if changes = append(changes, node.AddressChange{Address: record, AppliedAt: appliedAt}); len(changes) == maxListedChanges {
+			break
+		}
+	}
+	return changes
+}
+
+// GetTable returns the records of vni for reading until the next input, or nil.
+func (r *Reflector) GetTable(vni fabric.VNI) *table.Segment { return r.server.GetTable(vni) }

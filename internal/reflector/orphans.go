@@ -38,11 +38,11 @@ func (o *orphanState) noteAttachment(record *fabric.Attachment) {
 
 // restoreThirdPartyAttachment accepts a switch's copy only while its copies of addresses are accepted too,
 // and only if it neither replaces a record nor concerns one of the fabric's own racks or switches.
-func (r *Reflector) restoreThirdPartyAttachment(now fabric.Instant, source *peer, record *fabric.Attachment) {
+func (r *Reflector) restoreThirdPartyAttachment(source *peer, record *fabric.Attachment) {
 	isKnown := slices.ContainsFunc(r.attachments[record.Rack], func(known fabric.Attachment) bool {
 		return known.Switch == record.Switch || !known.Endpoint.IsThirdParty()
 	})
-	if isKnown || !r.recovery.acceptsCorrections(now) {
+	if isKnown || !source.replica.AcceptsCopies(0) {
 		return
 	}
 	isOwn := slices.ContainsFunc(r.config.Switches, func(client config.Client) bool {
@@ -64,7 +64,7 @@ func (r *Reflector) isOrphaned(rack fabric.RackID) bool {
 			return false
 		}
 	}
-	return r.catchUp.isServing && r.isMeshComplete() && r.addresses.getRack(rack).addressCount > 0 &&
+	return r.recovery.isServing && r.isMeshComplete() && r.addresses.getRack(rack).addressCount > 0 &&
 		!slices.ContainsFunc(r.attachments[rack], func(record fabric.Attachment) bool {
 			return !record.Endpoint.IsThirdParty() || fabric.ContainsSorted(r.topology.reachable, record.Switch)
 		})
@@ -99,11 +99,11 @@ func (r *Reflector) withdrawRack(now fabric.Instant, rack fabric.RackID, budget 
 		if budget <= 0 {
 			break
 		}
-		s := r.addresses.segments[hosted.vni]
+		s := r.server.GetTable(hosted.vni)
 		for _, record := range s.AppendAtRacks(nil, &selected) {
 			if !record.IsWithdrawn() {
-				record.Withdraw(r.clock.Read(now), false)
-				r.applyAddress(now, s, &record, nil, false)
+				record.Withdraw(r.server.GetWithdrawalTime(now), false)
+				r.server.MergeAddress(now, &record)
 				budget--
 			}
 		}

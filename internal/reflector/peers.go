@@ -13,22 +13,19 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
-	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
-// neighbor is a configured reflector. It outlives its connections. The lower router ID dials.
+// neighbor is a configured reflector. The lower router ID dials.
 type neighbor struct {
-	config.Peer
-	dialer     peering.Dialer
+	*member
+	// connection is set from the dial on, unlike member.session.
 	connection *peer
 	estimate   clock.Estimate
 	// roundTrip is the shortest of the clock exchanges in any session, or zero.
 	roundTrip time.Duration
-	relays    withheldRelays
-	// syncedUntil is the fabric time up to which this reflector has the neighbor's changes.
-	syncedUntil fabric.Timestamp
 }
 
 // peer is one connection.
@@ -49,9 +46,14 @@ type peer struct {
 	isSuspected bool
 	refusal     error
 	// isActive belongs to a switch. It shares a cache line with queue.
-	isActive  bool
-	queue     queue
-	transfers transfers
+	isActive bool
+	queue    queue
+	// member and replica are set once a session with a switch or reflector is established.
+	member  *member
+	replica *replica.Peer
+	// isRequester means that the peer is in bulk.requesters. servedAt is its last chunk of a synchronization.
+	isRequester bool
+	servedAt    fabric.Instant
 	// sentStatus is the last Status sent, once hasSentStatus is set.
 	sentStatus    wire.Status
 	hasSentStatus bool
@@ -63,33 +65,22 @@ type peer struct {
 	neighbor  *neighbor
 	status    wire.Status
 	hasStatus bool
-	// catchingUpAt is the last time that relays were withheld from the reflector during its catch-up, or zero.
-	catchingUpAt fabric.Instant
+	// needsRelays means that some reflector of the component has no session with this one.
+	needsRelays bool
 	// confirmedAt is the reflector's last BarrierAck.
 	confirmedAt fabric.Instant
-	pull        pull
 
 	// The remaining fields belong to a switch.
-	racks table.RackSet
 	// requestedRacks is the sorted list of the last Hello. isOwedRackSegments means that a change of it is unconfirmed.
 	requestedRacks     []fabric.RackID
 	isOwedRackSegments bool
 	estimate           clock.Estimate
 	holdover           clock.Holdover
-	interruption       interruption
-	recentLeaves       []leave
-	// slot is the switch's bit in each segment's subscriber set.
-	slot              int
-	unfilteredUntil   fabric.Instant
-	hasSentHello      bool
-	needsAttachments  bool
-	hasUploaded       bool
-	wasAskedForCopies bool
-	hasSentCopies     bool
-	pendingOfferCount int
-	heldOffers        []wire.SegmentDigest
-	hasWorkingLink    bool
-	isReady           bool
+	hasSentHello       bool
+	needsAttachments   bool
+	isReady            bool
+	// areRoutesStandby is from the last Lease. hasRefusedRoutes means that one since the last Barrier had expired.
+	areRoutesStandby, hasRefusedRoutes bool
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID
 	reachableVersion uint64
@@ -197,12 +188,13 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	}
 	p.Start(now, open.Capability.Endpoint, r.config.BFDInterval, r.seed)
 	r.byEndpoint[p.Endpoint] = p
-	r.catchUp.notePeer(now)
 	r.holdAfterStall(now, p)
-	r.queueCatchUpChanges(p)
+	p.member = r.byAddress[p.Endpoint]
+	p.member.session, p.replica = p, p.member.replica
+	p.member.dialer.RecordOutcome(false)
+	p.replica.OpenSession(p)
 	r.logger.Debug("session established", "peer", p.id)
 	if open.Capability.Role == wire.RoleSwitch {
-		r.feed.addClient(p)
 		r.clients = append(r.clients, p)
 		return
 	}
@@ -222,26 +214,20 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		r.updateSuspension(now, p)
 		return
 	}
+	if p.neighbor == nil && !r.admitRoutes(now, p, message) {
+		return
+	}
+	if isHandled, err := p.replica.HandleMessage(now, message); err != nil {
+		r.failPeer(now, p, err)
+	} else if isHandled {
+		r.followReplication(p, message)
+		return
+	}
 	switch message := message.(type) {
-	case *wire.Addresses:
-		r.receiveAddresses(now, p, message)
-	case *wire.Bindings:
-		r.receiveBindings(now, p, message.Records)
 	case *wire.Attachments:
-		r.receiveAttachments(now, p, message.Records)
+		r.receiveAttachments(p, message.Records)
 	case *wire.AttachmentRequest:
 		r.sendAttachments(p, message.Digests)
-	case *wire.Subscribe:
-		r.subscribe(now, p, message.Subscriptions)
-		r.feed.listTransfer(p)
-	case *wire.SubscribeAll:
-		r.subscribeAll(p)
-		r.feed.listTransfer(p)
-	case *wire.Replay:
-		if p.transfers.replay = r.recent.startReplay(message.Since); p.neighbor == nil {
-			r.feed.setUnfiltered(p, now.Add(peering.UnfilteredPeriod))
-		}
-		r.feed.listTransfer(p)
 	case *wire.Barrier:
 		r.receiveBarrier(p, message.ID)
 	case *wire.ClockRequest:
@@ -257,10 +243,20 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	}
 }
 
+// followReplication schedules the work that a message of the replica has caused.
+func (r *Reflector) followReplication(p *peer, message wire.Message) {
+	switch message.(type) {
+	case *wire.Subscribe:
+		r.bulk.addRequester(p)
+	case *wire.Introduction:
+		r.topology.isLocalStale = r.topology.isLocalStale || p.neighbor != nil
+	}
+}
+
 func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Status:
-		r.receiveStatus(now, p, message)
+		p.status, p.hasStatus = message.Clone(), true
 	case *wire.Adjacency:
 		r.receiveAdjacency(p, message)
 	case *wire.ClockStep:
@@ -268,9 +264,7 @@ func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.
 			p.RestartClockPolling()
 		}
 	case *wire.BarrierAck:
-		r.barriers.confirmReplica(now, p, message.ID)
-	case *wire.Signal:
-		r.continuePull(p, message.Kind)
+		r.barriers.confirmReplica(now, p, message)
 	}
 }
 
@@ -279,24 +273,12 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 	case *wire.Hello:
 		r.receiveHello(now, p, message)
 	case *wire.FeedMode:
-		if p.isActive = message.IsActive; p.isActive && !r.catchUp.isServing && r.isMeshStarting() {
-			r.queueCatchUpChanges(p)
-		}
+		p.isActive = message.IsActive
 		r.flushPeer(now, p)
-	case *wire.Unsubscribe:
-		r.unsubscribe(now, p, message.VNIs)
-	case *wire.Offer:
-		r.receiveOffers(now, p, message.Segments)
-	case *wire.SegmentsComplete:
-		r.completeCopies(p, message.VNIs)
-	case *wire.Query:
-		r.sendCurrentRecords(p, message.Keys)
-		r.sendOwnedBindings(p, message.Keys)
+	case *wire.Lease:
+		p.Lease.ReceiveMessage(now, message)
+		p.areRoutesStandby = message.IsStandby
 	case *wire.Signal:
-		if message.Kind == wire.UploadComplete {
-			r.recordUpload(now, p)
-		}
-		p.hasSentCopies = p.hasSentCopies || message.Kind == wire.CopiesComplete
 		if message.Kind == wire.Ready {
 			p.isReady, r.topology.isLocalStale = true, true
 		}
@@ -304,13 +286,7 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 }
 
 func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello) {
-	if !r.recovery.isEnded {
-		// No reflector collects during the recovery, so the horizon is from before this one's start.
-		r.revokeVerification(hello.Horizon)
-	}
-	if r.checkHorizon(now, hello.Horizon); p.isClosed {
-		return
-	}
+	p.replica.ImportsAll = hello.ImportsAll
 	if racks := slices.Compact(slices.Sorted(slices.Values(hello.Racks))); !slices.Equal(racks, p.requestedRacks) {
 		if rack := r.findForbiddenRack(p, racks); rack != fabric.NoRack && !p.hasSentHello {
 			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
@@ -324,7 +300,6 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	}
 	p.hasSentHello = true
 	r.sendOwnAttachments(p)
-	r.sendRackDigests(p)
 	r.flushPeer(now, p)
 }
 
@@ -385,6 +360,13 @@ func (r *Reflector) checkError(now fabric.Instant, p *peer, err error) {
 	}
 }
 
+// failPeer resets the session of p.
+func (r *Reflector) failPeer(now fabric.Instant, p *peer, cause error) {
+	if !p.isClosed {
+		r.closePeer(now, p, p.Fail(bgp.CeaseReset, "%v", cause))
+	}
+}
+
 // closePeer forgets a connection. It withdraws no route.
 func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	if p.isClosed {
@@ -396,6 +378,7 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	r.counters.MalformedMessages += p.Counters().Malformed
 	if p.neighbor != nil && p.neighbor.connection == p {
 		p.neighbor.connection = nil
+		p.neighbor.dialer.RecordOutcome(!p.IsStarted() && peering.IsRefusal(cause))
 	}
 	if p.isStandard() {
 		r.removeStandardPeer(now, p, cause)
@@ -420,12 +403,6 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	}
 	delete(r.byEndpoint, p.Endpoint)
 	r.topology.isLocalStale = true
-	if p.neighbor == nil {
-		r.feed.removeClient(p)
-		return
-	}
-	if p.pull.hasCompleted {
-		p.neighbor.syncedUntil = r.clock.Read(now).Add(p.GetSuspendedAt(now).Sub(now) - r.stall.GetLateness(now))
-	}
-	r.catchUp.noteMeshLoss(now, p)
+	p.member.session = nil
+	p.replica.CloseSession(now)
 }

@@ -2,7 +2,6 @@ package reflector
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/bgp"
@@ -17,34 +16,46 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 	previous := r.config
 	r.config = settings
 	for _, p := range r.clients {
-		if rack := r.findForbiddenRack(p, p.racks.List()); rack != fabric.NoRack && !p.isClosed {
+		if rack := r.findForbiddenRack(p, p.replica.Racks.List()); rack != fabric.NoRack && !p.isClosed {
 			r.config = previous
 			return fmt.Errorf("switch %v still has a link to rack %d: remove it there first", p.id, rack)
 		}
 	}
-	r.replaceNeighbors()
 	for _, p := range r.connections {
-		isRemoved := p.neighbor != nil && !slices.Contains(r.neighbors, p.neighbor)
+		isRemoved := p.neighbor != nil && !slices.Contains(settings.Mesh, p.neighbor.Peer)
 		if !p.isClosed && (isRemoved || p.id != 0 && !p.isAdmitted(p.Peer())) {
 			r.closePeer(now, p, p.Fail(bgp.CeaseDeconfigured, "the peer was removed from the configuration"))
 		}
 	}
+	r.replaceMembers(now)
 	for _, p := range r.clients {
 		if !p.isClosed {
 			r.grantRacks(p)
 		}
-	}
-	maps.DeleteFunc(r.recovery.uploaded, func(id fabric.RouterID, _ struct{}) bool { return r.findSwitch(id) == nil })
-	if !r.recovery.isEnded && len(r.recovery.uploaded) == len(settings.Switches) {
-		r.recovery.endsAt = now.Add(uploadRelayTime)
 	}
 	r.timersDueAt, r.topology.isStale = 0, true
 	r.announceStatus()
 	return nil
 }
 
-// replaceNeighbors makes r.neighbors match r.config.Mesh.
-func (r *Reflector) replaceNeighbors() {
+// replaceMembers makes r.members and r.neighbors match r.config. The removed ones have no session.
+func (r *Reflector) replaceMembers(now fabric.Instant) {
+	isReflector := map[config.Peer]bool{}
+	for _, client := range r.config.Switches {
+		isReflector[client.Peer] = false
+	}
+	for _, configured := range r.config.Mesh {
+		isReflector[configured] = true
+	}
+	r.members = slices.DeleteFunc(r.members, func(m *member) bool {
+		isInMesh, isConfigured := isReflector[m.Peer]
+		if isConfigured && isInMesh == (r.findNeighbor(m.RouterID) != nil) {
+			return false
+		}
+		m.replica.Remove(now)
+		delete(r.byAddress, m.Address)
+		return true
+	})
 	r.neighbors = slices.DeleteFunc(r.neighbors, func(n *neighbor) bool {
 		if slices.Contains(r.config.Mesh, n.Peer) {
 			return false
@@ -58,7 +69,12 @@ func (r *Reflector) replaceNeighbors() {
 	})
 	for _, configured := range r.config.Mesh {
 		if r.findNeighbor(configured.RouterID) == nil {
-			r.neighbors = append(r.neighbors, &neighbor{Peer: configured})
+			r.neighbors = append(r.neighbors, &neighbor{member: r.addMember(now, configured, true)})
+		}
+	}
+	for _, client := range r.config.Switches {
+		if r.byAddress[client.Address] == nil {
+			r.addMember(now, client.Peer, false)
 		}
 	}
 }
@@ -77,20 +93,18 @@ func (r *Reflector) findForbiddenRack(p *peer, racks []fabric.RackID) fabric.Rac
 // grantRacks gives the switch p those racks of its last Hello that are permitted. It confirms them by
 // RackSegments once all are, so a new link stays out until this reflector's configuration has it too.
 func (r *Reflector) grantRacks(p *peer) {
-	if slices.Equal(p.racks.List(), p.requestedRacks) && !p.isOwedRackSegments {
+	if slices.Equal(p.replica.Racks.List(), p.requestedRacks) && !p.isOwedRackSegments {
 		return
 	}
-	r.feed.removeRacks(p)
-	p.racks = table.RackSet{}
+	p.replica.Racks = table.RackSet{}
 	for _, rack := range p.requestedRacks {
 		if r.findForbiddenRack(p, []fabric.RackID{rack}) == fabric.NoRack {
-			p.racks.Add(rack)
+			p.replica.Racks.Add(rack)
 		} else {
 			r.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)
 		}
 	}
-	r.feed.addRacks(p)
-	if p.isOwedRackSegments = len(p.racks.List()) < len(p.requestedRacks); p.sentStatus.IsServing {
-		r.sendRackSegments(p)
+	if p.isOwedRackSegments = len(p.replica.Racks.List()) < len(p.requestedRacks); p.replica.IsServed() {
+		p.SendRackSegments()
 	}
 }

@@ -1,92 +1,89 @@
 package reflector
 
 import (
-	"time"
+	"errors"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/replica"
 )
 
-const (
-	// maxRecoveryTime bounds the wait for a configured switch that does not connect.
-	maxRecoveryTime = time.Hour
-	// uploadRelayTime lets a late upload reach every peer before its tombstones can be collected.
-	uploadRelayTime = time.Second
-	// correctionPeriod covers the synchronizations that follow the last upload.
-	correctionPeriod = time.Minute
-)
+var errBehindFloor = errors.New("the table is older than the last tombstone collection")
 
-// recovery is the period after the start of the process in which a switch that has not uploaded yet
-// may hold versions that every reflector has lost. No reflector collects tombstones during it.
+// member is a configured reflector or switch. It outlives its connections.
+type member struct {
+	config.Peer
+	replica *replica.Peer
+	contact peering.Contact
+	// session is the established connection, or nil.
+	session *peer
+	// dialer is used only for a reflector with a higher router ID.
+	dialer peering.Dialer
+}
+
+// recovery follows the replica's completeness. A recovering reflector relays changes and attachments, but
+// answers no join and acknowledges nothing.
 type recovery struct {
-	uploaded map[fabric.RouterID]struct{}
-	// endsAt is zero before the first Advance.
-	endsAt  fabric.Instant
-	isEnded bool
-	// isComplete and needsCopies are those of wire.Status.
-	isComplete, needsCopies bool
-	// isSwitchMissing is what NeedsCopies tells the mesh. It is updated only during a catch-up.
-	isSwitchMissing bool
-	copies          map[fabric.VNI]*segmentCopies
+	// isServing follows readiness.Tracker.HasRecovered. hasView is that of wire.Status.
+	isServing, hasView bool
+	startedAt          fabric.Instant
 }
 
-func (r *Reflector) recordUpload(now fabric.Instant, p *peer) {
-	p.hasUploaded = true
-	v := &r.recovery
-	if v.isEnded || r.findSwitch(p.id) == nil {
-		return
+func (r *Reflector) addMember(now fabric.Instant, configured config.Peer, isReflector bool) *member {
+	added := &member{Peer: configured, replica: r.server.AddPeer(now, configured.RouterID, isReflector)}
+	r.members, r.byAddress[configured.Address] = append(r.members, added), added
+	return added
+}
+
+// probeMembers tells the replica which of the members without a working session it may skip.
+func (r *Reflector) probeMembers(now fabric.Instant) {
+	// A reflector that has met no other node has nobody to serve, and no fabric time.
+	mayRecover := r.recovery.isServing || len(r.byEndpoint) > 0
+	for _, m := range r.members {
+		if p := m.session; p != nil && !p.isAbsent && m.replica.IsIntroduced() {
+			m.contact = peering.Contact{}
+			continue
+		}
+		isSilent := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
+		m.replica.SetSkipped(mayRecover && (isSilent || m.dialer.IsRefused()))
 	}
-	if _, isRepeat := v.uploaded[p.id]; !isRepeat {
-		if v.uploaded[p.id] = struct{}{}; len(v.uploaded) == len(r.config.Switches) {
-			if v.endsAt = now; r.catchUp.isServing {
-				v.endsAt = now.Add(uploadRelayTime)
-			}
+}
+
+// advanceRecovery runs the replica, and returns the next deadline.
+func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
+	v, deadline := &r.recovery, fabric.Never
+	if r.server.Advance(now) {
+		deadline = now
+	}
+	if !v.isServing && r.server.Tracker.HasRecovered() {
+		v.isServing = true
+		r.establishClock(now)
+		r.updateClockError(false)
+		r.announceStatus()
+		_, skipped := r.server.Tracker.ListUncovered()
+		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(v.startedAt), "skipped", len(skipped))
+		r.observer.ObserveServing(now, true)
+	}
+	// The reflectors that refused a connection may be about to start, and their switches to be heard.
+	if !v.hasView && (v.isServing && r.isMeshComplete() || r.stall.HasElapsed(now, v.startedAt.Add(r.parameters.ViewDelay))) {
+		v.hasView = true
+		r.announceStatus()
+	}
+	return deadline
+}
+
+// CloseSessions implements replica.ServerHost.
+func (host replicaHost) CloseSessions(now fabric.Instant) {
+	r := host.Reflector
+	r.logger.Warn("catching up again", "reason", errBehindFloor)
+	if r.recovery.isServing {
+		r.observer.ObserveServing(now, false)
+	}
+	for _, p := range r.connections {
+		if p.IsStarted() {
+			r.failPeer(now, p, errBehindFloor)
 		}
 	}
-}
-
-func (r *Reflector) advanceRecovery(now fabric.Instant) {
-	v := &r.recovery
-	if v.endsAt == 0 {
-		if v.endsAt = now; len(r.config.Switches) > 0 {
-			v.endsAt = now.Add(maxRecoveryTime)
-		}
-	}
-	if !v.isEnded && now >= v.endsAt && r.catchUp.isServing {
-		v.uploaded, v.endsAt, v.isEnded, r.topology.isLocalStale = nil, now, true, true
-	}
-}
-
-// getPublishedVerifiedAt returns this reflector's limit for every reflector's collection horizon. It is
-// zero during the recovery. A deferred tombstone stops collection, because a pull would restore its address.
-func (r *Reflector) getPublishedVerifiedAt() fabric.Timestamp {
-	if !r.recovery.isEnded {
-		return 0
-	}
-	if !r.addresses.deferred.IsEmpty() {
-		return 1
-	}
-	return max(1, r.disk.metadata.Retention.VerifiedAt)
-}
-
-func (v *recovery) acceptsCorrections(now fabric.Instant) bool {
-	return !v.isEnded || now.Sub(v.endsAt) <= correctionPeriod
-}
-
-// isCorrection reports whether a switch's record of another rack may restore what the reflectors have
-// lost. Once this reflector serves, the address must be known, numbered after the last collection, or
-// requested from p, so that a collected one cannot return.
-func (r *Reflector) isCorrection(now fabric.Instant, p *peer, message *wire.Addresses, record *fabric.Address) bool {
-	if !message.IsBulk {
-		return false
-	}
-	if p.pendingOfferCount > 0 && r.recovery.acceptsCorrections(now) {
-		return true
-	}
-	_, isKnown := r.addresses.get(record.Key)
-	// A reflector that is away may have fed a change to its switches only.
-	if p.isActive && !r.isMeshComplete() && (isKnown || record.Sequence >= fabric.Sequence(max(r.retention.Horizon, r.discardedHorizon))) {
-		return true
-	}
-	return r.recovery.acceptsCorrections(now) && (isKnown || !r.catchUp.isServing || p.transfers.hasSentSizes)
+	r.recovery = recovery{startedAt: now}
 }

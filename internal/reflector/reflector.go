@@ -3,6 +3,7 @@
 package reflector
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -13,24 +14,27 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/rib"
 	"bilvane.example/evpn/internal/session"
-	"bilvane.example/evpn/internal/wire"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 var errConnectionLost = errors.New("connection lost")
 
 // Reflector implements node.Machine and node.TableReader.
 type Reflector struct {
-	config   config.Reflector
-	network  node.Network
-	observer node.Observer
-	logger   *slog.Logger
-	seed     uint64
-	clock    clock.Clock
-	stall    bfd.StallDetector
-	buffers  session.Buffers
-	counters Counters
+	config     config.Reflector
+	parameters *tuning.Parameters
+	network    node.Network
+	observer   node.Observer
+	logger     *slog.Logger
+	seed       uint64
+	clock      clock.Clock
+	stall      bfd.StallDetector
+	buffers    session.Buffers
+	counters   Counters
 
 	isDrained bool
 
@@ -47,48 +51,35 @@ type Reflector struct {
 	byEndpoint   map[fabric.Endpoint]*peer
 	neighbors    []*neighbor
 
-	addresses        addressTable
+	// members holds the configured reflectors and switches, which byAddress indexes.
+	members   []*member
+	byAddress map[fabric.Endpoint]*member
+
+	server           *replica.Server
+	addresses        addressIndex
 	bindings         bindingState
 	attachments      map[fabric.RackID][]fabric.Attachment
 	attachmentDigest fabric.AttachmentDigests
 	// attachmentList caches the contents of attachments.
 	attachmentList []fabric.Attachment
 	feed           feed
-	recent         changeLog
+	bulk           bulk
 	disk           disk
 	barriers       barriers
-	catchUp        catchUp
 	recovery       recovery
+	stalls         stalls
 	topology       topology
-	retention      node.Retention
-	// restoredVerifiedAt is the VerifiedAt that the disk had at the start.
-	restoredVerifiedAt fabric.Timestamp
-	// inheritedHorizon is the latest horizon of a reflector whose whole table this one has merged.
-	inheritedHorizon fabric.Timestamp
-	// discardedHorizon is the last horizon that made the table obsolete. A lower one would tell a switch
-	// that the table has tombstones which are lost.
-	discardedHorizon fabric.Timestamp
-	pendingHorizon   pendingHorizon
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
 	timersDueAt fabric.Instant
 	saturatedAt fabric.Instant
 	// announcedStartLag is the clock's start lag as the switches last had to sample it.
 	announcedStartLag time.Duration
-	// meshReadUntil is the latest time for which isMeshUnread was false.
-	meshReadUntil fabric.Instant
 	// topologyAt is the earliest next recomputation of topology.
 	topologyAt fabric.Instant
-	// nextRepairAt and repairCount schedule the background digest exchange with the mesh.
-	nextRepairAt fabric.Instant
-	repairCount  int
-	// nextPullAt is the earliest next comparison of a serving reflector.
-	nextPullAt fabric.Instant
 	// standard holds the routes of speakers without the fabric capability.
 	standard *rib.RIB
 	gateway  *gatewayLink
 	orphans  orphanState
-	// scratch is reused for the records of one message.
-	scratch wire.Addresses
 }
 
 // New returns a reflector that is catching up. The driver restores the disk's contents before the
@@ -104,23 +95,30 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		clock:        clock.New(environment.Now, environment.WallClock),
 		byConnection: map[node.ConnectionID]*peer{},
 		byEndpoint:   map[fabric.Endpoint]*peer{},
-		addresses:    newAddressTable(),
+		byAddress:    map[fabric.Endpoint]*member{},
+		parameters:   cmp.Or(environment.Tuning, tuning.GetDefaults()),
 		attachments:  map[fabric.RackID][]fabric.Attachment{},
-		feed:         feed{byRack: map[fabric.RackID][]*peer{}},
-		recovery:     recovery{uploaded: map[fabric.RouterID]struct{}{}, isSwitchMissing: true},
+		recovery:     recovery{startedAt: environment.Now},
 		disk:         disk{store: store},
 		topology:     newTopology(settings.RouterID),
 	}
 	r.authenticator = environment.Authenticator
 	r.startStandardService()
-	for _, configured := range settings.Mesh {
-		r.neighbors = append(r.neighbors, &neighbor{Peer: configured})
-	}
+	r.server = replica.NewServer(environment.Now, replica.ServerConfig{
+		RouterID: settings.RouterID, TombstoneRetention: settings.TombstoneRetention, Seed: environment.Seed, Parameters: r.parameters,
+	}, replicaHost{r})
+	r.replaceMembers(environment.Now)
 	return r
 }
 
-// HandleDatagram implements node.Machine. A reflector receives only BFD and echoes.
+// HandleDatagram implements node.Machine. A reflector receives only BFD, echoes and contact probes.
 func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
+	if peering.IsContactDatagram(payload) {
+		if m := r.byAddress[from]; m != nil {
+			m.contact.Receive(r.network, from, payload, m.dialer.IsRefused())
+			return
+		}
+	}
 	p := r.byEndpoint[from]
 	var packet bfd.Packet
 	if p == nil || channel != node.LivenessChannel || bfd.Decode(payload, &packet) != nil {
@@ -129,7 +127,6 @@ func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, fro
 		}
 		return
 	}
-	r.noteInput(now, p)
 	p.ReceiveBFD(now, &packet, payload)
 	r.timersDueAt = min(r.timersDueAt, p.GetBFDDeadline())
 }
@@ -142,7 +139,7 @@ func (r *Reflector) HandleConnect(now fabric.Instant, connection node.Connection
 // HandleStream implements node.Machine.
 func (r *Reflector) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
 	if p := r.byConnection[connection]; p != nil {
-		r.receiveStream(now, p, data)
+		r.checkError(now, p, p.ReceiveStream(now, data, p))
 	}
 }
 
@@ -151,20 +148,17 @@ func (r *Reflector) HandleDisconnect(now fabric.Instant, connection node.Connect
 	if p := r.byConnection[connection]; p != nil {
 		r.closePeer(now, p, errConnectionLost)
 	}
-	r.finishDial(now, connection)
+	if n := r.finishDial(now, connection); n != nil {
+		n.dialer.RecordOutcome(true)
+	}
 }
 
 // Advance implements node.Machine. Output is produced in the order of its priority.
 func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	deadline := r.runPeerTimers(now)
-	r.advanceCatchUp(now)
-	r.advanceRecovery(now)
-	r.reassignCopies()
+	deadline = min(deadline, r.advanceRecovery(now))
 	r.compactPeers()
-	r.mergeDeferredTombstones(now)
-	r.advanceRetention(now)
 	r.withdrawOrphans(now)
-	deadline = min(deadline, r.startPulls(now))
 	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	deadline = min(deadline, r.getGatewayDeadline(now))
 	return r.stall.RecordDeadline(now, deadline)
@@ -174,21 +168,18 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	// The timers without a deadline of their own run at least this often.
 	deadline := now.Add(r.config.BFDInterval)
 	allowance := r.stall.Measure(now, r.config.BFDInterval)
-	r.catchUp.noteLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
+	r.stalls.recordLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
 	r.holdStalledSessions(now)
 	if r.feed.slack = allowance.Slack; now < r.timersDueAt && allowance.Until == 0 {
 		r.pollClocks(now, r.mesh)
 		return r.timersDueAt
 	}
 	for _, p := range r.connections {
-		if r.testInterruption(now, p); p.isClosed {
+		if p.isClosed {
 			continue
 		}
 		if p.heldUntil != 0 && now >= p.heldUntil {
 			p.heldUntil, r.topology.isLocalStale = 0, true
-		}
-		if p.unfilteredUntil != 0 && now >= p.unfilteredUntil {
-			r.feed.setUnfiltered(p, 0)
 		}
 		next, err := p.RunTimers(now, allowance, true)
 		if err != nil {
@@ -204,11 +195,12 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 			deadline = min(deadline, r.advanceDialer(now, n, allowance))
 		}
 	}
+	r.probeMembers(now)
 	if !r.clock.IsEstablished() {
 		// A switch's clock matters only as long as no reflector has one to offer.
 		r.pollClocks(now, r.clients)
 	}
-	if len(r.clients) <= maxQuietClients {
+	if len(r.clients) <= maxQuietClients || !r.clock.IsEstablished() {
 		r.pollClocks(now, r.mesh)
 	}
 	r.timersDueAt = deadline

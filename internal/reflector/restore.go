@@ -16,10 +16,9 @@ type restoredLocation struct {
 // Restore takes over the tables from the disk. The reflector has no records yet.
 func (r *Reflector) Restore(now fabric.Instant, tables []table.Segment) {
 	var locations []restoredLocation
-	for _, loaded := range tables {
-		s := r.addresses.getOrCreate(loaded.VNI())
-		s.Segment, locations = loaded, locations[:0]
-		r.addresses.rackDigests.AddSegment(&s.Segment)
+	for _, s := range tables {
+		r.server.Restore(s)
+		locations = locations[:0]
 		s.VisitLive(func(mac fabric.MAC, rack fabric.RackID) { locations = append(locations, restoredLocation{mac, rack}) })
 		for batch := range slices.Chunk(locations, table.PrefetchBatchSize) {
 			r.addresses.prefetchRacks(batch)
@@ -31,7 +30,7 @@ func (r *Reflector) Restore(now fabric.Instant, tables []table.Segment) {
 }
 
 // prefetchRacks loads the end of each rack's index, where a tenant segment in ascending order goes.
-func (t *addressTable) prefetchRacks(locations []restoredLocation) {
+func (t *addressIndex) prefetchRacks(locations []restoredLocation) {
 	indexes := make([]*rackIndex, 0, table.PrefetchBatchSize)
 	for _, location := range locations {
 		index := t.getRack(location.rack)
@@ -47,8 +46,7 @@ func (t *addressTable) prefetchRacks(locations []restoredLocation) {
 
 // RestoreMetadata loads the rest of the disk's contents.
 func (r *Reflector) RestoreMetadata(metadata node.StoreMetadata) {
-	r.retention, r.restoredVerifiedAt, r.disk.metadata = metadata.Retention, metadata.Retention.VerifiedAt, metadata
-	for _, n := range r.neighbors {
-		n.syncedUntil = metadata.SavedAt
-	}
+	r.disk.metadata = metadata
+	r.server.RestoreRetention(metadata.Retention)
+	r.clock.AdvanceTo(r.recovery.startedAt, metadata.SavedAt)
 }

@@ -8,7 +8,7 @@ import "bilvane.example/evpn/internal/fabric"
 // stay supersedes it. It is a timeout, because the VM may still exist.
 func (r *Reflector) WithdrawAddress(now fabric.Instant, record fabric.Address) {
 	record.Withdraw(r.clock.Read(now), true)
-	r.applyAddress(now, r.addresses.getOrCreate(record.VNI), &record, nil, false)
+	r.server.MergeAddress(now, &record)
 }
 
 // RemoveAttachment merges the removal of the link between rack and the switch id. Its sequence number is

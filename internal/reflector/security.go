@@ -49,7 +49,7 @@ func (r *Reflector) enforceRackLimit(now fabric.Instant, p *peer, record *fabric
 	if r.addresses.getRack(record.Location()).addressCount < limit {
 		return false
 	}
-	if current, isKnown := r.addresses.get(record.Key); isKnown && (current.Location() == record.Rack || !record.Supersedes(&current)) {
+	if current, isKnown := r.server.GetAddress(record.Key); isKnown && (current.Location() == record.Rack || !record.Supersedes(&current)) {
 		return false
 	}
 	r.counters.RefusedRoutes++

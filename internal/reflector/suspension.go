@@ -14,12 +14,11 @@ func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
 	if p.isAbsent == p.IsSuspended() {
 		return
 	}
+	p.replica.SetSuspended(now, p.IsSuspended())
 	if p.isAbsent, r.topology.isLocalStale = p.IsSuspended(), true; p.isAbsent {
 		r.counters.Suspensions++
 		r.logger.Info("session suspended", "peer", p.id)
 		r.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: p.id})
-	} else {
-		p.interruption.wasCutOff = false
 	}
 }
 

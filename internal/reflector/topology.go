@@ -135,6 +135,9 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 		r.announceStatus()
 	}
 	t.isStale, t.isPartial = false, edgeCount < len(component)*(len(component)-1)
+	for _, p := range r.mesh {
+		p.needsRelays = t.isPartial && slices.ContainsFunc(component, func(id fabric.RouterID) bool { return id != p.id && id != t.self && !t.hears(id, p.id) })
+	}
 	if reachable := t.listReachable(); !slices.Equal(reachable, t.reachable) {
 		t.reachable = reachable
 		t.reachableVersion++
@@ -145,20 +148,19 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	}
 }
 
-// updateLocalAdjacency lists a reflector once its table has been merged, and a switch once its
+// updateLocalAdjacency lists a reflector once it replicates, and a switch once its
 // attachment records are current.
 func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	t := &r.topology
 	previous := t.adjacencies[t.self]
 	local := &wire.Adjacency{
-		Reflector: t.self, VerifiedAt: r.getPublishedVerifiedAt(),
-		Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
+		Reflector: t.self, Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
 	}
 	for _, p := range r.connections {
 		switch {
 		case p.isClosed || p.isAbsent || p.isOverdue || p.heldUntil != 0:
 			continue
-		case p.pull.hasCompleted:
+		case p.neighbor != nil && p.IsStarted() && p.replica.IsIntroduced():
 			local.Reflectors = append(local.Reflectors, p.id)
 		case p.isReady:
 			local.Switches = append(local.Switches, p.id)
@@ -176,7 +178,7 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	slices.Sort(local.Switches)
 	slices.Sort(local.Lagging)
 	local.Missing = r.listMissing(previous, local.Switches)
-	if t.isSuperseded || local.VerifiedAt != previous.VerifiedAt || !slices.Equal(local.Lagging, previous.Lagging) ||
+	if t.isSuperseded || !slices.Equal(local.Lagging, previous.Lagging) ||
 		!slices.Equal(local.Reflectors, previous.Reflectors) || !slices.Equal(local.Switches, previous.Switches) {
 		r.floodAdjacency(nil, local)
 	}

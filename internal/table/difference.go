@@ -1,7 +1,6 @@
 package table
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 
@@ -55,12 +54,7 @@ type Difference struct {
 	position    uint64
 	// differsUntil is the end of the differing range that position is in.
 	differsUntil uint64
-	// rangeSizes is nil until a range has differed.
-	rangeSizes []uint32
 }
-
-// EqualRange is the size of a range that did not differ.
-const EqualRange = math.MaxUint32
 
 // NewDifference copies peerDigests, the result of the peer's AppendDigests.
 func NewDifference(peerDigests []uint64) Difference {
@@ -81,44 +75,13 @@ func (d *Difference) AppendNext(s *Segment, records []fabric.Address, limit int)
 				d.position = end
 				continue
 			}
-			if d.differsUntil = end; d.rangeSizes == nil {
-				d.rangeSizes = slices.Repeat([]uint32{EqualRange}, len(d.peerDigests))
-			}
-			d.rangeSizes[d.position>>shift] = 0
+			d.differsUntil = end
 		}
 		end := min(d.differsUntil, s.getBucketEnd(d.position))
-		entries := s.getEntries(d.position, end)
-		records = s.appendEntries(records, entries)
-		if d.rangeSizes != nil {
-			d.rangeSizes[d.position>>shift] += uint32(len(entries))
-		}
+		records = s.appendEntries(records, s.getEntries(d.position, end))
 		d.position = end
 	}
 	return records, d.position == hashLimit
-}
-
-// GetRangeSizes returns, for each of the peer's digests, the number of records that were appended or
-// EqualRange. It returns nil if no range differed.
-func (d *Difference) GetRangeSizes() []uint32 { return d.rangeSizes }
-
-// AppendSurplus appends the records of each range that holds more than its entry of rangeSizes, the
-// result of a peer's GetRangeSizes. Once the peer's records are merged, those ranges have a key that
-// the peer lacks. It stops at the first range after len(records) reaches limit.
-func (s *Segment) AppendSurplus(records []fabric.Address, rangeSizes []uint32, limit int) []fabric.Address {
-	shift := getRangeShift(len(rangeSizes))
-	for index, size := range rangeSizes {
-		if size == EqualRange || len(records) >= limit {
-			continue
-		}
-		start, end, count := uint64(index)<<shift, uint64(index+1)<<shift, 0
-		for position := start; position < end; position = s.getBucketEnd(position) {
-			count += len(s.getEntries(position, min(end, s.getBucketEnd(position))))
-		}
-		for position := start; position < end && count > int(size); position = s.getBucketEnd(position) {
-			records = s.appendEntries(records, s.getEntries(position, min(end, s.getBucketEnd(position))))
-		}
-	}
-	return records
 }
 
 // getRangeShift returns the log2 of the width of rangeCount equal hash ranges, or of one if there are none.

@@ -15,6 +15,17 @@ type Change struct {
 // GetDigest returns the digest of the whole table.
 func (s *Segment) GetDigest() uint64 { return s.digest }
 
+// GetRootDigest returns the digest of the addresses and bindings together.
+func (s *Segment) GetRootDigest() uint64 {
+	digest := s.digest
+	if s.Bindings != nil {
+		for _, classDigest := range s.Bindings.digests {
+			digest += classDigest
+		}
+	}
+	return digest
+}
+
 // AppendRecent finds the ranges in which the peer lacks only the latest of changes, which yields the
 // newest first. It appends those records, and AppendNext then skips the ranges. Otherwise each change
 // that was in flight would cost a whole range. It also returns the number of changes visited.

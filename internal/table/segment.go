@@ -32,10 +32,8 @@ type bucket struct {
 type Segment struct {
 	// Bindings is nil while the tenant segment has none.
 	Bindings *Bindings
-	// rackDigests is nil unless RackDigests.NewSegment created the table.
-	rackDigests *RackDigests
-	// trackedHashes lists, in ascending order, the records in the racks of rackDigests.Tracked.
-	trackedHashes  []uint64
+	// tracked is nil unless TrackRacks was called.
+	tracked        *trackedRecords
 	buckets        []bucket
 	digest         uint64
 	vni            fabric.VNI
@@ -55,6 +53,9 @@ func (s *Segment) CountLive() int { return int(s.count - s.tombstoneCount) }
 
 // CountTombstones returns the number of withdrawn records.
 func (s *Segment) CountTombstones() int { return int(s.tombstoneCount) }
+
+// CountRecords returns the number of addresses, bindings and tombstones.
+func (s *Segment) CountRecords() int { return int(s.count) + len(s.Bindings.List()) }
 
 // IsEmpty reports whether there is no address, binding or tombstone.
 func (s *Segment) IsEmpty() bool { return s.count == 0 && s.Bindings == nil }
@@ -117,6 +118,7 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 	packed.location |= current.location & markFlag
 	*current = packed
 	s.account(b, current, 1)
+	s.limitTracked()
 	return existing.Location(), true
 }
 
@@ -125,8 +127,8 @@ func (s *Segment) account(b *bucket, e *entry, sign int32) {
 	delta := uint64(int64(sign)) * e.computeDigest()
 	b.digest, s.digest = b.digest+delta, s.digest+delta
 	s.count += sign
-	if s.rackDigests != nil {
-		s.rackDigests.accountEntry(s, e, sign)
+	if s.tracked != nil {
+		s.tracked.account(e, sign)
 	}
 	if e.isWithdrawn() {
 		s.tombstoneCount += sign
@@ -222,6 +224,7 @@ func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked
 		s.deleteEntries(&s.buckets[index], shouldDelete)
 	}
 	s.shrinkDirectory()
+	s.limitTracked()
 }
 
 func (s *Segment) deleteEntries(b *bucket, shouldDelete func(address *fabric.Address, isMarked bool) bool) {
@@ -270,6 +273,7 @@ func (s *Segment) DeleteTombstonesFunc(shouldDelete func(address *fabric.Address
 		}
 	}
 	s.shrinkDirectory()
+	s.limitTracked()
 }
 
 // VisitLive calls visit for each live record, in hash order.

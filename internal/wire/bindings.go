@@ -19,12 +19,20 @@ const (
 
 // Bindings carries type 2 routes that bind an IP address, tombstones included. A long list is
 // encoded as several UPDATEs.
-type Bindings struct{ Records []fabric.Binding }
+type Bindings struct {
+	// IsBulk is as in Addresses.
+	IsBulk  bool
+	Records []fabric.Binding
+}
 
 func (*Bindings) isMessage() {}
 
-func (encoder *Encoder) appendBindings(buffer []byte, all []fabric.Binding) []byte {
-	for records := range slices.Chunk(all, maxBindingCount) {
+func (encoder *Encoder) appendBindings(buffer []byte, message *Bindings) []byte {
+	kind := kindBindings
+	if message.IsBulk {
+		kind = kindBulkBindings
+	}
+	for records := range slices.Chunk(message.Records, maxBindingCount) {
 		start := len(buffer)
 		buffer = bgp.BeginReach(buffer, bgp.FamilyEVPN, encoder.nextHop[:])
 		for _, record := range records {
@@ -35,7 +43,7 @@ func (encoder *Encoder) appendBindings(buffer []byte, all []fabric.Binding) []by
 			record.MAC.AppendTo(route.MAC[:0])
 			buffer = route.AppendTo(buffer)
 		}
-		buffer = beginParallel(buffer, start, encoder.routeAttributes, kindBindings, len(records)*bindingEntryLength)
+		buffer = beginParallel(buffer, start, encoder.routeAttributes, kind, len(records)*bindingEntryLength)
 		for _, record := range records {
 			flags := byte(0)
 			if record.IsRouter {
@@ -48,8 +56,9 @@ func (encoder *Encoder) appendBindings(buffer []byte, all []fabric.Binding) []by
 	return buffer
 }
 
-func (decoder *Decoder) decodeBindings(routes, entries []byte) (Message, error) {
+func (decoder *Decoder) decodeBindings(routes, entries []byte, isBulk bool) (Message, error) {
 	message := &decoder.bindings
+	message.IsBulk = isBulk
 	for message.Records = message.Records[:0]; len(routes) > 0; entries = entries[bindingEntryLength:] {
 		nlri, rest, err := bgp.SplitNLRI(routes)
 		if err != nil {

@@ -21,6 +21,7 @@ const (
 	kindAttachments
 	kindSubscriptions
 	kindBindings
+	kindBulkBindings
 )
 
 // fabricTargetNumber is the number in the fabric-wide route target. No VNI has it.
@@ -61,13 +62,11 @@ func (encoder *Encoder) Append(buffer []byte, message Message) []byte {
 	case *Addresses:
 		return encoder.appendAddresses(buffer, message)
 	case *Bindings:
-		return encoder.appendBindings(buffer, message.Records)
+		return encoder.appendBindings(buffer, message)
 	case *Attachments:
 		return encoder.appendAttachments(buffer, message.Records)
 	case *Subscribe:
 		return encoder.appendSubscriptions(buffer, message.Subscriptions)
-	case *SubscribeAll:
-		return bgp.AppendReach(buffer, bgp.FamilyConstraint, encoder.nextHop[:], []byte{0}, encoder.constraintAttributes)
 	case *Unsubscribe:
 		return encoder.appendUnsubscribe(buffer, message.VNIs)
 	}
@@ -128,8 +127,6 @@ func (decoder *Decoder) decodeUpdate(body []byte) (Message, error) {
 		return decoder.decodeUnsubscribe(update.Unreach)
 	case len(update.Reach) == 0:
 		return nil, nil
-	case update.ReachFamily == bgp.FamilyConstraint && string(update.Reach) == "\x00":
-		return &SubscribeAll{}, nil
 	}
 	parallel, _ := update.FindAttribute(bgp.AttributeDevelopment)
 	if len(parallel.Value) == 0 {
@@ -139,8 +136,8 @@ func (decoder *Decoder) decodeUpdate(body []byte) (Message, error) {
 	switch {
 	case update.ReachFamily == bgp.FamilyEVPN && (kind == kindChanges || kind == kindBulk):
 		return decoder.decodeAddresses(update.Reach, entries, kind == kindBulk)
-	case update.ReachFamily == bgp.FamilyEVPN && kind == kindBindings:
-		return decoder.decodeBindings(update.Reach, entries)
+	case update.ReachFamily == bgp.FamilyEVPN && (kind == kindBindings || kind == kindBulkBindings):
+		return decoder.decodeBindings(update.Reach, entries, kind == kindBulkBindings)
 	case update.ReachFamily == bgp.FamilyEVPN && kind == kindAttachments:
 		return decoder.decodeAttachments(update.Reach, entries)
 	case update.ReachFamily == bgp.FamilyConstraint && kind == kindSubscriptions:

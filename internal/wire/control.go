@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	subtypeFeedMode
 	subtypeRackSegments
 	subtypeSegmentsComplete
-	subtypeQuery
-	subtypeReplay
 	subtypeSignal
 	subtypeBarrier
 	subtypeBarrierAck
@@ -31,19 +28,22 @@ const (
 	subtypeAdjacency
 	subtypeReachability
 	subtypeClockStep
-	subtypeRangeSizes
 	subtypeAttachmentRequest
-	subtypeRackDigest
 	subtypePackedAddresses
 	subtypePackedAttachments
 	subtypeOffer
+	subtypeLease
+	subtypeFollow
+	subtypeIntroduction
+	subtypeProgress
+	subtypeMarker
+	subtypeMarkerAck
+	subtypeReadiness
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
 // never split, so the configuration limits a node's racks and peers, and a reflector its sessions.
 const MaxListLength = maxPayloadLength / 4
-
-const keyLength, segmentDigestLength = 9, 11
 
 // writer appends FABRIC messages to a buffer.
 type writer struct {
@@ -89,31 +89,23 @@ func appendControl(buffer []byte, message Message) []byte {
 	switch message := message.(type) {
 	case *Hello:
 		output, _ = putList(output.begin(subtypeHello), message.Racks, MaxListLength)
-		output = output.putInteger(uint64(message.Horizon), 8)
+		output = output.putBool(message.ImportsAll)
 	case *AttachmentRequest:
 		output, _ = putList(output.begin(subtypeAttachmentRequest), message.Digests, fabric.MaxAttachmentDigestCount)
-	case *RackDigest:
-		output = output.begin(subtypeRackDigest).putInteger(uint64(message.Rack), 4)
-		for _, sum := range message.Digest {
-			output = output.putInteger(uint64(sum), 4)
-		}
 	case *Status:
-		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasUploads).putBool(message.IsMeshComplete).putBool(message.IsDrained).
-			putBool(message.IsComplete).putBool(message.NeedsCopies).
-			putInteger(uint64(message.Retention.VerifiedAt), 8).putInteger(uint64(message.Retention.Horizon), 8).putInteger(uint64(message.DiscardedHorizon), 8)
+		output = output.begin(subtypeStatus).putBool(message.IsServing).putBool(message.HasView).putBool(message.IsMeshComplete).
+			putBool(message.IsDrained).putBool(message.IsDiskFailing)
 		output, _ = putList(output, message.Component, MaxListLength)
-	case *RangeSizes:
-		output, _ = putList(output.begin(subtypeRangeSizes).putInteger(uint64(message.VNI), 3), message.Sizes, MaxDigestCount)
 	case *FeedMode:
 		output = output.begin(subtypeFeedMode).putBool(message.IsActive)
-	case *Replay:
-		output = output.begin(subtypeReplay).putInteger(uint64(message.Since), 8)
+	case *Lease:
+		output = output.begin(subtypeLease).putInteger(uint64(message.Epoch), 4).putInteger(uint64(message.Token), 4).putBool(message.IsStandby)
 	case *Signal:
 		output = output.begin(subtypeSignal).putInteger(uint64(message.Kind), 1)
 	case *Barrier:
 		output = output.begin(subtypeBarrier).putInteger(message.ID, 8)
 	case *BarrierAck:
-		output = output.begin(subtypeBarrierAck).putInteger(message.ID, 8)
+		output = output.begin(subtypeBarrierAck).putInteger(message.ID, 8).putBool(message.IsRefused)
 	case *ClockRequest:
 		output = output.begin(subtypeClockRequest).putInteger(uint64(message.SentAt), 8)
 	case *ClockReply:
@@ -123,8 +115,7 @@ func appendControl(buffer []byte, message Message) []byte {
 	case *ClockStep:
 		output = output.begin(subtypeClockStep).putInteger(uint64(message.Step), 8)
 	case *Adjacency:
-		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).
-			putInteger(uint64(message.Sequence), 8).putInteger(uint64(message.VerifiedAt), 8)
+		output = output.begin(subtypeAdjacency).putInteger(uint64(message.Reflector), 4).putInteger(uint64(message.Sequence), 8)
 		capacity := MaxListLength
 		for _, list := range [...][]fabric.RouterID{message.Reflectors, message.Switches, message.Lagging, message.Missing} {
 			output, _ = putList(output, list, capacity)
@@ -144,29 +135,6 @@ func appendSplitControl(output writer, message Message) writer {
 			output, vnis = putList(output.begin(subtypeRackSegments), vnis, MaxListLength)
 			output = output.putBool(message.IsFinal && len(vnis) == 0).end()
 		}
-	case *SegmentsComplete:
-		for vnis, isFirst := message.VNIs, true; isFirst || len(vnis) > 0; isFirst = false {
-			output, vnis = putList(output.begin(subtypeSegmentsComplete), vnis, MaxListLength)
-			output = output.end()
-		}
-	case *Query:
-		for keys, isFirst := message.Keys, true; isFirst || len(keys) > 0; isFirst = false {
-			count := min(len(keys), maxPayloadLength/keyLength)
-			output = output.begin(subtypeQuery).putInteger(uint64(count), 2)
-			for _, key := range keys[:count] {
-				output = output.putInteger(uint64(key.VNI), 3).putInteger(uint64(key.MAC), 6)
-			}
-			output, keys = output.end(), keys[count:]
-		}
-	case *Offer:
-		for segments, isFirst := message.Segments, true; isFirst || len(segments) > 0; isFirst = false {
-			count := min(len(segments), maxPayloadLength/segmentDigestLength)
-			output = output.begin(subtypeOffer).putInteger(uint64(count), 2)
-			for _, segment := range segments[:count] {
-				output = output.putInteger(uint64(segment.VNI), 3).putInteger(segment.Digest, 8)
-			}
-			output, segments = output.end(), segments[count:]
-		}
 	case *Reachability:
 		for rest, isFirst := *message, true; isFirst || len(rest.Added)+len(rest.Removed) > 0; isFirst = false {
 			output, rest.Added = putList(output.begin(subtypeReachability), rest.Added, MaxListLength/2)
@@ -174,7 +142,7 @@ func appendSplitControl(output writer, message Message) writer {
 			output = output.end()
 		}
 	default:
-		panic("wire: a Message type has no encoding")
+		return appendReplication(output, message)
 	}
 	return output
 }
@@ -216,15 +184,6 @@ func readList[ID ~uint32](input *reader, storage []ID, isValid func(ID) bool) []
 	return list
 }
 
-func readOffer(input *reader, offer *Offer) {
-	offer.Segments = offer.Segments[:0]
-	for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
-		segment := SegmentDigest{VNI: fabric.VNI(input.readInteger(3)), Digest: input.readInteger(8)}
-		input.require(isValidVNI(segment.VNI))
-		offer.Segments = append(offer.Segments, segment)
-	}
-}
-
 func isValidRouterID(id fabric.RouterID) bool { return id != 0 }
 
 // controlStorage holds the last decoded message of each type.
@@ -233,23 +192,19 @@ type controlStorage struct {
 	attachments       Attachments
 	hello             Hello
 	attachmentRequest AttachmentRequest
-	rackDigest        RackDigest
 	status            Status
 	feedMode          FeedMode
 	rackSegments      RackSegments
-	segmentsComplete  SegmentsComplete
-	rangeSizes        RangeSizes
-	offer             Offer
-	query             Query
-	replay            Replay
-	signal            Signal
-	barrier           Barrier
-	barrierAck        BarrierAck
-	clockRequest      ClockRequest
-	clockReply        ClockReply
-	clockStep         ClockStep
-	adjacency         Adjacency
-	reachability      Reachability
+	lease             Lease
+	replicationStorage
+	signal       Signal
+	barrier      Barrier
+	barrierAck   BarrierAck
+	clockRequest ClockRequest
+	clockReply   ClockReply
+	clockStep    ClockStep
+	adjacency    Adjacency
+	reachability Reachability
 }
 
 func (storage *controlStorage) decode(body []byte) (Message, error) {
@@ -258,6 +213,9 @@ func (storage *controlStorage) decode(body []byte) (Message, error) {
 	message := storage.readFixed(&input, kind)
 	if message == nil {
 		message = storage.readLists(&input, kind)
+	}
+	if message == nil {
+		message = storage.readReplication(&input, kind)
 	}
 	if message == nil && !input.isInvalid {
 		return nil, nil
@@ -273,19 +231,16 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 	switch kind {
 	case subtypeStatus:
 		status := &storage.status
-		status.IsServing = input.readBool()
-		status.HasUploads, status.IsMeshComplete, status.IsDrained = input.readBool(), input.readBool(), input.readBool()
-		status.IsComplete, status.NeedsCopies = input.readBool(), input.readBool()
-		status.Retention.VerifiedAt, status.Retention.Horizon = input.readTimestamp(), input.readTimestamp()
-		status.DiscardedHorizon = input.readTimestamp()
+		status.IsServing, status.HasView, status.IsMeshComplete = input.readBool(), input.readBool(), input.readBool()
+		status.IsDrained, status.IsDiskFailing = input.readBool(), input.readBool()
 		status.Component = readList(input, status.Component, isValidRouterID)
 		return status
 	case subtypeFeedMode:
 		storage.feedMode.IsActive = input.readBool()
 		return &storage.feedMode
-	case subtypeReplay:
-		storage.replay.Since = input.readTimestamp()
-		return &storage.replay
+	case subtypeLease:
+		storage.lease = Lease{Epoch: uint32(input.readInteger(4)), Token: uint32(input.readInteger(4)), IsStandby: input.readBool()}
+		return &storage.lease
 	case subtypeSignal:
 		storage.signal.Kind = SignalKind(input.readInteger(1))
 		input.require(storage.signal.Kind != 0 && storage.signal.Kind < signalKindLimit)
@@ -294,7 +249,7 @@ func (storage *controlStorage) readFixed(input *reader, kind subtype) Message {
 		storage.barrier.ID = input.readInteger(8)
 		return &storage.barrier
 	case subtypeBarrierAck:
-		storage.barrierAck.ID = input.readInteger(8)
+		storage.barrierAck = BarrierAck{ID: input.readInteger(8), IsRefused: input.readBool()}
 		return &storage.barrierAck
 	case subtypeClockRequest:
 		storage.clockRequest.SentAt = fabric.Instant(input.readInteger(8))
@@ -325,48 +280,19 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 		return &storage.attachments
 	case subtypeHello:
 		hello := &storage.hello
-		hello.Racks, hello.Horizon = readList(input, hello.Racks, isValidRack), input.readTimestamp()
+		hello.Racks, hello.ImportsAll = readList(input, hello.Racks, isValidRack), input.readBool()
 		return hello
 	case subtypeAttachmentRequest:
 		request := &storage.attachmentRequest
 		request.Digests = readList(input, request.Digests, func(uint32) bool { return true })
 		return request
-	case subtypeRackDigest:
-		digest := &storage.rackDigest
-		digest.Rack = fabric.RackID(input.readInteger(4))
-		input.require(isValidRack(digest.Rack))
-		for group := range digest.Digest {
-			digest.Digest[group] = uint32(input.readInteger(4))
-		}
-		return digest
 	case subtypeRackSegments:
 		segments := &storage.rackSegments
 		segments.VNIs, segments.IsFinal = readList(input, segments.VNIs, isValidVNI), input.readBool()
 		return segments
-	case subtypeSegmentsComplete:
-		storage.segmentsComplete.VNIs = readList(input, storage.segmentsComplete.VNIs, isValidVNI)
-		return &storage.segmentsComplete
-	case subtypeRangeSizes:
-		ranges := &storage.rangeSizes
-		ranges.VNI = fabric.VNI(input.readInteger(3))
-		ranges.Sizes = readList(input, ranges.Sizes, func(uint32) bool { return true })
-		input.require(isValidVNI(ranges.VNI) && bits.OnesCount(uint(len(ranges.Sizes))) == 1 && len(ranges.Sizes) <= MaxDigestCount)
-		return ranges
-	case subtypeOffer:
-		readOffer(input, &storage.offer)
-		return &storage.offer
-	case subtypeQuery:
-		storage.query.Keys = storage.query.Keys[:0]
-		for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
-			key := fabric.Key{VNI: fabric.VNI(input.readInteger(3)), MAC: fabric.MAC(input.readInteger(6))}
-			input.require(isValidVNI(key.VNI) && !key.MAC.IsMulticast())
-			storage.query.Keys = append(storage.query.Keys, key)
-		}
-		return &storage.query
 	case subtypeAdjacency:
 		adjacency := &storage.adjacency
 		adjacency.Reflector, adjacency.Sequence = fabric.RouterID(input.readInteger(4)), fabric.Sequence(input.readInteger(8))
-		adjacency.VerifiedAt = input.readTimestamp()
 		for _, list := range [...]*[]fabric.RouterID{&adjacency.Reflectors, &adjacency.Switches, &adjacency.Lagging, &adjacency.Missing} {
 			*list = readList(input, *list, isValidRouterID)
 			input.require(slices.IsSorted(*list))

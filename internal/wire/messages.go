@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 )
 
 // Version is the protocol version in the fabric capability.
-const Version = 2
+const Version = 3
 
 // Role is the kind of node that sent a capability.
 type Role uint8
@@ -64,13 +63,9 @@ const MaxDigestCount = 4096
 // MaxBindingDigestCount bounds Subscription.BindingDigests.
 const MaxBindingDigestCount = 64
 
-// Subscribe asks for the buckets that differ and for all later changes.
+// Subscribe asks for the buckets that differ, and between a switch and a reflector for all later changes.
 // A long list is encoded as several UPDATEs.
 type Subscribe struct{ Subscriptions []Subscription }
-
-// SubscribeAll is the default RT constraint route. It subscribes, with an empty copy, to every
-// tenant segment that no Subscribe has listed since the last SyncComplete.
-type SubscribeAll struct{}
 
 // Unsubscribe withdraws RT constraint routes. A long list is encoded as several UPDATEs.
 type Unsubscribe struct{ VNIs []fabric.VNI }
@@ -78,42 +73,25 @@ type Unsubscribe struct{ VNIs []fabric.VNI }
 // Hello follows a switch's first AttachmentRequest. It is sent again when the racks change.
 type Hello struct {
 	Racks []fabric.RackID
-	// Horizon is the latest collection horizon that the switch has heard of.
-	Horizon fabric.Timestamp
+	// ImportsAll means that the switch imports every tenant segment.
+	ImportsAll bool
 }
 
 // AttachmentRequest asks a reflector for the attachment records of each group whose digest differs.
 type AttachmentRequest struct{ Digests fabric.AttachmentDigests }
 
-// RackDigest describes a reflector's records of one rack. It precedes the Status that answers Hello.
-type RackDigest struct {
-	Rack   fabric.RackID
-	Digest fabric.RackDigest
-}
-
 // Status is a reflector's first message to a reflector, and its answer to Hello. It is sent again
 // whenever a field changes.
 type Status struct {
-	IsServing bool
-	// HasUploads means that the sender, while catching up, holds the addresses of every switch that
-	// it can reach.
-	HasUploads bool
-	// IsMeshComplete means that the sender's component holds every configured reflector.
+	// IsServing means that the sender has recovered its table, and HasView that its reachable set counts.
+	IsServing, HasView bool
+	// IsMeshComplete means that the sender has reconciled with every configured reflector.
 	IsMeshComplete bool
-	// IsComplete means that the sender's table has everything that any node had when the sender started.
-	IsComplete bool
-	// NeedsCopies asks a switch for an Offer, followed by CopiesComplete. To a reflector it means that one of
-	// the sender's switches was missing during its catch-up.
-	NeedsCopies bool
-	// IsDrained asks a switch to prefer any other reflector that is as far synchronized.
-	IsDrained bool
+	// IsDrained and IsDiskFailing ask a switch to prefer any other reflector that is as far synchronized.
+	IsDrained, IsDiskFailing bool
 	// Component lists, in ascending order, the sender and the reflectors that it exchanges changes
 	// with, directly or through others.
 	Component []fabric.RouterID
-	Retention node.Retention
-	// DiscardedHorizon is the last horizon that made the sender discard its table. Unlike with
-	// Retention.Horizon, an older address that the sender lacks may still be live.
-	DiscardedHorizon fabric.Timestamp
 }
 
 // Clone returns a copy that outlives the decoder's storage.
@@ -125,10 +103,8 @@ func (status *Status) Clone() Status {
 
 // Equal reports whether every field is equal.
 func (status *Status) Equal(other *Status) bool {
-	return status.IsServing == other.IsServing && status.IsDrained == other.IsDrained &&
-		status.HasUploads == other.HasUploads && status.IsMeshComplete == other.IsMeshComplete &&
-		status.IsComplete == other.IsComplete && status.NeedsCopies == other.NeedsCopies &&
-		status.Retention == other.Retention && status.DiscardedHorizon == other.DiscardedHorizon && slices.Equal(status.Component, other.Component)
+	return status.IsServing == other.IsServing && status.HasView == other.HasView && status.IsMeshComplete == other.IsMeshComplete &&
+		status.IsDrained == other.IsDrained && status.IsDiskFailing == other.IsDiskFailing && slices.Equal(status.Component, other.Component)
 }
 
 // FeedMode tells a reflector to send changes at once, or in infrequent batches.
@@ -141,54 +117,16 @@ type RackSegments struct {
 	IsFinal bool
 }
 
-// SegmentsComplete answers subscriptions, after their differing buckets.
-// A long list is encoded as several messages.
-type SegmentsComplete struct{ VNIs []fabric.VNI }
-
-// SegmentDigest is the digest of a switch's addresses in one tenant segment.
-type SegmentDigest struct {
-	VNI    fabric.VNI
-	Digest uint64
-}
-
-// Offer lists a switch's tenant segments for a reflector that may have lost records. The reflector sends a
-// Subscribe for those that it needs, which the switch answers once. A long list is encoded as several messages.
-type Offer struct{ Segments []SegmentDigest }
-
-// RangeSizes follows the differing buckets of one subscription, if the reflector may have lost records.
-type RangeSizes struct {
-	VNI fabric.VNI
-	// Sizes has one entry per digest: the number of records sent, or all ones if the digests were equal.
-	Sizes []uint32
-}
-
-// Query asks for the current records of Keys, ahead of any bulk transfer.
-// A long list is encoded as several messages.
-type Query struct{ Keys []fabric.Key }
-
-// Replay asks for the recent changes that the peer applied at or after Since.
-type Replay struct{ Since fabric.Timestamp }
-
 // SignalKind is the meaning of a Signal.
 type SignalKind uint8
 
 const (
-	// ReplayComplete follows the records of a Replay.
-	ReplayComplete SignalKind = iota + 1
-	// SyncComplete follows the answers to SubscribeAll.
-	SyncComplete
-	// UploadComplete follows a switch's copy of its own racks' addresses.
-	UploadComplete
 	// Ready tells a reflector that the switch's attachment records are current.
-	Ready
-	// ResyncRequired tells the peer that changes for it were discarded.
-	ResyncRequired
+	Ready SignalKind = iota + 1
 	// ResumeRequest asks for Resumed, once BFD is up again after a failure.
 	ResumeRequest
 	// Resumed ends the suspension of the session. What precedes it in the stream is current.
 	Resumed
-	// CopiesComplete follows the Offer that Status.NeedsCopies has asked for.
-	CopiesComplete
 	signalKindLimit
 )
 
@@ -199,7 +137,21 @@ type Signal struct{ Kind SignalKind }
 type Barrier struct{ ID uint64 }
 
 // BarrierAck answers the Barrier with this ID.
-type BarrierAck struct{ ID uint64 }
+type BarrierAck struct {
+	ID uint64
+	// IsRefused means that some change before the Barrier was not accepted, and must be sent again.
+	IsRefused bool
+}
+
+// Lease applies to the routes that follow it: the Addresses and Bindings of a switch that are not bulk.
+type Lease struct {
+	// Epoch rises whenever the switch has been cut off, and has therefore abandoned its routes.
+	Epoch uint32
+	// Token is the latest stamp of the reflector's BFD packets that the switch had in Epoch, or zero.
+	Token uint32
+	// IsStandby means that no Barrier follows.
+	IsStandby bool
+}
 
 // ClockRequest asks for the peer's fabric time.
 type ClockRequest struct{ SentAt fabric.Instant }
@@ -228,9 +180,8 @@ type ClockStep struct{ Step time.Duration }
 
 // Adjacency is a reflector's link-state record, flooded through the mesh.
 type Adjacency struct {
-	Reflector  fabric.RouterID
-	Sequence   fabric.Sequence
-	VerifiedAt fabric.Timestamp
+	Reflector fabric.RouterID
+	Sequence  fabric.Sequence
 	// Reflectors and Switches are the peers that it hears, in ascending order.
 	Reflectors []fabric.RouterID
 	Switches   []fabric.RouterID
@@ -247,19 +198,12 @@ type Reachability struct{ Added, Removed []fabric.RouterID }
 func (*Addresses) isMessage()         {}
 func (*Attachments) isMessage()       {}
 func (*Subscribe) isMessage()         {}
-func (*SubscribeAll) isMessage()      {}
 func (*Unsubscribe) isMessage()       {}
 func (*AttachmentRequest) isMessage() {}
-func (*RackDigest) isMessage()        {}
 func (*Hello) isMessage()             {}
 func (*Status) isMessage()            {}
 func (*FeedMode) isMessage()          {}
 func (*RackSegments) isMessage()      {}
-func (*SegmentsComplete) isMessage()  {}
-func (*RangeSizes) isMessage()        {}
-func (*Offer) isMessage()             {}
-func (*Query) isMessage()             {}
-func (*Replay) isMessage()            {}
 func (*Signal) isMessage()            {}
 func (*Barrier) isMessage()           {}
 func (*BarrierAck) isMessage()        {}
@@ -268,3 +212,4 @@ func (*ClockReply) isMessage()        {}
 func (*ClockStep) isMessage()         {}
 func (*Adjacency) isMessage()         {}
 func (*Reachability) isMessage()      {}
+func (*Lease) isMessage()             {}

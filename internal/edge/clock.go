@@ -1,0 +1,51 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
+	// claims wait for the next sample instead, in steps of staleClockRetry.
+	maxWidenedStep  = 50 * time.Millisecond
+	staleClockRetry = 5 * time.Millisecond
+)
+
+// receiveClockStep samples every reflector again, because the others follow the one that stepped.
+func (s *Switch) receiveClockStep(step time.Duration) {
+	if step > maxWidenedStep {
+		s.estimate.Restart()
+		s.isClockStale = true
+	} else if s.clock.IsEstablished() {
+		s.estimate.Widen(step)
+		s.clock.Follow(&s.estimate)
+	}
+	for _, f := range s.feeds {
+		if f.connection != nil {
+			f.connection.RestartClockPolling()
+		}
+	}
+}
+
+func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockReply) {
+	sample, isValid := f.connection.ConvertClockReply(now, reply)
+	if !isValid {
+		return
+	}
+	s.estimate.Add(sample)
+	s.clock.Follow(&s.estimate)
+	s.isClockStale = false
+	f.clockLag, f.isClockProvisional = reply.Lag, reply.IsProvisional
+	s.clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
+	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
+	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
+		f.roundTrip = elapsed
+	}
+	f.farthestRoundTrip = reply.FarthestRoundTrip
+	s.updateDefaultRoundTrip()
+}

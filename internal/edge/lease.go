@@ -1,0 +1,78 @@
+package edge
+
+import (
+	"errors"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// maxDeferredInput bounds the input of one session that waits for the end of an isolation.
+const maxDeferredInput = 1 << 20
+
+var errDeferredInput = errors.New("a session has delivered more than 1 MiB to a switch that is cut off")
+
+// updateOnline ends the lease epoch when no reflector exchanges packets with the switch. It precedes the
+// handling of each BFD packet, so no route of that epoch gets a token from after the interruption.
+func (s *Switch) updateOnline(now fabric.Instant) {
+	wasOnline := s.isOnline
+	s.isOnline = s.hasTable && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.hasStatus && f.connection.Lease.HasRecentExchange(now) })
+	if s.isOnline && !wasOnline {
+		s.resumeTasks(now)
+	} else if wasOnline && !s.isOnline {
+		s.leaseEpoch++
+		for _, f := range s.feeds {
+			if f.standbyRoutes = nil; f.connection != nil {
+				f.connection.Lease.SetEpoch(s.leaseEpoch)
+			}
+		}
+		s.abandonAdvertisements(now)
+	}
+}
+
+// sendRoutes sends routes, an Addresses or Bindings of the current epoch, behind their lease.
+func (f *feed) sendRoutes(routes wire.Message, isStandby bool) {
+	f.connection.Send(f.connection.Lease.GetMessage(isStandby))
+	f.connection.Send(routes)
+}
+
+// receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
+// direction then, and the table must stay as it is until the reflector answers.
+func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
+	isCutOff := s.hasTable && !s.isOnline && f.isIntroduced && f.connection.Lease.HasExchanged() && !f.connection.Lease.HasRecentExchange(now)
+	if isCutOff || len(f.deferredInput) > 0 {
+		data = append(f.deferredInput, data...)
+	}
+	switch {
+	case !isCutOff:
+		f.deferredInput = nil
+		s.checkError(now, f, f.connection.ReceiveStream(now, data, f))
+	case len(data) > maxDeferredInput:
+		s.closeFeed(now, f, errDeferredInput)
+	default:
+		f.deferredInput = data
+	}
+}
+
+// updateSuspension follows the suspension of f's session. A suspended feed has no status, so nothing
+// is sent to it or expected of it. Its subscriptions stay.
+func (s *Switch) updateSuspension(now fabric.Instant, f *feed) {
+	if f.connection.OwesResumption() {
+		f.connection.SendResumption()
+	}
+	if f.isAbsent == f.connection.IsSuspended() {
+		return
+	}
+	if f.isAbsent = f.connection.IsSuspended(); f.isAbsent {
+		s.counters.Suspensions++
+		s.logger.Info("session suspended", "reflector", f.RouterID)
+		s.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+	}
+	f.replica.SetSuspended(f.isAbsent)
+	if f.hasStatus = f.isIntroduced && !f.isAbsent; f.hasStatus {
+		s.sendAttachments(f)
+	}
+	s.selectFeeds(now)
+}

@@ -1,0 +1,120 @@
+package edge
+
+import (
+	"iter"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/replica"
+)
+
+// replicaHost implements replica.ClientHost.
+type replicaHost struct{ *Switch }
+
+func (host replicaHost) FindImport(vni fabric.VNI) *replica.Import {
+	if tenant := host.addresses.segments.Get(vni); tenant != nil {
+		return &tenant.Import
+	}
+	return nil
+}
+
+func (host replicaHost) ListImports() iter.Seq[*replica.Import] {
+	return func(yield func(*replica.Import) bool) {
+		for tenant := range host.addresses.segments.Values() {
+			if !yield(&tenant.Import) {
+				return
+			}
+		}
+	}
+}
+
+func (host replicaHost) JoinSegment(now fabric.Instant, vni fabric.VNI) *replica.Import {
+	return &host.join(now, vni).Import
+}
+
+func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Import) {
+	s, vni := host.Switch, imported.VNI()
+	tenant := s.addresses.segments.Get(vni)
+	tenant.TrackRacks(&s.localRacks)
+	tenant.owners = nil
+	tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+		s.recordLocation(now, tenant, fabric.Key{VNI: vni, MAC: mac}, fabric.NoRack, rack, 0)
+	})
+	tenant.state, s.prober.hasBindings = node.SegmentComplete, s.prober.hasBindings || tenant.Bindings != nil
+	s.observer.ObserveSegment(now, vni, tenant.state)
+	for _, t := range tenant.joinTasks {
+		s.resumeJoinTask(now, t)
+	}
+	tenant.joinTasks = nil
+}
+
+func (s *Switch) addJoinTask(added *task) {
+	tenant := added.segment
+	if len(tenant.joinTasks) > 2*int(tenant.taskCount) {
+		tenant.joinTasks = slices.DeleteFunc(tenant.joinTasks, func(t *task) bool { return !s.isCurrent(t) })
+	}
+	tenant.joinTasks = append(tenant.joinTasks, added)
+}
+
+func (s *Switch) resumeJoinTask(now fabric.Instant, t *task) {
+	if record, isKnown := t.segment.Get(t.MAC); isKnown && s.isCurrent(t) {
+		s.reviewTasks(now, &record)
+	}
+	if t.isAcknowledged {
+		s.finishAdvertisements(now, []*task{t})
+	} else if s.isCurrent(t) {
+		s.resumeLookups(now, t.segment, t.MAC)
+	}
+}
+
+func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address, isBulk bool) bool {
+	s := host.Switch
+	isApplied := s.mergeRecord(now, s.addresses.segments.Get(record.VNI), record)
+	if isApplied && !isBulk && !record.IsWithdrawn() {
+		s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
+	}
+	return isApplied
+}
+
+func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Import, record *fabric.Binding) bool {
+	previous, isApplied := imported.MergeBinding(record)
+	if host.prober.hasBindings = true; isApplied {
+		host.applyBinding(now, host.addresses.segments.Get(record.VNI), record, previous.MAC)
+	}
+	return isApplied
+}
+
+func (host replicaHost) RecordDeletion(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
+	host.recordLocation(now, host.addresses.segments.Get(record.VNI), record.Key, record.Location(), fabric.NoRack, record.IP)
+}
+
+// advanceReplica completes the joins that are answered, and puts the first table into effect.
+func (s *Switch) advanceReplica(now fabric.Instant) {
+	t := &s.addresses
+	t.replica.Advance(now)
+	s.collectTombstones(now)
+	hasChanged := false
+	if !s.hasTable && s.clock.IsEstablished() && s.topology.hasView() && t.replica.IsComplete() {
+		s.hasTable, hasChanged = true, true
+		s.logger.Info("table complete", "addresses", t.liveCount, "segments", t.segments.Count())
+	}
+	for _, f := range s.feeds {
+		if !f.isSynced && s.hasTable && f.status.IsServing && f.replica.IsSynchronized() {
+			f.isSynced, hasChanged = true, true
+		}
+	}
+	if hasChanged {
+		s.selectFeeds(now)
+	}
+}
+
+// answerRequests sends one step of the records that the reflector of f has requested, and returns when the next is due.
+func (s *Switch) answerRequests(now fabric.Instant, f *feed) fabric.Instant {
+	for budget := s.parameters.BulkBudget; f.replica.HasRequests() && f.connection.GetBacklog() < s.parameters.BulkWindow; budget -= f.replica.SendAnswers() {
+		if budget <= 0 {
+			return now
+		}
+	}
+	return fabric.Never
+}

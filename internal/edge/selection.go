@@ -1,0 +1,98 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/replica"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// selectFeeds makes one feed active per component of the mesh, so that the switch hears at once from
+// every side of a partition that it can reach. A reflector that is catching up is active only if no
+// other serves.
+func (s *Switch) selectFeeds(now fabric.Instant) {
+	var viewMask, laggingMask uint64
+	isServing := false
+	for _, f := range s.feeds {
+		isActive := f.hasStatus
+		for _, other := range s.feeds {
+			isRival := other.hasStatus && (other.sharesComponent(f) || other.status.IsServing && !f.status.IsServing)
+			isActive = isActive && (!isRival || !other.isPreferredTo(f))
+		}
+		if isActive != f.isActive {
+			f.isActive = isActive
+			f.connection.Send(&wire.FeedMode{IsActive: isActive})
+			if isActive {
+				s.resendAdvertisements(now, f)
+			}
+		}
+		if isActive && f.status.HasView {
+			viewMask |= f.bit
+		}
+		if f.lag != peering.NoLag {
+			laggingMask |= f.bit
+		}
+		f.replica.SetRank(f.getRank())
+		isServing = isServing || f.isFollowed()
+	}
+	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
+	if isServing != s.isServing {
+		s.isServing = isServing
+		s.observer.ObserveServing(now, isServing)
+	}
+	s.updateOnline(now)
+}
+
+func (f *feed) getRank() replica.Rank {
+	switch {
+	case f.lag == peering.CurrentLag:
+		return replica.Lagging
+	case f.isActive:
+		return replica.Active
+	}
+	return replica.Standby
+}
+
+// isFollowed reports whether the switch has the reflector's table and receives its changes.
+func (f *feed) isFollowed() bool { return f.isSynced && f.hasStatus }
+
+// isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
+func (s *Switch) isMeshComplete() bool {
+	return s.isServing && s.isOnline && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isFollowed() && f.status.IsMeshComplete })
+}
+
+// sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long
+// as one of the two has not heard of it.
+func (f *feed) sharesComponent(other *feed) bool {
+	return slices.Contains(f.status.Component, other.RouterID) && slices.Contains(other.status.Component, f.RouterID)
+}
+
+func (f *feed) getProgress() int {
+	switch {
+	case f.isSynced:
+		return 2
+	case f.status.IsServing:
+		return 1
+	}
+	return 0
+}
+
+func (f *feed) isPreferredTo(other *feed) bool {
+	switch {
+	case f.getProgress() != other.getProgress():
+		return f.getProgress() > other.getProgress()
+	case f.lag != other.lag:
+		return f.lag < other.lag
+	case f.lag != peering.NoLag && f.isActive != other.isActive:
+		// The other feed is no better, and its reachable set may be older.
+		return f.isActive
+	case f.status.IsDiskFailing != other.status.IsDiskFailing:
+		return other.status.IsDiskFailing
+	case f.status.IsDrained != other.status.IsDrained:
+		return other.status.IsDrained
+	}
+	return f.index < other.index
+}

@@ -1,0 +1,52 @@
+package peering
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// A node that recovers may skip a peer only if no two-way path to it exists. A handshake shows that too late,
+// and not at all under heavy loss. So a node probes each peer without a working session by datagrams.
+
+const (
+	contactRequest, contactReply = "EVPN?", "EVPN!"
+	// A gap of more than maxProbeGapIntervals between two probes is a stall of this process, and no evidence.
+	maxProbeGapIntervals = 4
+)
+
+// Contact measures for how long a peer has been out of reach. The zero value has no evidence.
+type Contact struct {
+	probedAt fabric.Instant
+	silence  time.Duration
+}
+
+// Advance probes peer, and reports whether it has answered no probe for timeout. The owner calls it at least once
+// per interval while it has no working session with peer, and otherwise resets the Contact.
+func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, interval, timeout time.Duration) (isSilent bool) {
+	if gap := now.Sub(c.probedAt); gap >= interval*3/4 {
+		if c.probedAt != 0 && gap <= maxProbeGapIntervals*interval {
+			c.silence = min(c.silence+gap, timeout)
+		} else {
+			c.silence = max(c.silence-gap, 0)
+		}
+		c.probedAt = now
+		network.Send(node.LivenessChannel, peer, []byte(contactRequest))
+	}
+	return c.silence >= timeout
+}
+
+// IsContactDatagram reports whether payload is for Receive.
+func IsContactDatagram(payload []byte) bool {
+	return string(payload) == contactRequest || string(payload) == contactReply
+}
+
+// Receive applies a datagram of peer. A node whose connections peer refuses does not answer, so that it is not awaited.
+func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []byte, isRefused bool) {
+	if string(payload) == contactReply {
+		c.silence = 0
+	} else if !isRefused {
+		network.Send(node.LivenessChannel, peer, []byte(contactReply))
+	}
+}

@@ -1,0 +1,106 @@
+package peering
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// A route may wait in a connection for any time. The lease tells the reflector whether its switch has been
+// cut off since: the switch ends an epoch, and abandons its routes, before it takes a token from after an
+// interruption. So a recent token of a route's epoch shows that the route still stands.
+
+const (
+	minLeaseDuration = 500 * time.Millisecond
+	// leaseIntervals keeps the lease well above the age of a healthy token, two BFD intervals and a round trip.
+	leaseIntervals = 10
+)
+
+// Stamp is an instant of one end in milliseconds, modulo 2^32. Zero means none.
+type Stamp uint32
+
+func makeStamp(at fabric.Instant) Stamp { return max(Stamp(at/fabric.Instant(time.Millisecond)), 1) }
+
+// getInstant returns the instant of one of this end's own stamps, or zero.
+func (stamp Stamp) getInstant(now fabric.Instant) fabric.Instant {
+	age := int32(makeStamp(now) - stamp)
+	if stamp == 0 || age < 0 {
+		return 0
+	}
+	return max(0, now.Add(-time.Duration(age+1)*time.Millisecond))
+}
+
+// LeaseFields is the lease's part of each BFD packet.
+type LeaseFields struct {
+	// Stamp is when a reflector last heard the switch, or when a switch sent the packet. Echo is the peer's latest.
+	Stamp, Echo Stamp
+	// Epoch is the switch's.
+	Epoch uint32
+}
+
+// Lease is one end's state in one session.
+type Lease struct {
+	duration time.Duration
+	// epoch is this end's, and token the latest stamp of the peer.
+	epoch uint32
+	token Stamp
+	// renewal is from the peer's latest BFD packet, and stream from its latest wire.Lease.
+	renewal, stream grant
+}
+
+// grant is an instant of this end, and the epoch in which the peer held its stamp.
+type grant struct {
+	epoch uint32
+	at    fabric.Instant
+}
+
+// NewLease returns the state of a new session with this BFD interval.
+func NewLease(interval time.Duration) Lease {
+	return Lease{duration: max(minLeaseDuration, leaseIntervals*interval)}
+}
+
+// SetEpoch records the switch's current epoch.
+func (l *Lease) SetEpoch(epoch uint32) { l.epoch = epoch }
+
+// GetFields returns the fields of the next BFD packet, whose stamp is at.
+func (l *Lease) GetFields(at fabric.Instant) LeaseFields {
+	return LeaseFields{Stamp: makeStamp(at), Echo: l.token, Epoch: l.epoch}
+}
+
+// ReceiveFields applies a BFD packet of the peer.
+func (l *Lease) ReceiveFields(now fabric.Instant, fields LeaseFields) {
+	if l.token == 0 || int32(fields.Stamp-l.token) > 0 {
+		l.token = fields.Stamp
+	}
+	if at := fields.Echo.getInstant(now); at >= l.renewal.at {
+		l.renewal = grant{fields.Epoch, at}
+	}
+}
+
+// HasExchanged reports whether the peer has ever echoed a stamp.
+func (l *Lease) HasExchanged() bool { return l.renewal.at != 0 }
+
+// HasRecentExchange reports whether a packet of this end has reached the peer, and its answer this end, within the lease.
+func (l *Lease) HasRecentExchange(now fabric.Instant) bool {
+	return l.renewal.at != 0 && now.Sub(l.renewal.at) < l.duration
+}
+
+// GetMessage returns what a switch sends ahead of its routes.
+func (l *Lease) GetMessage(isStandby bool) *wire.Lease {
+	return &wire.Lease{Epoch: l.epoch, Token: uint32(l.token), IsStandby: isStandby}
+}
+
+// ReceiveMessage applies the message of a switch.
+func (l *Lease) ReceiveMessage(now fabric.Instant, message *wire.Lease) {
+	l.stream = grant{message.Epoch, Stamp(message.Token).getInstant(now)}
+}
+
+// IsValid reports whether a reflector may accept the routes that it is reading.
+func (l *Lease) IsValid(now fabric.Instant) bool {
+	at := l.stream.at
+	if l.renewal.epoch == l.stream.epoch {
+		at = max(at, l.renewal.at)
+	}
+	return at != 0 && now.Sub(at) < l.duration
+}

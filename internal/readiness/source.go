@@ -1,0 +1,67 @@
+package readiness
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// Channel is the replication stream of one Source.
+type Channel interface {
+	// SendMarker sends marker behind everything that the peer must know to answer it.
+	SendMarker(now fabric.Instant, marker *wire.Marker)
+	// AcknowledgeMarker sends or offers everything that the peer lacks, and then a MarkerAck.
+	AcknowledgeMarker(now fabric.Instant, id uint64)
+	// IsReconciled reports whether everything that the peer has offered is merged.
+	IsReconciled() bool
+}
+
+// Source is a configured reflector or switch, which may hold records that this reflector lacks.
+type Source struct {
+	id          fabric.RouterID
+	channel     Channel
+	isReflector bool
+	// session counts the sessions, of which the last is open if hasSession.
+	session                            uint64
+	hasSession, isSuspended, isSkipped bool
+	sessionAt                          fabric.Instant
+	// flushedAt is the sending of the latest marker that has taken effect: the table has all that the source had then.
+	flushedAt fabric.Instant
+	// coveredAt is the same, or the start of a later round for which the source needed no marker.
+	coveredAt fabric.Instant
+	// markers holds those of this session that have not taken effect.
+	markers []marker
+}
+
+type marker struct {
+	id     uint64
+	sentAt fabric.Instant
+	// isDirect means that the source flushes no source of its own.
+	isDirect, isAcknowledged bool
+}
+
+// GetID returns the router ID.
+func (s *Source) GetID() fabric.RouterID { return s.id }
+
+// IsFlushed reports whether a marker of the open session has taken effect.
+func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sessionAt }
+
+func (s *Source) isConnected() bool { return s.hasSession && !s.isSuspended }
+
+func (s *Source) hasMarker(id uint64) bool {
+	return slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.id == id })
+}
+
+// applyAcknowledgements puts the acknowledged markers into effect, once the offers before them are merged.
+func (s *Source) applyAcknowledgements() {
+	if len(s.markers) == 0 || !s.channel.IsReconciled() {
+		return
+	}
+	s.markers = slices.DeleteFunc(s.markers, func(sent marker) bool {
+		if sent.isAcknowledged {
+			s.flushedAt, s.coveredAt = max(s.flushedAt, sent.sentAt), max(s.coveredAt, sent.sentAt)
+		}
+		return sent.isAcknowledged
+	})
+}

@@ -1,0 +1,233 @@
+// Package readiness proves, by flush markers, that a reflector's table has everything that any reachable node
+// had at some instant. No elapsed time is evidence here: the owner says which sources are skipped.
+package readiness
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// maxRoundCount bounds the markers of one reflector that wait for this one's sources.
+const maxRoundCount = 4096
+
+// Tracker holds the sources and the outstanding markers of one reflector.
+type Tracker struct {
+	self                 fabric.RouterID
+	startedAt            fabric.Instant
+	reflectors, switches []*Source
+	rounds               []*round
+	lastMarkerID         uint64
+	// requiredAt is the latest instant that an own round must cover, and completedAt the latest that one has.
+	requiredAt, completedAt fabric.Instant
+	// meshFlushAt is the instant after which each reflector must answer a marker.
+	meshFlushAt fabric.Instant
+	// While the mesh is incomplete, a switch may get records that no connected reflector has.
+	isMeshComplete bool
+	meshChangedAt  fabric.Instant
+	// completeUntil is completedAt, unless a source that was skipped has returned and is not flushed yet.
+	completeUntil fabric.Instant
+	// isIdle means that Advance has nothing to do until the next event.
+	isIdle bool
+}
+
+// NewTracker returns a tracker without sources, for a table that may lack anything.
+func NewTracker(self fabric.RouterID, now fabric.Instant) *Tracker {
+	return &Tracker{self: self, startedAt: now, requiredAt: now, meshChangedAt: now}
+}
+
+// Restart follows the loss of records. No source may have a session.
+func (t *Tracker) Restart(now fabric.Instant) {
+	*t = Tracker{self: t.self, startedAt: now, requiredAt: now, meshChangedAt: now, reflectors: t.reflectors, switches: t.switches}
+	for _, s := range slices.Concat(t.reflectors, t.switches) {
+		s.flushedAt, s.coveredAt = 0, 0
+	}
+}
+
+// AddSource adds a source without a session.
+func (t *Tracker) AddSource(now fabric.Instant, id fabric.RouterID, isReflector bool, channel Channel) *Source {
+	// A node that is configured later was no source of the earlier rounds.
+	s := &Source{id: id, isReflector: isReflector, channel: channel, coveredAt: t.completedAt}
+	if t.isIdle = false; isReflector {
+		t.reflectors = append(t.reflectors, s)
+		t.updateMesh(now, false)
+	} else {
+		t.switches = append(t.switches, s)
+	}
+	return s
+}
+
+// RemoveSource forgets s.
+func (t *Tracker) RemoveSource(now fabric.Instant, s *Source) {
+	t.CloseSession(now, s)
+	isRemoved := func(other *Source) bool { return other == s }
+	t.reflectors, t.switches = slices.DeleteFunc(t.reflectors, isRemoved), slices.DeleteFunc(t.switches, isRemoved)
+}
+
+// OpenSession follows the introduction of s.
+func (t *Tracker) OpenSession(now fabric.Instant, s *Source) {
+	s.session++
+	s.hasSession, s.isSkipped, s.sessionAt, t.isIdle = true, false, now, false
+}
+
+// CloseSession forgets the markers in both directions.
+func (t *Tracker) CloseSession(now fabric.Instant, s *Source) {
+	t.updateMesh(now, s.isReflector && s.hasSession)
+	s.hasSession, s.isSuspended, s.markers, t.isIdle = false, false, nil, false
+	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return r.requester == s })
+}
+
+// SetSuspended records whether the session with s is silent.
+func (t *Tracker) SetSuspended(now fabric.Instant, s *Source, isSuspended bool) {
+	t.updateMesh(now, s.isReflector && isSuspended && s.isConnected())
+	s.isSuspended, s.isSkipped, t.isIdle = isSuspended, s.isSkipped && isSuspended, false
+}
+
+// SetSkipped records whether s has refused a connection, or has had no two-way exchange for the recovery timeout.
+func (t *Tracker) SetSkipped(s *Source, isSkipped bool) {
+	if isSkipped = isSkipped && !s.isConnected(); isSkipped != s.isSkipped {
+		s.isSkipped, t.isIdle = isSkipped, false
+	}
+}
+
+func (t *Tracker) updateMesh(now fabric.Instant, hasLostReflector bool) {
+	isComplete := !hasLostReflector && !slices.ContainsFunc(t.reflectors, func(s *Source) bool { return !s.isConnected() })
+	if hasLostReflector || isComplete != t.isMeshComplete {
+		t.isMeshComplete, t.meshChangedAt = isComplete, now
+	}
+}
+
+// ReceiveMarker answers the marker of the reflector s, at once or after a round. It reports false past the limit.
+func (t *Tracker) ReceiveMarker(now fabric.Instant, s *Source, received *wire.Marker) bool {
+	if len(received.Asked) == 0 {
+		s.channel.AcknowledgeMarker(now, received.ID)
+		return true
+	}
+	t.rounds, t.isIdle = append(t.rounds, &round{requestedAt: now, requester: s, markerID: received.ID, asked: slices.Clone(received.Asked)}), false
+	return len(t.rounds) <= maxRoundCount*len(t.reflectors)
+}
+
+// ReceiveAcknowledgement records the MarkerAck of s.
+func (t *Tracker) ReceiveAcknowledgement(s *Source, id uint64) {
+	if index := slices.IndexFunc(s.markers, func(sent marker) bool { return sent.id == id }); index >= 0 {
+		s.markers[index].isAcknowledged = true
+	}
+}
+
+// Require makes IsComplete(since) become true.
+func (t *Tracker) Require(since fabric.Instant) {
+	t.requiredAt, t.isIdle = max(t.requiredAt, since), false
+}
+
+// FlushMesh makes GetMeshFlushTime reach now, once every reflector is connected.
+func (t *Tracker) FlushMesh(now fabric.Instant) { t.meshFlushAt, t.isIdle = now, false }
+
+// GetMeshFlushTime returns an instant since which every reflector has been flushed.
+func (t *Tracker) GetMeshFlushTime() fabric.Instant {
+	flushedAt := fabric.Never
+	for _, s := range t.reflectors {
+		flushedAt = min(flushedAt, s.flushedAt)
+	}
+	return flushedAt
+}
+
+// HasRecovered reports whether the first round has finished.
+func (t *Tracker) HasRecovered() bool { return t.completedAt != 0 }
+
+// IsComplete reports whether the table has everything that any source had at since and at this reflector's
+// start, apart from the sources that are skipped now.
+func (t *Tracker) IsComplete(since fabric.Instant) bool {
+	return t.completeUntil >= max(since, t.startedAt)
+}
+
+// ListUnreached returns the reflectors that IsComplete(since) does not cover.
+func (t *Tracker) ListUnreached(since fabric.Instant) (ids []fabric.RouterID) {
+	for _, s := range t.reflectors {
+		if s.coveredAt < max(since, t.startedAt) {
+			ids = append(ids, s.id)
+		}
+	}
+	return ids
+}
+
+// ListUncovered returns the sources that some own round still lacks, by whether they are skipped.
+func (t *Tracker) ListUncovered() (awaited, skipped []fabric.RouterID) {
+	for _, s := range slices.Concat(t.reflectors, t.switches) {
+		switch {
+		case s.coveredAt >= t.requiredAt || !s.isReflector && !t.NeedsCopies(s):
+		case s.isSkipped:
+			skipped = append(skipped, s.id)
+		case !s.isConnected() || s.flushedAt < t.requiredAt:
+			awaited = append(awaited, s.id)
+		}
+	}
+	return awaited, skipped
+}
+
+// NeedsCopies reports whether the switch s may hold records that no connected reflector has.
+func (t *Tracker) NeedsCopies(s *Source) bool {
+	return !t.isMeshComplete || s.flushedAt < t.meshChangedAt
+}
+
+// getSwitchFlushTime returns the instant after which a switch must answer a marker, for a round requested at requestedAt.
+func (t *Tracker) getSwitchFlushTime(requestedAt fabric.Instant) fabric.Instant {
+	if t.isMeshComplete {
+		return t.meshChangedAt
+	}
+	return max(t.meshChangedAt, requestedAt)
+}
+
+// Advance sends the markers and answers that are due. It reports whether any query may have a new result.
+func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
+	if t.isIdle {
+		return false
+	}
+	t.updateMesh(now, false)
+	for _, sources := range [...][]*Source{t.reflectors, t.switches} {
+		for _, s := range sources {
+			s.applyAcknowledgements()
+		}
+	}
+	t.finishRounds(now)
+	if t.completedAt < t.requiredAt && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil }) {
+		t.rounds = append(t.rounds, &round{requestedAt: now})
+		t.finishRounds(now)
+	}
+	var requestedAt fabric.Instant
+	for _, r := range t.rounds {
+		requestedAt = max(requestedAt, r.requestedAt)
+	}
+	t.completeUntil, t.isIdle = t.completedAt, len(t.rounds) == 0
+	for _, s := range t.reflectors {
+		t.advanceSource(now, s, max(s.sessionAt, t.meshFlushAt, t.completedAt))
+	}
+	for _, s := range t.switches {
+		if !t.NeedsCopies(s) {
+			s.coveredAt = max(s.coveredAt, t.completedAt)
+		} else {
+			t.advanceSource(now, s, max(s.sessionAt, t.getSwitchFlushTime(max(requestedAt, t.completedAt))))
+		}
+	}
+	return true
+}
+
+func (t *Tracker) finishRounds(now fabric.Instant) {
+	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
+		isFinished := t.advanceRound(now, r)
+		if isFinished {
+			t.finishRound(now, r)
+		}
+		return isFinished
+	})
+}
+
+// advanceSource sends s a direct marker unless it has answered one since flushAt.
+func (t *Tracker) advanceSource(now fabric.Instant, s *Source, flushAt fabric.Instant) {
+	if s.hasSession && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.isDirect }) {
+		t.sendMarker(now, s, nil)
+	}
+	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped {
+		t.completeUntil = min(t.completeUntil, s.coveredAt)
+	}
+}

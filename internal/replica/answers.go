@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"iter"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// chunkSize leaves room in one UPDATE for the bucket by which a Difference overshoots.
+	chunkSize = wire.MaxAddressCount - 160
+	// Below minRowsPerWideRow, a second message saves less than it costs.
+	minRowsPerWideRow = 24
+	// segmentCost is the work of comparing a tenant segment's digests, in records.
+	segmentCost = 8
+)
+
+// transfer is the answer to one request. It refers to the table and copies nothing.
+type transfer struct {
+	vni        fabric.VNI
+	difference table.Difference
+	isStarted  bool
+	// peerBindingDigests is compared once the addresses have been sent, which sets hasCompared.
+	peerBindingDigests []uint64
+	hasCompared        bool
+	bindings           table.BindingDifference
+}
+
+// answerSource is a table from which requests are answered.
+type answerSource struct {
+	// segment is nil if the replica does not hold the tenant segment.
+	segment *Table
+	// changes yields its latest changes, newest first. It may be nil.
+	changes iter.Seq[table.Change]
+	// withheldBelow is the floor if the table is behind it, and else zero.
+	withheldBelow fabric.Timestamp
+}
+
+func (l *link) addTransfers(subscriptions []wire.Subscription) error {
+	for _, subscription := range subscriptions {
+		queue := &l.repairs
+		if len(subscription.Digests)+len(subscription.BindingDigests) == 0 {
+			queue = &l.joins
+		}
+		*queue = append(*queue, transfer{
+			vni: subscription.VNI, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
+		})
+	}
+	if len(l.joins)+len(l.repairs) > maxOutstandingCount {
+		return ErrOutstanding
+	}
+	return nil
+}
+
+// chunk collects about one UPDATE of answers.
+type chunk struct {
+	addresses []fabric.Address
+	bindings  []fabric.Binding
+	complete  wire.SegmentsComplete
+	// cost is the work besides addresses, in records.
+	cost int
+}
+
+// sendChunk answers from the front of queue, and returns the number of addresses sent and the whole cost.
+func (l *link) sendChunk(queue *[]transfer, c *chunk, getSource func(fabric.VNI) answerSource) (addressCount, cost int) {
+	*c = chunk{addresses: c.addresses[:0], bindings: c.bindings[:0], complete: wire.SegmentsComplete{Segments: c.complete.Segments[:0]}}
+	for ; len(*queue) > 0 && len(c.addresses) < chunkSize && c.cost < chunkSize; c.cost += segmentCost {
+		if next := &(*queue)[0]; c.appendAnswer(next, getSource(next.vni)) {
+			*next, *queue = transfer{}, (*queue)[1:]
+		}
+	}
+	if len(*queue) == 0 {
+		*queue = nil
+	}
+	addressCount = len(c.addresses)
+	if l.sendCopy(c.addresses); len(c.bindings) > 0 {
+		l.transport.Send(&wire.Bindings{IsBulk: true, Records: c.bindings})
+	}
+	if len(c.complete.Segments) > 0 {
+		l.transport.Send(&c.complete)
+	}
+	return addressCount, c.cost + addressCount + 1
+}
+
+func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
+	s := source.segment
+	if s == nil {
+		c.complete.Segments = append(c.complete.Segments, wire.SegmentDigest{VNI: t.vni})
+		return true
+	}
+	firstAddress, firstBinding, visitedCount := len(c.addresses), len(c.bindings), 0
+	if !t.isStarted && source.changes != nil {
+		c.addresses, visitedCount = t.difference.AppendRecent(&s.Segment, c.addresses, source.changes)
+		c.cost += visitedCount / 4
+	}
+	t.isStarted = true
+	if c.addresses, isDone = t.difference.AppendNext(&s.Segment, c.addresses, chunkSize); isDone {
+		if !t.hasCompared {
+			t.bindings, t.hasCompared = table.NewBindingDifference(s.Bindings, t.peerBindingDigests), true
+		}
+		c.bindings, visitedCount, isDone = t.bindings.AppendNext(s.Bindings, c.bindings, max(chunkSize-c.cost, 1))
+		c.cost += visitedCount
+	}
+	if floor := source.withheldBelow; floor != 0 {
+		addresses := slices.DeleteFunc(c.addresses[firstAddress:], func(record fabric.Address) bool { return isOldAddress(&record, floor) })
+		bindings := slices.DeleteFunc(c.bindings[firstBinding:], func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
+		c.addresses, c.bindings = c.addresses[:firstAddress+len(addresses)], c.bindings[:firstBinding+len(bindings)]
+	}
+	if isDone {
+		c.complete.Segments = append(c.complete.Segments, s.summarize())
+	}
+	return isDone
+}
+
+// sendCopy sends the few tombstones and moved addresses of records first, in a message of their own. A
+// single one would widen every packed row, by a third in all. It overwrites records.
+func (l *link) sendCopy(records []fabric.Address) {
+	isWide := func(record fabric.Address) bool { return record.IsWithdrawn() || record.Mobility != 0 }
+	var wide []fabric.Address
+	for index := 0; index < len(records) && len(wide) <= len(records)/minRowsPerWideRow; index++ {
+		if isWide(records[index]) {
+			wide = append(wide, records[index])
+		}
+	}
+	if len(wide) > 0 && len(wide) <= len(records)/minRowsPerWideRow {
+		l.transport.Send(&wire.Addresses{IsBulk: true, Records: wide})
+		records = slices.DeleteFunc(records, isWide)
+	}
+	if len(records) > 0 {
+		l.transport.Send(&wire.Addresses{IsBulk: true, Records: records})
+	}
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// A switch may hold the only reachable copy of a record: the reflector that sent it has failed, or is beyond a
+// partition. So the switch knows, for each reflector, what that one may lack. Every feed carries every change,
+// which normally settles that within one batch. Anything else is an unconfirmed tenant segment, and is offered.
+
+// pendingChange is a record that the feeds of owed have not sent yet. The feeds of sent have been sent a copy.
+type pendingChange struct {
+	record     fabric.Address
+	owed, sent feedMask
+}
+
+// removeRepeat reports whether record is pending, and records that the feed of bit has it.
+func (imported *Import) removeRepeat(bit feedMask, record *fabric.Address) bool {
+	for index := range imported.pending {
+		if change := &imported.pending[index]; change.record.MAC == record.MAC && change.record.Sequence == record.Sequence {
+			if change.record.Supersedes(record) || record.Supersedes(&change.record) {
+				return false
+			}
+			if change.owed &^= bit; change.owed == 0 {
+				imported.deletePending(index)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (imported *Import) deletePending(index int) {
+	if imported.pending = slices.Delete(imported.pending, index, index+1); len(imported.pending) == 0 {
+		imported.pending = nil
+	}
+}
+
+// addPending follows the merge of record, which f has sent.
+func (f *Feed) addPending(imported *Import, record *fabric.Address, isBulk bool) {
+	c := f.client
+	if index := slices.IndexFunc(imported.pending, func(change pendingChange) bool { return change.record.MAC == record.MAC }); index >= 0 {
+		imported.deletePending(index)
+	}
+	owed := imported.subscribed &^ f.bit
+	if isBulk || len(imported.pending) >= c.config.Parameters.MaxPendingCount {
+		c.revokeConfirmations(imported, ^f.bit)
+	} else if owed != 0 {
+		imported.pending = append(imported.pending, pendingChange{record: *record, owed: owed})
+		if c.config.Racks.Contains(record.Rack) {
+			c.queueImport(imported, owed)
+		}
+	}
+}
+
+func (c *Client) revokeConfirmations(imported *Import, mask feedMask) {
+	imported.confirmed, imported.offered = imported.confirmed&^mask, imported.offered&^mask
+	c.queueImport(imported, mask)
+}
+
+// setConfirmed follows a comparison of the whole table, which settles the pending changes too.
+func (imported *Import) setConfirmed(bit feedMask, isConfirmed bool) {
+	if imported.confirmed &^= bit; isConfirmed {
+		imported.confirmed |= bit
+	}
+	for index := len(imported.pending) - 1; index >= 0; index-- {
+		if change := &imported.pending[index]; change.owed&bit != 0 {
+			if change.owed, imported.offered = change.owed&^bit, imported.offered&^bit; change.owed == 0 {
+				imported.deletePending(index)
+			}
+		}
+	}
+	if isConfirmed {
+		imported.offered &^= bit
+	}
+}
+
+func (f *Feed) setConfirmed(imported *Import, isConfirmed bool) {
+	if imported.setConfirmed(f.bit, isConfirmed); !isConfirmed {
+		f.client.queueImport(imported, f.bit)
+	}
+}
+
+func (c *Client) queueImport(imported *Import, mask feedMask) {
+	for _, f := range c.feeds {
+		if mask&^imported.queued&f.bit != 0 && f.readiness.CopyEpoch != 0 {
+			imported.queued, f.unsent = imported.queued|f.bit, append(f.unsent, imported)
+		}
+	}
+}
+
+// restartCopies forgets what the reflector was sent, because it may have ignored that.
+func (f *Feed) restartCopies() {
+	for imported := range f.client.host.ListImports() {
+		imported.offered &^= f.bit
+		for index := range imported.pending {
+			imported.pending[index].sent &^= f.bit
+		}
+	}
+	f.queueAllImports()
+}
+
+func (f *Feed) queueAllImports() {
+	for imported := range f.client.host.ListImports() {
+		if len(imported.pending) > 0 || (imported.confirmed|imported.offered)&f.bit == 0 {
+			f.client.queueImport(imported, f.bit)
+		}
+	}
+}
+
+// HasUrgentOutput reports whether a reflector or a join waits for Flush.
+func (f *Feed) HasUrgentOutput() bool {
+	return len(f.markerIDs) > 0 || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
+}
+
+// Flush sends the requests, the copies and the answers to markers that are due.
+func (f *Feed) Flush() {
+	if !f.isIntroduced || f.isSuspended {
+		return
+	}
+	if f.stateFloor(); len(f.left) > 0 {
+		f.transport.Send(&wire.Unsubscribe{VNIs: f.left})
+		f.left = nil
+	}
+	f.sendRequests()
+	if len(f.markerIDs) > 0 {
+		f.queueAllImports()
+	}
+	f.sendCopies(len(f.markerIDs) > 0)
+	for _, id := range f.markerIDs {
+		f.transport.Send(&wire.MarkerAck{ID: id})
+	}
+	f.markerIDs = nil
+}
+
+func (f *Feed) stateFloor() {
+	if floor := f.client.floor; floor != f.statedFloor {
+		f.statedFloor = floor
+		f.transport.Send(&wire.Progress{Floor: floor})
+	}
+}
+
+// sendCopies sends the pending records of this switch's racks, or with isFlush of all racks, and offers the
+// unconfirmed tenant segments. Each switch that bridges a partition would otherwise repeat every change.
+func (f *Feed) sendCopies(isFlush bool) {
+	c := f.client
+	copies, offer := wire.Addresses{IsBulk: true}, wire.Offer{}
+	slices.SortFunc(f.unsent, func(left, right *Import) int { return int(left.VNI()) - int(right.VNI()) })
+	for _, imported := range f.unsent {
+		isQueued := imported.queued&f.bit != 0
+		if imported.queued &^= f.bit; !isQueued || f.readiness.CopyEpoch == 0 || !imported.isComplete {
+			continue
+		}
+		for index := range imported.pending {
+			change := &imported.pending[index]
+			if change.owed&^change.sent&f.bit == 0 || !isFlush && !c.config.Racks.Contains(change.record.Rack) {
+				continue
+			}
+			change.sent |= f.bit
+			if record, isKnown := imported.Get(change.record.MAC); isKnown && (!c.isBehind(imported) || !isOldAddress(&record, c.floor)) {
+				copies.Records = append(copies.Records, record)
+			}
+		}
+		if (imported.confirmed|imported.offered)&f.bit == 0 && !imported.IsEmpty() {
+			imported.offered, offer.Segments = imported.offered|f.bit, append(offer.Segments, imported.summarize())
+		}
+	}
+	if f.unsent = nil; len(copies.Records) > 0 {
+		f.transport.Send(&copies)
+	}
+	if len(offer.Segments) > 0 {
+		f.transport.Send(&offer)
+	}
+}
+
+// HasRequests reports whether the reflector waits for an answer.
+func (f *Feed) HasRequests() bool { return len(f.joins)+len(f.repairs) > 0 && !f.isSuspended }
+
+// SendAnswers sends about one UPDATE, and returns its cost in records.
+func (f *Feed) SendAnswers() (cost int) {
+	c, queue := f.client, &f.joins
+	if len(f.joins) == 0 {
+		queue = &f.repairs
+	}
+	f.stateFloor()
+	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
+		if imported := c.host.FindImport(vni); imported != nil {
+			if source.segment = &imported.Table; c.isBehind(imported) {
+				source.withheldBelow = c.floor
+			}
+		}
+		return source
+	})
+	return cost
+}

@@ -1,0 +1,328 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// Rank orders the feeds by how soon they answer a join. It affects only latency.
+type Rank uint8
+
+// The ranks, from the worst.
+const (
+	Lagging Rank = iota
+	Standby
+	Active
+)
+
+// Feed is one configured reflector of a switch.
+type Feed struct {
+	link
+	client *Client
+	id     fabric.RouterID
+	bit    feedMask
+	// addedAt is the switch's start, or the later configuration of this reflector. It was no party to earlier leaves.
+	addedAt   fabric.Instant
+	rank      Rank
+	isSkipped bool
+	feedSession
+}
+
+// feedSession is the part of a Feed that ends with its session.
+type feedSession struct {
+	readiness   wire.Readiness
+	statedFloor fabric.Timestamp
+	// left holds the tenant segments to unsubscribe from, and markerIDs the markers to answer.
+	left      []fabric.VNI
+	markerIDs []uint64
+	// unsent holds the imports that may have something that the reflector needs.
+	unsent []*Import
+}
+
+// Remove forgets a feed without a session.
+func (f *Feed) Remove() {
+	c := f.client
+	c.feeds, c.isReviewDue = slices.DeleteFunc(c.feeds, func(other *Feed) bool { return other == f }), true
+	for imported := range c.host.ListImports() {
+		imported.setConfirmed(f.bit, false)
+		imported.subscribed &^= f.bit
+	}
+}
+
+// OpenSession sends the tenant segments that the cursor applies to, and the Introduction.
+func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
+	c := f.client
+	var follow wire.Follow
+	for imported := range c.host.ListImports() {
+		if imported.subscribed&f.bit != 0 {
+			follow.VNIs = append(follow.VNIs, imported.VNI())
+		}
+	}
+	if slices.Sort(follow.VNIs); len(follow.VNIs) > 0 {
+		transport.Send(&follow)
+	}
+	f.transport, f.statedFloor = transport, c.floor
+	transport.Send(&wire.Introduction{Incarnation: c.getIncarnation(), Uptime: now.Sub(f.addedAt), Floor: c.floor, Cursor: f.cursor})
+}
+
+// CloseSession keeps the cursor and the unfinished reconciliations.
+func (f *Feed) CloseSession() {
+	c := f.client
+	f.closeSession()
+	for _, imported := range f.unsent {
+		imported.queued &^= f.bit
+	}
+	for _, imported := range c.staged {
+		st := imported.staging
+		if st.asked, st.answered, st.equal = st.asked&^f.bit, st.answered&^f.bit, st.equal&^f.bit; !imported.isComplete {
+			imported.subscribed &^= f.bit
+			f.deletePull(imported.VNI())
+		}
+	}
+	for vni, p := range f.pulls {
+		if p.next == joinRequest {
+			p.next = repairRequest
+			f.pulls[vni] = p
+		}
+	}
+	f.feedSession, c.isReviewDue = feedSession{}, true
+}
+
+// SetSuspended records whether the session is silent.
+func (f *Feed) SetSuspended(isSuspended bool) {
+	f.setSuspended(isSuspended)
+	f.client.isReviewDue = true
+}
+
+// SetSkipped records whether the reflector has refused a connection, or has been out of contact for the recovery timeout.
+func (f *Feed) SetSkipped(isSkipped bool) {
+	f.isSkipped, f.client.isReviewDue = isSkipped, f.client.isReviewDue || isSkipped != f.isSkipped
+}
+
+// SetRank sets the preference for joins.
+func (f *Feed) SetRank(rank Rank) {
+	f.rank, f.client.isReviewDue = rank, f.client.isReviewDue || rank != f.rank
+}
+
+func (f *Feed) isAnswering() bool { return f.readiness.IsComplete && !f.isSuspended }
+
+// IsComplete reports whether the reflector answers joins.
+func (f *Feed) IsComplete() bool { return f.readiness.IsComplete }
+
+// IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
+func (f *Feed) IsSynchronized() bool { return f.readiness.IsComplete && f.IsReconciled() }
+
+func (f *Feed) findSegment(vni fabric.VNI) *Table {
+	if imported := f.client.host.FindImport(vni); imported != nil {
+		return &imported.Table
+	}
+	return nil
+}
+
+func (f *Feed) resolveOffer(s *Table, isEqual bool) {
+	f.recordReconciliation(f.client.host.FindImport(s.VNI()), isEqual)
+}
+
+// recordReconciliation follows the proof that imported has everything that the reflector has.
+func (f *Feed) recordReconciliation(imported *Import, isEqual bool) {
+	f.setConfirmed(imported, isEqual)
+	if _, isPulling := f.pulls[imported.VNI()]; !isPulling && !f.client.isBehind(imported) {
+		imported.verifiedAt = max(imported.verifiedAt, f.verifiedAt)
+	}
+}
+
+// HandleMessage applies message, and reports whether it belongs to replication.
+func (f *Feed) HandleMessage(now fabric.Instant, message wire.Message) (isHandled bool, err error) {
+	switch message := message.(type) {
+	case *wire.Introduction:
+		return true, f.receiveIntroduction(message)
+	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.Readiness:
+		if !f.isIntroduced {
+			return true, ErrNotIntroduced
+		}
+		return true, f.receiveMessage(now, message)
+	}
+	return false, nil
+}
+
+func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
+	switch message := message.(type) {
+	case *wire.Addresses:
+		f.receiveAddresses(now, message)
+	case *wire.Bindings:
+		f.receiveBindings(now, message.Records)
+	case *wire.Subscribe:
+		return f.addTransfers(message.Subscriptions)
+	case *wire.Offer:
+		f.receiveOffer(message)
+	case *wire.SegmentsComplete:
+		for _, answered := range message.Segments {
+			f.completeSegment(answered)
+		}
+	case *wire.Progress:
+		f.receiveProgress(message)
+	case *wire.Marker:
+		if f.markerIDs = append(f.markerIDs, message.ID); len(f.markerIDs) > maxOutstandingCount {
+			return ErrOutstanding
+		}
+	case *wire.Readiness:
+		isNewEpoch := message.CopyEpoch != f.readiness.CopyEpoch
+		f.readiness, f.client.isReviewDue = *message, true
+		if f.readiness.Unreached = slices.Clone(message.Unreached); isNewEpoch && message.CopyEpoch != 0 {
+			f.restartCopies()
+		}
+	}
+	return nil
+}
+
+func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
+	if f.isIntroduced {
+		return ErrNotIntroduced
+	}
+	if f.introduce(introduction) {
+		for imported := range f.client.host.ListImports() {
+			imported.setConfirmed(f.bit, false)
+		}
+	}
+	f.client.mergeFloor(introduction.Floor)
+	return nil
+}
+
+func (f *Feed) receiveProgress(progress *wire.Progress) {
+	c, hasRisen := f.client, progress.VerifiedAt > f.verifiedAt
+	if f.recordProgress(progress); hasRisen {
+		// The stream has carried the tombstones that its previous floor had not collected.
+		for imported := range c.host.ListImports() {
+			if _, isPulling := f.pulls[imported.VNI()]; imported.subscribed&f.bit != 0 && imported.isComplete && !isPulling && imported.verifiedAt >= max(c.floor, f.floor) {
+				imported.verifiedAt = max(imported.verifiedAt, f.verifiedAt)
+			}
+		}
+	}
+	c.mergeFloor(progress.Floor)
+}
+
+func (f *Feed) receiveOffer(offer *wire.Offer) {
+	for _, offered := range offer.Segments {
+		switch imported := f.client.host.FindImport(offered.VNI); {
+		case imported == nil:
+		case !imported.isComplete:
+			imported.staging.equal &^= f.bit
+			if p := f.pulls[offered.VNI]; p.sent != noRequest {
+				p.offer, p.hasOffer = offered, true
+				f.pulls[offered.VNI] = p
+			}
+		default:
+			f.setConfirmed(imported, offered.Digest == imported.GetRootDigest())
+			f.addOffer(&imported.Table, offered)
+		}
+	}
+}
+
+func (f *Feed) completeSegment(answered wire.SegmentDigest) {
+	imported, hadOffer := f.client.host.FindImport(answered.VNI), f.pulls[answered.VNI].hasOffer
+	kind := f.completePull(answered.VNI)
+	if imported == nil || kind == noRequest {
+		return
+	}
+	imported.subscribed |= f.bit
+	if st := imported.staging; st != nil && kind == joinRequest && st.asked&f.bit != 0 {
+		st.answered, st.verifiedAt, f.client.isReviewDue = st.answered|f.bit, max(st.verifiedAt, f.verifiedAt), true
+		if answered.Digest == st.table.GetRootDigest() {
+			st.equal |= f.bit
+		}
+	}
+	if imported.isComplete {
+		f.recordReconciliation(imported, answered.Digest == imported.GetRootDigest())
+	} else if hadOffer && f.pulls[answered.VNI].next == noRequest {
+		// The commit requests it again, unless the tables are equal.
+		f.deletePull(answered.VNI)
+	}
+}
+
+// findImport returns the import that record goes into, or nil. A live record in one of this switch's racks joins its tenant segment.
+func (c *Client) findImport(now fabric.Instant, record *fabric.Address) *Import {
+	imported := c.host.FindImport(record.VNI)
+	if imported == nil && !record.IsWithdrawn() && (c.config.ImportsAll || c.config.Racks.Contains(record.Rack)) {
+		return c.host.JoinSegment(now, record.VNI)
+	}
+	return imported
+}
+
+func (f *Feed) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
+	c, records := f.client, message.Records
+	var imported *Import
+	for index := range records {
+		record := &records[index]
+		if !message.IsBulk && index%table.PrefetchBatchSize == 0 {
+			// A copy is in hash order, and needs none.
+			f.prefetchRecords(records[index:min(len(records), index+table.PrefetchBatchSize)])
+		}
+		if imported == nil || imported.VNI() != record.VNI {
+			if imported = c.findImport(now, record); imported == nil {
+				continue
+			}
+			if message.IsBulk {
+				imported.getReceivingTable().Reserve(records[index:])
+			}
+		}
+		if st := imported.staging; st != nil && f.admitAddress(&st.table, record, c.floor) {
+			if _, isApplied := st.table.Merge(record); isApplied {
+				st.equal &= f.bit
+			}
+		}
+		if imported.isComplete && !imported.removeRepeat(f.bit, record) && f.admitAddress(&imported.Segment, record, c.floor) &&
+			c.host.MergeAddress(now, imported, record, message.IsBulk) {
+			f.addPending(imported, record, message.IsBulk)
+		}
+	}
+}
+
+func (imported *Import) getReceivingTable() *table.Segment {
+	if imported.staging != nil {
+		return &imported.staging.table
+	}
+	return &imported.Segment
+}
+
+// prefetchRecords overlaps the cache misses of records. A standby feed's are mostly repeats, which need no table.
+func (f *Feed) prefetchRecords(records []fabric.Address) {
+	var imports [table.PrefetchBatchSize]*Import
+	for index := range records {
+		if imports[index] = f.client.host.FindImport(records[index].VNI); imports[index] != nil {
+			table.Prefetch(imports[index])
+			table.Prefetch(&imports[index].pending)
+		}
+	}
+	var prefetcher table.Prefetcher
+	for index, imported := range imports[:len(records)] {
+		if imported != nil && len(imported.pending) > 0 {
+			table.Prefetch(&imported.pending[0])
+		}
+		if imported != nil && f.rank == Active {
+			prefetcher.Add(&imported.Segment, records[index].MAC)
+		}
+	}
+	prefetcher.Flush()
+}
+
+func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
+	c := f.client
+	for index := range records {
+		record := &records[index]
+		imported := c.host.FindImport(record.VNI)
+		if imported == nil {
+			continue
+		}
+		if st := imported.staging; st != nil && f.admitBinding(&st.table, record, c.floor) {
+			if _, isApplied := st.table.MergeBinding(record); isApplied {
+				st.equal &= f.bit
+			}
+		}
+		if imported.isComplete && f.admitBinding(&imported.Segment, record, c.floor) && c.host.MergeBinding(now, imported, record) {
+			c.revokeConfirmations(imported, ^f.bit)
+		}
+	}
+}

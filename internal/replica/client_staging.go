@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
+
+// staging collects a whole copy of a tenant segment: for a join, or for a table that is behind the floor. A
+// single record may be older than one that the switch has held before, so none takes effect until the answers
+// cover every reflector.
+type staging struct {
+	table           table.Segment
+	asked, answered feedMask
+	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
+	equal      feedMask
+	verifiedAt fabric.Timestamp
+}
+
+func (c *Client) startStaging(imported *Import) {
+	imported.staging = &staging{table: table.NewSegment(imported.VNI())}
+	c.staged, c.isReviewDue = append(c.staged, imported), true
+}
+
+// Advance asks for the copies that are due, and commits those that are complete.
+func (c *Client) Advance(now fabric.Instant) {
+	if !c.isReviewDue {
+		return
+	}
+	var answering, prompt feedMask
+	var preferred *Feed
+	for _, f := range c.feeds {
+		if !f.isAnswering() {
+			continue
+		}
+		if answering |= f.bit; f.rank != Lagging {
+			prompt |= f.bit
+		}
+		if preferred == nil || f.rank > preferred.rank {
+			preferred = f
+		}
+	}
+	staged := c.staged
+	c.staged, c.isReviewDue = nil, false
+	staged = slices.DeleteFunc(staged, func(imported *Import) bool {
+		st := imported.staging
+		if c.isCovered(st.answered) {
+			c.commitStaging(now, imported)
+			return true
+		}
+		if preferred != nil && (st.asked&answering == 0 || st.asked&prompt == 0 && prompt != 0) {
+			c.askFeeds(imported, preferred.bit)
+		}
+		c.askFeeds(imported, answering&c.findUncovered(st.asked&answering))
+		return false
+	})
+	c.staged = append(staged, c.staged...)
+}
+
+func (c *Client) askFeeds(imported *Import, mask feedMask) {
+	for _, f := range c.feeds {
+		if st := imported.staging; mask&^st.asked&f.bit != 0 {
+			st.asked |= f.bit
+			f.addRequest(imported.VNI(), joinRequest)
+		}
+	}
+}
+
+func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
+	st, isJoin := imported.staging, !imported.isComplete
+	imported.staging, imported.verifiedAt, imported.isComplete = nil, st.verifiedAt, true
+	if isJoin {
+		imported.Segment, imported.confirmed = st.table, st.equal
+		c.joiningCount--
+		c.host.InstallTable(now, imported)
+	} else {
+		st.equal = 0
+		c.sweep(now, imported, &st.table)
+	}
+	for _, f := range c.feeds {
+		if p := f.pulls[imported.VNI()]; p.next == joinRequest {
+			p.next = repairRequest
+			f.pulls[imported.VNI()] = p
+		} else if st.equal&f.bit == 0 && p.sent == noRequest || st.answered&f.bit == 0 && imported.subscribed&f.bit != 0 {
+			f.addRequest(imported.VNI(), repairRequest)
+		}
+	}
+	if c.isBehind(imported) {
+		c.startStaging(imported)
+	}
+}
+
+// sweep deletes the old records that current lacks. The import has merged its others on their arrival.
+func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segment) {
+	var everything table.Difference
+	records, _ := everything.AppendNext(&imported.Segment, nil, math.MaxInt)
+	isSwept := func(record *fabric.Address, _ bool) bool {
+		_, isKnown := current.Get(record.MAC)
+		return !isKnown && isOldAddress(record, c.floor)
+	}
+	imported.DeleteFunc(isSwept)
+	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool {
+		_, isKnown := current.Bindings.Get(record.IP)
+		return !isKnown && isOldBinding(record, c.floor)
+	})
+	for index := range records {
+		if isSwept(&records[index], false) {
+			c.host.RecordDeletion(now, imported, &records[index])
+		}
+	}
+}

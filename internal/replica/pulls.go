@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// pull is the reconciliation of one tenant segment from one peer. At most one request is outstanding.
+type pull struct {
+	// offer is the latest that no request has followed, if hasOffer.
+	offer    wire.SegmentDigest
+	hasOffer bool
+	// next is the request that is due whatever the digests are, and sent the outstanding one.
+	next, sent requestKind
+}
+
+type requestKind uint8
+
+const (
+	noRequest requestKind = iota
+	// repairRequest carries digests, and gets the buckets that differ.
+	repairRequest
+	// joinRequest gets the whole tenant segment, from a complete table.
+	joinRequest
+)
+
+func (l *link) setPull(vni fabric.VNI, p pull) {
+	if l.pulls == nil {
+		l.pulls = map[fabric.VNI]pull{}
+	}
+	if l.pulls[vni] = p; p.sent == noRequest {
+		l.queue = append(l.queue, vni)
+	}
+}
+
+func (l *link) deletePull(vni fabric.VNI) {
+	if delete(l.pulls, vni); len(l.pulls) == 0 {
+		// A map keeps its largest size.
+		l.pulls = nil
+	}
+}
+
+// addOffer starts a pull unless s has everything that offer describes.
+func (l *link) addOffer(s *Table, offer wire.SegmentDigest) {
+	p, isPulling := l.pulls[offer.VNI]
+	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && (isEqual || offer.RecordCount == 0) {
+		l.owner.resolveOffer(s, isEqual)
+		return
+	}
+	p.offer, p.hasOffer = offer, true
+	l.setPull(offer.VNI, p)
+}
+
+// addRequest makes a request of at least this kind follow any outstanding one.
+func (l *link) addRequest(vni fabric.VNI, kind requestKind) {
+	if p := l.pulls[vni]; p.next < kind {
+		p.next = kind
+		l.setPull(vni, p)
+	}
+}
+
+// sendRequests sends those that are ready.
+func (l *link) sendRequests() {
+	var request wire.Subscribe
+	var digests []uint64
+	for _, vni := range l.queue {
+		p, isPulling := l.pulls[vni]
+		if !isPulling || p.sent != noRequest {
+			continue
+		}
+		s := l.owner.findSegment(vni)
+		if s == nil {
+			l.deletePull(vni)
+			continue
+		}
+		if p.next == noRequest && !l.admitOffer(s, p.offer) {
+			continue
+		}
+		subscription := wire.Subscription{VNI: vni}
+		if start := len(digests); p.next != joinRequest {
+			digests = s.AppendDigests(digests, wire.MaxDigestCount)
+			subscription.Digests, subscription.BindingDigests = digests[start:], s.Bindings.GetDigests()
+		}
+		l.pulls[vni], request.Subscriptions = pull{sent: max(p.next, repairRequest)}, append(request.Subscriptions, subscription)
+	}
+	if l.queue = nil; len(request.Subscriptions) > 0 {
+		l.transport.Send(&request)
+	}
+}
+
+// admitOffer reports whether offer needs a request now. Otherwise it ends the pull, or makes it wait for another link's.
+func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
+	if isEqual := offer.Digest == s.GetRootDigest(); isEqual || offer.RecordCount == 0 {
+		l.deletePull(offer.VNI)
+		l.owner.resolveOffer(s, isEqual)
+		return false
+	}
+	if s.puller != nil {
+		s.waiters = append(s.waiters, l)
+		return false
+	}
+	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount {
+		s.puller = l
+	}
+	return true
+}
+
+func (l *link) releaseSegment(s *Table) {
+	if s == nil || s.puller != l {
+		return
+	}
+	for _, waiter := range s.waiters {
+		waiter.queue = append(waiter.queue, s.VNI())
+	}
+	s.puller, s.waiters = nil, nil
+}
+
+// completePull follows an answer. It returns the kind of its request, or noRequest if that must be repeated.
+func (l *link) completePull(vni fabric.VNI) requestKind {
+	p := l.pulls[vni]
+	if p.sent == noRequest {
+		return noRequest
+	}
+	answered := p.sent
+	l.releaseSegment(l.owner.findSegment(vni))
+	if p.sent = noRequest; p.next == noRequest && !p.hasOffer {
+		l.deletePull(vni)
+	} else if l.setPull(vni, p); p.next >= answered {
+		return noRequest
+	}
+	return answered
+}
+
+// releasePulls lets other links request the tenant segments that this one is sending.
+func (l *link) releasePulls(areRequestsLost bool) {
+	for _, vni := range slices.Sorted(maps.Keys(l.pulls)) {
+		if p := l.pulls[vni]; p.sent != noRequest {
+			if l.releaseSegment(l.owner.findSegment(vni)); areRequestsLost {
+				p.next, p.sent = max(p.next, p.sent), noRequest
+				l.setPull(vni, p)
+			}
+		}
+	}
+}
+
+// repeatPull follows a record that could not be merged. An answer that it was part of does not count.
+func (l *link) repeatPull(vni fabric.VNI) { l.addRequest(vni, max(l.pulls[vni].sent, repairRequest)) }

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/readiness"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/tuning"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// ServerHost is the reflector around a Server.
+type ServerHost interface {
+	ReadClock(now fabric.Instant) fabric.Timestamp
+	// RecordAddress follows the merge of record into s. previous is the former location.
+	RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID)
+	// RecordDeletion precedes the removal of record from its table. isMarked is its table mark.
+	RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool)
+	// RecordBinding follows a change. previous or current is nil if the key was or is absent.
+	RecordBinding(previous, current *fabric.Binding)
+	// CloseSessions precedes the discarding of a table that is behind the collection floor.
+	CloseSessions(now fabric.Instant)
+}
+
+// ServerConfig holds what is constant for a Server.
+type ServerConfig struct {
+	RouterID           fabric.RouterID
+	TombstoneRetention time.Duration
+	// Seed differs between the processes of one reflector.
+	Seed       uint64
+	Parameters *tuning.Parameters
+}
+
+// ServerCounters counts events since the start of the process.
+type ServerCounters struct {
+	// Overflows counts the cursors that the log has passed, and Reconciliations the sessions without a valid one.
+	Overflows, Reconciliations uint64
+	BulkRecordsSent            uint64
+}
+
+// Server is a reflector's replica.
+type Server struct {
+	// Tracker tells how complete the table is.
+	Tracker  *readiness.Tracker
+	Counters ServerCounters
+
+	config      ServerConfig
+	host        ServerHost
+	incarnation wire.Incarnation
+	segments    table.Index[fabric.VNI, serverSegment]
+	// sortedVNIs caches the keys of segments. freeOrdinals holds those of deleted ones.
+	sortedVNIs   []fabric.VNI
+	freeOrdinals []uint32
+	// reflectors is the part of peers that is in the mesh.
+	peers, reflectors []*Peer
+	log               changeLog
+	unlogged          unloggedChanges
+	applied           table.RecentFilter
+	retention         retention
+	// hasRequests means that some peer's queue of pulls may not be empty.
+	hasRequests bool
+	chunk       chunk
+	output      wire.Addresses
+}
+
+type serverSegment struct {
+	Table
+	// ordinal is the tenant segment's bit in each Peer.subscriptions.
+	ordinal uint32
+	// changeCount and unloggedCount are the server's counts after the latest such change here.
+	changeCount, unloggedCount uint64
+}
+
+// NewServer returns an empty replica without peers, which has yet to recover.
+func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
+	return &Server{
+		Tracker: readiness.NewTracker(config.RouterID, now), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
+		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
+	}
+}
+
+// Restore takes over a table from the disk, before any session.
+func (s *Server) Restore(loaded table.Segment) { s.getOrCreate(loaded.VNI()).Segment = loaded }
+
+// RestoreBinding takes over a binding from the disk, before any session.
+func (s *Server) RestoreBinding(record *fabric.Binding) {
+	s.getOrCreate(record.VNI).MergeBinding(record)
+}
+
+// RestoreRetention takes over the disk's collection state, before any session.
+func (s *Server) RestoreRetention(stored node.Retention) {
+	r := &s.retention
+	r.floor, r.verifiedAt, r.storedAt = stored.Horizon, max(stored.VerifiedAt, stored.Horizon), stored.VerifiedAt
+}
+
+func (s *Server) getOrCreate(vni fabric.VNI) *serverSegment {
+	segment := s.segments.Get(vni)
+	if segment != nil {
+		return segment
+	}
+	segment = &serverSegment{Table: Table{Segment: table.NewSegment(vni)}, ordinal: uint32(s.segments.Count())}
+	if last := len(s.freeOrdinals) - 1; last >= 0 {
+		segment.ordinal, s.freeOrdinals = s.freeOrdinals[last], s.freeOrdinals[:last]
+	}
+	s.segments.Set(vni, segment)
+	s.sortedVNIs = nil
+	return segment
+}
+
+// deleteIfUnused forgets a tenant segment that has no record, subscriber or pull.
+func (s *Server) deleteIfUnused(segment *serverSegment) {
+	isUsed := func(p *Peer) bool {
+		_, isPulling := p.pulls[segment.VNI()]
+		return isPulling || p.subscriptions.contains(segment.ordinal)
+	}
+	if segment.IsEmpty() && !slices.ContainsFunc(s.peers, isUsed) {
+		s.segments.Delete(segment.VNI())
+		s.sortedVNIs, s.freeOrdinals = nil, append(s.freeOrdinals, segment.ordinal)
+	}
+}
+
+// GetTable returns the records of vni, or nil. The caller may change only their marks.
+func (s *Server) GetTable(vni fabric.VNI) *table.Segment {
+	if segment := s.segments.Get(vni); segment != nil {
+		return &segment.Segment
+	}
+	return nil
+}
+
+// GetAddress returns the record of key, which may be a tombstone.
+func (s *Server) GetAddress(key fabric.Key) (record fabric.Address, isKnown bool) {
+	if segment := s.segments.Get(key.VNI); segment != nil {
+		return segment.Get(key.MAC)
+	}
+	return fabric.Address{}, false
+}
+
+// ListVNIs returns an immutable list in ascending order.
+func (s *Server) ListVNIs() []fabric.VNI {
+	if s.sortedVNIs == nil {
+		s.sortedVNIs = s.segments.ListKeys()
+	}
+	return s.sortedVNIs
+}
+
+// PrefetchBatch overlaps the cache misses of the batch of keys that starts at index, if one does.
+func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabric.Key) {
+	if index%table.PrefetchBatchSize != 0 {
+		return
+	}
+	var prefetcher table.Prefetcher
+	for end := min(keyCount, index+table.PrefetchBatchSize); index < end; index++ {
+		key := getKey(index)
+		if segment := s.GetTable(key.VNI); segment != nil {
+			prefetcher.Add(segment, key.MAC)
+		}
+	}
+	prefetcher.Flush()
+}
+
+// Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
+// whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
+func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
+	for ; s.hasRequests; s.hasRequests = slices.ContainsFunc(s.peers, (*Peer).hasRequests) {
+		for _, p := range s.peers {
+			if p.hasRequests() {
+				p.stateFloor(now)
+				p.sendRequests()
+			}
+		}
+	}
+	s.advanceVerification(now)
+	if s.Tracker.Advance(now) {
+		for _, p := range s.peers {
+			p.updateReadiness(now)
+		}
+	}
+	s.advanceFloor(now)
+	return s.collectTombstones(now)
+}

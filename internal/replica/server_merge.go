@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// unloggedChanges counts the new records that came too fast for the log. Peers get an Offer instead.
+type unloggedChanges struct {
+	// count starts at 1, so that a cursor with zero is owed every tenant segment.
+	count             uint64
+	latestAt          fabric.Instant
+	creations, copies fabric.TokenBucket
+	// byRack keeps one rack's burst from delaying the new addresses of another.
+	byRack map[fabric.RackID]fabric.TokenBucket
+}
+
+// admitCreation reports whether the new record of rack is logged.
+func (s *Server) admitCreation(now fabric.Instant, rack fabric.RackID, isBulk bool) bool {
+	u, parameters := &s.unlogged, s.config.Parameters
+	take := func(bucket *fabric.TokenBucket, rate int) bool {
+		remainder, hasToken := bucket.Take(now, rate, max(1, int(time.Duration(rate)*parameters.CreationBurstTime/time.Second)))
+		if hasToken {
+			*bucket = remainder
+		}
+		return hasToken
+	}
+	if isBulk {
+		return take(&u.copies, parameters.CopyRate)
+	}
+	if take(&u.creations, parameters.CreationRate) {
+		return true
+	}
+	if u.byRack == nil {
+		u.byRack = map[fabric.RackID]fabric.TokenBucket{}
+	}
+	bucket := u.byRack[rack]
+	hasToken := take(&bucket, parameters.RackCreationRate)
+	u.byRack[rack] = bucket
+	return hasToken
+}
+
+// recordChange puts added into the log, or makes its tenant segment due for an Offer. The mesh still gets a
+// switch's route by the log, because it has no other source.
+func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added change, rack fabric.RackID, isNew, isBulk bool) (isLogged bool) {
+	if isNew && !s.admitCreation(now, rack, isBulk) {
+		s.unlogged.count++
+		segment.unloggedCount, s.unlogged.latestAt, added.isMeshOnly = s.unlogged.count, now, true
+		if added.origin != nil || isBulk {
+			return false
+		}
+	}
+	added.appliedAt = s.host.ReadClock(now)
+	s.log.add(segment, added, s.config.Parameters.LogSize)
+	return true
+}
+
+// MergeAddress applies a record that this reflector originates.
+func (s *Server) MergeAddress(now fabric.Instant, record *fabric.Address) {
+	s.mergeAddress(now, s.getOrCreate(record.VNI), record, nil, false)
+}
+
+func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record *fabric.Address, origin *Peer, isBulk bool) {
+	if record.IsCollectable(s.retention.floor) {
+		// It may withdraw a record that other replicas hold too, so it must outlive the next collection.
+		if current, _ := segment.Get(record.MAC); current.Location() != fabric.NoRack {
+			record.Withdraw(s.GetWithdrawalTime(now), record.IsTimeout())
+		}
+	}
+	digest := segment.GetDigest()
+	previous, isApplied := segment.Merge(record)
+	if !isApplied {
+		return
+	}
+	s.host.RecordAddress(now, &segment.Segment, record, previous)
+	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
+	if s.recordChange(now, segment, change{address: *record, origin: origin, digestDelta: segment.GetDigest() - digest}, record.Rack, isNew, isBulk) {
+		s.applied.Add(now, record)
+	}
+}
+
+func (p *Peer) getOrigin() *Peer {
+	if p.isReflector {
+		return p
+	}
+	return nil
+}
+
+func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
+	s, records, isRoute := p.server, message.Records, !p.isReflector && !message.IsBulk
+	if p.isReflector && !message.IsBulk {
+		records = s.applied.DeleteRepeats(records)
+	}
+	var segment *serverSegment
+	for index := 0; index < len(records) && p.session != nil; index++ {
+		if !message.IsBulk {
+			// A copy is in hash order, and needs none.
+			s.PrefetchBatch(index, len(records), func(index int) fabric.Key { return records[index].Key })
+		}
+		record := &records[index]
+		if !p.isReflector && !p.session.AdmitAddress(now, record, isRoute) {
+			continue
+		}
+		if segment == nil || segment.VNI() != record.VNI {
+			if segment = s.getOrCreate(record.VNI); message.IsBulk {
+				segment.Reserve(records[index:])
+			}
+		}
+		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
+			s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk)
+		} else if !record.IsWithdrawn() {
+			p.hasDropped, s.hasRequests = true, true
+		}
+	}
+}
+
+func (p *Peer) receiveBindings(now fabric.Instant, message *wire.Bindings) {
+	s, isRoute := p.server, !p.isReflector && !message.IsBulk
+	for _, record := range message.Records {
+		if !p.isReflector && !p.session.AdmitBinding(&record, isRoute) {
+			continue
+		}
+		segment := s.getOrCreate(record.VNI)
+		if !isRoute && !p.admitBinding(&segment.Segment, &record, s.retention.floor) {
+			s.hasRequests = true
+			continue
+		}
+		previous, isApplied := segment.MergeBinding(&record)
+		if !isApplied {
+			continue
+		}
+		isNew := previous.Rack == fabric.NoRack
+		if isNew {
+			s.host.RecordBinding(nil, &record)
+		} else {
+			s.host.RecordBinding(&previous, &record)
+		}
+		s.recordChange(now, segment, change{binding: new(record), origin: p.getOrigin()}, record.Rack, isNew, message.IsBulk)
+	}
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/readiness"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// Session is a reflector's session with a Peer. Only a switch's needs more than Send.
+type Session interface {
+	Transport
+	// AdmitAddress decides on a switch's record, and may complete it. A route is new, and any other record a copy.
+	AdmitAddress(now fabric.Instant, record *fabric.Address, isRoute bool) bool
+	AdmitBinding(record *fabric.Binding, isRoute bool) bool
+	// SendRackSegments lists the tenant segments that the switch must import.
+	SendRackSegments()
+}
+
+// Peer is a configured reflector or switch.
+type Peer struct {
+	link
+	// Racks and ImportsAll select the changes that a switch gets without a subscription.
+	Racks      table.RackSet
+	ImportsAll bool
+
+	server      *Server
+	source      *readiness.Source
+	isReflector bool
+	// startedAt is an instant at or after the switch's start.
+	startedAt fabric.Instant
+	// storedAt and hasHeardSwitches are from a reflector's last Progress.
+	storedAt         fabric.Timestamp
+	hasHeardSwitches bool
+	peerSession
+}
+
+// peerSession is the part of a Peer that ends with its session.
+type peerSession struct {
+	session       Session
+	subscriptions bitSet
+	stream        stream
+	// readiness is the last one sent to a switch.
+	readiness wire.Readiness
+	// copyEpochCount counts the values of readiness.CopyEpoch.
+	copyEpochCount uint32
+	// hasDropped means that a record since the last call of TakeDropped was not merged.
+	hasDropped bool
+}
+
+type bitSet []uint64
+
+func (set bitSet) contains(index uint32) bool {
+	return int(index/64) < len(set) && set[index/64]>>(index%64)&1 != 0
+}
+
+func (set *bitSet) add(index uint32) {
+	*set = append(*set, make([]uint64, max(0, int(index/64)+1-len(*set)))...)
+	(*set)[index/64] |= 1 << (index % 64)
+}
+
+func (set bitSet) remove(index uint32) {
+	if int(index/64) < len(set) {
+		set[index/64] &^= 1 << (index % 64)
+	}
+}
+
+// AddPeer adds a peer without a session.
+func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector bool) *Peer {
+	p := &Peer{server: s, isReflector: isReflector}
+	p.owner, p.parameters, p.source = p, s.config.Parameters, s.Tracker.AddSource(now, id, isReflector, p)
+	if s.peers = append(s.peers, p); isReflector {
+		s.reflectors = append(s.reflectors, p)
+	}
+	return p
+}
+
+// Remove forgets a peer without a session.
+func (p *Peer) Remove(now fabric.Instant) {
+	s := p.server
+	s.Tracker.RemoveSource(now, p.source)
+	isRemoved := func(other *Peer) bool { return other == p }
+	s.peers, s.reflectors = slices.DeleteFunc(s.peers, isRemoved), slices.DeleteFunc(s.reflectors, isRemoved)
+}
+
+// OpenSession sends the Introduction.
+func (p *Peer) OpenSession(session Session) {
+	s := p.server
+	p.session, p.transport = session, session
+	p.stream.stated.Floor = s.retention.floor
+	session.Send(&wire.Introduction{Incarnation: s.incarnation, Floor: s.retention.floor, Cursor: p.cursor})
+}
+
+// CloseSession keeps the cursor into a reflector's log, and its unmerged offers.
+func (p *Peer) CloseSession(now fabric.Instant) {
+	if p.closeSession(); !p.isReflector {
+		// A switch offers again in its next session.
+		p.pulls, p.queue = nil, nil
+	}
+	p.peerSession, p.Racks, p.server.hasRequests = peerSession{}, table.RackSet{}, true
+	p.server.Tracker.CloseSession(now, p.source)
+}
+
+// SetSuspended records whether the session is silent.
+func (p *Peer) SetSuspended(now fabric.Instant, isSuspended bool) {
+	p.setSuspended(isSuspended)
+	p.server.hasRequests = true
+	p.server.Tracker.SetSuspended(now, p.source, isSuspended)
+}
+
+// SetSkipped records whether the peer has refused a connection, or has been out of contact for the recovery timeout.
+func (p *Peer) SetSkipped(isSkipped bool) { p.server.Tracker.SetSkipped(p.source, isSkipped) }
+
+// HasBeenFlushed reports whether a marker of this session has returned.
+func (p *Peer) HasBeenFlushed() bool { return p.source.IsFlushed() }
+
+// AcceptsCopies reports whether the switch may send a copy of another rack's record in vni.
+func (p *Peer) AcceptsCopies(vni fabric.VNI) bool {
+	return p.server.Tracker.NeedsCopies(p.source) || p.pulls[vni].sent != noRequest
+}
+
+// TakeDropped reports whether a record since the last call must be sent again.
+func (p *Peer) TakeDropped() (hasDropped bool) {
+	hasDropped, p.hasDropped = p.hasDropped, false
+	return hasDropped
+}
+
+func (p *Peer) hasRequests() bool { return len(p.queue) > 0 && p.isIntroduced && !p.isSuspended }
+
+func (p *Peer) findSegment(vni fabric.VNI) *Table { return &p.server.getOrCreate(vni).Table }
+
+func (p *Peer) resolveOffer(*Table, bool) {}
+
+// HandleMessage applies message, and reports whether it belongs to replication.
+func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandled bool, err error) {
+	switch message := message.(type) {
+	case *wire.Follow:
+		for _, vni := range message.VNIs {
+			p.subscriptions.add(p.server.getOrCreate(vni).ordinal)
+		}
+		return true, nil
+	case *wire.Introduction:
+		return true, p.receiveIntroduction(now, message)
+	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck:
+		if !p.isIntroduced {
+			return true, ErrNotIntroduced
+		}
+		return true, p.receiveMessage(now, message)
+	}
+	return false, nil
+}
+
+func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
+	s := p.server
+	switch message := message.(type) {
+	case *wire.Addresses:
+		p.receiveAddresses(now, message)
+	case *wire.Bindings:
+		p.receiveBindings(now, message)
+	case *wire.Subscribe:
+		for index := 0; !p.isReflector && index < len(message.Subscriptions); index++ {
+			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
+		}
+		return p.addTransfers(message.Subscriptions)
+	case *wire.Unsubscribe:
+		for _, vni := range message.VNIs {
+			if segment := s.segments.Get(vni); segment != nil {
+				p.subscriptions.remove(segment.ordinal)
+			}
+		}
+	case *wire.Offer:
+		return p.receiveOffer(message)
+	case *wire.SegmentsComplete:
+		for _, answered := range message.Segments {
+			p.completePull(answered.VNI)
+		}
+		s.hasRequests = true
+	case *wire.Progress:
+		p.recordProgress(message)
+		p.storedAt, p.hasHeardSwitches = message.StoredAt, message.HasHeardSwitches
+		s.mergeFloor(now, message.Floor)
+	case *wire.Marker:
+		if p.isReflector && !s.Tracker.ReceiveMarker(now, p.source, message) {
+			return ErrOutstanding
+		}
+	case *wire.MarkerAck:
+		s.Tracker.ReceiveAcknowledgement(p.source, message.ID)
+	}
+	return nil
+}
+
+func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introduction) error {
+	s := p.server
+	if p.isIntroduced {
+		return ErrNotIntroduced
+	}
+	if s.mergeFloor(now, introduction.Floor); p.session == nil {
+		return nil
+	}
+	startedAt := now.Add(-introduction.Uptime)
+	if !p.introduce(introduction) {
+		startedAt = min(startedAt, p.startedAt)
+	}
+	p.startedAt, s.hasRequests = startedAt, true
+	if s.Tracker.OpenSession(now, p.source); !p.isReflector {
+		s.Tracker.Require(startedAt)
+	}
+	p.startStream(introduction.Cursor)
+	p.flush(now, true)
+	return nil
+}
+
+func (p *Peer) receiveOffer(offer *wire.Offer) error {
+	s := p.server
+	if !p.isReflector && !s.Tracker.NeedsCopies(p.source) {
+		// The next CopyEpoch makes the switch offer again.
+		p.updateCopyEpoch()
+		return nil
+	}
+	for _, offered := range offer.Segments {
+		p.addOffer(p.findSegment(offered.VNI), offered)
+	}
+	if s.hasRequests = true; len(p.pulls) > maxOutstandingCount {
+		return ErrOutstanding
+	}
+	return nil
+}

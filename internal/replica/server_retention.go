@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// retentionSteps is how often per retention period the floor advances. It advances to the same values on
+	// every reflector, so that tables differ in their tombstones only briefly.
+	retentionSteps = 4
+	// maxSwitchAbsence bounds the time for which a configured switch that never connects stops collection.
+	maxSwitchAbsence = time.Hour
+)
+
+// retention is a Server's collection state. The table is never behind: floor is at most verifiedAt.
+type retention struct {
+	floor fabric.Timestamp
+	// The table has had every tombstone before verifiedAt, and the disk every one before storedAt.
+	verifiedAt, storedAt fabric.Timestamp
+	// proposal becomes verifiedAt once the mesh has been flushed since its instant.
+	proposal timedValue
+	// candidates holds the rising values that every reflector has stored. Each becomes the floor at its instant.
+	candidates []timedValue
+	// An old disk may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
+	// too recent for that (isContinuous), or once every reflector has heard every switch.
+	isContinuous, hasHeardSwitches bool
+	startedAt                      fabric.Instant
+	collection                     collection
+}
+
+type timedValue struct {
+	value fabric.Timestamp
+	at    fabric.Instant
+}
+
+// GetRetention returns what a disk with the whole table may record.
+func (s *Server) GetRetention() node.Retention {
+	return node.Retention{VerifiedAt: s.retention.verifiedAt, Horizon: s.retention.floor}
+}
+
+// RecordStored follows a commit of stored, a result of GetRetention or zero.
+func (s *Server) RecordStored(stored node.Retention) { s.retention.storedAt = stored.VerifiedAt }
+
+// GetWithdrawalTime returns the time for a new tombstone, which no proven value may be above.
+func (s *Server) GetWithdrawalTime(now fabric.Instant) fabric.Timestamp {
+	return max(s.host.ReadClock(now), s.retention.verifiedAt, s.retention.proposal.value)
+}
+
+// mergeFloor discards the old records of a table that has missed a collection, and recovers again. Every
+// reflector had stored those that are still live.
+func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
+	r := &s.retention
+	if r.floor = max(r.floor, floor); floor <= r.verifiedAt {
+		return
+	}
+	r.verifiedAt = floor
+	isOld := func(record *fabric.Address) bool { return isOldAddress(record, floor) }
+	hasOld := func(vni fabric.VNI) bool {
+		segment := s.GetTable(vni)
+		return segment.ContainsFunc(isOld) || slices.ContainsFunc(segment.Bindings.List(), func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
+	}
+	if !slices.ContainsFunc(s.ListVNIs(), hasOld) {
+		return
+	}
+	s.host.CloseSessions(now)
+	for _, vni := range s.ListVNIs() {
+		segment := s.GetTable(vni)
+		segment.DeleteFunc(s.makeDeleter(now, isOld))
+		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, floor) }))
+	}
+	for _, p := range s.peers {
+		p.cursor, p.pulls, p.queue = wire.Cursor{}, nil, nil
+	}
+	s.incarnation, s.log.first = s.incarnation+2, s.log.count
+	s.applied.Clear()
+	s.Tracker.Restart(now)
+	r.proposal = timedValue{}
+}
+
+func (s *Server) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
+	return func(record *fabric.Address, isMarked bool) bool {
+		isDeleted := shouldDelete(record)
+		if isDeleted {
+			s.host.RecordDeletion(now, record, isMarked)
+		}
+		return isDeleted
+	}
+}
+
+func (s *Server) makeBindingDeleter(shouldDelete func(*fabric.Binding) bool) func(*fabric.Binding) bool {
+	return func(record *fabric.Binding) bool {
+		isDeleted := shouldDelete(record)
+		if isDeleted {
+			s.host.RecordBinding(record, nil)
+		}
+		return isDeleted
+	}
+}
+
+// advanceVerification inherits verifiedAt from a reconciled reflector, or proves it by flushing the mesh.
+func (s *Server) advanceVerification(now fabric.Instant) {
+	r := &s.retention
+	if !r.hasHeardSwitches {
+		isUnheard := func(p *Peer) bool { return !p.isReflector && p.incarnation == 0 }
+		r.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(r.startedAt) >= maxSwitchAbsence
+	}
+	hasMeshHeardSwitches := r.hasHeardSwitches
+	for _, p := range s.reflectors {
+		if hasMeshHeardSwitches = hasMeshHeardSwitches && p.hasHeardSwitches; p.verifiedAt > r.verifiedAt && p.IsReconciled() {
+			r.verifiedAt = p.verifiedAt
+		}
+	}
+	if !s.Tracker.HasRecovered() {
+		return
+	}
+	clock, step := s.host.ReadClock(now), fabric.Timestamp(s.config.TombstoneRetention/retentionSteps)
+	r.isContinuous = r.isContinuous || r.verifiedAt.Add(s.config.TombstoneRetention) >= clock
+	if r.proposal.value <= r.verifiedAt && clock/step*step > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches) {
+		r.proposal = timedValue{clock / step * step, now}
+		s.Tracker.FlushMesh(now)
+	}
+	if r.proposal.value > r.verifiedAt && s.Tracker.GetMeshFlushTime() >= r.proposal.at {
+		r.verifiedAt = r.proposal.value
+	}
+}
+
+// advanceFloor raises the floor to what every reflector has stored for a whole retention period. Each switch
+// that was connected in that period has been told.
+func (s *Server) advanceFloor(now fabric.Instant) {
+	r := &s.retention
+	storedByAll := min(r.storedAt, r.verifiedAt)
+	for _, p := range s.reflectors {
+		storedByAll = min(storedByAll, p.storedAt)
+	}
+	r.candidates = slices.DeleteFunc(r.candidates, func(candidate timedValue) bool {
+		if candidate.value <= storedByAll && now >= candidate.at {
+			r.floor = max(r.floor, candidate.value)
+		}
+		return candidate.value > storedByAll || candidate.value <= r.floor
+	})
+	if last := len(r.candidates) - 1; storedByAll > r.floor && (last < 0 || storedByAll > r.candidates[last].value) {
+		r.candidates = append(r.candidates, timedValue{storedByAll, now.Add(s.config.TombstoneRetention)})
+	}
+}
+
+func (s *Server) collectTombstones(now fabric.Instant) (hasWork bool) {
+	c := &s.retention.collection
+	return c.advance(s.retention.floor, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
+		segment := s.segments.Get(vni)
+		cost := getScanCost(&segment.Segment)
+		segment.DeleteTombstonesFunc(s.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(c.floor) }))
+		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, c.floor) }))
+		s.deleteIfUnused(segment)
+		return cost
+	})
+}

@@ -1,0 +1,286 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// stream is the sending side of a peer's cursor.
+type stream struct {
+	// Every change below index has been sent. A reflector has also been sent those of this one's own switches
+	// below eagerIndex. It most likely has the others from their origin.
+	index, eagerIndex uint64
+	// A change below replayEnd is sent only if it is current: the peer may have collected its tombstone.
+	replayEnd uint64
+	// offeredCount is that of wire.Cursor. owedSince is when it was first found behind, or zero.
+	offeredCount uint64
+	owedSince    fabric.Instant
+	stated       wire.Progress
+}
+
+// startStream continues from cursor if the log still has it.
+func (p *Peer) startStream(cursor wire.Cursor) {
+	s, st := p.server, &p.stream
+	if cursor.Incarnation != s.incarnation || cursor.Index < s.log.first || cursor.Index > s.log.count || cursor.OfferedCount > s.unlogged.count {
+		s.Counters.Reconciliations++
+		cursor = wire.Cursor{Index: s.log.count}
+	}
+	st.index, st.eagerIndex, st.offeredCount, st.replayEnd = cursor.Index, cursor.Index, cursor.OfferedCount, s.log.count
+}
+
+// validateCursor turns the changes that the log has lost into an offer of every tenant segment.
+func (p *Peer) validateCursor() {
+	if s, st := p.server, &p.stream; st.index < s.log.first {
+		s.Counters.Overflows++
+		st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0
+	}
+}
+
+// isEager reports whether the peer is sent entry without waiting for the relays.
+func (p *Peer) isEager(entry *change) bool {
+	if p.isReflector {
+		return entry.origin == nil
+	}
+	return !entry.isMeshOnly && (p.subscriptions.contains(entry.ordinal) || entry.binding == nil && (p.ImportsAll || p.Racks.Contains(entry.address.Location())))
+}
+
+// CountUnsent returns zero unless the peer is owed an eager change, and else an upper bound of their number.
+func (p *Peer) CountUnsent() int {
+	if !p.isIntroduced {
+		return 0
+	}
+	log, st := &p.server.log, &p.stream
+	for p.validateCursor(); st.eagerIndex < log.count && !p.isEager(log.get(st.eagerIndex)); {
+		st.eagerIndex++
+	}
+	if !p.isReflector {
+		st.index = st.eagerIndex
+	}
+	return int(log.count - st.eagerIndex)
+}
+
+// HasRelays reports whether a reflector may be owed a change from another one.
+func (p *Peer) HasRelays() bool { return p.isIntroduced && p.stream.index < p.server.log.count }
+
+// IsStreamCurrent reports whether no Offer is owed, and no request is unanswered.
+func (p *Peer) IsStreamCurrent() bool {
+	return p.isIntroduced && p.stream.offeredCount == p.server.unlogged.count && len(p.joins)+len(p.repairs) == 0
+}
+
+// SendChanges sends the eager changes. With isLazyDue it also sends the relays, and the offers that are due.
+// A standby feed's offers wait longer, so that the records come from the active one.
+func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
+	if !p.isIntroduced {
+		return
+	}
+	if !isLazyDue && p.isReflector {
+		p.sendLog(false)
+		return
+	}
+	s, st := p.server, &p.stream
+	if p.validateCursor(); st.offeredCount == s.unlogged.count {
+		p.flush(now, false)
+		return
+	}
+	if st.owedSince == 0 {
+		st.owedSince = now
+	}
+	quietTime, maxDelay := p.parameters.OfferQuietTime, p.parameters.MaxOfferDelay
+	if isStandby {
+		quietTime, maxDelay = 4*quietTime, 2*maxDelay
+	}
+	p.flush(now, st.offeredCount == 0 || now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay)
+}
+
+// flush sends every logged change. With shouldOffer, or before a new VerifiedAt, it sends the offers too.
+func (p *Peer) flush(now fabric.Instant, shouldOffer bool) {
+	s, st := p.server, &p.stream
+	hasSent := p.sendLog(true)
+	progress := wire.Progress{Cursor: st.stated.Cursor, Floor: s.retention.floor, VerifiedAt: s.retention.verifiedAt}
+	if p.isReflector {
+		progress.StoredAt, progress.HasHeardSwitches = s.retention.storedAt, s.retention.hasHeardSwitches
+	}
+	isDue := progress != st.stated
+	if (shouldOffer || isDue) && st.offeredCount != s.unlogged.count {
+		p.sendOffers()
+		isDue = true
+	}
+	// A cursor alone wakes the peer only if its last one would soon be invalid.
+	lag := int(st.index - st.stated.Cursor.Index)
+	if isDue || st.stated.Cursor.Incarnation == 0 || hasSent && lag >= p.parameters.ProgressSpacing || lag > p.parameters.LogSize/8 {
+		progress.Cursor = wire.Cursor{Incarnation: s.incarnation, Index: st.index, OfferedCount: st.offeredCount}
+		st.stated = progress
+		p.transport.Send(&st.stated)
+	}
+}
+
+// stateFloor precedes records or requests that rely on the current floor.
+func (p *Peer) stateFloor(now fabric.Instant) {
+	if p.stream.stated.Floor != p.server.retention.floor {
+		p.flush(now, false)
+	}
+}
+
+func (p *Peer) sendLog(withRelays bool) (hasSent bool) {
+	p.validateCursor()
+	s, st := p.server, &p.stream
+	records, start := s.output.Records[:0], st.eagerIndex
+	if withRelays && p.isReflector {
+		start = st.index
+	}
+	var bindings wire.Bindings
+	for index := start; index < s.log.count; index++ {
+		entry := s.log.get(index)
+		isOwed := index >= st.eagerIndex && p.isEager(entry) || withRelays && p.isReflector && entry.origin != nil && entry.origin != p
+		switch {
+		case !isOwed || index < st.replayEnd && !s.isCurrent(entry):
+		case entry.binding != nil:
+			bindings.Records = append(bindings.Records, *entry.binding)
+		default:
+			records = append(records, entry.address)
+		}
+	}
+	if st.eagerIndex = s.log.count; withRelays {
+		st.index = s.log.count
+	}
+	if s.output.Records = records; len(records) > 0 {
+		p.transport.Send(&s.output)
+	}
+	if len(bindings.Records) > 0 {
+		p.transport.Send(&bindings)
+	}
+	return len(records)+len(bindings.Records) > 0
+}
+
+func (s *Server) isCurrent(entry *change) bool {
+	if entry.binding == nil {
+		current, _ := s.GetAddress(entry.address.Key)
+		return current == entry.address
+	}
+	segment := s.GetTable(entry.binding.VNI)
+	if segment == nil {
+		return false
+	}
+	current, _ := segment.Bindings.Get(entry.binding.IP)
+	return current == *entry.binding
+}
+
+// sendOffers also offers a switch the empty ones of its tenant segments, so that it finds what this table lacks.
+func (p *Peer) sendOffers() {
+	s, st := p.server, &p.stream
+	var offer wire.Offer
+	for _, vni := range s.ListVNIs() {
+		segment := s.segments.Get(vni)
+		if (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && (p.isReflector && !segment.IsEmpty() || p.subscriptions.contains(segment.ordinal)) {
+			offer.Segments = append(offer.Segments, segment.summarize())
+		}
+	}
+	if st.offeredCount, st.owedSince = s.unlogged.count, 0; len(offer.Segments) > 0 {
+		p.transport.Send(&offer)
+	}
+	if p.readiness.IsComplete {
+		p.session.SendRackSegments()
+	}
+}
+
+// SendRecords sends the current records of keys. The result is valid until the next call of the Server.
+func (p *Peer) SendRecords(now fabric.Instant, keys []fabric.Key) []fabric.Address {
+	s := p.server
+	p.stateFloor(now)
+	s.output.Records = s.output.Records[:0]
+	for _, key := range keys {
+		if record, isKnown := s.GetAddress(key); isKnown {
+			s.output.Records = append(s.output.Records, record)
+		}
+	}
+	if len(s.output.Records) > 0 {
+		p.transport.Send(&s.output)
+	}
+	return s.output.Records
+}
+
+// SendMarker implements readiness.Channel.
+func (p *Peer) SendMarker(now fabric.Instant, marker *wire.Marker) {
+	if p.stateFloor(now); !p.isReflector {
+		// The switch need not return what it is sent first.
+		p.flush(now, false)
+		p.updateCopyEpoch()
+	}
+	p.transport.Send(marker)
+}
+
+// AcknowledgeMarker implements readiness.Channel.
+func (p *Peer) AcknowledgeMarker(now fabric.Instant, id uint64) {
+	p.flush(now, true)
+	p.transport.Send(&wire.MarkerAck{ID: id})
+}
+
+// updateCopyEpoch tells a switch whether this reflector takes its copies.
+func (p *Peer) updateCopyEpoch() {
+	needsCopies := p.server.Tracker.NeedsCopies(p.source)
+	if needsCopies == (p.readiness.CopyEpoch != 0) {
+		return
+	}
+	if p.readiness.CopyEpoch = 0; needsCopies {
+		p.copyEpochCount++
+		p.readiness.CopyEpoch = p.copyEpochCount
+	}
+	p.transport.Send(&p.readiness)
+}
+
+// updateReadiness tells a switch how complete the table is, behind everything that the table holds.
+func (p *Peer) updateReadiness(now fabric.Instant) {
+	if p.isReflector || !p.isIntroduced || p.isSuspended {
+		return
+	}
+	p.updateCopyEpoch()
+	tracker := p.server.Tracker
+	var unreached []fabric.RouterID
+	isComplete := tracker.IsComplete(p.startedAt)
+	if isComplete {
+		unreached = tracker.ListUnreached(p.startedAt)
+	}
+	if isComplete == p.readiness.IsComplete && slices.Equal(unreached, p.readiness.Unreached) {
+		return
+	}
+	if p.readiness.IsComplete = false; isComplete {
+		p.flush(now, true)
+		p.session.SendRackSegments()
+	}
+	p.readiness.IsComplete, p.readiness.Unreached = isComplete, unreached
+	p.transport.Send(&p.readiness)
+}
+
+// IsServed reports whether the switch has been told that its joins are answered.
+func (p *Peer) IsServed() bool { return p.readiness.IsComplete }
+
+// CountRequests returns the number of requests that can be answered now. A switch's join waits for a complete table.
+func (p *Peer) CountRequests() (joinCount, repairCount int) {
+	if p.isReflector || p.readiness.IsComplete {
+		joinCount = len(p.joins)
+	}
+	return joinCount, len(p.repairs)
+}
+
+// HasRequests reports whether any request is unanswered.
+func (p *Peer) HasRequests() bool { return len(p.joins)+len(p.repairs) > 0 }
+
+// SendAnswers sends about one UPDATE, joins first, and returns its cost in records.
+func (p *Peer) SendAnswers(now fabric.Instant) (cost int) {
+	s, queue := p.server, &p.repairs
+	if joinCount, _ := p.CountRequests(); joinCount > 0 {
+		queue = &p.joins
+	}
+	// The peer compares its table with the digest after each answer.
+	p.flush(now, false)
+	addressCount, cost := p.sendChunk(queue, &s.chunk, func(vni fabric.VNI) answerSource {
+		if segment := s.segments.Get(vni); segment != nil {
+			return answerSource{segment: &segment.Table, changes: s.log.listChanges(segment)}
+		}
+		return answerSource{}
+	})
+	s.Counters.BulkRecordsSent += uint64(addressCount)
+	return cost
+}

@@ -1,0 +1,68 @@
+// Package tuning holds the timers and bounds on which no safety promise rests. Any positive value of
+// any of them may cost time, but never a right answer. The simulator's focus "timers" checks that.
+package tuning
+
+import "time"
+
+// Parameters is shared by pointer, and may change between two calls of a state machine.
+type Parameters struct {
+	// LogSize is the number of changes that a reflector keeps for its peers' cursors.
+	LogSize int
+	// ProgressSpacing is the number of logged changes after which a peer is sent its cursor.
+	ProgressSpacing int
+	// MaxPendingCount bounds the changes of one tenant segment that a switch has from only some of its reflectors.
+	MaxPendingCount int
+	// New addresses are logged up to CreationRate per second, or up to RackCreationRate for each rack. Those in
+	// the answer to a request are logged up to CopyRate. Peers get the others by reconciliation, which costs a
+	// fifth as much per record. Each burst is the rate times CreationBurstTime.
+	CreationRate, RackCreationRate, CopyRate int
+	CreationBurstTime                        time.Duration
+	// The tenant segments with unlogged changes are offered after OfferQuietTime without one, or after MaxOfferDelay.
+	OfferQuietTime, MaxOfferDelay time.Duration
+	// A tenant segment that lacks more than ExclusivePullCount records is requested from one peer at a time.
+	ExclusivePullCount int
+	// CollectionBudget is the number of records after which one step of a collection starts no further tenant segment.
+	CollectionBudget int
+
+	// BulkWindow is the backlog, in bytes, above which no more answers are queued ahead of later changes.
+	// Above ChangeWindow the changes wait in the log.
+	BulkWindow, ChangeWindow int
+	// BulkBudget bounds the records that one Advance sends in answers, and with it the delay of other work.
+	BulkBudget int
+	// MaxMoveInterval is the longest pause between two batches of an active feed. The default is just within one
+	// BFD interval, so a busy switch needs no wake-up of its own for BFD.
+	MaxMoveInterval time.Duration
+	// LazyInterval batches the output of a standby feed, and StandbyMoveInterval one that has only moves.
+	LazyInterval, StandbyMoveInterval time.Duration
+	// RelayInterval batches the changes that the mesh has most likely received from their origin.
+	RelayInterval time.Duration
+
+	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors.
+	BarrierInterval time.Duration
+	// ReplicaTimeout is how long a barrier waits for one reflector's disk before it asks the next.
+	ReplicaTimeout time.Duration
+	// Without an acknowledgement the oldest routes go to every reflector after ResendDelay, which then doubles.
+	ResendDelay time.Duration
+	// A reflector commits every AwaitedCommitInterval while a barrier waits, and else every IdleCommitInterval.
+	AwaitedCommitInterval, IdleCommitInterval time.Duration
+	// ViewDelay is how long a starting reflector waits for sessions before its reachable set counts.
+	ViewDelay time.Duration
+}
+
+// GetDefaults returns the values of a real fabric.
+func GetDefaults() *Parameters {
+	return &Parameters{
+		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
+		CreationRate: 16_000, RackCreationRate: 4, CopyRate: 4000, CreationBurstTime: time.Second,
+		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 20 * time.Second,
+		ExclusivePullCount: 16, CollectionBudget: 1 << 16,
+
+		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
+		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
+		RelayInterval: 100 * time.Millisecond,
+
+		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
+		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,
+		ViewDelay: 1400 * time.Millisecond,
+	}
+}

@@ -1,0 +1,208 @@
+package wire
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Incarnation identifies one life of a replica's table. It is never zero.
+type Incarnation uint64
+
+// Cursor is a position in a reflector's change log. Its holder has been sent the first Index changes, and
+// an Offer for each of the first OfferedCount changes that were not logged.
+type Cursor struct {
+	Incarnation         Incarnation
+	Index, OfferedCount uint64
+}
+
+// Follow lists, before a switch's Introduction, the tenant segments that its cursor applies to.
+// A long list is encoded as several messages.
+type Follow struct{ VNIs []fabric.VNI }
+
+// Introduction starts replication. No record is sent before the peer's has arrived.
+type Introduction struct {
+	Incarnation Incarnation
+	// Uptime is how long ago a switch last lost its table.
+	Uptime time.Duration
+	Floor  fabric.Timestamp
+	// Cursor is the sender's position in the receiver's log, or zero.
+	Cursor Cursor
+}
+
+// Progress describes the stream up to here. A switch sends only Floor.
+type Progress struct {
+	Cursor Cursor
+	// Floor is the sender's collection floor. No later record is one that a tombstone below it has withdrawn.
+	Floor fabric.Timestamp
+	// VerifiedAt is the time before which the stream has carried or offered every tombstone above Floor.
+	VerifiedAt fabric.Timestamp
+	// StoredAt is the same for the sender's disk.
+	StoredAt fabric.Timestamp
+	// HasHeardSwitches means that each of the sender's switches has told it its floor.
+	HasHeardSwitches bool
+}
+
+// SegmentDigest summarizes the addresses, bindings and tombstones of one tenant segment.
+type SegmentDigest struct {
+	VNI         fabric.VNI
+	RecordCount uint32
+	Digest      uint64
+}
+
+// Offer lists tenant segments that may have records which the stream has not carried. The receiver sends a
+// Subscribe for those that differ from its own. A long list is encoded as several messages.
+type Offer struct{ Segments []SegmentDigest }
+
+// SegmentsComplete follows the differing buckets that answer a Subscribe.
+type SegmentsComplete Offer
+
+// Marker asks for a MarkerAck behind everything that the receiver holds.
+type Marker struct {
+	ID uint64
+	// Asked lists, in ascending order, the reflectors that get a marker from someone else. The receiver first
+	// flushes its switches and every other reflector. If Asked is empty, it flushes no source.
+	Asked []fabric.RouterID
+}
+
+// MarkerAck answers the Marker with this ID.
+type MarkerAck struct{ ID uint64 }
+
+// Readiness tells a switch how complete the reflector is. It is sent whenever a field changes.
+type Readiness struct {
+	// IsComplete means that the reflector has flushed or skipped every source since it and the switch started.
+	IsComplete bool
+	// CopyEpoch is zero unless the reflector takes the switch's copies of other racks' records. It changes
+	// whenever some may have been ignored.
+	CopyEpoch uint32
+	// Unreached lists the reflectors that were skipped.
+	Unreached []fabric.RouterID
+}
+
+func (*Follow) isMessage()           {}
+func (*Introduction) isMessage()     {}
+func (*Progress) isMessage()         {}
+func (*Offer) isMessage()            {}
+func (*SegmentsComplete) isMessage() {}
+func (*Marker) isMessage()           {}
+func (*MarkerAck) isMessage()        {}
+func (*Readiness) isMessage()        {}
+
+const segmentDigestLength = 15
+
+func (output writer) putTimestamp(value fabric.Timestamp) writer {
+	return output.putInteger(uint64(value), 8)
+}
+
+func (output writer) putCursor(cursor Cursor) writer {
+	return output.putInteger(uint64(cursor.Incarnation), 8).putInteger(cursor.Index, 8).putInteger(cursor.OfferedCount, 8)
+}
+
+func (output writer) putDigests(kind subtype, offer *Offer) writer {
+	for segments := range slices.Chunk(offer.Segments, maxPayloadLength/segmentDigestLength) {
+		output = output.begin(kind).putInteger(uint64(len(segments)), 2)
+		for _, segment := range segments {
+			output = output.putInteger(uint64(segment.VNI), 3).putInteger(uint64(segment.RecordCount), 4).putInteger(segment.Digest, 8)
+		}
+		output = output.end()
+	}
+	return output
+}
+
+func appendReplication(output writer, message Message) writer {
+	switch message := message.(type) {
+	case *Follow:
+		for vnis := range slices.Chunk(message.VNIs, MaxListLength) {
+			output, _ = putList(output.begin(subtypeFollow), vnis, MaxListLength)
+			output = output.end()
+		}
+		return output
+	case *Offer:
+		return output.putDigests(subtypeOffer, message)
+	case *SegmentsComplete:
+		return output.putDigests(subtypeSegmentsComplete, (*Offer)(message))
+	case *Introduction:
+		output = output.begin(subtypeIntroduction).putInteger(uint64(message.Incarnation), 8).putInteger(uint64(message.Uptime), 8).
+			putTimestamp(message.Floor).putCursor(message.Cursor)
+	case *Progress:
+		output = output.begin(subtypeProgress).putCursor(message.Cursor).putTimestamp(message.Floor).
+			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches)
+	case *Marker:
+		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
+	case *MarkerAck:
+		output = output.begin(subtypeMarkerAck).putInteger(message.ID, 8)
+	case *Readiness:
+		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putInteger(uint64(message.CopyEpoch), 4)
+		output, _ = putList(output, message.Unreached, MaxListLength)
+	default:
+		panic("wire: a Message type has no encoding")
+	}
+	return output.end()
+}
+
+func (input *reader) readCursor() Cursor {
+	return Cursor{Incarnation: Incarnation(input.readInteger(8)), Index: input.readInteger(8), OfferedCount: input.readInteger(8)}
+}
+
+func (input *reader) readDigests(offer *Offer) *Offer {
+	offer.Segments = offer.Segments[:0]
+	for count := input.readInteger(2); count > 0 && !input.isInvalid; count-- {
+		segment := SegmentDigest{VNI: fabric.VNI(input.readInteger(3)), RecordCount: uint32(input.readInteger(4)), Digest: input.readInteger(8)}
+		input.require(isValidVNI(segment.VNI))
+		offer.Segments = append(offer.Segments, segment)
+	}
+	input.require(len(offer.Segments) > 0)
+	return offer
+}
+
+// replicationStorage holds the last decoded message of each type in this file.
+type replicationStorage struct {
+	follow       Follow
+	introduction Introduction
+	progress     Progress
+	offer        Offer
+	marker       Marker
+	markerAck    MarkerAck
+	readiness    Readiness
+}
+
+// readReplication returns nil unless kind is a message of this file.
+func (storage *replicationStorage) readReplication(input *reader, kind subtype) Message {
+	switch kind {
+	case subtypeFollow:
+		storage.follow.VNIs = readList(input, storage.follow.VNIs, isValidVNI)
+		input.require(len(storage.follow.VNIs) > 0)
+		return &storage.follow
+	case subtypeOffer:
+		return input.readDigests(&storage.offer)
+	case subtypeSegmentsComplete:
+		return (*SegmentsComplete)(input.readDigests(&storage.offer))
+	case subtypeIntroduction:
+		storage.introduction = Introduction{
+			Incarnation: Incarnation(input.readInteger(8)), Uptime: time.Duration(input.readInteger(8)), Floor: input.readTimestamp(), Cursor: input.readCursor(),
+		}
+		input.require(storage.introduction.Incarnation != 0 && storage.introduction.Uptime >= 0)
+		return &storage.introduction
+	case subtypeProgress:
+		storage.progress = Progress{
+			Cursor: input.readCursor(), Floor: input.readTimestamp(), VerifiedAt: input.readTimestamp(), StoredAt: input.readTimestamp(),
+			HasHeardSwitches: input.readBool(),
+		}
+		return &storage.progress
+	case subtypeMarker:
+		marker := &storage.marker
+		marker.ID, marker.Asked = input.readInteger(8), readList(input, marker.Asked, isValidRouterID)
+		input.require(slices.IsSorted(marker.Asked))
+		return marker
+	case subtypeMarkerAck:
+		storage.markerAck.ID = input.readInteger(8)
+		return &storage.markerAck
+	case subtypeReadiness:
+		readiness := &storage.readiness
+		readiness.IsComplete, readiness.CopyEpoch = input.readBool(), uint32(input.readInteger(4))
+		readiness.Unreached = readList(input, readiness.Unreached, isValidRouterID)
+		return readiness
+	}
+	return nil
+}
