@@ -41,7 +41,8 @@ func (f *feed) sendRoutes(routes wire.Message, isStandby bool) {
 // receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
-	isCutOff := s.hasTable && !s.isOnline && f.isIntroduced && f.connection.Lease.HasExchanged() && !f.connection.Lease.HasRecentExchange(now)
+	lease := &f.connection.Lease
+	isCutOff := s.hasTable && !s.isOnline && (f.connection.IsSilent() || lease.HasExchanged() && !lease.HasRecentExchange(now))
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}

@@ -7,7 +7,7 @@ import "bilvane.example/evpn/internal/fabric"
 // WithdrawAddress merges the tombstone of the stay in record. It keeps the sequence number, so every later
 // stay supersedes it. It is a timeout, because the VM may still exist.
 func (r *Reflector) WithdrawAddress(now fabric.Instant, record fabric.Address) {
-	record.Withdraw(r.clock.Read(now), true)
+	record.Withdraw(r.server.GetWithdrawalTime(now), true)
 	r.server.MergeAddress(now, &record)
 }
 
