@@ -245,11 +245,22 @@ func (c *routerCheck) checkReimport(killedAt fabric.Instant, own fabric.RackID, 
 
 // isDurable reports whether a router that knew the given stay must still have the address at at.
 func (c *routerCheck) isDurable(at fabric.Instant, known int) bool {
-	if c.vm.findNextStay(known, fabric.NoRack, at) >= 0 || c.mayHaveTimedOut(at, known) {
+	if c.vm.findNextStay(known, fabric.NoRack, at) >= 0 || c.mayHaveTimedOut(at, known) || c.hasLaterStayTimedOut(at, known) {
 		return false
 	}
 	for index := c.vm.findStay(at); index >= 0 && c.vm.stays[index].rack != fabric.NoRack; index-- {
 		if c.vm.stays[index].acknowledgedAt <= at {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLaterStayTimedOut reports whether a switch has withdrawn a stay after the known one, and was entitled to.
+func (c *routerCheck) hasLaterStayTimedOut(at fabric.Instant, known int) bool {
+	for index := known + 1; index <= c.vm.findStay(at); index++ {
+		later := c.vm.stays[index]
+		if c.mayHaveTimedOut(at, index) && c.hasAdvertisement(&routeRecord{Flag: 1}, later.rack, interval{later.start.Add(c.truth.AddressTimeout), at}) {
 			return true
 		}
 	}
