@@ -85,6 +85,15 @@ func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Impor
 	return isApplied
 }
 
+func (host replicaHost) VerifyAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
+	s, l := host.Switch, host.findLink(record.Rack)
+	if current := s.learner.tasks[localKey{record.Key, l.Rack}]; current == nil || current.purpose == purposeAge {
+		if t := s.startTask(l, s.addresses.segments.Get(record.VNI), record.Key, purposeLearn, record.IP); t != nil {
+			s.schedule(t, now)
+		}
+	}
+}
+
 func (host replicaHost) RecordDeletion(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
 	host.recordLocation(now, host.addresses.segments.Get(record.VNI), record.Key, record.Location(), fabric.NoRack, record.IP)
 }

@@ -153,13 +153,17 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 // may only be late, and no record will help, so any attachment that has not been withdrawn is better than a drop.
 func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
 	flow := packet.HashFlow(p.Frame)
+	var best *member
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		if m.id != p.Ingress && m.remote != s.topology.self && m.getRank() >= rankStandby && (!s.isOnline || node.IsSaturated(s.stall.Host, now)) {
-			s.observer.ObserveUnicast(now, p.Frame, p.Rack, m.id)
-			s.tunnelFrame(now, m.remote, p, s.config.BFDInterval)
-			return
+		if m.id != p.Ingress && m.remote != s.topology.self && m.getRank() != rankUnusable && (best == nil || m.getRank() > best.getRank()) {
+			best = m
 		}
+	}
+	if best != nil && (!s.isOnline || best.getRank() >= rankStandby && node.IsSaturated(s.stall.Host, now)) {
+		s.observer.ObserveUnicast(now, p.Frame, p.Rack, best.id)
+		s.tunnelFrame(now, best.remote, p, s.config.BFDInterval)
+		return
 	}
 	s.revertDestination(now, p, node.DropNoNextHop)
 }

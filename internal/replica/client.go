@@ -25,6 +25,8 @@ type ClientHost interface {
 	// MergeAddress and MergeBinding merge record into a complete import, and report whether it was newer.
 	MergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool
 	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding) bool
+	// VerifyAddress advertises the VM of record again if it is in its rack, which is one of this switch's.
+	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
 	// RecordDeletion follows the removal of a live record whose tombstone the switch has missed.
 	RecordDeletion(now fabric.Instant, imported *Import, record *fabric.Address)
 }
@@ -51,6 +53,8 @@ type Client struct {
 	// staged holds the imports that wait for a whole copy. isReviewDue means that one may be ready to ask or commit.
 	staged      []*Import
 	isReviewDue bool
+	// sweepAt is the earliest staging.sweepAt, or zero.
+	sweepAt fabric.Instant
 	// joiningCount counts the imports that are not complete.
 	joiningCount int
 	collection   collection

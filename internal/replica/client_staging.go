@@ -1,12 +1,17 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
 )
+
+// sweepDelay lets the switches of a rack advertise the VMs again that the reflectors have lost, rather than withdrawn.
+const sweepDelay = 1500 * time.Millisecond
 
 // staging collects a whole copy of a tenant segment: for a join, or for a table that is behind the floor. A
 // single record may be older than one that the switch has held before, so none takes effect until the answers
@@ -17,6 +22,8 @@ type staging struct {
 	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
 	equal      feedMask
 	verifiedAt fabric.Timestamp
+	// sweepAt is when the old records that the answers lack are deleted, or zero before they cover every reflector.
+	sweepAt fabric.Instant
 }
 
 func (c *Client) startStaging(imported *Import) {
@@ -26,7 +33,7 @@ func (c *Client) startStaging(imported *Import) {
 
 // Advance asks for the copies that are due, and commits those that are complete.
 func (c *Client) Advance(now fabric.Instant) {
-	if !c.isReviewDue {
+	if !c.isReviewDue && (c.sweepAt == 0 || now < c.sweepAt) {
 		return
 	}
 	var answering, prompt feedMask
@@ -43,10 +50,12 @@ func (c *Client) Advance(now fabric.Instant) {
 		}
 	}
 	staged := c.staged
-	c.staged, c.isReviewDue = nil, false
+	c.staged, c.isReviewDue, c.sweepAt = nil, false, 0
 	staged = slices.DeleteFunc(staged, func(imported *Import) bool {
 		st := imported.staging
-		if c.isCovered(st.answered) {
+		if !c.isCovered(st.answered) || imported.isComplete && st.answered&^answering != 0 {
+			st.sweepAt = 0
+		} else if !imported.isComplete || c.isSweepDue(now, imported) {
 			c.commitStaging(now, imported)
 			return true
 		}
@@ -92,22 +101,43 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	}
 }
 
-// sweep deletes the old records that current lacks. The import has merged its others on their arrival.
-func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segment) {
+// listLacking returns the old records of imported that its staged copy lacks.
+func (c *Client) listLacking(imported *Import, staged *table.Segment) []fabric.Address {
 	var everything table.Difference
 	records, _ := everything.AppendNext(&imported.Segment, nil, math.MaxInt)
-	isSwept := func(record *fabric.Address, _ bool) bool {
-		_, isKnown := current.Get(record.MAC)
-		return !isKnown && isOldAddress(record, c.floor)
+	return slices.DeleteFunc(records, func(record fabric.Address) bool { return !c.isLacking(staged, &record) })
+}
+
+func (c *Client) isLacking(staged *table.Segment, record *fabric.Address) bool {
+	_, isKnown := staged.Get(record.MAC)
+	return !isKnown && isOldAddress(record, c.floor)
+}
+
+func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
+	st := imported.staging
+	if st.sweepAt == 0 {
+		st.sweepAt = now
+		for _, record := range c.listLacking(imported, &st.table) {
+			if st.sweepAt = now.Add(sweepDelay); c.config.Racks.Contains(record.Rack) {
+				c.host.VerifyAddress(now, imported, &record)
+			}
+		}
 	}
-	imported.DeleteFunc(isSwept)
+	if now < st.sweepAt {
+		c.sweepAt = min(cmp.Or(c.sweepAt, st.sweepAt), st.sweepAt)
+	}
+	return now >= st.sweepAt
+}
+
+// sweep deletes the old records that current lacks. The import has merged its others on their arrival.
+func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segment) {
+	records := c.listLacking(imported, current)
+	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return c.isLacking(current, record) })
 	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool {
 		_, isKnown := current.Bindings.Get(record.IP)
 		return !isKnown && isOldBinding(record, c.floor)
 	})
 	for index := range records {
-		if isSwept(&records[index], false) {
-			c.host.RecordDeletion(now, imported, &records[index])
-		}
+		c.host.RecordDeletion(now, imported, &records[index])
 	}
 }

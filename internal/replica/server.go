@@ -78,12 +78,14 @@ type serverSegment struct {
 func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
 	return &Server{
 		Tracker: readiness.NewTracker(config.RouterID, now), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
-		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
+		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now, hasHeardSwitches: true},
 	}
 }
 
 // Restore takes over a table from the disk, before any session.
-func (s *Server) Restore(loaded table.Segment) { s.getOrCreate(loaded.VNI()).Segment = loaded }
+func (s *Server) Restore(loaded table.Segment) {
+	s.getOrCreate(loaded.VNI()).Segment, s.retention.hasHeardSwitches = loaded, false
+}
 
 // RestoreBinding takes over a binding from the disk, before any session.
 func (s *Server) RestoreBinding(record *fabric.Binding) {

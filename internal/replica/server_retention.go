@@ -27,7 +27,7 @@ type retention struct {
 	// candidates holds the rising values that every reflector has stored. Each becomes the floor at its instant.
 	candidates []timedValue
 	// An old disk may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
-	// too recent for that (isContinuous), or once every reflector has heard every switch.
+	// too recent for that (isContinuous), or once every reflector that loaded records has heard its switches.
 	isContinuous, hasHeardSwitches bool
 	startedAt                      fabric.Instant
 	collection                     collection
