@@ -86,8 +86,8 @@ func (s *Switch) isHeardOnEverySide(sibling *remote) bool {
 
 // rememberRoute runs when a reflector has returned the route of t, so an isolated switch relays nothing.
 func (s *Switch) rememberRoute(t *task) {
-	if !t.isManaged && !t.record.IsWithdrawn() && len(s.unrelayed) < maxUnrelayedRoutes {
-		s.unrelayed = append(s.unrelayed, t.record)
+	if !t.isManaged && !t.record.IsWithdrawn() {
+		s.unrelayed = append(s.unrelayed[max(0, len(s.unrelayed)+1-maxUnrelayedRoutes):], t.record)
 	}
 }
 

@@ -109,8 +109,8 @@ func (c *Client) listLacking(imported *Import, staged *table.Segment) []fabric.A
 }
 
 func (c *Client) isLacking(staged *table.Segment, record *fabric.Address) bool {
-	_, isKnown := staged.Get(record.MAC)
-	return !isKnown && isOldAddress(record, c.floor)
+	current, isKnown := staged.Get(record.MAC)
+	return (!isKnown || record.Supersedes(&current)) && isOldAddress(record, c.floor)
 }
 
 func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
@@ -134,10 +134,16 @@ func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segm
 	records := c.listLacking(imported, current)
 	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return c.isLacking(current, record) })
 	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool {
-		_, isKnown := current.Bindings.Get(record.IP)
-		return !isKnown && isOldBinding(record, c.floor)
+		staged, isKnown := current.Bindings.Get(record.IP)
+		return (!isKnown || record.Supersedes(&staged)) && isOldBinding(record, c.floor)
 	})
+	for _, record := range current.Bindings.List() {
+		c.host.MergeBinding(now, imported, &record)
+	}
 	for index := range records {
 		c.host.RecordDeletion(now, imported, &records[index])
+		if older, isKnown := current.Get(records[index].MAC); isKnown {
+			c.host.MergeAddress(now, imported, &older, true)
+		}
 	}
 }
