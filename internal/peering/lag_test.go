@@ -22,7 +22,7 @@ func runMonitor(stepCount int, allowance bfd.Allowance, getReceivedCount func(st
 			received = next
 			monitor.recordProgress(received)
 		}
-		monitor.recordPacket(now, trailer{firstOffset + streamOffset(10*step), datagramNumber(step)}, received, now.Add(bfd.DetectMultiplier*testInterval))
+		monitor.recordPacket(now, trailer{written: firstOffset + streamOffset(10*step), number: datagramNumber(step)}, received, now.Add(bfd.DetectMultiplier*testInterval))
 		if monitor.advance(now, testInterval, allowance); monitor.level != NoLag {
 			laggingSteps = append(laggingSteps, step)
 		}
@@ -93,7 +93,7 @@ func TestStalledBulkIsClosedEarlyOnlyOnLossyPath(t *testing.T) {
 		for now := fabric.Instant(time.Second); ; now, step = now.Add(testInterval), step+1 {
 			if !test.isLost(step) {
 				// The numbers wrap around during the run.
-				monitor.recordPacket(now, trailer{2 * minBulkSize, datagramNumber(250 + step)}, 0, now.Add(time.Second))
+				monitor.recordPacket(now, trailer{written: 2 * minBulkSize, number: datagramNumber(250 + step)}, 0, now.Add(time.Second))
 			}
 			if monitor.isStalled(now, testInterval, bfd.Allowance{}) {
 				break
@@ -121,7 +121,7 @@ func TestStallTimeoutIsLongerOnSlowPathWithLightLoss(t *testing.T) {
 		step := 0
 		for now := fabric.Instant(time.Second); ; now, step = now.Add(testInterval), step+1 {
 			if written := streamOffset(max(0, step+1-stallStep)); step%test.lossPeriod != 1 {
-				monitor.recordPacket(now, trailer{written, datagramNumber(step)}, 0, now.Add(time.Second))
+				monitor.recordPacket(now, trailer{written: written, number: datagramNumber(step)}, 0, now.Add(time.Second))
 			}
 			if now.Sub(monitor.path.polledAt) == test.roundTrip {
 				monitor.path.finishExchange(now, testInterval)
@@ -144,8 +144,8 @@ func TestStreamBehindFallenDelayStallsDespiteProgress(t *testing.T) {
 	for overtakenCount, expected := range map[datagramNumber]bool{minOvertakenCount - 1: false, minOvertakenCount: true} {
 		var monitor lagMonitor
 		now := fabric.Instant(time.Second)
-		monitor.recordPacket(now, trailer{100, 3}, 10, now.Add(time.Second))
-		if monitor.recordPacket(now, trailer{20, 3 - overtakenCount}, 10, now.Add(time.Second)) {
+		monitor.recordPacket(now, trailer{written: 100, number: 3}, 10, now.Add(time.Second))
+		if monitor.recordPacket(now, trailer{written: 20, number: 3 - overtakenCount}, 10, now.Add(time.Second)) {
 			t.Errorf("a datagram that %d others have overtaken counts as the latest", overtakenCount)
 		}
 		monitor.recordProgress(20)

@@ -12,10 +12,12 @@ import (
 func TestLoadedTablesEqualMergedOnes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var loader Loader
-		var mergedDigests, loadedDigests RackDigests
+		var racks RackSet
+		racks.Add(fabric.MaxRackID)
 		var merged []Segment
 		for vni := range fabric.VNI(3) {
-			segment := mergedDigests.NewSegment(vni + 1)
+			segment := NewSegment(vni + 1)
+			segment.TrackRacks(&racks)
 			for _, record := range drawRecords(t, "records") {
 				segment.Merge(&record)
 			}
@@ -34,7 +36,7 @@ func TestLoadedTablesEqualMergedOnes(t *testing.T) {
 		}
 		for index := range loaded {
 			actual, expected := &loaded[index], &merged[index]
-			loadedDigests.AddSegment(actual)
+			actual.TrackRacks(&racks)
 			records := listDifferences(expected, nil)
 			if !slices.Equal(listDifferences(actual, nil), records) || actual.CountLive() != expected.CountLive() || actual.GetDigest() != expected.GetDigest() {
 				t.Fatalf("the records, the count or the digest of table %d differ", index)
@@ -45,10 +47,8 @@ func TestLoadedTablesEqualMergedOnes(t *testing.T) {
 			records[0].Sequence += 10
 			actual.Merge(&records[0])
 			expected.Merge(&records[0])
-		}
-		for rack := fabric.MaxRackID - 2; rack <= fabric.MaxRackID; rack++ {
-			if loadedDigests.Get(rack) != mergedDigests.Get(rack) {
-				t.Fatalf("the digests of rack %d differ", rack)
+			if actual.GetRootDigest() != expected.GetRootDigest() || !slices.Equal(actual.AppendTracked(nil), expected.AppendTracked(nil)) {
+				t.Fatalf("the root digest or the tracked records of table %d differ after a merge", index)
 			}
 		}
 	})

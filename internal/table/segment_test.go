@@ -107,17 +107,41 @@ func TestOneChangeSendsOneBucket(t *testing.T) {
 	}
 }
 
-func TestSurplusIsOnlyTheRangeOfAKeyThatThePeerLacks(t *testing.T) {
+func TestReverseDifferenceIsOnlyTheRangeOfAKeyThatThePeerLacks(t *testing.T) {
 	records := generateDistinctRecords(10_000)
 	// The peer lacks the first record, and alone has the last 50.
 	own, peer := buildSegment(records[:len(records)-50]), buildSegment(records[1:])
-	difference := NewDifference(own.AppendDigests(nil, 4096))
-	received, _ := difference.AppendNext(peer, nil, len(records))
-	for index := range received {
-		own.Merge(&received[index])
+	for _, record := range listDifferences(peer, own.AppendDigests(nil, 4096)) {
+		own.Merge(&record)
 	}
-	if surplus := own.AppendSurplus(nil, difference.GetRangeSizes(), len(records)); !slices.Contains(surplus, records[0]) || len(surplus) > maxBucketSize {
+	if own.GetRootDigest() == peer.GetRootDigest() {
+		t.Fatal("the root digests are equal while the peer lacks a record")
+	}
+	if surplus := listDifferences(own, peer.AppendDigests(nil, 4096)); !slices.Contains(surplus, records[0]) || len(surplus) > maxBucketSize {
 		t.Errorf("got %d records, expected one bucket with %v", len(surplus), records[0])
+	}
+}
+
+func TestRootDigestDependsOnlyOnContents(t *testing.T) {
+	newRecord := func(mac fabric.MAC, sequence fabric.Sequence, rack fabric.RackID) fabric.Address {
+		return fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: mac}, Sequence: sequence, Rack: rack}
+	}
+	kept := fabric.Binding{BindingKey: fabric.BindingKey{VNI: testVNI, IP: fabric.IP{0xfd, 1}}, MAC: 1, Rack: 1, Sequence: 2}
+	superseded, deleted := kept, kept
+	superseded.Sequence, deleted.IP = 1, fabric.IP{0xfd, 2}
+	changed := buildSegment([]fabric.Address{newRecord(1, 1, 1), newRecord(1, 2, 2), newRecord(2, 1, 1), newRecord(3, 1, 1)})
+	for _, record := range []*fabric.Binding{&superseded, &kept, &deleted} {
+		changed.MergeBinding(record)
+	}
+	changed.DeleteFunc(func(record *fabric.Address, _ bool) bool { return record.MAC == 3 })
+	changed.DeleteBindingsFunc(func(record *fabric.Binding) bool { return record.IP == deleted.IP })
+
+	copied := buildSegment([]fabric.Address{newRecord(2, 1, 1), newRecord(1, 2, 2)})
+	if copied.GetRootDigest() == changed.GetRootDigest() {
+		t.Error("the root digests are equal while one table lacks a binding")
+	}
+	if copied.MergeBinding(&kept); copied.GetRootDigest() != changed.GetRootDigest() || changed.CountRecords() != 3 {
+		t.Errorf("the root digest is %x for %d records, expected %x for 3", changed.GetRootDigest(), changed.CountRecords(), copied.GetRootDigest())
 	}
 }
 

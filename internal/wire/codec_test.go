@@ -12,7 +12,6 @@ import (
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 )
 
 var testEncoder = NewEncoder(65000, 0x0a000001)
@@ -52,6 +51,10 @@ func makeBinding(index int) fabric.Binding {
 	return binding
 }
 
+func makeSegmentDigest(index int) SegmentDigest {
+	return SegmentDigest{VNI: fabric.MaxVNI - fabric.VNI(index), RecordCount: 1<<31 + uint32(index), Digest: 1<<63 + uint64(index)}
+}
+
 // listMessages returns one message of each type, with count elements in each splittable list.
 func listMessages(count int) []Message {
 	return []Message{
@@ -71,22 +74,23 @@ func listMessages(count int) []Message {
 		})},
 		&Subscribe{Subscriptions: []Subscription{{VNI: 1, BindingDigests: make([]uint64, MaxBindingDigestCount)}, {VNI: 2, Digests: []uint64{1}, BindingDigests: []uint64{2, 3}}}},
 		&Bindings{Records: makeList(count, makeBinding)},
-		&SubscribeAll{},
+		&Bindings{IsBulk: true, Records: makeList(count, makeBinding)},
 		&Unsubscribe{VNIs: makeIDs[fabric.VNI](count)},
-		&Hello{Racks: makeIDs[fabric.RackID](3), Horizon: 9}, &AttachmentRequest{Digests: makeIDs[uint32](3)},
-		&RackDigest{Rack: 7, Digest: fabric.RackDigest{0: 1, 63: 1 << 31}},
-		&Status{IsServing: true, IsDrained: true, Component: []fabric.RouterID{1, 2}, Retention: node.Retention{VerifiedAt: 3, Horizon: 4}, DiscardedHorizon: 2},
+		&Hello{Racks: makeIDs[fabric.RackID](3), ImportsAll: true}, &AttachmentRequest{Digests: makeIDs[uint32](3)},
+		// Any two flags differ in one of these.
+		&Status{IsServing: true, IsMeshComplete: true, IsDiskFailing: true, Component: []fabric.RouterID{1, 2}},
+		&Status{HasView: true, IsMeshComplete: true}, &Status{IsDrained: true, IsDiskFailing: true},
 		&FeedMode{IsActive: true},
 		&RackSegments{VNIs: makeIDs[fabric.VNI](count), IsFinal: true},
-		&RangeSizes{VNI: 7, Sizes: []uint32{0, 1<<32 - 1, 70, 1}},
-		&SegmentsComplete{VNIs: makeIDs[fabric.VNI](count)},
-		&Offer{Segments: makeList(count, func(index int) SegmentDigest {
-			return SegmentDigest{VNI: fabric.VNI(1 + index), Digest: 1<<63 + uint64(index)}
-		})},
-		&Query{Keys: makeList(count, func(index int) fabric.Key { return makeAddress(index).Key })},
-		&Replay{Since: -1}, &Signal{Kind: ResyncRequired}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2},
+		&Offer{Segments: makeList(count, makeSegmentDigest)}, &SegmentsComplete{Segments: makeList(count, makeSegmentDigest)},
+		&Follow{VNIs: makeIDs[fabric.VNI](count)},
+		&Introduction{Incarnation: 1 << 63, Uptime: 2, Floor: 3, Cursor: Cursor{Incarnation: 1<<63 + 4, Index: 1<<63 + 5, OfferedCount: 1<<63 + 6}},
+		&Progress{Cursor: Cursor{Incarnation: 1, Index: 2, OfferedCount: 3}, Floor: 1 << 62, VerifiedAt: 1<<62 + 1, StoredAt: 1<<62 + 2, HasHeardSwitches: true},
+		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3)}, &Marker{ID: 1}, &MarkerAck{ID: 1 << 63},
+		&Readiness{IsComplete: true, CopyEpoch: 1 << 31, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},
+		&Signal{Kind: Resumed}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2, IsRefused: true},
 		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true, Lag: 3, FarthestRoundTrip: 4}, &ClockStep{Step: 3},
-		&Adjacency{Reflector: 1, Sequence: 2, VerifiedAt: 3, Reflectors: makeIDs[fabric.RouterID](2), Switches: makeIDs[fabric.RouterID](1500), Lagging: makeIDs[fabric.RouterID](1), Missing: makeIDs[fabric.RouterID](3)},
+		&Adjacency{Reflector: 1, Sequence: 2, Reflectors: makeIDs[fabric.RouterID](2), Switches: makeIDs[fabric.RouterID](1500), Lagging: makeIDs[fabric.RouterID](1), Missing: makeIDs[fabric.RouterID](3)},
 		&Reachability{Added: makeIDs[fabric.RouterID](count), Removed: makeIDs[fabric.RouterID](count / 2)},
 	}
 }
@@ -211,6 +215,12 @@ func testInvalidMessagesAreSkipped(t *testing.T, recordCount int) {
 		"VNI above the range":    testEncoder.Append(nil, &Unsubscribe{VNIs: []fabric.VNI{fabric.MaxVNI + 1}}),
 		"signal kind":            testEncoder.Append(nil, &Signal{Kind: signalKindLimit}),
 		"unsorted adjacency":     testEncoder.Append(nil, &Adjacency{Reflector: 1, Switches: []fabric.RouterID{2, 1}}),
+		"unsorted marker":        testEncoder.Append(nil, &Marker{Asked: []fabric.RouterID{2, 1}}),
+		"incarnation zero":       testEncoder.Append(nil, &Introduction{}),
+		"negative uptime":        testEncoder.Append(nil, &Introduction{Incarnation: 1, Uptime: -1}),
+		"offer of VNI zero":      testEncoder.Append(nil, &Offer{Segments: []SegmentDigest{{}}}),
+		"follow of VNI zero":     testEncoder.Append(nil, &Follow{VNIs: []fabric.VNI{0}}),
+		"unreached router ID 0":  testEncoder.Append(nil, &Readiness{Unreached: []fabric.RouterID{0}}),
 		"truncated rows":         rows[:len(rows)-1],
 		"truncated barrier":      barrier[:len(barrier)-1],
 		"unversioned route":      bgp.AppendReach(nil, bgp.FamilyEVPN, []byte{1, 1, 1, 1}, route, bgp.AppendInternalAttributes(nil)),

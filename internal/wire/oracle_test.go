@@ -78,8 +78,9 @@ func TestTsharkDecodesUpdates(t *testing.T) {
 	}
 	output := runTshark(t, stream,
 		"-e", "bgp.type", "-e", "bgp.evpn.nlri.rt", "-e", "bgp.evpn.nlri.mac_addr", "-e", "_ws.malformed", "-e", "_ws.expert.message")
+	const macs = "02:00:00:00:00:01,02:00:00:00:00:02"
 	// The only expert message is the note that tshark adds to any MAC-only route.
-	const expected = "2,2,2,2,2,2,2\t2,2,1,4,1,4,2,2\t02:00:00:00:00:01,02:00:00:00:00:02,02:00:00:00:00:01,02:00:00:00:00:02\t\tIP Address: NOT INCLUDED"
+	const expected = "2,2,2,2,2,2,2\t2,2,1,4,1,4,2,2,2,2\t" + macs + "," + macs + "," + macs + "\t\tIP Address: NOT INCLUDED"
 	if actual := strings.TrimSpace(output); actual != expected {
 		t.Fatalf("tshark printed %q, expected %q", actual, expected)
 	}
@@ -100,7 +101,7 @@ func TestTsharkDecodesExtendedMessages(t *testing.T) {
 		t.Errorf("malformed packets: %.500s", strings.Join(messages, " "))
 	}
 	// Each address and binding is one route, and each attachment two.
-	const routeCount = minPackedAddressCount - 1 + 2*(minPackedAttachmentCount-1) + 2*count
+	const routeCount = minPackedAddressCount - 1 + 2*(minPackedAttachmentCount-1) + 4*count
 	if routes := decodeField(stream, "bgp", "bgp.evpn.nlri.rt"); len(routes) != routeCount {
 		t.Errorf("tshark decoded %d EVPN routes, expected %d", len(routes), routeCount)
 	}
