@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/session"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -32,7 +34,7 @@ type Datagram struct {
 type Harness struct {
 	Machine node.Machine
 	Now     fabric.Instant
-	// Datagrams holds the machine's output until the test clears it.
+	// Datagrams holds the machine's output until the test clears it, apart from what a Peer consumes.
 	Datagrams []Datagram
 	// BeforeStep, if set, runs before each Advance of the machine.
 	BeforeStep func()
@@ -40,12 +42,20 @@ type Harness struct {
 	peers []*Peer
 }
 
-// Peer is the far end of one connection. It answers clock requests, and keeps its session alive.
+// Peer is the far end of one connection. It runs BFD with the lease, and answers clock requests, markers,
+// resume requests and contact probes.
 type Peer struct {
-	// Session is nil until a dialed connection is accepted.
-	*session.Session
+	// Peering has no Session until a dialed connection is accepted.
+	peering.Peering
 	// IsClosed means that either end has closed the connection.
 	IsClosed bool
+	// IgnoresMarkers leaves the markers in MarkerIDs until AcknowledgeMarkers.
+	IgnoresMarkers bool
+	MarkerIDs      []uint64
+	// DropsDatagrams discards the machine's datagrams to this peer. The opposite direction and the stream still work.
+	DropsDatagrams bool
+	// IsStreamDelayed keeps the peer's bytes from the machine. Its BFD packets do not count them until then.
+	IsStreamDelayed bool
 	// Addresses, Bindings, Attachments and AcknowledgedIDs accumulate what the machine sent.
 	Addresses       []fabric.Address
 	Bindings        []fabric.Binding
@@ -57,6 +67,8 @@ type Peer struct {
 	endpoint          fabric.Endpoint
 	id                node.ConnectionID
 	toMachine, toPeer []byte
+	// datagrams holds the machine's BFD packets and contact probes until the next step.
+	datagrams [][]byte
 }
 
 // NewHarness returns a harness, and the environment in which to construct its Machine.
@@ -75,20 +87,40 @@ func NewIdentity(number uint8) config.Peer {
 // GetFabricTime returns the peers' fabric time.
 func (h *Harness) GetFabricTime() fabric.Timestamp { return WallClock + fabric.Timestamp(h.Now) }
 
-// Connect accepts the machine's pending Dial of identity, or else connects to the machine, and
-// exchanges the OPEN messages.
+// Connect opens a session and starts replication, as a node that started before the machine and has no cursor.
 func (h *Harness) Connect(identity config.Peer, role wire.Role) *Peer {
+	p := h.OpenSession(identity, role)
+	if p.IsEstablished() {
+		p.Send(NewIntroduction())
+		h.RunFor(3 * stepDuration)
+	}
+	return p
+}
+
+// NewIntroduction returns the message that Connect sends.
+func NewIntroduction() *wire.Introduction {
+	return &wire.Introduction{Incarnation: 1, Uptime: time.Hour}
+}
+
+// OpenSession opens a connection and exchanges the OPEN messages.
+func (h *Harness) OpenSession(identity config.Peer, role wire.Role) *Peer {
+	p := h.OpenConnection(identity, role)
+	h.RunFor(3 * stepDuration)
+	return p
+}
+
+// OpenConnection accepts the machine's pending Dial of identity, or else connects to the machine.
+func (h *Harness) OpenConnection(identity config.Peer, role wire.Role) *Peer {
 	index := slices.IndexFunc(h.peers, func(p *Peer) bool { return p.endpoint == identity.Address && p.Session == nil && !p.IsClosed })
 	isDialed := index >= 0
 	if !isDialed {
 		index = int(h.Dial(identity.Address)) - 1
 	}
 	p := h.peers[index]
-	p.Session = session.New(session.Config{
+	p.Peering = peering.New(session.Config{
 		ASN: ASN, RouterID: identity.RouterID, IsPassive: isDialed, Capability: wire.Capability{Role: role, Endpoint: identity.Address},
-	}, peerNetwork{h}, p.id, h.Now)
+	}, peerNetwork{h, p}, p.id, h.Now)
 	h.Machine.HandleConnect(h.Now, p.id, identity.Address)
-	h.RunFor(3 * stepDuration)
 	return p
 }
 
@@ -99,6 +131,7 @@ func (h *Harness) RunFor(duration time.Duration) {
 		for _, p := range h.peers {
 			if p.Session != nil && !p.IsClosed {
 				h.exchangeBytes(p)
+				h.exchangeDatagrams(p)
 			}
 		}
 		if h.BeforeStep != nil {
@@ -109,22 +142,52 @@ func (h *Harness) RunFor(duration time.Duration) {
 }
 
 func (h *Harness) exchangeBytes(p *Peer) {
-	if p.IsEstablished() {
-		// Any input stands in for BFD.
-		p.Send(&wire.ClockRequest{SentAt: h.Now})
-	}
 	input, output := p.toPeer, p.toMachine
-	p.toPeer, p.toMachine = nil, nil
-	if h.Machine.HandleStream(h.Now, p.id, output); !p.IsClosed && p.Receive(h.Now, input, p) != nil {
-		h.Machine.HandleDisconnect(h.Now, p.id)
+	if p.toPeer = nil; len(output) > 0 && !p.IsStreamDelayed {
+		p.toMachine = nil
+		h.Machine.HandleStream(h.Now, p.id, output)
+	}
+	if !p.IsClosed && len(input) > 0 && p.ReceiveStream(h.Now, input, p) != nil {
+		h.Disconnect(p)
+	}
+}
+
+func (h *Harness) exchangeDatagrams(p *Peer) {
+	if p.IsClosed {
+		return
+	}
+	datagrams := p.datagrams
+	p.datagrams = nil
+	for _, payload := range datagrams {
+		var control bfd.Packet
+		if bfd.Decode(payload, &control) == nil {
+			p.ReceiveBFD(h.Now, &control, payload)
+		} else {
+			new(peering.Contact).Receive(peerNetwork{h, p}, p.Endpoint, payload, false)
+		}
+	}
+	// The allowance disables the peer's own detection, so that only the machine decides on a failure.
+	// BFD starts one step late, when the machine's session is established too.
+	if _, err := p.RunTimers(h.Now, bfd.Allowance{Until: h.Now.Add(time.Hour)}, h.Now > p.EstablishedAt); err != nil {
+		h.Disconnect(p)
 	}
 }
 
 // SendBytes appends data to the stream that the machine reads.
 func (p *Peer) SendBytes(data []byte) { p.toMachine = append(p.toMachine, data...) }
 
+// AcknowledgeMarkers answers the markers in MarkerIDs, and clears it.
+func (p *Peer) AcknowledgeMarkers() {
+	for _, id := range p.MarkerIDs {
+		p.Send(&wire.MarkerAck{ID: id})
+	}
+	p.MarkerIDs = nil
+}
+
 // HandleEstablished implements session.Handler.
-func (p *Peer) HandleEstablished(fabric.Instant) {}
+func (p *Peer) HandleEstablished(now fabric.Instant) {
+	p.Start(now, p.Peer().Capability.Endpoint, config.DefaultBFDInterval, 0)
+}
 
 // HandleMessage implements session.Handler.
 func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) {
@@ -137,6 +200,14 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) {
 		p.Attachments = append(p.Attachments, message.Records...)
 	case *wire.BarrierAck:
 		p.AcknowledgedIDs = append(p.AcknowledgedIDs, message.ID)
+	case *wire.Marker:
+		if p.MarkerIDs = append(p.MarkerIDs, message.ID); !p.IgnoresMarkers {
+			p.AcknowledgeMarkers()
+		}
+	case *wire.Signal:
+		if p.ReceiveResumption(message); p.OwesResumption() {
+			p.SendResumption()
+		}
 	case *wire.ClockRequest:
 		p.Send(&wire.ClockReply{SentAt: message.SentAt, Time: WallClock + fabric.Timestamp(now), IsEstablished: true})
 	}
@@ -147,7 +218,13 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) {
 
 // Send implements node.Network.
 func (h *Harness) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
-	h.Datagrams = append(h.Datagrams, Datagram{channel, to, slices.Clone(payload)})
+	var control bfd.Packet
+	index := slices.IndexFunc(h.peers, func(p *Peer) bool { return p.endpoint == to && p.IsStarted() && !p.IsClosed })
+	if index < 0 || channel != node.LivenessChannel || !peering.IsContactDatagram(payload) && bfd.Decode(payload, &control) != nil {
+		h.Datagrams = append(h.Datagrams, Datagram{channel, to, slices.Clone(payload)})
+	} else if p := h.peers[index]; !p.DropsDatagrams {
+		p.datagrams = append(p.datagrams, slices.Clone(payload))
+	}
 }
 
 // Dial implements node.Network. The connection stays pending until Connect.
@@ -174,7 +251,22 @@ func (h *Harness) GetBacklog(node.ConnectionID) int { return 0 }
 // Close implements node.Network.
 func (h *Harness) Close(id node.ConnectionID) { h.peers[id-1].IsClosed = true }
 
-// peerNetwork is the node.Network of the peers' sessions.
-type peerNetwork struct{ *Harness }
+// Disconnect closes the connection of p, and tells the machine.
+func (h *Harness) Disconnect(p *Peer) {
+	p.IsClosed = true
+	h.Machine.HandleDisconnect(h.Now, p.id)
+}
 
-func (n peerNetwork) Write(id node.ConnectionID, data []byte) { n.peers[id-1].SendBytes(data) }
+// peerNetwork is the node.Network of one Peer.
+type peerNetwork struct {
+	*Harness
+	peer *Peer
+}
+
+func (n peerNetwork) Write(_ node.ConnectionID, data []byte) { n.peer.SendBytes(data) }
+
+func (n peerNetwork) GetBacklog(node.ConnectionID) int { return len(n.peer.toMachine) }
+
+func (n peerNetwork) Send(channel node.Channel, _ fabric.Endpoint, payload []byte) {
+	n.Machine.HandleDatagram(n.Now, channel, n.peer.endpoint, payload)
+}

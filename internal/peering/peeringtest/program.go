@@ -70,18 +70,26 @@ func (h *Harness) RunProgram(program Program, sources []fabric.Endpoint, peers [
 func ListSampleMessages(address fabric.Address, attachment fabric.Attachment) []wire.Message {
 	tombstone, vnis, ids := address, []fabric.VNI{address.VNI}, []fabric.RouterID{attachment.Switch}
 	tombstone.IP, tombstone.WithdrawnAt = 0, WallClock.Seconds()
-	retention := node.Retention{VerifiedAt: WallClock, Horizon: WallClock - 1}
+	bindings := []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: address.VNI, IP: fabric.IP{0xfd}}, MAC: address.MAC, Rack: address.Rack, Sequence: 1}}
+	segments, cursor := []wire.SegmentDigest{{VNI: address.VNI, RecordCount: 100, Digest: 1}}, wire.Cursor{Incarnation: 1, Index: 2, OfferedCount: 1}
 	return []wire.Message{
 		&wire.Addresses{Records: []fabric.Address{address}}, &wire.Attachments{Records: []fabric.Attachment{attachment}},
-		&wire.Bindings{Records: []fabric.Binding{{BindingKey: fabric.BindingKey{VNI: address.VNI, IP: fabric.IP{0xfd}}, MAC: address.MAC, Rack: address.Rack, Sequence: 1}}},
-		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI, Digests: []uint64{1, 2}, BindingDigests: []uint64{3}}}}, &wire.SubscribeAll{},
-		&wire.Query{Keys: []fabric.Key{address.Key}}, &wire.Replay{Since: 1}, &wire.Barrier{ID: 1}, &wire.BarrierAck{ID: 1},
-		&wire.FeedMode{IsActive: true}, &wire.RackSegments{VNIs: vnis, IsFinal: true}, &wire.SegmentsComplete{VNIs: vnis},
-		&wire.Reachability{Added: ids}, &wire.Reachability{Removed: ids}, &wire.Signal{Kind: wire.ResyncRequired},
+		&wire.Bindings{Records: bindings}, &wire.Bindings{IsBulk: true, Records: bindings},
+		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI, Digests: []uint64{1, 2}, BindingDigests: []uint64{3}}}},
+		&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: address.VNI}}}, &wire.Offer{Segments: segments}, &wire.Follow{VNIs: vnis},
+		&wire.Barrier{ID: 1}, &wire.BarrierAck{ID: 1}, &wire.BarrierAck{ID: 1, IsRefused: true},
+		&wire.Marker{ID: 1}, &wire.Marker{ID: 2, Asked: ids}, &wire.MarkerAck{ID: 1},
+		&wire.Readiness{CopyEpoch: 1}, &wire.Readiness{IsComplete: true, CopyEpoch: 2, Unreached: ids},
+		&wire.FeedMode{IsActive: true}, &wire.RackSegments{VNIs: vnis, IsFinal: true}, &wire.SegmentsComplete{Segments: segments},
+		&wire.Reachability{Added: ids}, &wire.Reachability{Removed: ids},
+		&wire.Signal{Kind: wire.Ready}, &wire.Signal{Kind: wire.ResumeRequest}, &wire.Signal{Kind: wire.Resumed},
 		&wire.Adjacency{Reflector: attachment.Switch, Sequence: 1, Reflectors: ids, Switches: ids},
 		&wire.ClockRequest{SentAt: 1}, &wire.ClockReply{SentAt: fabric.Instant(2 * time.Second), Time: WallClock, IsEstablished: true},
 		&wire.ClockStep{Step: time.Second}, &wire.Addresses{IsBulk: true, Records: []fabric.Address{tombstone}},
-		&wire.AttachmentRequest{Digests: []uint32{0, 1}}, &wire.Unsubscribe{VNIs: vnis}, &wire.Hello{Racks: []fabric.RackID{address.Rack}, Horizon: 1},
-		&wire.Status{IsServing: true, Component: ids, Retention: retention},
+		&wire.AttachmentRequest{Digests: []uint32{0, 1}}, &wire.Unsubscribe{VNIs: vnis}, &wire.Hello{Racks: []fabric.RackID{address.Rack}, ImportsAll: true},
+		&wire.Status{IsServing: true, HasView: true, Component: ids}, &wire.Lease{Epoch: 1, Token: 1, IsStandby: true},
+		// The last two may close the session.
+		&wire.Progress{Cursor: cursor, Floor: WallClock - 1, VerifiedAt: WallClock, StoredAt: WallClock, HasHeardSwitches: true},
+		&wire.Introduction{Incarnation: 2, Uptime: time.Second, Floor: 1, Cursor: cursor},
 	}
 }
