@@ -85,7 +85,7 @@ func (f *storedFixture) uploadRacks(addressCount int) {
 
 // downloadTable returns the number of records that a subscription to every tenant segment delivers.
 func (f *storedFixture) downloadTable(expected int) (count int) {
-	f.second.Send(&wire.SubscribeAll{})
+	f.second.Send(newJoin(listVNIs(benchmarkSegments)...))
 	for end := f.Now.Add(time.Hour); count < expected && f.Now < end && !f.second.IsClosed; {
 		f.RunFor(time.Millisecond)
 		count, f.second.Addresses = count+len(f.second.Addresses), f.second.Addresses[:0]

@@ -50,7 +50,7 @@ func TestResynchronizationSendsOnlyDifferingBindings(t *testing.T) {
 	if sent := f.second.Bindings; !slices.Contains(sent, update.Records[7]) || len(sent) > count/32 {
 		t.Errorf("sent %d of %d bindings, expected one hash class with the changed one", len(sent), count)
 	}
-	if f.send(f.first, &wire.SubscribeAll{}); len(f.first.Bindings) != count {
+	if f.send(f.first, newJoin(100)); len(f.first.Bindings) != count {
 		t.Errorf("an empty copy got %d bindings, expected %d", len(f.first.Bindings), count)
 	}
 }
@@ -67,11 +67,18 @@ func TestBindingsCrossTheMesh(t *testing.T) {
 	}
 }
 
-func TestQueryReturnsTheBindingsOfItsAddress(t *testing.T) {
-	f := newFixture(t)
-	f.send(f.first, newBindingUpdate(newBinding(1, 1), newBinding(2, 1)))
-	if f.send(f.second, &wire.Query{Keys: []fabric.Key{newAddress(100, 2, 1, 1).Key}}); !slices.Equal(f.second.Bindings, []fabric.Binding{newBinding(2, 1)}) {
-		t.Errorf("the answer has %+v, expected one binding", f.second.Bindings)
+func TestJoinReturnsTheBindingsBeforeItCompletes(t *testing.T) {
+	f, elsewhere := newFixture(t), newBinding(3, 1)
+	elsewhere.VNI++
+	f.send(f.first, newBindingUpdate(newBinding(1, 1), newBinding(2, 1), elsewhere))
+	var answered []fabric.Binding
+	f.second.OnMessage = func(message wire.Message) {
+		if _, isComplete := message.(*wire.SegmentsComplete); isComplete {
+			answered = slices.SortedFunc(slices.Values(f.second.Bindings), func(left, right fabric.Binding) int { return left.Compare(right.BindingKey) })
+		}
+	}
+	if f.send(f.second, newJoin(100)); !slices.Equal(answered, []fabric.Binding{newBinding(1, 1), newBinding(2, 1)}) {
+		t.Errorf("the answer has %+v, expected the two bindings of VNI 100", answered)
 	}
 }
 
@@ -92,9 +99,16 @@ func TestCollectionDeletesTombstonesAndBindingsWithoutOwner(t *testing.T) {
 	withdrawn.WithdrawnAt, recent.Sequence = 1, fabric.Sequence(f.GetFabricTime())
 	f.send(f.first, newUpdate(newAddress(100, 1, 1, 1), newAddress(100, 2, 1, 1)), newBindingUpdate(owned, withdrawn, orphaned, recent))
 	f.RunFor(time.Second)
-	f.isDiskHeld, f.reflector.inheritedHorizon = true, peeringtest.WallClock
+	var deleted []fabric.BindingKey
+	f.BeforeStep = func() {
+		if f.pending != nil {
+			deleted = append(deleted, f.pending.DeletedBindings...)
+			f.finishCommit(nil)
+		}
+	}
+	f.raiseFloor(peeringtest.WallClock)
 	f.RunFor(time.Second)
-	deleted := slices.SortedFunc(slices.Values(f.pending.DeletedBindings), fabric.BindingKey.Compare)
+	slices.SortFunc(deleted, fabric.BindingKey.Compare)
 	if remaining := f.reflector.GetTable(100).Bindings.List(); len(remaining) != 2 || !slices.Equal(deleted, []fabric.BindingKey{withdrawn.BindingKey, orphaned.BindingKey}) {
 		t.Errorf("kept %+v and deleted %+v", remaining, deleted)
 	}

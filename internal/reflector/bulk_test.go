@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
@@ -11,51 +12,57 @@ import (
 
 func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {
 	f, other := newFixture(t), peeringtest.NewIdentity(0)
-	r := f.reflector
-	r.config.Mesh = append(r.config.Mesh, other)
-	r.neighbors = append(r.neighbors, &neighbor{Peer: other})
+	r, settings := f.reflector, f.reflector.config
+	settings.Mesh = []config.Peer{meshPeer, other}
+	if err := r.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
 	f.send(f.Connect(meshPeer, wire.RoleReflector))
 	f.send(f.Connect(other, wire.RoleReflector))
 
-	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 4*bulkBudget/segmentCost)}
-	for index := range request.Subscriptions {
-		request.Subscriptions[index].VNI = fabric.VNI(index + 1)
-	}
+	// A tenant segment costs 8 records, so request takes 4 budgets.
+	request := newJoin(listVNIs(r.parameters.BulkBudget / 2)...)
 	first, second, client := r.mesh[1], r.mesh[0], r.clients[0]
-	first.HandleMessage(f.Now, &request)
-	second.HandleMessage(f.Now, &request)
-	client.HandleMessage(f.Now, &wire.Subscribe{Subscriptions: request.Subscriptions[:1]})
-	if r.Advance(f.Now); client.transfers.isPending() {
-		t.Error("a join waits for the pulls")
+	first.HandleMessage(f.Now, request)
+	second.HandleMessage(f.Now, request)
+	client.HandleMessage(f.Now, newJoin(1))
+	if r.Advance(f.Now); client.replica.HasRequests() || !first.replica.HasRequests() {
+		t.Errorf("after one Advance the join is pending: %t, and the first pull: %t; expected only the pull", client.replica.HasRequests(), first.replica.HasRequests())
 	}
-	for len(first.transfers.segments) > bulkBudget/segmentCost {
+	for stepCount := 0; first.replica.HasRequests(); stepCount++ {
+		if remaining, _ := second.replica.CountRequests(); remaining != len(request.Subscriptions) || stepCount > 100 {
+			t.Fatalf("at step %d of the first pull the second has %d tenant segments left, expected %d", stepCount, remaining, len(request.Subscriptions))
+		}
 		r.Advance(f.Now)
 	}
-	if remaining := len(second.transfers.segments); remaining != len(request.Subscriptions) {
-		t.Errorf("the second pull has %d tenant segments left before the first has ended, expected %d", remaining, len(request.Subscriptions))
-	}
-	if f.send(f.first); len(r.feed.transferring) != 0 {
-		t.Errorf("%d transfers remain, expected none", len(r.feed.transferring))
+	if f.send(f.first); len(r.bulk.requesters) != 0 {
+		t.Errorf("%d requesters remain, expected none", len(r.bulk.requesters))
 	}
 }
 
 func TestJoinOvertakesASynchronization(t *testing.T) {
 	const joinedVNI = fabric.VNI(9000)
-	f := newFixture(t)
-	var completed []fabric.VNI
-	f.first.OnMessage = func(message wire.Message) {
-		if complete, isComplete := message.(*wire.SegmentsComplete); isComplete {
-			completed = append(completed, complete.VNIs...)
-		}
-	}
-	request := wire.Subscribe{Subscriptions: make([]wire.Subscription, 2*maxJoinCount)}
-	for index := range request.Subscriptions {
-		request.Subscriptions[index].VNI = fabric.VNI(index + 1)
-	}
-	f.first.Send(&request)
-	f.send(f.first, &wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: joinedVNI}}})
-	if len(completed) != len(request.Subscriptions)+1 || completed[0] != joinedVNI {
-		t.Errorf("the completed tenant segments are %v, expected %d and then the %d others", completed, joinedVNI, len(request.Subscriptions))
+	// A serving switch sends no digests for the tenant segments of an added rack, or for those behind the floor.
+	for name, digests := range map[string][]uint64{"with digests": {1}, "without digests": nil} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			var completed []fabric.VNI
+			f.first.OnMessage = func(message wire.Message) {
+				if complete, isComplete := message.(*wire.SegmentsComplete); isComplete {
+					for _, answered := range complete.Segments {
+						completed = append(completed, answered.VNI)
+					}
+				}
+			}
+			request := newJoin(listVNIs(2 * maxShortCount)...)
+			for index := range request.Subscriptions {
+				request.Subscriptions[index].Digests = digests
+			}
+			f.send(f.first, request, newJoin(joinedVNI))
+			if len(completed) != len(request.Subscriptions)+1 || completed[0] != joinedVNI {
+				t.Errorf("the completed tenant segments are %v, expected %d and then the %d others", completed, joinedVNI, len(request.Subscriptions))
+			}
+		})
 	}
 }
 

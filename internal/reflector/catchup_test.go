@@ -1,43 +1,85 @@
 package reflector
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
 func TestCatchUpWaitsForSourceThatFailedDuringItsPull(t *testing.T) {
-	f := newStartingFixture()
-	source := f.Connect(meshPeer, wire.RoleReflector)
-	f.send(source, &wire.Status{IsServing: true, HasUploads: true, Component: []fabric.RouterID{meshPeer.RouterID}})
+	f, records := newStartingFixture(), []fabric.Address{newAddress(1, 1, 3, 1), newAddress(1, 2, 3, 1)}
+	// The source acknowledges each marker behind its offer.
+	source := f.OpenSession(meshPeer, wire.RoleReflector)
+	f.send(source, peeringtest.NewIntroduction(), newOffer(records...), &wire.Status{IsServing: true, Component: []fabric.RouterID{meshPeer.RouterID}})
 	f.connectSwitch(firstSwitch, 1)
 	f.connectSwitch(secondSwitch, 2)
-	f.send(source, &wire.Addresses{IsBulk: true, Records: []fabric.Address{newAddress(1, 1, 3, 1)}})
-	source.Close(nil)
-	f.reflector.HandleDisconnect(f.Now, f.reflector.mesh[0].Connection)
+	f.send(source, newCopy(records[0]))
+	f.Disconnect(source)
 
-	if f.RunFor(sourceGrace - time.Second); f.reflector.GetStatus(f.Now).IsServing {
+	if f.RunFor(config.DefaultRecoveryTimeout - time.Second); f.isServing() {
 		t.Fatal("the reflector serves a part of its source's table")
 	}
-	if f.RunFor(2 * time.Second); !f.reflector.GetStatus(f.Now).IsServing {
-		t.Fatalf("the reflector still waits, %v after its source failed", sourceGrace+time.Second)
+	if f.RunFor(2 * time.Second); !f.isServing() {
+		t.Fatalf("the reflector still waits, %v after its source failed", config.DefaultRecoveryTimeout+time.Second)
 	}
 }
 
-func TestJointStartPullsAgainOnlyAfterServing(t *testing.T) {
-	f := newStartingFixture()
-	source := f.Connect(meshPeer, wire.RoleReflector)
+func TestCatchUpEndsWithTheFirstPullAndMarker(t *testing.T) {
+	for name, isMarkerLast := range map[string]bool{"marker last": true, "answer last": false} {
+		t.Run(name, func(t *testing.T) {
+			f, record := newStartingFixture(), newAddress(1, 1, 3, 1)
+			source := f.OpenSession(meshPeer, wire.RoleReflector)
+			requested := recordRequests(source)
+			source.IgnoresMarkers = isMarkerLast
+			f.send(source, peeringtest.NewIntroduction(), newOffer(record), &wire.Status{Component: []fabric.RouterID{meshPeer.RouterID}})
+			f.connectSwitch(firstSwitch, 1)
+			f.connectSwitch(secondSwitch, 2)
+			if isMarkerLast {
+				f.answerRequest(source, record)
+			}
+			if f.RunFor(2 * config.DefaultRecoveryTimeout); f.isServing() {
+				t.Fatal("the reflector serves before its source is flushed")
+			}
+			if source.IgnoresMarkers = false; isMarkerLast {
+				source.AcknowledgeMarkers()
+			} else {
+				f.answerRequest(source, record)
+			}
+			f.send(source)
+			if f.send(source, newOffer(newAddress(2, 1, 3, 1))); !f.isServing() || !slices.Equal(*requested, []fabric.VNI{1, 2}) {
+				t.Errorf("serving is %t after requests for %v, expected a serving reflector in its second pull", f.isServing(), *requested)
+			}
+		})
+	}
+}
+
+func TestCatchUpDoesNotWaitForOfferBehindTheMarker(t *testing.T) {
+	f, record := newStartingFixture(), newAddress(1, 1, 3, 1)
+	source := f.OpenSession(meshPeer, wire.RoleReflector)
+	f.send(source, peeringtest.NewIntroduction(), newOffer(record), &wire.Status{Component: []fabric.RouterID{meshPeer.RouterID}})
 	f.connectSwitch(firstSwitch, 1)
 	f.connectSwitch(secondSwitch, 2)
-	f.send(source, &wire.Status{HasUploads: true, Component: []fabric.RouterID{meshPeer.RouterID}})
-	f.send(source, &wire.Status{IsServing: true, HasUploads: true, Component: []fabric.RouterID{meshPeer.RouterID}})
-	if f.RunFor(2 * time.Second); f.reflector.GetStatus(f.Now).IsServing {
-		t.Fatal("the reflector serves before its first pull has ended")
+	f.send(source, newOffer(newAddress(2, 1, 3, 1)))
+	if f.answerRequest(source, record); !f.isServing() {
+		t.Errorf("the reasons are %q, expected a serving reflector in its second pull", f.reflector.GetStatus(f.Now).Reasons)
 	}
-	f.send(source, &wire.Signal{Kind: wire.SyncComplete})
-	if f.RunFor(100 * time.Millisecond); !f.reflector.GetStatus(f.Now).IsServing || f.getCounters().Resyncs != 2 {
-		t.Fatalf("status is %+v, expected a serving reflector in its second pull", f.reflector.GetStatus(f.Now))
+}
+
+func TestCatchUpSkipsNoSourceThatAnswersContactProbes(t *testing.T) {
+	f := newStartingFixture()
+	source := f.OpenSession(meshPeer, wire.RoleReflector)
+	f.connectSwitch(firstSwitch, 1)
+	f.connectSwitch(secondSwitch, 2)
+	if f.RunFor(3 * config.DefaultRecoveryTimeout); f.isServing() {
+		t.Fatal("the reflector serves without a source that it reaches")
+	}
+	source.DropsDatagrams = true
+	if f.RunFor(config.DefaultRecoveryTimeout + time.Second); !f.isServing() {
+		t.Error("the reflector waits for a source that its datagrams do not reach")
 	}
 }

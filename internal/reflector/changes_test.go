@@ -6,35 +6,75 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
-func TestReplaySkipsLocationsFromBeforeTheHorizon(t *testing.T) {
-	const horizon = fabric.Timestamp(time.Hour)
-	old, recent := newAddress(1, 1, 1, fabric.Sequence(horizon)-1), newAddress(1, 2, 1, fabric.Sequence(horizon))
-	var log changeLog
-	log.add(&segment{}, &recent, horizon, 0)
-	log.add(&segment{}, &old, horizon, 0)
-	cursor := log.startReplay(horizon)
-	if records := log.appendNext(&cursor, nil, 10, horizon); !slices.Equal(records, []fabric.Address{recent}) {
-		t.Errorf("the replay is %v, expected only %v", records, recent)
+// disconnectSecondSwitch starts a new session of the second switch to get its cursor, and closes it.
+func (f *fixture) disconnectSecondSwitch() (cursor wire.Cursor) {
+	p := f.OpenSession(secondSwitch, wire.RoleSwitch)
+	p.OnMessage = func(message wire.Message) {
+		if progress, isProgress := message.(*wire.Progress); isProgress {
+			cursor = progress.Cursor
+		}
+	}
+	f.introduceSwitch(p, 2, peeringtest.NewIntroduction())
+	f.Disconnect(p)
+	return cursor
+}
+
+// resumeSecondSwitch follows VNI 1 from cursor, and returns the tenant segments that are offered instead.
+func (f *fixture) resumeSecondSwitch(cursor wire.Cursor) (offered []wire.SegmentDigest) {
+	introduction := peeringtest.NewIntroduction()
+	f.second, introduction.Cursor = f.OpenSession(secondSwitch, wire.RoleSwitch), cursor
+	f.second.OnMessage = func(message wire.Message) {
+		if offer, isOffer := message.(*wire.Offer); isOffer {
+			offered = append(offered, offer.Segments...)
+		}
+	}
+	f.second.Send(&wire.Follow{VNIs: []fabric.VNI{1}})
+	f.introduceSwitch(f.second, 2, introduction)
+	return offered
+}
+
+func TestResumedCursorSkipsLocationsWhoseTombstoneIsCollected(t *testing.T) {
+	f := newFixture(t)
+	cursor, floor := f.disconnectSecondSwitch(), f.GetFabricTime().Add(5*time.Second)
+	old, recent := newAddress(1, 1, 1, 1), newAddress(1, 2, 1, fabric.Sequence(floor))
+	tombstone := old
+	tombstone.Withdraw(f.GetFabricTime(), false)
+	f.send(f.first, newUpdate(recent, old), newUpdate(tombstone))
+	f.RunFor(5 * time.Second)
+	f.raiseFloor(floor)
+	if _, isKnown := f.reflector.GetAddress(old.Key); isKnown {
+		t.Fatal("the tombstone was not collected")
+	}
+	if f.resumeSecondSwitch(cursor); !slices.Equal(f.second.Addresses, []fabric.Address{recent}) {
+		t.Errorf("the switch received %v, expected only %v", f.second.Addresses, recent)
 	}
 }
 
-func TestSwitchGetsEveryChangeAfterReplay(t *testing.T) {
+func TestResumedCursorGetsEveryChangeOfItsTenantSegments(t *testing.T) {
 	f := newFixture(t)
-	var received []fabric.Address
-	f.second.OnMessage = func(message wire.Message) {
-		if update, isUpdate := message.(*wire.Addresses); isUpdate {
-			received = append(received, update.Records...)
-		}
+	cursor, missed, later := f.disconnectSecondSwitch(), newAddress(1, 1, 1, 1), newAddress(1, 2, 1, 1)
+	f.send(f.first, newUpdate(missed, newAddress(2, 1, 1, 1)))
+	offered := f.resumeSecondSwitch(cursor)
+	f.send(f.first, newUpdate(later, newAddress(2, 2, 1, 1)))
+	if expected := []fabric.Address{missed, later}; !slices.Equal(f.second.Addresses, expected) || len(offered) > 0 {
+		t.Errorf("a switch without a Subscribe received %v and the offers %v, expected %v and none", f.second.Addresses, offered, expected)
 	}
-	during, after := newAddress(1, 1, 1, 1), newAddress(1, 2, 1, 1)
-	f.send(f.second, &wire.Replay{Since: f.GetFabricTime()})
-	f.send(f.first, newUpdate(during))
-	f.RunFor(peering.UnfilteredPeriod)
-	if f.send(f.first, newUpdate(after)); !slices.Equal(received, []fabric.Address{during}) {
-		t.Errorf("a switch without subscriptions received %v, expected only %v", received, during)
+}
+
+func TestCursorBehindTheLogGetsAnOffer(t *testing.T) {
+	const logSize = 16
+	f, update := newFixture(t), newUpdate()
+	f.reflector.parameters.LogSize = logSize
+	cursor := f.disconnectSecondSwitch()
+	for index := range logSize + 1 {
+		update.Records = append(update.Records, newAddress(1, index, 1, 1))
+	}
+	f.send(f.first, update)
+	if offered, expected := f.resumeSecondSwitch(cursor), newOffer(update.Records...).Segments; !slices.Equal(offered, expected) {
+		t.Errorf("the offers are %v, expected %v", offered, expected)
 	}
 }

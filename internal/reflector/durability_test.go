@@ -72,7 +72,7 @@ func TestSilentReplicaIsSentOneWindowOfClaims(t *testing.T) {
 		f.first.Send(update)
 		f.first.Send(&wire.Barrier{ID: uint64(batch)})
 	}
-	f.RunFor(replicaTimeout / 2)
+	f.RunFor(f.reflector.parameters.ReplicaTimeout / 2)
 	// The replica gets each record once as a change, and once more with a Barrier.
 	if requestedCount := len(replica.Addresses) - batchSize*batchCount; requestedCount < claimWindow || requestedCount >= 2*claimWindow || len(f.first.AcknowledgedIDs) > 0 {
 		t.Fatalf("%d claims await the replica with a window of %d; acknowledged IDs %v", requestedCount, claimWindow, f.first.AcknowledgedIDs)
@@ -81,7 +81,7 @@ func TestSilentReplicaIsSentOneWindowOfClaims(t *testing.T) {
 	for _, id := range barrierIDs {
 		replica.Send(&wire.BarrierAck{ID: id})
 	}
-	if f.RunFor(replicaTimeout / 2); len(f.first.AcknowledgedIDs) != batchCount {
+	if f.RunFor(f.reflector.parameters.ReplicaTimeout / 2); len(f.first.AcknowledgedIDs) != batchCount {
 		t.Errorf("%d of %d batches acknowledged", len(f.first.AcknowledgedIDs), batchCount)
 	}
 }

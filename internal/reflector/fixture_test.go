@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -20,7 +21,7 @@ var (
 	stranger     = peeringtest.NewIdentity(5)
 )
 
-// fixture is a serving reflector with both switches connected. It is also the reflector's store.
+// fixture is a serving reflector with both switches connected, which has skipped meshPeer. It is also the reflector's store.
 type fixture struct {
 	*peeringtest.Harness
 	reflector     *Reflector
@@ -61,18 +62,44 @@ func newFixture(tb testing.TB) *fixture {
 	tb.Helper()
 	f := newStartingFixture()
 	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
-	if f.RunFor(2 * time.Second); !f.reflector.GetStatus(f.Now).IsServing {
+	if f.RunFor(config.DefaultRecoveryTimeout); !f.reflector.GetStatus(f.Now).IsServing {
 		tb.Fatalf("the reflector does not serve: %+v", f.reflector.GetPeers(f.Now))
 	}
 	return f
 }
 
 func (f *fixture) connectSwitch(identity config.Peer, rack fabric.RackID) *peeringtest.Peer {
-	p := f.Connect(identity, wire.RoleSwitch)
-	f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready},
-		&wire.Signal{Kind: wire.CopiesComplete}, &wire.Signal{Kind: wire.UploadComplete})
+	p := f.OpenSession(identity, wire.RoleSwitch)
+	f.introduceSwitch(p, rack, peeringtest.NewIntroduction())
 	return p
 }
+
+func (f *fixture) introduceSwitch(p *peeringtest.Peer, rack fabric.RackID, introduction *wire.Introduction) {
+	f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, introduction, &wire.FeedMode{IsActive: true}, &wire.Signal{Kind: wire.Ready})
+}
+
+// raiseFloor connects meshPeer, which proves that the table has every tombstone below floor, states floor and disconnects.
+func (f *fixture) raiseFloor(floor fabric.Timestamp) {
+	p := f.Connect(meshPeer, wire.RoleReflector)
+	f.send(p, &wire.Progress{VerifiedAt: floor})
+	f.send(p, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	f.Disconnect(p)
+}
+
+// recordRequests returns the list to which p appends the tenant segments of each Subscribe.
+func recordRequests(p *peeringtest.Peer) *[]fabric.VNI {
+	var vnis []fabric.VNI
+	p.OnMessage = func(message wire.Message) {
+		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
+			for _, subscription := range request.Subscriptions {
+				vnis = append(vnis, subscription.VNI)
+			}
+		}
+	}
+	return &vnis
+}
+
+func (f *fixture) isServing() bool { return f.reflector.GetStatus(f.Now).IsServing }
 
 // send also waits for the messages' effects.
 func (f *fixture) send(p *peeringtest.Peer, messages ...wire.Message) {
@@ -89,3 +116,38 @@ func newAddress(vni fabric.VNI, index int, rack fabric.RackID, sequence fabric.S
 }
 
 func newUpdate(records ...fabric.Address) *wire.Addresses { return &wire.Addresses{Records: records} }
+
+func newCopy(records ...fabric.Address) *wire.Addresses {
+	return &wire.Addresses{IsBulk: true, Records: records}
+}
+
+// newJoin returns a request without digests.
+func newJoin(vnis ...fabric.VNI) *wire.Subscribe {
+	request := &wire.Subscribe{}
+	for _, vni := range vnis {
+		request.Subscriptions = append(request.Subscriptions, wire.Subscription{VNI: vni})
+	}
+	return request
+}
+
+// newOffer describes the tenant segment that consists of records.
+func newOffer(records ...fabric.Address) *wire.Offer {
+	s := table.NewSegment(records[0].VNI)
+	for index := range records {
+		s.Merge(&records[index])
+	}
+	return &wire.Offer{Segments: []wire.SegmentDigest{{VNI: s.VNI(), RecordCount: uint32(s.CountRecords()), Digest: s.GetRootDigest()}}}
+}
+
+// answerRequest sends records as the whole answer to a request for their tenant segment.
+func (f *fixture) answerRequest(p *peeringtest.Peer, records ...fabric.Address) {
+	f.send(p, newCopy(records...), (*wire.SegmentsComplete)(newOffer(records...)))
+}
+
+func listVNIs(count int) []fabric.VNI {
+	vnis := make([]fabric.VNI, count)
+	for index := range vnis {
+		vnis[index] = fabric.VNI(index + 1)
+	}
+	return vnis
+}

@@ -62,8 +62,8 @@ func TestSwitchCannotWriteAnotherRacksRoutes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			if name == "new address in an upload" {
-				// That needs a complete mesh, which is one without a configured peer.
-				f.reflector.neighbors = nil
+				// That needs a complete mesh.
+				f.send(f.Connect(meshPeer, wire.RoleReflector))
 			}
 			f.send(f.second, newUpdate(owned))
 			f.send(f.first, message)
@@ -78,11 +78,30 @@ func TestSwitchCannotWriteAnotherRacksRoutes(t *testing.T) {
 
 func TestIncompleteMeshAcceptsOnlyUncollectedCopiesOfAnotherRack(t *testing.T) {
 	f := newFixture(t)
-	f.reflector.retention.Horizon = 5
-	restored := newAddress(100, 1, 2, 5)
-	f.send(f.first, &wire.Addresses{IsBulk: true, Records: []fabric.Address{restored, newAddress(100, 2, 2, 4)}}, newUpdate(newAddress(100, 3, 2, 5)))
-	if refusedCount := f.getCounters().RefusedRoutes; refusedCount != 2 || !slices.Equal(f.second.Addresses, []fabric.Address{restored}) {
-		t.Errorf("refused %d routes, and the other switch received %v; expected 2 and %v", refusedCount, f.second.Addresses, restored)
+	f.raiseFloor(5)
+	restored, requested := newAddress(100, 1, 2, 5), recordRequests(f.first)
+	f.send(f.first, newCopy(restored, newAddress(100, 2, 2, 4)), newUpdate(newAddress(100, 3, 2, 5)))
+	status := f.reflector.GetStatus(f.Now)
+	if status.AddressCount != 1 || status.Counters.RefusedRoutes != 1 || !slices.Equal(f.second.Addresses, []fabric.Address{restored}) {
+		t.Errorf("the other switch received %v, expected %v and one refused route; status %+v", f.second.Addresses, restored, status)
+	}
+	if !slices.Equal(*requested, []fabric.VNI{100}) {
+		t.Errorf("requested %v, expected the tenant segment of the copy below the floor", *requested)
+	}
+}
+
+func TestReplicationWithoutExactlyOneIntroductionClosesSession(t *testing.T) {
+	for name, messages := range map[string][]wire.Message{
+		"none": {newCopy(newAddress(100, 1, 1, 5))},
+		"two":  {peeringtest.NewIntroduction(), peeringtest.NewIntroduction()},
+	} {
+		f := newFixture(t)
+		p := f.OpenSession(firstSwitch, wire.RoleSwitch)
+		p.Send(&wire.Hello{Racks: []fabric.RackID{1}})
+		f.send(p, messages...)
+		if count := f.reflector.GetStatus(f.Now).AddressCount; !p.IsClosed || f.second.IsClosed || count != 0 {
+			t.Errorf("%s: closed: sender %t, other switch %t; %d addresses", name, p.IsClosed, f.second.IsClosed, count)
+		}
 	}
 }
 
@@ -135,19 +154,19 @@ func TestFeedFollowsSubscriptions(t *testing.T) {
 }
 
 func FuzzReflectorInput(f *testing.F) {
-	var all peeringtest.Program
 	for index, sender := range []config.Peer{firstSwitch, meshPeer} {
+		all := peeringtest.Program{}.AppendDatagram(byte(index), node.LivenessChannel, encodeBFD())
+		all = all.AppendDatagram(byte(index), node.LivenessChannel, []byte("EVPN?"))
 		attachment := fabric.Attachment{Rack: 1, Switch: sender.RouterID, Sequence: 1, Endpoint: sender.Address, State: fabric.LinkUp}
 		for _, message := range peeringtest.ListSampleMessages(newAddress(100, 1, 1, 5), attachment) {
 			f.Add([]byte(peeringtest.Program{}.AppendMessages(byte(index), sender.RouterID, message)))
 			all = all.AppendMessages(byte(index), sender.RouterID, message)
 		}
-		all = all.AppendDatagram(byte(index), node.LivenessChannel, encodeBFD())
+		f.Add([]byte(all))
 	}
-	f.Add([]byte(all))
 	f.Fuzz(func(t *testing.T, program []byte) {
 		running := newFixture(t)
-		running.send(running.second, newUpdate(newAddress(100, 1, 2, 1)), &wire.SubscribeAll{})
+		running.send(running.second, newUpdate(newAddress(100, 1, 2, 1)), &wire.Hello{Racks: []fabric.RackID{2}, ImportsAll: true}, newJoin(100))
 		mesh := running.Connect(meshPeer, wire.RoleReflector)
 		running.RunProgram(program, []fabric.Endpoint{firstSwitch.Address, meshPeer.Address, stranger.Address}, []*peeringtest.Peer{running.first, mesh})
 		r, liveCount := running.reflector, 0

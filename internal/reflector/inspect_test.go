@@ -18,17 +18,18 @@ func (f *fixture) expectReasons(t *testing.T, expected ...node.Reason) {
 
 func TestUnsettledReflectorNamesItsPeerOrDisk(t *testing.T) {
 	meshDown := node.Reason{Kind: node.ReasonSessionDown, Peer: meshPeer.RouterID}
-	newStartingFixture().expectReasons(t, node.Reason{Kind: node.ReasonCatchingUp}, meshDown,
+	newStartingFixture().expectReasons(t, node.Reason{Kind: node.ReasonCatchingUp}, node.Reason{Kind: node.ReasonSourceAwaited, Peer: meshPeer.RouterID},
+		node.Reason{Kind: node.ReasonSourceAwaited, Peer: firstSwitch.RouterID}, node.Reason{Kind: node.ReasonSourceAwaited, Peer: secondSwitch.RouterID}, meshDown,
 		node.Reason{Kind: node.ReasonSessionDown, Peer: firstSwitch.RouterID}, node.Reason{Kind: node.ReasonSessionDown, Peer: secondSwitch.RouterID})
 
-	f := newFixture(t)
-	f.expectReasons(t, meshDown)
+	f, meshSkipped := newFixture(t), node.Reason{Kind: node.ReasonSourceSkipped, Peer: meshPeer.RouterID}
+	f.expectReasons(t, meshSkipped, meshDown)
 	f.isDiskHeld = true
 	f.send(f.first, newUpdate(newAddress(7, 1, 1, 1)))
 	f.RunFor(time.Second)
 	f.finishCommit(errors.New("no space left on device"))
-	f.expectReasons(t, node.Reason{Kind: node.ReasonDiskFailing}, meshDown)
+	f.expectReasons(t, node.Reason{Kind: node.ReasonDiskFailing}, meshSkipped, meshDown)
 	f.isDiskHeld = false
 	f.RunFor(time.Second)
-	f.expectReasons(t, meshDown)
+	f.expectReasons(t, meshSkipped, meshDown)
 }

@@ -1,44 +1,53 @@
 package reflector
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
-func TestJointStartFetchesOffersOnlyIfNodeIsMissing(t *testing.T) {
-	for name, test := range map[string]struct {
-		hasMeshPeer, isRemoteSwitchMissing, isFetchExpected bool
-		secondLinkState                                     fabric.LinkState
-	}{
-		"every node is present":      {hasMeshPeer: true, secondLinkState: fabric.LinkUp},
-		"a reflector is missing":     {secondLinkState: fabric.LinkUp, isFetchExpected: true},
-		"a switch has no link":       {hasMeshPeer: true, secondLinkState: fabric.LinkDown, isFetchExpected: true},
-		"a peer's switch is missing": {hasMeshPeer: true, secondLinkState: fabric.LinkUp, isRemoteSwitchMissing: true, isFetchExpected: true},
-	} {
+func TestJointStartFetchesEachTenantSegmentFromOneSwitch(t *testing.T) {
+	for name, hasMeshPeer := range map[string]bool{"every node is present": true, "a reflector is missing": false} {
 		t.Run(name, func(t *testing.T) {
-			f, isFetched := newStartingFixture(), false
-			if test.hasMeshPeer {
-				f.Connect(meshPeer, wire.RoleReflector).Send(&wire.Status{NeedsCopies: test.isRemoteSwitchMissing})
+			f := newStartingFixture()
+			if hasMeshPeer {
+				f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.Status{})
 			}
-			for index, identity := range []config.Peer{firstSwitch, secondSwitch} {
-				p, rack := f.Connect(identity, wire.RoleSwitch), fabric.RackID(1+index)
-				p.OnMessage = func(message wire.Message) {
-					_, isSubscribe := message.(*wire.Subscribe)
-					isFetched = isFetched || isSubscribe
-				}
-				attachment := fabric.Attachment{
-					Rack: rack, Switch: identity.RouterID, Sequence: 1, Endpoint: identity.Address, State: []fabric.LinkState{fabric.LinkUp, test.secondLinkState}[index],
-				}
-				f.send(p, &wire.Hello{Racks: []fabric.RackID{rack}}, &wire.Attachments{Records: []fabric.Attachment{attachment}},
-					&wire.Offer{Segments: []wire.SegmentDigest{{VNI: 1, Digest: 1}}})
+			// Only the switches have the addresses of rack 3.
+			records := make([]fabric.Address, 2*f.reflector.parameters.ExclusivePullCount)
+			for index := range records {
+				records[index] = newAddress(1, index, 3, 1)
 			}
-			if f.RunFor(3 * time.Second); isFetched != test.isFetchExpected {
-				t.Errorf("isFetched is %t, expected %t", isFetched, test.isFetchExpected)
+			first, second := f.OpenSession(firstSwitch, wire.RoleSwitch), f.OpenSession(secondSwitch, wire.RoleSwitch)
+			fromFirst, fromSecond := recordRequests(first), recordRequests(second)
+			for index, p := range []*peeringtest.Peer{first, second} {
+				f.send(p, &wire.Hello{Racks: []fabric.RackID{fabric.RackID(1 + index)}}, peeringtest.NewIntroduction(), newOffer(records...))
+			}
+			if f.RunFor(config.DefaultRecoveryTimeout + time.Second); f.isServing() {
+				t.Fatal("the reflector serves without the offered tenant segment")
+			}
+			f.answerRequest(first, records...)
+			if status := f.reflector.GetStatus(f.Now); !status.IsServing || status.AddressCount != len(records) || len(*fromFirst) != 1 || len(*fromSecond) != 0 {
+				t.Errorf("requested %v and %v, expected one request; status %+v", *fromFirst, *fromSecond, status)
 			}
 		})
+	}
+}
+
+func TestServingReflectorFetchesOffersOnlyIfReflectorIsMissing(t *testing.T) {
+	f := newFixture(t)
+	neighbor, requested := f.Connect(meshPeer, wire.RoleReflector), recordRequests(f.first)
+	f.send(neighbor, &wire.Status{IsServing: true})
+	if f.send(f.first, newOffer(newAddress(1, 1, 3, 1))); len(*requested) > 0 {
+		t.Fatalf("requested %v in a complete mesh, expected nothing", *requested)
+	}
+	f.Disconnect(neighbor)
+	if f.send(f.first, newOffer(newAddress(1, 1, 3, 1))); !slices.Equal(*requested, []fabric.VNI{1}) {
+		t.Errorf("requested %v in an incomplete mesh, expected VNI 1", *requested)
 	}
 }

@@ -18,7 +18,7 @@ func TestOnlyUnheardThirdPartyRackIsWithdrawn(t *testing.T) {
 			const addressCount = 2 * orphanBudget
 			for index := range addressCount {
 				record := newAddress(fabric.VNI(100+index%8), index, test.rack, 5)
-				f.reflector.applyAddress(f.Now, f.reflector.addresses.getOrCreate(record.VNI), &record, nil, false)
+				f.reflector.server.MergeAddress(f.Now, &record)
 			}
 			if test.isMeshComplete {
 				settings := f.reflector.config
