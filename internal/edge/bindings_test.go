@@ -70,7 +70,7 @@ func TestSolicitationIsAnsweredOnlyFromACurrentBinding(t *testing.T) {
 	f.expectAnswer(t, "older binding after a newer one", request, remoteMAC)
 	f.expectAnswer(t, "duplicate address detection", newSolicitation(fabric.IP{}, 0), 0)
 
-	status := wire.Status{IsServing: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}
+	status := wire.Status{IsServing: true, HasView: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}
 	f.send(&status)
 	f.expectAnswer(t, "incomplete mesh", request, 0)
 	status.IsMeshComplete = true
@@ -156,8 +156,12 @@ func TestIsolatedSwitchNeitherAdvertisesNorExpiresBindings(t *testing.T) {
 
 	f.connectReflector()
 	f.injectDatagram(node.DataChannel, rackHost.Address, oldReplies[0])
+	if len(f.reflector.Bindings) > 0 {
+		t.Fatalf("advertised %+v after reconnection", f.reflector.Bindings)
+	}
+	f.send(&wire.Subscribe{Subscriptions: []wire.Subscription{{VNI: testVNI}}})
 	if expected := newBindingUpdate(guestIP, localMAC, localRack, 1).Records; !slices.Equal(f.reflector.Bindings, expected) {
-		t.Fatalf("sent %+v after reconnection, expected only the upload of %+v", f.reflector.Bindings, expected)
+		t.Fatalf("sent %+v after reconnection, expected only the copy of %+v", f.reflector.Bindings, expected)
 	}
 	if f.runGuest(2*time.Second, true, true); f.reflector.Bindings[len(f.reflector.Bindings)-1].IP != serviceIPv6 {
 		t.Errorf("sent %+v, expected the IP that was announced before the isolation", f.reflector.Bindings)
@@ -196,10 +200,7 @@ func TestMigratedIPv6OnlyVMIsProbedOnceItsBindingsArrive(t *testing.T) {
 	f := newConvergedFixture(t)
 	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, packet.AppendRARP(nil, otherMAC)))
 	f.send(newAddressUpdate(otherMAC, 0, 1), newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 1))
-	if !slices.ContainsFunc(f.takeFrames(rackHost.Address), func(frame []byte) bool {
-		probe, _ := packet.DecodeND(frame)
-		return probe.TargetIP == serviceIPv6 && packet.GetDestination(frame) == otherMAC
-	}) {
+	if !f.takeIPv6Probe(otherMAC) {
 		t.Error("the VM was not probed at its IPv6 address")
 	}
 }
@@ -226,4 +227,25 @@ func TestStaticSegmentIsAdvertisedUntilItIsRemoved(t *testing.T) {
 			t.Errorf("with static segments %v the switch sent %+v, expected one record with rack %d", step.segments, sent, step.expected)
 		}
 	}
+}
+
+func TestMigratedIPv6OnlyVMIsProbedOnceItsTenantSegmentIsJoined(t *testing.T) {
+	const vni = testVNI + 1
+	f, address, binding := newConvergedFixture(t), newAddressUpdate(otherMAC, 0, 1), newBindingUpdate(serviceIPv6, otherMAC, remoteRack, 1)
+	f.reflector.OnMessage, address.IsBulk, binding.IsBulk, address.Records[0].VNI, binding.Records[0].VNI = nil, true, true, vni, vni
+	f.injectDatagram(node.DataChannel, rackHost.Address,
+		packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: vni, Frame: packet.AppendRARP(nil, otherMAC)}))
+	f.reflector.Send(address)
+	f.reflector.Send(binding)
+	if f.send(newAnswerEnd(vni)); !f.takeIPv6Probe(otherMAC) {
+		t.Error("the VM was not probed at its IPv6 address")
+	}
+}
+
+// takeIPv6Probe reports whether the rack was sent a solicitation of serviceIPv6 for mac.
+func (f *fixture) takeIPv6Probe(mac fabric.MAC) bool {
+	return slices.ContainsFunc(f.takeFrames(rackHost.Address), func(frame []byte) bool {
+		probe, _ := packet.DecodeND(frame)
+		return probe.TargetIP == serviceIPv6 && packet.GetDestination(frame) == mac
+	})
 }

@@ -5,25 +5,25 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
-func TestReplayDoesNotRestoreCollectedAddress(t *testing.T) {
+func TestStreamBehindTheFloorDoesNotRestoreCollectedAddress(t *testing.T) {
 	f := newConvergedFixture(t)
 	withdrawnAt, tombstone := f.edge.clock.Read(f.Now), remoteAddress
 	tombstone.Withdraw(withdrawnAt, false)
-	status := wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}
-	status.Retention = node.Retention{VerifiedAt: withdrawnAt.Add(time.Minute)}
-	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &status)
-	status.Retention.Horizon = status.Retention.VerifiedAt
-	f.send(&status)
+	floor := withdrawnAt.Add(time.Minute)
+	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
 	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
 		t.Fatal("the tombstone was not collected")
 	}
 
-	f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{tombstone, remoteAddress}})
-	if info, _ := f.edge.GetAddress(remoteAddress.Key); info.Location() != fabric.NoRack {
-		t.Errorf("the deleted address is in rack %d again", info.Location())
+	behind := f.addReflector(t)
+	for _, isBulk := range []bool{false, true} {
+		behind.Send(&wire.Addresses{IsBulk: isBulk, Records: []fabric.Address{tombstone, remoteAddress}})
+		f.RunFor(settleTime)
+		if info, _ := f.edge.GetAddress(remoteAddress.Key); info.Location() != fabric.NoRack || behind.IsClosed {
+			t.Errorf("with IsBulk %t the deleted address is in rack %d, and the session is closed: %t", isBulk, info.Location(), behind.IsClosed)
+		}
 	}
 }

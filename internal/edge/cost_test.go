@@ -12,6 +12,8 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -40,19 +42,57 @@ func generateReferenceTable() (records []fabric.Address) {
 	return records
 }
 
-func newLoadedSwitch(records []fabric.Address) *Switch {
+// discardingTransport is the replica.Transport of a feed without a connection.
+type discardingTransport struct{}
+
+func (discardingTransport) Send(wire.Message) {}
+
+func deliverMessages(b *testing.B, f *feed, messages ...wire.Message) {
+	for _, message := range messages {
+		if _, err := f.replica.HandleMessage(0, message); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// newLoadedSwitch returns a switch with records, and three feeds that are subscribed to their tenant segments.
+func newLoadedSwitch(b *testing.B, records []fabric.Address) *Switch {
 	settings := config.Switch{
 		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID},
-		Reflectors: []config.Peer{reflectorPeer}, Links: []config.Link{{Rack: localRack, Address: rackHost.Address}},
+		Reflectors: []config.Peer{reflectorPeer, standbyPeer, stranger}, Links: []config.Link{{Rack: localRack, Address: rackHost.Address}},
 	}
 	settings.ApplyDefaults()
 	s := New(settings, node.Environment{Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler)})
+	var complete wire.SegmentsComplete
 	for rank := 1; rank <= benchmarkSegments; rank++ {
-		s.markComplete(0, s.join(0, fabric.VNI(9*rank)))
+		complete.Segments = append(complete.Segments, wire.SegmentDigest{VNI: s.join(0, fabric.VNI(9*rank)).VNI()})
 	}
-	s.receiveAddresses(0, s.feeds[0], &wire.Addresses{IsBulk: true, Records: records})
-	s.hasTable = true
+	for index, f := range s.feeds {
+		f.replica.OpenSession(0, discardingTransport{})
+		deliverMessages(b, f, peeringtest.NewIntroduction(), &wire.Readiness{IsComplete: true})
+		s.addresses.replica.Advance(0)
+		if f.replica.Flush(); index == 0 {
+			f.replica.SetRank(replica.Active)
+			deliverMessages(b, f, &wire.Addresses{IsBulk: true, Records: records})
+		}
+		deliverMessages(b, f, &complete)
+		s.addresses.replica.Advance(0)
+	}
+	if s.hasTable = true; s.addresses.liveCount != len(records) {
+		b.Fatalf("the table has %d addresses, expected %d", s.addresses.liveCount, len(records))
+	}
 	return s
+}
+
+// deliverBatches gives each switch batches[index], unless it is nil, from the feed with that index.
+func deliverBatches(b *testing.B, switches []*Switch, batches [3]*wire.Addresses) {
+	for _, s := range switches {
+		for index, batch := range batches {
+			if batch != nil {
+				deliverMessages(b, s.feeds[index], batch)
+			}
+		}
+	}
 }
 
 // BenchmarkColdMoves applies one batch of moves to each of several full-size switches, and then evicts
@@ -62,7 +102,7 @@ func BenchmarkColdMoves(b *testing.B) {
 	records, random := generateReferenceTable(), rand.New(rand.NewPCG(2, 2))
 	switches, eviction := make([]*Switch, coldSwitchCount), make([]byte, evictionSize)
 	for index := range switches {
-		switches[index] = newLoadedSwitch(records)
+		switches[index] = newLoadedSwitch(b, records)
 	}
 	runtime.GC()
 	sequence := fabric.Sequence(1)
@@ -80,18 +120,14 @@ func BenchmarkColdMoves(b *testing.B) {
 					sequence++
 					message.Records[index] = fabric.Address{Key: records[random.IntN(len(records))].Key, Sequence: sequence, Rack: fabric.RackID(2 + random.IntN(benchmarkRacks))}
 				}
-				due := []*wire.Addresses{&message}
+				due := [3]*wire.Addresses{&message}
 				for index := range standby {
 					if standby[index].Records = append(standby[index].Records, message.Records...); step%standbyRatio == index*standbyRatio/2 {
-						due, standby[index].Records = append(due, &wire.Addresses{Records: standby[index].Records}), nil
+						due[1+index], standby[index].Records = &wire.Addresses{Records: standby[index].Records}, nil
 					}
 				}
 				startedAt := getThreadCPUTime(b)
-				for _, s := range switches {
-					for _, update := range due {
-						s.receiveAddresses(0, s.feeds[0], update)
-					}
-				}
+				deliverBatches(b, switches, due)
 				elapsed += getThreadCPUTime(b) - startedAt
 			}
 			last := message.Records[batchSize-1]

@@ -26,6 +26,7 @@ var (
 	remoteSwitch  = peeringtest.NewIdentity(3)
 	rackHost      = peeringtest.NewIdentity(4)
 	stranger      = peeringtest.NewIdentity(5)
+	standbyPeer   = peeringtest.NewIdentity(6)
 
 	localAddress     = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: localMAC}, Rack: localRack, Sequence: 1, IP: 1}
 	remoteAddress    = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC}, Rack: remoteRack, Sequence: 1, IP: 2}
@@ -72,14 +73,40 @@ func newFixture(tb testing.TB, messages ...wire.Message) *fixture {
 func (f *fixture) connectReflector() {
 	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
 	answerSubscriptions(f.reflector)
-	f.send(&wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Addresses{Records: []fabric.Address{localAddress}})
+	f.reflector.Send(&wire.Addresses{Records: []fabric.Address{localAddress}})
+	f.send(newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+}
+
+// addReflector configures and connects a second reflector, which has sent only its Introduction.
+func (f *fixture) addReflector(t *testing.T) *peeringtest.Peer {
+	t.Helper()
+	settings := f.edge.config
+	settings.Reflectors = []config.Peer{reflectorPeer, standbyPeer}
+	if err := f.edge.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+	f.RunFor(settleTime)
+	return f.Connect(standbyPeer, wire.RoleReflector)
+}
+
+func newServingStatus(component ...config.Peer) *wire.Status {
+	status := &wire.Status{IsServing: true, HasView: true, IsMeshComplete: true}
+	for _, reflector := range component {
+		status.Component = append(status.Component, reflector.RouterID)
+	}
+	return status
+}
+
+// newAnswerEnd ends the answer to a request for vni. Its digest is that of an empty table.
+func newAnswerEnd(vni fabric.VNI) *wire.SegmentsComplete {
+	return &wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: vni}}}
 }
 
 func answerSubscriptions(reflector *peeringtest.Peer) {
 	reflector.OnMessage = func(message wire.Message) {
 		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
 			for _, subscription := range request.Subscriptions {
-				reflector.Send(&wire.SegmentsComplete{VNIs: []fabric.VNI{subscription.VNI}})
+				reflector.Send(newAnswerEnd(subscription.VNI))
 			}
 		}
 	}

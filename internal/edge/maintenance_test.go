@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -60,25 +58,18 @@ type saturatedHost struct{}
 func (saturatedHost) GetRunQueueDepth(fabric.Instant) int { return 4 }
 func (saturatedHost) HasUnreadInput() bool                { return false }
 
-func TestDrainedReflectorEndsPostponementOnSaturatedHost(t *testing.T) {
-	f, standbyPeer := newFixture(t), peeringtest.NewIdentity(6)
+func TestSaturatedHostLeavesDrainedReflector(t *testing.T) {
+	f, status := newFixture(t), newServingStatus(reflectorPeer, standbyPeer)
 	f.edge.stall.Host = saturatedHost{}
-	settings := f.edge.config
-	settings.Reflectors = []config.Peer{reflectorPeer, standbyPeer}
-	if err := f.edge.Reconfigure(f.Now, settings); err != nil {
-		t.Fatal(err)
-	}
-	status := wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID, standbyPeer.RouterID}}
-	f.send(&status)
-	standby := f.Connect(standbyPeer, wire.RoleReflector)
+	standby := f.addReflector(t)
 	answerSubscriptions(standby)
-	standby.Send(&status)
-	for _, expected := range []string{"syncing", "synchronized"} {
+	standby.Send(status)
+	standby.Send(&wire.Readiness{IsComplete: true})
+	for _, status.IsDrained = range []bool{false, true} {
+		f.send(status)
 		f.RunFor(time.Second)
-		if peer := f.edge.GetPeers(f.Now)[1]; peer.State != expected {
-			t.Errorf("with drained %t, the other feed is %s, expected %s", status.IsDrained, peer.State, expected)
+		if peers := f.edge.GetPeers(f.Now); peers[1].State != "synchronized" || peers[1].IsActive != status.IsDrained || peers[0].IsActive == status.IsDrained {
+			t.Errorf("with drained %t the feeds are %+v, expected a synchronized second feed that is active only during the drain", status.IsDrained, peers)
 		}
-		status.IsDrained = true
-		f.send(&status)
 	}
 }

@@ -30,7 +30,7 @@ func TestAddedLinkWaitsForTheSegmentsOfItsRack(t *testing.T) {
 		t.Errorf("the link counts %d addresses, expected the one that the table had in its rack", added.limits.addressCount)
 	}
 	f.reflector.OnMessage = nil
-	for _, message := range []wire.Message{&wire.RackSegments{}, &wire.RackSegments{VNIs: []fabric.VNI{7}, IsFinal: true}, &wire.SegmentsComplete{VNIs: []fabric.VNI{7}}} {
+	for _, message := range []wire.Message{&wire.RackSegments{}, &wire.RackSegments{VNIs: []fabric.VNI{7}, IsFinal: true}, newAnswerEnd(7)} {
 		if state := added.bfd.GetState(); state != bfd.AdminDown {
 			t.Fatalf("the link is %v before %T", state, message)
 		}

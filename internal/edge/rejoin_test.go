@@ -4,34 +4,44 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
-func TestJoinAwaitsAnotherSideButNoReflectorThatHasJustCaughtUp(t *testing.T) {
-	for _, step := range []struct {
-		name                                     string
-		wasCatchingUp, isComplete, isJoinAwaited bool
-	}{
-		{"caught up from a complete table", true, true, false},
-		{"caught up without one", true, false, true},
-		{"served before the session", false, true, true},
+func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
+	const vni = testVNI + 1
+	for name, test := range map[string]struct{ isComplete, isUnreached bool }{
+		"reached and catching up":   {false, false},
+		"reached and complete":      {true, false},
+		"unreached and catching up": {false, true},
+		"unreached and complete":    {true, true},
 	} {
-		f, identity := newFixture(t), peeringtest.NewIdentity(6)
-		f.edge.feeds = append(f.edge.feeds, &feed{Peer: identity, edge: f.edge, index: 1, bit: 2})
-		f.RunFor(settleTime)
-		second, status := f.Connect(identity, wire.RoleReflector), wire.Status{Component: []fabric.RouterID{identity.RouterID}}
-		if step.wasCatchingUp {
-			second.Send(&status)
-			f.RunFor(settleTime)
-		}
-		status.IsServing, status.IsComplete = true, step.isComplete
-		second.Send(&status)
-		f.RunFor(settleTime)
+		t.Run(name, func(t *testing.T) {
+			f, readiness := newFixture(t), wire.Readiness{IsComplete: true}
+			second := f.addReflector(t)
+			second.Send(&wire.Status{IsServing: test.isComplete, Component: []fabric.RouterID{standbyPeer.RouterID}})
+			if second.Send(&wire.Readiness{IsComplete: test.isComplete}); test.isUnreached {
+				readiness.Unreached = []fabric.RouterID{standbyPeer.RouterID}
+			}
+			older := remoteAddress
+			older.VNI = vni
+			f.send(&readiness, &wire.RackSegments{VNIs: []fabric.VNI{vni}}, &wire.Addresses{Records: []fabric.Address{older}})
+			f.RunFor(2 * f.edge.config.RecoveryTimeout)
+			tenant := f.edge.addresses.segments.Get(vni)
+			if _, isKnown := f.edge.GetAddress(older.Key); (tenant.state == node.SegmentJoining) != test.isUnreached || isKnown == test.isUnreached {
+				t.Fatalf("the state is %v and the first answer is in effect: %t; expected the join to wait: %t", tenant.state, isKnown, test.isUnreached)
+			}
 
-		f.send(&wire.RackSegments{VNIs: []fabric.VNI{testVNI + 1}})
-		if isJoinAwaited := f.edge.addresses.segments.Get(testVNI+1).staged != nil; isJoinAwaited != step.isJoinAwaited {
-			t.Errorf("%s: the join waits for the silent reflector: %v, expected %v", step.name, isJoinAwaited, step.isJoinAwaited)
-		}
+			newer := older
+			newer.Sequence, newer.Rack = 2, otherRack
+			second.Send(&wire.Readiness{IsComplete: true})
+			f.RunFor(settleTime)
+			second.Send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{newer}})
+			second.Send(newAnswerEnd(vni))
+			f.RunFor(settleTime)
+			if info, _ := f.edge.GetAddress(newer.Key); tenant.state != node.SegmentComplete || info.Address != newer {
+				t.Errorf("after both answers the state is %v with %+v, expected a complete join with %+v", tenant.state, info.Address, newer)
+			}
+		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -20,10 +19,9 @@ func TestCollectionIsDelayedInProportionToTheTable(t *testing.T) {
 			records[index] = fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + fabric.MAC(index)}, Rack: remoteRack, Sequence: 1}
 		}
 		records[0].Withdraw(horizon/2, false)
-		status := wire.Status{IsServing: true, IsMeshComplete: true, Component: []fabric.RouterID{reflectorPeer.RouterID}, Retention: node.Retention{VerifiedAt: horizon}}
-		f := newFixture(t, &wire.Addresses{IsBulk: true, Records: records}, &status)
-		f.edge.aging.phase, status.Retention.Horizon = 0.5, horizon
-		f.reflector.Send(&status)
+		f := newFixture(t, &wire.Addresses{IsBulk: true, Records: records}, &wire.Progress{VerifiedAt: horizon})
+		f.edge.aging.phase = 0.5
+		f.reflector.Send(&wire.Progress{VerifiedAt: horizon, Floor: horizon})
 
 		startedAt, tenant := f.Now, f.edge.addresses.segments.Get(testVNI)
 		if tenant.CountTombstones() != 1 && step.expectedDelay > 0 {

@@ -1,12 +1,14 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
 )
 
 // overloadedHost has a run queue that defers detections by seconds.
@@ -14,24 +16,56 @@ type overloadedHost struct{ saturatedHost }
 
 func (overloadedHost) GetRunQueueDepth(fabric.Instant) int { return 20 }
 
+// maxIsolationDelay is the promised time within which a switch knows that it is cut off.
+const maxIsolationDelay = 500 * time.Millisecond
+
+func (f *fixture) announceVM() {
+	announcement := packet.Announcement{Key: fabric.Key{VNI: testVNI, MAC: localMAC + 8}, Sequence: 1, IP: 9}
+	f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+		Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{announcement},
+	}))
+}
+
 func TestSaturatedHostOriginatesNothingWhileReflectorsAreSilent(t *testing.T) {
+	for _, silence := range []time.Duration{400 * time.Millisecond, maxIsolationDelay} {
+		t.Run(silence.String(), func(t *testing.T) { testOriginationAfterSilence(t, silence) })
+	}
+}
+
+func testOriginationAfterSilence(t *testing.T, silence time.Duration) {
 	f := newConvergedFixture(t)
 	f.edge.stall.Host = overloadedHost{}
-	announce := func() {
-		announcement := packet.Announcement{Key: fabric.Key{VNI: testVNI, MAC: localMAC + 8}, Sequence: 1, IP: 9}
-		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
-			Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{announcement},
-		}))
-	}
 	// The harness exchanges nothing with a closed peer, and does not tell the switch.
 	f.reflector.IsClosed = true
-	f.RunFor(400 * time.Millisecond)
-	if announce(); !f.edge.isServing || f.edge.counters.Advertised != 0 {
+	f.RunFor(silence)
+	if f.announceVM(); !f.edge.isServing || f.edge.counters.Advertised != 0 {
 		t.Fatalf("isServing is %t after %d advertisements, expected true after 0", f.edge.isServing, f.edge.counters.Advertised)
 	}
 	f.reflector.IsClosed = false
 	f.RunFor(settleTime)
-	if announce(); f.edge.counters.Advertised != 1 {
+	if f.announceVM(); f.edge.counters.Advertised != 1 {
 		t.Errorf("%d advertisements after the silence, expected 1", f.edge.counters.Advertised)
+	}
+}
+
+func TestRouteFromBeforeAnInterruptionIsNotSentInTheNextLeaseEpoch(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.edge.stall.Host = overloadedHost{}
+	var epochs []uint32
+	f.reflector.OnMessage = func(message wire.Message) {
+		if lease, isLease := message.(*wire.Lease); isLease {
+			epochs = append(epochs, lease.Epoch)
+		}
+	}
+	// The reflector acknowledges no route, and its own packets still arrive.
+	f.reflector.DropsDatagrams = true
+	f.announceVM()
+	f.RunFor(time.Second)
+	f.reflector.DropsDatagrams = false
+	if f.RunFor(3 * time.Second); !slices.Equal(epochs, []uint32{0}) || len(f.reflector.Addresses) != 1 {
+		t.Fatalf("sent %v in the epochs %v, expected one route in epoch 0", f.reflector.Addresses, epochs)
+	}
+	if f.announceVM(); !slices.Equal(epochs, []uint32{0, 1}) {
+		t.Errorf("the epochs of the routes are %v after a new announcement, expected 0 and 1", epochs)
 	}
 }

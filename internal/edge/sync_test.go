@@ -1,57 +1,81 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
+
+func newDifferingOffer(vni fabric.VNI) *wire.Offer {
+	return &wire.Offer{Segments: []wire.SegmentDigest{{VNI: vni, RecordCount: 1, Digest: 1}}}
+}
+
+// reopenSession replaces the session with the reflector by one without an Introduction.
+func (f *fixture) reopenSession(onMessage func(wire.Message)) {
+	f.Disconnect(f.reflector)
+	f.RunFor(2 * settleTime)
+	f.reflector = f.OpenConnection(reflectorPeer, wire.RoleReflector)
+	f.reflector.OnMessage = onMessage
+	f.RunFor(settleTime)
+}
 
 func TestJoinThatOvertakesDoesNotEndTheSynchronization(t *testing.T) {
 	f, joined := newFixture(t), localAddress
 	f.reflector.OnMessage, joined.VNI = nil, testVNI+1
-	f.send(&wire.Signal{Kind: wire.ResyncRequired}, &wire.Addresses{Records: []fabric.Address{joined}})
-	if f.send(&wire.SegmentsComplete{VNIs: []fabric.VNI{joined.VNI}}); !f.edge.feeds[0].isSyncing() {
-		t.Fatal("the answer to the join has ended the synchronization")
+	f.send(newDifferingOffer(testVNI), &wire.Addresses{Records: []fabric.Address{joined}})
+	copied := table.NewSegment(joined.VNI)
+	copied.Merge(&joined)
+	f.send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: joined.VNI, RecordCount: 1, Digest: copied.GetRootDigest()}}})
+	if state := f.edge.GetPeers(f.Now)[0].State; state != "syncing" {
+		t.Fatalf("the feed is %s after the answer to the join, expected syncing", state)
 	}
-	if f.send(&wire.SegmentsComplete{VNIs: []fabric.VNI{testVNI}}); f.edge.feeds[0].isSyncing() {
+	if f.send(newAnswerEnd(testVNI)); f.edge.GetPeers(f.Now)[0].State != "synchronized" {
 		t.Error("the synchronization continues after its last answer")
 	}
 }
 
-func TestReplayIsRequestedOnceAndBeforeTheStatus(t *testing.T) {
-	f, replayCount := newFixture(t), 0
-	f.edge.HandleDisconnect(f.Now, f.edge.feeds[0].connection.Connection)
-	f.reflector.IsClosed = true
-	f.RunFor(2 * settleTime)
-	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
-	if state := f.edge.feeds[0].earlyReplay; state != replayRequested {
-		t.Fatalf("earlyReplay is %d before the Status, expected %d", state, replayRequested)
-	}
-	f.reflector.OnMessage = func(message wire.Message) {
-		if _, isReplay := message.(*wire.Replay); isReplay {
-			replayCount++
+func TestCursorIsSentOnceAndBeforeTheStatus(t *testing.T) {
+	cursor := wire.Cursor{Incarnation: peeringtest.NewIntroduction().Incarnation, Index: 7, OfferedCount: 1}
+	f := newFixture(t, &wire.Progress{Cursor: cursor})
+	var cursors []wire.Cursor
+	var followed []fabric.VNI
+	requestCount := 0
+	onMessage := func(message wire.Message) {
+		switch message := message.(type) {
+		case *wire.Follow:
+			followed = append(followed, message.VNIs...)
+		case *wire.Introduction:
+			cursors = append(cursors, message.Cursor)
+		case *wire.Subscribe:
+			requestCount++
 		}
 	}
-	f.send(&wire.Status{IsServing: true}, &wire.Signal{Kind: wire.ReplayComplete})
-	if phase := f.edge.feeds[0].phase; phase != phaseComparing || replayCount != 0 {
-		t.Errorf("the phase is %d after %d further replays, expected %d after none", phase, replayCount, phaseComparing)
+	f.reopenSession(onMessage)
+	if !slices.Equal(cursors, []wire.Cursor{cursor}) || !slices.Equal(followed, []fabric.VNI{testVNI}) {
+		t.Fatalf("before the Status the switch sent the cursors %v for %v, expected %v for VNI %d", cursors, followed, cursor, testVNI)
+	}
+	f.send(peeringtest.NewIntroduction(), newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+	if !f.edge.isServing || len(cursors) != 1 || requestCount != 0 {
+		t.Errorf("isServing is %t after %d cursors and %d requests, expected true after 1 and 0", f.edge.isServing, len(cursors), requestCount)
 	}
 }
 
-func TestSaturatedHostJoinsBeforeItCompares(t *testing.T) {
+func TestSaturatedHostJoinsBeforeItsComparisonEnds(t *testing.T) {
 	f, joined := newFixture(t), localAddress
-	f.edge.HandleDisconnect(f.Now, f.edge.feeds[0].connection.Connection)
-	f.reflector.IsClosed, f.edge.stall.Host, joined.VNI = true, saturatedHost{}, testVNI+1
-	f.RunFor(2 * settleTime)
-	f.connectReflector()
-	f.send(&wire.Signal{Kind: wire.ReplayComplete}, &wire.Addresses{Records: []fabric.Address{joined}})
+	f.edge.stall.Host, joined.VNI = saturatedHost{}, testVNI+1
+	f.reopenSession(nil)
+	f.send(peeringtest.NewIntroduction(), newDifferingOffer(testVNI), newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+	answerSubscriptions(f.reflector)
+	f.send(&wire.Addresses{Records: []fabric.Address{joined}})
 	if state := f.edge.addresses.segments.Get(joined.VNI).state; state != node.SegmentComplete || f.edge.isServing {
 		t.Fatalf("the join is in state %v and isServing is %t, expected a complete join before the comparison", state, f.edge.isServing)
 	}
-	if f.RunFor(peering.UnfilteredPeriod * 3 / 4); !f.edge.isServing {
-		t.Error("the comparison has not ended within peering.UnfilteredPeriod")
+	if f.send(newAnswerEnd(testVNI)); !f.edge.isServing {
+		t.Error("the comparison has not ended with its answer")
 	}
 }
