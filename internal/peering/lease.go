@@ -13,8 +13,9 @@ import (
 
 const (
 	minLeaseDuration = 500 * time.Millisecond
-	// leaseIntervals keeps the lease well above the age of a healthy token, two BFD intervals and a round trip.
-	leaseIntervals = 10
+	// leaseIntervals keeps the lease above the age of a healthy token, two BFD intervals and a round trip. A
+	// switch that has had no packet for as long does not wait for the end of the lease.
+	leaseIntervals = 7
 )
 
 // Stamp is an instant of one end in milliseconds, modulo 2^32. Zero means none.
@@ -41,7 +42,8 @@ type LeaseFields struct {
 
 // Lease is one end's state in one session.
 type Lease struct {
-	duration time.Duration
+	duration, maxSilence time.Duration
+	receivedAt           fabric.Instant
 	// epoch is this end's, and token the latest stamp of the peer.
 	epoch uint32
 	token Stamp
@@ -57,7 +59,7 @@ type grant struct {
 
 // NewLease returns the state of a new session with this BFD interval.
 func NewLease(interval time.Duration) Lease {
-	return Lease{duration: max(minLeaseDuration, leaseIntervals*interval)}
+	return Lease{duration: max(minLeaseDuration, leaseIntervals*interval), maxSilence: leaseIntervals * interval}
 }
 
 // SetEpoch records the switch's current epoch.
@@ -70,7 +72,7 @@ func (l *Lease) GetFields(at fabric.Instant) LeaseFields {
 
 // ReceiveFields applies a BFD packet of the peer.
 func (l *Lease) ReceiveFields(now fabric.Instant, fields LeaseFields) {
-	if l.token == 0 || int32(fields.Stamp-l.token) > 0 {
+	if l.receivedAt = now; l.token == 0 || int32(fields.Stamp-l.token) > 0 {
 		l.token = fields.Stamp
 	}
 	if at := fields.Echo.getInstant(now); at >= l.renewal.at {
@@ -83,7 +85,7 @@ func (l *Lease) HasExchanged() bool { return l.renewal.at != 0 }
 
 // HasRecentExchange reports whether a packet of this end has reached the peer, and its answer this end, within the lease.
 func (l *Lease) HasRecentExchange(now fabric.Instant) bool {
-	return l.renewal.at != 0 && now.Sub(l.renewal.at) < l.duration
+	return l.renewal.at != 0 && now.Sub(l.renewal.at) < l.duration && now.Sub(l.receivedAt) < l.maxSilence
 }
 
 // GetMessage returns what a switch sends ahead of its routes.

@@ -13,8 +13,8 @@ type Channel interface {
 	SendMarker(now fabric.Instant, marker *wire.Marker)
 	// AcknowledgeMarker sends or offers everything that the peer lacks, and then a MarkerAck.
 	AcknowledgeMarker(now fabric.Instant, id uint64)
-	// IsReconciled reports whether everything that the peer has offered is merged.
-	IsReconciled() bool
+	// IsReconciledUpTo reports whether everything that the peer offered before the MarkerAck of generation is merged.
+	IsReconciledUpTo(generation uint64) bool
 }
 
 // Source is a configured reflector or switch, which may hold records that this reflector lacks.
@@ -38,7 +38,9 @@ type marker struct {
 	id     uint64
 	sentAt fabric.Instant
 	// isDirect means that the source flushes no source of its own.
-	isDirect, isAcknowledged bool
+	isDirect bool
+	// generation is the channel's number of the MarkerAck, or zero before it.
+	generation uint64
 }
 
 // GetID returns the router ID.
@@ -55,13 +57,11 @@ func (s *Source) hasMarker(id uint64) bool {
 
 // applyAcknowledgements puts the acknowledged markers into effect, once the offers before them are merged.
 func (s *Source) applyAcknowledgements() {
-	if len(s.markers) == 0 || !s.channel.IsReconciled() {
-		return
-	}
 	s.markers = slices.DeleteFunc(s.markers, func(sent marker) bool {
-		if sent.isAcknowledged {
-			s.flushedAt, s.coveredAt = max(s.flushedAt, sent.sentAt), max(s.coveredAt, sent.sentAt)
+		if sent.generation == 0 || !s.channel.IsReconciledUpTo(sent.generation) {
+			return false
 		}
-		return sent.isAcknowledged
+		s.flushedAt, s.coveredAt = max(s.flushedAt, sent.sentAt), max(s.coveredAt, sent.sentAt)
+		return true
 	})
 }

@@ -109,9 +109,9 @@ func (t *Tracker) ReceiveMarker(now fabric.Instant, s *Source, received *wire.Ma
 }
 
 // ReceiveAcknowledgement records the MarkerAck of s.
-func (t *Tracker) ReceiveAcknowledgement(s *Source, id uint64) {
+func (t *Tracker) ReceiveAcknowledgement(s *Source, id, generation uint64) {
 	if index := slices.IndexFunc(s.markers, func(sent marker) bool { return sent.id == id }); index >= 0 {
-		s.markers[index].isAcknowledged = true
+		s.markers[index].generation = generation
 	}
 }
 

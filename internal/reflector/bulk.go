@@ -6,14 +6,13 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/replica"
 )
 
 const (
 	// A switch that has not read for slotTimeout gives up its slot among the maxSynchronizations.
 	maxSynchronizations = 3
 	slotTimeout         = 50 * time.Millisecond
-	// More than maxShortCount outstanding requests are a synchronization, and fewer the joins that moves cause.
-	maxShortCount = 16
 	// On a saturated host one budget is spent per maxBulkPause.
 	maxBulkPause      = 50 * time.Millisecond
 	bulkRetryInterval = 3 * time.Millisecond
@@ -41,11 +40,8 @@ func (p *peer) classifyRequests() (isShort, isLong bool) {
 	if p.isClosed || p.isAbsent {
 		return false, false
 	}
-	count, repairCount := p.replica.CountRequests()
-	if count == 0 {
-		count = repairCount
-	}
-	return count > 0 && count <= maxShortCount, count > maxShortCount
+	count := p.replica.CountRequests()
+	return count > 0 && count <= replica.MaxShortCount, count > replica.MaxShortCount
 }
 
 // sendBulk serves the short requests in turn, then reflectors, then a few switches' synchronizations. It

@@ -18,6 +18,19 @@ const (
 	segmentCost = 8
 )
 
+// MaxShortCount is the number of requests up to which they are the joins that moves cause, and no synchronization.
+const MaxShortCount = 16
+
+// priority orders the requests of one peer. Those below repairPriority have no digests.
+type priority uint8
+
+const (
+	shortJoinPriority priority = iota
+	longJoinPriority
+	repairPriority
+	priorityCount
+)
+
 // transfer is the answer to one request. It refers to the table and copies nothing.
 type transfer struct {
 	vni        fabric.VNI
@@ -41,18 +54,35 @@ type answerSource struct {
 
 func (l *link) addTransfers(subscriptions []wire.Subscription) error {
 	for _, subscription := range subscriptions {
-		queue := &l.repairs
-		if len(subscription.Digests)+len(subscription.BindingDigests) == 0 {
-			queue = &l.joins
+		queue := &l.transfers[repairPriority]
+		if isJoin := len(subscription.Digests)+len(subscription.BindingDigests) == 0; isJoin && len(subscriptions) <= MaxShortCount {
+			queue = &l.transfers[shortJoinPriority]
+		} else if isJoin {
+			queue = &l.transfers[longJoinPriority]
 		}
 		*queue = append(*queue, transfer{
 			vni: subscription.VNI, difference: table.NewDifference(subscription.Digests), peerBindingDigests: slices.Clone(subscription.BindingDigests),
 		})
 	}
-	if len(l.joins)+len(l.repairs) > maxOutstandingCount {
+	if l.countTransfers() > maxOutstandingCount {
 		return ErrOutstanding
 	}
 	return nil
+}
+
+func (l *link) countTransfers() (count int) {
+	for _, queue := range l.transfers {
+		count += len(queue)
+	}
+	return count
+}
+
+// selectQueue returns the first queue from highest on that is not empty, or else the last.
+func (l *link) selectQueue(highest priority) *[]transfer {
+	for highest < repairPriority && len(l.transfers[highest]) == 0 {
+		highest++
+	}
+	return &l.transfers[highest]
 }
 
 // chunk collects about one UPDATE of answers.

@@ -177,14 +177,11 @@ func (f *Feed) sendCopies(isFlush bool) {
 }
 
 // HasRequests reports whether the reflector waits for an answer.
-func (f *Feed) HasRequests() bool { return len(f.joins)+len(f.repairs) > 0 && !f.isSuspended }
+func (f *Feed) HasRequests() bool { return f.countTransfers() > 0 && !f.isSuspended }
 
 // SendAnswers sends about one UPDATE, and returns its cost in records.
 func (f *Feed) SendAnswers() (cost int) {
-	c, queue := f.client, &f.joins
-	if len(f.joins) == 0 {
-		queue = &f.repairs
-	}
+	c, queue := f.client, f.selectQueue(shortJoinPriority)
 	f.stateFloor()
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
 		if imported := c.host.FindImport(vni); imported != nil {

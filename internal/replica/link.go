@@ -50,6 +50,8 @@ type link struct {
 	// those that may be ready for a request.
 	pulls map[fabric.VNI]pull
 	queue []fabric.VNI
+	// generation counts the peer's answers to markers.
+	generation uint64
 	linkSession
 }
 
@@ -60,8 +62,8 @@ type linkSession struct {
 	isIntroduced, isSuspended bool
 	// floor and verifiedAt are what the peer's stream has last stated.
 	floor, verifiedAt fabric.Timestamp
-	// joins holds the peer's requests without digests, and repairs the others.
-	joins, repairs []transfer
+	// transfers holds the peer's requests, by priority.
+	transfers [priorityCount][]transfer
 }
 
 // linkOwner is the role of a link.
@@ -96,6 +98,16 @@ func (l *link) setSuspended(isSuspended bool) {
 
 // IsReconciled reports whether everything that the peer has offered is merged.
 func (l *link) IsReconciled() bool { return len(l.pulls) == 0 }
+
+// IsReconciledUpTo reports whether everything that the peer offered before generation began is merged.
+func (l *link) IsReconciledUpTo(generation uint64) bool {
+	for _, p := range l.pulls {
+		if p.generation < generation {
+			return false
+		}
+	}
+	return true
+}
 
 // IsIntroduced reports whether the open session replicates.
 func (l *link) IsIntroduced() bool { return l.isIntroduced }

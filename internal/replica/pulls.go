@@ -15,6 +15,8 @@ type pull struct {
 	hasOffer bool
 	// next is the request that is due whatever the digests are, and sent the outstanding one.
 	next, sent requestKind
+	// generation is the link's at the oldest cause of this pull, and offerGeneration at the oldest that needs the next request.
+	generation, offerGeneration uint64
 }
 
 type requestKind uint8
@@ -30,6 +32,9 @@ const (
 func (l *link) setPull(vni fabric.VNI, p pull) {
 	if l.pulls == nil {
 		l.pulls = map[fabric.VNI]pull{}
+	}
+	if _, isPulling := l.pulls[vni]; !isPulling {
+		p.generation = l.generation
 	}
 	if l.pulls[vni] = p; p.sent == noRequest {
 		l.queue = append(l.queue, vni)
@@ -49,6 +54,9 @@ func (l *link) addOffer(s *Table, offer wire.SegmentDigest) {
 	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && (isEqual || offer.RecordCount == 0) {
 		l.owner.resolveOffer(s, isEqual)
 		return
+	}
+	if !p.hasOffer {
+		p.offerGeneration = l.generation
 	}
 	p.offer, p.hasOffer = offer, true
 	l.setPull(offer.VNI, p)
@@ -84,7 +92,7 @@ func (l *link) sendRequests() {
 			digests = s.AppendDigests(digests, wire.MaxDigestCount)
 			subscription.Digests, subscription.BindingDigests = digests[start:], s.Bindings.GetDigests()
 		}
-		l.pulls[vni], request.Subscriptions = pull{sent: max(p.next, repairRequest)}, append(request.Subscriptions, subscription)
+		l.pulls[vni], request.Subscriptions = pull{sent: max(p.next, repairRequest), generation: p.generation}, append(request.Subscriptions, subscription)
 	}
 	if l.queue = nil; len(request.Subscriptions) > 0 {
 		l.transport.Send(&request)
@@ -126,6 +134,9 @@ func (l *link) completePull(vni fabric.VNI) requestKind {
 	}
 	answered := p.sent
 	l.releaseSegment(l.owner.findSegment(vni))
+	if p.next == noRequest {
+		p.generation = p.offerGeneration
+	}
 	if p.sent = noRequest; p.next == noRequest && !p.hasOffer {
 		l.deletePull(vni)
 	} else if l.setPull(vni, p); p.next >= answered {

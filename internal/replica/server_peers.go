@@ -186,7 +186,8 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 			return ErrOutstanding
 		}
 	case *wire.MarkerAck:
-		s.Tracker.ReceiveAcknowledgement(p.source, message.ID)
+		p.generation++
+		s.Tracker.ReceiveAcknowledgement(p.source, message.ID, p.generation)
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func (p *Peer) HasRelays() bool { return p.isIntroduced && p.stream.index < p.se
 
 // IsStreamCurrent reports whether no Offer is owed, and no request is unanswered.
 func (p *Peer) IsStreamCurrent() bool {
-	return p.isIntroduced && p.stream.offeredCount == p.server.unlogged.count && len(p.joins)+len(p.repairs) == 0
+	return p.isIntroduced && p.stream.offeredCount == p.server.unlogged.count && !p.HasRequests()
 }
 
 // SendChanges sends the eager changes. With isLazyDue it also sends the relays, and the offers that are due.
@@ -256,23 +256,23 @@ func (p *Peer) updateReadiness(now fabric.Instant) {
 // IsServed reports whether the switch has been told that its joins are answered.
 func (p *Peer) IsServed() bool { return p.readiness.IsComplete }
 
-// CountRequests returns the number of requests that can be answered now. A switch's join waits for a complete table.
-func (p *Peer) CountRequests() (joinCount, repairCount int) {
+// selectRequests makes a switch's joins wait for a complete table.
+func (p *Peer) selectRequests() *[]transfer {
 	if p.isReflector || p.readiness.IsComplete {
-		joinCount = len(p.joins)
+		return p.selectQueue(shortJoinPriority)
 	}
-	return joinCount, len(p.repairs)
+	return p.selectQueue(repairPriority)
 }
 
-// HasRequests reports whether any request is unanswered.
-func (p *Peer) HasRequests() bool { return len(p.joins)+len(p.repairs) > 0 }
+// CountRequests returns the number of requests of the highest priority that can be answered now.
+func (p *Peer) CountRequests() int { return len(*p.selectRequests()) }
 
-// SendAnswers sends about one UPDATE, joins first, and returns its cost in records.
+// HasRequests reports whether any request is unanswered.
+func (p *Peer) HasRequests() bool { return p.countTransfers() > 0 }
+
+// SendAnswers sends about one UPDATE, and returns its cost in records.
 func (p *Peer) SendAnswers(now fabric.Instant) (cost int) {
-	s, queue := p.server, &p.repairs
-	if joinCount, _ := p.CountRequests(); joinCount > 0 {
-		queue = &p.joins
-	}
+	s, queue := p.server, p.selectRequests()
 	// The peer compares its table with the digest after each answer.
 	p.flush(now, false)
 	addressCount, cost := p.sendChunk(queue, &s.chunk, func(vni fabric.VNI) answerSource {
