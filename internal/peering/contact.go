@@ -42,11 +42,13 @@ func IsContactDatagram(payload []byte) bool {
 	return string(payload) == contactRequest || string(payload) == contactReply
 }
 
-// Receive applies a datagram of peer. A node whose connections peer refuses does not answer, so that it is not awaited.
+// Receive applies a datagram of peer. While peer refuses this node's connections, neither counts as in reach of the other.
 func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []byte, isRefused bool) {
-	if string(payload) == contactReply {
+	switch {
+	case isRefused:
+	case string(payload) == contactReply:
 		c.silence = 0
-	} else if !isRefused {
+	default:
 		network.Send(node.LivenessChannel, peer, []byte(contactReply))
 	}
 }

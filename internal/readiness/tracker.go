@@ -84,7 +84,7 @@ func (t *Tracker) SetSuspended(now fabric.Instant, s *Source, isSuspended bool) 
 	s.isSuspended, s.isSkipped, t.isIdle = isSuspended, s.isSkipped && isSuspended, false
 }
 
-// SetSkipped records whether s has refused a connection, or has had no two-way exchange for the recovery timeout.
+// SetSkipped records whether s has had no two-way exchange for the recovery timeout.
 func (t *Tracker) SetSkipped(s *Source, isSkipped bool) {
 	if isSkipped = isSkipped && !s.isConnected(); isSkipped != s.isSkipped {
 		s.isSkipped, t.isIdle = isSkipped, false

@@ -58,11 +58,12 @@ func (r *Reflector) receiveBarrier(p *peer, id uint64) {
 	b, w := &r.barriers, waiter{peer: p, id: id, position: r.disk.enqueuedCount, claims: p.claims}
 	isRefused := p.replica.TakeDropped() || p.hasRefusedRoutes
 	p.claims, p.hasRefusedRoutes, b.position = nil, false, w.position
-	if isRefused {
+	switch {
+	case isRefused:
 		p.Send(&wire.BarrierAck{ID: id, IsRefused: true})
-	} else if p.neighbor == nil && len(b.open) < maxWaiters && len(w.claims) < maxClaims {
+	case p.neighbor == nil && len(b.open) < maxWaiters && len(w.claims) < maxClaims:
 		b.open = append(b.open, w)
-	} else if p.neighbor != nil && len(b.fromMesh) < maxWaiters {
+	case p.neighbor != nil && len(b.fromMesh) < maxWaiters:
 		b.fromMesh = append(b.fromMesh, w)
 	}
 }
@@ -157,7 +158,7 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) {
 			remote = append(remote, p)
 		}
 	}
-	candidates := append(remote, local...)
+	candidates := slices.Concat(remote, local)
 	if len(candidates) == 0 && !isAwaited {
 		candidates = unusable
 	}

@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {
 		t.Errorf("after one Advance the join is pending: %t, and the first pull: %t; expected only the pull", client.replica.HasRequests(), first.replica.HasRequests())
 	}
 	for stepCount := 0; first.replica.HasRequests(); stepCount++ {
-		if remaining, _ := second.replica.CountRequests(); remaining != len(request.Subscriptions) || stepCount > 100 {
+		if remaining := second.replica.CountRequests(); remaining != len(request.Subscriptions) || stepCount > 100 {
 			t.Fatalf("at step %d of the first pull the second has %d tenant segments left, expected %d", stepCount, remaining, len(request.Subscriptions))
 		}
 		r.Advance(f.Now)
@@ -54,7 +55,7 @@ func TestJoinOvertakesASynchronization(t *testing.T) {
 					}
 				}
 			}
-			request := newJoin(listVNIs(2 * maxShortCount)...)
+			request := newJoin(listVNIs(2 * replica.MaxShortCount)...)
 			for index := range request.Subscriptions {
 				request.Subscriptions[index].Digests = digests
 			}

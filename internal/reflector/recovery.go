@@ -36,7 +36,8 @@ func (r *Reflector) addMember(now fabric.Instant, configured config.Peer, isRefl
 	return added
 }
 
-// probeMembers tells the replica which of the members without a working session it may skip.
+// probeMembers tells the replica which of the members without a working session it may skip. A refused connection
+// is not enough: the switches behind a stopped reflector still run, and it may be about to start.
 func (r *Reflector) probeMembers(now fabric.Instant) {
 	// A reflector that has met no other node has nobody to serve, and no fabric time.
 	mayRecover := r.recovery.isServing || len(r.byEndpoint) > 0
@@ -46,7 +47,7 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 			continue
 		}
 		isSilent := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
-		m.replica.SetSkipped(mayRecover && (isSilent || m.dialer.IsRefused()))
+		m.replica.SetSkipped(mayRecover && isSilent)
 	}
 }
 
@@ -65,7 +66,6 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(v.startedAt), "skipped", len(skipped))
 		r.observer.ObserveServing(now, true)
 	}
-	// The reflectors that refused a connection may be about to start, and their switches to be heard.
 	if !v.hasView && (v.isServing && r.isMeshComplete() || r.stall.HasElapsed(now, v.startedAt.Add(r.parameters.ViewDelay))) {
 		v.hasView = true
 		r.announceStatus()

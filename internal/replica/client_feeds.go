@@ -71,6 +71,7 @@ func (f *Feed) OpenSession(now fabric.Instant, transport Transport) {
 // CloseSession keeps the cursor and the unfinished reconciliations.
 func (f *Feed) CloseSession() {
 	c := f.client
+	c.discardStaged(f)
 	f.closeSession()
 	for _, imported := range f.unsent {
 		imported.queued &^= f.bit
@@ -93,7 +94,9 @@ func (f *Feed) CloseSession() {
 
 // SetSuspended records whether the session is silent.
 func (f *Feed) SetSuspended(isSuspended bool) {
-	f.setSuspended(isSuspended)
+	if f.setSuspended(isSuspended); isSuspended {
+		f.client.discardStaged(f)
+	}
 	f.client.isReviewDue = true
 }
 
@@ -270,7 +273,7 @@ func (f *Feed) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		}
 		if st := imported.staging; st != nil && f.admitAddress(&st.table, record, c.floor) {
 			if _, isApplied := st.table.Merge(record); isApplied {
-				st.equal &= f.bit
+				st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
 			}
 		}
 		if imported.isComplete && !imported.removeRepeat(f.bit, record) && f.admitAddress(&imported.Segment, record, c.floor) &&
@@ -318,7 +321,7 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 		}
 		if st := imported.staging; st != nil && f.admitBinding(&st.table, record, c.floor) {
 			if _, isApplied := st.table.MergeBinding(record); isApplied {
-				st.equal &= f.bit
+				st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
 			}
 		}
 		if imported.isComplete && f.admitBinding(&imported.Segment, record, c.floor) && c.host.MergeBinding(now, imported, record) {

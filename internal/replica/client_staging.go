@@ -17,8 +17,9 @@ const sweepDelay = 1500 * time.Millisecond
 // single record may be older than one that the switch has held before, so none takes effect until the answers
 // cover every reflector.
 type staging struct {
-	table           table.Segment
-	asked, answered feedMask
+	table table.Segment
+	// contributors has the feeds whose records are in table.
+	asked, answered, contributors feedMask
 	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
 	equal      feedMask
 	verifiedAt fabric.Timestamp
@@ -29,6 +30,22 @@ type staging struct {
 func (c *Client) startStaging(imported *Import) {
 	imported.staging = &staging{table: table.NewSegment(imported.VNI())}
 	c.staged, c.isReviewDue = append(c.staged, imported), true
+}
+
+// discardStaged follows the loss of f. Its reflector may restart, and recover from this switch without the
+// records that only a staged table has.
+func (c *Client) discardStaged(f *Feed) {
+	for _, imported := range c.staged {
+		if imported.staging.contributors&f.bit == 0 {
+			continue
+		}
+		imported.staging = &staging{table: table.NewSegment(imported.VNI())}
+		for _, other := range c.feeds {
+			if other.pulls[imported.VNI()].sent == joinRequest {
+				other.repeatPull(imported.VNI())
+			}
+		}
+	}
 }
 
 // Advance asks for the copies that are due, and commits those that are complete.

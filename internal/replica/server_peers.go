@@ -110,7 +110,7 @@ func (p *Peer) SetSuspended(now fabric.Instant, isSuspended bool) {
 	p.server.Tracker.SetSuspended(now, p.source, isSuspended)
 }
 
-// SetSkipped records whether the peer has refused a connection, or has been out of contact for the recovery timeout.
+// SetSkipped records whether the peer has been out of contact for the recovery timeout.
 func (p *Peer) SetSkipped(isSkipped bool) { p.server.Tracker.SetSkipped(p.source, isSkipped) }
 
 // HasBeenFlushed reports whether a marker of this session has returned.
