@@ -71,7 +71,9 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 		return tenant
 	}
 	tenant = &segment{state: node.SegmentJoining, usedAt: now}
-	s.addresses.replica.Join(&tenant.Import, vni)
+	if s.addresses.replica.Join(&tenant.Import, vni) {
+		tenant.state = node.SegmentComplete
+	}
 	tenant.TrackRacks(&s.localRacks)
 	s.addresses.segments.Set(vni, tenant)
 	s.queueIdle(now, tenant)

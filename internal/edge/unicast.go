@@ -165,11 +165,6 @@ func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p
 		s.tunnelFrame(now, best.remote, p, s.config.BFDInterval)
 		return
 	}
-	if !s.isOnline && rack.link != nil && rack.link.hasCarrier {
-		// A rise of the link's delay fails BFD too.
-		s.deliverUnicast(now, rack.link, p)
-		return
-	}
 	s.revertDestination(now, p, node.DropNoNextHop)
 }
 

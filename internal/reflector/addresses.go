@@ -117,16 +117,5 @@ func (r *Reflector) completeClaim(now fabric.Instant, claim *fabric.Address) boo
 
 // SendRackSegments implements replica.Session.
 func (p *peer) SendRackSegments() {
-	r := p.reflector
-	segments := wire.RackSegments{IsFinal: !p.isOwedRackSegments}
-	if !p.replica.ImportsAll {
-		segments.VNIs = r.addresses.listRackSegments(p.replica.Racks.List())
-	} else {
-		for _, vni := range r.server.ListVNIs() {
-			if r.server.GetTable(vni).CountLive() > 0 {
-				segments.VNIs = append(segments.VNIs, vni)
-			}
-		}
-	}
-	p.Send(&segments)
+	p.Send(&wire.RackSegments{VNIs: p.reflector.addresses.listRackSegments(p.replica.Racks.List()), IsFinal: !p.isOwedRackSegments})
 }

@@ -56,9 +56,10 @@ type Client struct {
 	// sweepAt is the earliest staging.sweepAt, or zero.
 	sweepAt fabric.Instant
 	// joiningCount counts the imports that are not complete.
-	joiningCount int
-	collection   collection
-	chunk        chunk
+	joiningCount    int
+	hasBeenComplete bool
+	collection      collection
+	chunk           chunk
 }
 
 // Import is one imported tenant segment. Its table is empty until it is complete.
@@ -82,11 +83,20 @@ func NewClient(config ClientConfig, host ClientHost) *Client {
 	return &Client{config: config, host: host}
 }
 
-// Join initializes imported, which the host must hold from now on, as an empty import of vni.
-func (c *Client) Join(imported *Import, vni fabric.VNI) {
-	*imported = Import{Table: Table{Segment: table.NewSegment(vni)}}
-	c.joiningCount++
-	c.startStaging(imported)
+// Join initializes imported, which the host must hold from now on, as an empty import of vni. It reports
+// whether that is complete already: once a switch has every tenant segment, any other is new.
+func (c *Client) Join(imported *Import, vni fabric.VNI) (isComplete bool) {
+	*imported = Import{Table: Table{Segment: table.NewSegment(vni)}, isComplete: c.config.ImportsAll && c.hasBeenComplete}
+	if !imported.isComplete {
+		c.joiningCount++
+		c.startStaging(imported)
+		return false
+	}
+	imported.verifiedAt = c.floor
+	for _, f := range c.feeds {
+		imported.subscribed, imported.confirmed, imported.verifiedAt = imported.subscribed|f.bit, imported.confirmed|f.bit, max(imported.verifiedAt, f.verifiedAt)
+	}
+	return true
 }
 
 // Leave reports whether the host may forget imported: every reflector of this switch has its records, so no
@@ -127,7 +137,9 @@ func (c *Client) IsComplete() bool {
 			synchronized |= f.bit
 		}
 	}
-	return c.joiningCount == 0 && c.isCovered(synchronized)
+	isComplete := c.joiningCount == 0 && c.isCovered(synchronized)
+	c.hasBeenComplete = c.hasBeenComplete || isComplete
+	return isComplete
 }
 
 // isCovered reports whether the reflectors of answered stand for every reflector of this switch that is not skipped.

@@ -160,7 +160,7 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Subscribe:
 		return f.addTransfers(message.Subscriptions)
 	case *wire.Offer:
-		f.receiveOffer(message)
+		f.receiveOffer(now, message)
 	case *wire.SegmentsComplete:
 		for _, answered := range message.Segments {
 			f.completeSegment(answered)
@@ -207,9 +207,9 @@ func (f *Feed) receiveProgress(progress *wire.Progress) {
 	c.mergeFloor(progress.Floor)
 }
 
-func (f *Feed) receiveOffer(offer *wire.Offer) {
+func (f *Feed) receiveOffer(now fabric.Instant, offer *wire.Offer) {
 	for _, offered := range offer.Segments {
-		switch imported := f.client.host.FindImport(offered.VNI); {
+		switch imported := f.client.findImport(now, offered.VNI, fabric.NoRack); {
 		case imported == nil:
 		case !imported.isComplete:
 			imported.staging.equal &^= f.bit
@@ -245,11 +245,11 @@ func (f *Feed) completeSegment(answered wire.SegmentDigest) {
 	}
 }
 
-// findImport returns the import that record goes into, or nil. A live record in one of this switch's racks joins its tenant segment.
-func (c *Client) findImport(now fabric.Instant, record *fabric.Address) *Import {
-	imported := c.host.FindImport(record.VNI)
-	if imported == nil && !record.IsWithdrawn() && (c.config.ImportsAll || c.config.Racks.Contains(record.Rack)) {
-		return c.host.JoinSegment(now, record.VNI)
+// findImport returns the import of vni, or nil. It joins a tenant segment that has a location in one of this switch's racks.
+func (c *Client) findImport(now fabric.Instant, vni fabric.VNI, location fabric.RackID) *Import {
+	imported := c.host.FindImport(vni)
+	if imported == nil && (c.config.ImportsAll || c.config.Racks.Contains(location)) {
+		return c.host.JoinSegment(now, vni)
 	}
 	return imported
 }
@@ -264,7 +264,7 @@ func (f *Feed) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			f.prefetchRecords(records[index:min(len(records), index+table.PrefetchBatchSize)])
 		}
 		if imported == nil || imported.VNI() != record.VNI {
-			if imported = c.findImport(now, record); imported == nil {
+			if imported = c.findImport(now, record.VNI, record.Location()); imported == nil {
 				continue
 			}
 			if message.IsBulk {
@@ -315,7 +315,7 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 	c := f.client
 	for index := range records {
 		record := &records[index]
-		imported := c.host.FindImport(record.VNI)
+		imported := c.findImport(now, record.VNI, fabric.NoRack)
 		if imported == nil {
 			continue
 		}

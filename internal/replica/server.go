@@ -78,14 +78,12 @@ type serverSegment struct {
 func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
 	return &Server{
 		Tracker: readiness.NewTracker(config.RouterID, now), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
-		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now, hasHeardSwitches: true},
+		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
 	}
 }
 
 // Restore takes over a table from the disk, before any session.
-func (s *Server) Restore(loaded table.Segment) {
-	s.getOrCreate(loaded.VNI()).Segment, s.retention.hasHeardSwitches = loaded, false
-}
+func (s *Server) Restore(loaded table.Segment) { s.getOrCreate(loaded.VNI()).Segment = loaded }
 
 // RestoreBinding takes over a binding from the disk, before any session.
 func (s *Server) RestoreBinding(record *fabric.Binding) {

@@ -26,8 +26,8 @@ type retention struct {
 	proposal timedValue
 	// candidates holds the rising values that every reflector has stored. Each becomes the floor at its instant.
 	candidates []timedValue
-	// An old disk may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
-	// too recent for that (isContinuous), or once every reflector that loaded records has heard its switches.
+	// An old disk or switch may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
+	// too recent for that (isContinuous), or once every reflector has heard every switch.
 	isContinuous, hasHeardSwitches bool
 	startedAt                      fabric.Instant
 	collection                     collection
@@ -42,6 +42,10 @@ type timedValue struct {
 func (s *Server) GetRetention() node.Retention {
 	return node.Retention{VerifiedAt: s.retention.verifiedAt, Horizon: s.retention.floor}
 }
+
+// IsContinuous reports whether this table descends from one that has recently had every tombstone. Otherwise
+// the reflectors have lost their tables together, and some switch has not been heard since.
+func (s *Server) IsContinuous() bool { return s.retention.isContinuous }
 
 // RecordStored follows a commit of stored, a result of GetRetention or zero.
 func (s *Server) RecordStored(stored node.Retention) { s.retention.storedAt = stored.VerifiedAt }

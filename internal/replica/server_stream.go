@@ -43,7 +43,7 @@ func (p *Peer) isEager(entry *change) bool {
 	if p.isReflector {
 		return entry.origin == nil
 	}
-	return !entry.isMeshOnly && (p.subscriptions.contains(entry.ordinal) || entry.binding == nil && (p.ImportsAll || p.Racks.Contains(entry.address.Location())))
+	return !entry.isMeshOnly && (p.ImportsAll || p.subscriptions.contains(entry.ordinal) || p.Racks.Contains(entry.address.Location()))
 }
 
 // CountUnsent returns zero unless the peer is owed an eager change, and else an upper bound of their number.
@@ -173,7 +173,7 @@ func (p *Peer) sendOffers() {
 	var offer wire.Offer
 	for _, vni := range s.ListVNIs() {
 		segment := s.segments.Get(vni)
-		if (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && (p.isReflector && !segment.IsEmpty() || p.subscriptions.contains(segment.ordinal)) {
+		if (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && ((p.isReflector || p.ImportsAll) && !segment.IsEmpty() || p.subscriptions.contains(segment.ordinal)) {
 			offer.Segments = append(offer.Segments, segment.summarize())
 		}
 	}

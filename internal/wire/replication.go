@@ -40,7 +40,7 @@ type Progress struct {
 	VerifiedAt fabric.Timestamp
 	// StoredAt is the same for the sender's disk.
 	StoredAt fabric.Timestamp
-	// HasHeardSwitches means that the sender loaded no record, or that each of its switches has told it its floor.
+	// HasHeardSwitches means that each of the sender's switches has told it its floor.
 	HasHeardSwitches bool
 }
 
