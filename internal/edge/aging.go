@@ -246,14 +246,17 @@ func (s *Switch) isSilenceValid(now fabric.Instant, t *task, record *fabric.Addr
 
 // updateSeenClaims tracks whether a reflector that is away may have the only copy of a claim of the rack:
 // one from before this switch started, or of a switch that lost its reflectors before they returned it.
-// Its number would bring back a withdrawn address.
+// So may that switch, after the reflectors have lost their tables. Its number would bring back a withdrawn address.
 func (s *Switch) updateSeenClaims(now fabric.Instant, l *link) {
 	if s.hasTable && (!s.isServing || slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })) {
 		l.probePath.memberUnheardAt = now
 	}
-	if since := s.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= meshMergeTime {
+	isMemberUnheard := l.probePath.memberUnheardAt != 0 && now.Sub(l.probePath.memberUnheardAt) < meshMergeTime
+	if isMemberUnheard && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && f.status.HasLostHistory }) {
+		l.hasSeenAllClaims = false
+	} else if since := s.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= meshMergeTime {
 		l.hasSeenAllClaims = s.hasTable
-	} else if since == now && now.Sub(l.probePath.memberUnheardAt) < meshMergeTime {
+	} else if since == now && isMemberUnheard {
 		l.hasSeenAllClaims = false
 	}
 }

@@ -67,6 +67,8 @@ type remote struct {
 	isReachable      bool
 	// wasWithdrawn tells an unreachable switch from one that has never been heard.
 	wasWithdrawn bool
+	// hasAnswered means that the switch has answered an echo since its reachability last changed.
+	hasAnswered bool
 	// copyIndex is 1 + the index in floodScratch.copies of the copy being filled for the switch.
 	copyIndex int32
 	tunnel    tunnel

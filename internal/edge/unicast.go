@@ -156,7 +156,8 @@ func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p
 	var best *member
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		if m.id != p.Ingress && m.remote != s.topology.self && m.getRank() != rankUnusable && (best == nil || m.getRank() > best.getRank()) {
+		isAlive := m.getRank() >= rankStandby || m.getRank() == rankUnreachable && m.remote.hasAnswered
+		if m.id != p.Ingress && m.remote != s.topology.self && isAlive && (best == nil || m.getRank() > best.getRank()) {
 			best = m
 		}
 	}

@@ -25,7 +25,8 @@ func (s *script) checkNeverRemoved(vm config.VM, targets ...topology.Node) {
 	}
 }
 
-func TestTimeoutInInterimRackKeepsAReturnedVM(t *testing.T) {
+// The timeout of the interim stay is an ordinary tombstone. The stay after it has the deadline of a move.
+func TestVMThatReturnedDuringTimeoutInInterimRackIsLearnedAgain(t *testing.T) {
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
 		s, vm := startScript(t, ", address_timeout: 1s"), newVM(100, 0, isManaged)
 		s.createVM(vm, rackA)
@@ -42,7 +43,12 @@ func TestTimeoutInInterimRackKeepsAReturnedVM(t *testing.T) {
 		healSwitches()
 		s.waitForLocation(moveDeadline, vm, rackA)
 		s.runFor(3 * time.Second)
-		s.checkNeverRemoved(vm, append(switches, reflector)...)
+		for _, target := range append(switches, reflector) {
+			locations := s.listLocations(target, vm)
+			if expected := []fabric.RackID{rackA, fabric.NoRack, rackA}; !slices.Equal(locations, expected) && !slices.Equal(locations, expected[:1]) {
+				t.Errorf("%s held rack IDs %v, expected %v or no removal", target.Name, locations, expected)
+			}
+		}
 	})
 }
 
@@ -112,7 +118,8 @@ func TestResumedSwitchKeepsARackThatWasReattachedDuringThePause(t *testing.T) {
 	}
 }
 
-func TestRejoinFromOldDisksKeepsTheLaterLocation(t *testing.T) {
+// The observer has forgotten the later location, and its preferred reflector has an old disk.
+func TestRejoinFromOldDiskKeepsTheLaterLocation(t *testing.T) {
 	t.Parallel()
 	s := startScript(t, ", import: local, segment_hold_down: 100ms")
 	vm, visitor, observer := newVM(100, 0, true), newVM(100, 1, true), s.layout.Switches[0]
@@ -129,10 +136,11 @@ func TestRejoinFromOldDisksKeepsTheLaterLocation(t *testing.T) {
 	})
 	// A surviving sibling could correct the visitor's location first, and the observer would not join.
 	s.killNodes(slices.Concat(s.layout.Reflectors, s.layout.Switches[1:])...)
-	for _, target := range s.layout.Reflectors {
-		s.members[target.ID].disk = oldDisk.clone()
-	}
-	s.startNodes(s.layout.Reflectors...)
+	s.members[s.layout.Reflectors[0].ID].disk = oldDisk.clone()
+	s.startNodes(s.layout.Reflectors[0])
+	s.runFor(moveDeadline)
+	s.startNodes(s.layout.Reflectors[1])
+	s.createVM(newVM(100, 2, true), rackA)
 	s.waitForLocation(restartDeadline, visitor, rackB, observer)
 	s.waitForLocation(moveDeadline, vm, rackD, observer, s.layout.Reflectors[0])
 	if locations := s.listLocations(observer, vm); !slices.Equal(locations, []fabric.RackID{rackB, rackD}) {

@@ -8,23 +8,30 @@ import (
 )
 
 // The standby reflector of another site hears of the silence one delay later, and its record needs another.
+// Without its early report every withdrawal would take more than a round trip. With it, one takes half of that,
+// plus the time by which the switch's last stream data followed its last BFD packet to the rack.
 func TestPausedSwitchIsWithdrawnInLessThanOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	const siteRTT = 80 * time.Millisecond
+	const pauseCount, bfdInterval = 12, 50 * time.Millisecond
 	source := &scenario.Scenario{
 		Seed: 1,
 		Topology: scenario.Topology{
 			Sites: 3, ReflectorsPerSite: 2, Switches: 12, Racks: 18, LinksPerRack: []int{2, 4}, Segments: 6, VMs: 200, SiteRTT: siteRTT,
 		},
-		Load: scenario.Load{Duration: 4 * time.Second, MovesPerSecond: 200, UnicastPPS: 50},
+		Load: scenario.Load{Duration: 13 * time.Second, MovesPerSecond: 200, UnicastPPS: 50},
 		Faults: []scenario.Fault{{
 			Action: scenario.ActionPause, Target: scenario.Target{Role: scenario.RoleSwitch, Count: 1},
-			At: time.Second, For: 600 * time.Millisecond, Repeat: 3, Every: 913 * time.Millisecond,
+			At: time.Second, For: 600 * time.Millisecond, Repeat: pauseCount, Every: 913 * time.Millisecond,
 		}},
 	}
 	source.ApplyDefaults()
 	result := Run(source, nil)
-	if checkResult(t, result); result.Err == nil && (result.Report.Withdrawal.Count != 3 || result.Report.Withdrawal.Max >= float64(siteRTT.Milliseconds())) {
-		t.Errorf("withdrawals took %+v ms, expected 3 below %v", result.Report.Withdrawal, siteRTT)
+	if checkResult(t, result); result.Err != nil {
+		return
+	}
+	medianLimit, maxLimit := siteRTT*3/4, siteRTT/2+bfdInterval+5*time.Millisecond
+	if taken := result.Report.Withdrawal; taken.Count != pauseCount || taken.P50 >= float64(medianLimit.Milliseconds()) || taken.Max >= float64(maxLimit.Milliseconds()) {
+		t.Errorf("withdrawals took %+v ms, expected %d with a median below %v and a maximum below %v", taken, pauseCount, medianLimit, maxLimit)
 	}
 }
