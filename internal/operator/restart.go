@@ -196,7 +196,7 @@ func (known damage) contains(reason node.Reason) bool {
 }
 
 func isLostSession(reason node.Reason) bool {
-	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended
+	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended || reason.Kind == node.ReasonSourceSkipped
 }
 
 // isLasting reports whether reason ends only with a repair, so that there is no point in waiting for that.

@@ -1,19 +1,28 @@
 package peering
 
 import (
+	"bytes"
+	"math"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // A node that recovers may skip a peer only if no two-way path to it exists. A handshake shows that too late,
 // and not at all under heavy loss. So a node probes each peer without a working session by datagrams.
 
 const (
-	contactRequest, contactReply = "EVPN?", "EVPN!"
+	// The tokens of the echoes are no instants. They differ, so the answer of a node that only echoes is no reply.
+	requestToken, replyToken = math.MaxUint64, math.MaxUint64 - 1
 	// A gap of more than maxProbeGapIntervals between two probes is a stall of this process, and no evidence.
 	maxProbeGapIntervals = 4
+)
+
+var (
+	contactRequest = packet.Append(nil, &packet.Packet{Kind: packet.KindEchoRequest, EchoToken: requestToken})
+	contactReply   = packet.Append(nil, &packet.Packet{Kind: packet.KindEchoReply, EchoToken: replyToken})
 )
 
 // Contact measures for how long a peer has been out of reach. The zero value has no evidence.
@@ -32,23 +41,23 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 			c.silence = max(c.silence-gap, 0)
 		}
 		c.probedAt = now
-		network.Send(node.LivenessChannel, peer, []byte(contactRequest))
+		network.Send(node.LivenessChannel, peer, contactRequest)
 	}
 	return c.silence >= timeout
 }
 
 // IsContactDatagram reports whether payload is for Receive.
 func IsContactDatagram(payload []byte) bool {
-	return string(payload) == contactRequest || string(payload) == contactReply
+	return bytes.Equal(payload, contactRequest) || bytes.Equal(payload, contactReply)
 }
 
 // Receive applies a datagram of peer. While peer refuses this node's connections, neither counts as in reach of the other.
 func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []byte, isRefused bool) {
 	switch {
 	case isRefused:
-	case string(payload) == contactReply:
+	case bytes.Equal(payload, contactReply):
 		c.silence = 0
 	default:
-		network.Send(node.LivenessChannel, peer, []byte(contactReply))
+		network.Send(node.LivenessChannel, peer, contactReply)
 	}
 }

@@ -98,11 +98,12 @@ func (l *Lease) ReceiveMessage(now fabric.Instant, message *wire.Lease) {
 	l.stream = grant{message.Epoch, Stamp(message.Token).getInstant(now)}
 }
 
-// IsValid reports whether a reflector may accept the routes that it is reading.
-func (l *Lease) IsValid(now fabric.Instant) bool {
+// IsValid reports whether a reflector may accept the routes that it is reading. No renewal covers a wait of
+// maxAge in the stream, after which the tombstone of a route may have been collected.
+func (l *Lease) IsValid(now fabric.Instant, maxAge time.Duration) bool {
 	at := l.stream.at
 	if l.renewal.epoch == l.stream.epoch {
 		at = max(at, l.renewal.at)
 	}
-	return at != 0 && now.Sub(at) < l.duration
+	return l.stream.at != 0 && now.Sub(at) < l.duration && now.Sub(l.stream.at) < max(maxAge, l.duration)
 }

@@ -74,7 +74,7 @@ func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous,
 func (r *Reflector) admitRoutes(now fabric.Instant, p *peer, message wire.Message) bool {
 	addresses, isAddresses := message.(*wire.Addresses)
 	bindings, isBindings := message.(*wire.Bindings)
-	if hasRoutes := isAddresses && !addresses.IsBulk || isBindings && !bindings.IsBulk; !hasRoutes || p.Lease.IsValid(now) {
+	if hasRoutes := isAddresses && !addresses.IsBulk || isBindings && !bindings.IsBulk; !hasRoutes || p.Lease.IsValid(now, r.config.TombstoneRetention) {
 		return true
 	}
 	r.counters.ExpiredLeases++

@@ -69,7 +69,9 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
-	status.CollectionLagSeconds, status.RetentionSeconds = time.Duration(status.FabricTime-status.Horizon).Seconds(), r.config.TombstoneRetention.Seconds()
+	// A new process raises the floor only after a whole retention period.
+	lag := min(time.Duration(status.FabricTime-status.Horizon), now.Sub(r.recovery.startedAt)+r.config.TombstoneRetention)
+	status.CollectionLagSeconds, status.RetentionSeconds = lag.Seconds(), r.config.TombstoneRetention.Seconds()
 	replicated := r.server.Counters
 	status.Counters.QueueOverflows, status.Counters.Resyncs, status.Counters.BulkRecordsSent = replicated.Overflows, replicated.Reconciliations, replicated.BulkRecordsSent
 	for _, vni := range r.server.ListVNIs() {

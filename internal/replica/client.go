@@ -214,7 +214,8 @@ func (c *Client) CollectTombstones() {
 	}
 	c.collection.advance(c.floor, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
 		imported, floor := c.host.FindImport(vni), c.collection.floor
-		if imported == nil {
+		if imported == nil || c.isBehind(imported) {
+			// A table that is behind may have the only tombstone of an address that the reflectors have restored.
 			return 0
 		}
 		cost := getScanCost(&imported.Segment)

@@ -172,13 +172,30 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 			return ErrOutstanding
 		}
 	case *wire.Readiness:
-		isNewEpoch := message.CopyEpoch != f.readiness.CopyEpoch
-		f.readiness, f.client.isReviewDue = *message, true
-		if f.readiness.Unreached = slices.Clone(message.Unreached); isNewEpoch && message.CopyEpoch != 0 {
-			f.restartCopies()
-		}
+		f.receiveReadiness(message)
 	}
 	return nil
+}
+
+func (f *Feed) receiveReadiness(readiness *wire.Readiness) {
+	c, previous := f.client, f.readiness
+	f.readiness, f.readiness.Unreached = *readiness, slices.Clone(readiness.Unreached)
+	if readiness.CopyEpoch != previous.CopyEpoch && readiness.CopyEpoch != 0 {
+		f.restartCopies()
+	}
+	if readiness.IsComplete == previous.IsComplete && slices.Equal(readiness.Unreached, previous.Unreached) {
+		return
+	}
+	// An answer covers only the sources that the reflector had flushed when it began.
+	for _, imported := range c.staged {
+		st := imported.staging
+		if st.answered&f.bit != 0 {
+			st.asked, st.answered, st.equal = st.asked&^f.bit, st.answered&^f.bit, st.equal&^f.bit
+		} else if st.asked&st.contributors&f.bit != 0 && f.pulls[imported.VNI()].sent == joinRequest {
+			f.repeatPull(imported.VNI())
+		}
+	}
+	c.isReviewDue = true
 }
 
 func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {

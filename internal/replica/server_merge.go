@@ -108,6 +108,9 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 				segment.Reserve(records[index:])
 			}
 		}
+		if isRoute {
+			s.recordRoute(now, record)
+		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
 			s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk)
 		} else if !record.IsWithdrawn() {

@@ -29,8 +29,10 @@ type retention struct {
 	// An old disk or switch may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
 	// too recent for that (isContinuous), or once every reflector has heard every switch.
 	isContinuous, hasHeardSwitches bool
-	startedAt                      fabric.Instant
-	collection                     collection
+	// routed holds the routes accepted meanwhile under an old number. They are new, whatever floor turns up.
+	routed     map[fabric.Key]fabric.Sequence
+	startedAt  fabric.Instant
+	collection collection
 }
 
 type timedValue struct {
@@ -55,6 +57,16 @@ func (s *Server) GetWithdrawalTime(now fabric.Instant) fabric.Timestamp {
 	return max(s.host.ReadClock(now), s.retention.verifiedAt, s.retention.proposal.value)
 }
 
+// recordRoute precedes the merge of a switch's route. The number of a managed VM need not be a recent time.
+func (s *Server) recordRoute(now fabric.Instant, route *fabric.Address) {
+	if r := &s.retention; !r.isContinuous && isOldAddress(route, s.host.ReadClock(now).Add(-s.config.TombstoneRetention)) {
+		if r.routed == nil {
+			r.routed = map[fabric.Key]fabric.Sequence{}
+		}
+		r.routed[route.Key] = route.Sequence
+	}
+}
+
 // mergeFloor discards the old records of a table that has missed a collection, and recovers again. Every
 // reflector had stored those that are still live.
 func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
@@ -63,7 +75,10 @@ func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
 		return
 	}
 	r.verifiedAt = floor
-	isOld := func(record *fabric.Address) bool { return isOldAddress(record, floor) }
+	isOld := func(record *fabric.Address) bool {
+		sequence, isRouted := r.routed[record.Key]
+		return isOldAddress(record, floor) && (!isRouted || sequence != record.Sequence)
+	}
 	hasOld := func(vni fabric.VNI) bool {
 		segment := s.GetTable(vni)
 		return segment.ContainsFunc(isOld) || slices.ContainsFunc(segment.Bindings.List(), func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
@@ -123,7 +138,9 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 		return
 	}
 	clock, step := s.host.ReadClock(now), fabric.Timestamp(s.config.TombstoneRetention/retentionSteps)
-	r.isContinuous = r.isContinuous || r.verifiedAt.Add(s.config.TombstoneRetention) >= clock
+	if r.verifiedAt.Add(s.config.TombstoneRetention) >= clock {
+		r.isContinuous, r.routed = true, nil
+	}
 	if r.proposal.value <= r.verifiedAt && clock/step*step > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches) {
 		r.proposal = timedValue{clock / step * step, now}
 		s.Tracker.FlushMesh(now)
