@@ -235,6 +235,10 @@ func (store *Store) unlockDirectory() error {
 }
 
 func (store *Store) readDatabase(deliver func(part Contents)) error {
+	// Pebble reports a missing directory without ErrDBDoesNotExist.
+	if _, err := store.options.FS.Stat(store.databasePath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	db, err := openDatabase(store.databasePath, store.options, true, 0)
 	if errors.Is(err, pebble.ErrDBDoesNotExist) && !errors.Is(err, ErrCorrupt) {
 		return nil
