@@ -62,13 +62,13 @@ func (t *Tracker) startAttempt(now fabric.Instant, r *round, targets []target) {
 func (t *Tracker) sendMarker(now fabric.Instant, s *Source, asked []fabric.RouterID) (id uint64) {
 	t.lastMarkerID++
 	s.markers = append(s.markers, marker{id: t.lastMarkerID, sentAt: now, isDirect: len(asked) == 0})
-	s.channel.SendMarker(now, &wire.Marker{ID: t.lastMarkerID, Asked: asked})
+	s.channel.SendMarker(&wire.Marker{ID: t.lastMarkerID, Asked: asked})
 	return t.lastMarkerID
 }
 
-func (t *Tracker) finishRound(now fabric.Instant, r *round) {
+func (t *Tracker) finishRound(r *round) {
 	if r.requester != nil {
-		r.requester.channel.AcknowledgeMarker(now, r.markerID)
+		r.requester.channel.AcknowledgeMarker(r.markerID)
 		return
 	}
 	t.completedAt = r.requestedAt

@@ -10,9 +10,9 @@ import (
 // Channel is the replication stream of one Source.
 type Channel interface {
 	// SendMarker sends marker behind everything that the peer must know to answer it.
-	SendMarker(now fabric.Instant, marker *wire.Marker)
+	SendMarker(marker *wire.Marker)
 	// AcknowledgeMarker sends or offers everything that the peer lacks, and then a MarkerAck.
-	AcknowledgeMarker(now fabric.Instant, id uint64)
+	AcknowledgeMarker(id uint64)
 	// IsReconciledUpTo reports whether everything that the peer offered before the MarkerAck of generation is merged.
 	IsReconciledUpTo(generation uint64) bool
 }

@@ -101,7 +101,7 @@ func (t *Tracker) updateMesh(now fabric.Instant, hasLostReflector bool) {
 // ReceiveMarker answers the marker of the reflector s, at once or after a round. It reports false past the limit.
 func (t *Tracker) ReceiveMarker(now fabric.Instant, s *Source, received *wire.Marker) bool {
 	if len(received.Asked) == 0 {
-		s.channel.AcknowledgeMarker(now, received.ID)
+		s.channel.AcknowledgeMarker(received.ID)
 		return true
 	}
 	t.rounds, t.isIdle = append(t.rounds, &round{requestedAt: now, requester: s, markerID: received.ID, asked: slices.Clone(received.Asked)}), false
@@ -216,7 +216,7 @@ func (t *Tracker) finishRounds(now fabric.Instant) {
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
 		isFinished := t.advanceRound(now, r)
 		if isFinished {
-			t.finishRound(now, r)
+			t.finishRound(r)
 		}
 		return isFinished
 	})

@@ -130,7 +130,7 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 	if w.peer.isClosed {
 		return
 	}
-	for _, record := range w.peer.replica.SendRecords(now, w.claims) {
+	for _, record := range w.peer.replica.SendRecords(w.claims) {
 		if !record.IsWithdrawn() && w.peer.replica.Racks.Contains(record.Rack) {
 			r.observer.ObserveAcknowledgement(now, record.Key, record.Rack)
 		}
@@ -174,6 +174,6 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) {
 			claims = append(claims, w.claims...)
 		}
 	}
-	g.replica.replica.SendRecords(now, claims)
+	g.replica.replica.SendRecords(claims)
 	g.replica.Send(&wire.Barrier{ID: g.replicaID})
 }

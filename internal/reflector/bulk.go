@@ -57,12 +57,12 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 		b.turn = (b.turn + 1) % len(b.requesters)
 		p := b.requesters[b.turn]
 		if isShort, _ := p.classifyRequests(); isShort && p.GetBacklog() < window {
-			idleCount, budget = -1, budget-p.replica.SendAnswers(now)
+			idleCount, budget = -1, budget-p.replica.SendAnswers()
 		}
 	}
 	for _, p := range b.requesters {
 		for p.neighbor != nil && !p.isAbsent && budget > reserve && p.replica.HasRequests() && p.GetBacklog() < window {
-			budget -= p.replica.SendAnswers(now)
+			budget -= p.replica.SendAnswers()
 		}
 	}
 	if budget <= reserve {
@@ -86,7 +86,7 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 			}
 			for ; isLong && p.GetBacklog() < r.parameters.BulkWindow; _, isLong = p.classifyRequests() {
 				p.servedAt = now
-				if budget -= p.replica.SendAnswers(now); budget <= 0 {
+				if budget -= p.replica.SendAnswers(); budget <= 0 {
 					r.bulk.spentAt = now
 					return now
 				}

@@ -121,7 +121,8 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 		c.complete.Segments = append(c.complete.Segments, wire.SegmentDigest{VNI: t.vni})
 		return true
 	}
-	firstAddress, firstBinding, visitedCount := len(c.addresses), len(c.bindings), 0
+	firstAddress, firstBinding := len(c.addresses), len(c.bindings)
+	var visitedCount int
 	if !t.isStarted && source.changes != nil {
 		c.addresses, visitedCount = t.difference.AppendRecent(&s.Segment, c.addresses, source.changes)
 		c.cost += visitedCount / 4

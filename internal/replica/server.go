@@ -167,7 +167,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	for ; s.hasRequests; s.hasRequests = slices.ContainsFunc(s.peers, (*Peer).hasRequests) {
 		for _, p := range s.peers {
 			if p.hasRequests() {
-				p.stateFloor(now)
+				p.stateFloor()
 				p.sendRequests()
 			}
 		}
@@ -175,7 +175,7 @@ func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	s.advanceVerification(now)
 	if s.Tracker.Advance(now) {
 		for _, p := range s.peers {
-			p.updateReadiness(now)
+			p.updateReadiness()
 		}
 	}
 	s.advanceFloor(now)

@@ -209,7 +209,7 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 		s.Tracker.Require(startedAt)
 	}
 	p.startStream(introduction.Cursor)
-	p.flush(now, true)
+	p.flush(true)
 	return nil
 }
 

@@ -81,7 +81,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	}
 	s, st := p.server, &p.stream
 	if p.validateCursor(); st.offeredCount == s.unlogged.count {
-		p.flush(now, false)
+		p.flush(false)
 		return
 	}
 	if st.owedSince == 0 {
@@ -91,11 +91,11 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	if isStandby {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
-	p.flush(now, st.offeredCount == 0 || now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay)
+	p.flush(st.offeredCount == 0 || now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay)
 }
 
 // flush sends every logged change. With shouldOffer, or before a new VerifiedAt, it sends the offers too.
-func (p *Peer) flush(now fabric.Instant, shouldOffer bool) {
+func (p *Peer) flush(shouldOffer bool) {
 	s, st := p.server, &p.stream
 	hasSent := p.sendLog(true)
 	progress := wire.Progress{Cursor: st.stated.Cursor, Floor: s.retention.floor, VerifiedAt: s.retention.verifiedAt}
@@ -117,9 +117,9 @@ func (p *Peer) flush(now fabric.Instant, shouldOffer bool) {
 }
 
 // stateFloor precedes records or requests that rely on the current floor.
-func (p *Peer) stateFloor(now fabric.Instant) {
+func (p *Peer) stateFloor() {
 	if p.stream.stated.Floor != p.server.retention.floor {
-		p.flush(now, false)
+		p.flush(false)
 	}
 }
 
@@ -186,9 +186,9 @@ func (p *Peer) sendOffers() {
 }
 
 // SendRecords sends the current records of keys. The result is valid until the next call of the Server.
-func (p *Peer) SendRecords(now fabric.Instant, keys []fabric.Key) []fabric.Address {
+func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 	s := p.server
-	p.stateFloor(now)
+	p.stateFloor()
 	s.output.Records = s.output.Records[:0]
 	for _, key := range keys {
 		if record, isKnown := s.GetAddress(key); isKnown {
@@ -202,18 +202,18 @@ func (p *Peer) SendRecords(now fabric.Instant, keys []fabric.Key) []fabric.Addre
 }
 
 // SendMarker implements readiness.Channel.
-func (p *Peer) SendMarker(now fabric.Instant, marker *wire.Marker) {
-	if p.stateFloor(now); !p.isReflector {
+func (p *Peer) SendMarker(marker *wire.Marker) {
+	if p.stateFloor(); !p.isReflector {
 		// The switch need not return what it is sent first.
-		p.flush(now, false)
+		p.flush(false)
 		p.updateCopyEpoch()
 	}
 	p.transport.Send(marker)
 }
 
 // AcknowledgeMarker implements readiness.Channel.
-func (p *Peer) AcknowledgeMarker(now fabric.Instant, id uint64) {
-	p.flush(now, true)
+func (p *Peer) AcknowledgeMarker(id uint64) {
+	p.flush(true)
 	p.transport.Send(&wire.MarkerAck{ID: id})
 }
 
@@ -231,7 +231,7 @@ func (p *Peer) updateCopyEpoch() {
 }
 
 // updateReadiness tells a switch how complete the table is, behind everything that the table holds.
-func (p *Peer) updateReadiness(now fabric.Instant) {
+func (p *Peer) updateReadiness() {
 	if p.isReflector || !p.isIntroduced || p.isSuspended {
 		return
 	}
@@ -246,7 +246,7 @@ func (p *Peer) updateReadiness(now fabric.Instant) {
 		return
 	}
 	if p.readiness.IsComplete = false; isComplete {
-		p.flush(now, true)
+		p.flush(true)
 		p.session.SendRackSegments()
 	}
 	p.readiness.IsComplete, p.readiness.Unreached = isComplete, unreached
@@ -271,10 +271,10 @@ func (p *Peer) CountRequests() int { return len(*p.selectRequests()) }
 func (p *Peer) HasRequests() bool { return p.countTransfers() > 0 }
 
 // SendAnswers sends about one UPDATE, and returns its cost in records.
-func (p *Peer) SendAnswers(now fabric.Instant) (cost int) {
+func (p *Peer) SendAnswers() (cost int) {
 	s, queue := p.server, p.selectRequests()
 	// The peer compares its table with the digest after each answer.
-	p.flush(now, false)
+	p.flush(false)
 	addressCount, cost := p.sendChunk(queue, &s.chunk, func(vni fabric.VNI) answerSource {
 		if segment := s.segments.Get(vni); segment != nil {
 			return answerSource{segment: &segment.Table, changes: s.log.listChanges(segment)}

@@ -19,7 +19,6 @@ var (
 	focusedFirstSeed       = flag.Uint64("focused-seed", 1, "first seed of each focused generator")
 	focusedSeedCount       = flag.Uint64("focused-count", 4, "number of seeds of each focused generator")
 	focusedOutputDirectory = flag.String("focused-save", "", "directory for the failing focused scenarios")
-	includesOpenGenerators = flag.Bool("focused-open", false, "also run the generators that journal/open/README.md lists as failing")
 )
 
 // focusedDraw replaces the faults of a random scenario by a combination that random faults rarely form.
@@ -162,9 +161,7 @@ func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
 		"mesh-partition-disk-loss":  focusedDraw.addDiskLossDuringMeshPartition,
 		"faults-during-first-sync":  focusedDraw.addFaultsDuringFirstSync,
 		"disk-loss":                 focusedDraw.addDiskLoss,
-	}
-	if *includesOpenGenerators {
-		generators["restart-during-partition"] = focusedDraw.addRestartDuringPartition
+		"restart-during-partition":  focusedDraw.addRestartDuringPartition,
 	}
 	runFocusedScenarios(t, counters, generators)
 }

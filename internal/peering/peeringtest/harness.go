@@ -69,6 +69,8 @@ type Peer struct {
 	toMachine, toPeer []byte
 	// datagrams holds the machine's BFD packets and contact probes until the next step.
 	datagrams [][]byte
+	// hasSentLease means that the last message was a Lease.
+	hasSentLease bool
 }
 
 // NewHarness returns a harness, and the environment in which to construct its Machine.
@@ -171,6 +173,17 @@ func (h *Harness) exchangeDatagrams(p *Peer) {
 	if _, err := p.RunTimers(h.Now, bfd.Allowance{Until: h.Now.Add(time.Hour)}, h.Now > p.EstablishedAt); err != nil {
 		h.Disconnect(p)
 	}
+}
+
+// Send puts a Lease ahead of routes, unless the test has just sent one. Only a switch's has an effect.
+func (p *Peer) Send(message wire.Message) {
+	addresses, isAddresses := message.(*wire.Addresses)
+	bindings, isBindings := message.(*wire.Bindings)
+	if (isAddresses && !addresses.IsBulk || isBindings && !bindings.IsBulk) && !p.hasSentLease {
+		p.Peering.Send(p.Lease.GetMessage(false))
+	}
+	_, p.hasSentLease = message.(*wire.Lease)
+	p.Peering.Send(message)
 }
 
 // SendBytes appends data to the stream that the machine reads.
