@@ -132,6 +132,12 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 			addCandidate().Saturation[index].MaxDelay = 0
 		}
 	}
+	// The last timer stays, because the checker's rules depend on whether there is one.
+	for index := range source.Timers {
+		if len(source.Timers) > 1 {
+			addCandidate().Timers = slices.Delete(slices.Clone(source.Timers), index, index+1)
+		}
+	}
 	if source.Load.ChurnPerSecond > 0 {
 		addCandidate().Load.ChurnPerSecond = 0
 	}

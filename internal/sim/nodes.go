@@ -52,7 +52,7 @@ func (s *simulation) startNode(id topology.NodeID) {
 		Directory: s.directory, Source: &s.conditions, Self: self.Endpoint, Network: started, Seed: s.noise.Uint64(), Logger: logger,
 	})
 	environment := node.Environment{
-		Network: emulator, Host: started, Observer: retimingObserver{recorder, &s.now}, Logger: logger, Seed: s.noise.Uint64(),
+		Network: emulator, Host: started, Observer: retimingObserver{recorder, &s.now}, Logger: logger, Seed: s.noise.Uint64(), Tuning: s.parameters,
 		Now: started.readClock(), WallClock: getWallClock(s.now).Add(started.clock.wallClockError + emulator.GetClockOffset()),
 	}
 	switch self.Role {

@@ -17,6 +17,7 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
@@ -49,13 +50,15 @@ type simulation struct {
 	members []member
 	record  history.Run
 	logger  *slog.Logger
+	// parameters is shared by every node.
+	parameters *tuning.Parameters
 }
 
 func newSimulation(source *scenario.Scenario, logOutput io.Writer) *simulation {
 	layout := topology.Build(source, topology.DefaultBasePort)
 	s := &simulation{
 		world: newWorld(layout, source.Seed), plan: plan.Build(layout),
-		directory: plan.NewDirectory(layout), members: make([]member, len(layout.Nodes)),
+		directory: plan.NewDirectory(layout), members: make([]member, len(layout.Nodes)), parameters: tuning.GetDefaults(),
 	}
 	s.logger = s.newLogger(logOutput)
 	return s
@@ -151,8 +154,10 @@ func (s *simulation) runLoad() {
 	s.record.Starvation = s.listStarvation()
 	conditionIDs := make([]conditions.FaultID, len(s.plan.Faults))
 	s.record.Faults = make([]history.Fault, len(s.plan.Faults))
+	scaled, _ := s.layout.Scenario.ScaleParameters()
+	*s.parameters = *scaled
 	for _, step := range s.plan.Steps {
-		s.runUntil(start.Add(step.At))
+		s.runLoadUntil(start.Add(step.At))
 		fault := &s.plan.Faults[step.Fault]
 		if step.IsUndo {
 			s.logger.Info("undo", "id", fault.ID, "action", fault.Action)
@@ -162,8 +167,17 @@ func (s *simulation) runLoad() {
 			conditionIDs[fault.ID] = s.injectFault(fault)
 		}
 	}
-	s.runUntil(start.Add(s.plan.End))
+	s.runLoadUntil(start.Add(s.plan.End))
 	s.writeCheckpoints()
+}
+
+// runLoadUntil is runUntil, and restores the default parameters when the load ends.
+func (s *simulation) runLoadUntil(end fabric.Instant) {
+	if s.now <= s.loadEnd && s.loadEnd < end {
+		s.runUntil(s.loadEnd)
+		*s.parameters = *tuning.GetDefaults()
+	}
+	s.runUntil(end)
 }
 
 // injectFault returns 0 for a fault that is not a condition.

@@ -25,6 +25,7 @@ const (
 	// chaosStream separates this package's random numbers from those of the topology and the plan.
 	chaosStream    = 200
 	durationStream = 201
+	timerStream    = 202
 )
 
 // Size fixes the two dimensions that decide the cost of a run, and the distribution of the rest.

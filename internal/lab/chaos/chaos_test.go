@@ -16,7 +16,7 @@ func TestDrawnScenarioSurvivesSaving(t *testing.T) {
 		{4, time.Second, FocusAging}, {50, 20 * time.Second, FocusAging}, {4, time.Second, FocusRecovery},
 		{50, 20 * time.Second, FocusRecovery}, {4, time.Second, FocusExtreme}, {50, 20 * time.Second, FocusExtreme},
 		{4, time.Second, FocusLoss}, {50, 20 * time.Second, FocusLoss}, {4, time.Second, FocusSplit}, {50, 20 * time.Second, FocusSplit},
-		{4, time.Second, FocusSaturation}, {50, 20 * time.Second, FocusSaturation},
+		{4, time.Second, FocusSaturation}, {50, 20 * time.Second, FocusSaturation}, {4, time.Second, FocusTimers},
 		{4, time.Second, FocusDense}, {50, 20 * time.Second, FocusDense}, {4, time.Second, FocusLarge}, {50, 20 * time.Second, FocusLarge},
 	} {
 		for seed := range uint64(50) {
@@ -139,7 +139,7 @@ func TestDenseAndLargeFocusesCoverTheirRanges(t *testing.T) {
 
 func TestUnknownFocusIsRejected(t *testing.T) {
 	var focus Focus
-	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme large loss paths recovery saturation split]") {
+	if err := focus.Set("other"); err == nil || !strings.Contains(err.Error(), "[aging dense extreme large loss paths recovery saturation split timers]") {
 		t.Errorf("got error %v, expected one that lists the names", err)
 	}
 }

@@ -34,6 +34,8 @@ const (
 	FocusDense Focus = "dense"
 	// FocusLarge has 4,000 to 50,000 VMs, up to 2,000 moves a second, and racks of up to 20,000 VMs.
 	FocusLarge Focus = "large"
+	// FocusTimers scales the nodes' internal timers and bounds, under the general faults.
+	FocusTimers Focus = "timers"
 )
 
 // bias is how a Focus changes the general distribution.
@@ -71,6 +73,7 @@ var biases = map[Focus]bias{
 	FocusPaths:      {actions: pathActions, adjustScenario: (*generator).adjustForPaths, drawLongFaults: (*generator).drawPathFaults},
 	FocusDense:      {actions: actions, extraListCount: 2},
 	FocusLarge:      {actions: actions, adjustScenario: (*generator).adjustForSize},
+	FocusTimers:     {actions: actions, adjustScenario: (*generator).adjustForTimers},
 }
 
 var pathActions = []scenario.Action{

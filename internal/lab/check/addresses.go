@@ -193,7 +193,7 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 		return
 	}
 	c.exempted[c.classifyAbsence(at)]++
-	c.checkCopyDeadline(report.LostAddresses, interval{at, c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}, isCopy, func(now fabric.Instant) bool {
+	c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), interval{at, c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}, isCopy, func(now fabric.Instant) bool {
 		return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 	})
 }
@@ -295,8 +295,8 @@ func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
 	return slices.ContainsFunc(silences, func(span interval) bool {
 		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
 		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
-			c.due.move.findFirst(interval{addSaturating(span.end, failoverDeadline+moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+			(c.truth.HasScaledTimers || c.due.move.findFirst(interval{addSaturating(span.end, failoverDeadline+moveDeadline), at}, func(state *network, now fabric.Instant) bool {
 				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
-			}) == fabric.Never
+			}) == fabric.Never)
 	})
 }

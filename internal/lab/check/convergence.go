@@ -27,6 +27,9 @@ func (c *routerCheck) checkFinalEntries() {
 		case current.period == nil && !c.router.hasRack(expected):
 		case expected == fabric.NoRack && c.isAging(current.rack, at):
 			c.exempted[excuseAging]++
+		case expected == fabric.NoRack && c.truth.HasScaledTimers && c.canOnlyAge(current.rack, at):
+			c.addViolation(report.LateMoves, c.newAddressFinding(at), "still holds %s, which should have aged out", formatRack(current.rack))
+			return
 		default:
 			c.addConvergenceViolation(c.newAddressFinding(at), "holds %s, expected %s", formatRack(current.rack), formatRack(expected))
 			return
@@ -34,11 +37,16 @@ func (c *routerCheck) checkFinalEntries() {
 	}
 }
 
+// canOnlyAge reports whether held is a former rack of a deleted VM whose deletion nothing announces.
+func (c *routerCheck) canOnlyAge(held fabric.RackID, at fabric.Instant) bool {
+	return !c.truth.VMs[c.vmIndex].IsManaged && c.vm.findNextStay(0, held, at) >= 0
+}
+
 // isAging reports whether excuse 3 lets the address of a deleted VM point to held at at: no link of that rack has
 // worked for 1.25 address timeouts and agingSlack since the deletion. A switch can probe an address only from
 // when it has had a reflector to learn it from.
 func (c *routerCheck) isAging(held fabric.RackID, at fabric.Instant) bool {
-	if c.truth.VMs[c.vmIndex].IsManaged || c.vm.findNextStay(0, held, at) < 0 {
+	if !c.canOnlyAge(held, at) {
 		return false
 	}
 	deletedAt, maxSilence := c.vm.stays[len(c.vm.stays)-1].start, c.truth.AddressTimeout*5/4+agingSlack

@@ -10,12 +10,8 @@ import (
 	"bilvane.example/evpn/internal/lab/report"
 )
 
-const (
-	// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
-	transitAllowance = 50 * time.Millisecond
-	// maxCommitDelay is how long a change that a reflector has not acknowledged may take to reach a disk without a fault.
-	maxCommitDelay = time.Second
-)
+// transitAllowance is how long, besides the round trip between sites, a copy may be on its way.
+const transitAllowance = 50 * time.Millisecond
 
 // heldRecord is the location that a router had for the checked address, in its table or on its disk.
 type heldRecord struct {
@@ -45,8 +41,10 @@ func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
 // or 7 applies. An answer that skips a copy is excused only if a recovery that led to it could skip that copy,
 // and even then only until the copy has been reachable for moveDeadline.
 func (c *routerCheck) findRequiredCopy(at fabric.Instant, stay int, isCopy copyFilter) (source *router) {
-	if source = c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy); source != nil {
-		return source
+	if !c.truth.HasScaledTimers {
+		if source = c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy); source != nil {
+			return source
+		}
 	}
 	for _, current := range c.listRecoveries(at, c.vm.stays[stay].start) {
 		if source = c.findRecoveryCopy(current, isCopy); source == nil {
@@ -201,7 +199,7 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 }
 
 // hasKeptCopy reports whether the disk of the reflector source, which was killed at killedAt, has a copy at at:
-// a location that it acknowledged, or held for maxCommitDelay.
+// a location that it acknowledged, or held for the commit delay.
 func (c *routerCheck) hasKeptCopy(source *router, killedAt, at fabric.Instant, isCopy copyFilter) bool {
 	if slices.ContainsFunc(c.listAcknowledgements(at), func(sent routeMessage) bool {
 		return sent.sender == source && !c.hasErasedDisk(source, interval{sent.Time, at + 1}) && isCopy(heldRecord{source, sent.Rack, 0})
@@ -209,7 +207,7 @@ func (c *routerCheck) hasKeptCopy(source *router, killedAt, at fabric.Instant, i
 		return true
 	}
 	// A later change may have replaced the location on the disk.
-	commit, held := interval{killedAt.Add(-maxCommitDelay), at}, c.getHeldEntry(source, c.vmIndex, killedAt-1)
+	commit, held := interval{killedAt.Add(-c.getCommitDelay()), at}, c.getHeldEntry(source, c.vmIndex, killedAt-1)
 	return held.rack != fabric.NoRack && held.start <= commit.start && !c.mayHaveLostWrite(source, commit) && isCopy(heldRecord{source, held.rack, killedAt - 1})
 }
 

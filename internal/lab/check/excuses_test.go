@@ -173,6 +173,19 @@ func (s *script) dropPacket(target fabric.RouterID, reason node.DropReason) {
 	s.addStep(2001, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, reason) })
 }
 
+func TestScaledTimersTurnOnlyDropsAndAgingIntoMissedDeadlines(t *testing.T) {
+	s := newScript()
+	s.truth.HasScaledTimers, s.truth.AddressTimeout = true, 10*time.Second
+	s.moveVM(1000, unmanagedVM, fabric.NoRack)
+	s.isolate(1000, 4000, switch1)
+	s.dropPacket(switch1, node.DropNoNextHop)
+	s.restartReflectorWithoutAddress()
+	result := s.check(t)
+	if counts := result.Violations; counts[report.LateMoves] != len(holders) || counts[report.LateFailovers] != 1 || counts[report.LostAddresses] != 1 || result.CountViolations() != len(holders)+2 {
+		t.Errorf("expected late aging on each holder, one late packet and one lost address:\n%s", result.FormatVerdict())
+	}
+}
+
 func TestExcusedSamplesAreReportedBesideEachFigure(t *testing.T) {
 	s := newScript()
 	s.partition(1000, 3000, "data", list(switch1, switch5), nil)

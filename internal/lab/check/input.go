@@ -30,8 +30,10 @@ type Truth struct {
 	// Events is in order of time.
 	Events []Event
 	// MoveFlows and RestartFlows hold the IDs of the flows that only measure a figure. A restart flow hashes to a restarted switch.
-	MoveFlows          map[uint32]bool
-	RestartFlows       map[uint32]fabric.RouterID
+	MoveFlows    map[uint32]bool
+	RestartFlows map[uint32]fabric.RouterID
+	// HasScaledTimers means that the nodes ran with arbitrary internal timers and bounds during the load.
+	HasScaledTimers    bool
 	IsImportAll        bool
 	AddressTimeout     time.Duration
 	TombstoneRetention time.Duration

@@ -170,7 +170,7 @@ func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabr
 	}
 	killed := entries[kill-1].getIncarnation()
 	// The last changes before the kill need not have been committed.
-	stored := entries[findEntry(entries, max(entries[kill].start.Add(-maxCommitDelay), 0)):kill]
+	stored := entries[findEntry(entries, max(entries[kill].start.Add(-c.getCommitDelay()), 0)):kill]
 	if slices.ContainsFunc(stored, func(held entry) bool { return held.period != nil && held.rack == location && held.start <= sentAt }) &&
 		!c.hasLostTable(reflector, killed, entries[kill+1].getIncarnation()) {
 		return reflector.incarnations[killed+1].start
@@ -307,7 +307,7 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 		default:
 			location := c.newAddressFinding(record.Time)
 			location.links = c.racks[held].links
-			c.addViolation(report.IsolatedDrops, location, "dropped %s (%v) while cut off, although %s works",
+			c.addViolation(c.selectTimedViolation(report.IsolatedDrops, report.LateFailovers), location, "dropped %s (%v) while cut off, although %s works",
 				formatPacket(record.Packet, record.Key, record.SourceRack), reason, formatLink(l))
 			return
 		}

@@ -24,7 +24,7 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 	start := slices.IndexFunc(held, func(current entry) bool { return current.getIncarnation() == last })
 	if start > 0 && source.isReflector {
 		// A kept disk lacks the changes that were not committed yet.
-		commit := interval{source.incarnations[held[start-1].getIncarnation()].end.Add(-maxCommitDelay), source.incarnations[last].start}
+		commit := interval{source.incarnations[held[start-1].getIncarnation()].end.Add(-c.getCommitDelay()), source.incarnations[last].start}
 		if !c.mayHaveLostWrite(source, commit) {
 			earliest, previous = c.findEarliestStay(source, commit.start), entries[findEntry(entries, commit.start)]
 		}

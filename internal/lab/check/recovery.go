@@ -84,7 +84,7 @@ func (c *routerCheck) findReplica(sent routeMessage, current recovery) (replica 
 		if peer == sent.sender {
 			continue
 		}
-		if c.mayHaveLostWrite(peer, interval{sent.Time.Add(-maxCommitDelay), current.end + 1}) || c.canSkipSource(current, peer) {
+		if c.mayHaveLostWrite(peer, interval{sent.Time.Add(-moveDeadline), current.end + 1}) || c.canSkipSource(current, peer) {
 			return nil
 		}
 		if !state.hasFlags(peer, flagCatchingUp) && !state.hasFlags(sent.sender, flagCatchingUp) && state.canExchange(sent.sender, peer) {

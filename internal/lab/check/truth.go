@@ -27,7 +27,7 @@ func NewTruth(schedule *plan.Plan) *Truth {
 		Switches: convertNodes(layout.Switches), Reflectors: convertNodes(layout.Reflectors),
 		VMs: make([]VM, schedule.CountVMs()), Events: make([]Event, len(schedule.Events)),
 		IsImportAll: settings.Import == "all", AddressTimeout: settings.AddressTimeout, SiteRTT: settings.SiteRTT,
-		TombstoneRetention: settings.TombstoneRetention, RecoveryTimeout: settings.RecoveryTimeout,
+		TombstoneRetention: settings.TombstoneRetention, RecoveryTimeout: settings.RecoveryTimeout, HasScaledTimers: len(layout.Scenario.Timers) > 0,
 	}
 	for _, rack := range layout.Racks {
 		truth.Racks = append(truth.Racks, Rack{rack.ID, getRouterIDs(rack.Switches)})

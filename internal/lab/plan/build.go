@@ -91,6 +91,9 @@ func (plan *Plan) addSteps() {
 			plan.SettledAt = max(plan.SettledAt, fault.End+restartSettleTime)
 		}
 	}
+	// A scaled timer that was started before the load ended must fire first.
+	_, longestTimer := plan.Topology.Scenario.ScaleParameters()
+	plan.SettledAt += longestTimer
 	for index := range plan.Faults {
 		plan.Steps = append(plan.Steps, Step{At: plan.Faults[index].Start, Fault: index})
 	}

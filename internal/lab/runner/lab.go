@@ -92,8 +92,8 @@ type member struct {
 // newLab prepares the fabric of source without starting it. The context that it returns is
 // canceled when a node exits by itself. The caller calls close.
 func newLab(ctx context.Context, source *scenario.Scenario, options Options, host *share) (*lab, context.Context, error) {
-	if len(source.Saturation) > 0 {
-		return nil, nil, errors.New("the scenario has the key saturation, which only 'evpn lab sim' models")
+	if len(source.Saturation)+len(source.Timers) > 0 {
+		return nil, nil, errors.New("the scenario has the key saturation or timers, which only 'evpn lab sim' models")
 	}
 	instance := &lab{Directory: &control.Directory{}, options: options, share: host, createdAt: time.Now()}
 	ctx, instance.fail = context.WithCancelCause(ctx)

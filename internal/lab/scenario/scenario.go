@@ -14,6 +14,7 @@ type Scenario struct {
 	Load       Load         `yaml:"load"`
 	Faults     []Fault      `yaml:"faults,omitempty"`
 	Saturation []Saturation `yaml:"saturation,omitempty"`
+	Timers     []Timer      `yaml:"timers,omitempty,flow"`
 }
 
 // Topology is the size and shape of the fabric.

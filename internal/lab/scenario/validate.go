@@ -73,6 +73,7 @@ func (check *validator) checkScenario() error {
 	check.checkTopology(&check.scenario.Topology)
 	check.checkLoad(&check.scenario.Load)
 	check.checkSaturation()
+	check.checkTimers()
 	for index := range check.scenario.Faults {
 		if check.err == nil {
 			check.checkFault(fmt.Sprintf("faults[%d].", index), &check.scenario.Faults[index])
