@@ -72,7 +72,7 @@ func (batch Batch) Run(ctx context.Context, handleResult func(*Result) error) er
 			}
 			result := Run(source, nil)
 			if batch.ShouldShrink && len(result.ListFailures()) > 0 {
-				result = shrinkScenario(result)
+				result = shrinkScenario(groupContext, result)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -86,10 +86,13 @@ func (batch Batch) Run(ctx context.Context, handleResult func(*Result) error) er
 }
 
 // shrinkScenario returns the result of a simpler scenario that has the first wrong answer of failed, or else its first
-// missed deadline: it drops faults, repetitions and kinds of load for as long as that failure remains.
-func shrinkScenario(failed *Result) *Result {
+// missed deadline: it drops faults, repetitions and kinds of load for as long as that failure remains and ctx is not canceled.
+func shrinkScenario(ctx context.Context, failed *Result) *Result {
 	failure := append(failed.ListWrongAnswers(), failed.ListFailures()...)[0]
 	hasFailure := func(candidate *scenario.Scenario) bool {
+		if ctx.Err() != nil {
+			return false
+		}
 		result := Run(candidate, nil)
 		if !slices.Contains(result.ListFailures(), failure) {
 			return false

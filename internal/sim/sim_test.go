@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"path/filepath"
@@ -100,7 +101,11 @@ func TestShrinkKeepsOnlyWhatTheFailureNeeds(t *testing.T) {
 	if len(source.Faults) == 0 || !slices.Contains(failed.ListFailures(), RunError) {
 		t.Fatalf("%d faults gave the failures %v", len(source.Faults), failed.ListFailures())
 	}
-	shrunk := shrinkScenario(failed)
+	canceled, cancel := context.WithCancel(t.Context())
+	if cancel(); shrinkScenario(canceled, failed) != failed {
+		t.Error("shrinking continued after its context was canceled")
+	}
+	shrunk := shrinkScenario(t.Context(), failed)
 	if shrunk.Err == nil || len(shrunk.Scenario.Faults) > 0 || shrunk.Scenario.Load.MovesPerSecond > 0 {
 		t.Errorf("shrunk to %+v, with error %v", shrunk.Scenario, shrunk.Err)
 	}
