@@ -32,6 +32,9 @@ Lost announcements stay counted. Of 600 `dense` seeds, each of the 5 that the ol
 
 One thing changed category. An address that is still absent 1 s after its copy became reachable stays `lost_addresses`, but it has the deadline of a move, so a lack of CPU time now excuses it.
 
+The second test assumes that a copy arrives within 50 ms and a round trip. No design can meet that while input lags by more: in `saturation` seed 447 every copy was lost, a rack announced its VM again, and a reflector
+whose mesh input lagged by up to 1 s served 78 ms later. Its inputs equal those of a run without that announcement. Such an answer stays counted, but as `late_moves`. The same holds under scaled timers.
+
 ## Readings that the text left open
 
 | question | choice | why |

@@ -92,6 +92,7 @@ func (c *routerCheck) checkOlderLocation(current entry, newer int) {
 	} else {
 		c.exempted[excuseOlderLocation]++
 	}
+	c.checkSlowCopy(current.start, c.newStayFilter(newer, current.start))
 	held := interval{current.start, c.table.getEntryEnd(c.entries, findEntry(c.entries, current.start))}
 	// The location is no longer an older one once the VM has returned to that rack.
 	if match := c.vm.findNextStay(newer, current.rack, held.end); match >= 0 {
@@ -180,9 +181,10 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)
+	isCurrentCopy := func(held heldRecord) bool { return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 }
 	var source *router
 	if isKnown {
-		source = c.findRequiredCopy(at, created, func(held heldRecord) bool { return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 })
+		source = c.findRequiredCopy(at, created, isCurrentCopy)
 	}
 	if source == nil && isMissed {
 		isMissedStay := c.newStayFilter(missed, at)
@@ -192,7 +194,9 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}
-	c.exempted[c.classifyAbsence(at)]++
+	if c.exempted[c.classifyAbsence(at)]++; isKnown {
+		c.checkSlowCopy(at, isCurrentCopy)
+	}
 	c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), interval{at, c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}, isCopy, func(now fabric.Instant) bool {
 		return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 	})

@@ -41,8 +41,8 @@ func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
 // or 7 applies. An answer that skips a copy is excused only if a recovery that led to it could skip that copy,
 // and even then only until the copy has been reachable for moveDeadline.
 func (c *routerCheck) findRequiredCopy(at fabric.Instant, stay int, isCopy copyFilter) (source *router) {
-	if !c.truth.HasScaledTimers {
-		if source = c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy); source != nil {
+	if !c.mayBeSlow(at) {
+		if source = c.findLastingCopy(at, isCopy); source != nil {
 			return source
 		}
 	}
@@ -52,6 +52,22 @@ func (c *routerCheck) findRequiredCopy(at fabric.Instant, stay int, isCopy copyF
 		}
 	}
 	return source
+}
+
+// findLastingCopy returns a router whose copy has been reachable for moveDeadline and has had time to arrive by at, or nil.
+func (c *routerCheck) findLastingCopy(at fabric.Instant, isCopy copyFilter) *router {
+	return c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy)
+}
+
+// checkSlowCopy handles an answer at at that no recovery had to give a copy. A node that may be slow for a reason of the
+// scenario and lacks a lasting one has missed a deadline.
+func (c *routerCheck) checkSlowCopy(at fabric.Instant, isCopy copyFilter) {
+	if !c.mayBeSlow(at) {
+		return
+	}
+	if source := c.findLastingCopy(at, isCopy); source != nil {
+		c.addViolation(report.LateMoves, c.newAddressFinding(at), "answered before the copy on %s had arrived", source.Name)
+	}
 }
 
 // checkCopyDeadline applies the deadline of a move to a record that the checked router lacks during span, from when a

@@ -186,6 +186,27 @@ func TestScaledTimersTurnOnlyDropsAndAgingIntoMissedDeadlines(t *testing.T) {
 	}
 }
 
+// Every copy is lost at 1 s. Reflector 2 gets a new one 100 ms before reflector 1 serves without it.
+func TestCopyFromAfterTheRestartIsADeadlineWithoutCPUTime(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
+		s := newScript()
+		if isStarved {
+			s.run.Starvation = []history.Period{{Start: milliseconds(500).toInstant(), End: milliseconds(2000).toInstant()}}
+		}
+		for _, id := range holders {
+			s.restartWithLoss(1000, id, "empty")
+			if id == reflector1 {
+				s.steps[len(s.steps)-1].at = 1500
+			}
+		}
+		s.setAddress(1400, list(reflector2), vmInRack2, 2)
+		s.setAddress(1600, holders, vmInRack2, 2)
+		if result, expected := s.check(t), choose(isStarved, report.LateMoves, report.LostAddresses); result.Violations[expected] != 1 || result.CountViolations() != 1 {
+			t.Errorf("starvation %t: expected only one of %s:\n%s", isStarved, expected, result.FormatVerdict())
+		}
+	}
+}
+
 func TestExcusedSamplesAreReportedBesideEachFigure(t *testing.T) {
 	s := newScript()
 	s.partition(1000, 3000, "data", list(switch1, switch5), nil)
