@@ -1,14 +1,12 @@
 package edge
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 const (
@@ -16,17 +14,12 @@ const (
 	// covering the tenant segments of one residue, so that probes share wake-ups without bursting.
 	agingPasses = 4
 	agingSteps  = 32
-	// agingRounds is the number of unanswered rounds of probes that precede a withdrawal.
+	// agingRounds is the number of probes that a silent guest gets within an address timeout.
 	agingRounds = 8
-	// agingReplyTimeout is the shortest wait for the replies to a round. It exceeds the detection time of a link.
+	// agingReplyTimeout is the shortest wait for the replies to a round. It doubles after each agingRounds
+	// rounds without a result, maxAgingBackoff times.
 	agingReplyTimeout = 250 * time.Millisecond
-	// A round does not count if its echo takes longer than maxEchoWait, which linkEchoes must cover.
-	maxEchoWait = time.Second
-	// agingPollInterval is how often a task checks for that echo, or whether the rack sends on the link again.
-	agingPollInterval = 80 * time.Millisecond
-	// agingGapIntervals is the longest loss of the link or the reflectors, in BFD intervals, that does not
-	// restart the address timeout.
-	agingGapIntervals = 20
+	maxAgingBackoff   = 2
 	// minUnattachedTime exceeds the 1 s without links after which a rack announces all its VMs again.
 	minUnattachedTime = 1500 * time.Millisecond
 	// reattachmentTime is how long a link may work before its switch's siblings know: BFD, damping and the feeds.
@@ -45,10 +38,8 @@ type aging struct {
 	meshIncompleteAt fabric.Instant
 }
 
-// probePath is the record of when an unanswered probe on a link meant that the VM was silent.
+// probePath is what a link's probes depend on.
 type probePath struct {
-	// From workingSince to workingUntil the link worked and the switch served, apart from short gaps.
-	workingSince, workingUntil fabric.Instant
 	// distributingSince is zero unless the rack sends on the link. Only then do replies arrive without
 	// a sibling's relay, which a partition may block.
 	distributingSince fabric.Instant
@@ -56,21 +47,11 @@ type probePath struct {
 	memberUnheardAt fabric.Instant
 }
 
-func (s *Switch) getMaxAgingGap() time.Duration { return agingGapIntervals * s.config.BFDInterval }
-
 func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
-	path := &l.probePath
-	if !s.isServing || !s.isOnline || !l.isWorking() {
-		path.distributingSince = 0
-		return
-	}
-	if now.Sub(path.workingUntil) > s.getMaxAgingGap() {
-		path.workingSince, path.distributingSince = now, 0
-	}
-	if path.workingUntil = now; l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
-		path.distributingSince = 0
-	} else if path.distributingSince == 0 {
-		path.distributingSince = now
+	if !s.isServing || !s.isOnline || !l.isWorking() || l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
+		l.probePath.distributingSince = 0
+	} else if l.probePath.distributingSince == 0 {
+		l.probePath.distributingSince = now
 	}
 }
 
@@ -140,108 +121,30 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	l := s.findLink(record.Rack)
 	current := s.learner.tasks[localKey{record.Key, l.Rack}]
 	// An unmanaged route that is in the table waits only for a disk, which must not postpone aging.
-	isBusy := current != nil && (current.purpose != purposeAdvertise || current.isManaged || current.record.Supersedes(record))
+	isAdvertising := current != nil && current.purpose == purposeAdvertise && (current.isManaged || current.record.Supersedes(record))
 	switch {
-	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isBusy:
+	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isAdvertising:
 	case l.unattachedAt != 0 && l.hasSeenAllClaims && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
-	case s.shouldProbe(l, record.VNI):
-		if t := s.startTask(l, tenant, record.Key, purposeAge, record.IP); t != nil {
-			t.record = *record
+	case (current == nil || current.purpose == purposeAdvertise) && s.shouldProbe(l, record.VNI):
+		s.startAging(now, l, tenant, record.Key)
+	}
+}
+
+// startAging probes the VM with key, if the table has it in the rack of l.
+func (s *Switch) startAging(now fabric.Instant, l *link, tenant *segment, key fabric.Key) {
+	if record, _ := tenant.Get(key.MAC); record.Location() == l.Rack && !l.isStaticAddress(key) {
+		if t := s.startTask(l, tenant, key, purposeAge, record.IP); t != nil {
 			s.schedule(t, now)
 		}
 	}
 }
 
-// restartSiblingsAging follows the unanswered first probe of a VM that was in the rack just before. If the
-// table has it there, no new claim will end the siblings' address timeout, so a repeated announcement does.
-func (s *Switch) restartSiblingsAging(now fabric.Instant, t *task) {
-	if record, _ := t.segment.Get(t.MAC); record.Location() != t.rack {
-		return
-	}
-	s.frame = packet.AppendRARP(s.frame[:0], t.MAC)
-	for index := range t.link.rack.members {
-		if r := t.link.rack.members[index].remote; r != s.topology.self {
-			s.relayFrame(now, r, t.link, &packet.Packet{VNI: t.VNI, IsRepeat: true, Frame: s.frame}, false)
-		}
-	}
-}
-
-// continueAsAging follows an unanswered learning task, which has kept its address out of the passes.
-// Its last round may count towards the address timeout.
-func (s *Switch) continueAsAging(now fabric.Instant, ended *task) {
-	record, _ := ended.segment.Get(ended.MAC)
-	if record.Location() != ended.rack {
-		return
-	}
-	if t := s.startTask(ended.link, ended.segment, ended.Key, purposeAge, record.IP); t != nil {
-		if t.record = record; ended.purpose == purposeLearn {
-			t.round, t.probedAt, t.isRoundOpen = ended.round, ended.startedAt, true
-		}
-		s.schedule(t, now)
-	}
-}
-
-// recheckTimeout follows a withdrawal that was abandoned with the last session. After a short gap the
-// address timeout stays elapsed, and only the final rounds are repeated.
+// recheckTimeout follows a withdrawal that was abandoned with the last session.
 func (s *Switch) recheckTimeout(now fabric.Instant, abandoned *task) {
-	record, _ := abandoned.segment.Get(abandoned.MAC)
-	if abandoned.isManaged || record.Location() != abandoned.rack || record.Sequence != abandoned.record.Sequence {
-		return
+	if !abandoned.isManaged {
+		s.startAging(now, abandoned.link, abandoned.segment, abandoned.Key)
 	}
-	if t := s.startTask(abandoned.link, abandoned.segment, abandoned.Key, purposeAge, record.IP); t != nil {
-		t.record, t.isRecheck, t.round = record, true, 1
-		t.probedAt, t.startedAt = abandoned.probedAt, abandoned.probedAt.Add(-s.config.AddressTimeout)
-		s.schedule(t, now)
-	}
-}
-
-// runAgingTask withdraws an address whose VM has answered no probe for the address timeout. The timeout
-// starts with a round whose answers would have arrived, and ends once agingRounds such rounds are spread over it.
-func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
-	record, _ := t.segment.Get(t.MAC)
-	l := t.link
-	if !s.isSilenceValid(now, t, &record) || now.Sub(l.probePath.workingUntil) > s.getMaxAgingGap() || t.round > 0 && t.probedAt < l.probePath.workingSince {
-		s.endTask(t)
-		return
-	}
-	isAwaitingEcho := t.isRoundOpen && !l.echoes.hasReply(t.probedAt) && now.Sub(t.probedAt) < maxEchoWait
-	if isAwaitingEcho || l.probePath.distributingSince == 0 || t.round == 1 && s.shouldDeferRetry(now, t.probedAt) {
-		s.schedule(t, now.Add(agingPollInterval))
-		return
-	}
-	isMissed := t.isRoundOpen && l.distributedEchoes.hasReply(t.probedAt)
-	if t.isRoundOpen = false; isMissed {
-		t.startedAt = cmp.Or(t.startedAt, now)
-		t.missedRoundCount++
-	}
-	var remaining time.Duration
-	if t.startedAt != 0 {
-		remaining = t.startedAt.Add(s.config.AddressTimeout + agingReplyTimeout).Sub(now)
-	}
-	switch pause := remaining/time.Duration(max(agingRounds-t.missedRoundCount, 1)) - agingReplyTimeout; {
-	case isMissed && t.missedRoundCount >= agingRounds && remaining <= 0 && l.hasSeenAllClaims:
-		if t.isRecheck {
-			s.observer.ObserveConfirmation(now, t.Key, t.rack)
-		}
-		s.withdraw(now, l, t.segment, &record)
-	case isMissed && pause > 0:
-		s.schedule(t, now.Add(pause))
-	default:
-		t.probedAt, t.isRoundOpen = now, t.isRoundDecisive()
-		s.sendProbes(now, t)
-		s.schedule(t, now.Add(agingReplyTimeout))
-	}
-}
-
-// isSilenceValid reports whether the unanswered probes of t also count against record. A claim that
-// arrives late restarts nothing if it precedes them, and the link would have carried a managed VM's return.
-func (s *Switch) isSilenceValid(now fabric.Instant, t *task, record *fabric.Address) bool {
-	if record.Location() != t.rack || record.IP != t.record.IP {
-		return false
-	}
-	since, silentAt := t.link.probePath.distributingSince, s.clock.Read(now).Add(t.startedAt.Sub(now)-2*agingReplyTimeout)
-	return record.Sequence == t.record.Sequence || since != 0 && since < t.startedAt && record.Sequence < fabric.Sequence(silentAt)
 }
 
 // updateSeenClaims tracks whether a reflector that is away may have the only copy of a claim of the rack:
@@ -268,6 +171,6 @@ func (s *Switch) withdraw(now fabric.Instant, l *link, tenant *segment, record *
 	s.counters.Expired++
 	s.advertise(now, l, tenant, &tombstone, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil {
-		t.ip, t.probedAt = record.IP, now
+		t.ip = record.IP
 	}
 }

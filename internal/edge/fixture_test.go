@@ -145,12 +145,15 @@ func (f *fixture) answerDatagrams() {
 			f.rackBFD.Receive(f.Now, &control)
 		case packet.Decode(datagram.Payload, &sent) != nil:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
-			sent.Kind, sent.Quality = packet.KindPathReply, packet.LinkGood
+			sent.Kind = packet.KindPathReply
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind == packet.KindFloodLease:
 			if f.rackBFD.GetRemoteDiagnostic() == bfd.NoDiagnostic {
 				f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, datagram.Payload)
 			}
+		case sent.Kind == packet.KindSilence:
+			sent.Silence.Duration, sent.Silence.IsConfirmed = f.edge.config.AddressTimeout, true
+			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover:
 			f.output = append(f.output, datagram)
 		}

@@ -41,7 +41,7 @@ func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
 		if step := time.Duration(earliest - h.sentTime.Add(age)); h.sentAt != 0 && age < holdoverRefreshInterval && step <= clock.Tolerance && step > -clock.MaxHoldoverDelay {
 			return
 		}
-		if h.sentTime = earliest; now.Sub(l.echoes.requestedAt) >= holdoverRefreshInterval/2 {
+		if h.sentTime = earliest; now.Sub(l.echoRequestedAt) >= holdoverRefreshInterval/2 {
 			// The rack's token drifts as its fabric time does.
 			s.sendLinkEcho(now, l)
 		}

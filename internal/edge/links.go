@@ -39,10 +39,10 @@ type link struct {
 	// hasSeenAllClaims permits timeouts. updateSeenClaims sets it.
 	hasSeenAllClaims bool
 	probePath        probePath
-	// distributedEchoes holds those of echoes that the rack returned while it sent frames on the link.
-	echoes, distributedEchoes linkEchoes
-	limits                    linkLimits
-	isDrained                 bool
+	// echoRequestedAt is when the rack was last sent a token.
+	echoRequestedAt fabric.Instant
+	limits          linkLimits
+	isDrained       bool
 	// isPending keeps a link that was added at run time out of use until advanceRacks clears it.
 	isPending bool
 	// capture is nil unless an operator is capturing the link.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -59,7 +60,7 @@ func (s *Switch) isRecent(now fabric.Instant, l *link, date *packet.Presence) bo
 	if age := now.Sub(fabric.Instant(date.SeenAt)); date.Epoch == s.epoch && age >= 0 && age <= maxPresenceAge {
 		return true
 	}
-	if now.Sub(l.echoes.requestedAt) >= s.config.BFDInterval {
+	if now.Sub(l.echoRequestedAt) >= s.config.BFDInterval {
 		s.sendLinkEcho(now, l)
 	}
 	return false
@@ -91,4 +92,10 @@ func (s *Switch) noteRecord(now fabric.Instant, t *task, record *fabric.Address)
 
 func (s *Switch) getAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
 	return time.Duration(s.clock.Read(now) - fabric.Timestamp(sequence))
+}
+
+// sendLinkEcho measures the round trip of l, and gives the rack the token by which it dates its datagrams.
+func (s *Switch) sendLinkEcho(now fabric.Instant, l *link) {
+	l.echoRequestedAt = now
+	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, Presence: packet.Presence{Epoch: s.epoch}})
 }

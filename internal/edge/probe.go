@@ -17,6 +17,10 @@ const (
 
 	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
 	lookupTimeout = 2 * time.Second
+
+	// A retry waits for a saturated host as long as a detection would, or probeDeferralPerTask for each task, up to maxProbeDeferral.
+	probeDeferralPerTask = 5 * time.Millisecond
+	maxProbeDeferral     = 3 * time.Second
 )
 
 // roundIntervals holds the wait after each round of a learning or reclaiming task.
@@ -65,18 +69,23 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.schedule(t, s.getReclaimTime(t))
 	case t.round > 0 && t.purpose == purposeLearn && s.shouldDeferRetry(now, t.startedAt):
 		s.schedule(t, now.Add(roundIntervals[1]))
-	case t.round == len(roundIntervals) && t.purpose == purposeLearn && !t.link.echoes.hasReply(t.startedAt):
+	case t.round == len(roundIntervals) && t.purpose == purposeLearn && !t.hasRackAnswered:
 		t.round--
 		s.runLearningRound(now, t)
 	case t.round == len(roundIntervals):
 		s.endTask(t)
-		s.continueAsAging(now, t)
+		s.startAging(now, t.link, t.segment, t.Key)
 	default:
-		if t.round == 1 && t.purpose == purposeLearn {
-			s.restartSiblingsAging(now, t)
-		}
 		s.runLearningRound(now, t)
 	}
+}
+
+// shouldDeferRetry reports whether the answer to the round at probedAt is probably waiting for a core.
+// More probes would make it wait longer.
+func (s *Switch) shouldDeferRetry(now, probedAt fabric.Instant) bool {
+	wait := now.Sub(probedAt)
+	return wait < maxProbeDeferral && s.isBacklogged(now) &&
+		(wait < time.Duration(len(s.learner.tasks))*probeDeferralPerTask || !s.stall.HasElapsed(now, probedAt))
 }
 
 func (s *Switch) runLearningRound(now fabric.Instant, t *task) {
@@ -98,7 +107,7 @@ func (t *task) getRoundNonce() uint32 { return t.nonce | uint32(t.round%nonceRou
 func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	count := 1
 	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 1 || (t.round > 0 || t.link.rack.hasCutOffMember()) && !s.isBacklogged(now))
-	if t.round > 0 && t.purpose == purposeAge || t.hasLostReplies {
+	if t.hasLostReplies {
 		count = probesPerRound
 	}
 	getProbe := func(index int) packet.Probe {
@@ -111,8 +120,8 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 		s.deliverMarked(t.link, t.VNI, s.frame, isSuperseded)
 	}
 	s.probeFurtherIPs(t, count, getProbe)
-	if s.counters.Probes += uint64(count); t.isRoundDecisive() {
-		s.sendLinkEcho(now, t.link)
+	if s.counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == len(roundIntervals)-1 {
+		s.requestSilence(now, t)
 	}
 	t.round++
 }

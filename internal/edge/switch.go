@@ -135,7 +135,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropMalformed]++
 		return
 	}
-	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindPathReply && p.Sender == 0 {
+	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindSilence || p.Kind == packet.KindPathReply && p.Sender == 0 {
 		s.receiveFromLink(now, from, p)
 	} else {
 		s.receiveFromTunnel(now, from, p)
@@ -182,7 +182,9 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case !s.hasTable:
 		s.drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:
-		s.receiveLinkEcho(now, l, p)
+		l.delay.receiveReply(now, p.RequestedAt, s.config.BFDInterval)
+	case p.Kind == packet.KindSilence:
+		s.receiveSilence(now, l, p)
 	case p.Kind == packet.KindAnnouncements:
 		s.receiveAnnouncements(now, l, p)
 	case s.isOversize(p.Frame):

@@ -43,7 +43,7 @@ type task struct {
 	purpose purpose
 	ip      fabric.IPv4
 
-	// startedAt is when the address timeout starts, or when any other task sent its last round of probes.
+	// startedAt is when an aging task read record, or when any other task sent its last round of probes.
 	startedAt fabric.Instant
 	round     int
 	nonce     uint32
@@ -64,13 +64,10 @@ type task struct {
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
-	// probedAt is when an aging task sent its last round, which isRoundOpen until it has been counted or
-	// discarded. missedRoundCount counts the rounds whose replies would have arrived.
-	probedAt         fabric.Instant
-	isRoundOpen      bool
+	// hasRackAnswered means that the rack has handled the last round of a learning task.
+	hasRackAnswered bool
+	// missedRoundCount counts the rounds of an aging task since the last answer that postponed it.
 	missedRoundCount int
-	// isRecheck means that the aging task repeats an abandoned withdrawal.
-	isRecheck bool
 
 	// record is what is being advertised, and isManaged whether the rack awaits a verdict on it.
 	record    fabric.Address

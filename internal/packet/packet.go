@@ -20,6 +20,7 @@
 //	Holdover        rack(4) time(8)                                                none
 //	FailureNotice   sender(4) suspect(4)                                           none
 //	FloodLease      rack(4) requested(8)                                           none
+//	Silence         rack(4) requested(8) silence(20)                               none
 //
 // LinkFrame, ProbeRelay and Announcements may end their fields with a Presence. On a link, a PathRequest
 // has the epoch in place of the ingress.
@@ -73,6 +74,8 @@ const (
 	KindFailureNotice
 	// KindFloodLease asks a rack for the right to deliver third-party broadcasts, and returns as the grant: Rack, RequestedAt.
 	KindFloodLease
+	// KindSilence asks a rack how long a MAC has been silent, and returns as the answer: Rack, RequestedAt, Silence.
+	KindSilence
 )
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
@@ -146,6 +149,7 @@ var headerSizes = [...]int{
 	KindHoldover:      prefixSize + 12,
 	KindFailureNotice: prefixSize + 8,
 	KindFloodLease:    prefixSize + 12,
+	KindSilence:       prefixSize + 12 + silenceSize,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -196,6 +200,7 @@ type Packet struct {
 	// ReceivedAt is when the sender of a relayed frame got it from the rack.
 	ReceivedAt fabric.Timestamp
 	Presence   Presence
+	Silence    Silence
 	// EchoToken in a tunneled frame asks for a KindEchoReply to Sender, unless it is zero.
 	EchoToken uint64
 	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
@@ -230,6 +235,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 		buffer = appendPresence(binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt)), packet)
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
+	case KindSilence:
+		return appendSilence(binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt)), &packet.Silence)
 	case KindFloodLease:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt))
 	case KindFailureNotice:
@@ -333,6 +340,9 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindHoldover:
 		packet.ReceivedAt = fabric.Timestamp(binary.BigEndian.Uint64(fields[4:]))
 		isValid = decodeRack(fields, &packet.Rack) && fabric.Sequence(packet.ReceivedAt) <= fabric.MaxSequence
+	case KindSilence:
+		packet.RequestedAt = fabric.Instant(binary.BigEndian.Uint64(fields[4:]))
+		isValid = decodeRack(fields, &packet.Rack) && decodeSilence(fields[12:], &packet.Silence)
 	case KindFloodLease:
 		packet.RequestedAt, isValid = fabric.Instant(binary.BigEndian.Uint64(fields[4:])), decodeRack(fields, &packet.Rack)
 	case KindFailureNotice:
@@ -405,7 +415,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
-	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence = 0, 0, 0, nil, Presence{}
+	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence, packet.Silence = 0, 0, 0, nil, Presence{}, Silence{}
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
 	return headerSize, nil
 }

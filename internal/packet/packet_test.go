@@ -40,6 +40,7 @@ func makeSamples() []Packet {
 		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},
 		{Kind: KindRouteRelay, Sender: 1, Rack: 2, Announcements: []Announcement{announcement}},
+		{Kind: KindSilence, Rack: 2, RequestedAt: 3, Silence: Silence{Key: sampleKey, Duration: 4, IsConfirmed: true}},
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, Presence: Presence{Epoch: 3, SeenAt: 4, Stay: 5, Announcement: 6}, Frame: sampleFrame},
 		{Kind: KindProbeRelay, Sender: 1, Rack: 2, VNI: 3, Presence: Presence{Epoch: 3, SeenAt: 4}, Frame: sampleFrame},
 		{Kind: KindAnnouncements, Rack: 1, Presence: Presence{Epoch: 3}, Announcements: slices.Repeat([]Announcement{announcement}, MaxAnnouncements)},

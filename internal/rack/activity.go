@@ -117,6 +117,7 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 		entry.sequence = host.readWallClock(now)
 	}
 	entry.activity, entry.isAccepted = activityActive, false
+	delete(rack.vms.silences.byKey, entry.key)
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
 	if port := rack.ports.byKey[entry.key]; port != nil {
@@ -169,6 +170,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	}
 	// beginStay may have moved the entries.
 	entry = &rack.vms.entries[index]
+	delete(rack.vms.silences.byKey, entry.key)
 	entry.seenAt, entry.unansweredProbeCount = max(entry.seenAt, sentAfter), 0
 	if entry.announcement != 0 {
 		entry.senderIP = cmp.Or(packet.GetClaimedIP(frame).ToIPv4(), entry.senderIP)

@@ -97,7 +97,7 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 }
 
 // linkKinds lists what a switch sends to a rack.
-var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover, packet.KindFloodLease}
+var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover, packet.KindFloodLease, packet.KindSilence}
 
 // HandleDatagram implements node.Machine.
 func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
@@ -121,13 +121,11 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 		host.handleHoldover(now, rack, link, input.ReceivedAt)
 	case packet.KindFloodLease:
 		host.handleFloodLeaseRequest(now, rack, link, input.RequestedAt)
+	case packet.KindSilence:
+		host.handleSilenceRequest(now, rack, link, input)
 	case packet.KindPathRequest:
 		link.token.update(now, input)
-		reply := packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt}
-		if link.isDistributing {
-			reply.Quality = packet.LinkGood
-		}
-		host.sendPacket(link, &reply)
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindPathReply, Rack: rack.id, RequestedAt: input.RequestedAt})
 	default:
 		for _, verdict := range input.Verdicts {
 			host.handleVerdict(now, rack, link, verdict)
@@ -158,6 +156,9 @@ func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 		rack := &host.racks[index]
 		if areLinksDue {
 			host.linksDueAt = min(host.linksDueAt, host.advanceLinks(now, rack, allowance))
+		}
+		if len(rack.vms.silences.departed) > 0 {
+			rack.vms.dateDepartures(now)
 		}
 		host.runUrgentTimers(now, rack)
 	}

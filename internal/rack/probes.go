@@ -103,6 +103,9 @@ func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort,
 	if request.TargetIP == 0 {
 		request.TargetIP = target.ip
 	}
+	if request.TargetMAC == 0 && target.seenAt < now {
+		rack.vms.silences.recordProbe(now, target.key)
+	}
 	target.unansweredProbeCount = min(target.unansweredProbeCount+1, maxUnansweredProbes)
 	if host.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
 		host.answerProbes(now, rack, port, target, nil)

@@ -102,6 +102,7 @@ type vmTable struct {
 	byIP         map[ipKey]slot
 	segmentSizes map[fabric.VNI]int32
 	admissions   map[fabric.Key]admission
+	silences     silenceTable
 	// deletions is in the order of acceptance.
 	deletions []retainedDeletion
 
@@ -115,6 +116,7 @@ func newVMTable(capacity int) vmTable {
 		byKey:        make(map[fabric.Key]slot, capacity),
 		byIP:         make(map[ipKey]slot, capacity),
 		admissions:   make(map[fabric.Key]admission),
+		silences:     silenceTable{byKey: make(map[fabric.Key]silence)},
 		segmentSizes: make(map[fabric.VNI]int32),
 	}
 }
@@ -145,6 +147,9 @@ func (table *vmTable) insert(entry vm) slot {
 		table.entries = append(table.entries, entry)
 	}
 	table.byKey[entry.key] = index
+	if entry.activity == activityActive {
+		delete(table.silences.byKey, entry.key)
+	}
 	table.byIP[ipKey{entry.key.VNI, entry.ip}] = index
 	table.segmentSizes[entry.key.VNI]++
 	table.hostedCount++
@@ -154,7 +159,7 @@ func (table *vmTable) insert(entry vm) slot {
 // markDeleted stops hosting the VM at index, and keeps its slot.
 func (table *vmTable) markDeleted(index slot) {
 	entry := &table.entries[index]
-	entry.state = vmDeleted
+	entry.state, table.silences.departed = vmDeleted, append(table.silences.departed, entry.key)
 	delete(table.admissions, entry.key)
 	if address := (ipKey{entry.key.VNI, entry.ip}); table.byIP[address] == index {
 		delete(table.byIP, address)
