@@ -55,6 +55,8 @@ type Client struct {
 	isReviewDue bool
 	// sweepAt is the earliest staging.sweepAt, or zero.
 	sweepAt fabric.Instant
+	// verifyingUntil is zero unless the answers to markers wait for verifyWithheld.
+	verifyingUntil fabric.Instant
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool

@@ -113,7 +113,7 @@ func (f *Feed) queueAllImports() {
 
 // HasUrgentOutput reports whether a reflector or a join waits for Flush.
 func (f *Feed) HasUrgentOutput() bool {
-	return len(f.markerIDs) > 0 || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
+	return f.isMarkerDue() || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
 }
 
 // Flush sends the requests, the copies and the answers to markers that are due.
@@ -126,15 +126,19 @@ func (f *Feed) Flush() {
 		f.left = nil
 	}
 	f.sendRequests()
-	if len(f.markerIDs) > 0 {
-		f.queueAllImports()
+	if !f.isMarkerDue() {
+		f.sendCopies(false)
+		return
 	}
-	f.sendCopies(len(f.markerIDs) > 0)
+	f.queueAllImports()
+	f.sendCopies(true)
 	for _, id := range f.markerIDs {
 		f.transport.Send(&wire.MarkerAck{ID: id})
 	}
 	f.markerIDs = nil
 }
+
+func (f *Feed) isMarkerDue() bool { return len(f.markerIDs) > 0 && f.client.verifyingUntil == 0 }
 
 func (f *Feed) stateFloor() {
 	if floor := f.client.floor; floor != f.statedFloor {

@@ -168,6 +168,9 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Progress:
 		f.receiveProgress(message)
 	case *wire.Marker:
+		if !f.readiness.IsComplete {
+			f.client.verifyWithheld(now)
+		}
 		if f.markerIDs = append(f.markerIDs, message.ID); len(f.markerIDs) > maxOutstandingCount {
 			return ErrOutstanding
 		}

@@ -25,6 +25,8 @@ type staging struct {
 	verifiedAt fabric.Timestamp
 	// sweepAt is when the old records that the answers lack are deleted, or zero before they cover every reflector.
 	sweepAt fabric.Instant
+	// isVerified means that the switch has begun to advertise its racks' old records again.
+	isVerified bool
 }
 
 func (c *Client) startStaging(imported *Import) {
@@ -50,6 +52,9 @@ func (c *Client) discardStaged(f *Feed) {
 
 // Advance asks for the copies that are due, and commits those that are complete.
 func (c *Client) Advance(now fabric.Instant) {
+	if now >= c.verifyingUntil {
+		c.verifyingUntil = 0
+	}
 	if !c.isReviewDue && (c.sweepAt == 0 || now < c.sweepAt) {
 		return
 	}
@@ -128,6 +133,22 @@ func (c *Client) listLacking(imported *Import, staged *table.Segment) []fabric.A
 func (c *Client) isLacking(staged *table.Segment, record *fabric.Address) bool {
 	current, isKnown := staged.Get(record.MAC)
 	return (!isKnown || record.Supersedes(&current)) && isOldAddress(record, c.floor)
+}
+
+// verifyWithheld follows a marker of a reflector that recovers. It may have lost the records that this switch
+// withholds, so those of the switch's racks are advertised again before the marker is answered.
+func (c *Client) verifyWithheld(now fabric.Instant) {
+	for _, imported := range c.staged {
+		if st := imported.staging; imported.isComplete && !st.isVerified {
+			st.isVerified = true
+			for _, record := range imported.AppendAtRacks(nil, c.config.Racks) {
+				if isOldAddress(&record, c.floor) {
+					c.host.VerifyAddress(now, imported, &record)
+					c.verifyingUntil = now.Add(sweepDelay / 2)
+				}
+			}
+		}
+	}
 }
 
 func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
