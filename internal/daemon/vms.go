@@ -221,7 +221,8 @@ func (service *vmService) detachVM(request admin.DetachRequest) (admin.VM, error
 			return vm, service.host.DeleteVM(now, name.Rack, name.GetKey())
 		}
 		if vm.Sequence != 0 {
-			vm.Sequence = min(vm.Sequence+1, fabric.MaxSequence)
+			// A number below the collection floor would count as an old record on a reflector that has missed a collection.
+			vm.Sequence = min(max(vm.Sequence+1, fabric.Sequence(time.Now().UnixNano())), fabric.MaxSequence)
 		}
 		_, err = service.host.RemoveVM(name.Rack, name.GetKey())
 		return vm, err

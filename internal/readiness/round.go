@@ -18,6 +18,8 @@ type round struct {
 	// targets holds the reflectors of the current attempt. The other ones rely on their being asked, so the
 	// round starts again whenever one is skipped, returns or loses its session.
 	targets []target
+	// skipCount is the tracker's at the start of the attempt.
+	skipCount uint64
 }
 
 type target struct {
@@ -38,7 +40,7 @@ func (t *Tracker) advanceRound(now fabric.Instant, r *round) bool {
 			reachable = append(reachable, target{source: s, session: s.session})
 		}
 	}
-	if !slices.EqualFunc(reachable, r.targets, func(left, right target) bool { return left.source == right.source && left.session == right.session }) {
+	if r.skipCount != t.skipCount || !slices.EqualFunc(reachable, r.targets, func(left, right target) bool { return left.source == right.source && left.session == right.session }) {
 		t.startAttempt(now, r, reachable)
 	}
 	isPending := func(asked target) bool { return asked.source.hasMarker(asked.markerID) }
@@ -56,7 +58,7 @@ func (t *Tracker) startAttempt(now fabric.Instant, r *round, targets []target) {
 	for index := range targets {
 		targets[index].markerID = t.sendMarker(now, targets[index].source, asked)
 	}
-	r.targets = targets
+	r.targets, r.skipCount = targets, t.skipCount
 }
 
 func (t *Tracker) sendMarker(now fabric.Instant, s *Source, asked []fabric.RouterID) (id uint64) {
@@ -72,6 +74,9 @@ func (t *Tracker) finishRound(r *round) {
 		return
 	}
 	t.completedAt = r.requestedAt
+	for _, answered := range r.targets {
+		answered.source.coveredAt = r.requestedAt
+	}
 	for _, s := range t.switches {
 		if !s.isSkipped || !t.NeedsCopies(s) {
 			s.coveredAt = max(s.coveredAt, r.requestedAt)

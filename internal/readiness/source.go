@@ -28,7 +28,8 @@ type Source struct {
 	sessionAt                          fabric.Instant
 	// flushedAt is the sending of the latest marker that has taken effect: the table has all that the source had then.
 	flushedAt fabric.Instant
-	// coveredAt is the same, or the start of a later round for which the source needed no marker.
+	// coveredAt is the same for a switch, or the start of a later round for which it needed no marker. For a
+	// reflector it is the start of the latest own round that it has answered: a direct marker omits its sources.
 	coveredAt fabric.Instant
 	// markers holds those of this session that have not taken effect.
 	markers []marker
@@ -61,7 +62,9 @@ func (s *Source) applyAcknowledgements() {
 		if sent.generation == 0 || !s.channel.IsReconciledUpTo(sent.generation) {
 			return false
 		}
-		s.flushedAt, s.coveredAt = max(s.flushedAt, sent.sentAt), max(s.coveredAt, sent.sentAt)
+		if s.flushedAt = max(s.flushedAt, sent.sentAt); !s.isReflector {
+			s.coveredAt = max(s.coveredAt, sent.sentAt)
+		}
 		return true
 	})
 }

@@ -19,6 +19,8 @@ type Tracker struct {
 	reflectors, switches []*Source
 	rounds               []*round
 	lastMarkerID         uint64
+	// skipCount counts the skips of switches. An earlier answer may have left the switch to this reflector.
+	skipCount uint64
 	// requiredAt is the latest instant that an own round must cover, and completedAt the latest that one has.
 	requiredAt, completedAt fabric.Instant
 	// meshFlushAt is the instant after which each reflector must answer a marker.
@@ -87,7 +89,9 @@ func (t *Tracker) SetSuspended(now fabric.Instant, s *Source, isSuspended bool) 
 // SetSkipped records whether s has had no two-way exchange for the recovery timeout.
 func (t *Tracker) SetSkipped(s *Source, isSkipped bool) {
 	if isSkipped = isSkipped && !s.isConnected(); isSkipped != s.isSkipped {
-		s.isSkipped, t.isIdle = isSkipped, false
+		if s.isSkipped, t.isIdle = isSkipped, false; isSkipped && !s.isReflector {
+			t.skipCount++
+		}
 	}
 }
 
@@ -190,7 +194,8 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 		}
 	}
 	t.finishRounds(now)
-	if t.completedAt < t.requiredAt && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil }) {
+	hasReturned := func(s *Source) bool { return !s.isSkipped && s.coveredAt < t.completedAt }
+	if (t.completedAt < t.requiredAt || slices.ContainsFunc(t.reflectors, hasReturned)) && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil }) {
 		t.rounds = append(t.rounds, &round{requestedAt: now})
 		t.finishRounds(now)
 	}

@@ -189,6 +189,11 @@ func (c *Client) mergeFloor(floor fabric.Timestamp) {
 		return
 	}
 	c.floor = floor
+	for _, imported := range c.staged {
+		if st := imported.staging; st.contributors != 0 && st.contributedAt < floor {
+			c.restartStaging(imported)
+		}
+	}
 	var behind []*Import
 	for imported := range c.host.ListImports() {
 		if imported.staging == nil && c.isBehind(imported) {

@@ -293,7 +293,7 @@ func (f *Feed) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		}
 		if st := imported.staging; st != nil && f.admitAddress(&st.table, record, c.floor) {
 			if _, isApplied := st.table.Merge(record); isApplied {
-				st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
+				st.recordContribution(f)
 			}
 		}
 		if imported.isComplete && !imported.removeRepeat(f.bit, record) && f.admitAddress(&imported.Segment, record, c.floor) &&
@@ -341,7 +341,7 @@ func (f *Feed) receiveBindings(now fabric.Instant, records []fabric.Binding) {
 		}
 		if st := imported.staging; st != nil && f.admitBinding(&st.table, record, c.floor) {
 			if _, isApplied := st.table.MergeBinding(record); isApplied {
-				st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
+				st.recordContribution(f)
 			}
 		}
 		if imported.isComplete && f.admitBinding(&imported.Segment, record, c.floor) && c.host.MergeBinding(now, imported, record) {

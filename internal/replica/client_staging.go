@@ -23,6 +23,8 @@ type staging struct {
 	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
 	equal      feedMask
 	verifiedAt fabric.Timestamp
+	// contributedAt is the lowest VerifiedAt of a feed at any of its records. A later tombstone may not be sent.
+	contributedAt fabric.Timestamp
 	// sweepAt is when the old records that the answers lack are deleted, or zero before they cover every reflector.
 	sweepAt fabric.Instant
 	// isVerified means that the switch has begun to advertise its racks' old records again.
@@ -38,16 +40,27 @@ func (c *Client) startStaging(imported *Import) {
 // records that only a staged table has.
 func (c *Client) discardStaged(f *Feed) {
 	for _, imported := range c.staged {
-		if imported.staging.contributors&f.bit == 0 {
-			continue
-		}
-		imported.staging = &staging{table: table.NewSegment(imported.VNI())}
-		for _, other := range c.feeds {
-			if other.pulls[imported.VNI()].sent == joinRequest {
-				other.repeatPull(imported.VNI())
-			}
+		if imported.staging.contributors&f.bit != 0 {
+			c.restartStaging(imported)
 		}
 	}
+}
+
+func (c *Client) restartStaging(imported *Import) {
+	imported.staging, c.isReviewDue = &staging{table: table.NewSegment(imported.VNI())}, true
+	for _, f := range c.feeds {
+		if f.pulls[imported.VNI()].sent == joinRequest {
+			f.repeatPull(imported.VNI())
+		}
+	}
+}
+
+// recordContribution follows the merge of a record of f.
+func (st *staging) recordContribution(f *Feed) {
+	if st.contributors == 0 || f.verifiedAt < st.contributedAt {
+		st.contributedAt = f.verifiedAt
+	}
+	st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
 }
 
 // Advance asks for the copies that are due, and commits those that are complete.
