@@ -190,7 +190,7 @@ func (c *Client) mergeFloor(floor fabric.Timestamp) {
 	}
 	c.floor = floor
 	for _, imported := range c.staged {
-		if st := imported.staging; st.contributors != 0 && st.contributedAt < floor {
+		if c.hasOldContribution(imported) {
 			c.restartStaging(imported)
 		}
 	}

@@ -55,6 +55,15 @@ func (c *Client) restartStaging(imported *Import) {
 	}
 }
 
+// hasOldContribution reports whether a staged record may have a tombstone below the floor. A feed sends the later
+// tombstones only once the tenant segment is subscribed.
+func (c *Client) hasOldContribution(imported *Import) bool {
+	st := imported.staging
+	return slices.ContainsFunc(c.feeds, func(f *Feed) bool {
+		return st.contributors&f.bit != 0 && (f.verifiedAt < c.floor || imported.subscribed&f.bit == 0 && st.contributedAt < c.floor)
+	})
+}
+
 // recordContribution follows the merge of a record of f.
 func (st *staging) recordContribution(f *Feed) {
 	if st.contributors == 0 || f.verifiedAt < st.contributedAt {
