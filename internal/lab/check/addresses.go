@@ -263,8 +263,11 @@ func (c *routerCheck) isDurable(at fabric.Instant, known int) bool {
 // hasLaterStayTimedOut reports whether a switch has withdrawn a stay after the known one, and was entitled to.
 func (c *routerCheck) hasLaterStayTimedOut(at fabric.Instant, known int) bool {
 	for index := known + 1; index <= c.vm.findStay(at); index++ {
-		later := c.vm.stays[index]
-		if c.mayHaveTimedOut(at, index) && c.hasAdvertisement(&routeRecord{Flag: 1}, later.rack, interval{later.start.Add(c.truth.AddressTimeout), at}) {
+		isTimeout := func(sent routeMessage) bool {
+			return sent.Flag != 0 && sent.Rack == c.vm.stays[index].rack && interval{c.vm.stays[index].start, at}.contains(sent.Time) &&
+				c.mayReachReflector(sent) && c.mayHaveTimedOut(sent.Time, index)
+		}
+		if slices.ContainsFunc(c.vm.advertisements, isTimeout) && c.mayHaveTimedOut(at, index) {
 			return true
 		}
 	}
@@ -278,28 +281,34 @@ func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
 	if c.truth.AddressTimeout > at.Sub(c.run.LoadStart) {
 		return false
 	}
-	var silences []interval
+	// A silence ends at once when the VM returns, but a link that returns has failoverDeadline to come up.
+	type silence struct {
+		interval
+		answeredAt fabric.Instant
+	}
+	var silences []silence
 	for index := known; index < len(c.vm.stays) && c.vm.stays[index].start <= at; index++ {
 		if current := c.vm.stays[index]; current.rack != id {
 			silentSince = min(silentSince, current.start)
-			silences = append(silences, interval{silentSince, c.vm.getStayEnd(index)})
+			silences = append(silences, silence{interval{silentSince, c.vm.getStayEnd(index)}, c.vm.getStayEnd(index)})
 		} else {
 			silentSince = fabric.Never
 		}
 	}
-	for _, span := range c.racks[id].getDetachments() {
+	for _, detachment := range c.racks[id].getDetachments() {
+		span := silence{detachment, detachment.extend(failoverDeadline).end}
 		// A VM that leaves an unattached rack, or returns to one, stays silent there.
-		for _, silence := range silences {
-			if silence.start <= span.end && span.start <= silence.end {
-				span = interval{min(span.start, silence.start), max(span.end, silence.end)}
+		for _, other := range silences {
+			if other.start <= span.end && span.start <= other.end {
+				span = silence{interval{min(span.start, other.start), max(span.end, other.end)}, max(span.answeredAt, other.answeredAt)}
 			}
 		}
 		silences = append(silences, span)
 	}
-	return slices.ContainsFunc(silences, func(span interval) bool {
+	return slices.ContainsFunc(silences, func(span silence) bool {
 		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
 		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
-			(c.truth.HasScaledTimers || c.due.move.findFirst(interval{addSaturating(span.end, failoverDeadline+moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+			(c.truth.HasScaledTimers || c.due.move.findFirst(interval{addSaturating(span.answeredAt, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
 				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
 			}) == fabric.Never)
 	})

@@ -147,6 +147,10 @@ func (c *routerCheck) hasTableCopy(source *router, span interval, isCopy copyFil
 	if held.period == nil || held.period.end < span.end || !isCopy(heldRecord{source, held.rack, span.start}) {
 		return false
 	}
+	if held.rack == fabric.NoRack && held.cause == causeJoin {
+		// A table that has not been filled yet says nothing about the address.
+		return false
+	}
 	isKept := held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, span.end).rack != fabric.NoRack || isCopy(heldRecord{source, fabric.NoRack, span.start})
 	return isKept && (source.hasRack(held.rack) || !c.isBeyondRetention(source, span))
 }

@@ -43,6 +43,20 @@ func (s *script) loseRecreatedVM(disks ...string) {
 	s.setAddress(1500, holders, managedVM, 2)
 }
 
+// withdrawInterimStay moves managedVM to rack 2 at 1.1 s and back at 1.2 s, while the switches of rack 1 are cut off.
+// senders withdraw it from rack 2 at withdrawnAt, and every holder removes it until the return is advertised.
+func (s *script) withdrawInterimStay(withdrawnAt milliseconds, senders ...fabric.RouterID) {
+	s.truth.AddressTimeout = 2 * time.Second
+	s.isolate(1000, 4000, switch1, switch2)
+	s.moveVM(1100, managedVM, 2)
+	s.moveVM(1200, managedVM, 1)
+	for _, sender := range senders {
+		s.advertise(withdrawnAt, sender, managedVM, 2, true)
+	}
+	s.setAddress(4010, holders, managedVM, fabric.NoRack)
+	s.setAddress(4100, holders, managedVM, 1)
+}
+
 var excuseCases = []violationCase{
 	{"partition is shorter than the recovery timeout", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(choose[milliseconds](isBroken, 2310, 2290), 5800, reflector1)
@@ -110,6 +124,22 @@ var excuseCases = []violationCase{
 		s.restart(5000, switch1, nil)
 		s.setAddress(5900, holders, managedVM, fabric.NoRack)
 	}},
+	{"joining switch has no copy of a deletion that its former process held", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+		s.moveVM(1000, managedVM, fabric.NoRack)
+		s.setAddress(1010, holders, managedVM, fabric.NoRack)
+		s.isolate(1500, 5800, importers[2:]...)
+		if !isBroken {
+			s.addFault(4000, 4100, history.Fault{Action: history.ActionKill, Nodes: list(switch2)})
+			s.addStep(4100, list(switch2), func(n *fakeNode, now fabric.Instant) { *n = *s.startNode(switch2, 1, now) })
+			s.addStep(4400, list(switch2), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
+			s.setSegment(4350, switch2, node.SegmentJoining)
+			s.joinSegment(5850, switch2, map[int]fabric.RackID{managedVM: fabric.NoRack})
+		}
+		s.restartWithOldDisk(5000, reflector1)
+		s.restartWithOldDisk(5000, reflector2)
+		s.restart(5000, switch1, nil)
+		s.setAddress(5900, holders, managedVM, fabric.NoRack)
+	}},
 	{"address times out on lossy links", report.LostAddresses, "", func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 2 * time.Second
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 0.5, 1), Links: []history.Link{rack2Link3, rack2Link4}})
@@ -124,6 +154,28 @@ var excuseCases = []violationCase{
 		}
 		s.setAddress(3100, holders, vmInRack2, fabric.NoRack)
 		s.setAddress(3200, holders, vmInRack2, 2)
+	}},
+	{"later stay is withdrawn before its timeout", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.withdrawInterimStay(choose[milliseconds](isBroken, 3190, 3210), switch3)
+	}},
+	{"later stay has timed out, but no switch withdrew it", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.withdrawInterimStay(3210, choose(isBroken, nil, list(switch3))...)
+	}},
+	{"timeout of a later stay replaces the stay that followed it", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.withdrawInterimStay(3210, switch3)
+		if isBroken {
+			s.setAddress(1110, list(switch1), managedVM, 2)
+			s.setAddress(1210, list(switch1), managedVM, 1)
+		}
+	}},
+	{"address times out in a rack to which the VM has returned", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		s.isolate(900, 4000, importers[2:]...)
+		s.moveVM(1000, managedVM, 2)
+		s.moveVM(4000, managedVM, 1)
+		removedAt := choose[milliseconds](isBroken, 5010, 4990)
+		s.setAddress(removedAt, list(reflector1), managedVM, fabric.NoRack)
+		s.setAddress(removedAt+1, list(reflector1), managedVM, 1)
 	}},
 	{"deleted unmanaged VM stays although one link kept working", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 10 * time.Second

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -35,6 +34,12 @@ func (s *script) detectIsolation(at milliseconds, target fabric.RouterID, peers 
 func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
 	s.restart(at, target, nil)
 	s.run.Faults[len(s.run.Faults)-1].Disk = "old"
+}
+
+// recoverSlowly is restart, with a process that serves only from servingAt.
+func (s *script) recoverSlowly(at, servingAt milliseconds, target fabric.RouterID) {
+	s.restart(at, target, nil)
+	s.steps[len(s.steps)-1].at = servingAt
 }
 
 // restartWithLoss is restart with the given disk, and a table that lacks vmInRack2.
@@ -671,14 +676,48 @@ var isolationCases = []violationCase{
 		s.restoreIsolatedLocation("empty", choose(isBroken, nil, list(switch4))...)
 	}},
 	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
-		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: !isBroken})
-		s.restart(1000, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: true})
+		s.recoverSlowly(1000, 1800, reflector1)
 		s.moveVM(1140, managedVM, 2)
 		s.advertise(1150, switch3, managedVM, 2, false)
 		s.addFault(1700, 1750, history.Fault{Action: history.ActionPause, Nodes: list(switch3)})
-		s.steps = slices.DeleteFunc(s.steps, func(current step) bool { return current.at == 1300 })
-		s.addStep(1800, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
+		s.setAddress(choose[milliseconds](isBroken, 1760, 1210), list(reflector1), managedVM, 2)
 		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"recovering reflector had the location before the route was sent", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.recoverSlowly(500, 4500, reflector1)
+		s.moveVM(800, managedVM, 2)
+		s.setAddress(810, list(reflector1), managedVM, 2)
+		s.moveVM(900, managedVM, 1)
+		s.setAddress(910, exclude(holders, reflector1), managedVM, 1)
+		if isBroken {
+			s.setAddress(910, list(reflector1), managedVM, 1)
+			s.setAddress(4010, list(reflector1), managedVM, 2)
+		}
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.advertise(4605, switch4, managedVM, 2, false)
+		s.setAddress(4610, holders, managedVM, 2)
+	}},
+	{"recovering reflector gets the route 500 ms after the isolation's start", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+		s.recoverSlowly(500, 5000, reflector1)
+		s.isolate(1000, 1450, importers[2:]...)
+		s.detectIsolation(1180, switch3, reflectors)
+		s.moveVM(1100, managedVM, 2)
+		s.advertise(1110, switch3, managedVM, 2, false)
+		s.setAddress(choose[milliseconds](isBroken, 1510, 1490), list(reflector1), managedVM, 2)
+		s.setAddress(1520, exclude(holders, reflector1, reflector2), managedVM, 2)
+		s.setAddress(5010, list(reflector2), managedVM, 2)
+	}},
+	{"recovering reflector replaces an isolated route before it serves", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.recoverSlowly(500, 5000, reflector1)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(4010, choose(isBroken, list(reflector1), nil), managedVM, 2)
+		s.moveVM(4100, managedVM, 1)
+		s.setAddress(4110, list(reflector1), managedVM, 1)
 	}},
 	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: holders, From: choose(isBroken, holders, importers[2:]), IsOneWay: true})

@@ -132,15 +132,21 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		for index, current := range entries[first:] {
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
+				// A recovering reflector accepts and relays routes before its table takes effect.
+				arrivedAt := current.findArrival(c.vmIndex, c.vm)
+				if arrivedAt <= record.Time && record.Time < current.start {
+					continue
+				}
 				// An old disk's location is the earliest, so it can replace no other in a served table.
 				isReplacement := index > 0 && current.start > current.period.start && entries[first+index-1].rack != fabric.NoRack
-				if firstAt = min(firstAt, current.start); current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
+				if firstAt = min(firstAt, arrivedAt); current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
 					(isReplacement || location != c.vm.stays[0].rack || !c.hasOldDiskStart(interval{record.Time, current.start + 1})) {
-					at = min(at, current.start)
+					at = min(at, arrivedAt)
 				}
 				break
 			}
 		}
+		at = min(at, c.findFirstVisit(reflector, record))
 	}
 	if at <= record.Time || at >= reloadedAt || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
@@ -158,6 +164,22 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		return fabric.Never
 	}
 	return at
+}
+
+// findFirstVisit returns when reflector first logged the location of record, even if that never took effect, or Never.
+// It applies only to the VM's first stay in that rack, which no disk or copy can hold from an earlier stay.
+func (c *routerCheck) findFirstVisit(reflector *router, record *routeRecord) fabric.Instant {
+	if stay := c.vm.findStay(record.Time); record.Flag != 0 || stay == 0 || c.vm.findNextStay(0, record.Rack, record.Time) != stay {
+		return fabric.Never
+	}
+	for _, period := range reflector.getTable().imports[c.vm.segment.index] {
+		for _, logged := range period.findChanges(c.vmIndex, c.vm, nil) {
+			if logged.rack == record.Rack {
+				return logged.loggedAt
+			}
+		}
+	}
+	return fabric.Never
 }
 
 // findReload returns the first start of reflector after sentAt with a kept disk that was written before sentAt
@@ -214,7 +236,7 @@ func (c *routerCheck) mayBeRestoredCopy(reflector *router, id fabric.RackID, at 
 }
 
 // isBuffered reports whether a message that sender sent at sentAt, before it could detect isolation,
-// may wait in the socket of a paused reflector, or in the table of one that does not serve yet.
+// may wait in the socket of a paused reflector.
 func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation isolation) bool {
 	undetected := interval{sentAt, isolation.start.Add(detectionAllowance)}
 	return sentAt < isolation.detectedAt && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
@@ -224,8 +246,7 @@ func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolatio
 		isBlocking := func(f *fault) bool {
 			return f.Action == history.ActionPartition && f.certain.contains(sentAt) && f.separates(sender, reflector) && (!f.IsOneWay || f.isTarget[sender.index] && f.isFrom[reflector.index])
 		}
-		isStarting := func(process *incarnation) bool { return process.contains(sentAt) && sentAt < process.getServingStart() }
-		return (slices.ContainsFunc(c.faults, isPause) || slices.ContainsFunc(reflector.incarnations[1:], isStarting)) && !slices.ContainsFunc(c.faults, isBlocking)
+		return slices.ContainsFunc(c.faults, isPause) && !slices.ContainsFunc(c.faults, isBlocking)
 	})
 }
 
@@ -252,12 +273,14 @@ func (c *routerCheck) hasConnectedAdvertisement(record *routeRecord, until fabri
 // id during span.
 func (c *routerCheck) hasAdvertisement(record *routeRecord, id fabric.RackID, span interval) bool {
 	return slices.ContainsFunc(c.vm.advertisements, func(other routeMessage) bool {
-		if other.Rack != id || other.Flag != record.Flag || !span.contains(other.Time) {
-			return false
-		}
-		isolation, isIsolated := other.sender.findDetectableIsolation(other.Time)
-		return !isIsolated || other.sender != c.router && c.isBuffered(other.sender, other.Time, isolation)
+		return other.Rack == id && other.Flag == record.Flag && span.contains(other.Time) && c.mayReachReflector(other)
 	})
+}
+
+// mayReachReflector reports whether the sender of sent was connected, or is another switch whose message could be buffered.
+func (c *routerCheck) mayReachReflector(sent routeMessage) bool {
+	isolation, isIsolated := sent.sender.findDetectableIsolation(sent.Time)
+	return !isIsolated || sent.sender != c.router && c.isBuffered(sent.sender, sent.Time, isolation)
 }
 
 // isRemovalForbidden reports whether the switch is cut off at at and can know it. It counts a removal

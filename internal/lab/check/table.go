@@ -63,11 +63,12 @@ func (set bitSet) contains(value int32) bool {
 func (set bitSet) add(value int32) { set[value/64] |= 1 << (value % 64) }
 
 type change struct {
-	at         fabric.Instant
-	vm         int32
-	rack       fabric.RackID
-	order      uint32
-	isDeferred bool
+	// at is when the change takes effect, which is after loggedAt if it is deferred.
+	at, loggedAt fabric.Instant
+	vm           int32
+	rack         fabric.RackID
+	order        uint32
+	isDeferred   bool
 }
 
 type nextHopChange struct {
@@ -195,7 +196,7 @@ func (p *tableParser) parseAddress(record *history.Record) {
 		period.hasStaticChange = true
 	}
 	period.changes = append(period.changes, change{
-		at: at, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
+		at: at, loggedAt: record.Time, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
 	})
 }
 
@@ -345,9 +346,20 @@ func (period *importPeriod) findChanges(index int32, v *vm, buffer []change) []c
 		count++
 	}
 	if period.loaded.contains(v.position) {
-		return append(append(buffer, change{at: period.loadedAt, vm: index, rack: v.stays[0].rack, isDeferred: true}), changes[:count]...)
+		return append(append(buffer, change{at: period.loadedAt, loggedAt: period.loadedAt, vm: index, rack: v.stays[0].rack, isDeferred: true}), changes[:count]...)
 	}
 	return changes[:count]
+}
+
+// findArrival returns when the router logged the change that led to current, an entry of v, whose index is given.
+func (current entry) findArrival(index int32, v *vm) fabric.Instant {
+	arrivedAt := current.start
+	for _, logged := range current.period.findChanges(index, v, nil) {
+		if logged.isDeferred && logged.at == current.start {
+			arrivedAt = logged.loggedAt
+		}
+	}
+	return arrivedAt
 }
 
 // findEntry returns the index of the entry in effect at at.
