@@ -41,7 +41,7 @@ func (c *routerCheck) canLearnStay(first int, at fabric.Instant) bool {
 // or 7 applies. An answer that skips a copy is excused only if a recovery that led to it could skip that copy,
 // and even then only until the copy has been reachable for moveDeadline.
 func (c *routerCheck) findRequiredCopy(at fabric.Instant, stay int, isCopy copyFilter) (source *router) {
-	if !c.mayBeSlow(at) {
+	if !c.truth.HasScaledTimers {
 		if source = c.findLastingCopy(at, isCopy); source != nil {
 			return source
 		}
@@ -59,10 +59,10 @@ func (c *routerCheck) findLastingCopy(at fabric.Instant, isCopy copyFilter) *rou
 	return c.findReachableCopy(c.lasting.getNetwork(at), at, c.getMinCopyAge(at), isCopy)
 }
 
-// checkSlowCopy handles an answer at at that no recovery had to give a copy. A node that may be slow for a reason of the
-// scenario and lacks a lasting one has missed a deadline.
+// checkSlowCopy handles an answer at at that no recovery had to give a copy. With scaled timers, a node that
+// lacks a lasting one has missed a deadline.
 func (c *routerCheck) checkSlowCopy(at fabric.Instant, isCopy copyFilter) {
-	if !c.mayBeSlow(at) {
+	if !c.truth.HasScaledTimers {
 		return
 	}
 	if source := c.findLastingCopy(at, isCopy); source != nil {
@@ -82,7 +82,11 @@ func (c *routerCheck) checkCopyDeadline(violation report.Violation, span interva
 			return source != nil
 		})
 	}
-	if at := findOverdue(c.due); at != fabric.Never {
+	networks := c.due
+	if !violation.IsDeadline() {
+		networks = c.dueWithCPU
+	}
+	if at := findOverdue(networks); at != fabric.Never {
 		c.addViolation(violation, c.newAddressFinding(at), "still lacks the record, although the copy on %s has been reachable for %v", source.Name, moveDeadline)
 		return
 	}

@@ -210,6 +210,12 @@ var excuseCases = []violationCase{
 		s.moveVM(1000, managedVM, 2)
 		s.setAddress(choose[milliseconds](isBroken, 4100, 3900), holders, managedVM, 2)
 	}},
+	{"lack of CPU time does not excuse an address that stays absent", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.run.Starvation = []history.Period{{Start: milliseconds(5000).toInstant(), End: milliseconds(17_000).toInstant()}}
+		s.isolate(1000, 5800, reflector1)
+		s.restartWithLoss(5000, reflector1, "empty")
+		s.setAddress(choose[milliseconds](isBroken, 16_200, 6700), list(reflector1), vmInRack2, 2)
+	}},
 	{"broadcasts are lost while a link of another rack changes", report.LateBroadcasts, "", func(s *script, isBroken bool) {
 		l := choose(isBroken, history.Link{Rack: 3, Switch: switch5}, rack2Link3)
 		s.failLink(1500, 8000, l)
@@ -239,12 +245,11 @@ func TestScaledTimersTurnOnlyDropsAndAgingIntoMissedDeadlines(t *testing.T) {
 }
 
 // Every copy is lost at 1 s. Reflector 2 gets a new one 100 ms before reflector 1 serves without it.
-func TestCopyFromAfterTheRestartIsADeadlineWithoutCPUTime(t *testing.T) {
-	for _, isStarved := range []bool{false, true} {
+func TestCopyFromAfterTheRestartIsADeadlineOnlyWithScaledTimers(t *testing.T) {
+	for _, hasScaledTimers := range []bool{false, true} {
 		s := newScript()
-		if isStarved {
-			s.run.Starvation = []history.Period{{Start: milliseconds(500).toInstant(), End: milliseconds(2000).toInstant()}}
-		}
+		s.truth.HasScaledTimers = hasScaledTimers
+		s.run.Starvation = []history.Period{{Start: milliseconds(500).toInstant(), End: milliseconds(2000).toInstant()}}
 		for _, id := range holders {
 			s.restartWithLoss(1000, id, "empty")
 			if id == reflector1 {
@@ -253,8 +258,8 @@ func TestCopyFromAfterTheRestartIsADeadlineWithoutCPUTime(t *testing.T) {
 		}
 		s.setAddress(1400, list(reflector2), vmInRack2, 2)
 		s.setAddress(1600, holders, vmInRack2, 2)
-		if result, expected := s.check(t), choose(isStarved, report.LateMoves, report.LostAddresses); result.Violations[expected] != 1 || result.CountViolations() != 1 {
-			t.Errorf("starvation %t: expected only one of %s:\n%s", isStarved, expected, result.FormatVerdict())
+		if result, expected := s.check(t), choose(hasScaledTimers, report.LateMoves, report.LostAddresses); result.Violations[expected] != 1 || result.CountViolations() != 1 {
+			t.Errorf("scaled timers %t: expected only one of %s:\n%s", hasScaledTimers, expected, result.FormatVerdict())
 		}
 	}
 }

@@ -84,15 +84,10 @@ func (w *worker) countDelay(violation report.Violation, span interval, isOverdue
 
 // nameResourceExcuse returns the key of excuse 6 for a delay during span.
 func (c *checker) nameResourceExcuse(span interval) string {
-	if c.isStarved(span) {
+	if slices.ContainsFunc(c.run.Starvation, func(period history.Period) bool {
+		return interval{period.Start, period.End}.extend(moveDeadline).overlaps(span)
+	}) {
 		return excuseStarvation
 	}
 	return excuseImpairedHop
-}
-
-// isStarved reports whether the processes lacked CPU time during span, or within moveDeadline before it.
-func (c *checker) isStarved(span interval) bool {
-	return slices.ContainsFunc(c.run.Starvation, func(period history.Period) bool {
-		return interval{period.Start, period.End}.extend(moveDeadline).overlaps(span)
-	})
 }

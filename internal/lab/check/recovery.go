@@ -79,7 +79,7 @@ func (c *routerCheck) findRecoveryCopy(current recovery, isCopy copyFilter) *rou
 // findReplica returns a second reflector that could store the record of the acknowledgement sent, or nil. Any peer
 // may be the one that did, so each must have kept its disk, and current may skip none.
 func (c *routerCheck) findReplica(sent routeMessage, current recovery) (replica *router) {
-	state := c.due.move.getNetwork(sent.Time)
+	state := c.dueWithCPU.move.getNetwork(sent.Time)
 	for _, peer := range c.reflectors {
 		if peer == sent.sender {
 			continue

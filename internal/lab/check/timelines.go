@@ -23,6 +23,8 @@ type view struct {
 type timelines struct {
 	// due decides the deadlines.
 	due *view
+	// dueWithCPU is due without CPU starvation, which excuses no wrong answer.
+	dueWithCPU *view
 	// sampling is due, except that a restarted router counts as soon as it serves, so that its
 	// restartDeadline hides no latency.
 	sampling *view
@@ -72,7 +74,10 @@ func (c *checker) buildTimelines(results *findings) {
 	due = append(due, c.listRestartConditions(c.reflectors, due, results)...)
 	due = append(due, c.listRestartConditions(c.switches, due, results)...)
 	c.due = c.buildView(due, deadlineLimits)
-	c.sampling = c.due
+	c.dueWithCPU, c.sampling = c.due, c.due
+	if len(starvation) > 0 {
+		c.dueWithCPU = c.buildView(removeStarvation(due), deadlineLimits)
+	}
 	served := slices.DeleteFunc(slices.Clone(due), func(entry condition) bool { return entry.phase == flagCatchingUp })
 	if len(served) < len(due) {
 		c.sampling = c.buildView(served, deadlineLimits)

@@ -3,7 +3,6 @@ package check
 import (
 	"time"
 
-	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
 )
 
@@ -15,11 +14,6 @@ func (m *model) selectTimedViolation(usual, deadline report.Violation) report.Vi
 		return deadline
 	}
 	return usual
-}
-
-// mayBeSlow reports whether scaled timers or a lack of CPU time can delay a record that is on its way at at.
-func (c *checker) mayBeSlow(at fabric.Instant) bool {
-	return c.truth.HasScaledTimers || c.isStarved(interval{at, at + 1})
 }
 
 // getCommitDelay returns how long a change that a reflector has not acknowledged may take to reach a disk without a fault.
