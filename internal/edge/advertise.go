@@ -75,7 +75,7 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 			if f.isActive {
 				f.sendRoutes(&wire.Addresses{Records: records}, false)
 			} else if f.isIntroduced {
-				f.standbyRoutes = append(f.standbyRoutes, records...)
+				f.standbyTasks = append(f.standbyTasks, a.open[a.sentCount:]...)
 			}
 		}
 	}

@@ -59,9 +59,9 @@ type feedSession struct {
 	lag      peering.Lag
 	// isSynced means that the table has had all of this reflector's records, at some time in this session.
 	isSynced bool
-	// standbyRoutes waits for the next flush, which for a standby feed is at lazyAt.
-	standbyRoutes []fabric.Address
-	lazyAt        fabric.Instant
+	// standbyTasks holds the advertisements that this feed gets at its next flush, if they still stand then.
+	standbyTasks []*task
+	lazyAt       fabric.Instant
 }
 
 func (s *Switch) newFeed(now fabric.Instant, configured config.Peer, bit uint64) *feed {
@@ -245,9 +245,9 @@ func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
 	if !f.hasStatus || !f.isActive && now < f.lazyAt && !f.replica.HasUrgentOutput() {
 		return
 	}
-	if f.lazyAt = now.Add(s.parameters.LazyInterval); len(f.standbyRoutes) > 0 {
-		f.sendRoutes(&wire.Addresses{Records: f.standbyRoutes}, true)
-		f.standbyRoutes = nil
+	if records := s.listRecords(f.standbyTasks); len(records) > 0 {
+		f.sendRoutes(&wire.Addresses{Records: records}, true)
 	}
+	f.lazyAt, f.standbyTasks = now.Add(s.parameters.LazyInterval), nil
 	f.replica.Flush()
 }

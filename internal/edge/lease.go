@@ -24,7 +24,7 @@ func (s *Switch) updateOnline(now fabric.Instant) {
 	} else if wasOnline && !s.isOnline {
 		s.leaseEpoch++
 		for _, f := range s.feeds {
-			if f.standbyRoutes = nil; f.connection != nil {
+			if f.connection != nil {
 				f.connection.Lease.SetEpoch(s.leaseEpoch)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
 )
 
 const (
@@ -143,7 +144,7 @@ func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *pac
 		}
 		for _, f := range s.feeds {
 			if f.hasStatus {
-				f.standbyRoutes = append(f.standbyRoutes, fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP, Mobility: record.Mobility})
+				f.sendRoutes(&wire.Addresses{Records: []fabric.Address{{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP}}}, true)
 			}
 		}
 	}
