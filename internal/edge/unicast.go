@@ -179,6 +179,11 @@ func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason 
 			return
 		}
 	}
+	if l := s.findLink(p.Rack); !s.isOnline && l != nil && l.hasCarrier && now.Sub(l.heardByRackAt) < maxHoldTime {
+		// A long delay fails BFD too, but the link still delivers.
+		s.deliverUnicast(now, l, p)
+		return
+	}
 	s.dropUnicast(now, p, reason)
 }
 

@@ -60,6 +60,7 @@ type Client struct {
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool
+	left            leftTables
 	collection      collection
 	chunk           chunk
 }
@@ -127,6 +128,7 @@ func (c *Client) Leave(imported *Import) bool {
 		f.left = append(f.left, imported.VNI())
 	}
 	imported.subscribed, imported.queued = 0, 0
+	c.left.add(imported)
 	return true
 }
 
@@ -189,6 +191,7 @@ func (c *Client) mergeFloor(floor fabric.Timestamp) {
 		return
 	}
 	c.floor = floor
+	c.left.deleteFunc(func(kept *leftTable) bool { return kept.verifiedAt < floor })
 	for _, imported := range c.staged {
 		if c.hasOldContribution(imported) {
 			c.restartStaging(imported)

@@ -100,6 +100,9 @@ func (f *Feed) restartCopies() {
 			imported.pending[index].sent &^= f.bit
 		}
 	}
+	for _, kept := range f.client.left.tables {
+		kept.offered &^= f.bit
+	}
 	f.queueAllImports()
 }
 
@@ -175,6 +178,9 @@ func (f *Feed) sendCopies(isFlush bool) {
 	if f.unsent = nil; len(copies.Records) > 0 {
 		f.transport.Send(&copies)
 	}
+	if isFlush && f.readiness.CopyEpoch != 0 && !f.readiness.IsComplete {
+		offer.Segments = f.appendLeftOffers(offer.Segments)
+	}
 	if len(offer.Segments) > 0 {
 		f.transport.Send(&offer)
 	}
@@ -188,10 +194,10 @@ func (f *Feed) SendAnswers() (cost int) {
 	c, queue := f.client, f.selectQueue(shortJoinPriority)
 	f.stateFloor()
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
-		if imported := c.host.FindImport(vni); imported != nil {
-			if source.segment = &imported.Table; c.isBehind(imported) {
-				source.withheldBelow = c.floor
-			}
+		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {
+			source.segment = c.left.find(vni)
+		} else if source.segment = &imported.Table; c.isBehind(imported) {
+			source.withheldBelow = c.floor
 		}
 		return source
 	})

@@ -46,6 +46,7 @@ type feedSession struct {
 func (f *Feed) Remove() {
 	c := f.client
 	c.feeds, c.isReviewDue = slices.DeleteFunc(c.feeds, func(other *Feed) bool { return other == f }), true
+	f.forgetLeftTables()
 	for imported := range c.host.ListImports() {
 		imported.setConfirmed(f.bit, false)
 		imported.subscribed &^= f.bit
@@ -206,6 +207,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		return ErrNotIntroduced
 	}
 	if f.introduce(introduction) {
+		f.forgetLeftTables()
 		for imported := range f.client.host.ListImports() {
 			imported.setConfirmed(f.bit, false)
 		}

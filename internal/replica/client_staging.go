@@ -127,6 +127,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	if isJoin {
 		imported.Segment, imported.confirmed = st.table, st.equal
 		c.joiningCount--
+		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
 		c.host.InstallTable(now, imported)
 	} else {
 		st.equal = 0

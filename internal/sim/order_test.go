@@ -118,8 +118,7 @@ func TestResumedSwitchKeepsARackThatWasReattachedDuringThePause(t *testing.T) {
 	}
 }
 
-// The observer has forgotten the later location, and its preferred reflector has an old disk.
-func TestRejoinFromOldDiskKeepsTheLaterLocation(t *testing.T) {
+func TestRejoinFromOldDisksKeepsTheLaterLocation(t *testing.T) {
 	t.Parallel()
 	s := startScript(t, ", import: local, segment_hold_down: 100ms")
 	vm, visitor, observer := newVM(100, 0, true), newVM(100, 1, true), s.layout.Switches[0]
@@ -134,12 +133,12 @@ func TestRejoinFromOldDiskKeepsTheLaterLocation(t *testing.T) {
 		_, isKnown := s.getRecord(observer, vm)
 		return !isKnown
 	})
-	// A surviving sibling could correct the visitor's location first, and the observer would not join.
+	// The observer is left with the only copy.
 	s.killNodes(slices.Concat(s.layout.Reflectors, s.layout.Switches[1:])...)
-	s.members[s.layout.Reflectors[0].ID].disk = oldDisk.clone()
-	s.startNodes(s.layout.Reflectors[0])
-	s.runFor(moveDeadline)
-	s.startNodes(s.layout.Reflectors[1])
+	for _, target := range s.layout.Reflectors {
+		s.members[target.ID].disk = oldDisk.clone()
+	}
+	s.startNodes(s.layout.Reflectors...)
 	s.createVM(newVM(100, 2, true), rackA)
 	s.waitForLocation(restartDeadline, visitor, rackB, observer)
 	s.waitForLocation(moveDeadline, vm, rackD, observer, s.layout.Reflectors[0])

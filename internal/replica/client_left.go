@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// The reflectors have a tenant segment's records when the switch leaves it, but they may all lose them. The last
+// table is then one more copy, which keeps the next join from being answered with an older location.
+
+const (
+	// maxLeftCost bounds the records of the tables that were left. Each table counts as leftTableCost more.
+	maxLeftCost, leftTableCost = 1 << 14, 16
+)
+
+// leftTable is the last table of a tenant segment that the switch has left. Nothing is forwarded by it.
+type leftTable struct {
+	Table
+	verifiedAt fabric.Timestamp
+	// holders has the feeds whose reflector has not restarted since, and offered those whose session was offered it.
+	holders, offered feedMask
+}
+
+// leftTables is in the order of leaving. cost is the sum of their costs.
+type leftTables struct {
+	tables []*leftTable
+	cost   int
+}
+
+func (left *leftTables) add(imported *Import) {
+	added := &leftTable{Table: imported.Table, verifiedAt: imported.verifiedAt, holders: imported.confirmed}
+	if added.CountRecords() > maxLeftCost-leftTableCost || added.IsEmpty() {
+		return
+	}
+	left.tables, left.cost = append(left.tables, added), left.cost+leftTableCost+added.CountRecords()
+	left.deleteFunc(func(*leftTable) bool { return left.cost > maxLeftCost })
+}
+
+func (left *leftTables) deleteFunc(shouldDelete func(*leftTable) bool) {
+	left.tables = slices.DeleteFunc(left.tables, func(kept *leftTable) bool {
+		isDeleted := shouldDelete(kept)
+		if isDeleted {
+			left.cost -= leftTableCost + kept.CountRecords()
+		}
+		return isDeleted
+	})
+}
+
+func (left *leftTables) find(vni fabric.VNI) *Table {
+	if index := slices.IndexFunc(left.tables, func(kept *leftTable) bool { return kept.VNI() == vni }); index >= 0 {
+		return &left.tables[index].Table
+	}
+	return nil
+}
+
+func (f *Feed) forgetLeftTables() {
+	for _, kept := range f.client.left.tables {
+		kept.holders &^= f.bit
+	}
+}
+
+// appendLeftOffers offers the tables that no connected reflector is known to hold.
+func (f *Feed) appendLeftOffers(offers []wire.SegmentDigest) []wire.SegmentDigest {
+	var connected feedMask
+	for _, other := range f.client.feeds {
+		if other.isIntroduced && !other.isSuspended {
+			connected |= other.bit
+		}
+	}
+	for _, kept := range f.client.left.tables {
+		if kept.holders&connected == 0 && kept.offered&f.bit == 0 {
+			kept.offered, offers = kept.offered|f.bit, append(offers, kept.summarize())
+		}
+	}
+	return offers
+}
