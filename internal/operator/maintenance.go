@@ -37,6 +37,12 @@ func (f *Fabric) waitForDrain(ctx context.Context, target *Node, request admin.D
 	if target.Role == admin.RoleReflector {
 		return f.finishReflectorDrain(ctx, target, request.IsForced, feedTimeout)
 	}
+	if request.IsForced {
+		// A switch without a reflector advertises nothing, so the wait could only time out.
+		if status, err := AskNode(ctx, f, target, (*admin.Client).GetStatus); err == nil && !status.IsServing {
+			return nil
+		}
+	}
 	source, err := f.SelectSource(ctx)
 	// The first answer has every rack, and the later ones only those that are still up.
 	var racks []fabric.RackID
