@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"admin"},
 	{"daemon"},
 	{"lab"},
-	{"lab/control", "sim"},
+	{"lab/control", "sim", "explore"},
 	{"lab/runner", "lab/member", "peerbench"},
 	{"deploy", "operator"},
 	{"web"},

@@ -1,0 +1,145 @@
+package explore
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+)
+
+var (
+	isLarge   = flag.Bool("large", false, "also search the large bounds, which take minutes and several GiB each")
+	walkCount = flag.Uint64("walks", 50, "the number of random walks per configuration")
+	firstSeed = flag.Uint64("walk-seed", 0, "the seed of the first random walk")
+)
+
+const maxStateCount = 100_000_000
+
+// The names count reflectors and switches. In a line, each switch has only one of the reflectors.
+var (
+	oneReflector = [][2]nodeIndex{{S1, R1}, {S2, R1}}
+	oneSwitch    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S1, R2}}
+	twoInLine    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S2, R2}}
+	twoInPart    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S2, R2}, {S2, R1}}
+	twoInFull    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S1, R2}, {S2, R2}, {S2, R1}}
+	threeInLine  = [][2]nodeIndex{{R1, R2}, {R2, R3}, {R1, R3}, {S1, R1}, {S2, R3}}
+	threeInPart  = [][2]nodeIndex{{R1, R2}, {R2, R3}, {R1, R3}, {S1, R1}, {S1, R2}, {S2, R3}, {S2, R2}}
+)
+
+// allowEachKind returns bounds of count events of each kind.
+func allowEachKind(count, totalCount, preemptionCount uint8) Bounds {
+	bounds := Bounds{Events: totalCount, Preemptions: preemptionCount}
+	for kind := stepMove; kind <= stepExpire; kind++ {
+		*bounds.getCounter(kind) = count
+	}
+	return bounds
+}
+
+func startFabric(t *testing.T, configuration Configuration) *Fabric {
+	t.Helper()
+	f, err := NewFabric(configuration)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func searchModel[State, Step comparable](t *testing.T, model Model[State, Step]) {
+	t.Helper()
+	statistics, err := Search(model, maxStateCount)
+	if t.Logf("%+v", statistics); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func searchFabrics(t *testing.T, configurations map[string]Configuration) {
+	t.Helper()
+	for name, configuration := range configurations {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFabric(t, configuration)
+			searchModel(t, f)
+			stateCount, transitionCount := f.CountProcessStates()
+			t.Logf("%d states and %d transitions of single processes", stateCount, transitionCount)
+		})
+	}
+}
+
+func TestSmall(t *testing.T) {
+	t.Parallel()
+	searchFabrics(t, map[string]Configuration{
+		"moves":             {Sessions: twoInFull, Bounds: Bounds{Moves: 2, Preemptions: Unbounded}},
+		"switch-restart":    {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, SwitchCrashes: 1, Preemptions: Unbounded}},
+		"reflector-restart": {Sessions: twoInLine, Bounds: Bounds{ReflectorCrashes: 1, Preemptions: Unbounded}},
+		"only-reflector":    {Sessions: oneReflector, Bounds: Bounds{Moves: 1, ReflectorCrashes: 1, Preemptions: Unbounded}},
+		"reset":             {Sessions: twoInLine, Bounds: Bounds{Moves: 1, Resets: 1, Preemptions: Unbounded}},
+		"any-two-events":    {Sessions: twoInPart, Bounds: allowEachKind(2, 2, 0), ImportsOnDemand: true},
+		"crashes":           {Sessions: oneSwitch, Bounds: Bounds{ReflectorCrashes: 2, SwitchCrashes: 1}},
+		"forwarded-markers": {Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 1, ReflectorCrashes: 2, SwitchCrashes: 1}},
+		"chain":             {Sessions: threeInLine, Bounds: Bounds{Partitions: 1, ReflectorCrashes: 1}},
+		"collection":        {Sessions: oneReflector, Bounds: Bounds{Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}},
+		"leave":             {Sessions: twoInPart, Bounds: Bounds{Events: 4, Moves: 2, Joins: 1, Leaves: 1, Pauses: 1}, ImportsOnDemand: true},
+		"overflow": {
+			Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 2, Deletions: 1, Pauses: 1, Resets: 1, ReflectorCrashes: 1},
+			HasMinimalBounds: true, AreCreationsUnlogged: true,
+		},
+	})
+}
+
+func TestLarge(t *testing.T) {
+	if !*isLarge {
+		t.Skip("needs -large")
+	}
+	searchFabrics(t, map[string]Configuration{
+		"restarts":          {Sessions: oneReflector, Bounds: Bounds{Moves: 1, ReflectorCrashes: 1, SwitchCrashes: 1, Preemptions: Unbounded}},
+		"lease-expiry":      {Sessions: twoInFull, Bounds: Bounds{Moves: 1, Deletions: 1, Expirations: 1, Preemptions: Unbounded}, SendsStandbyRoutes: true},
+		"any-three-events":  {Sessions: twoInFull, Bounds: allowEachKind(3, 3, 0)},
+		"any-preemption":    {Sessions: twoInPart, Bounds: allowEachKind(2, 2, 1), ImportsOnDemand: true},
+		"interrupted-round": {Sessions: twoInLine, Bounds: Bounds{ReflectorCrashes: 1, SwitchCrashes: 1, Resets: 1, Preemptions: 1}},
+		"partitioned-join":  {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, SwitchCrashes: 1, Partitions: 1, Preemptions: 2}},
+		"chain":             {Sessions: threeInLine, Bounds: Bounds{Events: 4, Moves: 1, Partitions: 2, ReflectorCrashes: 1, SwitchCrashes: 1}},
+		"old-disk":          {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 1, Preemptions: 1}},
+		"collection":        {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 2, SwitchCrashes: 1}},
+		"imports-all":       {Sessions: twoInLine, Bounds: Bounds{Events: 5, Moves: 1, Deletions: 1, Ticks: 2, ReflectorCrashes: 1, SwitchCrashes: 1, Partitions: 1}, ImportsAll: true},
+	})
+}
+
+func TestLease(t *testing.T) {
+	t.Parallel()
+	models := map[string]Lease{
+		"renewal": {TickDuration: 251 * time.Millisecond, Duration: time.Second, DatagramCount: 2},
+		"expiry":  {TickDuration: 101 * time.Millisecond, Duration: 1100 * time.Millisecond, DatagramCount: 1},
+	}
+	if *isLarge {
+		models["large"] = Lease{TickDuration: 168 * time.Millisecond, Duration: 1100 * time.Millisecond, DatagramCount: 2}
+	}
+	for name, model := range models {
+		t.Run(name, func(t *testing.T) { searchModel(t, model) })
+	}
+}
+
+func TestWalks(t *testing.T) {
+	t.Parallel()
+	withoutTime, withTime := allowEachKind(3, 0, 8), allowEachKind(3, 0, 6)
+	withoutTime.Ticks, withTime.Ticks = 0, 5
+	for name, configuration := range map[string]Configuration{
+		"recovery":   {Sessions: twoInFull, Bounds: withoutTime, ImportsOnDemand: true, SendsStandbyRoutes: true},
+		"chain":      {Sessions: threeInPart, Bounds: withoutTime, HasMinimalBounds: true, AreCreationsUnlogged: true},
+		"collection": {Sessions: twoInPart, Bounds: withTime, ImportsAll: true},
+		"one-switch": {Sessions: oneSwitch, Bounds: withTime, AreCreationsUnlogged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var f *Fabric
+			for index := range *walkCount {
+				if index%1000 == 0 {
+					// Random walks share few states, so the cache would only grow.
+					f = startFabric(t, configuration)
+				}
+				if err := f.Walk(*firstSeed + index); err != nil {
+					t.Fatal(fmt.Errorf("-walk-seed %d: %w", *firstSeed+index, err))
+				}
+			}
+		})
+	}
+}
