@@ -1,4 +1,4 @@
-// Mutants builds evpn with each defect of mutants.yaml, and shows that random simulation catches it.
+// Mutants builds evpn with each defect of mutants.yaml, and shows that random simulation or the explorer catches it.
 // Run it in the module's root:
 //
 //	go run ./cmd/mutants [flags] [NAME...]
@@ -97,6 +97,9 @@ func (r *runner) runMutant(ctx context.Context, m *mutant) (isCaught bool, err e
 	overlayPath, err := m.writeOverlay(r.directory)
 	if err != nil {
 		return false, err
+	}
+	if m.Explore != "" {
+		return exploreMutant(ctx, m, overlayPath)
 	}
 	if err := r.buildProgram(ctx, "mutant", overlayPath); err != nil {
 		return false, fmt.Errorf("mutant %s: %w", m.Name, err)

@@ -22,6 +22,8 @@ type mutant struct {
 	Scenario string `yaml:"scenario"`
 	// Violation is the counter that the defect must raise.
 	Violation report.Violation `yaml:"violation"`
+	// Explore names a test of the explorer that must find a counterexample. It replaces the three fields above.
+	Explore string `yaml:"explore"`
 }
 
 func loadMutants(path string) ([]mutant, error) {

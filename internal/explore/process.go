@@ -122,6 +122,7 @@ type role interface {
 	handleInput(in input)
 	// advance reports whether it has work left.
 	advance() bool
+	// fillView must change nothing, because a replay omits it.
 	fillView(v *view)
 }
 

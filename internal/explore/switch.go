@@ -16,8 +16,8 @@ type switchHost struct {
 	feeds    [nodeCount]*replica.Feed
 	racks    table.RackSet
 	imported *replica.Import
-	// isInstalled means that imported is complete, and hasTable that the client has been complete once.
-	isInstalled, hasTable bool
+	// isInstalled means that imported is complete, isComplete that the client is, and hasTable that it has been.
+	isInstalled, isComplete, hasTable bool
 	// floor is the highest that any reflector has stated.
 	floor fabric.Timestamp
 	// route is the unacknowledged advertisement, if its version is not zero. sentTo has its receivers.
@@ -183,7 +183,8 @@ func (h *switchHost) advance() (hasWork bool) {
 	if h.client.Advance(h.now); h.client.HasTombstonesDue() {
 		h.client.CollectTombstones()
 	}
-	if h.hasTable = h.hasTable || h.client.IsComplete(); h.hasTable && !h.isInstalled && h.cache.configuration.importsAll(h.self) {
+	h.isComplete = h.client.IsComplete()
+	if h.hasTable = h.hasTable || h.isComplete; h.hasTable && !h.isInstalled && h.cache.configuration.importsAll(h.self) {
 		h.InstallTable(h.now, nil)
 	}
 	for _, peer := range peers {
@@ -220,7 +221,7 @@ func (h *switchHost) fillView(v *view) {
 	_, hasFeed := h.selectFeed()
 	v.table.record, v.table.retention.Horizon = h.getRecord(), h.floor
 	v.hasTable, v.isImporting, v.isOnline, v.route = h.isInstalled, h.imported != nil, h.hasTable && hasFeed, h.route.version
-	v.isComplete = h.client.IsComplete()
+	v.isComplete = h.isComplete
 	for _, peer := range h.cache.configuration.peers[h.self] {
 		v.isComplete = v.isComplete && (!h.isUsable(peer) || h.feeds[peer].IsSynchronized())
 	}
