@@ -99,3 +99,95 @@
   old: "cmp.Compare(attachment.Sequence, other.Sequence),"
   new: "cmp.Compare(attachment.State, other.State), cmp.Compare(attachment.Sequence, other.Sequence),"
   violation: late_withdrawals
+
+# Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
+- name: round-awaits-no-reflector
+  file: internal/readiness/round.go
+  old: "return asked.source.hasMarker(asked.markerID)"
+  new: "return false"
+  explore: TestSmall/forwarded-markers
+- name: round-awaits-no-switch
+  file: internal/readiness/round.go
+  old: "return !s.isSkipped && s.flushedAt < t.getSwitchFlushTime(r.requestedAt)"
+  new: "return false"
+  explore: TestSmall/only-reflector
+- name: marker-is-not-forwarded
+  file: internal/readiness/tracker.go
+  old: "if len(received.Asked) == 0 {"
+  new: "if true {"
+  explore: TestSmall/forwarded-markers
+- name: marker-overtakes-the-offers
+  file: internal/readiness/source.go
+  old: " || !s.channel.IsReconciledUpTo(sent.generation)"
+  new: ""
+  explore: TestSmall/only-reflector
+- name: round-survives-a-lost-session
+  file: internal/readiness/round.go
+  old: " && left.session == right.session"
+  new: ""
+  explore: TestLarge/interrupted-round
+- name: switch-start-needs-no-round
+  file: internal/replica/server_peers.go
+  old: "p.startedAt, s.hasRequests = startedAt, true"
+  new: "p.startedAt, s.hasRequests = 0, true"
+  explore: TestSmall/switch-restart
+- name: join-ignores-unreached-reflectors
+  file: internal/replica/client.go
+  old: " && !slices.Contains(other.readiness.Unreached, f.id)"
+  new: ""
+  explore: TestLarge/partitioned-join
+- name: staged-records-outlive-their-feed
+  file: internal/replica/client_staging.go
+  old: "if imported.staging.contributors&f.bit != 0 {"
+  new: "if f == nil {"
+  explore: TestSmall/crashes
+- name: leave-needs-no-confirmation
+  file: internal/replica/client.go
+  old: "} else if unproven&f.bit != 0 {"
+  new: "} else if unproven&f.bit != 0 && false {"
+  explore: TestSmall/leave
+- name: overflow-is-not-offered
+  file: internal/replica/server_stream.go
+  old: "st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0"
+  new: "st.index, st.eagerIndex = s.log.count, s.log.count"
+  explore: TestSmall/overflow
+- name: unlogged-change-is-not-offered
+  file: internal/replica/server_merge.go
+  old: "s.unlogged.count++"
+  new: ""
+  explore: TestSmall/overflow
+- name: stream-behind-the-floor-is-trusted
+  file: internal/replica/floor.go
+  old: "isSuspect := l.floor < floor && isOldAddress(record, floor)"
+  new: "isSuspect := false"
+  explore: TestLarge/old-disk
+- name: disk-behind-the-floor-is-kept
+  file: internal/replica/server_retention.go
+  old: "if !slices.ContainsFunc(s.ListVNIs(), hasOld) {"
+  new: "if hasOld != nil {"
+  explore: TestSmall/collection
+- name: switch-behind-the-floor-supplies-records
+  file: internal/replica/client_copies.go
+  old: "source.withheldBelow = c.floor"
+  new: ""
+  explore: TestSmall/collection
+- name: switch-behind-the-floor-does-not-sweep
+  file: internal/replica/client_staging.go
+  old: "c.sweep(now, imported, &st.table)"
+  new: ""
+  explore: TestSmall/collection
+- name: lease-never-expires
+  file: internal/peering/lease.go
+  old: "l.stream.at != 0 && now.Sub(at) < l.duration"
+  new: "at != 0"
+  explore: TestLease/renewal
+- name: lease-is-renewed-by-a-later-epoch
+  file: internal/peering/lease.go
+  old: "if l.renewal.epoch == l.stream.epoch {"
+  new: "if true {"
+  explore: TestLease/large
+- name: switch-is-online-on-one-way-packets
+  file: internal/peering/lease.go
+  old: " && now.Sub(l.renewal.at) < l.duration"
+  new: ""
+  explore: TestLease/renewal
