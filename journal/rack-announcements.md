@@ -8,8 +8,8 @@ buffers, and a migration's announcement would wait behind them.
 
 ## Design
 
-Each rack has two timer heaps. Arrivals, deletions and rejections use the urgent one, which is never
-paced. The bulk one runs every 5 ms, in rotation over the racks, for about 500 datagrams per process
+Each rack has two timer heaps. Arrivals, deletions and rejections use the urgent one, which at first was not
+paced (see `dated-frames.md`). The bulk one runs every 5 ms, in rotation over the racks, for about 500 datagrams per process
 and 64 per rack. A batched managed announcement counts as an eighth of a datagram on each link.
 
 In simulated time, with 3 links per rack, half the VMs managed and immediate verdicts:

@@ -7,3 +7,15 @@
 - The guest answers the probes of an unmanaged VM, so the test shows that a stock Linux kernel echoes the probe's MAC address.
 - The TCP test cuts a link with routing rules in a namespace of its own, because the fault hooks exist only in a lab.
 - A first version of that test waited for iperf3's "connected" line, which it did not flush, and hung. It now fixes the port.
+
+## A device that QEMU has open
+
+A single-queue TAP device has one reader. Only the last option was built.
+
+| option | why not |
+|---|---|
+| a packet socket on QEMU's device | it gets the guest's 64 KB segments without checksums, and the host's stack answers the guest too |
+| a Linux bridge with a second device | it learns, filters and needs a name per VM |
+| **a second device, and tc redirection both ways** | the kernel segments for a device without offloads, and the host's stack sees nothing |
+
+The filter is `u32`, because some kernels lack `matchall`. The deletion of QEMU's device is not visible on the second one, so it is polled once a second.

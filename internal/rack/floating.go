@@ -21,29 +21,31 @@ func (port *attachedPort) isAllowed(mac fabric.MAC) bool {
 func (host *Host) claimFloatingMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) (slot, *vm) {
 	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 	if previous := rack.ports.byKey[key]; previous != port {
-		if rack.releaseFloatingMAC(key) {
+		switch _, isTaken := rack.vms.byKey[key]; {
+		case previous != nil && previous.key != key:
+			// The MAC stays in the rack, so the switches need no new route.
+			rack.removePort(key)
 			host.observeChange(rack.id, previous.key)
-		}
-		if _, isTaken := rack.vms.byKey[key]; isTaken {
+		case isTaken:
 			return 0, nil
+		default:
+			rack.vms.insert(vm{key: key, presentAt: now, state: vmHosted, hasPort: true})
 		}
-		rack.vms.insert(vm{key: key, presentAt: now, state: vmHosted, hasPort: true})
 		rack.ports.byKey[key], port.floatingMACs = port, append(port.floatingMACs, mac)
 		host.observeChange(rack.id, port.key)
 	}
 	return rack.vms.findHosted(key)
 }
 
-// releaseFloatingMAC reports whether key was a floating MAC of a port.
-func (rack *rack) releaseFloatingMAC(key fabric.Key) bool {
+// releaseFloatingMAC does nothing unless key is a floating MAC of a port.
+func (rack *rack) releaseFloatingMAC(key fabric.Key) {
 	if port := rack.ports.byKey[key]; port == nil || port.key == key {
-		return false
+		return
 	}
 	rack.removePort(key)
 	index, _ := rack.vms.findHosted(key)
 	rack.vms.markDeleted(index)
 	rack.vms.release(index)
-	return true
 }
 
 // suggestFloatingMAC announces a MAC that port probably has, but has not sent from. The announcement has no

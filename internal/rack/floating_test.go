@@ -41,3 +41,17 @@ func TestVirtualMACFollowsItsLastSender(t *testing.T) {
 		}
 	}
 }
+
+func TestMACThatMovesWithinRackKeepsItsStay(t *testing.T) {
+	const sharedMAC fabric.MAC = 2<<40 | 0x20
+	f := newFixture(t, nil)
+	for index := 1; index <= 2; index++ {
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: makeVM(index, false), Port: &recordingPort{}, MACs: []fabric.MAC{sharedMAC}}))
+	}
+	f.sendFromPort(makeVM(1, false), newDataFrame(sharedMAC))
+	f.acceptFrames(f.TakeOutputs()...)
+	f.sendFromPort(makeVM(2, false), newDataFrame(sharedMAC))
+	if outputs := f.TakeOutputs(); len(outputs) != 1 || !outputs[0].IsRepeat {
+		t.Errorf("got %+v, expected one frame of the accepted stay", outputs)
+	}
+}
