@@ -719,6 +719,23 @@ var isolationCases = []violationCase{
 		s.moveVM(4100, managedVM, 1)
 		s.setAddress(4110, list(reflector1), managedVM, 1)
 	}},
+	{"process that never served stored the location from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.restart(100, reflector1, nil)
+		s.steps = s.steps[:len(s.steps)-1]
+		s.isolate(50, 4000, importers[2:]...)
+		s.moveVM(500, managedVM, 2)
+		s.setAddress(510, choose(isBroken, nil, list(reflector1)), managedVM, 2)
+		s.moveVM(600, managedVM, 1)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.addFault(1900, 2500, history.Fault{Action: history.ActionKill, Nodes: list(reflector1)})
+		s.addStep(2500, list(reflector1), func(n *fakeNode, now fabric.Instant) { *n = *s.startNode(reflector1, 2, now) })
+		s.joinSegment(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.setAddress(2500, list(reflector1), otherTenantVM, 3)
+		s.addStep(2600, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
+		s.advertise(4005, switch4, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
 	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: holders, From: choose(isBroken, holders, importers[2:]), IsOneWay: true})
 		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})

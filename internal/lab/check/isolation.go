@@ -128,7 +128,8 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
-		reloadedAt = min(reloadedAt, c.findReload(reflector, entries, record.Time, location))
+		logged := reflector.listLoggedEntries(c.vmIndex, c.vm)
+		reloadedAt = min(reloadedAt, c.findReload(reflector, logged, record.Time, location))
 		for index, current := range entries[first:] {
 			if current.period != nil && current.rack == location && current.start >= current.period.completeAt &&
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
@@ -146,7 +147,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				break
 			}
 		}
-		at = min(at, c.findFirstVisit(reflector, record))
+		at = min(at, c.findFirstVisit(logged, record))
 	}
 	if at <= record.Time || at >= reloadedAt || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
@@ -166,24 +167,20 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 	return at
 }
 
-// findFirstVisit returns when reflector first logged the location of record, even if that never took effect, or Never.
+// findFirstVisit returns when the logged entries of a reflector first have the location of record, or Never.
 // It applies only to the VM's first stay in that rack, which no disk or copy can hold from an earlier stay.
-func (c *routerCheck) findFirstVisit(reflector *router, record *routeRecord) fabric.Instant {
+func (c *routerCheck) findFirstVisit(logged []entry, record *routeRecord) fabric.Instant {
 	if stay := c.vm.findStay(record.Time); record.Flag != 0 || stay == 0 || c.vm.findNextStay(0, record.Rack, record.Time) != stay {
 		return fabric.Never
 	}
-	for _, period := range reflector.getTable().imports[c.vm.segment.index] {
-		for _, logged := range period.findChanges(c.vmIndex, c.vm, nil) {
-			if logged.rack == record.Rack {
-				return logged.loggedAt
-			}
-		}
+	if index := slices.IndexFunc(logged, func(held entry) bool { return held.rack == record.Rack }); index >= 0 {
+		return logged[index].start
 	}
 	return fabric.Never
 }
 
 // findReload returns the first start of reflector after sentAt with a kept disk that was written before sentAt
-// and may hold location, or Never. entries is the history of the reflector's table.
+// and may hold location, or Never. entries is the logged history of the reflector's table.
 func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabric.Instant, location fabric.RackID) fabric.Instant {
 	sent := findEntry(entries, sentAt)
 	kill := sent + slices.IndexFunc(entries[sent:], func(current entry) bool { return current.cause == causeKill })

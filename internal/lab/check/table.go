@@ -47,8 +47,8 @@ type importPeriod struct {
 	// loaded stands for the first change of each VM that never moves, if that brought its rack by completeAt.
 	// It is indexed by vm.position. A restart of all reflectors has 43 million such changes.
 	loaded bitSet
-	// loadedAt is the time of the last of those.
-	loadedAt fabric.Instant
+	// loadedAt is when the last of those took effect, and loadLoggedAt when it was logged.
+	loadedAt, loadLoggedAt fabric.Instant
 	// hasStaticChange means that changes has one of a VM that never moves, so no later change can be the first for certain.
 	hasStaticChange bool
 }
@@ -190,7 +190,7 @@ func (p *tableParser) parseAddress(record *history.Record) {
 				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
 			}
 			period.loaded.add(v.position)
-			period.loadedAt = at
+			period.loadedAt, period.loadLoggedAt = at, record.Time
 			return
 		}
 		period.hasStaticChange = true
@@ -346,9 +346,30 @@ func (period *importPeriod) findChanges(index int32, v *vm, buffer []change) []c
 		count++
 	}
 	if period.loaded.contains(v.position) {
-		return append(append(buffer, change{at: period.loadedAt, loggedAt: period.loadedAt, vm: index, rack: v.stays[0].rack, isDeferred: true}), changes[:count]...)
+		return append(append(buffer, change{at: period.loadedAt, loggedAt: period.loadLoggedAt, vm: index, rack: v.stays[0].rack, isDeferred: true}), changes[:count]...)
 	}
 	return changes[:count]
+}
+
+// listLoggedEntries returns the history of one address in the reflector r, dated by its log. Unlike appendEntries, it
+// includes what r held while it did not serve.
+func (r *router) listLoggedEntries(index int32, v *vm) []entry {
+	entries := []entry{{cause: causeKill}}
+	for _, period := range r.getTable().imports[v.segment.index] {
+		process := r.incarnations[period.incarnation]
+		if period.isInitial {
+			entries = append(entries, entry{period: period, rack: v.stays[0].rack})
+		} else {
+			entries = append(entries, entry{start: process.start, period: period})
+		}
+		for _, logged := range period.findChanges(index, v, nil) {
+			entries = append(entries, entry{logged.loggedAt, period, logged.rack, causeChange})
+		}
+		if process.end != fabric.Never {
+			entries = append(entries, entry{start: process.end, cause: causeKill})
+		}
+	}
+	return entries
 }
 
 // findArrival returns when the router logged the change that led to current, an entry of v, whose index is given.
