@@ -736,6 +736,20 @@ var isolationCases = []violationCase{
 		s.advertise(4005, switch4, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
+	{"route to a former rack passes through a reflector that replaces it before it serves", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.restart(500, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.steps[len(s.steps)-1].at = 5000
+		s.isolate(1000, 1450, switch1, switch2)
+		s.detectIsolation(1180, switch1, reflectors)
+		s.moveVM(1100, managedVM, 1)
+		s.advertise(1110, switch1, managedVM, 1, false)
+		s.setAddress(choose[milliseconds](isBroken, 1510, 1490), list(reflector1), managedVM, 1)
+		s.setAddress(1600, holders, managedVM, 1)
+		s.moveVM(2000, managedVM, 2)
+		s.setAddress(2010, holders, managedVM, 2)
+	}},
 	{"one-way partition whose target includes the sender blocks its route", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1000, 4000, history.Fault{Action: history.ActionPartition, Nodes: holders, From: choose(isBroken, holders, importers[2:]), IsOneWay: true})
 		s.addFault(1110, 4000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})

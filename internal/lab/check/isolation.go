@@ -125,6 +125,8 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 	needsChange, reloadedAt := isHeld || location == fabric.NoRack, fabric.Never
 	// firstAt also counts a reflector that may have the location from an earlier route.
 	firstAt := fabric.Never
+	// recoveringAt is the first arrival at a reflector that does not serve, which may pass it on and never serve it.
+	recoveringAt := fabric.Never
 	for _, reflector := range c.reflectors {
 		entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 		first := findEntry(entries, record.Time)
@@ -147,7 +149,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				break
 			}
 		}
-		at = min(at, c.findFirstVisit(logged, record))
+		at, recoveringAt = min(at, c.findFirstVisit(logged, record)), min(recoveringAt, findUnservedChange(logged, location, record.Time))
 	}
 	if at <= record.Time || at >= reloadedAt || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
@@ -156,9 +158,10 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 	// The appearance may also be that of the same route in a later isolation.
 	mayHavePassed := func(other routeMessage) bool {
 		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
+		passage := interval{other.Time, max(span.end, span.start.Add(detectionAllowance))}
 		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
 			isIsolated && other.Time < span.detectedAt &&
-			(at < max(span.end, span.start.Add(detectionAllowance)) || other.Time <= firstAt && firstAt < span.detectedAt || c.isBuffered(other.sender, other.Time, span))
+			(passage.contains(at) || passage.contains(recoveringAt) || other.Time <= firstAt && firstAt < span.detectedAt || c.isBuffered(other.sender, other.Time, span))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[excuseUndetectedRoute]++
@@ -175,6 +178,17 @@ func (c *routerCheck) findFirstVisit(logged []entry, record *routeRecord) fabric
 	}
 	if index := slices.IndexFunc(logged, func(held entry) bool { return held.rack == record.Rack }); index >= 0 {
 		return logged[index].start
+	}
+	return fabric.Never
+}
+
+// findUnservedChange returns when the logged entries of a reflector first change to location after sentAt, before
+// their process serves, or Never.
+func findUnservedChange(logged []entry, location fabric.RackID, sentAt fabric.Instant) fabric.Instant {
+	for _, current := range logged {
+		if current.cause == causeChange && current.rack == location && sentAt < current.start && current.start < current.period.completeAt {
+			return current.start
+		}
 	}
 	return fabric.Never
 }
