@@ -40,13 +40,13 @@ func (imported *Import) deletePending(index int) {
 }
 
 // addPending follows the merge of record, which f has sent.
-func (f *Feed) addPending(imported *Import, record *fabric.Address, isBulk bool) {
+func (f *Feed) addPending(imported *Import, record *fabric.Address) {
 	c := f.client
 	if index := slices.IndexFunc(imported.pending, func(change pendingChange) bool { return change.record.MAC == record.MAC }); index >= 0 {
 		imported.deletePending(index)
 	}
 	owed := imported.subscribed &^ f.bit
-	if isBulk || len(imported.pending) >= c.config.Parameters.MaxPendingCount {
+	if len(imported.pending) >= c.config.Parameters.MaxPendingCount {
 		c.revokeConfirmations(imported, ^f.bit)
 	} else if owed != 0 {
 		imported.pending = append(imported.pending, pendingChange{record: *record, owed: owed})
@@ -56,8 +56,10 @@ func (f *Feed) addPending(imported *Import, record *fabric.Address, isBulk bool)
 	}
 }
 
+// revokeConfirmations makes the whole table due for an offer to the feeds of mask, which covers their pending changes.
 func (c *Client) revokeConfirmations(imported *Import, mask feedMask) {
-	imported.confirmed, imported.offered = imported.confirmed&^mask, imported.offered&^mask
+	imported.setConfirmed(mask, false)
+	imported.offered &^= mask
 	c.queueImport(imported, mask)
 }
 

@@ -155,7 +155,11 @@ func (f *Feed) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Addresses:
-		f.receiveAddresses(now, message)
+		if message.IsBulk {
+			f.receiveCopy(now, message.Records)
+		} else {
+			f.receiveChanges(now, message.Records)
+		}
 	case *wire.Bindings:
 		f.receiveBindings(now, message.Records)
 	case *wire.Subscribe:
@@ -276,31 +280,60 @@ func (c *Client) findImport(now fabric.Instant, vni fabric.VNI, location fabric.
 	return imported
 }
 
-func (f *Feed) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
-	c, records := f.client, message.Records
-	var imported *Import
+func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
+	c := f.client
 	for index := range records {
-		record := &records[index]
-		if !message.IsBulk && index%table.PrefetchBatchSize == 0 {
-			// A copy is in hash order, and needs none.
+		if index%table.PrefetchBatchSize == 0 {
 			f.prefetchRecords(records[index:min(len(records), index+table.PrefetchBatchSize)])
 		}
-		if imported == nil || imported.VNI() != record.VNI {
-			if imported = c.findImport(now, record.VNI, record.Location()); imported == nil {
-				continue
+		record := &records[index]
+		imported := c.findImport(now, record.VNI, record.Location())
+		if imported == nil {
+			continue
+		}
+		if imported.staging != nil {
+			f.stageAddresses(imported.staging, records[index:index+1])
+		}
+		if imported.isComplete && !imported.removeRepeat(f.bit, record) && f.admitAddress(&imported.Segment, record, c.floor) &&
+			c.host.MergeAddress(now, imported, record, false) {
+			f.addPending(imported, record)
+		}
+	}
+}
+
+// receiveCopy merges a part of an answer. The records of each tenant segment are in hash order, and need no prefetching.
+func (f *Feed) receiveCopy(now fabric.Instant, records []fabric.Address) {
+	for c := f.client; len(records) > 0; {
+		imported, count := c.findImport(now, records[0].VNI, records[0].Location()), 1
+		if imported != nil {
+			count = imported.getReceivingTable().Reserve(records)
+			if imported.staging != nil {
+				f.stageAddresses(imported.staging, records[:count])
 			}
-			if message.IsBulk {
-				imported.getReceivingTable().Reserve(records[index:])
+			if imported.isComplete && f.mergeCopy(now, imported, records[:count]) {
+				c.revokeConfirmations(imported, ^f.bit)
 			}
 		}
-		if st := imported.staging; st != nil && f.admitAddress(&st.table, record, c.floor) {
+		records = records[count:]
+	}
+}
+
+func (f *Feed) mergeCopy(now fabric.Instant, imported *Import, records []fabric.Address) (hasChanged bool) {
+	c := f.client
+	for index := range records {
+		if record := &records[index]; f.admitAddress(&imported.Segment, record, c.floor) && c.host.MergeAddress(now, imported, record, true) {
+			hasChanged = true
+		}
+	}
+	return hasChanged
+}
+
+func (f *Feed) stageAddresses(st *staging, records []fabric.Address) {
+	for index := range records {
+		if record := &records[index]; f.admitAddress(&st.table, record, f.client.floor) {
 			if _, isApplied := st.table.Merge(record); isApplied {
 				st.recordContribution(f)
 			}
-		}
-		if imported.isComplete && !imported.removeRepeat(f.bit, record) && f.admitAddress(&imported.Segment, record, c.floor) &&
-			c.host.MergeAddress(now, imported, record, message.IsBulk) {
-			f.addPending(imported, record, message.IsBulk)
 		}
 	}
 }

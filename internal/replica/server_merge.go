@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -14,32 +15,30 @@ type unloggedChanges struct {
 	latestAt          fabric.Instant
 	creations, copies fabric.TokenBucket
 	// byRack keeps one rack's burst from delaying the new addresses of another.
-	byRack map[fabric.RackID]fabric.TokenBucket
+	byRack table.Index[fabric.RackID, fabric.TokenBucket]
 }
 
-// admitCreation reports whether the new record of rack is logged.
+// admitCreation reports whether the new record of rack is logged. Refused records are charged too, so
+// none of a burst is logged while it lasts: its tenant segments will be reconciled anyway.
 func (s *Server) admitCreation(now fabric.Instant, rack fabric.RackID, isBulk bool) bool {
 	u, parameters := &s.unlogged, s.config.Parameters
-	take := func(bucket *fabric.TokenBucket, rate int) bool {
-		remainder, hasToken := bucket.Take(now, rate, max(1, int(time.Duration(rate)*parameters.CreationBurstTime/time.Second)))
-		if hasToken {
-			*bucket = remainder
-		}
+	charge := func(bucket *fabric.TokenBucket, rate int) (hasToken bool) {
+		*bucket, hasToken = bucket.Take(now, rate, max(1, int(time.Duration(rate)*parameters.CreationBurstTime/time.Second)))
+		*bucket = min(*bucket, fabric.TokenBucket(now.Add(2*parameters.CreationBurstTime)))
 		return hasToken
 	}
 	if isBulk {
-		return take(&u.copies, parameters.CopyRate)
+		return charge(&u.copies, parameters.CopyRate)
 	}
-	if take(&u.creations, parameters.CreationRate) {
+	if charge(&u.creations, parameters.CreationRate) {
 		return true
 	}
-	if u.byRack == nil {
-		u.byRack = map[fabric.RackID]fabric.TokenBucket{}
+	bucket := u.byRack.Get(rack)
+	if bucket == nil {
+		bucket = new(fabric.TokenBucket)
+		u.byRack.Set(rack, bucket)
 	}
-	bucket := u.byRack[rack]
-	hasToken := take(&bucket, parameters.RackCreationRate)
-	u.byRack[rack] = bucket
-	return hasToken
+	return charge(bucket, parameters.RackCreationRate)
 }
 
 // recordChange puts added into the log, or makes its tenant segment due for an Offer. The mesh still gets a

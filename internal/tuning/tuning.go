@@ -53,7 +53,7 @@ type Parameters struct {
 func GetDefaults() *Parameters {
 	return &Parameters{
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
-		CreationRate: 16_000, RackCreationRate: 4, CopyRate: 4000, CreationBurstTime: time.Second,
+		CreationRate: 8000, RackCreationRate: 4, CopyRate: 4000, CreationBurstTime: time.Second,
 		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 20 * time.Second,
 		ExclusivePullCount: 16, CollectionBudget: 1 << 16,
 
