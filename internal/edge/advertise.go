@@ -196,25 +196,46 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.B
 	s.finishAdvertisements(now, tasks)
 }
 
-// finishAdvertisements ends the acknowledged tasks whose tenant segment is complete.
+// finishAdvertisements ends the acknowledged tasks whose tenant segment is complete. A route that the reflector
+// has returned gets its verdict during the join already, or the rack would repeat it for as long as that takes.
 func (s *Switch) finishAdvertisements(now fabric.Instant, tasks []*task) {
 	for _, t := range tasks {
 		if !s.isCurrent(t) {
 			continue
 		}
 		if t.isAcknowledged = true; t.segment.state != node.SegmentComplete {
+			if staged, _ := t.segment.GetStaged(t.MAC); !t.record.IsWithdrawn() && staged.Sequence == t.record.Sequence && staged.Location() == t.rack {
+				s.acceptRoute(t, staged.Sequence)
+			}
 			continue
 		}
 		s.endTask(t)
 		winner, _ := t.segment.Get(t.MAC)
 		hasLost := winner.Supersedes(&t.record) && winner.Location() != t.record.Location()
-		switch {
-		case t.isManaged && (!hasLost || t.record.IsWithdrawn()):
-			s.queueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.record.Sequence, WinningSequence: winner.Sequence, IsAccepted: true})
-		case hasLost != t.record.IsWithdrawn():
+		if hasLost == t.record.IsWithdrawn() || t.isManaged && !hasLost {
+			s.acceptRoute(t, winner.Sequence)
+		} else {
 			s.startReclaim(now, t.link, t.segment, t.Key, t.ip)
-		default:
-			s.acceptAnnouncement(t.link, t.Key, t.announcement)
 		}
+	}
+}
+
+// acceptRoute sends the rack its verdict on the route of t, once.
+func (s *Switch) acceptRoute(t *task, winningSequence fabric.Sequence) {
+	switch {
+	case t.isAccepted:
+	case t.isManaged:
+		s.queueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.record.Sequence, WinningSequence: winningSequence, IsAccepted: true})
+	default:
+		s.acceptAnnouncement(t.link, t.Key, t.announcement)
+	}
+	t.isAccepted = true
+}
+
+// repeatVerdict follows an announcement that t covers. A verdict during the join may have been lost.
+func (s *Switch) repeatVerdict(now fabric.Instant, t *task) {
+	if t.isAccepted {
+		t.isAccepted = false
+		s.finishAdvertisements(now, []*task{t})
 	}
 }

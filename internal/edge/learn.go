@@ -69,7 +69,9 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	seen := s.getPresence(now, l, p)
 	switch announcement := p.Presence.Announcement; {
 	case current != nil && current.purpose == purposeAdvertise && current.covers(&seen, announcement, arp):
-		current.announcement = cmp.Or(announcement, current.announcement)
+		if current.announcement = cmp.Or(announcement, current.announcement); announcement != 0 {
+			s.repeatVerdict(now, current)
+		}
 		return tenant
 	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		s.confirmStay(now, l, tenant, current, &record, p)
@@ -244,6 +246,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 	case current == nil && !claim.IsWithdrawn() && !s.admitAddress(now, l, tenant, record.Location()):
 		s.reportRefusal(l, claim.Key)
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
+		s.repeatVerdict(now, current)
 	case isKnown && record.Supersedes(&claim):
 		s.rejectAnnouncement(now, l, current, &claim, &record)
 	case !isKnown && announcement.MayHaveExpired:

@@ -60,6 +60,8 @@ type task struct {
 	announcement uint32
 	// isAcknowledged means that the advertisement waits only for the join, whose table tells whether it has won.
 	isAcknowledged bool
+	// isAccepted means that the rack has been sent its verdict, and has not announced the VM again.
+	isAccepted bool
 	// isAwaitingIP means that the task has no IP to probe.
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.

@@ -36,11 +36,11 @@ func (b *bulk) addRequester(p *peer) {
 }
 
 // classifyRequests reports whether the next answer of p is one that a move may wait for, or part of a synchronization.
-func (p *peer) classifyRequests() (isShort, isLong bool) {
+func (p *peer) classifyRequests(now fabric.Instant) (isShort, isLong bool) {
 	if p.isClosed || p.isAbsent {
 		return false, false
 	}
-	count := p.replica.CountRequests()
+	count := p.replica.CountRequests(now)
 	return count > 0 && count <= replica.MaxShortCount, count > replica.MaxShortCount
 }
 
@@ -56,7 +56,7 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 	for idleCount := 0; idleCount < len(b.requesters) && budget > reserve; idleCount++ {
 		b.turn = (b.turn + 1) % len(b.requesters)
 		p := b.requesters[b.turn]
-		if isShort, _ := p.classifyRequests(); isShort && p.GetBacklog() < window {
+		if isShort, _ := p.classifyRequests(now); isShort && p.GetBacklog() < window {
 			idleCount, budget = -1, budget-p.replica.SendAnswers()
 		}
 	}
@@ -77,14 +77,14 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 	freeSlots, deadline := maxSynchronizations, fabric.Never
 	for _, isActive := range [...]bool{true, false} {
 		for _, p := range r.bulk.requesters {
-			_, isLong := p.classifyRequests()
+			_, isLong := p.classifyRequests(now)
 			if p.neighbor != nil || p.isActive != isActive || !isLong {
 				continue
 			}
 			if freeSlots == 0 || now.Sub(r.bulk.spentAt) < maxBulkPause && node.IsSaturated(r.stall.Host, now) {
 				return now.Add(bulkRetryInterval)
 			}
-			for ; isLong && p.GetBacklog() < r.parameters.BulkWindow; _, isLong = p.classifyRequests() {
+			for ; isLong && p.GetBacklog() < r.parameters.BulkWindow; _, isLong = p.classifyRequests(now) {
 				p.servedAt = now
 				if budget -= p.replica.SendAnswers(); budget <= 0 {
 					r.bulk.spentAt = now

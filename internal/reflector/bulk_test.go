@@ -31,7 +31,7 @@ func TestPullsRunInTheOrderOfTheirRequestsAndAfterJoins(t *testing.T) {
 		t.Errorf("after one Advance the join is pending: %t, and the first pull: %t; expected only the pull", client.replica.HasRequests(), first.replica.HasRequests())
 	}
 	for stepCount := 0; first.replica.HasRequests(); stepCount++ {
-		if remaining := second.replica.CountRequests(); remaining != len(request.Subscriptions) || stepCount > 100 {
+		if remaining := second.replica.CountRequests(f.Now); remaining != len(request.Subscriptions) || stepCount > 100 {
 			t.Fatalf("at step %d of the first pull the second has %d tenant segments left, expected %d", stepCount, remaining, len(request.Subscriptions))
 		}
 		r.Advance(f.Now)

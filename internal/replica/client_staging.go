@@ -36,6 +36,11 @@ func (c *Client) startStaging(imported *Import) {
 	c.staged, c.isReviewDue = append(c.staged, imported), true
 }
 
+// GetStaged returns what the feeds have sent of mac during a join. It may be older than the complete table's record.
+func (imported *Import) GetStaged(mac fabric.MAC) (record fabric.Address, isKnown bool) {
+	return imported.getReceivingTable().Get(mac)
+}
+
 // discardStaged follows the loss of f. Its reflector may restart, and recover from this switch without the
 // records that only a staged table has.
 func (c *Client) discardStaged(f *Feed) {

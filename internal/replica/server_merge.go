@@ -11,9 +11,10 @@ import (
 // unloggedChanges counts the new records that came too fast for the log. Peers get an Offer instead.
 type unloggedChanges struct {
 	// count starts at 1, so that a cursor with zero is owed every tenant segment.
-	count             uint64
-	latestAt          fabric.Instant
-	creations, copies fabric.TokenBucket
+	count uint64
+	// A burst lasts from startedAt until OfferQuietTime after latestAt.
+	startedAt, latestAt fabric.Instant
+	creations, copies   fabric.TokenBucket
 	// byRack keeps one rack's burst from delaying the new addresses of another.
 	byRack table.Index[fabric.RackID, fabric.TokenBucket]
 }
@@ -22,15 +23,15 @@ type unloggedChanges struct {
 // none of a burst is logged while it lasts: its tenant segments will be reconciled anyway.
 func (s *Server) admitCreation(now fabric.Instant, rack fabric.RackID, isBulk bool) bool {
 	u, parameters := &s.unlogged, s.config.Parameters
-	charge := func(bucket *fabric.TokenBucket, rate int) (hasToken bool) {
+	charge := func(bucket *fabric.TokenBucket, rate int, maxDebt time.Duration) (hasToken bool) {
 		*bucket, hasToken = bucket.Take(now, rate, max(1, int(time.Duration(rate)*parameters.CreationBurstTime/time.Second)))
-		*bucket = min(*bucket, fabric.TokenBucket(now.Add(2*parameters.CreationBurstTime)))
+		*bucket = min(*bucket, fabric.TokenBucket(now.Add(parameters.CreationBurstTime+maxDebt)))
 		return hasToken
 	}
 	if isBulk {
-		return charge(&u.copies, parameters.CopyRate)
+		return charge(&u.copies, parameters.CopyRate, parameters.OfferQuietTime)
 	}
-	if charge(&u.creations, parameters.CreationRate) {
+	if charge(&u.creations, parameters.CreationRate, parameters.OfferQuietTime) {
 		return true
 	}
 	bucket := u.byRack.Get(rack)
@@ -38,13 +39,23 @@ func (s *Server) admitCreation(now fabric.Instant, rack fabric.RackID, isBulk bo
 		bucket = new(fabric.TokenBucket)
 		u.byRack.Set(rack, bucket)
 	}
-	return charge(bucket, parameters.RackCreationRate)
+	return charge(bucket, parameters.RackCreationRate, parameters.CreationBurstTime)
+}
+
+// isBursting reports whether the switch is a source of a burst that goes on. Its requests wait for the end,
+// because an answer now would have to be repeated then.
+func (p *Peer) isBursting(now fabric.Instant) bool {
+	u := &p.server.unlogged
+	return now.Sub(u.latestAt) < p.parameters.OfferQuietTime && now.Sub(u.startedAt) < p.parameters.MaxOfferDelay && p.burstAt >= u.startedAt
 }
 
 // recordChange puts added into the log, or makes its tenant segment due for an Offer. The mesh still gets a
 // switch's route by the log, because it has no other source.
 func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added change, rack fabric.RackID, isNew, isBulk bool) (isLogged bool) {
 	if isNew && !s.admitCreation(now, rack, isBulk) {
+		if now.Sub(s.unlogged.latestAt) >= s.config.Parameters.OfferQuietTime {
+			s.unlogged.startedAt = now
+		}
 		s.unlogged.count++
 		segment.unloggedCount, s.unlogged.latestAt, added.isMeshOnly = s.unlogged.count, now, true
 		if added.origin != nil || isBulk {
@@ -111,7 +122,10 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			s.recordRoute(now, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
-			s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk)
+			unloggedCount := s.unlogged.count
+			if s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk); isRoute && s.unlogged.count != unloggedCount {
+				p.burstAt = now
+			}
 		} else if !record.IsWithdrawn() {
 			p.hasDropped, s.hasRequests = true, true
 		}

@@ -265,7 +265,12 @@ func (p *Peer) selectRequests() *[]transfer {
 }
 
 // CountRequests returns the number of requests of the highest priority that can be answered now.
-func (p *Peer) CountRequests() int { return len(*p.selectRequests()) }
+func (p *Peer) CountRequests(now fabric.Instant) int {
+	if p.burstAt != 0 && p.isBursting(now) {
+		return 0
+	}
+	return len(*p.selectRequests())
+}
 
 // HasRequests reports whether any request is unanswered.
 func (p *Peer) HasRequests() bool { return p.countTransfers() > 0 }

@@ -53,8 +53,8 @@ type Parameters struct {
 func GetDefaults() *Parameters {
 	return &Parameters{
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
-		CreationRate: 8000, RackCreationRate: 4, CopyRate: 4000, CreationBurstTime: time.Second,
-		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 20 * time.Second,
+		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
+		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 30 * time.Second,
 		ExclusivePullCount: 16, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
