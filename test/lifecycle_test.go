@@ -267,7 +267,7 @@ func TestEveryMACOfPortFollowsMigration(t *testing.T) {
 				child.runScript("ip link set child up; ip address add dev child " + ip + "/24")
 				return child
 			}
-			addMacvlan(childMAC, "192.168.0.20")
+			child := addMacvlan(childMAC, "192.168.0.20")
 			stranger := addMacvlan(strangerMAC, "192.168.0.21")
 			nodes := newTestFabric(t)
 			nodes.startTwoRacks()
@@ -284,6 +284,7 @@ func TestEveryMACOfPortFollowsMigration(t *testing.T) {
 			}
 			// Nothing but the fabric's own probes may make the guest send.
 			client.expectSuccess("ip link set eth0 down")
+			child.expectSuccess(fmt.Sprintf("ip neighbor replace 192.168.0.1 lladdr %v dev child", getGuestMAC(1)))
 			for _, move := range [][2]fabric.RackID{{2, 1}, {1, 2}} {
 				startedAt := time.Now()
 				nodes.migrateGuest(2, move[0], move[1])
