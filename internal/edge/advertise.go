@@ -79,7 +79,10 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 			}
 		}
 	}
-	if a.sentCount = len(a.open); a.sentCount > 0 && now >= a.nextBarrierAt {
+	isRetryDue := a.retryAt != 0 && now >= a.retryAt
+	isResendDue := len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.parameters.ResendDelay)
+	// The answer to a Barrier is about the routes since the previous one, so no resent batch may separate the two.
+	if a.sentCount = len(a.open); a.sentCount > 0 && (now >= a.nextBarrierAt || isRetryDue || isResendDue) {
 		a.nextBarrierAt = now.Add(s.parameters.BarrierInterval)
 		s.closeBatch(now)
 		for _, f := range s.feeds {
@@ -88,10 +91,10 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 			}
 		}
 	}
-	if a.retryAt != 0 && now >= a.retryAt {
+	if isRetryDue {
 		s.resendRefused()
 	}
-	if len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.parameters.ResendDelay) {
+	if isResendDue {
 		s.resendOldest(now)
 	}
 }

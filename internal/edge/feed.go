@@ -147,15 +147,16 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 	return deadline
 }
 
-// probeFeed tells the replica whether it may skip a reflector without a working session.
+// probeFeed tells the replica whether it may skip a reflector without a working session. A refusal is enough
+// only from one that has been stopped since this switch's start: the switches behind it still run.
 func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
 	isSilent := false
 	if f.hasStatus {
-		f.contact = peering.Contact{}
+		f.contact.Reset()
 	} else {
 		isSilent = f.contact.Advance(now, s.network, f.Address, s.config.BFDInterval, s.config.RecoveryTimeout)
 	}
-	f.replica.SetSkipped(isSilent || f.dialer.IsRefused())
+	f.replica.SetSkipped(isSilent || f.dialer.IsRefused() && !f.contact.WasReached())
 }
 
 // HandleEstablished implements session.Handler.

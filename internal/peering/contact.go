@@ -18,6 +18,8 @@ const (
 	requestToken, replyToken = math.MaxUint64, math.MaxUint64 - 1
 	// A gap of more than maxProbeGapIntervals between two probes is a stall of this process, and no evidence.
 	maxProbeGapIntervals = 4
+	// The path may have failed only after the first unanswered probe: up to a round trip and two intervals later.
+	lateFailureIntervals = 5
 )
 
 var (
@@ -29,11 +31,20 @@ var (
 type Contact struct {
 	probedAt fabric.Instant
 	silence  time.Duration
+	// wasReached means that the peer has answered this process.
+	wasReached bool
 }
 
+// Reset discards the evidence of absence. The owner calls it while it has a working session with the peer.
+func (c *Contact) Reset() { *c = Contact{wasReached: true} }
+
+// WasReached reports whether the peer has answered this process.
+func (c *Contact) WasReached() bool { return c.wasReached }
+
 // Advance probes peer, and reports whether it has answered no probe for timeout. The owner calls it at least once
-// per interval while it has no working session with peer, and otherwise resets the Contact.
+// per interval while it has no working session with peer.
 func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, interval, timeout time.Duration) (isSilent bool) {
+	timeout += lateFailureIntervals * interval
 	if gap := now.Sub(c.probedAt); gap >= interval*3/4 {
 		if c.probedAt != 0 && gap <= maxProbeGapIntervals*interval {
 			c.silence = min(c.silence+gap, timeout)
@@ -56,7 +67,7 @@ func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []
 	switch {
 	case isRefused:
 	case bytes.Equal(payload, contactReply):
-		c.silence = 0
+		c.silence, c.wasReached = 0, true
 	default:
 		network.Send(node.LivenessChannel, peer, contactReply)
 	}

@@ -39,11 +39,11 @@ func NewTracker(self fabric.RouterID, now fabric.Instant) *Tracker {
 	return &Tracker{self: self, startedAt: now, requiredAt: now, meshChangedAt: now}
 }
 
-// Restart follows the loss of records. No source may have a session.
+// Restart follows the loss of records. No source may have a session, and each is awaited again.
 func (t *Tracker) Restart(now fabric.Instant) {
 	*t = Tracker{self: t.self, startedAt: now, requiredAt: now, meshChangedAt: now, reflectors: t.reflectors, switches: t.switches}
 	for _, s := range slices.Concat(t.reflectors, t.switches) {
-		s.flushedAt, s.coveredAt = 0, 0
+		s.flushedAt, s.coveredAt, s.isSkipped = 0, 0, false
 	}
 }
 

@@ -93,7 +93,7 @@ func (p *peer) AdmitAddress(now fabric.Instant, record *fabric.Address, isRoute 
 		return false
 	}
 	if isRoute && !p.areRoutesStandby {
-		p.addClaim(record.Key)
+		p.addClaim(record)
 	}
 	return !isRoute || r.completeClaim(now, record)
 }

@@ -36,6 +36,8 @@ type waiter struct {
 	// position is the storedCount at which the local disk has everything before the Barrier.
 	position uint64
 	claims   []fabric.Key
+	// sequences has the number of each claim.
+	sequences []fabric.Sequence
 }
 
 type group struct {
@@ -48,16 +50,16 @@ type group struct {
 	isReplicated bool
 }
 
-func (p *peer) addClaim(key fabric.Key) {
+func (p *peer) addClaim(route *fabric.Address) {
 	if len(p.claims) < maxClaims {
-		p.claims = append(p.claims, key)
+		p.claims, p.sequences = append(p.claims, route.Key), append(p.sequences, route.Sequence)
 	}
 }
 
 func (r *Reflector) receiveBarrier(p *peer, id uint64) {
-	b, w := &r.barriers, waiter{peer: p, id: id, position: r.disk.enqueuedCount, claims: p.claims}
+	b, w := &r.barriers, waiter{peer: p, id: id, position: r.disk.enqueuedCount, claims: p.claims, sequences: p.sequences}
 	isRefused := p.replica.TakeDropped() || p.hasRefusedRoutes
-	p.claims, p.hasRefusedRoutes, b.position = nil, false, w.position
+	p.claims, p.sequences, p.hasRefusedRoutes, b.position = nil, nil, false, w.position
 	switch {
 	case isRefused:
 		p.Send(&wire.BarrierAck{ID: id, IsRefused: true})
@@ -130,8 +132,11 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 	if w.peer.isClosed {
 		return
 	}
+	index := 0
 	for _, record := range w.peer.replica.SendRecords(w.claims) {
-		if !record.IsWithdrawn() && w.peer.replica.Racks.Contains(record.Rack) {
+		// The records are in the order of the claims. One that came after the Barrier may not be stored yet.
+		index += slices.Index(w.claims[index:], record.Key) + 1
+		if !record.IsWithdrawn() && record.Sequence == w.sequences[index-1] && w.peer.replica.Racks.Contains(record.Rack) {
 			r.observer.ObserveAcknowledgement(now, record.Key, record.Rack)
 		}
 	}

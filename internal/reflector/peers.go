@@ -84,8 +84,9 @@ type peer struct {
 	// reachable is the set of switches as last sent.
 	reachable        []fabric.RouterID
 	reachableVersion uint64
-	// claims holds the keys advertised since the last Barrier.
-	claims []fabric.Key
+	// claims holds the keys advertised since the last Barrier, and sequences their numbers.
+	claims    []fabric.Key
+	sequences []fabric.Sequence
 }
 
 func (r *Reflector) finishDial(now fabric.Instant, connection node.ConnectionID) *neighbor {

@@ -43,7 +43,7 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 	mayRecover := r.recovery.isServing || len(r.byEndpoint) > 0
 	for _, m := range r.members {
 		if p := m.session; p != nil && !p.isAbsent && m.replica.IsIntroduced() {
-			m.contact = peering.Contact{}
+			m.contact.Reset()
 			continue
 		}
 		isSilent := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
@@ -84,6 +84,9 @@ func (host replicaHost) CloseSessions(now fabric.Instant) {
 		if p.IsStarted() {
 			r.failPeer(now, p, errBehindFloor)
 		}
+	}
+	for _, m := range r.members {
+		m.contact.Reset()
 	}
 	r.recovery = recovery{startedAt: now}
 }
