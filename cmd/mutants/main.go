@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"bilvane.example/evpn/internal/lab/report"
 )
@@ -33,6 +34,7 @@ type runner struct {
 	listPath                string
 	firstSeed, maxSeedCount uint64
 	workerCount             int
+	batchTimeout            time.Duration
 	directory               string
 	// originalFailures caches the results of the unchanged program, by its arguments.
 	originalFailures map[string]failedSeeds
@@ -46,6 +48,7 @@ func main() {
 	flag.Uint64Var(&r.firstSeed, "seed", 1, "the first seed")
 	flag.Uint64Var(&r.maxSeedCount, "count", 6400, "the most seeds per mutant")
 	flag.IntVar(&r.workerCount, "jobs", runtime.GOMAXPROCS(0), "number of parallel runs")
+	flag.DurationVar(&r.batchTimeout, "timeout", 20*time.Minute, "the longest time of one batch of seeds, in case a mutant never terminates")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := r.runMutants(ctx, flag.Args())
@@ -111,7 +114,7 @@ func (r *runner) runMutant(ctx context.Context, m *mutant) (isCaught bool, err e
 		arguments := append(m.listScenarioArguments(), "--seed", strconv.FormatUint(r.firstSeed+seedCount, 10), "--count", strconv.FormatUint(batchSize, 10))
 		failures, err := r.simulateBatch(ctx, "mutant", arguments)
 		if err != nil {
-			return false, err
+			return false, fmt.Errorf("mutant %s: %w", m.Name, err)
 		}
 		for violation, seeds := range failures {
 			mutated[violation] = append(mutated[violation], seeds...)
@@ -150,7 +153,12 @@ func (r *runner) buildProgram(ctx context.Context, name, overlayPath string) err
 
 func (r *runner) simulateBatch(ctx context.Context, name string, arguments []string) (failedSeeds, error) {
 	arguments = append([]string{"lab", "sim", "--json", "--jobs", strconv.Itoa(r.workerCount)}, arguments...)
+	ctx, cancel := context.WithTimeout(ctx, r.batchTimeout)
+	defer cancel()
 	output, err := exec.CommandContext(ctx, filepath.Join(r.directory, name), arguments...).Output()
+	if ctx.Err() != nil {
+		return nil, fmt.Errorf("%s %v, with -timeout %v: %w", name, arguments, r.batchTimeout, ctx.Err())
+	}
 	// Exit status 1 means that a seed failed.
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() != 1 {
 		return nil, fmt.Errorf("%s %v: %w\n%s", name, arguments, err, exit.Stderr)
@@ -163,5 +171,5 @@ func (r *runner) simulateBatch(ctx context.Context, name string, arguments []str
 	if err := json.Unmarshal(output, &summary); err != nil {
 		return nil, fmt.Errorf("parse the summary of %s %v: %w", name, arguments, err)
 	}
-	return summary.FailedSeeds, ctx.Err()
+	return summary.FailedSeeds, nil
 }

@@ -79,10 +79,10 @@
   violation: final_mismatches
 
 # Table merge
-- name: last-record-wins
-  file: internal/table/segment.go
-  old: "if !address.Supersedes(&existing) {"
-  new: "if *address == existing || address.Sequence == existing.Sequence && !address.Supersedes(&existing) {"
+- name: rack-orders-moves-within-67ms
+  file: internal/fabric/records.go
+  old: "return address.Sequence > other.Sequence"
+  new: "return cmp.Or(cmp.Compare(address.Sequence>>26, other.Sequence>>26), cmp.Compare(address.Rack, other.Rack), cmp.Compare(address.Sequence, other.Sequence)) > 0"
   violation: stale_overrides
 - name: location-beats-its-own-tombstone
   file: internal/fabric/records.go
