@@ -67,9 +67,9 @@
   new: "claim.IP = 0"
   violation: final_mismatches
 - name: aging-withdraws-at-half-the-timeout
-  file: internal/edge/aging.go
-  old: "remaining = t.startedAt.Add(s.config.AddressTimeout + agingReplyTimeout).Sub(now)"
-  new: "remaining = t.startedAt.Add(s.config.AddressTimeout / 2).Sub(now)"
+  file: internal/edge/silence.go
+  old: "remaining := s.config.AddressTimeout - p.Silence.Duration"
+  new: "remaining := s.config.AddressTimeout/2 - p.Silence.Duration"
   focus: aging
   violation: lost_addresses
 - name: aging-never-withdraws
