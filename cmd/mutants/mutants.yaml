@@ -125,7 +125,27 @@
   file: internal/readiness/round.go
   old: " && left.session == right.session"
   new: ""
-  explore: TestLarge/interrupted-round
+  explore: TestAfterSetup/interrupted-round
+- name: round-survives-the-skip-of-a-switch
+  file: internal/readiness/round.go
+  old: "r.skipCount != t.skipCount || "
+  new: ""
+  explore: TestAfterSetup/switch-skipped-in-turn
+- name: direct-marker-covers-a-reflector
+  file: internal/readiness/source.go
+  old: "sent.sentAt); !s.isReflector {"
+  new: "sent.sentAt); true {"
+  explore: TestAfterSetup/returning-reflector
+- name: answer-outlives-its-readiness
+  file: internal/replica/client_feeds.go
+  old: "if readiness.IsComplete == previous.IsComplete && slices.Equal(readiness.Unreached, previous.Unreached) {"
+  new: "if c.isReviewDue = true; c.isReviewDue {"
+  explore: TestAfterSetup/outdated-answer
+- name: staged-record-outlives-a-collection
+  file: internal/replica/client.go
+  old: "if c.hasOldContribution(imported) {"
+  new: "if imported == nil {"
+  explore: TestAfterSetup/slow-join
 - name: switch-start-needs-no-round
   file: internal/replica/server_peers.go
   old: "p.startedAt, s.hasRequests = startedAt, true"

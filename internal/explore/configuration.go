@@ -26,7 +26,10 @@ type Bounds struct {
 type Configuration struct {
 	// Sessions lists the pairs of nodes. A switch prefers its reflectors in this order.
 	Sessions [][2]nodeIndex
-	Bounds   Bounds
+	// Setup lists events that precede the search, each in an idle fabric. They do not count against Bounds. The
+	// argument of a crash is an index into the reflector's history of disks, which starts with the empty one.
+	Setup  []Step
+	Bounds Bounds
 	// ImportsOnDemand makes a switch import the tenant segment only for the VM, or by a join.
 	ImportsOnDemand bool
 	// ImportsAll makes S2 import every tenant segment, without joins.

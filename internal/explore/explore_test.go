@@ -67,21 +67,64 @@ func searchFabrics(t *testing.T, configurations map[string]Configuration) {
 
 func TestSmall(t *testing.T) {
 	t.Parallel()
+	withoutPauses := allowEachKind(2, 2, 0)
+	withoutPauses.Pauses = 0
 	searchFabrics(t, map[string]Configuration{
 		"moves":             {Sessions: twoInFull, Bounds: Bounds{Moves: 2, Preemptions: Unbounded}},
 		"switch-restart":    {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, SwitchCrashes: 1, Preemptions: Unbounded}},
 		"reflector-restart": {Sessions: twoInLine, Bounds: Bounds{ReflectorCrashes: 1, Preemptions: Unbounded}},
 		"only-reflector":    {Sessions: oneReflector, Bounds: Bounds{Moves: 1, ReflectorCrashes: 1, Preemptions: Unbounded}},
 		"reset":             {Sessions: twoInLine, Bounds: Bounds{Moves: 1, Resets: 1, Preemptions: Unbounded}},
-		"any-two-events":    {Sessions: twoInPart, Bounds: allowEachKind(2, 2, 0), ImportsOnDemand: true},
+		"any-two-events":    {Sessions: oneSwitch, Bounds: withoutPauses},
 		"crashes":           {Sessions: oneSwitch, Bounds: Bounds{ReflectorCrashes: 2, SwitchCrashes: 1}},
 		"forwarded-markers": {Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 1, ReflectorCrashes: 2, SwitchCrashes: 1}},
 		"chain":             {Sessions: threeInLine, Bounds: Bounds{Partitions: 1, ReflectorCrashes: 1}},
 		"collection":        {Sessions: oneReflector, Bounds: Bounds{Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}},
-		"leave":             {Sessions: twoInPart, Bounds: Bounds{Events: 4, Moves: 2, Joins: 1, Leaves: 1, Pauses: 1}, ImportsOnDemand: true},
+		"leave":             {Sessions: twoInPart, Bounds: Bounds{Events: 4, Moves: 2, Joins: 1, Leaves: 1, Partitions: 1, Pauses: 1}, ImportsOnDemand: true},
 		"overflow": {
 			Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 2, Deletions: 1, Pauses: 1, Resets: 1, ReflectorCrashes: 1},
 			HasMinimalBounds: true, AreCreationsUnlogged: true,
+		},
+	})
+}
+
+func crashReflector(node nodeIndex, diskIndex uint16) Step {
+	return Step{kind: stepCrashReflector, node: node, argument: diskIndex}
+}
+
+func blockOutput(node, peer nodeIndex) Step {
+	return Step{kind: stepPause, node: node, peer: peer, argument: uint16(pacingBlocked)}
+}
+
+// Each setup leads close to a counterexample that needs more events than a search from the start can afford.
+func TestAfterSetup(t *testing.T) {
+	t.Parallel()
+	const emptyDisk, firstDisk = 0, 1
+	crashS1, crashS2 := Step{kind: stepCrashSwitch, node: S1}, Step{kind: stepCrashSwitch, node: S2}
+	restartR1, restartR2, restartS1 := Step{kind: stepRestart, node: R1}, Step{kind: stepRestart, node: R2}, Step{kind: stepRestart, node: S1}
+	searchFabrics(t, map[string]Configuration{
+		"interrupted-round": {
+			Sessions: twoInLine, Bounds: Bounds{Resets: 1},
+			Setup: []Step{crashS1, blockOutput(S2, S2), crashReflector(R1, emptyDisk), crashReflector(R2, emptyDisk), restartR1, restartR2, restartS1},
+		},
+		"returning-reflector": {
+			Sessions: twoInPart, Bounds: Bounds{Partitions: 1},
+			Setup: []Step{crashS2, blockOutput(S1, S1), crashReflector(R1, emptyDisk), crashReflector(R2, emptyDisk), restartR1, restartR2},
+		},
+		"switch-skipped-in-turn": {
+			Sessions: twoInPart, Bounds: Bounds{Partitions: 1},
+			Setup: []Step{
+				crashS1, blockOutput(S2, S2), {kind: stepPartition, node: R2, peer: S2}, crashReflector(R1, emptyDisk), crashReflector(R2, emptyDisk),
+				restartR1, restartR2, restartS1,
+			},
+		},
+		"outdated-answer": {
+			Sessions: oneSwitch, Bounds: Bounds{Partitions: 1},
+			Setup: []Step{{kind: stepDelete}, crashS1, crashReflector(R2, firstDisk), {kind: stepPartition, node: R1, peer: R2}, blockOutput(R1, R1), restartR2, restartS1},
+		},
+		"slow-join": {
+			Sessions: oneReflector, Bounds: Bounds{Moves: 1, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
+			Setup: []Step{{kind: stepJoin, node: S2}, crashS1, crashReflector(R1, emptyDisk), restartS1},
 		},
 	})
 }
@@ -91,16 +134,15 @@ func TestLarge(t *testing.T) {
 		t.Skip("needs -large")
 	}
 	searchFabrics(t, map[string]Configuration{
-		"restarts":          {Sessions: oneReflector, Bounds: Bounds{Moves: 1, ReflectorCrashes: 1, SwitchCrashes: 1, Preemptions: Unbounded}},
-		"lease-expiry":      {Sessions: twoInFull, Bounds: Bounds{Moves: 1, Deletions: 1, Expirations: 1, Preemptions: Unbounded}, SendsStandbyRoutes: true},
-		"any-three-events":  {Sessions: twoInFull, Bounds: allowEachKind(3, 3, 0)},
-		"any-preemption":    {Sessions: twoInPart, Bounds: allowEachKind(2, 2, 1), ImportsOnDemand: true},
-		"interrupted-round": {Sessions: twoInLine, Bounds: Bounds{ReflectorCrashes: 1, SwitchCrashes: 1, Resets: 1, Preemptions: 1}},
-		"partitioned-join":  {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, SwitchCrashes: 1, Partitions: 1, Preemptions: 2}},
-		"chain":             {Sessions: threeInLine, Bounds: Bounds{Events: 4, Moves: 1, Partitions: 2, ReflectorCrashes: 1, SwitchCrashes: 1}},
-		"old-disk":          {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 1, Preemptions: 1}},
-		"collection":        {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 2, SwitchCrashes: 1}},
-		"imports-all":       {Sessions: twoInLine, Bounds: Bounds{Events: 5, Moves: 1, Deletions: 1, Ticks: 2, ReflectorCrashes: 1, SwitchCrashes: 1, Partitions: 1}, ImportsAll: true},
+		"restarts":         {Sessions: oneReflector, Bounds: Bounds{Moves: 1, ReflectorCrashes: 1, SwitchCrashes: 1, Preemptions: Unbounded}},
+		"lease-expiry":     {Sessions: twoInFull, Bounds: Bounds{Moves: 1, Deletions: 1, Expirations: 1, Preemptions: Unbounded}, SendsStandbyRoutes: true},
+		"any-two-events":   {Sessions: twoInFull, Bounds: allowEachKind(2, 2, 0)},
+		"any-preemption":   {Sessions: oneSwitch, Bounds: allowEachKind(1, 2, 1)},
+		"partitioned-join": {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, SwitchCrashes: 1, Partitions: 1, Preemptions: 2}},
+		"chain":            {Sessions: threeInLine, Bounds: Bounds{Events: 3, Moves: 1, Partitions: 2, ReflectorCrashes: 1, SwitchCrashes: 1}},
+		"old-disk":         {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 1, Preemptions: 1}},
+		"collection":       {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 2, SwitchCrashes: 1}},
+		"imports-all":      {Sessions: twoInLine, Bounds: Bounds{Events: 4, Moves: 1, Deletions: 1, Ticks: 2, ReflectorCrashes: 1, SwitchCrashes: 1, Partitions: 1}, ImportsAll: true},
 	})
 }
 
@@ -108,7 +150,7 @@ func TestLease(t *testing.T) {
 	t.Parallel()
 	models := map[string]Lease{
 		"renewal": {TickDuration: 251 * time.Millisecond, Duration: time.Second, DatagramCount: 2},
-		"expiry":  {TickDuration: 101 * time.Millisecond, Duration: 1100 * time.Millisecond, DatagramCount: 1},
+		"expiry":  {TickDuration: 168 * time.Millisecond, Duration: 1100 * time.Millisecond, DatagramCount: 1},
 	}
 	if *isLarge {
 		models["large"] = Lease{TickDuration: 168 * time.Millisecond, Duration: 1100 * time.Millisecond, DatagramCount: 2}

@@ -33,8 +33,10 @@ type State struct {
 	vm            stay
 	// isAnnouncing means that the rack repeats vm, because no switch has reported an acknowledgement.
 	isAnnouncing bool
-	bounds       Bounds
-	truth        truth
+	// setupCount is the number of steps of Configuration.Setup that remain.
+	setupCount uint8
+	bounds     Bounds
+	truth      truth
 }
 
 func (s *State) isRunning(node nodeIndex) bool { return s.processes[node] != 0 }
@@ -69,7 +71,7 @@ func NewFabric(configuration Configuration) (*Fabric, error) {
 			return nil, fmt.Errorf("first start: %w", buildViolation(f, path, err))
 		}
 	}
-	s.bounds = configuration.Bounds
+	s.bounds, s.setupCount = configuration.Bounds, uint8(len(configuration.Setup))
 	f.recordDisks(&s)
 	f.initial = s
 	return f, nil
@@ -94,7 +96,11 @@ func (f *Fabric) getBatch(s *State, node, peer nodeIndex) []uint32 {
 // ApplyStep implements Model.
 func (f *Fabric) ApplyStep(s *State, step Step) error {
 	f.err = nil
-	s.bounds.countStep(step)
+	if s.setupCount == 0 {
+		s.bounds.countStep(step)
+	} else if step.kind >= stepRestart {
+		s.setupCount--
+	}
 	if f.IsProgress(step) {
 		f.applyProgress(s, step)
 	} else {
@@ -294,7 +300,7 @@ func (f *Fabric) restartNode(s *State, node nodeIndex) {
 
 // recordDisks adds each reflector's disk to its history, while a crash may still use that.
 func (f *Fabric) recordDisks(s *State) {
-	if s.bounds.ReflectorCrashes == 0 {
+	if s.bounds.ReflectorCrashes == 0 && s.setupCount == 0 {
 		s.diskHistories = [S1]listID{}
 		return
 	}

@@ -53,8 +53,15 @@ func (*Fabric) IsProgress(step Step) bool { return step.kind < stepDelay }
 func (f *Fabric) AppendSteps(steps []Step, s *State) []Step {
 	steps = f.appendAutomaticSteps(steps, s)
 	isBusy, isUnbounded := len(steps) > 0, s.bounds.Preemptions == Unbounded
-	if isBusy && !isUnbounded {
-		if steps = steps[:1]; s.bounds.Preemptions == 0 {
+	if s.setupCount > 0 && !isBusy {
+		next := f.Setup[len(f.Setup)-int(s.setupCount)]
+		if next.kind == stepCrashReflector {
+			next.argument = uint16(f.cache.lists.lists[s.diskHistories[next.node]][next.argument])
+		}
+		return append(steps, next)
+	}
+	if s.setupCount > 0 || isBusy && !isUnbounded {
+		if steps = steps[:1]; s.setupCount > 0 || s.bounds.Preemptions == 0 {
 			return steps
 		}
 		steps = f.appendDelays(steps, s, steps[0])

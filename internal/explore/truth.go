@@ -79,9 +79,12 @@ func (f *Fabric) findReachable(s *State, node nodeIndex, reached nodeSet) nodeSe
 // recordStateLoss notes what the other nodes hold. A reflector must get all of it, and a switch what it had before.
 func (f *Fabric) recordStateLoss(s *State, node nodeIndex) {
 	t := &s.truth
-	t.recovering, t.required[node] = t.recovering|1<<node, [nodeCount]version{}
+	t.recovering |= 1 << node
 	for _, holder := range f.nodes {
-		if holder == node || !s.isRunning(holder) || t.expired.contains(holder) {
+		if holder == node {
+			continue
+		}
+		if t.required[node][holder] = 0; !s.isRunning(holder) || t.expired.contains(holder) {
 			continue
 		}
 		if t.required[node][holder] = f.getKnowledge(s, holder); !node.isReflector() {
@@ -129,7 +132,7 @@ func (f *Fabric) recordAbsences(s *State) {
 		if !node.isReflector() {
 			isAway = s.isRunning(node) && !slices.ContainsFunc(f.peers[node], func(peer nodeIndex) bool { return isWorking(peer) && !away.contains(peer) })
 		}
-		if isAway {
+		if s.truth.required[node][node] = 0; isAway {
 			away |= 1 << node
 			s.truth.removeHolder(node)
 		}
@@ -166,6 +169,10 @@ func (f *Fabric) checkEffects(s *State, node nodeIndex, in input, previous *view
 	}
 	if previous.hasTable && !current.hasTable {
 		f.recordStateLoss(s, node)
+		if !node.isReflector() {
+			// A switch that has left is its own holder, until a retention has passed.
+			t.required[node][node] = t.highest[node]
+		}
 	}
 }
 
