@@ -2,13 +2,12 @@ package explore
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 )
 
 var (
-	isLarge   = flag.Bool("large", false, "also search the large bounds, which take minutes and several GiB each")
+	isLarge   = flag.Bool("large", false, "also search the large bounds, which take minutes")
 	walkCount = flag.Uint64("walks", 50, "the number of random walks per configuration")
 	firstSeed = flag.Uint64("walk-seed", 0, "the seed of the first random walk")
 )
@@ -179,7 +178,7 @@ func TestWalks(t *testing.T) {
 					f = startFabric(t, configuration)
 				}
 				if err := f.Walk(*firstSeed + index); err != nil {
-					t.Fatal(fmt.Errorf("-walk-seed %d: %w", *firstSeed+index, err))
+					t.Fatalf("-walk-seed %d: %v", *firstSeed+index, err)
 				}
 			}
 		})

@@ -215,7 +215,7 @@ func (f *Fabric) deliverMessages(s *State, node, peer nodeIndex, count int) {
 	f.applyInput(s, node, input{kind: inputReceive, peer: peer, id: uint32(delivered)})
 }
 
-// expireRoutes returns the stream from peer to node with a wire.Lease in the place of each route. The model
+// expireRoutes returns the stream from peer to node with a wire.Lease instead of each route. The model
 // Lease checks when that happens.
 func (f *Fabric) expireRoutes(s *State, node, peer nodeIndex) (queue listID) {
 	if peer.isReflector() {

@@ -105,6 +105,8 @@ func (h *hasher) addValue(value reflect.Value) {
 	}
 }
 
+// addWords omits zero words. The race detector would multiply its cost.
+//
 //go:norace
 func (h *hasher) addWords(words []uint64) {
 	for index, word := range words {

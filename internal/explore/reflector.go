@@ -57,6 +57,7 @@ func (h *reflectorHost) CloseSessions(fabric.Instant) {
 		if h.sessions[peer].isOpen {
 			h.process.closeSession(peer)
 		}
+		h.sessions[peer].isSilent = false
 	}
 }
 

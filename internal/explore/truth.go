@@ -12,7 +12,7 @@ type nodeSet uint8
 
 func (set nodeSet) contains(node nodeIndex) bool { return set>>node&1 != 0 }
 
-// truth is the history that the properties depend on. Its excuses are items 1 and 7 of docs/guarantees.md.
+// truth is the history that the properties depend on. Its excuses are items 1 and 7 of docs/checker.md.
 type truth struct {
 	// deleted is the latest deletion. collected is the latest that a node has collected, at the floor collectedAt.
 	deleted, collected version
