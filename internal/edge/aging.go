@@ -98,10 +98,10 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 	}
 }
 
-// isKnownUnattached requires every switch's own word. One that is not heard may still serve the rack.
+// isKnownUnattached requires every switch's own word. One that is not heard may still serve the rack, and one that is starting may soon.
 func (rack *ethernetSegment) isKnownUnattached() bool {
 	for index := range rack.members {
-		if m := &rack.members[index]; m.state != fabric.LinkDown || !m.remote.isReachable {
+		if m := &rack.members[index]; m.state != fabric.LinkDown || m.isUntested || !m.remote.isReachable {
 			return false
 		}
 	}

@@ -76,7 +76,7 @@ func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 	l := &link{
 		Link: configured, rack: s.topology.getOrCreateRack(configured.Rack), hasCarrier: true,
 		bfd:        bfd.NewSession(bfd.MakeSwitchDiscriminator(configured.Rack, uint8(packet.Mix(uint64(s.clock.Read(now))))), s.config.BFDInterval),
-		attachment: fabric.Attachment{Rack: configured.Rack, Switch: s.config.RouterID, Endpoint: s.config.Listen},
+		attachment: fabric.Attachment{Rack: configured.Rack, Switch: s.config.RouterID, Endpoint: s.config.Listen, IsUntested: true},
 	}
 	if sequence, isRemoved := s.topology.removed[attachmentKey{l.Rack, s.config.RouterID}]; isRemoved {
 		l.attachment.Sequence = sequence + 1
@@ -183,6 +183,7 @@ func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkStat
 	}
 	l.damping.recordChange(now, l.attachment.State, state)
 	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
+	l.attachment.IsUntested = l.attachment.IsUntested && state == fabric.LinkDown
 	if l.attachment.Sequence++; s.clock.IsEstablished() {
 		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.clock.Read(now)))
 	}
@@ -204,7 +205,8 @@ func (s *Switch) enableLink(now fabric.Instant, l *link, allowance bfd.Allowance
 	isDisabled := !s.hasTable || l.isPending
 	if l.bfd.SetAdminDown(isDisabled); isDisabled {
 		l.disabledAt = now
-	} else if !l.isAnnounced && now.Sub(l.disabledAt) > flappingIntervals*s.config.BFDInterval+allowance.Slack {
+	} else if l.attachment.IsUntested && now.Sub(l.disabledAt) > flappingIntervals*s.config.BFDInterval+allowance.Slack {
+		l.attachment.IsUntested = false
 		s.setLinkState(now, l, fabric.LinkDown)
 	}
 }

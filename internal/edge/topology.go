@@ -52,9 +52,10 @@ type member struct {
 	remote   *remote
 	sequence fabric.Sequence
 	// id repeats remote.id, because most records are repeats that need nothing else of remote.
-	id        fabric.RouterID
-	state     fabric.LinkState
-	isNextHop bool
+	id         fabric.RouterID
+	state      fabric.LinkState
+	isNextHop  bool
+	isUntested bool
 }
 
 // remote is a switch. topology.self is this one.
@@ -198,7 +199,7 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 	if record.State < m.state && r != s.topology.self && s.hasTable {
 		s.withdrawalLatency.AddReplacement(s.clock.Read(now), m.sequence, record.Sequence)
 	}
-	m.sequence, m.state = record.Sequence, record.State
+	m.sequence, m.state, m.isUntested = record.Sequence, record.State, record.IsUntested
 	if record.Sequence >= r.endpointSequence {
 		r.endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}

@@ -112,6 +112,8 @@ type Attachment struct {
 	State    LinkState
 	// IsRemoved marks the tombstone of a link that Switch no longer has. Its State is LinkDown.
 	IsRemoved bool
+	// IsUntested marks a link that is LinkDown only because Switch has not enabled it yet. It may work.
+	IsUntested bool
 }
 
 // MaxAttachmentDigestCount is the number of groups into which AttachmentDigests splits the racks.

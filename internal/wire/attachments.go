@@ -14,9 +14,9 @@ const (
 	attachmentRoutesLength = 27 + 25
 	// A parallel entry is sequence(8) endpoint(6) state(1).
 	attachmentEntryLength = 15
-	// removedState is the state byte of a record with IsRemoved.
-	removedState       = 3
-	maxAttachmentCount = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
+	// removedState and untestedState are the state bytes of a record with IsRemoved and with IsUntested.
+	removedState, untestedState = 3, 4
+	maxAttachmentCount          = maxPayloadLength / (attachmentRoutesLength + attachmentEntryLength)
 )
 
 func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment) []byte {
@@ -41,17 +41,20 @@ func (encoder *Encoder) appendAttachments(buffer []byte, all []fabric.Attachment
 }
 
 func encodeLinkState(record *fabric.Attachment) byte {
-	if record.IsRemoved {
+	switch {
+	case record.IsRemoved:
 		return removedState
+	case record.IsUntested:
+		return untestedState
 	}
 	return byte(record.State)
 }
 
-func decodeLinkState(encoded byte) (state fabric.LinkState, isRemoved bool) {
-	if encoded == removedState {
-		return fabric.LinkDown, true
+func decodeLinkState(encoded byte, record *fabric.Attachment) {
+	record.State, record.IsRemoved, record.IsUntested = fabric.LinkState(encoded), encoded == removedState, encoded == untestedState
+	if record.IsRemoved || record.IsUntested {
+		record.State = fabric.LinkDown
 	}
-	return fabric.LinkState(encoded), false
 }
 
 func appendAttachmentRoutes(buffer []byte, rack fabric.RackID, switchID fabric.RouterID) []byte {
@@ -77,7 +80,7 @@ func (decoder *Decoder) decodeAttachments(nlri, entries []byte) (Message, error)
 			Sequence: fabric.Sequence(binary.BigEndian.Uint64(entry)),
 			Endpoint: decodeEndpoint(entry[8:]),
 		}
-		record.State, record.IsRemoved = decodeLinkState(entry[14])
+		decodeLinkState(entry[14], &record)
 		if !bytes.Equal(routes, appendAttachmentRoutes(expected[:0], record.Rack, record.Switch)) {
 			return nil, classifyRouteError(nlri, "attachment is not a type 1 per-ES route and a type 4 route of one link")
 		}

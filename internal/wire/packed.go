@@ -31,7 +31,7 @@ var (
 		uint64(fabric.MaxVNI), uint64(fabric.BroadcastMAC) &^ (1 << 40), uint64(fabric.MaxSequence), uint64(fabric.MaxRackID),
 		1<<32 - 1, fabric.MaxMobility, 1<<32 - 1,
 	}
-	attachmentLimits = row{uint64(fabric.MaxRackID), 1<<32 - 1, uint64(fabric.MaxSequence), 1<<32 - 1, 1<<16 - 1, removedState}
+	attachmentLimits = row{uint64(fabric.MaxRackID), 1<<32 - 1, uint64(fabric.MaxSequence), 1<<32 - 1, 1<<16 - 1, removedState | untestedState}
 )
 
 // packedRows is the body of one message.
@@ -152,7 +152,7 @@ func readPackedAttachments(input *reader, message *Attachments) {
 		record.Rack, record.Switch = fabric.RackID(rows.getField(index, 0)), fabric.RouterID(rows.getField(index, 1))
 		record.Sequence = fabric.Sequence(rows.getField(index, 2))
 		record.Endpoint = fabric.Endpoint{IP: fabric.IPv4(rows.getField(index, 3)), Port: uint16(rows.getField(index, 4))}
-		record.State, record.IsRemoved = decodeLinkState(byte(rows.getField(index, 5)))
-		input.require(record.Rack != 0 && record.Switch != 0)
+		decodeLinkState(byte(rows.getField(index, 5)), record)
+		input.require(record.Rack != 0 && record.Switch != 0 && record.State <= fabric.LinkUp)
 	}
 }
