@@ -198,8 +198,8 @@
   explore: TestSmall/collection
 - name: lease-never-expires
   file: internal/peering/lease.go
-  old: "l.stream.at != 0 && now.Sub(at) < l.duration"
-  new: "at != 0"
+  old: "l.stream.at != 0 && !hasEpochEnded && l.IsRecent(now, at)"
+  new: "at != 0 && !hasEpochEnded"
   explore: TestLease/renewal
 - name: lease-is-renewed-by-a-later-epoch
   file: internal/peering/lease.go
@@ -208,6 +208,6 @@
   explore: TestLease/large
 - name: switch-is-online-on-one-way-packets
   file: internal/peering/lease.go
-  old: " && now.Sub(l.renewal.at) < l.duration"
+  old: " && now.Sub(startedAt) < l.duration"
   new: ""
   explore: TestLease/renewal

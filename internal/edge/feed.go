@@ -40,6 +40,7 @@ type feed struct {
 // feedSession is the part of a feed that ends with its connection.
 type feedSession struct {
 	connection *peering.Peering
+	openedAt   fabric.Instant
 	status     wire.Status
 	// heard is the reflector's reachable set, sorted. It is replaced rather than modified.
 	heard []fabric.RouterID
@@ -73,7 +74,7 @@ func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.Connectio
 		ASN: s.config.ASN, RouterID: s.config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers,
 		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen, Fabric: s.config.Fabric},
 	}, s.network, connection, now)
-	f.connection = &opened
+	f.connection, f.openedAt = &opened, now
 }
 
 func (f *feed) admit(open session.Peer) error {

@@ -38,11 +38,16 @@ func (f *feed) sendRoutes(routes wire.Message, isStandby bool) {
 	f.connection.Send(routes)
 }
 
+// hasRecentExchange counts the OPEN exchange too, so that a new session does not wait for BFD.
+func (f *feed) hasRecentExchange(now fabric.Instant) bool {
+	return f.connection.Lease.HasRecentExchange(now) || f.connection.Lease.IsRecent(now, f.openedAt)
+}
+
 // receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
-	lease := &f.connection.Lease
-	isCutOff := s.hasTable && !s.isOnline && (f.connection.IsSilent() || lease.HasExchanged() && !lease.HasRecentExchange(now))
+	s.updateOnline(now)
+	isCutOff := s.hasTable && !s.isOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}

@@ -16,6 +16,8 @@ const (
 	// maxRouteAge stands for the tombstone retention.
 	maxRouteAge      = time.Second
 	leaseBFDInterval = 50 * time.Millisecond
+	// leaseSilence is the time without a packet that interrupts a session.
+	leaseSilence = 350 * time.Millisecond
 	// leaseStart is shortly before a peering.Stamp wraps.
 	leaseStart       = fabric.Instant(1<<32*time.Millisecond - promisedLease)
 	maxDatagramCount = 4
@@ -48,6 +50,13 @@ type leaseEnd struct {
 	sentCount uint8
 	// latest has the highest ground truth of the packets received.
 	latest leaseTruth
+	// receivedAt is the arrival of the last packet, and silenceEndedAt that of the last one after leaseSilence without any.
+	receivedAt, silenceEndedAt fabric.Instant
+}
+
+// hasSilenceSince reports whether the end has had no packet for leaseSilence at some time after since.
+func (end *leaseEnd) hasSilenceSince(now, since fabric.Instant) bool {
+	return end.silenceEndedAt > since || end.receivedAt != 0 && now.Sub(end.receivedAt) >= leaseSilence
 }
 
 // leaseTruth is the sending of a packet of the switch that the reflector has received, and that reception.
@@ -164,6 +173,10 @@ func (end *leaseEnd) sendDatagram(stampedAt fabric.Instant, truth leaseTruth) {
 
 func (end *leaseEnd) receiveDatagram(now fabric.Instant, datagram *leaseDatagram) {
 	end.lease.ReceiveFields(now, datagram.fields)
+	if end.hasSilenceSince(now, now) {
+		end.silenceEndedAt = now
+	}
+	end.receivedAt = now
 	end.latest = leaseTruth{max(end.latest.sentAt, datagram.truth.sentAt), max(end.latest.heardAt, datagram.truth.heardAt)}
 }
 
@@ -197,7 +210,7 @@ func (s *LeaseState) readStream() error {
 		return fmt.Errorf("the reflector accepts a route that has been in the stream for %v", now.Sub(route.sentAt))
 	case isValid && route.endedAt != 0 && now.Sub(route.endedAt) >= promisedLease:
 		return fmt.Errorf("isolated advertisement: the reflector accepts a route %v after the end of its epoch", now.Sub(route.endedAt))
-	case !isValid && now.Sub(route.heardAt) < promisedLease:
+	case !isValid && now.Sub(route.heardAt) < promisedLease && route.endedAt == 0 && !s.reflectorEnd.hasSilenceSince(now, route.heardAt):
 		return fmt.Errorf("the reflector refuses a route whose token is %v old", now.Sub(route.heardAt))
 	}
 	return nil

@@ -10,12 +10,18 @@ import (
 // A route may wait in a connection for any time. The lease tells the reflector whether its switch has been
 // cut off since: the switch ends an epoch, and abandons its routes, before it takes a token from after an
 // interruption. So a recent token of a route's epoch shows that the route still stands.
+//
+// No exchange spans an interruption. A stamp can wait in a socket or behind a one-way partition, and its late
+// echo shows only that each direction has worked at some time.
 
 const (
 	minLeaseDuration = 500 * time.Millisecond
-	// leaseIntervals keeps the lease above the age of a healthy token, two BFD intervals and a round trip. A
-	// switch that has had no packet for as long does not wait for the end of the lease.
+	// leaseIntervals keeps the lease above the age of a healthy token, two BFD intervals and a round trip. As
+	// long without a packet is an interruption. The rest of the lease covers the time from the sending of a packet
+	// until the reflector reads it, by which a token is too young.
 	leaseIntervals = 7
+	// stampError bounds how much earlier than the truth Stamp.getInstant is.
+	stampError = 2 * time.Millisecond
 )
 
 // Stamp is an instant of one end in milliseconds, modulo 2^32. Zero means none.
@@ -43,7 +49,9 @@ type LeaseFields struct {
 // Lease is one end's state in one session.
 type Lease struct {
 	duration, maxSilence time.Duration
-	receivedAt           fabric.Instant
+	// receivedAt is the arrival of the latest packet, and resumedAt that of the first one after an interruption.
+	receivedAt, resumedAt fabric.Instant
+	isInterrupted         bool
 	// epoch is this end's, and token the latest stamp of the peer.
 	epoch uint32
 	token Stamp
@@ -72,6 +80,9 @@ func (l *Lease) GetFields(at fabric.Instant) LeaseFields {
 
 // ReceiveFields applies a BFD packet of the peer.
 func (l *Lease) ReceiveFields(now fabric.Instant, fields LeaseFields) {
+	if l.hasInterruption(now) {
+		l.resumedAt, l.isInterrupted = now, false
+	}
 	if l.receivedAt = now; l.token == 0 || int32(fields.Stamp-l.token) > 0 {
 		l.token = fields.Stamp
 	}
@@ -80,13 +91,20 @@ func (l *Lease) ReceiveFields(now fabric.Instant, fields LeaseFields) {
 	}
 }
 
-// HasExchanged reports whether the peer has ever echoed a stamp.
-func (l *Lease) HasExchanged() bool { return l.renewal.at != 0 }
+// Interrupt records a failure of BFD.
+func (l *Lease) Interrupt() { l.isInterrupted = true }
+
+func (l *Lease) hasInterruption(now fabric.Instant) bool {
+	return l.isInterrupted || l.receivedAt != 0 && now.Sub(l.receivedAt) >= l.maxSilence
+}
+
+// IsRecent reports whether an exchange that began at startedAt is within the lease, and spans no interruption.
+func (l *Lease) IsRecent(now, startedAt fabric.Instant) bool {
+	return startedAt != 0 && now.Sub(startedAt) < l.duration && !l.hasInterruption(now) && l.resumedAt.Sub(startedAt) < stampError
+}
 
 // HasRecentExchange reports whether a packet of this end has reached the peer, and its answer this end, within the lease.
-func (l *Lease) HasRecentExchange(now fabric.Instant) bool {
-	return l.renewal.at != 0 && now.Sub(l.renewal.at) < l.duration && now.Sub(l.receivedAt) < l.maxSilence
-}
+func (l *Lease) HasRecentExchange(now fabric.Instant) bool { return l.IsRecent(now, l.renewal.at) }
 
 // GetMessage returns what a switch sends ahead of its routes.
 func (l *Lease) GetMessage(isStandby bool) *wire.Lease {
@@ -105,5 +123,6 @@ func (l *Lease) IsValid(now fabric.Instant, maxAge time.Duration) bool {
 	if l.renewal.epoch == l.stream.epoch {
 		at = max(at, l.renewal.at)
 	}
-	return l.stream.at != 0 && now.Sub(at) < l.duration && now.Sub(l.stream.at) < max(maxAge, l.duration)
+	hasEpochEnded := int32(l.renewal.epoch-l.stream.epoch) > 0
+	return l.stream.at != 0 && !hasEpochEnded && l.IsRecent(now, at) && now.Sub(l.stream.at) < max(maxAge, l.duration)
 }

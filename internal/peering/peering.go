@@ -141,6 +141,7 @@ func (p *Peering) applyTransition(now fabric.Instant, transition bfd.Transition)
 		p.hasBeenUp = true
 	case bfd.Failed, bfd.Disabled:
 		p.suspension.startedAt, p.suspension.hasRequested = p.GetSuspendedAt(now), false
+		p.Lease.Interrupt()
 	case bfd.Unchanged:
 	}
 }
