@@ -148,8 +148,7 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 	return deadline
 }
 
-// probeFeed tells the replica whether it may skip a reflector without a working session. A refusal is enough
-// only from one that has been stopped since this switch's start: the switches behind it still run.
+// probeFeed tells the replica whether it may skip a reflector without a working session.
 func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
 	isSilent := false
 	if f.hasStatus {
@@ -157,7 +156,7 @@ func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
 	} else {
 		isSilent = f.contact.Advance(now, s.network, f.Address, s.config.BFDInterval, s.config.RecoveryTimeout)
 	}
-	f.replica.SetSkipped(isSilent || f.dialer.IsRefused() && !f.contact.WasReached())
+	f.replica.SetSkipped(isSilent)
 }
 
 // HandleEstablished implements session.Handler.

@@ -11,7 +11,8 @@ import (
 )
 
 // A node that recovers may skip a peer only if no two-way path to it exists. A handshake shows that too late,
-// and not at all under heavy loss. So a node probes each peer without a working session by datagrams.
+// and not at all under heavy loss. So a node probes each peer without a working session by datagrams. A refused
+// connection is no evidence: the nodes behind a stopped reflector still run, and it may have stopped just now.
 
 const (
 	// The tokens of the echoes are no instants. They differ, so the answer of a node that only echoes is no reply.
@@ -31,15 +32,10 @@ var (
 type Contact struct {
 	probedAt fabric.Instant
 	silence  time.Duration
-	// wasReached means that the peer has answered this process.
-	wasReached bool
 }
 
 // Reset discards the evidence of absence. The owner calls it while it has a working session with the peer.
-func (c *Contact) Reset() { *c = Contact{wasReached: true} }
-
-// WasReached reports whether the peer has answered this process.
-func (c *Contact) WasReached() bool { return c.wasReached }
+func (c *Contact) Reset() { *c = Contact{} }
 
 // Advance probes peer, and reports whether it has answered no probe for timeout. The owner calls it at least once
 // per interval while it has no working session with peer.
@@ -67,7 +63,7 @@ func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []
 	switch {
 	case isRefused:
 	case bytes.Equal(payload, contactReply):
-		c.silence, c.wasReached = 0, true
+		c.silence = 0
 	default:
 		network.Send(node.LivenessChannel, peer, contactReply)
 	}

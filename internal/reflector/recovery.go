@@ -36,8 +36,7 @@ func (r *Reflector) addMember(now fabric.Instant, configured config.Peer, isRefl
 	return added
 }
 
-// probeMembers tells the replica which of the members without a working session it may skip. A refused connection
-// is not enough: the switches behind a stopped reflector still run, and it may be about to start.
+// probeMembers tells the replica which of the members without a working session it may skip.
 func (r *Reflector) probeMembers(now fabric.Instant) {
 	// A reflector that has met no other node has nobody to serve, and no fabric time.
 	mayRecover := r.recovery.isServing || len(r.byEndpoint) > 0

@@ -101,7 +101,7 @@ func (f *Feed) SetSuspended(isSuspended bool) {
 	f.client.isReviewDue = true
 }
 
-// SetSkipped records whether the reflector is stopped, or has been out of contact for the recovery timeout.
+// SetSkipped records whether the reflector has been out of contact for the recovery timeout.
 func (f *Feed) SetSkipped(isSkipped bool) {
 	f.isSkipped, f.client.isReviewDue = isSkipped, f.client.isReviewDue || isSkipped != f.isSkipped
 }

@@ -208,7 +208,7 @@ func testInvalidMessagesAreSkipped(t *testing.T, recordCount int) {
 		"multicast MAC":          encodeAddress(func(address *fabric.Address) { address.MAC |= 1 << 40 }),
 		"sequence":               encodeAddress(func(address *fabric.Address) { address.Sequence = fabric.MaxSequence + 1 }),
 		"mobility":               encodeAddress(func(address *fabric.Address) { address.Mobility = fabric.MaxMobility + 1 }),
-		"link state":             encodeAttachment(fabric.Attachment{Rack: 1, Switch: 1, State: removedState + 1}),
+		"link state":             encodeAttachment(fabric.Attachment{Rack: 1, Switch: 1, State: untestedState + 1}),
 		"attachment of rack 0":   encodeAttachment(fabric.Attachment{Switch: 1}),
 		"attachment sequence":    encodeAttachment(fabric.Attachment{Rack: 1, Switch: 1, Sequence: fabric.MaxSequence + 1}),
 		"three digests":          testEncoder.Append(nil, &Subscribe{Subscriptions: []Subscription{{VNI: 1, Digests: make([]uint64, 3)}}}),
