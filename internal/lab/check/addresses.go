@@ -177,7 +177,8 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 		return
 	}
 	isCopy := func(held heldRecord) bool {
-		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own)
+		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findStay(held.acknowledgedAt) < c.vm.findStay(at)
+		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced)
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)

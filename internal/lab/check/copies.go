@@ -19,6 +19,8 @@ type heldRecord struct {
 	rack   fabric.RackID
 	// knownAt is a time by which the history of source's table led to the record, or 0.
 	knownAt fabric.Instant
+	// acknowledgedAt is set if only an acknowledgement proves the record. The disk may then have any later one instead.
+	acknowledgedAt fabric.Instant
 }
 
 // copyFilter selects the records that are a copy of the one that the checked router lacks.
@@ -148,14 +150,14 @@ func (c *routerCheck) hasTableCopy(source *router, span interval, isCopy copyFil
 		c.loadSwitchTables()
 	}
 	held := c.getHeldEntry(source, c.vmIndex, span.start)
-	if held.period == nil || held.period.end < span.end || !isCopy(heldRecord{source, held.rack, span.start}) {
+	if held.period == nil || held.period.end < span.end || !isCopy(heldRecord{source: source, rack: held.rack, knownAt: span.start}) {
 		return false
 	}
 	if held.rack == fabric.NoRack && held.cause == causeJoin {
 		// A table that has not been filled yet says nothing about the address.
 		return false
 	}
-	isKept := held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, span.end).rack != fabric.NoRack || isCopy(heldRecord{source, fabric.NoRack, span.start})
+	isKept := held.rack == fabric.NoRack || c.getHeldEntry(source, c.vmIndex, span.end).rack != fabric.NoRack || isCopy(heldRecord{source: source, rack: fabric.NoRack, knownAt: span.start})
 	return isKept && (source.hasRack(held.rack) || !c.isBeyondRetention(source, span))
 }
 
@@ -217,7 +219,7 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 	if c.hasOldDisk(source, process) {
 		// By excuse 7, the disk counts as lost once a tombstone may have been collected.
 		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index) && c.isDurable(at, 0) &&
-			isCopy(heldRecord{source, c.vm.stays[0].rack, 0})
+			isCopy(heldRecord{source: source, rack: c.vm.stays[0].rack})
 	}
 	return c.hasKeptCopy(source, source.incarnations[index-1].end, process.start, isCopy)
 }
@@ -226,13 +228,13 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 // a location that it acknowledged, or held for the commit delay.
 func (c *routerCheck) hasKeptCopy(source *router, killedAt, at fabric.Instant, isCopy copyFilter) bool {
 	if slices.ContainsFunc(c.listAcknowledgements(at), func(sent routeMessage) bool {
-		return sent.sender == source && !c.hasErasedDisk(source, interval{sent.Time, at + 1}) && isCopy(heldRecord{source, sent.Rack, 0})
+		return sent.sender == source && !c.hasErasedDisk(source, interval{sent.Time, at + 1}) && isCopy(heldRecord{source: source, rack: sent.Rack, acknowledgedAt: sent.Time})
 	}) {
 		return true
 	}
 	// A later change may have replaced the location on the disk.
 	commit, held := interval{killedAt.Add(-c.getCommitDelay()), at}, c.getHeldEntry(source, c.vmIndex, killedAt-1)
-	return held.rack != fabric.NoRack && held.start <= commit.start && !c.mayHaveLostWrite(source, commit) && isCopy(heldRecord{source, held.rack, killedAt - 1})
+	return held.rack != fabric.NoRack && held.start <= commit.start && !c.mayHaveLostWrite(source, commit) && isCopy(heldRecord{source: source, rack: held.rack, knownAt: killedAt - 1})
 }
 
 // listAcknowledgements returns those of the checked address before at, since its last creation.

@@ -100,6 +100,29 @@ var excuseCases = []violationCase{
 		}
 		s.loseRecreatedVM("empty", "keep")
 	}},
+	{"acknowledgement of an earlier stay makes no switch import its tenant segment", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		for index, rack := range []fabric.RackID{3, 2, 3} {
+			at := milliseconds(300 * (index + 1))
+			s.moveVM(at, managedVM, rack)
+			s.setAddress(at+20, append(list(switch5), holders...), managedVM, rack)
+			if index < 2 || isBroken {
+				s.acknowledge(at+30, reflector1, managedVM, rack)
+			}
+		}
+		s.joinSegment(310, switch5, nil)
+		for _, id := range holders {
+			s.restart(1000, id, map[int]fabric.RackID{managedVM: choose[fabric.RackID](isBroken, 3, 2)})
+		}
+		s.addFault(1000, 1100, history.Fault{Action: history.ActionKill, Nodes: list(switch5)})
+		s.addStep(1100, list(switch5), func(n *fakeNode, now fabric.Instant) { *n = *s.startNode(switch5, 1, now) })
+		s.setAddress(1200, list(switch5), otherTenantVM, 3)
+		s.addStep(1310, list(switch5), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveSegment(now, otherVNI, node.SegmentComplete)
+			n.ObserveServing(now, true)
+		})
+		s.joinSegment(1320, switch5, map[int]fabric.RackID{managedVM: 3})
+		s.setAddress(1330, holders, managedVM, 3)
+	}},
 	{"restarted reflector lacks an address that was acknowledged while it was down", report.LostAddresses, "", func(s *script, isBroken bool) {
 		s.recreateVM(exclude(holders, reflector1))
 		s.restart(900, reflector1, map[int]fabric.RackID{managedVM: fabric.NoRack})

@@ -69,7 +69,7 @@ func (c *routerCheck) findRecoveryCopy(current recovery, isCopy copyFilter) *rou
 		}
 	}
 	for _, sent := range c.listAcknowledgements(current.start) {
-		if replica := c.findReplica(sent, current); replica != nil && isCopy(heldRecord{replica, sent.Rack, 0}) {
+		if replica := c.findReplica(sent, current); replica != nil && isCopy(heldRecord{source: replica, rack: sent.Rack, acknowledgedAt: sent.Time}) {
 			return replica
 		}
 	}
