@@ -30,7 +30,30 @@ Read alone, items 1 and 3 excuse some things that 83e89df counted: a copy that w
 were all lost. The checker applies the intersection. The old rule for copies stays as a second test, which also needs no recovery: a copy that has been reachable for 1 s is required of every answer.
 Lost announcements stay counted. Of 600 `dense` seeds, each of the 5 that the old checker failed has the same counters in the new one.
 
-One thing changed category. An address that is still absent 1 s after its copy became reachable stays `lost_addresses`, but it has the deadline of a move, so a lack of CPU time now excuses it.
+A review found four places where the first version was wider after all. All are closed.
+
+| allowance | 83e89df | first version |
+|---|---|---|
+| an address is still absent 1 s after its copy became reachable, without CPU time | `lost_addresses` | excused by item 6 |
+| an answer lacks a copy from after the restart, without CPU time | a wrong answer | `late_moves` |
+| a timeout takes effect after the VM has returned | for 1 s | for 1.5 s, and for the whole of a CPU starvation |
+| the timeout of a later stay removes an address | `lost_addresses` | right, even if it was sent before it was due |
+
+The promises define the last one as no violation if the timeout was due, so that part stays.
+
+Both checkers then ran on the same histories of the marker protocol, and each counter that only the old one raised was listed. In 24,700 seeds of ten distributions there were 10.
+Eight are removals that follow the timeout of an interim stay. Two are routes that the old checker dated wrongly, as follows.
+
+## Misread histories
+
+A reflector of 83e89df took no route before it served, so the checker dated every change of a starting reflector by its serving instant. A recovering reflector now accepts and relays routes.
+That gave false alarms in 6 of 2,600 `dense` seeds, and hid an isolated route that was replaced before the reflector served. The arrival of a route is now dated by the log.
+This replaces the allowance for a route that waits in a starting reflector's table, which had no time limit.
+
+The empty table of a switch that was still joining counted as a copy of a deletion that its former process had held. That gave false alarms in 2 of 500 `dense` seeds.
+
+An acknowledgement proves that a disk has that stay or a later one. The checker took it for the stay itself, and so required a restarted switch to import the tenant segment
+of a VM whose return to its rack no disk had. That gave false alarms in 2 of 3,000 `recovery` seeds.
 
 The second test assumes that a copy arrives within 50 ms and a round trip. No design can meet that while input lags by more: in `saturation` seed 447 every copy was lost, a rack announced its VM again, and a reflector
 whose mesh input lagged by up to 1 s served 78 ms later. Its inputs equal those of a run without that announcement. Such an answer stays counted, but as `late_moves`. The same holds under scaled timers.

@@ -1,0 +1,52 @@
+# Violations that stay counted
+
+## Problem
+
+Random simulation finds a few wrong answers that are outside the seven excuses, and that no design can always avoid. Each could be
+silenced by one more allowance, which is how the checker of 83e89df came to miss real defects. So they stay counted, and this file has the proofs.
+Each proof gives two runs in which a node has the same inputs, and in which the promises demand different outputs.
+
+## A brief heal
+
+`dense` seed 21102: one partition ends at 25.626 s, and another of the same nodes starts at 25.636 s. A recovering reflector skips the far side 2.5 s later, and lacks its addresses.
+
+Item 1 needs 3 s without a chain, and the 10 ms interrupt that. If the node sends nothing in them, its inputs equal those of one long partition, in which it may answer.
+A probe every 50 ms sees 1 in 5 such heals, and none that is shorter than a round trip. Faster probes only move the limit. A node that never skips a source is never wrong,
+but then one dead switch keeps every restarted reflector from serving.
+
+## A cut-off switch with a bad link
+
+`dense` seed 20756: a switch without reflectors has one path to a VM, its own link, which loses 75% of its frames. Seed 20430 has a round trip of about 0.9 s instead. The switch drops the packet: `isolated_drops`.
+
+Take a run in which that link is a blackhole. From 500 ms after the detection, a packet sent into it is `late_withdrawals`. In the first run all replies of that time may be lost or still on their way,
+so the inputs are the same, and a drop is the violation.
+
+| option | `isolated_drops` on its own link | `late_withdrawals` |
+|---|---|---|
+| drop once BFD has been down for 250 ms | 2 of 1,500 `paths` seeds | rare |
+| send on any link with carrier | 0 of 600 `paths` seeds, 0 of 600 `dense` | 153 of 600 `dense` seeds |
+| send while the rack has heard the switch in the last 500 ms (chosen) | 0 of 1,500 `paths` seeds, 2 of 1,500 `dense` | rare |
+
+Promise 5 outranks promise 2, which favors the second option: a packet that has no other path loses nothing in a blackhole. But the checker of 83e89df applies the deadline to a switch's
+own link even while it is cut off, and the second option would need that rule removed.
+
+## A new copy behind a lagging stream
+
+`saturation` seed 447: every node restarts with an empty disk, so every copy is lost. Reflector 1 serves, and takes a new route for an address. Reflector 0 serves 170 ms later without it,
+because it reads the mesh up to 1 s late, and gets it 7 ms after that. The checker requires each reachable copy that is older than 50 ms, as 83e89df did.
+
+A reflector decides to serve on input that may be arbitrarily old. Take that input, and two runs that differ only in a route which reaches the other reflector after it sent its last message.
+The reflector serves in both, and is wrong in one. More markers do not help, because the last one has the same gap.
+
+The proof assumes that the other reflector may take a route meanwhile. A design in which it takes none until every connected reflector serves avoids the case, but then one slow reflector stops all moves,
+which is the defect that markers were introduced to remove.
+
+## Not in this list
+
+Three other cases looked unavoidable, and 83e89df counted each of them.
+
+| case | a design that avoids it |
+|---|---|
+| a switch leaves a tenant segment, every other copy is lost, and its next join steps back | it keeps the tables that it has left. A bound on them makes the case rare, not impossible |
+| a reflector discards records behind the collection floor that running switches hold | their racks' switches advertise them again before they answer its marker |
+| a reflector has served an old disk, and then learns of a collection | it keeps each old record until a current replica or the record's rack has spoken |
