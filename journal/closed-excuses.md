@@ -56,7 +56,7 @@ An acknowledgement proves that a disk has that stay or a later one. The checker 
 of a VM whose return to its rack no disk had. That gave false alarms in 2 of 3,000 `recovery` seeds.
 
 The second test assumes that a copy arrives within 50 ms and a round trip. No design can meet that while input lags by more: in `saturation` seed 447 every copy was lost, a rack announced its VM again, and a reflector
-whose mesh input lagged by up to 1 s served 78 ms later. Its inputs equal those of a run without that announcement. Such an answer stays counted, but as `late_moves`. The same holds under scaled timers.
+whose mesh input lagged by up to 1 s served 78 ms later. Its inputs equal those of a run without that announcement. Such an answer stays counted as a wrong answer, as at 83e89df. Only under scaled timers is it `late_moves`.
 
 ## Readings that the text left open
 
