@@ -141,7 +141,7 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	}
 	wasUsable := t.isVerified && !t.isFailed
 	t.forgetFailure()
-	if t.isVerified, t.verifiedAt, r.hasAnswered = true, sentAt, true; sentAt < t.requestedAt {
+	if t.isVerified, t.verifiedAt = true, sentAt; sentAt < t.requestedAt {
 		t.unansweredAt, t.requestCount = min(t.requestedAt, max(sentAt.Add(s.config.BFDInterval), t.resumedAt)), 1
 	}
 	if !wasUsable {

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"errors"
-	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -18,7 +17,12 @@ var errDeferredInput = errors.New("a session has delivered more than 1 MiB to a 
 // handling of each BFD packet, so no route of that epoch gets a token from after the interruption.
 func (s *Switch) updateOnline(now fabric.Instant) {
 	wasOnline := s.isOnline
-	s.isOnline = s.hasTable && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.hasStatus && f.connection.Lease.HasRecentExchange(now) })
+	s.isOnline = false
+	for _, f := range s.feeds {
+		if s.hasTable && f.hasStatus && f.connection.Lease.HasRecentExchange(now) {
+			s.isOnline, s.exchangedAt = true, max(s.exchangedAt, f.connection.Lease.GetExchangeTime())
+		}
+	}
 	if s.isOnline && !wasOnline {
 		s.resumeTasks(now)
 	} else if wasOnline && !s.isOnline {

@@ -151,3 +151,32 @@ func TestFlowLeavesSilentNextHopWhileDetectionIsDeferred(t *testing.T) {
 		t.Errorf("sent %d and then %d frames to the silent switch, with %d tunnel failures: expected some, 0 and 0", before, after, f.edge.counters.TunnelFailures)
 	}
 }
+
+func TestFrameWithoutPathTakesTheLastKnownOne(t *testing.T) {
+	silent := remoteAttachment
+	silent.Switch, silent.Endpoint = stranger.RouterID, stranger.Address
+	for name, test := range map[string]struct{ isWithdrawnBefore, isCutOff, isWithdrawnAfter, expectsFrame bool }{
+		"not withdrawn":                  {expectsFrame: true},
+		"withdrawn":                      {isWithdrawnBefore: true},
+		"withdrawn before the isolation": {isWithdrawnBefore: true, isCutOff: true},
+		"withdrawn during the isolation": {isCutOff: true, isWithdrawnAfter: true, expectsFrame: true},
+	} {
+		f := newFixture(t, &wire.Addresses{Records: []fabric.Address{remoteAddress}}, &wire.Attachments{Records: []fabric.Attachment{silent}},
+			&wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}})
+		if test.isWithdrawnBefore {
+			f.send(&wire.Reachability{Removed: []fabric.RouterID{stranger.RouterID}})
+		}
+		f.RunFor(time.Second)
+		f.reflector.IsClosed = test.isCutOff
+		if f.RunFor(time.Second); test.isWithdrawnAfter {
+			f.edge.receiveFailureNotice(f.Now, stranger.RouterID)
+		}
+		for range 2 * maxHoldTime / settleTime {
+			f.sendOutboundFrames(1)
+			f.RunFor(settleTime)
+		}
+		if dropCount := f.edge.drops[node.DropNoNextHop]; (dropCount == 0) != test.expectsFrame {
+			t.Errorf("%s: dropped %d frames, expected none: %t", name, dropCount, test.expectsFrame)
+		}
+	}
+}

@@ -122,7 +122,7 @@ func (s *Switch) setReachable(now fabric.Instant, r *remote, isReachable bool) {
 	if r == s.topology.self {
 		return
 	}
-	if r.isReachable, r.wasWithdrawn, r.hasAnswered = isReachable, !isReachable, false; isReachable {
+	if r.isReachable, r.wasWithdrawn = isReachable, !isReachable; isReachable {
 		r.tunnel.forgetFailure()
 	} else if r.tunnel.isVerified || r.tunnel.unansweredAt != 0 && !r.tunnel.isFailed {
 		// The switch may have just died, so it must answer a new request.

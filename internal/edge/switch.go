@@ -49,7 +49,9 @@ type Switch struct {
 	// isOnline means that there is a table, and a lease for new routes. leaseEpoch counts its ends.
 	isOnline   bool
 	leaseEpoch uint32
-	isDrained  bool
+	// exchangedAt precedes the current isolation, if there is one: a reflector answered a packet that was sent then.
+	exchangedAt fabric.Instant
+	isDrained   bool
 	// isClockStale means that a reflector's clock has taken a large step since the last sample.
 	isClockStale bool
 	// epoch is packet.Presence.Epoch.

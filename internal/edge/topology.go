@@ -51,6 +51,8 @@ type ethernetSegment struct {
 type member struct {
 	remote   *remote
 	sequence fabric.Sequence
+	// usedUntil is when isNextHop was last cleared, or zero.
+	usedUntil fabric.Instant
 	// id repeats remote.id, because most records are repeats that need nothing else of remote.
 	id         fabric.RouterID
 	state      fabric.LinkState
@@ -68,8 +70,6 @@ type remote struct {
 	isReachable      bool
 	// wasWithdrawn tells an unreachable switch from one that has never been heard.
 	wasWithdrawn bool
-	// hasAnswered means that the switch has answered an echo since its reachability last changed.
-	hasAnswered bool
 	// copyIndex is 1 + the index in floodScratch.copies of the copy being filled for the switch.
 	copyIndex int32
 	tunnel    tunnel
@@ -221,6 +221,9 @@ func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
 		m := &rack.members[index]
 		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
 		if isNextHop != m.isNextHop {
+			if !isNextHop {
+				m.usedUntil = now
+			}
 			m.isNextHop, s.held.hasNews = isNextHop, s.held.hasNews || isNextHop
 			s.observer.ObserveNextHop(now, rack.id, m.id, isNextHop)
 		}

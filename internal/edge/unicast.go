@@ -149,25 +149,29 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 	s.tunnelFrame(now, selected.via, p, s.config.BFDInterval)
 }
 
-// forwardWithoutPath drops p, unless the switch is cut off or its host is saturated. Echoes and path replies
-// may only be late, and no record will help, so any attachment that has not been withdrawn is better than a drop.
+// forwardWithoutPath sends p, for which echoes and path replies show no path, to the best attachment that has not been
+// withdrawn. Those replies may only be late, so their absence is never a reason to drop.
 func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
 	flow := packet.HashFlow(p.Frame)
 	var best *member
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		isAlive := m.getRank() >= rankStandby || m.getRank() == rankUnreachable && m.remote.hasAnswered
-		if m.id != p.Ingress && m.remote != s.topology.self && isAlive && (best == nil || m.getRank() > best.getRank()) {
+		isCandidate := m.getRank() >= rankStandby || s.isLastKnownPath(m)
+		if m.id != p.Ingress && m.remote != s.topology.self && isCandidate && (best == nil || m.getRank() > best.getRank()) {
 			best = m
 		}
 	}
-	if best != nil && (!s.isOnline || best.getRank() >= rankStandby && node.IsSaturated(s.stall.Host, now)) {
-		s.observer.ObserveUnicast(now, p.Frame, p.Rack, best.id)
-		s.tunnelFrame(now, best.remote, p, s.config.BFDInterval)
+	if best == nil {
+		s.revertDestination(now, p, node.DropNoNextHop)
 		return
 	}
-	s.revertDestination(now, p, node.DropNoNextHop)
+	s.observer.ObserveUnicast(now, p.Frame, p.Rack, best.id)
+	s.tunnelFrame(now, best.remote, p, s.config.BFDInterval)
 }
+
+// isLastKnownPath reports whether m has been a next hop since the last exchange with a reflector. The switch may have been
+// cut off since, whether it knows that or not, and then nothing corrects a false withdrawal.
+func (s *Switch) isLastKnownPath(m *member) bool { return m.isNextHop || m.usedUntil > s.exchangedAt }
 
 // revertDestination drops p, unless the switch is cut off and its own record names another rack than the sender's
 // newer one. That is its last known path, and the VM may have returned there.

@@ -103,6 +103,9 @@ func (l *Lease) IsRecent(now, startedAt fabric.Instant) bool {
 	return startedAt != 0 && now.Sub(startedAt) < l.duration && !l.hasInterruption(now) && l.resumedAt.Sub(startedAt) < stampError
 }
 
+// GetExchangeTime returns when this end sent the latest packet that the peer has answered, or zero.
+func (l *Lease) GetExchangeTime() fabric.Instant { return l.renewal.at }
+
 // HasRecentExchange reports whether a packet of this end has reached the peer, and its answer this end, within the lease.
 func (l *Lease) HasRecentExchange(now fabric.Instant) bool { return l.IsRecent(now, l.renewal.at) }
 
