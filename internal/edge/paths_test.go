@@ -180,3 +180,19 @@ func TestFrameWithoutPathTakesTheLastKnownOne(t *testing.T) {
 		}
 	}
 }
+
+// Reflectors that restart while a rack's switches are cut off have its addresses, but not its attachments.
+func TestFrameForRackWithoutAttachmentsTakesARelay(t *testing.T) {
+	f, moved := newConvergedFixture(t), remoteAddress
+	moved.Rack, moved.Sequence = 99, moved.Sequence+1
+	f.send(&wire.Addresses{Records: []fabric.Address{moved}})
+	f.sendOutboundFrames(1)
+	reply := packet.Packet{
+		Kind: packet.KindPathReply, Sender: remoteSwitch.RouterID, Ingress: self.RouterID, Rack: moved.Rack,
+		Quality: packet.LinkGood, RequestedAt: f.Now, IsRelayed: true,
+	}
+	f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &reply))
+	if status := f.edge.GetStatus(f.Now); status.Counters.PathRequests == 0 || status.Counters.Detours != 1 {
+		t.Errorf("expected a path request, and one frame through the relay: %+v", status)
+	}
+}

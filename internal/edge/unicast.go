@@ -61,7 +61,8 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 		s.dropUnicast(now, p, node.DropUnknownAddress)
 		return
 	}
-	s.forwardUnicast(now, p, now)
+	// A rack without attachment records may still be reachable through a relay that has them.
+	s.forwardOnRoute(now, p, &route{rack: s.topology.getOrCreateRack(p.Rack)}, now)
 }
 
 // getDestinationRack is the record's location, or the rack in which it has timed out. That VM may only have been
