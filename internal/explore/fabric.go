@@ -280,6 +280,10 @@ func (f *Fabric) crashNode(s *State, node nodeIndex, diskID uint16) {
 	for _, peer := range f.peers[node] {
 		s.connected &^= getPairBits(node, peer)
 	}
+	if f.getLatestCopy(s, 0) < s.truth.collected {
+		// No node knows of the collection any more, so a later floor does not stand for it.
+		s.truth.collected, s.truth.collectedAt = 0, 0
+	}
 }
 
 func (f *Fabric) restartNode(s *State, node nodeIndex) {

@@ -1,0 +1,77 @@
+# An exhaustive explorer of the real code
+
+## Problem
+
+The rules for markers, staged joins, the floor and the lease were reasoned, not tested. Random simulation reaches an order of six or seven
+faults and deliveries too rarely, and its lab always numbers a managed VM by the wall clock. A model in another language would check a
+transcription. So `internal/explore` runs `replica`, `readiness` and `peering.Lease` themselves, under thin hosts.
+
+## Design
+
+| question | choice | alternative, and why not |
+|---|---|---|
+| copying a state | Each distinct state of one process gets a number, and each (state, input) runs once. A process is rebuilt by a replay of its inputs. A state of the fabric is a tuple of numbers | A deep copy by reflection needs interior pointers (`*link` into `Peer`, `*Table` into `Import`) and writes to private fields. It was not built |
+| time | Each input has a later instant, and the fingerprint keeps only the order of past instants. Fabric time moves in steps of one retention | With real instants no two paths merge |
+| interleavings | All of them for one fault. For more, a fixed schedule with a bounded number of preemptions | All of them with one move and one partition on five sessions passed 5 million states, from only 3,823 states of processes |
+| deep orders | Random walks of the same model, shrunk by deleting events. Each result became a `Setup` with a small search behind it | A search from the start: any three events on four sessions passed 5 million states at depth 40 |
+| liveness | Backward reachability of a final state over the edges of deliveries and repairs, and a check of each idle state | Following one fixed schedule would report a busy loop that another stream ends |
+| the lease | Its own model, with real milliseconds across the wrap of a stamp. The fabric's model only chooses whether a route has expired | Ranks cannot express 500 ms |
+
+A new transition of a process costs about 60 µs, of which the fingerprint took 45% and the replay 25%. A cached one takes about 1 µs with its checks. In the
+configuration `partitioned-join`, 306,000 runs of real code serve 11.8 million transitions. Where every fault makes new counters, as in `collection`, the ratio falls to 7.
+
+The oracle never reads a node's opinion of a peer. When a node loses its table, it notes what each other node holds. A holder is excused when it stops, is away for a retention, or
+has no chain of reflectors to that node while some source is skipped.
+
+## Results
+
+`go test ./internal/explore -large -v`, one core per configuration on a loaded 32-core machine, at ab4a698. None has a violation. R and S count reflectors and switches.
+
+| configuration | R, S | events | preemptions | states | depth | seconds |
+|---|---|---|---|---|---|---|
+| `restarts` | 1, 2 | a move, a crash of each kind | all | 561,734 | 41 | 3 |
+| `lease-expiry` | 2, 2 | a move, a deletion, an expiry | all | 173,870 | 28 | 2 |
+| `partitioned-join` | 2, 1 | a deletion, a switch's crash, a partition | 2 | 9,790,333 | 89 | 65 |
+| `old-disk` | 2, 1 | a deletion, 2 retentions, a reflector's crash | 1 | 619,535 | 85 | 12 |
+| `any-preemption` | 2, 1 | any 2 of different kinds | 1 | 3,478,156 | 75 | 34 |
+| `any-two-events` | 2, 2 | any 2 | 0 | 2,086,210 | 123 | 40 |
+| `chain` | 3, 2 | 3 of moves, partitions and crashes | 0 | 2,028,472 | 100 | 56 |
+| `collection` | 2, 1 | a deletion, 2 retentions, 3 crashes | 0 | 7,061,268 | 129 | 137 |
+| `imports-all` | 2, 2 | 4, with retentions | 0 | 3,124,977 | 90 | 73 |
+| lease | 1, 1 | 2 BFD packets each way, 7 steps of time | all | 2,669,278 | 23 | 22 |
+
+The ordinary tests search about 850,000 states in 11 s of CPU time, or 45 s with `-race` and `GOMAXPROCS=2`. A core makes about 250 walks a second.
+All 22 mutants with the key `explore` are caught. Four of them first survived bounds that had seemed sufficient, because a second mechanism repaired the shorter orders.
+
+## What it found
+
+Random walks found all of these first, at rates between 1 in 3,000 and 1 in 45,000. The searches from the start found none: each needs five or more events.
+
+| defect | effect | fix |
+|---|---|---|
+| Staged records were invisible to markers, and not offered after the commit | a switch and its reflectors differed for ever | discard a staging when a contributing feed closes |
+| A staged answer outlived the Readiness under which it was given | a deleted address returned | ask again after a change of Readiness |
+| A direct marker covered a reflector that returned from being skipped, although that one had not flushed its own switches | a step back, without any collection | only a whole round covers a reflector |
+| Two reflectors each left a slow switch to the other, as their paths to it failed in turn | an incomplete table was served | the skip of a switch restarts the round |
+| A staged record survived the collection of its tombstone, which was not streamed before the subscription | a deleted address returned for ever | a rising floor restarts the staging |
+| A switch behind the floor collected the only tombstone (excuse 7, but avoidable) | a deleted address returned | it keeps its tombstones until the sweep |
+| BFD renewed the lease of a route however long that stayed in the stream | a deleted address returned | a route expires after the retention |
+| A migrated managed VM had the previous number plus one, so a new record could be below the floor | an acknowledged move was discarded | the API uses the wall clock; see below |
+| A left table was not offered while a reflector that held it seemed connected | a step back across a leave | see below |
+
+## Open
+
+- **Old numbers.** `retention.routed` protects a route with an old number only in the process that accepted it. A restart with the kept disk, a relay to a second empty reflector,
+  or a switch with the only copy still loses it. It needs a reflector that has lost its disk and is cut off from every floor, and a rack that announces a number older than the retention.
+  `IncrementsSequence` with `Walk` shows it in about 1 of 30,000 walks. The proposed fix: a switch makes the rack raise such a number.
+- **Left tables.** `-run Walks/chain -walks 1 -walk-seed 11630` fails while `appendLeftOffers` requires that no holder is connected. Without that condition, 210,000 walks with leaves passed.
+
+## Limits, and wrong guesses
+
+- One address cannot show a defect between chunks of an answer, between tenant segments, or in bindings.
+- Skipping ends at the instant at which a path returns, and a holder that was excused once stays excused. The promise is stricter: 200 ms and two round trips before the answer.
+- With `Unbounded`, the output of one input arrives as a whole. Only a preemption splits it.
+- The first walk chose uniformly among all steps. It found nothing in 8,700 walks. Choosing a kind of event by weights of each walk's own, mostly
+  in idle states, found the first defect within 20 s.
+- The hosts and the oracle gave false alarms too: a route that stayed unacknowledged for two retentions, a session that stayed suspended for ever, a disk from a history that an earlier crash had
+  discarded, and a later floor taken for a collection that every node had forgotten. `Client.IsComplete` changes state, so calling it outside the replayed inputs made a replay diverge.
