@@ -50,9 +50,9 @@ type Client struct {
 	host   ClientHost
 	feeds  []*Feed
 	floor  fabric.Timestamp
-	// staged holds the imports that wait for a whole copy. isReviewDue means that one may be ready to ask or commit.
-	staged      []*Import
-	isReviewDue bool
+	// staged holds the imports that wait for a whole copy. Those of changed, or all with isReviewDue, may be ready to ask or commit.
+	staged, changed []*Import
+	isReviewDue     bool
 	// sweepAt is the earliest staging.sweepAt, or zero.
 	sweepAt fabric.Instant
 	// verifyingUntil is zero unless the answers to markers wait for verifyWithheld.
@@ -78,7 +78,9 @@ type Import struct {
 	// verifiedAt is the time before which the table has had every tombstone.
 	verifiedAt fabric.Timestamp
 	staging    *staging
-	isComplete bool
+	// stagedIndex is the position in Client.staged, while staging is set.
+	stagedIndex int32
+	isComplete  bool
 }
 
 // NewClient returns a replica without feeds or imports.

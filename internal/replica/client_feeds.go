@@ -258,7 +258,7 @@ func (f *Feed) completeSegment(answered wire.SegmentDigest) {
 	}
 	imported.subscribed |= f.bit
 	if st := imported.staging; st != nil && kind == joinRequest && st.asked&f.bit != 0 {
-		st.answered, st.verifiedAt, f.client.isReviewDue = st.answered|f.bit, max(st.verifiedAt, f.verifiedAt), true
+		st.answered, st.verifiedAt, f.client.changed = st.answered|f.bit, max(st.verifiedAt, f.verifiedAt), append(f.client.changed, imported)
 		if answered.Digest == st.table.GetRootDigest() {
 			st.equal |= f.bit
 		}

@@ -33,7 +33,7 @@ type staging struct {
 
 func (c *Client) startStaging(imported *Import) {
 	imported.staging = &staging{table: table.NewSegment(imported.VNI())}
-	c.staged, c.isReviewDue = append(c.staged, imported), true
+	imported.stagedIndex, c.staged, c.changed = int32(len(c.staged)), append(c.staged, imported), append(c.changed, imported)
 }
 
 // GetStaged returns what the feeds have sent of mac during a join. It may be older than the complete table's record.
@@ -82,7 +82,11 @@ func (c *Client) Advance(now fabric.Instant) {
 	if now >= c.verifyingUntil {
 		c.verifyingUntil = 0
 	}
-	if !c.isReviewDue && (c.sweepAt == 0 || now < c.sweepAt) {
+	reviewed := c.changed
+	if c.isReviewDue || c.sweepAt != 0 && now >= c.sweepAt {
+		reviewed, c.isReviewDue, c.sweepAt = slices.Clone(c.staged), false, 0
+	}
+	if c.changed = nil; len(reviewed) == 0 {
 		return
 	}
 	var answering, prompt feedMask
@@ -98,23 +102,22 @@ func (c *Client) Advance(now fabric.Instant) {
 			preferred = f
 		}
 	}
-	staged := c.staged
-	c.staged, c.isReviewDue, c.sweepAt = nil, false, 0
-	staged = slices.DeleteFunc(staged, func(imported *Import) bool {
+	for _, imported := range reviewed {
 		st := imported.staging
+		if st == nil {
+			continue
+		}
 		if !c.isCovered(st.answered) || imported.isComplete && st.answered&^answering != 0 {
 			st.sweepAt = 0
 		} else if !imported.isComplete || c.isSweepDue(now, imported) {
 			c.commitStaging(now, imported)
-			return true
+			continue
 		}
 		if preferred != nil && (st.asked&answering == 0 || st.asked&prompt == 0 && prompt != 0) {
 			c.askFeeds(imported, preferred.bit)
 		}
 		c.askFeeds(imported, answering&c.findUncovered(st.asked&answering))
-		return false
-	})
-	c.staged = append(staged, c.staged...)
+	}
 }
 
 func (c *Client) askFeeds(imported *Import, mask feedMask) {
@@ -127,7 +130,9 @@ func (c *Client) askFeeds(imported *Import, mask feedMask) {
 }
 
 func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
-	st, isJoin := imported.staging, !imported.isComplete
+	st, isJoin, last := imported.staging, !imported.isComplete, c.staged[len(c.staged)-1]
+	last.stagedIndex, c.staged[imported.stagedIndex] = imported.stagedIndex, last
+	c.staged = slices.Delete(c.staged, len(c.staged)-1, len(c.staged))
 	imported.staging, imported.verifiedAt, imported.isComplete = nil, st.verifiedAt, true
 	if isJoin {
 		imported.Segment, imported.confirmed = st.table, st.equal
