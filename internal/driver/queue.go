@@ -2,6 +2,7 @@ package driver
 
 import (
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,9 @@ const (
 	maxRetainedBytes  = 8 << 10
 	maxRetainedChunks = 16
 )
+
+// largeChunks recycles the buffers of a bulk transfer, whose garbage would otherwise be as large as the transfer.
+var largeChunks = sync.Pool{New: func() any { return new([maxCopyChunk]byte) }}
 
 type chunk struct {
 	data     []byte
@@ -38,6 +42,9 @@ func (queue *outputQueue) appendCopy(data []byte) {
 		queue.chunks = append(queue.chunks, chunk{data: queue.spare})
 		queue.spare = nil
 		last++
+	}
+	if tail := &queue.chunks[last]; cap(tail.data) < maxCopyChunk && len(tail.data)+len(data) > maxRetainedBytes && len(data) <= maxCopyChunk {
+		tail.data = append(largeChunks.Get().(*[maxCopyChunk]byte)[:0], tail.data...) //nolint:errcheck,forcetypeassert // The pool holds one type.
 	}
 	queue.chunks[last].data = append(queue.chunks[last].data, data...)
 	queue.size += len(data)
@@ -74,6 +81,8 @@ func (queue *outputQueue) consumeBytes(count int) {
 		writtenCount++
 		if !next.isShared && cap(next.data) <= maxRetainedBytes {
 			queue.spare = next.data[:0]
+		} else if !next.isShared && cap(next.data) == maxCopyChunk {
+			largeChunks.Put((*[maxCopyChunk]byte)(next.data[:maxCopyChunk]))
 		}
 	}
 	queue.chunks = slices.Delete(queue.chunks, 0, writtenCount)
