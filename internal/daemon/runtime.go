@@ -36,6 +36,8 @@ func TuneRuntime(role admin.Role) {
 	case admin.RoleRack:
 		threadCount = min(threadCount, 2)
 	case admin.RoleReflector:
+		// The loop, the store and two writers. Each collection would wake a thread per core, and wait for all of them.
+		threadCount = min(threadCount, 4)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(threadCount)
@@ -49,11 +51,17 @@ func TuneRuntime(role admin.Role) {
 }
 
 func keepHeadroomConstant() {
-	current := defaultGCPercent
+	current, previousBytes := defaultGCPercent, uint64(0)
 	notifyAfterEachCollection(func() {
 		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(live)
-		if percent := computeSwitchGCPercent(live[0].Value.Uint64()); percent != current {
+		liveBytes := live[0].Value.Uint64()
+		percent := computeSwitchGCPercent(liveBytes)
+		if liveBytes > previousBytes+switchGCHeadroom/2 {
+			// A table is arriving, so a collection would find little garbage.
+			percent = defaultGCPercent
+		}
+		if previousBytes = liveBytes; percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
 		}
