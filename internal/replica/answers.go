@@ -50,6 +50,8 @@ type answerSource struct {
 	changes iter.Seq[table.Change]
 	// withheldBelow is the floor if the table is behind it, and else zero.
 	withheldBelow fabric.Timestamp
+	// isPartial means that the answer may lack a record of the last offer. It then describes an empty table.
+	isPartial bool
 }
 
 func (l *link) addTransfers(subscriptions []wire.Subscription) error {
@@ -140,7 +142,9 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 		bindings := slices.DeleteFunc(c.bindings[firstBinding:], func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
 		c.addresses, c.bindings = c.addresses[:firstAddress+len(addresses)], c.bindings[:firstBinding+len(bindings)]
 	}
-	if isDone {
+	if isDone && source.isPartial {
+		c.complete.Segments = append(c.complete.Segments, wire.SegmentDigest{VNI: t.vni})
+	} else if isDone {
 		c.complete.Segments = append(c.complete.Segments, s.summarize())
 	}
 	return isDone

@@ -75,6 +75,8 @@ type Import struct {
 	subscribed, confirmed feedMask
 	// offered has the feeds that were offered the table since it became unconfirmed, and queued those with it in Feed.unsent.
 	offered, queued feedMask
+	// unswept has the feeds that were offered the table since the last sweep.
+	unswept feedMask
 	// verifiedAt is the time before which the table has had every tombstone.
 	verifiedAt fabric.Timestamp
 	staging    *staging

@@ -174,6 +174,7 @@ func (f *Feed) sendCopies(isFlush bool) {
 			}
 		}
 		if (imported.confirmed|imported.offered)&f.bit == 0 && !imported.IsEmpty() {
+			imported.unswept |= f.bit
 			imported.offered, offer.Segments = imported.offered|f.bit, append(offer.Segments, imported.summarize())
 		}
 	}
@@ -197,9 +198,9 @@ func (f *Feed) SendAnswers() (cost int) {
 	f.stateFloor()
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
 		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {
-			source.segment = c.left.find(vni)
-		} else if source.segment = &imported.Table; c.isBehind(imported) {
-			source.withheldBelow = c.floor
+			source = answerSource{segment: c.left.find(vni), isPartial: true}
+		} else if source = (answerSource{segment: &imported.Table, isPartial: imported.unswept&f.bit == 0}); c.isBehind(imported) {
+			source.withheldBelow, source.isPartial = c.floor, true
 		}
 		return source
 	})

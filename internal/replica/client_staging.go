@@ -140,7 +140,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
 		c.host.InstallTable(now, imported)
 	} else {
-		st.equal = 0
+		st.equal, imported.unswept = 0, 0
 		c.sweep(now, imported, &st.table)
 	}
 	for _, f := range c.feeds {

@@ -33,6 +33,11 @@ type Table struct {
 	// puller is the link that is sending a large part of the table. waiters would mostly send the same.
 	puller  *link
 	waiters []*link
+	// merged holds the root digests of the latest switches' tables that a reflector has pulled. Most switches
+	// offer one of these, which needs no request although this table has changed since.
+	merged []uint64
+	// hasBeenPulled means that some link has been the puller.
+	hasBeenPulled bool
 }
 
 func (s *Table) summarize() wire.SegmentDigest {
@@ -43,6 +48,8 @@ func (s *Table) summarize() wire.SegmentDigest {
 type link struct {
 	owner      linkOwner
 	parameters *tuning.Parameters
+	// isCopySource means that the peer is a switch. The first of them to be pulled stands for most others.
+	isCopySource bool
 	// incarnation is the peer's, from its last Introduction. cursor is this replica's position in its log.
 	incarnation wire.Incarnation
 	cursor      wire.Cursor

@@ -17,7 +17,12 @@ type pull struct {
 	next, sent requestKind
 	// generation is the link's at the oldest cause of this pull, and offerGeneration at the oldest that needs the next request.
 	generation, offerGeneration uint64
+	// sentDigest is that of the offer which the outstanding request follows, or zero.
+	sentDigest uint64
 }
+
+// maxMergedCount bounds Table.merged.
+const maxMergedCount = 8
 
 type requestKind uint8
 
@@ -48,10 +53,15 @@ func (l *link) deletePull(vni fabric.VNI) {
 	}
 }
 
+// covers reports whether s has everything that offer describes.
+func (s *Table) covers(offer wire.SegmentDigest) bool {
+	return offer.Digest == s.GetRootDigest() || offer.RecordCount == 0 || slices.Contains(s.merged, offer.Digest)
+}
+
 // addOffer starts a pull unless s has everything that offer describes.
 func (l *link) addOffer(s *Table, offer wire.SegmentDigest) {
 	p, isPulling := l.pulls[offer.VNI]
-	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && (isEqual || offer.RecordCount == 0) {
+	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && s.covers(offer) {
 		l.owner.resolveOffer(s, isEqual)
 		return
 	}
@@ -92,7 +102,7 @@ func (l *link) sendRequests() {
 			digests = s.AppendDigests(digests, wire.MaxDigestCount)
 			subscription.Digests, subscription.BindingDigests = digests[start:], s.Bindings.GetDigests()
 		}
-		l.pulls[vni], request.Subscriptions = pull{sent: max(p.next, repairRequest), generation: p.generation}, append(request.Subscriptions, subscription)
+		l.pulls[vni], request.Subscriptions = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest}, append(request.Subscriptions, subscription)
 	}
 	if l.queue = nil; len(request.Subscriptions) > 0 {
 		l.transport.Send(&request)
@@ -101,7 +111,7 @@ func (l *link) sendRequests() {
 
 // admitOffer reports whether offer needs a request now. Otherwise it ends the pull, or makes it wait for another link's.
 func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
-	if isEqual := offer.Digest == s.GetRootDigest(); isEqual || offer.RecordCount == 0 {
+	if isEqual := offer.Digest == s.GetRootDigest(); s.covers(offer) {
 		l.deletePull(offer.VNI)
 		l.owner.resolveOffer(s, isEqual)
 		return false
@@ -110,7 +120,8 @@ func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
 		s.waiters = append(s.waiters, l)
 		return false
 	}
-	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount {
+	if int(offer.RecordCount)-s.CountRecords() > l.parameters.ExclusivePullCount || l.isCopySource && !s.hasBeenPulled {
+		s.hasBeenPulled = true
 		s.puller = l
 	}
 	return true

@@ -71,7 +71,7 @@ func (set bitSet) remove(index uint32) {
 
 // AddPeer adds a peer without a session.
 func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector bool) *Peer {
-	p := &Peer{server: s, isReflector: isReflector}
+	p := &Peer{link: link{isCopySource: !isReflector}, server: s, isReflector: isReflector}
 	p.owner, p.parameters, p.source = p, s.config.Parameters, s.Tracker.AddSource(now, id, isReflector, p)
 	if s.peers = append(s.peers, p); isReflector {
 		s.reflectors = append(s.reflectors, p)
@@ -176,7 +176,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		return p.receiveOffer(message)
 	case *wire.SegmentsComplete:
 		for _, answered := range message.Segments {
-			p.completePull(answered.VNI)
+			p.completeSegment(answered)
 		}
 		s.hasRequests = true
 	case *wire.Progress:
@@ -192,6 +192,16 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		s.Tracker.ReceiveAcknowledgement(p.source, message.ID, p.generation)
 	}
 	return nil
+}
+
+// completeSegment follows an answer. Unless it describes an empty table, a switch's has all of its last offer.
+func (p *Peer) completeSegment(answered wire.SegmentDigest) {
+	pulled := p.pulls[answered.VNI]
+	if digest := pulled.sentDigest; p.completePull(answered.VNI) != noRequest && p.isCopySource && digest != 0 && !pulled.hasOffer && answered.RecordCount != 0 {
+		if s := p.findSegment(answered.VNI); !slices.Contains(s.merged, digest) {
+			s.merged = append(s.merged[max(0, len(s.merged)+1-maxMergedCount):], digest)
+		}
+	}
 }
 
 func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introduction) error {

@@ -88,7 +88,8 @@ func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
 	}
 	s.host.CloseSessions(now)
 	for _, vni := range s.ListVNIs() {
-		segment := s.GetTable(vni)
+		segment := s.segments.Get(vni)
+		segment.merged = nil
 		segment.DeleteFunc(s.makeDeleter(now, isOld))
 		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, floor) }))
 	}
