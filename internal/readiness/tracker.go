@@ -139,6 +139,9 @@ func (t *Tracker) GetMeshFlushTime() fabric.Instant {
 // HasRecovered reports whether the first round has finished.
 func (t *Tracker) HasRecovered() bool { return t.completedAt != 0 }
 
+// HasRounds reports whether this reflector or another waits for a round.
+func (t *Tracker) HasRounds() bool { return len(t.rounds) > 0 || t.completeUntil < t.requiredAt }
+
 // IsComplete reports whether the table has everything that any source had at since and at this reflector's
 // start, apart from the sources that are skipped now.
 func (t *Tracker) IsComplete(since fabric.Instant) bool {

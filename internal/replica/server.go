@@ -164,14 +164,18 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 // Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
 // whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
-	for ; s.hasRequests; s.hasRequests = slices.ContainsFunc(s.peers, (*Peer).hasRequests) {
+	// The mesh gets a burst of routes by the log, so its offers can wait, unless a switch waits for a round.
+	isMeshDeferred := s.hasRequests && s.isInBurst(now) && s.unlogged.routedAt >= s.unlogged.startedAt && !s.Tracker.HasRounds()
+	isReady := func(p *Peer) bool { return p.hasRequests() && (!p.isReflector || !isMeshDeferred) }
+	for ; s.hasRequests; s.hasRequests = slices.ContainsFunc(s.peers, isReady) {
 		for _, p := range s.peers {
-			if p.hasRequests() {
+			if isReady(p) {
 				p.stateFloor()
 				p.sendRequests()
 			}
 		}
 	}
+	s.hasRequests = isMeshDeferred
 	s.advanceVerification(now)
 	if s.Tracker.Advance(now) {
 		for _, p := range s.peers {

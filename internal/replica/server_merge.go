@@ -8,13 +8,18 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
+// quietTimeDivisor is the length of a burst over that of the gap which ends it.
+const quietTimeDivisor = 24
+
 // unloggedChanges counts the new records that came too fast for the log. Peers get an Offer instead.
 type unloggedChanges struct {
 	// count starts at 1, so that a cursor with zero is owed every tenant segment.
 	count uint64
-	// A burst lasts from startedAt until OfferQuietTime after latestAt.
+	// A burst lasts from startedAt until getQuietTime after latestAt.
 	startedAt, latestAt fabric.Instant
-	creations, copies   fabric.TokenBucket
+	// routedAt is the latest unlogged change that was no copy.
+	routedAt          fabric.Instant
+	creations, copies fabric.TokenBucket
 	// byRack keeps one rack's burst from delaying the new addresses of another.
 	byRack table.Index[fabric.RackID, fabric.TokenBucket]
 }
@@ -42,21 +47,39 @@ func (s *Server) admitCreation(now fabric.Instant, rack fabric.RackID, isBulk bo
 	return charge(bucket, parameters.RackCreationRate, parameters.CreationBurstTime)
 }
 
+// getQuietTime returns the time without an unlogged change that ends the burst. A long one has longer gaps, and costs more to repeat.
+func (s *Server) getQuietTime() time.Duration {
+	return max(s.config.Parameters.OfferQuietTime, s.unlogged.latestAt.Sub(s.unlogged.startedAt)/quietTimeDivisor)
+}
+
+func (s *Server) isInBurst(now fabric.Instant) bool {
+	u := &s.unlogged
+	return u.latestAt != 0 && now.Sub(u.latestAt) < s.getQuietTime() && now.Sub(u.startedAt) < s.config.Parameters.MaxOfferDelay
+}
+
 // isBursting reports whether the switch is a source of a burst that goes on. Its requests wait for the end,
 // because an answer now would have to be repeated then.
 func (p *Peer) isBursting(now fabric.Instant) bool {
-	u := &p.server.unlogged
-	return now.Sub(u.latestAt) < p.parameters.OfferQuietTime && now.Sub(u.startedAt) < p.parameters.MaxOfferDelay && p.burstAt >= u.startedAt
+	return p.burstAt >= p.server.unlogged.startedAt && p.server.isInBurst(now)
+}
+
+// recordRouteSource follows a route of rack. On a standby feed that is a repeat, so it cannot ask admitCreation.
+func (p *Peer) recordRouteSource(now fabric.Instant, rack fabric.RackID) {
+	if bucket := p.server.unlogged.byRack.Get(rack); bucket != nil && fabric.Instant(*bucket).Sub(now) > p.parameters.CreationBurstTime {
+		p.burstAt = now
+	}
 }
 
 // recordChange puts added into the log, or makes its tenant segment due for an Offer. The mesh still gets a
 // switch's route by the log, because it has no other source.
 func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added change, rack fabric.RackID, isNew, isBulk bool) (isLogged bool) {
 	if isNew && !s.admitCreation(now, rack, isBulk) {
-		if now.Sub(s.unlogged.latestAt) >= s.config.Parameters.OfferQuietTime {
+		if !s.isInBurst(now) {
 			s.unlogged.startedAt = now
 		}
-		s.unlogged.count++
+		if s.unlogged.count++; !isBulk {
+			s.unlogged.routedAt = now
+		}
 		segment.unloggedCount, s.unlogged.latestAt, added.isMeshOnly = s.unlogged.count, now, true
 		if added.origin != nil || isBulk {
 			return false
@@ -122,9 +145,8 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			s.recordRoute(now, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
-			unloggedCount := s.unlogged.count
-			if s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk); isRoute && s.unlogged.count != unloggedCount {
-				p.burstAt = now
+			if s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk); isRoute {
+				p.recordRouteSource(now, record.Rack)
 			}
 		} else if !record.IsWithdrawn() {
 			p.hasDropped, s.hasRequests = true, true

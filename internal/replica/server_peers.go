@@ -46,7 +46,7 @@ type peerSession struct {
 	readiness wire.Readiness
 	// copyEpochCount counts the values of readiness.CopyEpoch.
 	copyEpochCount uint32
-	// burstAt is when a route of the switch was last left out of the log.
+	// burstAt is when the switch last sent a route of a rack whose new addresses are not logged.
 	burstAt fabric.Instant
 	// hasDropped means that a record since the last call of TakeDropped was not merged.
 	hasDropped bool

@@ -87,7 +87,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	if st.owedSince == 0 {
 		st.owedSince = now
 	}
-	quietTime, maxDelay := p.parameters.OfferQuietTime, p.parameters.MaxOfferDelay
+	quietTime, maxDelay := s.getQuietTime(), p.parameters.MaxOfferDelay
 	if isStandby {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
