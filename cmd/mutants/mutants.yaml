@@ -29,9 +29,14 @@
   violation: isolated_drops
 - name: delivery-changes-the-tenant-segment
   file: internal/edge/unicast.go
-  old: "s.deliver(l, p.VNI, p.Frame)"
-  new: "s.deliver(l, p.VNI+1, p.Frame)"
+  old: "{VNI: p.VNI, CopyID: p.CopyID"
+  new: "{VNI: p.VNI + 1, CopyID: p.CopyID"
   violation: late_failovers
+- name: released-copy-returns-to-the-old-rack
+  file: internal/edge/migration.go
+  old: "p.Rack, p.IsForced = target, true"
+  new: "p.IsForced = true"
+  violation: duplicates
 
 # Election
 - name: election-prefers-the-lowest-weight

@@ -77,13 +77,21 @@ type DetachRequest struct {
 	IsMigration bool `json:"migration,omitempty"`
 }
 
+// DepartureRequest tells a VM's rack of the destination of its migration.
+type DepartureRequest struct {
+	VMName
+	TargetRack fabric.RackID `json:"to_rack"`
+}
+
 // The operations of a rack process outside a lab.
 const (
-	AttachVM   Operation[VM, VM]                = "/v1/vm/attach"
-	ActivateVM Operation[VMName, VM]            = "/v1/vm/activate"
-	DetachVM   Operation[DetachRequest, VM]     = "/v1/vm/detach"
-	ListVMs    Operation[VMFilter, []VMStatus]  = "/v1/vm/list"
-	WaitForVM  Operation[WaitRequest, VMStatus] = "/v1/vm/wait"
+	AttachVM         Operation[VM, VM]                = "/v1/vm/attach"
+	ActivateVM       Operation[VMName, VM]            = "/v1/vm/activate"
+	PrepareDeparture Operation[DepartureRequest, VM]  = "/v1/vm/prepare"
+	PauseVM          Operation[VMName, VM]            = "/v1/vm/pause"
+	DetachVM         Operation[DetachRequest, VM]     = "/v1/vm/detach"
+	ListVMs          Operation[VMFilter, []VMStatus]  = "/v1/vm/list"
+	WaitForVM        Operation[WaitRequest, VMStatus] = "/v1/vm/wait"
 )
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.

@@ -48,6 +48,14 @@ func (process *process) startVMService(host *rack.Host) (stop func(), err error)
 		return service.detachVM(request)
 	})
 	admin.ActivateVM.Handle(process.admin, service.activateVM)
+	admin.PrepareDeparture.Handle(process.admin, func(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+		return service.changeVM(request.VMName, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+			return host.PrepareDeparture(now, id, key, request.TargetRack)
+		})
+	})
+	admin.PauseVM.Handle(process.admin, func(_ context.Context, name admin.VMName) (admin.VM, error) {
+		return service.changeVM(name, host.PauseVM)
+	})
 	admin.WaitForVM.Handle(process.admin, service.waitForVM)
 	handleQuery(process, admin.ListVMs, service.listVMs)
 
@@ -237,17 +245,22 @@ func (service *vmService) detachVM(request admin.DetachRequest) (admin.VM, error
 func (service *vmService) activateVM(_ context.Context, name admin.VMName) (admin.VM, error) {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
-	vm, err := callOnLoop(service.process, func(now fabric.Instant) (admin.VM, error) {
-		if err := service.host.ActivateVM(now, name.Rack, name.GetKey()); err != nil {
+	vm, err := service.changeVM(name, service.host.ActivateVM)
+	if err != nil {
+		return vm, err
+	}
+	return vm, service.saveVM(name)
+}
+
+// changeVM calls change on the loop, and returns the VM as it is then.
+func (service *vmService) changeVM(name admin.VMName, change func(fabric.Instant, fabric.RackID, fabric.Key) error) (admin.VM, error) {
+	return callOnLoop(service.process, func(now fabric.Instant) (admin.VM, error) {
+		if err := change(now, name.Rack, name.GetKey()); err != nil {
 			return admin.VM{}, err
 		}
 		status, err := service.host.GetVM(name.Rack, name.GetKey())
 		return service.describeVM(&status).VM, err
 	})
-	if err != nil {
-		return vm, err
-	}
-	return vm, service.saveVM(name)
 }
 
 // describeVM runs on the loop.

@@ -12,6 +12,8 @@ type Counters struct {
 	Delivered  uint64 `json:"delivered"`
 	Tunneled   uint64 `json:"tunneled"`
 	Redirected uint64 `json:"redirected"`
+	// CopiesReleased counts the retained frames that were sent to the next rack of a migrating VM.
+	CopiesReleased uint64 `json:"copies_released"`
 	// Detours counts the frames sent through a relay, and PathRequests the requests of path searches.
 	Detours      uint64 `json:"detours"`
 	PathRequests uint64 `json:"path_requests"`

@@ -251,19 +251,20 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 
 // deliver sends a frame into the rack.
 func (s *Switch) deliver(l *link, vni fabric.VNI, frame []byte) {
-	s.deliverMarked(l, vni, frame, false)
+	s.sendLinkFrame(l, &packet.Packet{VNI: vni, Frame: frame})
 }
 
-// deliverMarked also sets packet.Packet.IsSuperseded.
-func (s *Switch) deliverMarked(l *link, vni fabric.VNI, frame []byte, isSuperseded bool) {
-	if !l.isPermitted(vni) {
+// sendLinkFrame is deliver for a frame with further fields. It sets the kind and the rack of p.
+func (s *Switch) sendLinkFrame(l *link, p *packet.Packet) {
+	if !l.isPermitted(p.VNI) {
 		s.drops[node.DropSegmentDenied]++
 		return
 	}
 	if l.capture != nil {
-		s.captureFrame(l, vni, frame)
+		s.captureFrame(l, p.VNI, p.Frame)
 	}
-	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkFrame, Rack: l.Rack, VNI: vni, IsSuperseded: isSuperseded, Frame: frame})
+	p.Kind, p.Rack = packet.KindLinkFrame, l.Rack
+	s.send(node.DataChannel, l.Address, p)
 }
 
 func (s *Switch) queueVerdict(l *link, verdict packet.Verdict) {

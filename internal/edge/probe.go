@@ -117,7 +117,7 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	isSuperseded := t.purpose == purposeReclaim && record.Location() != fabric.NoRack && record.Rack != t.rack
 	for index := range count {
 		s.frame = packet.AppendProbe(s.frame[:0], getProbe(index), t.MAC, t.ip)
-		s.deliverMarked(t.link, t.VNI, s.frame, isSuperseded)
+		s.sendLinkFrame(t.link, &packet.Packet{VNI: t.VNI, IsSuperseded: isSuperseded, Frame: s.frame})
 	}
 	s.probeFurtherIPs(t, count, getProbe)
 	if s.counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == len(roundIntervals)-1 {

@@ -70,15 +70,16 @@ type Switch struct {
 	learner    learner
 	advertiser advertiser
 	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
-	unrelayed []fabric.Address
-	prober    prober
-	aging     aging
-	paths     pathState
-	held      holdQueue
-	flood     floodScratch
-	flows     flowCache
-	oversize  mtu.Reporter
-	frozen    map[localKey]frozenAddress
+	unrelayed  []fabric.Address
+	prober     prober
+	aging      aging
+	paths      pathState
+	held       holdQueue
+	migrations migrationTable
+	flood      floodScratch
+	flows      flowCache
+	oversize   mtu.Reporter
+	frozen     map[localKey]frozenAddress
 
 	addressLatency, withdrawalLatency node.LatencyHistogram
 
@@ -109,6 +110,7 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		Racks: &s.localRacks, ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.parameters,
 	}, replicaHost{s})
 	s.epoch = uint32(packet.Mix(uint64(environment.WallClock))) | 1
+	s.migrations.copies = packet.NewCopyBuffer(environment.Seed ^ uint64(environment.WallClock))
 	s.aging.phase = s.random.Float64()
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured)
@@ -137,7 +139,8 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropMalformed]++
 		return
 	}
-	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindSilence || p.Kind == packet.KindPathReply && p.Sender == 0 {
+	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindSilence || p.Kind == packet.KindMigration ||
+		(p.Kind == packet.KindPathReply || p.Kind == packet.KindNack) && p.Sender == 0 {
 		s.receiveFromLink(now, from, p)
 	} else {
 		s.receiveFromTunnel(now, from, p)
@@ -190,6 +193,10 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		l.delay.receiveReply(now, p.RequestedAt, s.config.BFDInterval)
 	case p.Kind == packet.KindSilence:
 		s.receiveSilence(now, l, p)
+	case p.Kind == packet.KindMigration:
+		s.receiveMigration(now, l, p)
+	case p.Kind == packet.KindNack:
+		s.routeNack(now, p.CopyID, p.Target)
 	case p.Kind == packet.KindAnnouncements:
 		s.receiveAnnouncements(now, l, p)
 	case s.isOversize(p.Frame):
@@ -239,6 +246,10 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.receivePathReply(now, sender, p)
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, sender, p)
+	case packet.KindNack:
+		if p.CopyID.Switch == s.config.RouterID {
+			s.routeNack(now, p.CopyID, p.Target)
+		}
 	case packet.KindFailureNotice:
 		s.receiveFailureNotice(now, p.Suspect)
 	case packet.KindRouteRelay:
@@ -299,6 +310,7 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.advanceReplica(now)
 	s.expireSearches(now)
 	s.releaseHeld(now)
+	s.expireMigrations(now)
 	deadline = min(deadline, s.advanceEchoes(now, allowance), s.continueFloods(now))
 	deadline = min(deadline, s.signalLinks(now, allowance), s.requestFloodLeases(now))
 	s.advanceAging(now)

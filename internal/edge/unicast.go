@@ -80,14 +80,18 @@ func (s *Switch) getDestinationRack(record *fabric.Address) fabric.RackID {
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	s.reportBadLink(now, sender, p.Rack)
-	if s.updateDestination(p); !s.receiveVerificationRequest(now, p) {
+	addressed := p.Rack
+	if s.updateDestination(p); p.CopyID.Switch != 0 && p.Rack != addressed {
+		// The copy is at one of the two racks, and unlike p it can reach any switch of the new one.
+		s.routeNack(now, p.CopyID, p.Rack)
+	} else if !s.receiveVerificationRequest(now, p) {
 		s.forwardUnicast(now, p, now)
 	}
 }
 
 // updateDestination overrides the rack of p if this switch has a newer record.
 func (s *Switch) updateDestination(p *packet.Packet) {
-	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable {
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !p.IsForced {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Sequence > p.Sequence && !record.IsWithdrawn() {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 		}
@@ -103,6 +107,8 @@ func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt 
 func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, arrivedAt fabric.Instant) {
 	rack := r.rack
 	switch {
+	case (p.CopyID.Switch != 0 || len(s.migrations.byKey) > 0) && s.interceptMigratingFrame(now, p):
+		return
 	case p.Rack == p.SourceRack:
 		s.dropUnicast(now, p, node.DropSplitHorizon)
 		return
@@ -177,7 +183,7 @@ func (s *Switch) isLastKnownPath(m *member) bool { return m.isNextHop || m.usedU
 // revertDestination drops p, unless the switch is cut off and its own record names another rack than the sender's
 // newer one. That is its last known path, and the VM may have returned there.
 func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
-	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !s.isOnline {
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !s.isOnline && !p.IsForced {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 			s.forwardUnicast(now, p, now)
@@ -195,7 +201,7 @@ func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason 
 func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
 	s.observer.ObserveUnicast(now, p.Frame, p.Rack, s.config.RouterID)
 	s.counters.Delivered++
-	s.deliver(l, p.VNI, p.Frame)
+	s.sendLinkFrame(l, &packet.Packet{VNI: p.VNI, CopyID: p.CopyID, Frame: p.Frame})
 }
 
 // selectNextHop spreads flows over the rack's remote next hops. It returns nil if there is none.

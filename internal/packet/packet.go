@@ -21,8 +21,10 @@
 //	FailureNotice   sender(4) suspect(4)                                           none
 //	FloodLease      rack(4) requested(8)                                           none
 //	Silence         rack(4) requested(8) silence(20)                               none
+//	Migration       rack(4) target(4) VNI(4) MAC(6) padding(2)                     none
+//	Nack            sender(4) rack(4) target(4) copy ID(16)                        none
 //
-// LinkFrame, ProbeRelay and Announcements may end their fields with a Presence. On a link, a PathRequest
+// LinkFrame, ProbeRelay and Announcements may add a Presence to their fields, and LinkFrame and Unicast then a CopyID. On a link, a PathRequest
 // has the epoch in place of the ingress.
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
@@ -39,10 +41,10 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
-	// IsRedirected, Sender, EchoToken, Frame.
+	// IsRedirected, IsForced, Sender, EchoToken, CopyID, Frame.
 	KindUnicast
 	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
 	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
@@ -76,6 +78,10 @@ const (
 	KindFloodLease
 	// KindSilence asks a rack how long a MAC has been silent, and returns as the answer: Rack, RequestedAt, Silence.
 	KindSilence
+	// KindMigration tells a switch that a VM will move from or to its rack: Rack, Key, Target.
+	KindMigration
+	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, and Rack on a link or else Sender.
+	KindNack
 )
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
@@ -150,6 +156,8 @@ var headerSizes = [...]int{
 	KindFailureNotice: prefixSize + 8,
 	KindFloodLease:    prefixSize + 12,
 	KindSilence:       prefixSize + 12 + silenceSize,
+	KindMigration:     prefixSize + 8 + migrationKeySize,
+	KindNack:          prefixSize + 12 + copyIDSize,
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -178,7 +186,8 @@ type Packet struct {
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
 	IsRedirected bool
-	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
+	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder, and a unicast
+	// that may enter no other rack than Rack.
 	IsForced bool
 	// IsRelayed lets the receiver pass a path request on, and marks a path reply that was passed back.
 	IsRelayed bool
@@ -189,6 +198,10 @@ type Packet struct {
 	// Rack is the rack of the link, or the destination of KindUnicast.
 	Rack       fabric.RackID
 	SourceRack fabric.RackID
+	// Target is the rack to which the VM with Key migrates.
+	Target fabric.RackID
+	Key    fabric.Key
+	CopyID CopyID
 	// Ingress is the switch that received the frame from SourceRack, or that started a path request.
 	Ingress fabric.RouterID
 	// Sender is the switch that sent this datagram.
@@ -237,6 +250,10 @@ func Append(buffer []byte, packet *Packet) []byte {
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
 	case KindSilence:
 		return appendSilence(binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt)), &packet.Silence)
+	case KindMigration:
+		return appendMigration(buffer, packet)
+	case KindNack:
+		return appendNack(buffer, packet)
 	case KindFloodLease:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.RequestedAt))
 	case KindFailureNotice:
@@ -252,6 +269,9 @@ func Append(buffer []byte, packet *Packet) []byte {
 	case KindVerdicts:
 		return appendVerdicts(appendUint32(buffer, packet.Rack), packet.Verdicts)
 	}
+	if packet.hasCopyID() {
+		buffer = appendCopyID(buffer, &packet.CopyID)
+	}
 	return append(buffer, packet.Frame...)
 }
 
@@ -261,6 +281,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		headerSize += 4 * len(packet.Racks)
 	} else if packet.hasPresence() {
 		headerSize += presenceSize
+	}
+	if packet.hasCopyID() {
+		headerSize += copyIDSize
 	}
 	optionWords := uint64(headerSize-geneveHeaderSize) / 4
 	geneve := optionWords<<56 | (geneveControl|geneveCritical)<<48 | protocolControl<<32
@@ -279,7 +302,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 func getFlagMask(kind Kind) byte {
 	return [len(headerSizes)]byte{
 		KindLinkFrame: flagManaged | flagRepeat | flagSuperseded, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
-		KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+		KindUnicast: flagRedirected | flagForced, KindBroadcast: flagRedirected | flagForced,
 		KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 	}[kind]
 }
@@ -320,7 +343,7 @@ func Decode(payload []byte, packet *Packet) error {
 			return ErrValue
 		}
 	}
-	if size := headerSizes[packet.Kind]; packet.Kind.mayHavePresence() && headerSize > size && !decodePresence(payload[size:], &packet.Presence) {
+	if size := headerSizes[packet.Kind]; headerSize > size && packet.Kind != KindBroadcast && !decodeOptionalFields(payload[size:headerSize], packet) {
 		return ErrValue
 	}
 	isValid := true
@@ -343,6 +366,10 @@ func Decode(payload []byte, packet *Packet) error {
 	case KindSilence:
 		packet.RequestedAt = fabric.Instant(binary.BigEndian.Uint64(fields[4:]))
 		isValid = decodeRack(fields, &packet.Rack) && decodeSilence(fields[12:], &packet.Silence)
+	case KindMigration:
+		isValid = decodeMigration(fields, packet)
+	case KindNack:
+		isValid = decodeNack(fields, packet)
 	case KindFloodLease:
 		packet.RequestedAt, isValid = fabric.Instant(binary.BigEndian.Uint64(fields[4:])), decodeRack(fields, &packet.Rack)
 	case KindFailureNotice:
@@ -402,7 +429,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrHeader
 	}
 	headerSize := geneveHeaderSize + 4*int(optionWords)
-	isSizeValid := headerSize == headerSizes[kind] || kind.mayHavePresence() && headerSize == headerSizes[kind]+presenceSize
+	isSizeValid := headerSize == headerSizes[kind] || kind.isOptionalSize(headerSize-headerSizes[kind])
 	if kind == KindBroadcast {
 		isSizeValid = headerSize > broadcastHeaderSize && headerSize <= MaxHeaderSize
 	}
@@ -416,8 +443,19 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence, packet.Silence = 0, 0, 0, nil, Presence{}, Silence{}
+	packet.Target, packet.Key, packet.CopyID = 0, fabric.Key{}, CopyID{}
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
 	return headerSize, nil
+}
+
+// isOptionalSize reports whether a Presence, a CopyID or both may add size bytes to the header of kind.
+func (kind Kind) isOptionalSize(size int) bool {
+	return size == presenceSize && kind.mayHavePresence() || size == copyIDSize && kind.mayHaveCopyID() || size == presenceSize+copyIDSize && kind == KindLinkFrame
+}
+
+func decodeOptionalFields(fields []byte, packet *Packet) (isValid bool) {
+	return (len(fields) == copyIDSize || decodePresence(fields, &packet.Presence)) &&
+		(len(fields) == presenceSize || decodeCopyID(fields[len(fields)-copyIDSize:], &packet.CopyID))
 }
 
 func decodeRack(field []byte, rack *fabric.RackID) (isValid bool) {

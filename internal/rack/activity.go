@@ -38,7 +38,7 @@ func (host *Host) SetChangeObserver(observeChange func(id fabric.RackID, key fab
 	host.observeChange = observeChange
 }
 
-// ActivateVM moves the address of an inactive VM to rack id. It does nothing to an active one.
+// ActivateVM moves the address of an inactive VM to rack id. For an active one it only cancels PrepareDeparture.
 func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
 	rack, index, err := host.findVM(id, key)
 	if err != nil {
@@ -50,6 +50,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityPrepared, activitySuperseded:
 		host.beginStay(now, now, rack, index)
 	case activityActive:
+		host.resetMigrations(now, rack, key)
 	}
 	return nil
 }
@@ -125,6 +126,7 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	}
 	if previous != activityActive {
 		host.observeChange(rack.id, owner)
+		host.resetMigrations(now, rack, entry.key)
 	}
 }
 

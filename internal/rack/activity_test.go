@@ -39,10 +39,10 @@ func TestPreparedPortWaitsForRARP(t *testing.T) {
 	f.RunFor(2500 * time.Millisecond)
 	outputs := f.TakeOutputs()
 	isClaim := func(output racktest.Output) bool {
-		return len(output.Announcements) != 1 || !output.Announcements[0].IsQuery
+		return output.Kind != packet.KindMigration || output.Target != testRack
 	}
-	if len(outputs) != 3*linkCount || slices.ContainsFunc(outputs, isClaim) || len(port.frames) > 0 {
-		t.Fatalf("got %+v and %d frames on the port, expected only one query per second and link", outputs, len(port.frames))
+	if len(outputs) != 5*linkCount || slices.ContainsFunc(outputs, isClaim) || len(port.frames) > 0 {
+		t.Fatalf("got %+v and %d frames on the port, expected only one KindMigration per packet.MigrationInterval and link", outputs, len(port.frames))
 	}
 	f.expectPendingCount(0)
 	f.sendFromPort(vm, packet.AppendRARP(nil, vm.MAC))

@@ -14,17 +14,14 @@ type admission map[fabric.RouterID]packet.Refusal
 // QueryAdmission asks the switches that have not answered yet whether rack id may host its VM with key.
 // VMStatus has the result.
 func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabric.Key) {
-	if rack, index, err := host.findVM(id, key); err == nil {
-		answers := rack.getAdmission(key)
-		host.sendQueries(now, rack, &rack.vms.entries[index], answers)
+	rack, _, err := host.findVM(id, key)
+	if err != nil {
+		return
 	}
-}
-
-// sendQueries skips the switches in answers. A query also makes a switch join the tenant segment.
-func (host *Host) sendQueries(now fabric.Instant, rack *rack, entry *vm, answers admission) {
+	answers := rack.getAdmission(key)
 	for index := range rack.links {
 		if link := &rack.links[index]; link.isAwaited(answers) {
-			host.queueEntry(now, rack, link, packet.Announcement{Key: entry.key, IsQuery: true})
+			host.queueEntry(now, rack, link, packet.Announcement{Key: key, IsQuery: true})
 		}
 	}
 }

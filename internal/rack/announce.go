@@ -231,12 +231,6 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 	if entry.generation != due.generation {
 		return 1
 	}
-	if entry.activity == activityPrepared {
-		// The queries keep the switches in the tenant segment for as long as the migration takes.
-		host.sendQueries(now, rack, entry, nil)
-		rack.urgent.push(timer{at: now.Add(maxRetryDelay), slot: due.slot, generation: entry.generation})
-		return len(rack.links)
-	}
 	if entry.wasAnnouncedOnStandby = rack.bestPreference < preferenceActive; entry.isManaged {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)

@@ -15,7 +15,8 @@ var (
 
 // Delivery is one frame that a switch sent into a rack.
 type Delivery struct {
-	Rack   fabric.RackID
+	Rack fabric.RackID
+	// Switch is zero for the rack's own copy of a frame that it has sent to a migrating VM.
 	Switch fabric.RouterID
 	VNI    fabric.VNI
 	// Frame is valid only during the call of the receiver.
@@ -25,7 +26,7 @@ type Delivery struct {
 }
 
 // SetReceiver sets the function that sees every frame delivered into a rack, duplicates and frames
-// for absent VMs included. It may call SendFrame.
+// for absent VMs included. One that waits for a migration is seen when it leaves its queue. receive may call SendFrame.
 func (host *Host) SetReceiver(receive func(now fabric.Instant, delivery Delivery)) {
 	host.receive = receive
 }
@@ -72,9 +73,11 @@ func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []
 	host.counters.FramesSent++
 	presence := link.token.getPresence(now, source.seenAt)
 	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
-	host.sendPacket(link, &packet.Packet{
+	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted, Presence: presence, Frame: frame,
-	})
+	}
+	host.retainCopy(now, rack, link, &output)
+	host.sendPacket(link, &output)
 	return link
 }
 
@@ -84,15 +87,32 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 	if len(rack.ports.byKey) > 0 {
 		host.yieldFloatingMAC(now, rack, vni, frame)
 	}
-	destination := packet.GetDestination(frame)
-	target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: destination})
-	isTaken := target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
-	if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); isProbe {
-		host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
-	} else if isTaken {
-		host.deliverLocally(now, rack, vni, target, frame)
+	delivery := Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame}
+	if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); !isProbe {
+		host.deliverFrame(now, rack, delivery, input.CopyID)
+		return
 	}
-	host.receive(now, Delivery{Rack: rack.id, Switch: link.peer.RouterID, VNI: vni, Frame: frame, IsTaken: isTaken})
+	_, delivery.IsTaken = rack.findTarget(vni, frame)
+	host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
+	host.receive(now, delivery)
+}
+
+// findTarget returns the VM that takes a unicast frame, and Delivery.IsTaken.
+func (rack *rack) findTarget(vni fabric.VNI, frame []byte) (target *vm, isTaken bool) {
+	destination := packet.GetDestination(frame)
+	target = rack.findReceiver(fabric.Key{VNI: vni, MAC: destination})
+	return target, target != nil || destination.IsMulticast() && rack.vms.segmentSizes[vni] > 0
+}
+
+// deliverFrame passes a frame to its VMs and to the receiver, unless it waits for a migration. id names its copy, if any.
+func (host *Host) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery, id packet.CopyID) {
+	var target *vm
+	if target, delivery.IsTaken = rack.findTarget(delivery.VNI, delivery.Frame); delivery.IsTaken {
+		host.deliverLocally(now, rack, delivery.VNI, target, delivery.Frame)
+	} else if host.deferFrame(now, rack, delivery, id) {
+		return
+	}
+	host.receive(now, delivery)
 }
 
 // deliverLocally passes frame to target, or to every VM of vni if target is nil.

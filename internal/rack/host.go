@@ -1,6 +1,6 @@
 // Package rack stands in for the servers of many racks. Each rack is a link aggregation group
 // (LAG) and a set of VMs that announce themselves and answer ARP. A rack removes no duplicate,
-// repairs nothing, and tells a switch only whether it sends on that switch's own link.
+// repairs only the frames of a prepared migration, and tells a switch only whether it sends on that switch's own link.
 package rack
 
 import (
@@ -29,6 +29,7 @@ type Host struct {
 	counters      Counters
 	underlayMTU   int
 	oversize      mtu.Reporter
+	copies        packet.CopyBuffer
 
 	// linksDueAt is the earliest deadline of any BFD session.
 	linksDueAt fabric.Instant
@@ -69,7 +70,8 @@ type rack struct {
 	// hasBatch means that some link may have unsent announcements.
 	hasBatch bool
 	// ports holds the interfaces of the VMs that are real hosts.
-	ports portTable
+	ports      portTable
+	migrations migrationTable
 }
 
 var _ node.Machine = (*Host)(nil)
@@ -84,6 +86,7 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 		underlayMTU:   settings.UnderlayMTU,
 		racks:         make([]rack, len(settings.Racks)),
 		racksByID:     make(map[fabric.RackID]*rack, len(settings.Racks)),
+		copies:        packet.NewCopyBuffer(environment.Seed ^ uint64(environment.WallClock)),
 		receive:       func(fabric.Instant, Delivery) {},
 		observeChange: func(fabric.RackID, fabric.Key) {},
 	}
@@ -97,7 +100,7 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 }
 
 // linkKinds lists what a switch sends to a rack.
-var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover, packet.KindFloodLease, packet.KindSilence}
+var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover, packet.KindFloodLease, packet.KindSilence, packet.KindNack}
 
 // HandleDatagram implements node.Machine.
 func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
@@ -117,6 +120,8 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 	switch input.Kind {
 	case packet.KindLinkFrame:
 		host.handleFrame(now, rack, link, input)
+	case packet.KindNack:
+		host.handleNack(now, rack, input)
 	case packet.KindHoldover:
 		host.handleHoldover(now, rack, link, input.ReceivedAt)
 	case packet.KindFloodLease:
@@ -161,7 +166,11 @@ func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 			rack.vms.dateDepartures(now)
 		}
 		host.runUrgentTimers(now, rack)
+		if len(rack.migrations.timers) > 0 {
+			host.advanceMigrations(now, rack)
+		}
 	}
+	host.copies.ExpireCopies(now)
 	deadline := host.linksDueAt
 	host.runBulkStep(now)
 	for index := range host.racks {

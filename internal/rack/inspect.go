@@ -29,6 +29,9 @@ type Counters struct {
 	// PortInactive counts the frames from a port that is not active.
 	PortInactive uint64 `json:"dropped_port_inactive"`
 	PortWrite    uint64 `json:"dropped_port_write"`
+	// FramesQueued counts the frames that have waited for the activation of a VM, and MigrationQueue those that were too many, too old or never taken.
+	FramesQueued   uint64 `json:"frames_queued"`
+	MigrationQueue uint64 `json:"dropped_migration_queue"`
 }
 
 // Status summarizes a host.

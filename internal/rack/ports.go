@@ -85,9 +85,9 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		return
 	}
 	destination := packet.GetDestination(frame)
-	target := rack.vms.findActive(fabric.Key{VNI: key.VNI, MAC: destination})
+	target := rack.findReceiver(fabric.Key{VNI: key.VNI, MAC: destination})
 	// A port whose guest has sent nothing may be attached ahead of a migration.
-	if target == nil || target.hasPort && target.seenAt == 0 {
+	if target == nil || target.hasPort && target.seenAt == 0 && rack.migrations.departures[target.key] == nil {
 		host.sendFrame(now, rack, source, frame)
 	}
 	if target != nil || destination.IsMulticast() {

@@ -229,15 +229,14 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	}
 	entry := &rack.vms.entries[index]
 	rack.recordArrival(now, entry)
-	if rack.startTimer(now, index, true); entry.activity == activityPrepared {
-		rack.urgent.push(timer{at: now, slot: index, generation: entry.generation})
-	}
+	rack.startTimer(now, index, true)
 	if entry.hasPort {
 		port := &attachedPort{device: arrival.Port, key: entry.key, allowedMACs: slices.Clone(arrival.MACs)}
 		if rack.ports.add(port); entry.activity == activityActive {
 			host.announceFloatingMACs(now, rack, port)
 		}
 	}
+	host.resetMigrations(now, rack, fabric.Key{VNI: arrival.VNI, MAC: arrival.MAC})
 	return nil
 }
 

@@ -141,6 +141,9 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 			addCandidate().Timers = slices.Delete(slices.Clone(source.Timers), index, index+1)
 		}
 	}
+	if source.Load.PreparedMoves > 0 {
+		addCandidate().Load.PreparedMoves = 0
+	}
 	if source.Load.ChurnPerSecond > 0 {
 		addCandidate().Load.ChurnPerSecond = 0
 	}

@@ -36,7 +36,7 @@ func newVMCommand() *cobra.Command {
 		Example: "  evpn vm attach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ip 192.168.0.20",
 		Args:    cobra.NoArgs, RunE: result.ShowHelp,
 	}
-	command.AddCommand(newAttachCommand(), newVMListCommand(), newWaitCommand(), newPrepareCommand(), newActivateCommand(), newMigrateCommand(), newDetachCommand())
+	command.AddCommand(newAttachCommand(), newVMListCommand(), newWaitCommand(), newPrepareCommand(), newPauseCommand(), newActivateCommand(), newMigrateCommand(), newDetachCommand())
 	return command
 }
 

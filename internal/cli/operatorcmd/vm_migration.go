@@ -86,13 +86,31 @@ func newPrepareCommand() *cobra.Command {
 			vm.TAP, vm.Interface = device.TAP, device.Interface
 		}
 		vm.Namespace = cmp.Or(getNamespacePath(device.Namespace), vm.Namespace)
-		return destination.attachVM(ctx, vm)
+		if vm, err = destination.attachVM(ctx, vm); err != nil {
+			return vm, err
+		}
+		if _, err := admin.PrepareDeparture.Call(ctx, options.client, admin.DepartureRequest{VMName: name, TargetRack: vm.Rack}); err != nil {
+			return vm, fmt.Errorf("the inactive port is in rack %d, but rack %d does not know of it: %w", vm.Rack, name.Rack, err)
+		}
+		return vm, nil
 	})
 	command.Long = `Copy a VM's settings to an inactive port in another rack. Its traffic stays in its rack until the guest
 sends RARP from that port, or until 'evpn vm activate'. The device's name and namespace default to the source's.`
 	command.Example = "  evpn vm prepare --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2 --to-interface vm2"
 	destination.addFlags(command, &options)
 	addDeviceFlags(command, &device, "to-")
+	return command
+}
+
+func newPauseCommand() *cobra.Command {
+	var options vmOptions
+	command := options.newCommand("pause", "Queue a prepared VM's frames at its destination", "paused in", func(ctx context.Context) (admin.VM, error) {
+		return admin.PauseVM.Call(ctx, options.client, options.vm.GetName())
+	})
+	command.Long = `Stop the delivery of unicast frames to the source of a prepared migration, just before its guest stops.
+They wait at the destination until its activation. After 5 s, or 'evpn vm activate' at the source, the source gets frames again.`
+	command.Example = "  evpn vm pause --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14"
+	requireFlags(command, "mac")
 	return command
 }
 

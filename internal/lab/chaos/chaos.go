@@ -23,9 +23,10 @@ const (
 	// maxImportedEntries bounds the sum of all tables under import: all.
 	maxImportedEntries = 200_000_000
 	// chaosStream separates this package's random numbers from those of the topology and the plan.
-	chaosStream    = 200
-	durationStream = 201
-	timerStream    = 202
+	chaosStream       = 200
+	durationStream    = 201
+	timerStream       = 202
+	preparationStream = 203
 )
 
 // Size fixes the two dimensions that decide the cost of a run, and the distribution of the rest.
@@ -46,6 +47,7 @@ func Draw(seed uint64, size Size) (*scenario.Scenario, error) {
 	source := newGenerator(drawn, size)
 	drawn.Topology = source.drawTopology(size.Switches)
 	drawn.Load = source.drawLoad()
+	drawn.Load.PreparedMoves = [...]float64{0, 0.5, 1}[rand.New(rand.NewPCG(seed, preparationStream)).IntN(3)]
 	if source.adjustScenario != nil {
 		source.adjustScenario(source, drawn)
 	}

@@ -145,7 +145,7 @@ func exclude(ids []fabric.RouterID, excluded ...fabric.RouterID) []fabric.Router
 }
 
 func (s *script) moveVM(at milliseconds, vm int, rack fabric.RackID) {
-	s.truth.Events = append(s.truth.Events, Event{at.toDuration(), vm, rack})
+	s.truth.Events = append(s.truth.Events, Event{At: at.toDuration(), VM: vm, Rack: rack})
 }
 
 func (s *script) setAddress(at milliseconds, targets []fabric.RouterID, vm int, rack fabric.RackID) {

@@ -72,4 +72,6 @@ type Event struct {
 	VM int
 	// Rack is the new location, or fabric.NoRack for a deletion.
 	Rack fabric.RackID
+	// IsPrepared marks a move that should lose no unicast packet.
+	IsPrepared bool
 }

@@ -138,6 +138,7 @@ func (c *checker) reportDeliveries(results *findings, output *report.Report) {
 		}
 	}
 	output.MoveBlackout = report.NewDistribution(blackouts)
+	c.reportPreparedMoves(output)
 }
 
 // measureBlackout returns the longest time without a delivery of the packets first to below end, in milliseconds.
@@ -199,9 +200,13 @@ func (c *checker) attributeLoss(sent *packet, results *findings, output *report.
 		if !f.affectsForwarding() || !f.getGapWindow().overlaps(flight) {
 			continue
 		}
-		isWide := f.Action == history.ActionPartition || slices.ContainsFunc(f.routers, func(r *router) bool { return r.isReflector })
-		if isWide && !isTimelyMove || slices.Contains(c.racks[sent.source].faults, f) || slices.Contains(c.racks[destination].faults, f) {
+		if f.isWide() && !isTimelyMove || slices.Contains(c.racks[sent.source].faults, f) || slices.Contains(c.racks[destination].faults, f) {
 			output.Faults[f.index].LostPackets++
 		}
 	}
+}
+
+// isWide reports whether f can touch a packet between any two racks.
+func (f *fault) isWide() bool {
+	return f.Action == history.ActionPartition || slices.ContainsFunc(f.routers, func(r *router) bool { return r.isReflector })
 }

@@ -98,3 +98,25 @@ func TestReorderingAndMoveBlackout(t *testing.T) {
 		t.Errorf("packets are %+v and blackouts %+v, expected 2 of 5 reordered, and 9 ms and 70 ms", result.Packets, result.MoveBlackout)
 	}
 }
+
+func TestPreparedMoveCountsItsLossesAndDuplicates(t *testing.T) {
+	s := newScript()
+	s.moveVM(2000, unmanagedVM, 2)
+	s.truth.Events[0].IsPrepared = true
+	s.setAddress(2010, holders, unmanagedVM, 2)
+	destination := s.truth.VMs[unmanagedVM].Key.MAC
+	s.receive(2006, s.send(2005, destination), rack2Link3, testVNI)
+	s.send(2001, destination)
+	s.failLink(2500, 4000, history.Link{Rack: 1, Switch: switch1})
+	s.send(2600, destination)
+	// The move explains neither of these losses.
+	s.send(1000, destination)
+	s.send(3100, destination)
+	repeated := s.send(1990, destination)
+	s.receive(1991, repeated, history.Link{Rack: 3, Switch: switch5}, testVNI)
+	s.receive(2002, repeated, rack2Link3, testVNI)
+	result, expected := s.check(t), report.PreparedMoves{Count: 1, Packets: 4, Lost: 1, LostInFaults: 1}
+	if result.PreparedMoves == nil || *result.PreparedMoves != expected || result.Violations[report.Duplicates] != 1 {
+		t.Errorf("prepared moves are %+v with %d duplicates, expected %+v with 1", result.PreparedMoves, result.Violations[report.Duplicates], expected)
+	}
+}

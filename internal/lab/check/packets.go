@@ -156,7 +156,9 @@ func (w *worker) checkRack(id fabric.RackID) {
 		case sent.isBroadcast():
 			broadcastArrivals = append(broadcastArrivals, current.at)
 		case current.isDelivered:
-			w.deliveries[current.packet].Store(int64(current.at))
+			if other := fabric.Instant(w.deliveries[current.packet].Swap(int64(current.at))); other != 0 {
+				w.addViolation(report.Duplicates, finding{at: max(current.at, other), vm: noVM}, "a VM received %s in two racks, %v apart", sent.format(), current.at.Sub(other).Abs())
+			}
 		}
 	}
 	var losses []broadcastLoss

@@ -38,7 +38,7 @@ func NewTruth(schedule *plan.Plan) *Truth {
 		truth.VMs[index] = VM{schedule.GetKey(id), vm.Rack, vm.IsManaged}
 	}
 	for index, event := range schedule.Events {
-		truth.Events[index] = Event{event.At, int(event.VM), event.To}
+		truth.Events[index] = Event{event.At, int(event.VM), event.To, event.IsPrepared}
 	}
 	truth.MoveFlows, truth.RestartFlows = map[uint32]bool{}, map[uint32]fabric.RouterID{}
 	for _, flow := range schedule.MoveFlows {

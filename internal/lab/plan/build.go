@@ -23,6 +23,7 @@ const (
 	eventStream
 	trafficStream
 	packetStream
+	preparationStream
 )
 
 func newRandom(source *scenario.Scenario, stream uint64) *rand.Rand {
@@ -40,6 +41,7 @@ func Build(layout *topology.Topology) *Plan {
 	prober := newProber(plan, resolver)
 	prober.addFaultFlows()
 	changed := plan.addEvents(resolver, prober.pinned)
+	plan.markPreparedMoves()
 	prober.addFinalFlows(changed)
 	prober.addMoveFlows(changed)
 	prober.addRestartFlows(changed)

@@ -16,14 +16,26 @@ func GetClockMargin(clockError, elapsed time.Duration) time.Duration {
 	return clockError + elapsed/driftDivisor
 }
 
-// Handover is what a rack process does for an Event, or for one half of it.
+// Handover is what a rack process does for an Event, or for one phase of it.
 type Handover struct {
 	Event
-	// Due is when to do it. It is not before Event.At.
-	Due time.Duration
-	// IsDeparture limits it to removing the VM from Event.From, silently.
-	IsDeparture bool
+	// Due is when to do it. Only PhasePreparation and PhasePause are before Event.At.
+	Due   time.Duration
+	Phase Phase
 }
+
+// Phase is a part of an Event.
+type Phase uint8
+
+const (
+	// PhaseCompletion does all that the other phases have left.
+	PhaseCompletion Phase = iota
+	// PhasePreparation tells both racks of a prepared move, and PhasePause stops the delivery at its source.
+	PhasePreparation
+	PhasePause
+	// PhaseDeparture removes the VM from Event.From, silently.
+	PhaseDeparture
+)
 
 // ScheduleHandovers returns the events in order of execution, for rack processes whose clocks are
 // each wrong by up to clockError. With an error, a VM leaves on time and arrives, or is deleted,
@@ -33,10 +45,15 @@ func (plan *Plan) ScheduleHandovers(clockError time.Duration) []Handover {
 	handovers := make([]Handover, 0, len(plan.Events))
 	completedAt := map[topology.VMID]time.Duration{}
 	for _, event := range plan.Events {
+		if event.IsPrepared {
+			handovers = append(handovers,
+				Handover{Event: event, Due: max(event.At-preparationLead, completedAt[event.VM]), Phase: PhasePreparation},
+				Handover{Event: event, Due: max(event.At-preparedDowntime, completedAt[event.VM]), Phase: PhasePause})
+		}
 		due := event.At
 		if clockError > 0 {
 			if due = max(due, completedAt[event.VM]); event.IsMove() {
-				handovers = append(handovers, Handover{Event: event, Due: due, IsDeparture: true})
+				handovers = append(handovers, Handover{Event: event, Due: due, Phase: PhaseDeparture})
 			}
 			due += 2 * GetClockMargin(clockError, due)
 			completedAt[event.VM] = due

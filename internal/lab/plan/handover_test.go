@@ -19,7 +19,7 @@ func TestHandoversNeverOverlapUnderClockError(t *testing.T) {
 		if current.At < last.At || current.Due < current.At {
 			t.Fatalf("%+v follows %+v", current, last)
 		}
-		if !current.IsDeparture {
+		if current.Phase != PhaseDeparture {
 			arrivalCount++
 			if current.Due < current.At+2*clockError || current.IsMove() && (last.Event != current.Event || current.Due < last.Due+2*clockError) {
 				t.Fatalf("%+v is too soon after %+v", current, last)

@@ -46,6 +46,8 @@ type Event struct {
 	At       time.Duration
 	VM       topology.VMID
 	From, To fabric.RackID
+	// IsPrepared marks a move that both racks know of in advance.
+	IsPrepared bool
 }
 
 // IsMove reports whether the VM exists both before and after event.

@@ -37,6 +37,9 @@ type Report struct {
 	// Excused counts, by the counter that they would raise, the exemptions under excuses 5 and 6.
 	Excused map[Violation]int `json:"excused,omitempty"`
 
+	// PreparedMoves is nil if the run had none.
+	PreparedMoves *PreparedMoves `json:"prepared_moves,omitempty"`
+
 	// MissingHistories counts the processes whose logs were lost. With any, the run has not passed.
 	MissingHistories int    `json:"missing_histories,omitempty"`
 	Hosts            *Hosts `json:"hosts,omitempty"`
@@ -135,6 +138,15 @@ type Packets struct {
 	BroadcastSent      int `json:"broadcast_sent"`
 	BroadcastExpected  int `json:"broadcast_expected"`
 	BroadcastDelivered int `json:"broadcast_delivered"`
+}
+
+// PreparedMoves counts those moves, and the unicast packets to their VMs around them.
+type PreparedMoves struct {
+	Count   int `json:"count"`
+	Packets int `json:"packets"`
+	// LostInFaults counts the lost packets that met a fault, and Lost the others.
+	Lost         int `json:"lost"`
+	LostInFaults int `json:"lost_in_faults"`
 }
 
 // Distribution summarizes samples by nearest rank.

@@ -124,6 +124,9 @@ func (report *Report) formatFigures() []string {
 		fmt.Sprintf("unicast delivered %d of %d, %d reordered; broadcast copies delivered %d of %d",
 			packets.UnicastDelivered, packets.UnicastSent, packets.UnicastReordered, packets.BroadcastDelivered, packets.BroadcastExpected),
 		fmt.Sprintf("false detections %d; CPU %.1f cores", report.FalseDetections, report.CPUCores))
+	if moves := report.PreparedMoves; moves != nil {
+		lines = append(lines, fmt.Sprintf("prepared moves %d: lost %d of %d packets, and %d more during faults", moves.Count, moves.Lost, moves.Packets, moves.LostInFaults))
+	}
 	lines = append(lines, report.formatRecovery()...)
 	for _, reason := range slices.Sorted(maps.Keys(report.Exempted)) {
 		lines = append(lines, fmt.Sprintf("exempted: %s %d", reason, report.Exempted[reason]))

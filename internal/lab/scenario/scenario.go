@@ -56,6 +56,7 @@ type Load struct {
 	MoveZipf       float64       `yaml:"move_zipf,omitempty"`
 	CrossSiteMoves float64       `yaml:"cross_site_moves,omitempty"`
 	RacingMoves    float64       `yaml:"racing_moves,omitempty"`
+	PreparedMoves  float64       `yaml:"prepared_moves,omitempty"`
 	ChurnPerSecond float64       `yaml:"churn_per_second,omitempty"`
 	UnicastPPS     float64       `yaml:"unicast_pps,omitempty"`
 	BroadcastPPS   float64       `yaml:"broadcast_pps,omitempty"`

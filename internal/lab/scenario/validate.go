@@ -118,6 +118,7 @@ func (check *validator) checkLoad(load *Load) {
 	requireRange(check, "load.move_zipf", load.MoveZipf, 0, 10)
 	requireRange(check, "load.cross_site_moves", load.CrossSiteMoves, 0, 1)
 	requireRange(check, "load.racing_moves", load.RacingMoves, 0, 1)
+	requireRange(check, "load.prepared_moves", load.PreparedMoves, 0, 1)
 	checkRate := func(path string, rate float64, maxTotal int) {
 		requireRange(check, path, rate, 0, maxRate)
 		check.require(rate*load.Duration.Seconds() <= float64(maxTotal), path,

@@ -42,7 +42,7 @@ func (workload *Workload) sendPackets(now fabric.Instant, elapsed time.Duration)
 // sendPlannedPacket skips a unicast packet between two VMs of one rack, which never enters the fabric.
 func (workload *Workload) sendPlannedPacket(now fabric.Instant, planned *plan.Packet) {
 	sourceRack := workload.locations[planned.Source]
-	if sourceRack == fabric.NoRack || !planned.IsBroadcast && workload.locations[planned.Destination] == sourceRack {
+	if sourceRack == fabric.NoRack || !planned.IsBroadcast && workload.locations[planned.Destination] == sourceRack && !workload.isPaused[planned.Destination] {
 		return
 	}
 	udp := addressUDP(planned.Source, planned.Destination, planned.SourcePort, discardPort)

@@ -34,6 +34,9 @@ type Workload struct {
 	// locations has an entry for each VM that is ever in a local rack. It is NoRack while the VM is
 	// elsewhere.
 	locations map[topology.VMID]fabric.RackID
+	// preparedRacks has the local rack in which a VM is inactive. isPaused marks a local VM that takes no frames.
+	preparedRacks map[topology.VMID]fabric.RackID
+	isPaused      map[topology.VMID]bool
 	// events holds the events that involve a local rack and have not run yet.
 	events []plan.Handover
 
@@ -54,11 +57,13 @@ var _ node.Machine = (*Workload)(nil)
 // topology. recorder is normally also environment.Observer.
 func New(settings config.RackHost, environment node.Environment, schedule *plan.Plan, recorder *history.Recorder) *Workload {
 	workload := &Workload{
-		environment: environment,
-		plan:        schedule,
-		recorder:    recorder,
-		localRacks:  make(map[fabric.RackID]bool),
-		locations:   make(map[topology.VMID]fabric.RackID),
+		environment:   environment,
+		plan:          schedule,
+		recorder:      recorder,
+		localRacks:    make(map[fabric.RackID]bool),
+		locations:     make(map[topology.VMID]fabric.RackID),
+		preparedRacks: make(map[topology.VMID]fabric.RackID),
+		isPaused:      make(map[topology.VMID]bool),
 	}
 	settings.Racks = slices.Clone(settings.Racks)
 	rackSettings := make(map[fabric.RackID]*config.Rack)
@@ -150,20 +155,28 @@ func (workload *Workload) runEvents(now fabric.Instant) {
 }
 
 func (workload *Workload) applyEvent(now fabric.Instant, event plan.Handover) error {
-	if event.IsDeparture {
+	sequence := fabric.Sequence(workload.loadWallClock.Add(event.At))
+	switch event.Phase {
+	case plan.PhasePreparation:
+		return workload.prepareMove(now, event.Event, sequence)
+	case plan.PhasePause:
+		return workload.pauseSource(now, event.Event)
+	case plan.PhaseDeparture:
 		return workload.relocateVM(now, plan.Event{VM: event.VM}, 0)
+	case plan.PhaseCompletion:
 	}
 	if from := workload.locations[event.VM]; from != fabric.NoRack && event.To == fabric.NoRack {
 		workload.locations[event.VM] = fabric.NoRack
 		return workload.DeleteVM(now, from, workload.plan.GetKey(event.VM))
 	}
-	return workload.relocateVM(now, event.Event, fabric.Sequence(workload.loadWallClock.Add(event.At)))
+	return workload.relocateVM(now, event.Event, sequence)
 }
 
 // relocateVM removes event.VM from its local rack, if any, and adds it to event.To if that is local.
 func (workload *Workload) relocateVM(now fabric.Instant, event plan.Event, sequence fabric.Sequence) error {
 	if from := workload.locations[event.VM]; from != fabric.NoRack {
 		workload.locations[event.VM] = fabric.NoRack
+		delete(workload.isPaused, event.VM)
 		if _, err := workload.RemoveVM(from, workload.plan.GetKey(event.VM)); err != nil {
 			return err
 		}
@@ -171,6 +184,9 @@ func (workload *Workload) relocateVM(now fabric.Instant, event plan.Event, seque
 	if !workload.localRacks[event.To] {
 		return nil
 	}
-	workload.locations[event.VM] = event.To
+	if workload.locations[event.VM] = event.To; workload.preparedRacks[event.VM] == event.To {
+		delete(workload.preparedRacks, event.VM)
+		return workload.ActivateVM(now, event.To, workload.plan.GetKey(event.VM))
+	}
 	return workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM), IsMigration: event.IsMove(), Sequence: sequence})
 }

@@ -1,0 +1,117 @@
+package edge
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The switches of both racks of a prepared migration retain copies of the VM's frames (packet/migration.go). Those
+// of the destination do so as the ingress, because the old rack's switches may not send a frame back to them.
+
+const (
+	maxMigrationCount = 1 << 16
+	// migrationLifetime lets the source rack fall silent when the port stops.
+	migrationLifetime = packet.MaxDowntime + 2*packet.MigrationInterval
+)
+
+// migration is what one of this switch's racks has announced. rack equals target at the destination.
+type migration struct {
+	rack, target fabric.RackID
+	expiresAt    fabric.Instant
+}
+
+type migrationTable struct {
+	// byKey has at most one entry per rack and address.
+	byKey  map[fabric.Key][]migration
+	copies packet.CopyBuffer
+	// sweepAt is when the expired entries are next deleted.
+	sweepAt fabric.Instant
+}
+
+func (s *Switch) receiveMigration(now fabric.Instant, l *link, p *packet.Packet) {
+	t := &s.migrations
+	entries := t.byKey[p.Key]
+	if entries == nil && len(t.byKey) >= maxMigrationCount || !s.admitSegment(now, l, p.Key.VNI) {
+		return
+	}
+	if p.Target == l.Rack {
+		// The table is then there when the VM arrives, however long the migration takes.
+		s.join(now, p.Key.VNI)
+	}
+	if t.byKey == nil {
+		t.byKey = map[fabric.Key][]migration{}
+	}
+	entries = slices.DeleteFunc(entries, func(entry migration) bool { return entry.rack == l.Rack })
+	t.byKey[p.Key] = append(entries, migration{l.Rack, p.Target, now.Add(migrationLifetime)})
+}
+
+func (s *Switch) expireMigrations(now fabric.Instant) {
+	t := &s.migrations
+	if t.copies.ExpireCopies(now); len(t.byKey) == 0 || now < t.sweepAt {
+		return
+	}
+	t.sweepAt = now.Add(packet.MigrationInterval)
+	for key, entries := range t.byKey {
+		if t.byKey[key] = slices.DeleteFunc(entries, func(entry migration) bool { return now >= entry.expiresAt }); len(t.byKey[key]) == 0 {
+			delete(t.byKey, key)
+		}
+	}
+}
+
+// interceptMigratingFrame precedes the forwarding of the unicast p. It retains a copy if the VM may be leaving
+// p.Rack, and reports whether it has consumed p.
+func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) bool {
+	switch {
+	case p.IsForced:
+		return false
+	case p.CopyID.Switch != 0 && p.Rack == p.SourceRack:
+		s.routeNack(now, p.CopyID, p.Rack)
+		return true
+	case p.CopyID.Switch != 0:
+		return false
+	}
+	for _, entry := range s.migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
+		switch isSource := entry.rack != entry.target; {
+		case entry.target == p.Rack || isSource && entry.rack != p.Rack:
+		case p.Rack != p.SourceRack:
+			p.CopyID = packet.CopyID{Switch: s.config.RouterID, Number: s.migrations.copies.RetainCopy(now, p)}
+			return false
+		case isSource:
+			// A rack sends a frame for its own VM only after the port has stopped.
+			s.forwardToTarget(now, p, entry.target)
+			return true
+		}
+	}
+	return false
+}
+
+// forwardToTarget forbids any other rack, because the old one may have received the frame already.
+func (s *Switch) forwardToTarget(now fabric.Instant, p *packet.Packet, target fabric.RackID) {
+	p.Rack, p.IsForced = target, true
+	s.forwardUnicast(now, p, now)
+}
+
+// routeNack passes on that the frame of id has reached no VM, and belongs in target.
+func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target fabric.RackID) {
+	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target}
+	switch {
+	case id.Switch != s.config.RouterID:
+		if r := s.topology.remotes[id.Switch]; r != nil && !r.endpoint.IsThirdParty() {
+			nack.Sender = s.config.RouterID
+			s.send(node.DataChannel, r.endpoint, &nack)
+		}
+	case id.Rack != fabric.NoRack:
+		if l := s.findLink(id.Rack); l != nil {
+			nack.Rack = l.Rack
+			s.send(node.DataChannel, l.Address, &nack)
+		}
+	default:
+		if retained := s.migrations.copies.ReleaseCopy(id.Number); retained != nil {
+			s.counters.CopiesReleased++
+			s.forwardToTarget(now, retained, target)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package check
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// reportPreparedMoves counts the unicast packets that a prepared move could have lost, and those that were lost.
+func (c *checker) reportPreparedMoves(output *report.Report) {
+	var counts report.PreparedMoves
+	for _, event := range c.truth.Events {
+		if event.IsPrepared {
+			counts.Count++
+		}
+	}
+	if counts.Count == 0 {
+		return
+	}
+	for index := range c.packets {
+		sent := &c.packets[index]
+		flight := interval{sent.sentAt, sent.sentAt.Add(flightAllowance + c.truth.SiteRTT)}
+		racks := c.listPreparedRacks(sent, flight)
+		if racks == nil || !c.isSourceSettled(sent) || slices.ContainsFunc(racks, c.isRackMissing) {
+			continue
+		}
+		switch counts.Packets++; {
+		case c.deliveries[index].Load() != 0:
+		case slices.ContainsFunc(c.faults, func(f *fault) bool {
+			return f.affectsForwarding() && f.getGapWindow().overlaps(flight) &&
+				(f.isWide() || slices.ContainsFunc(racks, func(id fabric.RackID) bool { return slices.Contains(c.racks[id].faults, f) }))
+		}):
+			counts.LostInFaults++
+		default:
+			counts.Lost++
+		}
+	}
+	output.PreparedMoves = &counts
+}
+
+// listPreparedRacks returns the racks of sent and of its destination, if that has prepared moves and no other event
+// from moveDeadline before the flight until its end.
+func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.RackID {
+	index, isKnown := c.vmsByKey[sent.destination]
+	if !isKnown {
+		return nil
+	}
+	vm := &c.vms[index]
+	stays := vm.stays[vm.findStay(flight.start.Add(-moveDeadline)) : vm.findStay(flight.end)+1]
+	if len(stays) == 1 || slices.ContainsFunc(stays[1:], func(move stay) bool { return !c.truth.Events[move.event].IsPrepared }) {
+		return nil
+	}
+	racks := []fabric.RackID{sent.source}
+	for _, current := range stays {
+		racks = append(racks, current.rack)
+	}
+	return racks
+}
+
+// isSourceSettled is false while the sender's own unprepared arrival may keep its switches joining the tenant segment.
+func (c *checker) isSourceSettled(sent *packet) bool {
+	return slices.ContainsFunc(c.racks[sent.source].findHostings(c.segmentsByVNI[sent.destination.VNI]), func(host hosting) bool {
+		return host.contains(sent.sentAt) && (host.arrival == nil || c.truth.Events[host.arrival.event].IsPrepared || sent.sentAt.Sub(host.start) >= moveDeadline)
+	})
+}

@@ -1,0 +1,30 @@
+package workload
+
+import (
+	"errors"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/plan"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
+)
+
+// prepareMove tells the local racks of event. sequence is the number of the VM's next stay.
+func (workload *Workload) prepareMove(now fabric.Instant, event plan.Event, sequence fabric.Sequence) (err error) {
+	if workload.locations[event.VM] == event.From {
+		err = workload.PrepareDeparture(now, event.From, workload.plan.GetKey(event.VM), event.To)
+	}
+	if !workload.localRacks[event.To] {
+		return err
+	}
+	workload.preparedRacks[event.VM] = event.To
+	return errors.Join(err, workload.AddVM(now, event.To, rack.Arrival{VM: workload.describeVM(event.VM), IsMigration: true, Sequence: sequence, State: node.VMInactive}))
+}
+
+func (workload *Workload) pauseSource(now fabric.Instant, event plan.Event) error {
+	if workload.locations[event.VM] != event.From {
+		return nil
+	}
+	workload.isPaused[event.VM] = true
+	return workload.PauseVM(now, event.From, workload.plan.GetKey(event.VM))
+}

@@ -1,0 +1,100 @@
+package rack
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
+)
+
+const targetRack = testRack + 1
+
+func newNumberedFrame(destination config.VM, number int) []byte {
+	return packet.AppendUDP(nil, &packet.UDP{SourceMAC: makeVM(99, false).MAC, DestinationMAC: destination.MAC, SourcePort: uint16(number)})
+}
+
+func (f *fixture) takeKind(kind packet.Kind) []racktest.Output {
+	f.RunFor(0)
+	return slices.DeleteFunc(f.TakeOutputs(), func(output racktest.Output) bool { return output.Kind != kind })
+}
+
+func TestInactivePortGetsItsQueueOnceAndInOrder(t *testing.T) {
+	vm := makeVM(1, true)
+	f, port := newPortFixture(t, Arrival{VM: vm, State: node.VMInactive})
+	f.deliverFrame(0, testVNI, newNumberedFrame(vm, 9999))
+	f.RunFor(packet.MaxDowntime + time.Second)
+	var expected [][]byte
+	for number := range maxQueuedFrames + 1 {
+		expected = append(expected, newNumberedFrame(vm, number))
+		f.deliverFrame(number%linkCount, testVNI, expected[number])
+	}
+	for range 2 {
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	}
+	if !slices.EqualFunc(port.frames, expected[:maxQueuedFrames], slices.Equal) || f.host.counters.MigrationQueue != 2 {
+		t.Errorf("the port got %d frames and %d were dropped, expected the first %d without the expired one", len(port.frames), f.host.counters.MigrationQueue, maxQueuedFrames)
+	}
+}
+
+func TestSourceAnswersOnlyUndeliveredFramesWithNack(t *testing.T) {
+	vm, id := makeVM(1, true), packet.CopyID{Switch: 5, Number: 6}
+	f, port := newPortFixture(t, Arrival{VM: vm})
+	expectDelivery := func(phase string, isDelivered bool) {
+		t.Helper()
+		port.frames = nil
+		f.Deliver(f.Links[1], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, CopyID: id, Frame: newNumberedFrame(vm, 1)})
+		nacks := f.takeKind(packet.KindNack)
+		if len(port.frames)+len(nacks) != 1 || (len(nacks) == 0) != isDelivered || !isDelivered && (nacks[0].CopyID != id || nacks[0].Target != targetRack) {
+			t.Errorf("%s: got %d frames on the port and the nacks %+v, expected a delivery: %v", phase, len(port.frames), nacks, isDelivered)
+		}
+	}
+	prepareAndPause := func() {
+		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+		expectDelivery("prepared", true)
+		f.requireNoError(f.host.PauseVM(f.Now, testRack, getKey(vm)))
+		expectDelivery("paused", false)
+	}
+	prepareAndPause()
+	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	expectDelivery("canceled", true)
+	prepareAndPause()
+	f.RunFor(packet.MaxDowntime + time.Second)
+	expectDelivery("after the timeout of the pause", true)
+
+	if err := f.host.PauseVM(f.Now, testRack, getKey(vm)); !errors.Is(err, ErrNoDeparture) {
+		t.Errorf("a pause without a departure returns %v, expected ErrNoDeparture", err)
+	}
+	for _, target := range []fabric.RackID{fabric.NoRack, testRack, fabric.MaxRackID + 1} {
+		if err := f.host.PrepareDeparture(f.Now, testRack, getKey(vm), target); !errors.Is(err, ErrTargetRack) {
+			t.Errorf("a departure to rack %d returns %v, expected ErrTargetRack", target, err)
+		}
+	}
+	f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+	_, err := f.host.RemoveVM(testRack, getKey(vm))
+	f.requireNoError(err)
+	expectDelivery("detached", false)
+}
+
+func TestRepeatedNackReleasesOneCopy(t *testing.T) {
+	vm, sender := makeVM(1, true), makeVM(99, true)
+	f, port := newPortFixture(t, Arrival{VM: vm, State: node.VMInactive})
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: sender}))
+	for number := range 2 {
+		_, err := f.host.SendFrame(f.Now, testRack, testVNI, newNumberedFrame(vm, number))
+		f.requireNoError(err)
+	}
+	second := f.takeKind(packet.KindLinkFrame)[1]
+	for range 2 {
+		f.Deliver(second.Link, packet.Packet{Kind: packet.KindNack, CopyID: second.CopyID, Target: testRack})
+	}
+	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	if !slices.EqualFunc(port.frames, [][]byte{newNumberedFrame(vm, 1)}, slices.Equal) {
+		t.Errorf("the port got %x, expected only the second frame", port.frames)
+	}
+}
