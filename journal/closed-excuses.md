@@ -36,10 +36,11 @@ A review found four places where the first version was wider after all. All are 
 |---|---|---|
 | an address is still absent 1 s after its copy became reachable, without CPU time | `lost_addresses` | excused by item 6 |
 | an answer lacks a copy from after the restart, without CPU time | a wrong answer | `late_moves` |
-| a timeout takes effect after the VM has returned | for 1 s | for 1.5 s, and for the whole of a CPU starvation |
+| a timeout takes effect after the VM has returned | for 1 s | for 1.5 s |
 | the timeout of a later stay removes an address | `lost_addresses` | right, even if it was sent before it was due |
 
-The promises define the last one as no violation if the timeout was due, so that part stays.
+The promises define the last one as no violation if the timeout was due, so that part stays. By the same definition a timeout that was due stays right while a lack of CPU time delays it,
+which 83e89df counted. Counting it again gave 3 false alarms in `saturation` seeds: a reflector that reads the mesh 3 s late gets the timeout and the next route in their true order.
 
 Both checkers then ran on the same histories of the marker protocol, and each counter that only the old one raised was listed. In 24,700 seeds of ten distributions there were 10.
 Eight are removals that follow the timeout of an interim stay. Two are routes that the old checker dated wrongly, as follows.

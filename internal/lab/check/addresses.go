@@ -309,7 +309,7 @@ func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
 	return slices.ContainsFunc(silences, func(span silence) bool {
 		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
 		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
-			(c.truth.HasScaledTimers || c.dueWithCPU.move.findFirst(interval{addSaturating(span.answeredAt, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+			(c.truth.HasScaledTimers || c.due.move.findFirst(interval{addSaturating(span.answeredAt, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
 				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
 			}) == fabric.Never)
 	})

@@ -200,6 +200,16 @@ var excuseCases = []violationCase{
 		s.setAddress(removedAt, list(reflector1), managedVM, fabric.NoRack)
 		s.setAddress(removedAt+1, list(reflector1), managedVM, 1)
 	}},
+	{"timeout arrives late after the CPU starvation has ended", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		s.run.Starvation = []history.Period{{Start: milliseconds(3000).toInstant(), End: milliseconds(6000).toInstant()}}
+		s.isolate(900, 4000, importers[2:]...)
+		s.moveVM(1000, managedVM, 2)
+		s.moveVM(4000, managedVM, 1)
+		removedAt := choose[milliseconds](isBroken, 7010, 6990)
+		s.setAddress(removedAt, list(reflector1), managedVM, fabric.NoRack)
+		s.setAddress(removedAt+1, list(reflector1), managedVM, 1)
+	}},
 	{"deleted unmanaged VM stays although one link kept working", report.FinalMismatches, excuseAging, func(s *script, isBroken bool) {
 		s.truth.AddressTimeout = 10 * time.Second
 		s.moveVM(1000, unmanagedVM, fabric.NoRack)
