@@ -30,6 +30,8 @@ type Tracker struct {
 	meshChangedAt  fabric.Instant
 	// completeUntil is completedAt, unless a source that was skipped has returned and is not flushed yet.
 	completeUntil fabric.Instant
+	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
+	meshWaitUntil fabric.Instant
 	// isIdle means that Advance has nothing to do until the next event.
 	isIdle bool
 }
@@ -44,6 +46,21 @@ func (t *Tracker) Restart(now fabric.Instant) {
 	*t = Tracker{self: t.self, startedAt: now, requiredAt: now, meshChangedAt: now, reflectors: t.reflectors, switches: t.switches}
 	for _, s := range slices.Concat(t.reflectors, t.switches) {
 		s.flushedAt, s.coveredAt, s.isSkipped = 0, 0, false
+	}
+}
+
+// DeferSwitches keeps the first round from asking the switches until the connected reflectors are flushed, and
+// without any until the instant until. One reflector's table replaces the same records from every switch.
+func (t *Tracker) DeferSwitches(until fabric.Instant) { t.meshWaitUntil = until }
+
+// AreSwitchesDeferred reports whether the switches get no marker yet.
+func (t *Tracker) AreSwitchesDeferred() bool { return t.meshWaitUntil != 0 }
+
+func (t *Tracker) updateDeferral(now fabric.Instant) {
+	mayConnect := now < t.meshWaitUntil && !slices.ContainsFunc(t.reflectors, (*Source).isConnected)
+	isAwaited := func(s *Source) bool { return s.isConnected() && !s.IsFlushed() || mayConnect && !s.isSkipped }
+	if !slices.ContainsFunc(t.reflectors, isAwaited) {
+		t.meshWaitUntil = 0
 	}
 }
 
@@ -196,6 +213,7 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 			s.applyAcknowledgements()
 		}
 	}
+	t.updateDeferral(now)
 	t.finishRounds(now)
 	hasReturned := func(s *Source) bool { return !s.isSkipped && s.coveredAt < t.completedAt }
 	if (t.completedAt < t.requiredAt || slices.ContainsFunc(t.reflectors, hasReturned)) && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil }) {
@@ -232,7 +250,8 @@ func (t *Tracker) finishRounds(now fabric.Instant) {
 
 // advanceSource sends s a direct marker unless it has answered one since flushAt.
 func (t *Tracker) advanceSource(now fabric.Instant, s *Source, flushAt fabric.Instant) {
-	if s.hasSession && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.isDirect }) {
+	isDeferred := !s.isReflector && t.AreSwitchesDeferred()
+	if s.hasSession && !isDeferred && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.isDirect }) {
 		t.sendMarker(now, s, nil)
 	}
 	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped {

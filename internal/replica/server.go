@@ -76,10 +76,12 @@ type serverSegment struct {
 
 // NewServer returns an empty replica without peers, which has yet to recover.
 func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
-	return &Server{
+	s := &Server{
 		Tracker: readiness.NewTracker(config.RouterID, now), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
 		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
 	}
+	s.Tracker.DeferSwitches(now.Add(config.Parameters.MeshDelay))
+	return s
 }
 
 // Restore takes over a table from the disk, before any session.

@@ -205,7 +205,7 @@ func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 func (p *Peer) SendMarker(marker *wire.Marker) {
 	if p.stateFloor(); !p.isReflector {
 		// The switch need not return what it is sent first.
-		p.flush(false)
+		p.flush(!p.server.Tracker.HasRecovered())
 		p.updateCopyEpoch()
 	}
 	p.transport.Send(marker)
@@ -219,7 +219,7 @@ func (p *Peer) AcknowledgeMarker(id uint64) {
 
 // updateCopyEpoch tells a switch whether this reflector takes its copies.
 func (p *Peer) updateCopyEpoch() {
-	needsCopies := p.server.Tracker.NeedsCopies(p.source)
+	needsCopies := p.server.Tracker.NeedsCopies(p.source) && !p.server.Tracker.AreSwitchesDeferred()
 	if needsCopies == (p.readiness.CopyEpoch != 0) {
 		return
 	}

@@ -47,6 +47,8 @@ type Parameters struct {
 	AwaitedCommitInterval, IdleCommitInterval time.Duration
 	// ViewDelay is how long a starting reflector waits for sessions before its reachable set counts.
 	ViewDelay time.Duration
+	// MeshDelay is how long it waits for a session with another reflector before it asks the switches for their tables.
+	MeshDelay time.Duration
 }
 
 // GetDefaults returns the values of a real fabric.
@@ -63,6 +65,6 @@ func GetDefaults() *Parameters {
 
 		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
 		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,
-		ViewDelay: 1400 * time.Millisecond,
+		ViewDelay: 1400 * time.Millisecond, MeshDelay: 250 * time.Millisecond,
 	}
 }
