@@ -193,8 +193,8 @@
   explore: TestSmall/collection
 - name: switch-behind-the-floor-supplies-records
   file: internal/replica/client_copies.go
-  old: "source.withheldBelow = c.floor"
-  new: ""
+  old: "source.withheldBelow, source.isPartial = c.floor, true"
+  new: "source.isPartial = true"
   explore: TestSmall/collection
 - name: switch-behind-the-floor-does-not-sweep
   file: internal/replica/client_staging.go
