@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
@@ -22,6 +24,7 @@ import (
 const (
 	benchmarkSegments, benchmarkAddresses = 1000, 718_000
 	benchmarkRacks, benchmarkWindow       = 3000, 256
+	shortCycle, longCycle                 = 1 << 15, 1 << 19
 	benchmarkSource                       = fabric.MAC(0x020100000000)
 )
 
@@ -35,8 +38,8 @@ type trafficSource struct {
 	stop                context.CancelFunc
 }
 
-func (source *trafficSource) HandleDatagram(_ fabric.Instant, channel node.Channel, _ fabric.Endpoint, _ []byte) {
-	if channel != node.DataChannel {
+func (source *trafficSource) HandleDatagram(_ fabric.Instant, _ node.Channel, _ fabric.Endpoint, payload []byte) {
+	if _, frame := packet.PeekFrame(payload); frame == nil {
 		return
 	}
 	if source.received++; source.received == source.end {
@@ -71,9 +74,9 @@ func openBenchmarkDriver(b *testing.B) (*driver.Driver, fabric.Endpoint) {
 	return nil, fabric.Endpoint{}
 }
 
-// newIngressSwitch has a full-size table. peer is both its rack and every other switch, and its
+// newBenchmarkSwitch has a full-size table. peer is both its rack and every other switch, and its
 // intervals are too long to expire.
-func newIngressSwitch(network node.Network, local, peer fabric.Endpoint) *Switch {
+func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Switch {
 	now := driver.Now()
 	settings := config.Switch{
 		Process: config.Process{Listen: local, BFDInterval: time.Hour}, Router: config.Router{RouterID: 1},
@@ -95,20 +98,63 @@ func newIngressSwitch(network node.Network, local, peer fabric.Endpoint) *Switch
 		tenant.Merge(&fabric.Address{Key: fabric.Key{VNI: key.VNI, MAC: benchmarkSource}, Sequence: 1, Rack: 1})
 	}
 	s.hasTable = true
+	l := s.links[0]
+	l.bfd.SetAdminDown(false)
+	l.delay = delayMonitor{isUsable: true, isFast: true}
+	s.applyTransition(now, l, l.bfd.Receive(now, &bfd.Packet{State: bfd.Init, DetectMultiplier: bfd.DetectMultiplier}))
 	return s
 }
 
-// generateLinkFrames draws Zipf-distributed destinations. Datagrams of one size are coalesced by the
-// driver, and those of sizeCount > 1 sizes mostly are not.
-func generateLinkFrames(minPayloadSize, sizeCount int) (datagrams [][]byte) {
+// traffic describes the datagrams that reach the device under test.
+type traffic struct {
+	name string
+	// payloadSizes are drawn uniformly. The driver coalesces a series of one size.
+	payloadSizes []int
+	// count is the number of datagrams, which are sent in a cycle. Those of longCycle have more MAC pairs than the flow cache holds.
+	count int
+	// isUniform replaces the Zipf distribution of the destinations, so that almost no frame hits the flow cache.
+	isUniform bool
+	// isEgress makes them tunneled frames for the switch's rack.
+	isEgress bool
+}
+
+func listTraffic() []traffic {
+	var mixedSizes []int
+	for size := range 256 {
+		mixedSizes = append(mixedSizes, 64+size)
+	}
+	small, imix := []int{64}, slices.Concat(slices.Repeat([]int{18}, 7), slices.Repeat([]int{548}, 4), []int{1350})
+	return []traffic{
+		{name: "mixed", payloadSizes: mixedSizes, count: shortCycle},
+		{name: "imix", payloadSizes: imix, count: shortCycle},
+		{name: "large", payloadSizes: []int{1350}, count: shortCycle},
+		{name: "small", payloadSizes: small, count: shortCycle},
+		{name: "longtail", payloadSizes: small, count: longCycle},
+		{name: "uniform", payloadSizes: small, count: longCycle, isUniform: true},
+		{name: "egress", payloadSizes: small, count: longCycle, isEgress: true},
+	}
+}
+
+func (load traffic) generateDatagrams() (datagrams [][]byte) {
 	random := rand.New(rand.NewPCG(1, 1))
-	destinations := rand.NewZipf(random, 1.1, 1, benchmarkAddresses-1)
-	for range 1 << 15 {
-		index := int(destinations.Uint64())
-		frame := packet.AppendUDP(nil, &packet.UDP{
-			DestinationMAC: fabric.MAC(0x020000000000 + index), SourceMAC: benchmarkSource, Payload: make([]byte, minPayloadSize+random.IntN(sizeCount)),
-		})
-		datagrams = append(datagrams, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: 1, VNI: fabric.VNI(1 + index%benchmarkSegments), Frame: frame}))
+	drawIndex := rand.NewZipf(random, 1.1, 1, benchmarkAddresses-1).Uint64
+	if load.isUniform {
+		drawIndex = func() uint64 { return random.Uint64N(benchmarkAddresses) }
+	}
+	for range load.count {
+		index := int(drawIndex())
+		udp := packet.UDP{
+			DestinationMAC: fabric.MAC(0x020000000000 + index), SourceMAC: benchmarkSource, Payload: make([]byte, load.payloadSizes[random.IntN(len(load.payloadSizes))]),
+		}
+		p := packet.Packet{Kind: packet.KindLinkFrame, Rack: 1, VNI: fabric.VNI(1 + index%benchmarkSegments)}
+		if load.isEgress {
+			udp.DestinationMAC, udp.SourceMAC = udp.SourceMAC, udp.DestinationMAC
+			p.Kind, p.SourceRack, p.Sequence = packet.KindUnicast, fabric.RackID(2+index%2999), 1
+			p.Ingress = 2 + fabric.RouterID(p.SourceRack-2)%1500
+			p.Sender = p.Ingress
+		}
+		p.Frame = packet.AppendUDP(nil, &udp)
+		datagrams = append(datagrams, packet.Append(nil, &p))
 	}
 	return datagrams
 }
@@ -122,40 +168,35 @@ func getThreadCPUTime(b *testing.B) time.Duration {
 	return time.Duration(elapsed.Nano())
 }
 
-// BenchmarkForwarding reports packets per CPU second of a switch's ingress path, and of a bare relay
-// on the same driver. Every packet must come back, or the benchmark fails.
+// BenchmarkForwarding reports packets per CPU second of a switch, and of a bare relay on the same driver.
+// Every packet must come back, or the benchmark fails.
 func BenchmarkForwarding(b *testing.B) {
-	for _, variant := range []struct {
-		name                      string
-		minPayloadSize, sizeCount int
-		isSwitch                  bool
-	}{
-		{"mixed/relay", 64, 256, false}, {"mixed/switch", 64, 256, true},
-		{"small/relay", 64, 1, false}, {"small/switch", 64, 1, true},
-		{"large/relay", 1350, 1, false}, {"large/switch", 1350, 1, true},
-	} {
-		b.Run(variant.name, func(b *testing.B) {
-			device, local := openBenchmarkDriver(b)
-			generator, peer := openBenchmarkDriver(b)
-			var machine node.Machine = nodetest.NewRelay(device, peer)
-			if variant.isSwitch {
-				ingress := newIngressSwitch(device, local, peer)
-				machine, device.Prefetcher = ingress, ingress
-			}
-			ctx, stop := context.WithTimeout(b.Context(), time.Minute)
-			defer stop()
-			source := &trafficSource{network: generator, target: local, datagrams: generateLinkFrames(variant.minPayloadSize, variant.sizeCount), end: b.N, stop: stop}
-			results := make(chan error)
-			runtime.LockOSThread()
-			defer runtime.UnlockOSThread()
-			b.ReportAllocs()
-			b.ResetTimer()
-			go func() { results <- generator.Run(ctx, source) }()
-			startedAt := getThreadCPUTime(b)
-			if deviceErr, sourceErr := device.Run(ctx, machine), <-results; deviceErr != nil || sourceErr != nil || source.received < b.N {
-				b.Fatalf("%d of %d packets came back; errors: %v, %v", source.received, b.N, deviceErr, sourceErr)
-			}
-			b.ReportMetric(float64(b.N)/max(getThreadCPUTime(b)-startedAt, 1).Seconds(), "packets/cpu-s")
-		})
+	for _, load := range listTraffic() {
+		b.Run(load.name+"/relay", func(b *testing.B) { measureForwarding(b, load, false) })
+		b.Run(load.name+"/switch", func(b *testing.B) { measureForwarding(b, load, true) })
 	}
+}
+
+func measureForwarding(b *testing.B, load traffic, isSwitch bool) {
+	device, local := openBenchmarkDriver(b)
+	generator, peer := openBenchmarkDriver(b)
+	var machine node.Machine = nodetest.NewRelay(device, peer)
+	if isSwitch {
+		edge := newBenchmarkSwitch(device, local, peer)
+		machine, device.Prefetcher = edge, edge
+	}
+	ctx, stop := context.WithTimeout(b.Context(), time.Minute)
+	defer stop()
+	source := &trafficSource{network: generator, target: local, datagrams: load.generateDatagrams(), end: b.N, stop: stop}
+	results := make(chan error)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	b.ReportAllocs()
+	b.ResetTimer()
+	go func() { results <- generator.Run(ctx, source) }()
+	startedAt := getThreadCPUTime(b)
+	if deviceErr, sourceErr := device.Run(ctx, machine), <-results; deviceErr != nil || sourceErr != nil || source.received < b.N {
+		b.Fatalf("%d of %d packets came back; errors: %v, %v", source.received, b.N, deviceErr, sourceErr)
+	}
+	b.ReportMetric(float64(b.N)/max(getThreadCPUTime(b)-startedAt, 1).Seconds(), "packets/cpu-s")
 }
