@@ -3,7 +3,6 @@ package driver
 import (
 	"encoding/binary"
 	"slices"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -22,9 +21,9 @@ const (
 	lastRunBits    = 8
 )
 
-// sendBatch coalesces the datagrams of equal size for one destination into one message, which passes
-// through the kernel's stack once (UDP segmentation offload). They are separate on the wire, and keep
-// their order per destination.
+// sendBatch coalesces a series of datagrams of equal size for one destination, and one shorter datagram after
+// them, into one message, which passes through the kernel's stack once (UDP segmentation offload). They are
+// separate on the wire, and keep their order per destination.
 type sendBatch struct {
 	payloads  []byte
 	datagrams []queuedDatagram
@@ -38,17 +37,21 @@ type sendBatch struct {
 	vectors           []unix.Iovec
 }
 
+// queuedDatagram is payloads[start:end].
 type queuedDatagram struct {
-	offset uint32
+	start, end uint32
 	// next is the index of the following datagram of the run.
 	next uint16
 }
 
 type run struct {
-	option             segmentOption
-	address            socketAddress
-	size               uint32
-	first, last, count uint16
+	option      segmentOption
+	address     socketAddress
+	destination fabric.Endpoint
+	// size is that of each datagram but the last.
+	size uint32
+	// maxCount is the count at which the run takes no further datagram.
+	first, last, count, maxCount uint16
 }
 
 // Send implements node.Network.
@@ -57,49 +60,65 @@ func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []b
 	if channel == node.VXLANChannel {
 		batch = driver.vxlanSender
 	}
-	address := socketAddress{family: unix.AF_INET}
-	binary.BigEndian.PutUint16(address.port[:], to.Port)
-	binary.BigEndian.PutUint32(address.address[:], uint32(to.IP))
-	index := uint16(len(batch.datagrams))
-	batch.datagrams = append(batch.datagrams, queuedDatagram{offset: uint32(len(batch.payloads))})
+	index, start := uint16(len(batch.datagrams)), len(batch.payloads)
 	batch.payloads = append(batch.payloads, payload...)
+	batch.datagrams = append(batch.datagrams, queuedDatagram{start: uint32(start), end: uint32(len(batch.payloads))})
 
-	lastRun := &batch.lastRuns[(uint32(to.IP)<<16^uint32(to.Port))*0x9e3779b1>>(32-lastRunBits)]
-	if int(*lastRun) < len(batch.runs) && batch.canExtend(&batch.runs[*lastRun], address, len(payload)) {
+	lastRun, size := &batch.lastRuns[(uint32(to.IP)<<16^uint32(to.Port))*0x9e3779b1>>(32-lastRunBits)], uint32(len(payload))
+	if int(*lastRun) < len(batch.runs) && batch.runs[*lastRun].canAppend(to, size) {
 		current := &batch.runs[*lastRun]
 		batch.datagrams[current.last].next, current.last = index, index
-		current.count++
+		if current.count++; size < current.size {
+			current.maxCount = current.count
+		}
 	} else {
 		*lastRun = uint16(len(batch.runs))
-		batch.runs = append(batch.runs, run{address: address, size: uint32(len(payload)), first: index, last: index, count: 1})
+		batch.startRun(to, index, size)
 	}
 	if len(batch.datagrams) == sendBatchSize || len(batch.payloads) >= sendBatchBytes {
 		driver.flushDatagrams()
 	}
 }
 
-func (batch *sendBatch) canExtend(current *run, address socketAddress, size int) bool {
-	return current.address == address && int(current.size) == size && current.count < maxSegmentCount &&
-		size > 0 && size*int(current.count+1) <= maxMessageSize && !batch.isOffloadDisabled
+func (current *run) canAppend(to fabric.Endpoint, size uint32) bool {
+	return current.destination == to && current.count < current.maxCount && size <= current.size && size > 0
 }
 
-func (batch *sendBatch) buildMessages() {
-	// The messages point into vectors, so it must not move.
-	batch.vectors, batch.messages = slices.Grow(batch.vectors[:0], len(batch.datagrams)), batch.messages[:0]
-	for runIndex := range batch.runs {
-		current, start := &batch.runs[runIndex], len(batch.vectors)
-		for index, count := current.first, current.count; count > 0; index, count = batch.datagrams[index].next, count-1 {
-			batch.vectors = append(batch.vectors, makeVector(batch.payloads[batch.datagrams[index].offset:][:current.size]))
+func (batch *sendBatch) startRun(to fabric.Endpoint, index uint16, size uint32) {
+	maxCount := uint16(min(maxSegmentCount, maxMessageSize/max(size, 1)))
+	if batch.isOffloadDisabled {
+		maxCount = 1
+	}
+	batch.runs = append(batch.runs, run{destination: to, size: size, first: index, last: index, count: 1, maxCount: maxCount})
+}
+
+// buildMessages returns one message for each of runs. The messages point into vectors, which has room for every datagram.
+func (batch *sendBatch) buildMessages(messages []messageHeader, vectors []unix.Iovec, runs []run) []messageHeader {
+	for runIndex := range runs {
+		current, firstVector := &runs[runIndex], len(vectors)
+		// Adjacent datagrams share a vector.
+		datagram := &batch.datagrams[current.first]
+		start, end := datagram.start, datagram.end
+		for range current.count - 1 {
+			if datagram = &batch.datagrams[datagram.next]; datagram.start != end {
+				vectors, start = append(vectors, makeVector(batch.payloads[start:end])), datagram.start
+			}
+			end = datagram.end
 		}
-		message := makeMessageHeader(&current.address, batch.vectors[start:])
+		vectors = append(vectors, makeVector(batch.payloads[start:end]))
+		current.address = socketAddress{family: unix.AF_INET}
+		binary.BigEndian.PutUint16(current.address.port[:], current.destination.Port)
+		binary.BigEndian.PutUint32(current.address.address[:], uint32(current.destination.IP))
+		message := makeMessageHeader(&current.address, vectors[firstVector:])
 		if current.count > 1 {
 			current.option.header = unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
 			current.option.header.SetLen(unix.CmsgLen(2))
 			binary.NativeEndian.PutUint16(current.option.value[:], uint16(current.size))
 			message.attachOption(&current.option)
 		}
-		batch.messages = append(batch.messages, message)
+		messages = append(messages, message)
 	}
+	return messages
 }
 
 func (driver *Driver) flushDatagrams() {
@@ -112,42 +131,43 @@ func (driver *Driver) flushBatch(batch *sendBatch, sockets *sendSockets) {
 	if len(batch.runs) == 0 {
 		return
 	}
-	batch.buildMessages()
-	lostCount := batch.sendMessages(sockets, batch.messages)
+	batch.vectors = slices.Grow(batch.vectors, len(batch.datagrams))
+	batch.messages = batch.buildMessages(batch.messages[:0], batch.vectors, batch.runs)
+	lostCount := batch.sendMessages(sockets, batch.messages, batch.runs)
 	driver.counters.sendErrors.Add(uint64(lostCount))
 	driver.counters.datagramsSent.Add(uint64(len(batch.datagrams) - lostCount))
 	batch.payloads, batch.datagrams, batch.runs = batch.payloads[:0], batch.datagrams[:0], batch.runs[:0]
 }
 
-// sendMessages returns the number of datagrams that the kernel refused.
-func (batch *sendBatch) sendMessages(sockets *sendSockets, messages []messageHeader) (lostCount int) {
+// sendMessages sends the message of each of runs, and returns the number of datagrams that the kernel refused.
+func (batch *sendBatch) sendMessages(sockets *sendSockets, messages []messageHeader, runs []run) (lostCount int) {
 	for len(messages) > 0 {
 		count, errno := sockets.sendMessages(messages)
 		// An error belongs to the first message.
-		switch first := &messages[0]; {
+		switch first := &runs[0]; {
 		case errno == 0:
 		case errno == unix.EAGAIN:
 			// The other messages would try every socket again.
-			for index := range messages {
-				lostCount += int(messages[index].header.Iovlen)
+			for index := range runs {
+				lostCount += int(runs[index].count)
 			}
 			return lostCount
-		case first.header.Iovlen > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
+		case first.count > 1 && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
 			batch.isOffloadDisabled = true
-			count, lostCount = 1, lostCount+batch.sendMessages(sockets, splitMessage(first))
+			singles := batch.splitRun(first)
+			count, lostCount = 1, lostCount+batch.sendMessages(sockets, batch.buildMessages(nil, make([]unix.Iovec, 0, len(singles)), singles), singles)
 		default:
-			count, lostCount = 1, lostCount+int(first.header.Iovlen)
+			count, lostCount = 1, lostCount+int(first.count)
 		}
-		messages = messages[count:]
+		messages, runs = messages[count:], runs[count:]
 	}
 	return lostCount
 }
 
-// splitMessage returns one message for each datagram of a coalesced one.
-func splitMessage(coalesced *messageHeader) (messages []messageHeader) {
-	address := (*socketAddress)(unsafe.Pointer(coalesced.header.Name))
-	for vectors := range slices.Chunk(unsafe.Slice(coalesced.header.Iov, coalesced.header.Iovlen), 1) {
-		messages = append(messages, makeMessageHeader(address, vectors))
+// splitRun returns one run for each datagram of coalesced.
+func (batch *sendBatch) splitRun(coalesced *run) (singles []run) {
+	for index := coalesced.first; len(singles) < int(coalesced.count); index = batch.datagrams[index].next {
+		singles = append(singles, run{destination: coalesced.destination, first: index, count: 1})
 	}
-	return messages
+	return singles
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"runtime"
@@ -142,5 +143,34 @@ func TestQueuedTasksDoNotStarveAdvance(t *testing.T) {
 	startDriver(t, driver, machine)
 	if tasks.Wait(); starvedCount.Load() > 0 {
 		t.Errorf("%d of %d long tasks ran without an Advance since the previous one", starvedCount.Load(), taskCount)
+	}
+}
+
+func TestShorterDatagramEndsACoalescedMessage(t *testing.T) {
+	driver := openDriver(t)
+	first, firstEndpoint := listenUDP(t)
+	second, secondEndpoint := listenUDP(t)
+	payloads := map[fabric.Endpoint][]string{
+		firstEndpoint:  {"aaa", "bbb", "c", "d", "", "ee", "fff", "gg"},
+		secondEndpoint: {"h", "i", "jj", "kk", "l"},
+	}
+	for _, destination := range []byte("1121211221112") {
+		to := map[byte]fabric.Endpoint{'1': firstEndpoint, '2': secondEndpoint}[destination]
+		payload := payloads[to][0]
+		driver.Send(node.DataChannel, to, []byte(payload))
+		payloads[to] = append(payloads[to][1:], payload)
+	}
+	if count := len(driver.sender.runs); count != 7 {
+		t.Errorf("got %d messages, expected 7", count)
+	}
+	driver.flushDatagrams()
+	buffer := make([]byte, 100)
+	for receiver, endpoint := range map[*net.UDPConn]fabric.Endpoint{first: firstEndpoint, second: secondEndpoint} {
+		requireNoError(t, receiver.SetReadDeadline(time.Now().Add(testTimeout)))
+		for _, expected := range payloads[endpoint] {
+			if length, err := receiver.Read(buffer); err != nil || string(buffer[:length]) != expected {
+				t.Fatalf("received %q (%v), expected %q", buffer[:length], err, expected)
+			}
+		}
 	}
 }
