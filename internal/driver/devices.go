@@ -55,11 +55,11 @@ func (driver *Driver) readDevice(descriptor int) {
 	buffer, sentAfter := driver.receiver.getSlot(0), cmp.Or(reader.backlogSince, driver.loop.completePollAt)
 	reader.backlogSince = 0
 	for range maxFramesPerPoll {
-		count, err := unix.Read(descriptor, buffer)
-		if err != nil {
-			if err != unix.EAGAIN {
+		count, errno := readFrame(descriptor, buffer)
+		if errno != 0 {
+			if errno != unix.EAGAIN {
 				driver.UnwatchDevice(descriptor)
-				reader.HandleError(err)
+				reader.HandleError(errno)
 			}
 			return
 		}

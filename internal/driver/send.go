@@ -3,6 +3,7 @@ package driver
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -54,6 +55,11 @@ type run struct {
 	first, last, count, maxCount uint16
 }
 
+// GetSendBuffer implements node.Network. A payload that outgrows it makes Send enlarge the batch.
+func (driver *Driver) GetSendBuffer() []byte {
+	return driver.sender.payloads[len(driver.sender.payloads):]
+}
+
 // Send implements node.Network.
 func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	batch, to := &driver.sender, getChannelEndpoint(to, channel)
@@ -61,7 +67,11 @@ func (driver *Driver) Send(channel node.Channel, to fabric.Endpoint, payload []b
 		batch = driver.vxlanSender
 	}
 	index, start := uint16(len(batch.datagrams)), len(batch.payloads)
-	batch.payloads = append(batch.payloads, payload...)
+	if free := batch.payloads[start:cap(batch.payloads)]; len(payload) <= len(free) && unsafe.SliceData(free) == unsafe.SliceData(payload) {
+		batch.payloads = batch.payloads[:start+len(payload)]
+	} else {
+		batch.payloads = append(batch.payloads, payload...)
+	}
 	batch.datagrams = append(batch.datagrams, queuedDatagram{start: uint32(start), end: uint32(len(batch.payloads))})
 
 	lastRun, size := &batch.lastRuns[(uint32(to.IP)<<16^uint32(to.Port))*0x9e3779b1>>(32-lastRunBits)], uint32(len(payload))

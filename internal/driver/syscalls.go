@@ -71,6 +71,11 @@ func readStream(socket int, buffer []byte) (int, unix.Errno) {
 	return int(count), errno
 }
 
+func readFrame(device int, buffer []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(device), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+	return int(count), errno
+}
+
 // writeStream is writev without SIGPIPE. A full socket buffer is a count of 0, not an error.
 func writeStream(socket int, vectors []unix.Iovec) (int, unix.Errno) {
 	header := unix.Msghdr{Iov: &vectors[0]}

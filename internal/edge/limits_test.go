@@ -15,6 +15,10 @@ import (
 
 type discardNetwork struct{ node.Network }
 
+var discardedDatagram [packet.MaxDatagramSize]byte
+
+func (discardNetwork) GetSendBuffer() []byte { return discardedDatagram[:0] }
+
 func (discardNetwork) Send(node.Channel, fabric.Endpoint, []byte) {}
 
 // limitFixture is an online switch with one rack, whose time stands still unless a test moves it.

@@ -263,8 +263,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 }
 
 func (s *Switch) send(channel node.Channel, to fabric.Endpoint, p *packet.Packet) {
-	s.output = packet.Append(s.output[:0], p)
-	s.network.Send(channel, to, s.output)
+	s.network.Send(channel, to, packet.Append(s.network.GetSendBuffer(), p))
 }
 
 // HandleConnect implements node.Machine.

@@ -60,6 +60,9 @@ type DatagramPrefetcher interface {
 type Network interface {
 	// Send copies payload into one datagram, sent from the local data socket unless it is VXLAN.
 	Send(channel Channel, to fabric.Endpoint, payload []byte)
+	// GetSendBuffer returns an empty slice that the caller may use until its next call of another method.
+	// A payload that was appended to it saves Send a copy.
+	GetSendBuffer() []byte
 	// Dial starts a TCP connection. It has no timeout: the machine calls Close to give up.
 	Dial(to fabric.Endpoint) ConnectionID
 	// SetPeer names the process behind an accepted connection, whose source port is ephemeral.

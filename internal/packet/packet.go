@@ -298,14 +298,14 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
 }
 
-// getFlagMask returns the flags that kind defines.
-func getFlagMask(kind Kind) byte {
-	return [len(headerSizes)]byte{
-		KindLinkFrame: flagManaged | flagRepeat | flagSuperseded, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
-		KindUnicast: flagRedirected | flagForced, KindBroadcast: flagRedirected | flagForced,
-		KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
-	}[kind]
+// flagMasks holds the flags that each kind defines.
+var flagMasks = [len(headerSizes)]byte{
+	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
+	KindUnicast: flagRedirected | flagForced, KindBroadcast: flagRedirected | flagForced,
+	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 }
+
+func getFlagMask(kind Kind) byte { return flagMasks[kind] }
 
 func selectFlag(isSet bool, flag byte) byte {
 	if isSet {

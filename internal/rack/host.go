@@ -187,6 +187,6 @@ func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 }
 
 func (host *Host) sendPacket(link *link, output *packet.Packet) {
-	host.datagram = packet.Append(host.datagram[:0], output)
-	host.environment.Network.Send(node.DataChannel, link.peer.Address, host.datagram)
+	network := host.environment.Network
+	network.Send(node.DataChannel, link.peer.Address, packet.Append(network.GetSendBuffer(), output))
 }

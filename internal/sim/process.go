@@ -166,6 +166,9 @@ func (p *process) readStreams(now fabric.Instant) {
 	p.streamEvents.removeFirst(count)
 }
 
+// GetSendBuffer implements node.Network.
+func (p *process) GetSendBuffer() []byte { return p.world.sendBuffer[:0] }
+
 // Send implements node.Network.
 func (p *process) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	w := p.world

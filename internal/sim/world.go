@@ -3,6 +3,7 @@ package sim
 import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // world is the simulated hosts and the network between them. A sender puts its output straight into
@@ -18,6 +19,7 @@ type world struct {
 	loadStart, loadEnd fabric.Instant
 	runQueue           runQueue
 	spareBuffers       [][]byte
+	sendBuffer         [packet.MaxDatagramSize]byte
 }
 
 // host is what outlives a process.

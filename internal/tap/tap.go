@@ -117,8 +117,11 @@ func attachDescriptor(name string) (*Device, error) {
 
 // WriteFrame passes frame to the interface. It fails while that is down.
 func (device *Device) WriteFrame(frame []byte) error {
-	_, err := unix.Write(device.Descriptor, frame)
-	return err
+	// The call never blocks. unix.Write would wake the runtime's monitor thread (journal/wake-up-cost.md).
+	if _, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(device.Descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(frame))), uintptr(len(frame))); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // Close releases the device, and leaves its interface in place.

@@ -123,6 +123,9 @@ func (emulator *Emulator) findLink(peer *Node, channel node.Channel, payload []b
 	return Link{}
 }
 
+// GetSendBuffer implements node.Network.
+func (emulator *Emulator) GetSendBuffer() []byte { return emulator.options.Network.GetSendBuffer() }
+
 // Send implements node.Network.
 func (emulator *Emulator) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	current := emulator.refreshEffects()

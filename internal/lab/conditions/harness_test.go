@@ -54,6 +54,8 @@ func (log *recorder) HandleStream(_ fabric.Instant, _ node.ConnectionID, data []
 func (log *recorder) HandleDisconnect(fabric.Instant, node.ConnectionID) { log.addEvent("disconnect") }
 func (log *recorder) Advance(fabric.Instant) fabric.Instant              { return log.deadline }
 
+func (*recorder) GetSendBuffer() []byte { return nil }
+
 func (log *recorder) Send(_ node.Channel, _ fabric.Endpoint, payload []byte) {
 	log.addEvent("send %s", payload)
 }

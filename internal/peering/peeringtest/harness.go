@@ -229,6 +229,9 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) {
 	}
 }
 
+// GetSendBuffer implements node.Network.
+func (h *Harness) GetSendBuffer() []byte { return nil }
+
 // Send implements node.Network.
 func (h *Harness) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	var control bfd.Packet
@@ -279,6 +282,8 @@ type peerNetwork struct {
 func (n peerNetwork) Write(_ node.ConnectionID, data []byte) { n.peer.SendBytes(data) }
 
 func (n peerNetwork) GetBacklog(node.ConnectionID) int { return len(n.peer.toMachine) }
+
+func (peerNetwork) GetSendBuffer() []byte { return nil }
 
 func (n peerNetwork) Send(channel node.Channel, _ fabric.Endpoint, payload []byte) {
 	n.Machine.HandleDatagram(n.Now, channel, n.peer.endpoint, payload)

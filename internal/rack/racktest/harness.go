@@ -74,6 +74,9 @@ func (harness *Harness) ObserveDetection(_ fabric.Instant, detection node.Detect
 	harness.Detections = append(harness.Detections, detection)
 }
 
+// GetSendBuffer implements node.Network.
+func (harness *Harness) GetSendBuffer() []byte { return nil }
+
 // Send implements node.Network.
 func (harness *Harness) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	var err error
