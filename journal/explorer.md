@@ -41,11 +41,11 @@ has no chain of reflectors to that node while some source is skipped.
 | lease | 1, 1 | 2 BFD packets each way, 7 steps of time | all | 2,669,278 | 23 | 22 |
 
 The ordinary tests search about 850,000 states in 11 s of CPU time, or 45 s with `-race` and `GOMAXPROCS=2`. A core makes about 250 walks a second.
-All 22 mutants with the key `explore` are caught. Four of them first survived bounds that had seemed sufficient, because a second mechanism repaired the shorter orders.
+All 22 mutants with the key `explore` are caught. Several first survived bounds that had seemed sufficient, and needed a further event, a preemption or a `Setup`.
 
 ## What it found
 
-Random walks found all of these first, at rates between 1 in 3,000 and 1 in 45,000. The searches from the start found none: each needs five or more events.
+Random walks found these, at rates between about 1 in 3,000 and 1 in 65,000, apart from the renewed lease, which came from reading a false alarm. Most need five or more events, which no search from the start affords.
 
 | defect | effect | fix |
 |---|---|---|
@@ -71,7 +71,7 @@ Random walks found all of these first, at rates between 1 in 3,000 and 1 in 45,0
 - One address cannot show a defect between chunks of an answer, between tenant segments, or in bindings.
 - Skipping ends at the instant at which a path returns, and a holder that was excused once stays excused. The promise is stricter: 200 ms and two round trips before the answer.
 - With `Unbounded`, the output of one input arrives as a whole. Only a preemption splits it.
-- The first walk chose uniformly among all steps. It found nothing in 8,700 walks. Choosing a kind of event by weights of each walk's own, mostly
-  in idle states, found the first defect within 20 s.
+- The first walk chose uniformly among all steps. That spends the bounds in the first few steps, and its traces could not be shrunk. A walk now chooses
+  a kind of event by weights of its own, often in an idle state.
 - The hosts and the oracle gave false alarms too: a route that stayed unacknowledged for two retentions, a session that stayed suspended for ever, a disk from a history that an earlier crash had
   discarded, and a later floor taken for a collection that every node had forgotten. `Client.IsComplete` changes state, so calling it outside the replayed inputs made a replay diverge.
