@@ -5,6 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -43,5 +44,31 @@ func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 				t.Errorf("after both answers the state is %v with %+v, expected a complete join with %+v", tenant.state, info.Address, newer)
 			}
 		})
+	}
+}
+
+func TestReturnedRouteGetsItsVerdictDuringTheJoin(t *testing.T) {
+	f, route := newFixture(t), localAddress
+	route.VNI++
+	f.reflector.OnMessage = func(message wire.Message) {
+		if barrier, isBarrier := message.(*wire.Barrier); isBarrier {
+			f.reflector.Send(&wire.Addresses{Records: []fabric.Address{route}})
+			f.reflector.Send(&wire.BarrierAck{ID: barrier.ID})
+		}
+	}
+	// The second announcement follows a lost verdict.
+	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
+		f.edge.receiveAnnouncement(f.Now, f.edge.findLink(route.Rack), &packet.Announcement{Key: route.Key, Sequence: route.Sequence, IP: route.IP})
+		f.RunFor(settleTime)
+		acceptedCount := 0
+		for _, datagram := range f.output {
+			var sent packet.Packet
+			if packet.Decode(datagram.Payload, &sent) == nil && len(sent.Verdicts) == 1 && sent.Verdicts[0].IsAccepted {
+				acceptedCount++
+			}
+		}
+		if state := f.edge.addresses.segments.Get(route.VNI).state; acceptedCount != expectedCount || state != node.SegmentJoining {
+			t.Fatalf("the rack has %d verdicts and the state is %v, expected %d during the join", acceptedCount, state, expectedCount)
+		}
 	}
 }
