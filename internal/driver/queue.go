@@ -44,7 +44,7 @@ func (queue *outputQueue) appendCopy(data []byte) {
 		last++
 	}
 	if tail := &queue.chunks[last]; cap(tail.data) < maxCopyChunk && len(tail.data)+len(data) > maxRetainedBytes && len(data) <= maxCopyChunk {
-		tail.data = append(largeChunks.Get().(*[maxCopyChunk]byte)[:0], tail.data...) //nolint:errcheck,forcetypeassert // The pool holds one type.
+		tail.data = append(largeChunks.Get().(*[maxCopyChunk]byte)[:0], tail.data...) //nolint:forcetypeassert // The pool holds one type.
 	}
 	queue.chunks[last].data = append(queue.chunks[last].data, data...)
 	queue.size += len(data)
