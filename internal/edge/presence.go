@@ -11,8 +11,8 @@ import (
 // The number of an unmanaged VM is a fabric time within its stay, so a later stay has a higher one. Each
 // frame bounds that stay by packet.Presence. A probe only makes the VM send another frame.
 
-// maxPresenceAge is below the shortest time in which an address can time out or a tombstone be
-// collected, so no datagram that has waited in a socket outlives its VM's withdrawal.
+// maxPresenceAge is below the shortest time in which a tombstone can be collected, so no datagram
+// that has waited in a socket outlives its VM's withdrawal.
 const maxPresenceAge = time.Second
 
 // presence is what one frame proves about its sender, in fabric time and whatever the errors of the clocks are.
@@ -40,6 +40,15 @@ func (p *presence) isCoveredBy(sequence fabric.Sequence) bool {
 
 // getPresence converts the date of p, a frame from l or from a sibling.
 func (s *Switch) getPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
+	result := s.convertPresence(now, l, p)
+	if s.getAge(now, fabric.Sequence(result.seenAt)) >= s.config.AddressTimeout {
+		// The address may have timed out since, and a number from this frame would override that.
+		result.seenAt = 0
+	}
+	return result
+}
+
+func (s *Switch) convertPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
 	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat}
 	if p.Kind == packet.KindProbeRelay {
 		if result.receivedAt = p.ReceivedAt; s.getAge(now, fabric.Sequence(p.Presence.SeenAt)) <= maxPresenceAge {

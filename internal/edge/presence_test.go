@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,19 +13,22 @@ import (
 func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 	const stay = time.Minute
 	for name, test := range map[string]struct {
-		age, stay     time.Duration
-		epochError    uint32
-		rivalAge      time.Duration
-		expectedCount uint64
+		age, stay      time.Duration
+		epochError     uint32
+		rivalAge       time.Duration
+		addressTimeout time.Duration
+		expectedCount  uint64
 	}{
 		"recent":                         {stay: stay, rivalAge: time.Hour, expectedCount: 1},
 		"delayed":                        {age: maxPresenceAge / 2, stay: stay, rivalAge: time.Hour, expectedCount: 1},
 		"older than a tombstone can be":  {age: 2 * maxPresenceAge, stay: stay, rivalAge: time.Hour},
+		"older than address_timeout":     {age: maxPresenceAge / 2, stay: stay, rivalAge: time.Hour, addressTimeout: maxPresenceAge / 4},
 		"token of another process":       {stay: stay, epochError: 2, rivalAge: time.Hour},
 		"shorter than the clock's error": {age: time.Millisecond, rivalAge: time.Hour},
 		"before another rack's claim":    {age: maxPresenceAge * 3 / 4, stay: stay, rivalAge: maxPresenceAge / 4},
 	} {
 		f := newConvergedFixture(t)
+		f.edge.config.AddressTimeout = cmp.Or(test.addressTimeout, f.edge.config.AddressTimeout)
 		rival := remoteAddress
 		rival.Sequence = fabric.Sequence(f.edge.clock.Read(f.Now).Add(-test.rivalAge))
 		f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &rival)
