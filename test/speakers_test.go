@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const zebraPath, bgpdPath = "/usr/lib/frr/zebra", "/usr/lib/frr/bgpd"
+const zebraPath, bgpdPath, bfddPath = "/usr/lib/frr/zebra", "/usr/lib/frr/bgpd", "/usr/lib/frr/bfdd"
 
 // readExample returns the code block of the manual's page on third-party switches that starts with firstLine.
 func readExample(t *testing.T, firstLine string) string {
@@ -104,13 +104,17 @@ const frrFlags = " --vty_port 0 --vty_socket DIR --socket DIR/zserv --log stdout
 // startFRR starts zebra and then bgpd, which is the speaker's process.
 func startFRR(host *namespace, configText string) *speaker {
 	daemon := newSpeaker(host, configText)
+	daemon.startZebra()
+	daemon.startBGPD()
+	return daemon
+}
+
+func (daemon *speaker) startZebra() {
 	daemon.newControl = func(commandLine string) *exec.Cmd {
 		return exec.Command("vtysh", "--vty_socket", daemon.directory, "--config_dir", daemon.directory, "--command", commandLine)
 	}
 	daemon.startDaemon(zebraPath + frrFlags + " --pid_file DIR/zebra.pid --config_file /dev/null")
 	daemon.waitForOutput("show interface lo", []string{"Interface lo"})
-	daemon.startBGPD()
-	return daemon
 }
 
 func (daemon *speaker) startBGPD() {
