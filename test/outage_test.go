@@ -24,7 +24,7 @@ func newOutageNetwork(t *testing.T) *outageNetwork {
 		network.switchHosts[index] = network.addUnderlayHost(11 + index)
 	}
 	for index, host := range network.switchHosts[:2] {
-		host.runScript(fmt.Sprintf(`ip link add cable up type veth peer name cable%d netns %s; ethtool -K cable tx off
+		host.runScript(fmt.Sprintf(`ip link add cable index 100 up type veth peer name cable%d netns %s; ethtool -K cable tx off
 			ip address add 198.51.100.%d/30 dev cable`, index+1, network.rackHost.name, 4*index+5))
 		network.rackHost.runScript(fmt.Sprintf("ip link set cable%d up; ethtool -K cable%[1]d tx off; ip address add 198.51.100.%d/30 dev cable%[1]d", index+1, 4*index+6))
 	}

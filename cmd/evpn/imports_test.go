@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"fabric", "bgp", "tuning", "release"},
 	{"node", "pressure", "config"},
 	protocolPackages,
-	{"driver", "store", "mtls", "pki", "tap", "atomicfile", "backup"},
+	{"driver", "store", "mtls", "pki", "tap", "carrier", "atomicfile", "backup"},
 	{"admin"},
 	{"daemon"},
 	{"lab"},
@@ -35,7 +35,7 @@ var layers = [][]string{
 
 // protocolPackages hold the state machines of the nodes, and what they are built from.
 var protocolPackages = []string{
-	"bgp", "wire", "packet", "mtu", "bfd", "clock", "table", "session", "peering", "readiness", "replica", "rib", "gateway", "reflector", "edge", "rack",
+	"bgp", "wire", "packet", "mtu", "bfd", "steering", "clock", "table", "session", "peering", "readiness", "replica", "rib", "gateway", "reflector", "edge", "rack",
 }
 
 // deterministicPackages run unchanged in the simulator.

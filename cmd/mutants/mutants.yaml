@@ -9,8 +9,8 @@
   violation: echoes
 - name: ingress-delivers-besides-the-forwarder
   file: internal/edge/broadcast.go
-  old: "s.nameRack(p, rack, selected.via, selected.via != elected && !selected.isRelay)"
-  new: "s.nameRack(p, rack, selected.via, selected.via != elected && !selected.isRelay); if selected.via != elected { s.nameRack(p, rack, elected, true) }"
+  old: "s.nameRack(now, p, rack, selected.via, selected.via != elected && !selected.isRelay)"
+  new: "s.nameRack(now, p, rack, selected.via, selected.via != elected && !selected.isRelay); if selected.via != elected { s.nameRack(now, p, rack, elected, true) }"
   violation: duplicates
 - name: redirection-is-not-marked
   file: internal/edge/unicast.go
@@ -28,7 +28,7 @@
   new: "case p.Rack == p.SourceRack || !s.isOnline && p.Ingress != s.config.RouterID:"
   violation: isolated_drops
 - name: delivery-changes-the-tenant-segment
-  file: internal/edge/unicast.go
+  file: internal/edge/steering.go
   old: "{VNI: p.VNI, CopyID: p.CopyID"
   new: "{VNI: p.VNI + 1, CopyID: p.CopyID"
   violation: late_failovers

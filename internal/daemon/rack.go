@@ -32,6 +32,7 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 			return err
 		}
 		defer stopVMService()
+		defer process.startCarrierWatch(host)()
 		return process.runMachine(ctx, host, LocalInputs{})
 	}
 
@@ -53,8 +54,8 @@ func (process *process) handleRackQueries(host *rack.Host) {
 		if packet.Decode(request.Datagram, &decoded) != nil || decoded.Kind != packet.KindLinkFrame {
 			return 0, errors.New("datagram: expected a link frame")
 		}
-		return callOnLoop(process, func(fabric.Instant) (fabric.RouterID, error) {
-			return host.SelectSwitch(decoded.Rack, decoded.Frame), nil
+		return callOnLoop(process, func(now fabric.Instant) (fabric.RouterID, error) {
+			return host.SelectSwitch(now, decoded.Rack, decoded.Frame), nil
 		})
 	})
 	handleQuery(process, admin.GetLinks, func(fabric.Instant, admin.Empty) (links []admin.Link) {

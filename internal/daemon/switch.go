@@ -42,6 +42,7 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 	if err := process.handleDrain(drain, settings.Path+drainSuffix); err != nil {
 		return err
 	}
+	defer process.startCarrierWatch(machine)()
 	return process.runMachine(ctx, machine, LocalInputs{
 		SetCarrier: func(now fabric.Instant, rack fabric.RackID, _ fabric.RouterID, isUp bool) {
 			machine.SetCarrier(now, rack, isUp)

@@ -166,10 +166,12 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 			driver.collectWrites()
 			driver.runTasks()
 		case dataToken:
+			driver.drainLiveness()
 			if !driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches) {
 				driver.loop.hasPendingWork = true
 			}
 		case vxlanToken:
+			driver.drainLiveness()
 			if !driver.receiveDatagrams(driver.vxlanFD, node.VXLANChannel, maxDataBatches) {
 				driver.loop.hasPendingWork = true
 			}
@@ -177,6 +179,7 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 			driver.acceptConnections()
 		default:
 			if token >= firstDeviceToken {
+				driver.drainLiveness()
 				driver.readDevice(int(token - firstDeviceToken))
 			} else {
 				driver.handleStreamEvent(node.ConnectionID(token), event.Events)
@@ -201,7 +204,7 @@ func clampInputTime(advanceTime time.Duration) time.Duration {
 func (driver *Driver) drainLiveness() fabric.Instant {
 	loop := &driver.loop
 	now := Now()
-	isDue := now >= loop.deadline
+	isDue := now >= loop.deadline && loop.livenessReadAt < loop.deadline
 	for range maxLivenessRereads {
 		if !isDue && now.Sub(loop.livenessReadAt) <= maxLivenessAge {
 			break

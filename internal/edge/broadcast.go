@@ -64,7 +64,7 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 		switch {
 		case rack == nil || id == p.SourceRack || rack.isThirdParty():
 		case p.IsForced && rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
-			s.nameRack(p, rack, s.topology.self, false)
+			s.nameRack(now, p, rack, s.steerFrame(now, rack, p, s.topology.self), false)
 		case p.IsRedirected:
 			s.counters.BroadcastsLost++
 		default:
@@ -78,7 +78,7 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, arrivedAt fabric.Instant) {
 	if !s.isServing && rack.link.isGood() {
 		// The election may be out of date, and a forwarder cannot pass the rack back to its ingress.
-		s.nameRack(p, rack, s.topology.self, false)
+		s.nameRack(now, p, rack, s.steerFrame(now, rack, p, s.topology.self), true)
 		return
 	}
 	excluded := p.Ingress
@@ -102,18 +102,19 @@ func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethe
 	}
 	if selected.isRelay {
 		s.counters.Detours++
+	} else if selected.via != nil {
+		selected.via = s.steerFrame(now, rack, p, selected.via)
 	}
-	s.nameRack(p, rack, selected.via, selected.via != elected && !selected.isRelay)
+	s.nameRack(now, p, rack, selected.via, selected.via != elected && !selected.isRelay)
 }
 
 // nameRack makes forwarder the one switch that may deliver p into rack.
-func (s *Switch) nameRack(p *packet.Packet, rack *ethernetSegment, forwarder *remote, isForced bool) {
+func (s *Switch) nameRack(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, forwarder *remote, isForced bool) {
 	switch forwarder {
 	case nil:
 		s.counters.BroadcastsLost++
 	case s.topology.self:
-		s.counters.Delivered++
-		s.deliver(rack.link, p.VNI, p.Frame)
+		s.forwardToRack(now, rack.link, p)
 	default:
 		copies := s.flood.copies
 		if index := forwarder.copyIndex - 1; index < 0 || copies[index].rackCount == packet.MaxBroadcastRacks || copies[index].isForced != isForced {
@@ -153,7 +154,7 @@ func (s *Switch) tunnelCopies(now fabric.Instant, current *flood) {
 	for index := range current.copies[:count] {
 		next := &current.copies[index]
 		current.header.Racks, current.header.IsForced = next.racks[:next.rackCount], next.isForced
-		s.tunnelFrame(now, next.to, &current.header, broadcastEchoIntervals*s.config.BFDInterval)
+		s.tunnelFrame(now, next.to, &current.header)
 	}
 	current.copies = current.copies[count:]
 }

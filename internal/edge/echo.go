@@ -9,10 +9,11 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/steering"
 )
 
 const (
-	// A broadcast reaches up to every switch, so it asks for echoes less often than unicast does.
+	// A broadcast reaches up to every switch, so it retests failed tunnels less often than unicast does.
 	broadcastEchoIntervals = 5
 	// maxEchoAge discards the replies that a pause of either end has delayed.
 	maxEchoAge = 450 * time.Millisecond
@@ -30,24 +31,19 @@ const (
 // tunnel is what echoes have shown about the path to one switch. They need no reflector, and flow
 // only while there is traffic. A request's token is the instant at which it was sent.
 type tunnel struct {
-	requestedAt, usedAt fabric.Instant
-	// resumedAt is the latest request after a pause in the traffic, during which no reply became due.
-	resumedAt fabric.Instant
+	steering.Monitor
+	usedAt fabric.Instant
 	// verifiedAt is the latest request that was answered.
 	verifiedAt fabric.Instant
-	// unansweredAt is the oldest request without a reply, and requestCount the requests since then.
-	unansweredAt fabric.Instant
-	// roundTrip is the shortest seen, or zero. It includes the wait for the liveness socket's poll.
-	roundTrip    time.Duration
+	// requestCount counts the requests since the last reply.
 	requestCount uint8
 	// isOverdue is set by the first miss, and isFailed as well by the third.
 	isWatched, isOverdue, isFailed, isVerified bool
-	// isLate is a miss that waits for the run queue before it sets isOverdue. It only moves flows to another next hop, which costs nothing.
-	isLate bool
 }
 
 func (t *tunnel) forgetFailure() {
-	t.isLate, t.isOverdue, t.isFailed, t.unansweredAt, t.requestCount = false, false, false, 0, 0
+	t.ForgetRequests()
+	t.isOverdue, t.isFailed, t.requestCount = false, false, 0
 }
 
 type echoState struct {
@@ -74,16 +70,11 @@ func (s *Switch) updateDefaultRoundTrip() {
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
 func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Duration) uint64 {
 	t := &r.tunnel
-	if now.Sub(t.requestedAt) < interval {
+	if now.Sub(t.GetRequestTime()) < interval {
 		return 0
 	}
-	if t.unansweredAt == 0 {
-		t.unansweredAt, t.requestCount = now, 0
-	}
-	if now.Sub(t.requestedAt) > s.config.BFDInterval*3/2 {
-		t.resumedAt = now
-	}
-	t.requestedAt, t.requestCount = now, min(t.requestCount, 100)+1
+	t.RecordRequest(now)
+	t.requestCount = min(t.requestCount, 100) + 1
 	if !t.isWatched {
 		t.isWatched, s.echo.watched = true, append(s.echo.watched, r)
 	}
@@ -91,10 +82,7 @@ func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Dura
 }
 
 func (s *Switch) getRoundTrip(r *remote) time.Duration {
-	if r.tunnel.roundTrip == 0 {
-		return s.echo.defaultRoundTrip
-	}
-	return r.tunnel.roundTrip
+	return r.tunnel.GetRoundTrip(s.echo.defaultRoundTrip)
 }
 
 // retestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
@@ -130,19 +118,13 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 		return
 	}
 	s.survey.countAnswer(r, sentAt)
-	// A resumed switch answers its oldest request first, so the later replies must correct the estimate.
-	elapsed := max(1, now.Sub(sentAt))
-	if t.roundTrip = min(t.roundTrip, elapsed); t.unansweredAt == 0 || sentAt < t.unansweredAt && !t.isFailed {
+	if !t.Acknowledge(now, sentAt) && !t.isFailed {
 		return
 	}
-	// A reply after a miss replaces the estimate, in case the path has only become slower.
-	if t.roundTrip == 0 || t.isOverdue {
-		t.roundTrip = elapsed
-	}
 	wasUsable := t.isVerified && !t.isFailed
-	t.forgetFailure()
-	if t.isVerified, t.verifiedAt = true, sentAt; sentAt < t.requestedAt {
-		t.unansweredAt, t.requestCount = min(t.requestedAt, max(sentAt.Add(s.config.BFDInterval), t.resumedAt)), 1
+	t.isOverdue, t.isFailed, t.isVerified, t.verifiedAt, t.requestCount = false, false, true, sentAt, 0
+	if t.GetUnansweredTime() != 0 {
+		t.requestCount = 1
 	}
 	if !wasUsable {
 		s.updateRacksOf(now, r)
@@ -173,12 +155,12 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		t.isVerified = false
 		s.updateRacksOf(now, r)
 	}
-	if t.isFailed || t.unansweredAt == 0 {
+	if t.isFailed || t.GetUnansweredTime() == 0 {
 		lifetime := proofLifetime
 		if t.isFailed {
 			lifetime = failureLifetime
 		}
-		if now.Sub(max(t.usedAt, t.requestedAt)) > lifetime {
+		if now.Sub(max(t.usedAt, t.GetRequestTime())) > lifetime {
 			matters := t.isFailed || !r.isReachable
 			t.forgetFailure()
 			if t.isWatched, t.isVerified = false, false; matters {
@@ -188,11 +170,11 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)
-	overdueAt := t.unansweredAt.Add(min(roundTrip, s.echo.defaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
-	if now < overdueAt {
+	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.echo.defaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
+	if t.GetHealth(now, s.echo.defaultRoundTrip); now < overdueAt {
 		return fabric.Never
 	}
-	failsAt := max(t.unansweredAt.Add(roundTrip+bfd.DetectMultiplier*interval+allowance.Slack), allowance.Until)
+	failsAt := max(t.GetUnansweredTime().Add(roundTrip+bfd.DetectMultiplier*interval+allowance.Slack), allowance.Until)
 	if now >= failsAt && t.requestCount >= bfd.DetectMultiplier {
 		if allowance.ShouldDefer(now, failsAt) {
 			return allowance.GetReviewAt(now, failsAt)
@@ -206,13 +188,13 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	s.requestEcho(now, r, interval*3/4)
-	if t.isLate = allowance.ShouldDefer(now, overdueAt); t.isLate {
+	if allowance.ShouldDefer(now, overdueAt) {
 		// Testing other switches now would only lengthen the run queue.
-		return t.requestedAt.Add(interval * 3 / 4)
+		return t.GetRequestTime().Add(interval * 3 / 4)
 	}
 	t.isOverdue, s.survey.missedAt = true, now
 	s.requestSurvey(now)
-	if repeatAt := t.requestedAt.Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
+	if repeatAt := t.GetRequestTime().Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
 		return repeatAt
 	}
 	return failsAt

@@ -39,6 +39,8 @@ type fixture struct {
 	edge      *Switch
 	reflector *peeringtest.Peer
 	rackBFD   bfd.Session
+	// isRackSilent drops the rack's acknowledgements, but not its BFD packets.
+	isRackSilent bool
 	// output holds the tenant frames and verdicts that the switch has sent.
 	output []peeringtest.Datagram
 }
@@ -154,8 +156,11 @@ func (f *fixture) answerDatagrams() {
 		case sent.Kind == packet.KindSilence:
 			sent.Silence.Duration, sent.Silence.IsConfirmed = f.edge.config.AddressTimeout, true
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
-		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover:
+		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover && sent.Kind != packet.KindLinkProbe:
 			f.output = append(f.output, datagram)
+		}
+		if sent.Stamp != 0 && sent.Kind != packet.KindLinkAck && !f.isRackSilent {
+			f.edge.HandleDatagram(f.Now, node.LivenessChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkAck, Rack: sent.Rack, Stamp: sent.Stamp}))
 		}
 		if sent.EchoToken != 0 && sent.Kind != packet.KindEchoReply && datagram.To == remoteSwitch.Address {
 			reply := packet.Packet{Kind: packet.KindEchoReply, Sender: remoteSwitch.RouterID, EchoToken: sent.EchoToken}

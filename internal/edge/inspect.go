@@ -14,6 +14,8 @@ type Counters struct {
 	Redirected uint64 `json:"redirected"`
 	// CopiesReleased counts the retained frames that were sent to the next rack of a migrating VM.
 	CopiesReleased uint64 `json:"copies_released"`
+	// Steered counts the frames that avoided a silent or lossy link or tunnel.
+	Steered uint64 `json:"steered"`
 	// Detours counts the frames sent through a relay, and PathRequests the requests of path searches.
 	Detours      uint64 `json:"detours"`
 	PathRequests uint64 `json:"path_requests"`

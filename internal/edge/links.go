@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/steering"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type link struct {
 	rack          *ethernetSegment
 	bfd           bfd.Session
 	delay         delayMonitor
+	monitor       steering.LinkMonitor
 	holdover      holdover
 	floodLease    floodLease
 	flappingSince fabric.Instant
@@ -106,6 +108,23 @@ func (s *Switch) SetCarrier(now fabric.Instant, rack fabric.RackID, isUp bool) {
 	if l := s.findLink(rack); l != nil {
 		if l.hasCarrier = isUp; !isUp {
 			s.applyTransition(now, l, l.bfd.Reset())
+		}
+	}
+}
+
+// ListLinkPeers returns the IP address of the far end of each link.
+func (s *Switch) ListLinkPeers() (peers []fabric.IPv4) {
+	for _, l := range s.links {
+		peers = append(peers, l.Address.IP)
+	}
+	return peers
+}
+
+// SetPeerCarriers calls SetCarrier for each link whose far end is in hasCarrier.
+func (s *Switch) SetPeerCarriers(now fabric.Instant, hasCarrier map[fabric.IPv4]bool) {
+	for _, l := range s.links {
+		if isUp, isKnown := hasCarrier[l.Address.IP]; isKnown && isUp != l.hasCarrier {
+			s.SetCarrier(now, l.Rack, isUp)
 		}
 	}
 }
@@ -218,6 +237,7 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 	for _, l := range s.links {
 		s.enableLink(now, l, allowance)
 		s.exchangeHoldover(now, l)
+		s.probeLink(now, l)
 		switch s.measureDelay(now, l, allowance); {
 		case !l.delay.isUsable && !l.delay.isLate, l.delay.isLate && s.survey.isIsolated():
 			// The lowest rank: even an isolated sibling serves its own racks in time.

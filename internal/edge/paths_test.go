@@ -156,7 +156,7 @@ func TestFrameWithoutPathTakesTheLastKnownOne(t *testing.T) {
 	silent := remoteAttachment
 	silent.Switch, silent.Endpoint = stranger.RouterID, stranger.Address
 	for name, test := range map[string]struct{ isWithdrawnBefore, isCutOff, isWithdrawnAfter, expectsFrame bool }{
-		"not withdrawn":                  {expectsFrame: true},
+		"not withdrawn":                  {isCutOff: true, expectsFrame: true},
 		"withdrawn":                      {isWithdrawnBefore: true},
 		"withdrawn before the isolation": {isWithdrawnBefore: true, isCutOff: true},
 		"withdrawn during the isolation": {isCutOff: true, isWithdrawnAfter: true, expectsFrame: true},

@@ -124,7 +124,7 @@ func (s *Switch) setReachable(now fabric.Instant, r *remote, isReachable bool) {
 	}
 	if r.isReachable, r.wasWithdrawn = isReachable, !isReachable; isReachable {
 		r.tunnel.forgetFailure()
-	} else if r.tunnel.isVerified || r.tunnel.unansweredAt != 0 && !r.tunnel.isFailed {
+	} else if r.tunnel.isVerified || r.tunnel.GetUnansweredTime() != 0 && !r.tunnel.isFailed {
 		// The switch may have just died, so it must answer a new request.
 		r.tunnel.isVerified = false
 		r.tunnel.forgetFailure()

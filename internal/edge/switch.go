@@ -139,11 +139,20 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		s.drops[node.DropMalformed]++
 		return
 	}
-	if p.Kind == packet.KindLinkFrame || p.Kind == packet.KindAnnouncements || p.Kind == packet.KindHoldover || p.Kind == packet.KindFloodLease || p.Kind == packet.KindSilence || p.Kind == packet.KindMigration ||
-		(p.Kind == packet.KindPathReply || p.Kind == packet.KindNack) && p.Sender == 0 {
+	if isFromLink(p) {
 		s.receiveFromLink(now, from, p)
 	} else {
 		s.receiveFromTunnel(now, from, p)
+	}
+}
+
+func isFromLink(p *packet.Packet) bool {
+	switch p.Kind {
+	case packet.KindLinkFrame, packet.KindLinkProbe, packet.KindLinkAck, packet.KindAnnouncements, packet.KindHoldover, packet.KindFloodLease,
+		packet.KindSilence, packet.KindMigration:
+		return true
+	default:
+		return (p.Kind == packet.KindPathReply || p.Kind == packet.KindNack) && p.Sender == 0
 	}
 }
 
@@ -180,9 +189,17 @@ func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *b
 
 func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
 	l := s.findLink(p.Rack)
-	switch {
-	case l == nil || l.Address != from:
+	if l == nil || l.Address != from {
 		s.drops[node.DropUnknownSource]++
+		return
+	}
+	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.hasTable {
+		s.send(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindLinkAck, Rack: l.Rack, Stamp: p.Stamp})
+	}
+	switch {
+	case p.Kind == packet.KindLinkProbe:
+	case p.Kind == packet.KindLinkAck:
+		l.monitor.Acknowledge(now, p.Stamp)
 	case p.Kind == packet.KindHoldover:
 		s.receiveHoldover(now, l, p.ReceivedAt)
 	case p.Kind == packet.KindFloodLease:

@@ -27,6 +27,9 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 		network.Network.Send(channel, to, payload)
 	case p.Kind == packet.KindLinkFrame:
 		network.step.Delivered = append(network.step.Delivered, p.Rack)
+		if p.Stamp != 0 {
+			network.Network.Send(channel, to, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkProbe, Rack: p.Rack, Stamp: p.Stamp}))
+		}
 	default:
 		traced := node.TracedCopy{Racks: p.Racks, Datagram: slices.Clone(payload)}
 		if p.Kind == packet.KindUnicast {

@@ -1,7 +1,7 @@
 package edge
 
 import (
-	"time"
+	"cmp"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -116,12 +116,7 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		s.revertDestination(now, p, node.DropNoNextHop)
 		return
 	case rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
-		if sibling := s.selectDrainBypass(rack, p); sibling != nil {
-			s.observer.ObserveUnicast(now, p.Frame, p.Rack, sibling.id)
-			s.tunnelFrame(now, sibling, p, s.config.BFDInterval)
-		} else {
-			s.deliverUnicast(now, rack.link, p)
-		}
+		s.forwardToMember(now, rack, p, s.steerFrame(now, rack, p, cmp.Or(s.selectDrainBypass(rack, p), s.topology.self)))
 		return
 	case p.IsRedirected:
 		if rack.link == nil || !rack.link.hasCarrier || !s.holdPacket(now, p, rack, arrivedAt) {
@@ -134,9 +129,6 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		s.forwardToThirdParty(now, nextHop, p)
 		return
 	}
-	if nextHop != nil && nextHop.tunnel.isLate {
-		nextHop = s.replaceLateNextHop(rack, p, nextHop)
-	}
 	selected := s.selectPath(now, rack, p, nextHop, arrivedAt != now)
 	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.config.BFDInterval*3/4)
 	switch {
@@ -144,26 +136,31 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		if !s.holdPacket(now, p, rack, arrivedAt) {
 			s.forwardWithoutPath(now, rack, p)
 		}
-		return
-	case selected.via == s.topology.self:
-		s.deliverUnicast(now, rack.link, p)
-		return
 	case selected.isRelay:
 		s.counters.Detours++
+		s.tunnelFrame(now, selected.via, p)
 	default:
-		s.observer.ObserveUnicast(now, p.Frame, p.Rack, selected.via.id)
+		s.forwardToMember(now, rack, p, s.steerFrame(now, rack, p, selected.via))
 	}
-	s.tunnelFrame(now, selected.via, p, s.config.BFDInterval)
 }
 
-// forwardWithoutPath sends p, for which echoes and path replies show no path, to the best attachment that has not been
-// withdrawn. Those replies may only be late, so their absence is never a reason to drop.
+// forwardToMember sends p to via, a member of rack, which may be this switch.
+func (s *Switch) forwardToMember(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, via *remote) {
+	if s.observer.ObserveUnicast(now, p.Frame, p.Rack, via.id); via == s.topology.self {
+		s.forwardToRack(now, rack.link, p)
+	} else {
+		s.tunnelFrame(now, via, p)
+	}
+}
+
+// forwardWithoutPath sends p, for which echoes and path replies show no path, on a last known path: they may only be
+// late. A switch that is cut off, or whose host is saturated, also tries the attachments behind a failed tunnel.
 func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
 	flow := packet.HashFlow(p.Frame)
 	var best *member
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		isCandidate := m.getRank() >= rankStandby || s.isLastKnownPath(m)
+		isCandidate := s.isLastKnownPath(m) || m.getRank() >= rankStandby && (!s.isOnline || node.IsSaturated(s.stall.Host, now))
 		if m.id != p.Ingress && m.remote != s.topology.self && isCandidate && (best == nil || m.getRank() > best.getRank()) {
 			best = m
 		}
@@ -172,8 +169,7 @@ func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p
 		s.revertDestination(now, p, node.DropNoNextHop)
 		return
 	}
-	s.observer.ObserveUnicast(now, p.Frame, p.Rack, best.id)
-	s.tunnelFrame(now, best.remote, p, s.config.BFDInterval)
+	s.forwardToMember(now, rack, p, best.remote)
 }
 
 // isLastKnownPath reports whether m has been a next hop since the last exchange with a reflector. The switch may have been
@@ -192,16 +188,10 @@ func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason 
 	}
 	if l := s.findLink(p.Rack); !s.isOnline && l != nil && l.hasCarrier && now.Sub(l.heardByRackAt) < maxHoldTime {
 		// A long delay fails BFD too, but the link still delivers.
-		s.deliverUnicast(now, l, p)
+		s.forwardToMember(now, l.rack, p, s.topology.self)
 		return
 	}
 	s.dropUnicast(now, p, reason)
-}
-
-func (s *Switch) deliverUnicast(now fabric.Instant, l *link, p *packet.Packet) {
-	s.observer.ObserveUnicast(now, p.Frame, p.Rack, s.config.RouterID)
-	s.counters.Delivered++
-	s.sendLinkFrame(l, &packet.Packet{VNI: p.VNI, CopyID: p.CopyID, Frame: p.Frame})
 }
 
 // selectNextHop spreads flows over the rack's remote next hops. It returns nil if there is none.
@@ -216,25 +206,13 @@ func (s *Switch) selectNextHop(rack *ethernetSegment, ingress fabric.RouterID, f
 	return nextHop
 }
 
-// replaceLateNextHop returns another remote next hop that is not late, or else late.
-func (s *Switch) replaceLateNextHop(rack *ethernetSegment, p *packet.Packet, late *remote) *remote {
-	flow := packet.HashFlow(p.Frame)
-	for offset := range uint64(len(rack.members)) {
-		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		if m.isNextHop && m.id != p.Ingress && m.remote != s.topology.self && !m.remote.tunnel.isLate {
-			return m.remote
-		}
-	}
-	return late
-}
-
-// tunnelFrame sends p to r, with an echo request if none was sent within echoInterval.
-func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet, echoInterval time.Duration) {
-	if r.tunnel.usedAt = now; !r.isReachable {
-		echoInterval = s.config.BFDInterval
+// tunnelFrame sends p to r, with an echo request if one is due.
+func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet) {
+	if r.tunnel.usedAt, p.EchoToken = now, 0; r.tunnel.IsRequestDue(now) {
+		p.EchoToken = s.takeEchoToken(now, r, 0)
 	}
 	p.Sender, p.IsRedirected, p.IsManaged = s.config.RouterID, p.Ingress != s.config.RouterID, false
-	if p.EchoToken = s.takeEchoToken(now, r, echoInterval); p.IsRedirected {
+	if p.IsRedirected {
 		s.counters.Redirected++
 	}
 	s.counters.Tunneled++

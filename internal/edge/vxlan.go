@@ -122,7 +122,7 @@ func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *pac
 	}
 	for _, rack := range s.listHostingRacks(tenant) {
 		if l := rack.getWorkingLink(); l != nil && l.floodLease.isValid(now) {
-			s.nameRack(p, rack, s.topology.self, false)
+			s.nameRack(now, p, rack, s.topology.self, false)
 		}
 	}
 }

@@ -19,7 +19,7 @@ const (
 	DataChannel Channel = iota
 	// LivenessChannel is Endpoint.Port+1. An arrival wakes nobody: the driver reads the socket
 	// before it calls Advance at or after the deadline, and at most a few milliseconds before any
-	// other call of Advance.
+	// other call of Advance and before it reads frames, whose path depends on acknowledgements.
 	LivenessChannel
 	// VXLANChannel is a third socket of a switch that has the vxlan setting. It also sends its datagrams.
 	VXLANChannel

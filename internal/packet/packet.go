@@ -3,7 +3,7 @@
 //
 // Every datagram is Geneve (RFC 8926) with exactly one option, of an experimental class. The
 // option's type is the Kind with the critical bit set. Its data starts with a format version (1
-// byte), flags (1) and two reserved bytes, and continues by kind:
+// byte), flags (1) and a Stamp (2), and continues by kind:
 //
 //	kind            option fields (bytes)                                          payload
 //	LinkFrame       rack(4)                                                        frame
@@ -23,6 +23,8 @@
 //	Silence         rack(4) requested(8) silence(20)                               none
 //	Migration       rack(4) target(4) VNI(4) MAC(6) padding(2)                     none
 //	Nack            sender(4) rack(4) target(4) copy ID(16)                        none
+//	LinkProbe       rack(4)                                                        none
+//	LinkAck         rack(4)                                                        none
 //
 // LinkFrame, ProbeRelay and Announcements may add a Presence to their fields, and LinkFrame and Unicast then a CopyID. On a link, a PathRequest
 // has the epoch in place of the ingress.
@@ -41,7 +43,7 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, CopyID, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, Stamp, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, IsForced, Sender, EchoToken, CopyID, Frame.
@@ -82,7 +84,14 @@ const (
 	KindMigration
 	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, and Rack on a link or else Sender.
 	KindNack
+	// KindLinkProbe asks for a KindLinkAck without a frame: Rack, Stamp.
+	KindLinkProbe
+	// KindLinkAck returns the stamp of a KindLinkFrame or KindLinkProbe, on the liveness channel: Rack, Stamp.
+	KindLinkAck
 )
+
+// Stamp asks the other end of a link for a KindLinkAck, unless it is zero. Only its sender interprets it.
+type Stamp uint16
 
 // LinkQuality orders the links of a rack by how likely they are to deliver a frame in time.
 type LinkQuality uint8
@@ -158,6 +167,12 @@ var headerSizes = [...]int{
 	KindSilence:       prefixSize + 12 + silenceSize,
 	KindMigration:     prefixSize + 8 + migrationKeySize,
 	KindNack:          prefixSize + 12 + copyIDSize,
+	KindLinkProbe:     linkHeaderSize,
+	KindLinkAck:       linkHeaderSize,
+}
+
+func (kind Kind) hasStamp() bool {
+	return kind == KindLinkFrame || kind == KindLinkProbe || kind == KindLinkAck
 }
 
 // HasFrame reports whether datagrams of this kind carry an Ethernet frame and a VNI.
@@ -194,6 +209,7 @@ type Packet struct {
 	// IsAlert tells a sibling that most of the sender's tunnels seem to have failed.
 	IsAlert bool
 	Quality LinkQuality
+	Stamp   Stamp
 	VNI     fabric.VNI
 	// Rack is the rack of the link, or the destination of KindUnicast.
 	Rack       fabric.RackID
@@ -246,6 +262,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 	case KindProbeRelay:
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
 		buffer = appendPresence(binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt)), packet)
+	case KindLinkProbe, KindLinkAck:
+		return appendUint32(buffer, packet.Rack)
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
 	case KindSilence:
@@ -295,6 +313,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
+	if packet.Kind.hasStamp() {
+		option |= uint64(packet.Stamp)
+	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, geneve), option)
 }
 
@@ -348,7 +369,7 @@ func Decode(payload []byte, packet *Packet) error {
 	}
 	isValid := true
 	switch packet.Kind {
-	case KindLinkFrame:
+	case KindLinkFrame, KindLinkProbe, KindLinkAck:
 		isValid = decodeRack(fields, &packet.Rack)
 	case KindUnicast:
 		packet.Sequence = fabric.Sequence(binary.BigEndian.Uint64(fields[24:]))
@@ -437,7 +458,9 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrLength
 	}
 	flags := payload[13] & getFlagMask(kind)
-	packet.Kind = kind
+	if packet.Kind, packet.Stamp = kind, 0; kind.hasStamp() {
+		packet.Stamp = Stamp(binary.BigEndian.Uint16(payload[14:]))
+	}
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0

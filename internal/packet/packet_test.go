@@ -23,7 +23,7 @@ func makeSamples() []Packet {
 	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true, MayHaveExpired: true}
 	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, IsAccepted: true}
 	return []Packet{
-		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, IsRepeat: true, Frame: sampleFrame},
+		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, IsRepeat: true, Stamp: 0xfffe, Frame: sampleFrame},
 		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, Sequence: 5, IsRedirected: true, Sender: 6, EchoToken: 7, Frame: sampleFrame},
 		{
 			Kind: KindBroadcast, VNI: fabric.MaxVNI, Ingress: 2, SourceRack: 3, Racks: []fabric.RackID{4, 5, 6, 7, 8, 9, 10, fabric.MaxRackID},
@@ -43,6 +43,8 @@ func makeSamples() []Packet {
 		{Kind: KindSilence, Rack: 2, RequestedAt: 3, Silence: Silence{Key: sampleKey, Duration: 4, IsConfirmed: true}},
 		{Kind: KindMigration, Rack: 1, Target: 2, Key: sampleKey},
 		{Kind: KindNack, Sender: 1, Target: 2, CopyID: CopyID{Switch: 3, Rack: 4, Number: 5}},
+		{Kind: KindLinkProbe, Rack: 2, Stamp: 3},
+		{Kind: KindLinkAck, Rack: 2, Stamp: 0x300},
 		{Kind: KindNack, Rack: 1, Target: 2, CopyID: CopyID{Switch: 3}},
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, CopyID: CopyID{Switch: 3, Number: 1 << 63}, Frame: sampleFrame},
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, Presence: Presence{Epoch: 3}, CopyID: CopyID{Switch: 3, Rack: 1, Number: 4}, Frame: sampleFrame},

@@ -65,16 +65,19 @@ func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI
 
 // sendFrame returns the link that it used, or nil if it dropped frame.
 func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []byte) *link {
-	link := rack.selectLink(frame)
+	link, isSteered := rack.selectLink(now, frame)
 	if link == nil {
 		host.counters.NoLink++
 		return nil
 	}
-	host.counters.FramesSent++
+	if host.counters.FramesSent++; isSteered {
+		host.counters.Steered++
+	}
 	presence := link.token.getPresence(now, source.seenAt)
 	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	output := packet.Packet{
-		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted, Presence: presence, Frame: frame,
+		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
+		Presence: presence, Stamp: link.monitor.TakeStamp(now), Frame: frame,
 	}
 	host.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)

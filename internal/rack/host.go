@@ -100,12 +100,16 @@ func New(settings config.RackHost, environment node.Environment) *Host {
 }
 
 // linkKinds lists what a switch sends to a rack.
-var linkKinds = [...]packet.Kind{packet.KindLinkFrame, packet.KindVerdicts, packet.KindPathRequest, packet.KindHoldover, packet.KindFloodLease, packet.KindSilence, packet.KindNack}
+var linkKinds = [...]packet.Kind{
+	packet.KindLinkFrame, packet.KindLinkAck, packet.KindLinkProbe, packet.KindVerdicts, packet.KindPathRequest,
+	packet.KindHoldover, packet.KindFloodLease, packet.KindSilence, packet.KindNack,
+}
 
 // HandleDatagram implements node.Machine.
 func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
-	if channel == node.LivenessChannel {
-		host.handleBFD(now, from, payload)
+	var control bfd.Packet
+	if channel == node.LivenessChannel && bfd.Decode(payload, &control) == nil {
+		host.handleBFD(now, from, &control)
 		return
 	}
 	input := &host.input
@@ -117,7 +121,14 @@ func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from 
 	if link == nil {
 		return
 	}
+	if input.Stamp != 0 && input.Kind != packet.KindLinkAck {
+		host.datagram = packet.Append(host.datagram[:0], &packet.Packet{Kind: packet.KindLinkAck, Rack: rack.id, Stamp: input.Stamp})
+		host.environment.Network.Send(node.LivenessChannel, from, host.datagram)
+	}
 	switch input.Kind {
+	case packet.KindLinkProbe:
+	case packet.KindLinkAck:
+		link.monitor.Acknowledge(now, input.Stamp)
 	case packet.KindLinkFrame:
 		host.handleFrame(now, rack, link, input)
 	case packet.KindNack:

@@ -13,6 +13,8 @@ type Counters struct {
 	FramesSent        uint64 `json:"frames_sent"`
 	FramesReceived    uint64 `json:"frames_received"`
 	AnnouncementsSent uint64 `json:"announcements_sent"`
+	// Steered counts the frames that avoided a silent or lossy link.
+	Steered uint64 `json:"steered"`
 	// Rejections counts the verdicts that made a managed VM raise its sequence number.
 	Rejections     uint64 `json:"rejections"`
 	ProbesAnswered uint64 `json:"probes_answered"`
@@ -126,9 +128,9 @@ func (host *Host) GetLinks() []LinkStatus {
 }
 
 // SelectSwitch returns the switch to which the LAG of rack id sends frame, or zero if no link is up.
-func (host *Host) SelectSwitch(id fabric.RackID, frame []byte) fabric.RouterID {
+func (host *Host) SelectSwitch(now fabric.Instant, id fabric.RackID, frame []byte) fabric.RouterID {
 	if rack := host.racksByID[id]; rack != nil {
-		if link := rack.selectLink(frame); link != nil {
+		if link, _ := rack.selectLink(now, frame); link != nil {
 			return link.peer.RouterID
 		}
 	}

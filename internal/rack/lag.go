@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/steering"
 )
 
 // link is one member of a rack's LAG.
@@ -14,6 +15,7 @@ type link struct {
 	// number distinguishes the link's BFD discriminator within its rack.
 	number     int
 	session    bfd.Session
+	monitor    steering.LinkMonitor
 	hasCarrier bool
 	heardAt    fabric.Instant
 	failedAt   fabric.Instant
@@ -100,18 +102,31 @@ func (link *link) isUsable(best preference) bool {
 	return link.getPreference() == best
 }
 
-// selectLink returns the link of frame's flow, or nil if none is usable. It uses rendezvous hashing,
-// so the loss of a link moves only that link's flows.
-func (rack *rack) selectLink(frame []byte) *link {
-	var selected *link
-	flow, highestWeight := packet.HashFlow(frame), uint64(0)
+// selectLink returns the link of frame's flow among the healthiest usable ones, or nil. It uses rendezvous hashing,
+// so the loss of a link moves only that link's flows. isSteered means that a less healthy link has the highest weight.
+func (rack *rack) selectLink(now fabric.Instant, frame []byte) (selected *link, isSteered bool) {
+	flow, bestHealth := packet.HashFlow(frame), steering.Silent
+	var selectedWeight, highestWeight uint64
 	for index := range rack.links {
 		link := &rack.links[index]
-		if weight := packet.Mix(flow ^ uint64(link.peer.RouterID)); link.isUsable(rack.bestPreference) && weight >= highestWeight {
-			selected, highestWeight = link, weight
+		if !link.isUsable(rack.bestPreference) {
+			continue
+		}
+		health, weight := link.monitor.GetHealth(now), packet.Mix(flow^uint64(link.peer.RouterID))
+		if highestWeight = max(highestWeight, weight); health > bestHealth || health == bestHealth && weight >= selectedWeight {
+			selected, bestHealth, selectedWeight = link, health, weight
 		}
 	}
-	return selected
+	return selected, selectedWeight != highestWeight
+}
+
+// probeLink tests a link that the traffic avoids, or that has had a loss.
+func (host *Host) probeLink(now fabric.Instant, rack *rack, link *link) {
+	if !link.session.IsUp() {
+		link.monitor.ForgetRequests()
+	} else if stamp := link.monitor.TakeProbeStamp(now); stamp != 0 {
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: stamp})
+	}
 }
 
 // findIngressLink returns the link on which a datagram arrived. If there is none, or it has no
@@ -149,19 +164,36 @@ func (host *Host) SetCarrier(now fabric.Instant, id fabric.RackID, switchID fabr
 	}
 }
 
-func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, payload []byte) {
-	var control bfd.Packet
-	if err := bfd.Decode(payload, &control); err != nil {
-		host.counters.Malformed++
-		return
+// ListLinkPeers returns the IP address of the far end of each link.
+func (host *Host) ListLinkPeers() (peers []fabric.IPv4) {
+	for index := range host.racks {
+		for _, link := range host.racks[index].links {
+			peers = append(peers, link.peer.Address.IP)
+		}
 	}
+	return peers
+}
+
+// SetPeerCarriers calls SetCarrier for each link whose far end is in hasCarrier.
+func (host *Host) SetPeerCarriers(now fabric.Instant, hasCarrier map[fabric.IPv4]bool) {
+	for index := range host.racks {
+		rack := &host.racks[index]
+		for _, link := range rack.links {
+			if isUp, isKnown := hasCarrier[link.peer.Address.IP]; isKnown && isUp != link.hasCarrier {
+				host.SetCarrier(now, rack.id, link.peer.RouterID, isUp)
+			}
+		}
+	}
+}
+
+func (host *Host) handleBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet) {
 	if rack, link := host.findIngressLink(control.MyDiscriminator.GetRack(), from); link != nil {
 		link.heardAt = now
 		current, previous := control.MyDiscriminator, link.peerDiscriminator
 		// Packets from before and after the switch's detection of a failure may arrive in either order.
 		isSameProcess := current == previous || current == previous.GetSuccessor() || current.GetSuccessor() == previous
 		link.hasRestarted, link.peerDiscriminator = link.hasRestarted || !isSameProcess, current
-		host.applyTransition(now, rack, link, link.session.Receive(now, &control))
+		host.applyTransition(now, rack, link, link.session.Receive(now, control))
 	}
 }
 
@@ -177,6 +209,7 @@ func (host *Host) advanceLinks(now fabric.Instant, rack *rack, allowance bfd.All
 		if link.session.ShouldSend(now) {
 			host.sendBFD(now, link)
 		}
+		host.probeLink(now, rack, link)
 		deadline = min(deadline, link.session.GetDeadline())
 	}
 	return deadline

@@ -111,14 +111,16 @@ func (p *process) runIteration() {
 	if len(p.streamEvents) > 0 && w.noise.drawBool() {
 		p.readStreams(now)
 	}
+	if p.sockets[node.DataChannel].getFirstArrival() <= w.now && w.now.Sub(p.livenessReadAt) > maxLivenessAge {
+		p.readLiveness(now)
+	}
 	p.readDatagrams(now, node.DataChannel, min(maxDatagramBatch, w.getInputLimit()))
 	p.readStreams(now)
 	if p.store != nil {
 		p.store.finishCommit(now)
 	}
 	if now >= p.deadline || w.now.Sub(p.livenessReadAt) > maxLivenessAge {
-		p.livenessReadAt = w.now
-		p.readDatagrams(now, node.LivenessChannel, w.noise.socketCapacity)
+		p.readLiveness(now)
 	}
 	p.deadline = p.machine.Advance(now)
 	if p.deadline > now {
@@ -135,6 +137,11 @@ func (p *process) runIteration() {
 	}
 	w.runQueue.outputDelay = 0
 	p.wakeUp(next)
+}
+
+func (p *process) readLiveness(now fabric.Instant) {
+	p.livenessReadAt = p.world.now
+	p.readDatagrams(now, node.LivenessChannel, p.world.noise.socketCapacity)
 }
 
 func (p *process) readDatagrams(now fabric.Instant, channel node.Channel, limit int) {

@@ -117,7 +117,7 @@ func (emulator *Emulator) findLink(peer *Node, channel node.Channel, payload []b
 	case switchEnd.Role != Switch || rackEnd.Role != RackHost:
 	case channel == node.LivenessChannel && bfd.Decode(payload, &emulator.bfdPacket) == nil:
 		return Link{Rack: emulator.bfdPacket.MyDiscriminator.GetRack(), Switch: switchEnd.RouterID}
-	case channel == node.DataChannel && packet.Decode(payload, &emulator.linkPacket) == nil:
+	case packet.Decode(payload, &emulator.linkPacket) == nil:
 		return Link{Rack: emulator.linkPacket.Rack, Switch: switchEnd.RouterID}
 	}
 	return Link{}

@@ -171,7 +171,7 @@ func TestDueEventPrecedesInput(t *testing.T) {
 
 // forwardFrame carries the test packet that from has just sent into rack, through one switch.
 func forwardFrame(t *testing.T, from, to process, rack fabric.RackID, through fabric.RouterID) {
-	outputs := from.TakeOutputs()
+	outputs := slices.DeleteFunc(from.TakeOutputs(), func(output racktest.Output) bool { return output.Kind == packet.KindLinkAck })
 	if len(outputs) != 1 {
 		t.Fatalf("got %d datagrams, expected 1", len(outputs))
 	}

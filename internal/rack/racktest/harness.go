@@ -1,4 +1,4 @@
-// Package racktest drives a rack process in simulated time, against switches that only run BFD.
+// Package racktest drives a rack process in simulated time, against switches that only run BFD and acknowledge frames.
 package racktest
 
 import (
@@ -25,11 +25,11 @@ type Link struct {
 	config.Peer
 	Rack    fabric.RackID
 	Session bfd.Session
-	// IsMuted drops the BFD packets of the switch.
+	// IsMuted drops the BFD packets and the acknowledgements of the switch.
 	IsMuted bool
 }
 
-// Output is one datagram that the machine sent on the data channel.
+// Output is one datagram that the machine sent, other than BFD and link probes.
 type Output struct {
 	packet.Packet
 	At   fabric.Instant
@@ -50,6 +50,8 @@ type Harness struct {
 	t       testing.TB
 	byRack  map[fabric.RackID][]*Link
 	outputs []Output
+	// unacknowledged holds the stamps that RunFor has not returned yet.
+	unacknowledged []Output
 }
 
 // NewHarness returns the switches of settings. The caller then sets Machine.
@@ -79,20 +81,29 @@ func (harness *Harness) GetSendBuffer() []byte { return nil }
 
 // Send implements node.Network.
 func (harness *Harness) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
-	var err error
-	if channel == node.LivenessChannel {
-		var control bfd.Packet
-		err = bfd.Decode(payload, &control)
+	var control bfd.Packet
+	if channel == node.LivenessChannel && bfd.Decode(payload, &control) == nil {
 		harness.findLink(control.MyDiscriminator.GetRack(), to).Session.Receive(harness.Now, &control)
-	} else {
-		output := Output{At: harness.Now}
-		err = packet.Decode(bytes.Clone(payload), &output.Packet)
-		output.Link = harness.findLink(output.Rack, to)
-		harness.outputs = append(harness.outputs, output)
+		return
 	}
-	if err != nil {
+	output := Output{At: harness.Now}
+	if err := packet.Decode(bytes.Clone(payload), &output.Packet); err != nil {
 		harness.t.Fatalf("the machine sent %x: %v", payload, err)
 	}
+	if output.Link = harness.findLink(output.Rack, to); output.Kind != packet.KindLinkProbe {
+		harness.outputs = append(harness.outputs, output)
+	}
+	if output.Stamp != 0 && output.Kind != packet.KindLinkAck && !output.Link.IsMuted {
+		harness.unacknowledged = append(harness.unacknowledged, output)
+	}
+}
+
+func (harness *Harness) acknowledgeStamps() {
+	for _, request := range harness.unacknowledged {
+		reply := packet.Packet{Kind: packet.KindLinkAck, Rack: request.Rack, Stamp: request.Stamp}
+		harness.Machine.HandleDatagram(harness.Now, node.LivenessChannel, request.Link.Address, packet.Append(nil, &reply))
+	}
+	harness.unacknowledged = nil
 }
 
 func (harness *Harness) findLink(rack fabric.RackID, address fabric.Endpoint) *Link {
@@ -116,6 +127,7 @@ func (harness *Harness) RunFor(duration time.Duration) {
 			}
 		}
 		deadline := harness.Machine.Advance(harness.Now)
+		harness.acknowledgeStamps()
 		for _, link := range harness.Links {
 			deadline = min(deadline, link.Session.GetDeadline())
 		}

@@ -1,0 +1,51 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestFrameLeavesSilentLinkForSibling(t *testing.T) {
+	for name, test := range map[string]struct {
+		isRackSilent, isRedirected, isBroadcast bool
+		ingress                                 fabric.RouterID
+		expected                                fabric.Endpoint
+	}{
+		"working link":           {expected: rackHost.Address},
+		"silent link":            {isRackSilent: true, expected: remoteSwitch.Address},
+		"broadcast":              {isRackSilent: true, isBroadcast: true, expected: remoteSwitch.Address},
+		"redirected":             {isRackSilent: true, isRedirected: true, expected: rackHost.Address},
+		"redirected broadcast":   {isRackSilent: true, isRedirected: true, isBroadcast: true, expected: rackHost.Address},
+		"the sibling is ingress": {isRackSilent: true, ingress: remoteSwitch.RouterID, expected: rackHost.Address},
+	} {
+		sibling, sender := remoteAttachment, remoteAttachment
+		sibling.Rack, sender.Switch, sender.Endpoint = localRack, stranger.RouterID, stranger.Address
+		f := newFixture(t, &wire.Attachments{Records: []fabric.Attachment{sibling, sender}},
+			&wire.Reachability{Added: []fabric.RouterID{remoteSwitch.RouterID, stranger.RouterID}})
+		f.isRackSilent = test.isRackSilent
+		p := packet.Packet{
+			Kind: packet.KindUnicast, VNI: testVNI, Sender: stranger.RouterID, Ingress: stranger.RouterID, SourceRack: remoteRack, Rack: localRack,
+			Racks: []fabric.RackID{localRack}, Sequence: 1, IsRedirected: test.isRedirected, IsForced: true, Frame: newFrame(remoteMAC, localMAC),
+		}
+		if test.isBroadcast {
+			p.Kind = packet.KindBroadcast
+		}
+		if test.ingress != 0 {
+			p.Ingress = test.ingress
+		}
+		f.edge.HandleDatagram(f.Now, node.DataChannel, stranger.Address, packet.Append(nil, &p))
+		f.RunFor(30 * time.Millisecond)
+		if destinations := f.injectDatagram(node.DataChannel, stranger.Address, packet.Append(nil, &p)); !slices.Equal(destinations, []fabric.Endpoint{test.expected}) {
+			t.Errorf("%s: sent to %v, expected only %v", name, destinations, test.expected)
+		}
+		if state := f.edge.links[0].attachment.State; state != fabric.LinkUp {
+			t.Errorf("%s: the attachment is %v, expected steering to change no record", name, state)
+		}
+	}
+}

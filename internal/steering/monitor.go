@@ -1,0 +1,131 @@
+// Package steering tells a sender which of its paths to avoid, from acknowledgements that its own traffic asks for.
+//
+// Steering is no failure detection. It changes no record and no session, and a wrong verdict costs a reordered
+// packet, so load never lengthens its timeout. It has no timer either: the sender asks for the verdict when it
+// has a frame, and the driver has read the acknowledgements by then (journal/steering.md).
+package steering
+
+import (
+	"math/bits"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+const (
+	// slotDuration divides time into slots, each with at most one request.
+	slotDuration = 10 * time.Millisecond
+	// margin is how long beyond the round trip an acknowledgement may take.
+	margin = 25 * time.Millisecond
+	// A request is lost once one that is reorderingSlots later has been acknowledged.
+	reorderingSlots = 3
+	// A path is lossy from minLossCount losses within its last 32 acknowledgements, until lossMemory after its last loss.
+	minLossCount = 3
+	lossMemory   = 2 * time.Second
+)
+
+// Health orders the paths to one destination. A sender uses the best, so if all are equally bad it avoids none.
+type Health uint8
+
+const (
+	// Silent means that an acknowledgement is overdue.
+	Silent Health = iota
+	// Lossy means that several recent requests were lost, and later ones acknowledged.
+	Lossy
+	// Healthy includes a path that has not been used.
+	Healthy
+)
+
+// Monitor is the sender's state of one link or tunnel. The zero value is ready for use.
+type Monitor struct {
+	requestedAt fabric.Instant
+	// unansweredAt is a lower bound of the oldest request that follows the latest acknowledged one, or zero.
+	unansweredAt fabric.Instant
+	// pendingSlots has bit i set if a request of i slots before requestedAt is neither acknowledged nor lost.
+	pendingSlots uint64
+	// roundTrip is the shortest since the path was last silent, or zero. Longer ones include the wait in the socket.
+	roundTrip  time.Duration
+	lossyUntil fabric.Instant
+	// losses has one bit per acknowledgement, set if it showed that a request was lost.
+	losses uint32
+	// wasSilent means that GetHealth has returned Silent since the last acknowledgement.
+	wasSilent bool
+}
+
+func getSlot(at fabric.Instant) uint64 { return uint64(at) / uint64(slotDuration) }
+
+// IsRequestDue reports whether a frame that is sent at now should ask for an acknowledgement.
+func (m *Monitor) IsRequestDue(now fabric.Instant) bool { return getSlot(now) > getSlot(m.requestedAt) }
+
+// RecordRequest follows a request. Its acknowledgement must return now.
+func (m *Monitor) RecordRequest(now fabric.Instant) {
+	m.pendingSlots, m.requestedAt = m.pendingSlots<<(getSlot(now)-getSlot(m.requestedAt))|1, now
+	if m.unansweredAt == 0 {
+		m.unansweredAt = now
+	}
+}
+
+// Acknowledge applies the answer to a request of sentAt. It reports whether that was awaited, and not overtaken by a later one.
+func (m *Monitor) Acknowledge(now, sentAt fabric.Instant) (isAwaited bool) {
+	elapsed, lastSlot := max(1, now.Sub(sentAt)), getSlot(m.requestedAt)
+	age := lastSlot - min(lastSlot, getSlot(sentAt))
+	m.roundTrip, m.pendingSlots = min(m.roundTrip, elapsed), m.pendingSlots&^(1<<age)
+	if m.unansweredAt == 0 || sentAt < m.unansweredAt {
+		return false
+	}
+	if m.roundTrip == 0 || m.wasSilent {
+		// The path may only have become slower. If the peer was paused instead, its next answers correct this.
+		m.roundTrip, m.wasSilent = elapsed, false
+	}
+	lostSlots := m.pendingSlots &^ (1<<(age+reorderingSlots) - 1)
+	m.pendingSlots &^= lostSlots
+	m.countLoss(now, lostSlots != 0)
+	switch laterSlots := m.pendingSlots & (1<<age - 1); {
+	case sentAt >= m.requestedAt:
+		m.unansweredAt = 0
+	case laterSlots <= 1:
+		m.unansweredAt = m.requestedAt
+	default:
+		m.unansweredAt = fabric.Instant((lastSlot + 1 - uint64(bits.Len64(laterSlots))) * uint64(slotDuration))
+	}
+	return true
+}
+
+func (m *Monitor) countLoss(now fabric.Instant, isLoss bool) {
+	if m.losses <<= 1; !isLoss {
+		return
+	}
+	// Consecutive losses count once, so an outage of any length makes no path lossy.
+	if m.losses |= 1; now < m.lossyUntil || bits.OnesCount32(m.losses&^(m.losses<<1)) >= minLossCount {
+		m.lossyUntil = now.Add(lossMemory)
+	}
+}
+
+// GetHealth returns the verdict at now. defaultRoundTrip stands in until the first acknowledgement.
+func (m *Monitor) GetHealth(now fabric.Instant, defaultRoundTrip time.Duration) Health {
+	switch {
+	case m.unansweredAt != 0 && now.Sub(m.unansweredAt) > m.GetRoundTrip(defaultRoundTrip)+margin:
+		m.wasSilent = true
+		return Silent
+	case now < m.lossyUntil:
+		return Lossy
+	}
+	return Healthy
+}
+
+// ForgetRequests stops awaiting acknowledgements. The round trip and the losses stay.
+func (m *Monitor) ForgetRequests() { m.unansweredAt, m.pendingSlots, m.wasSilent = 0, 0, false }
+
+// GetRoundTrip returns defaultRoundTrip until the first acknowledgement.
+func (m *Monitor) GetRoundTrip(defaultRoundTrip time.Duration) time.Duration {
+	if m.roundTrip == 0 {
+		return defaultRoundTrip
+	}
+	return m.roundTrip
+}
+
+// GetRequestTime returns the time of the latest request, or zero.
+func (m *Monitor) GetRequestTime() fabric.Instant { return m.requestedAt }
+
+// GetUnansweredTime returns since when an acknowledgement has been awaited, or zero.
+func (m *Monitor) GetUnansweredTime() fabric.Instant { return m.unansweredAt }
