@@ -209,7 +209,7 @@
 - name: lease-is-renewed-by-a-later-epoch
   file: internal/peering/lease.go
   old: "if l.renewal.epoch == l.stream.epoch {"
-  new: "if true {"
+  new: "if l.stream.epoch = l.renewal.epoch; true {"
   explore: TestLease/large
 - name: switch-is-online-on-one-way-packets
   file: internal/peering/lease.go
