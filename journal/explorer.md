@@ -64,7 +64,18 @@ Random walks found these, at rates between about 1 in 3,000 and 1 in 65,000, apa
 - **Old numbers.** `retention.routed` protects a route with an old number only in the process that accepted it. A restart with the kept disk, a relay to a second empty reflector,
   or a switch with the only copy still loses it. It needs a reflector that has lost its disk and is cut off from every floor, and a rack that announces a number older than the retention.
   `IncrementsSequence` with `Walk` shows it in about 1 of 30,000 walks. The proposed fix: a switch makes the rack raise such a number.
-- **Left tables.** `-run Walks/chain -walks 1 -walk-seed 11630` fails while `appendLeftOffers` requires that no holder is connected. Without that condition, 210,000 walks with leaves passed.
+- **Left tables.** A switch steps back across a leave while `appendLeftOffers` requires that no holder is connected: it may lose the holder after its answer to the marker.
+  Without that condition, 210,000 walks with leaves passed, and so does this entry for `TestAfterSetup`, which fails after 45 steps today:
+
+  ```go
+  "left-table": {
+  	Sessions: twoInFull, Bounds: Bounds{Partitions: 1, Joins: 1},
+  	Setup: []Step{
+  		{kind: stepMove, node: S2}, {kind: stepLeave, node: S1}, crashS2, {kind: stepPartition, node: R1, peer: R2},
+  		crashReflector(R1, firstDisk), blockOutput(R2, S1),
+  	},
+  },
+  ```
 
 ## Limits, and wrong guesses
 
