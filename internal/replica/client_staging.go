@@ -82,9 +82,12 @@ func (c *Client) Advance(now fabric.Instant) {
 	if now >= c.verifyingUntil {
 		c.verifyingUntil = 0
 	}
+	if c.hasUnaskedJoins && c.findFeedBelow(c.config.Parameters.JoinWindow/2+1) != nil {
+		c.isReviewDue = true
+	}
 	reviewed := c.changed
 	if c.isReviewDue || c.sweepAt != 0 && now >= c.sweepAt {
-		reviewed, c.isReviewDue, c.sweepAt = slices.Clone(c.staged), false, 0
+		reviewed, c.isReviewDue, c.hasUnaskedJoins, c.sweepAt = slices.Clone(c.staged), false, false, 0
 	}
 	if c.changed = nil; len(reviewed) == 0 {
 		return
@@ -102,6 +105,11 @@ func (c *Client) Advance(now fabric.Instant) {
 			preferred = f
 		}
 	}
+	isStarting := !c.hasBeenComplete && prompt != 0
+	if isStarting && len(reviewed) > c.config.Parameters.JoinWindow {
+		// Neighboring VNIs may have similar sizes, and would make one window most of the table.
+		slices.SortFunc(reviewed, func(left, right *Import) int { return cmp.Compare(left.VNI()*0x9e3779b1, right.VNI()*0x9e3779b1) })
+	}
 	for _, imported := range reviewed {
 		st := imported.staging
 		if st == nil {
@@ -113,11 +121,30 @@ func (c *Client) Advance(now fabric.Instant) {
 			c.commitStaging(now, imported)
 			continue
 		}
+		if isStarting && st.asked == 0 {
+			f := c.findFeedBelow(c.config.Parameters.JoinWindow)
+			if f == nil {
+				c.hasUnaskedJoins = true
+				continue
+			}
+			c.askFeeds(imported, f.bit)
+		}
 		if preferred != nil && (st.asked&answering == 0 || st.asked&prompt == 0 && prompt != 0) {
 			c.askFeeds(imported, preferred.bit)
 		}
 		c.askFeeds(imported, answering&c.findUncovered(st.asked&answering))
 	}
+}
+
+// findFeedBelow returns the best prompt feed with fewer than pullCount pulls, or nil. A starting switch spreads its
+// joins so. When a whole site starts, its own reflectors are late, and one of another site would serve half of it.
+func (c *Client) findFeedBelow(pullCount int) (best *Feed) {
+	for _, f := range c.feeds {
+		if f.isAnswering() && f.rank != Lagging && len(f.pulls) < pullCount && (best == nil || f.rank > best.rank) {
+			best = f
+		}
+	}
+	return best
 }
 
 func (c *Client) askFeeds(imported *Import, mask feedMask) {

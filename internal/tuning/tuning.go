@@ -21,6 +21,8 @@ type Parameters struct {
 	OfferQuietTime, MaxOfferDelay time.Duration
 	// A tenant segment that lacks more than ExclusivePullCount records is requested from one peer at a time.
 	ExclusivePullCount int
+	// JoinWindow is the number of requests that a starting switch has outstanding with each reflector.
+	JoinWindow int
 	// CollectionBudget is the number of records after which one step of a collection starts no further tenant segment.
 	CollectionBudget int
 
@@ -57,7 +59,7 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
 		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 30 * time.Second,
-		ExclusivePullCount: 16, CollectionBudget: 1 << 16,
+		ExclusivePullCount: 16, JoinWindow: 128, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
