@@ -58,7 +58,7 @@ func GetDefaults() *Parameters {
 	return &Parameters{
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
-		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: 30 * time.Second,
+		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
 		ExclusivePullCount: 16, JoinWindow: 128, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
