@@ -131,7 +131,7 @@ func (driver *Driver) splitMessages(channel node.Channel, count int) {
 func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int) {
 	batch := driver.receiver
 	if count >= minPrefetchCount && channel == node.DataChannel && driver.Prefetcher != nil {
-		driver.Prefetcher.PrefetchDatagrams(batch.payloads[:count])
+		driver.Prefetcher.PrefetchDatagrams(now, batch.payloads[:count])
 	}
 	for index, payload := range batch.payloads[:count] {
 		driver.machine.HandleDatagram(now, channel, batch.senders[index], payload)

@@ -39,7 +39,7 @@ type trafficSource struct {
 }
 
 func (source *trafficSource) HandleDatagram(_ fabric.Instant, _ node.Channel, _ fabric.Endpoint, payload []byte) {
-	if _, frame := packet.PeekFrame(payload); frame == nil {
+	if _, _, frame := packet.PeekFrame(payload); frame == nil {
 		return
 	}
 	if source.received++; source.received == source.end {

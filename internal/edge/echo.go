@@ -88,6 +88,9 @@ func (s *Switch) getRoundTrip(r *remote) time.Duration {
 // retestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
 // to members that no reflector hears. Either could become a next hop.
 func (s *Switch) retestTunnels(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, includesUnreachable bool, interval time.Duration) {
+	if !rack.hasSpareMember {
+		return
+	}
 	for index := range rack.members {
 		m := &rack.members[index]
 		if r := m.remote; !m.isNextHop && m.state != fabric.LinkDown && m.id != p.Ingress && (r.isReachable && r.tunnel.isFailed || !r.isReachable && includesUnreachable) {

@@ -1,14 +1,15 @@
 package edge
 
 import (
-	"encoding/binary"
+	"math/bits"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/table"
 )
 
-// The flow cache saves the ingress the lookups of a frame that follows another between the same two MACs.
+// The flow cache saves the lookups of a frame that follows another between the same two MACs.
 // It holds results of lookups, never a decision: the state of links, tunnels and path searches is read for
 // every frame. Each use compares an entry with the versions of its sources. Only leaving a tenant segment clears the cache.
 
@@ -16,20 +17,47 @@ const (
 	// A switch starts with 1 KiB, and takes 1 MiB once it has made flowGrowthCount insertions within a second.
 	smallFlowCacheSize, largeFlowCacheSize = 16, 1 << 14
 	flowGrowthCount                        = 1 << 15
+	// flowSetSize is the associativity, and the number of one-byte tags in a uint64.
+	flowSetSize = 8
 )
 
-// macPair is the destination and the source at the start of a frame.
-type macPair [12]byte
+// flowKey identifies a flow. The egress does not look up the source, and leaves it zero.
+type flowKey struct {
+	destination, source fabric.MAC
+	vni                 fabric.VNI
+}
+
+// keyHash selects the set and the tag of a flowKey.
+type keyHash uint64
+
+func (key flowKey) computeHash() keyHash {
+	high, low := bits.Mul64(uint64(key.destination)^0xd6e8feb86659fd93, uint64(key.source)^uint64(key.vni)<<40^0x9e3779b97f4a7c15)
+	return keyHash((high ^ low) * 0x9e3779b97f4a7c15)
+}
+
+func (hash keyHash) getTag() uint64 { return max(uint64(hash>>56), 1) }
+
+// packMACs returns the 96 bits of both MACs.
+func (key flowKey) packMACs() (high uint64, low uint32) {
+	return uint64(key.destination)<<16 | uint64(key.source)>>32, uint32(key.source)
+}
 
 // flow is one cache line. It states that, while tenant has digest, the source is in sourceRack and the
 // destination is in route.rack, with sequence.
 type flow struct {
-	macs       macPair
+	highMACs   uint64
+	lowMACs    uint32
 	sourceRack fabric.RackID
-	tenant     *segment
+	tenant     *table.Segment
 	digest     uint64
 	sequence   fabric.Sequence
 	route      route
+}
+
+// isCurrent reports whether f, which may be nil, is the flow of key and its tenant segment is unchanged.
+func (f *flow) isCurrent(key flowKey) bool {
+	high, low := key.packMACs()
+	return f != nil && f.highMACs == high && f.lowMACs == low && f.tenant.VNI() == key.vni && f.tenant.GetDigest() == f.digest
 }
 
 // route is a destination rack, which may be nil, and the last result of selectNextHop for it.
@@ -40,63 +68,98 @@ type route struct {
 	flowHash, version uint32
 }
 
-// flowCache is direct-mapped. Its length is a power of two.
+// flowCache is set-associative, with random replacement. The number of sets is a power of two.
 type flowCache struct {
+	// tags has a byte of the hash of each flow of a set, or zero for a free slot. No other byte repeats within a set.
+	tags  []uint64
 	flows []flow
 	// insertionCount counts from windowStart. It is zero only while the cache is empty.
 	insertionCount int
 	windowStart    fabric.Instant
 }
 
-func newFlowCache() flowCache { return flowCache{flows: make([]flow, smallFlowCacheSize)} }
+func newFlowCache() (c flowCache) {
+	c.allocate(smallFlowCacheSize)
+	return c
+}
+
+func (c *flowCache) allocate(size int) {
+	c.tags, c.flows = make([]uint64, size/flowSetSize), make([]flow, size)
+}
 
 // deleteAll costs nothing after the first of many tenant segments that the switch leaves together.
 func (c *flowCache) deleteAll() {
 	if c.insertionCount > 0 {
+		clear(c.tags)
 		clear(c.flows)
 		c.insertionCount = 0
 	}
 }
 
-func (c *flowCache) countInsertion(now fabric.Instant) {
+func (c *flowCache) getSet(hash keyHash) int { return int(hash>>32) & (len(c.tags) - 1) }
+
+func (c *flowCache) getTags(hash keyHash) *uint64 { return &c.tags[c.getSet(hash)] }
+
+// findTag returns the index of the lowest byte of tags that is tag, or flowSetSize.
+func findTag(tags, tag uint64) int {
+	const ones = 0x0101010101010101
+	difference := tags ^ tag*ones
+	return bits.TrailingZeros64((difference-ones)&^difference&(ones<<7)) / 8
+}
+
+// findSlot returns the only slot that may hold the key of hash, or nil. It does not read the slot.
+func (c *flowCache) findSlot(hash keyHash) *flow {
+	set := c.getSet(hash)
+	if way := findTag(c.tags[set], hash.getTag()); way < flowSetSize {
+		return &c.flows[set*flowSetSize+way]
+	}
+	return nil
+}
+
+// claimSlot returns the slot for the key of hash, which the caller must fill.
+func (c *flowCache) claimSlot(now fabric.Instant, hash keyHash) *flow {
 	if now.Sub(c.windowStart) >= time.Second {
 		c.insertionCount, c.windowStart = 0, now
 	}
 	if c.insertionCount++; c.insertionCount == flowGrowthCount && len(c.flows) < largeFlowCacheSize {
-		c.flows = make([]flow, largeFlowCacheSize)
+		c.allocate(largeFlowCacheSize)
 	}
+	set, tag := c.getSet(hash), hash.getTag()
+	tags := &c.tags[set]
+	way := findTag(*tags, tag)
+	if way == flowSetSize {
+		if way = findTag(*tags, 0); way == flowSetSize {
+			way = c.insertionCount % flowSetSize
+		}
+		*tags = *tags&^(0xff<<(8*way)) | tag<<(8*way)
+	}
+	return &c.flows[set*flowSetSize+way]
 }
 
-func (c *flowCache) getSlot(frame []byte) *flow {
-	hash := (binary.BigEndian.Uint64(frame[4:])*0xd6e8feb86659fd93 + binary.BigEndian.Uint64(frame)>>16) * 0x9e3779b97f4a7c15
-	return &c.flows[int(hash>>48)&(len(c.flows)-1)]
-}
-
-// findFlow returns the current flow of p, a frame from l that is not ARP, or nil. It also returns nil if
+// findIngressFlow returns the current flow of a frame from l, or nil. It also returns nil if
 // the source may have a task, which the frame would affect.
-func (s *Switch) findFlow(l *link, source fabric.Key, p *packet.Packet) *flow {
-	cached := s.flows.getSlot(p.Frame)
-	if cached.macs != macPair(p.Frame) || cached.sourceRack != l.Rack {
-		return nil
-	}
-	if tenant := cached.tenant; tenant.VNI() != p.VNI || tenant.GetDigest() != cached.digest || tenant.taskCount > 0 && *s.learner.getFilterSlot(source) > 0 {
+func (s *Switch) findIngressFlow(l *link, key flowKey) *flow {
+	cached := s.flows.findSlot(key.computeHash())
+	if !cached.isCurrent(key) || cached.sourceRack != l.Rack || *s.learner.getFilterSlot(fabric.Key{VNI: key.vni, MAC: key.source}) > 0 && s.addresses.segments.Get(key.vni).taskCount > 0 {
 		return nil
 	}
 	return cached
 }
 
-// addFlow caches the flow of p, a unicast frame from l. It returns nil unless the table has the source in
-// that rack, and the destination in a known one.
-func (s *Switch) addFlow(now fabric.Instant, l *link, tenant *segment, p *packet.Packet) *flow {
-	source, _ := tenant.Get(packet.GetSource(p.Frame))
-	destination, _ := tenant.Get(packet.GetDestination(p.Frame))
-	rack := s.topology.racks.Get(destination.Location())
-	if source.Location() != l.Rack || destination.Location() == fabric.NoRack || rack == nil {
+// addFlow caches the flow of key. It returns nil unless the table has the destination in a known rack.
+func (s *Switch) addFlow(now fabric.Instant, tenant *segment, key flowKey) *flow {
+	location, sequence := tenant.GetLocation(key.destination)
+	rack := s.topology.racks.Get(location)
+	if location == fabric.NoRack || rack == nil {
 		return nil
 	}
-	s.flows.countInsertion(now)
-	added := s.flows.getSlot(p.Frame)
-	*added = flow{macPair(p.Frame), l.Rack, tenant, tenant.GetDigest(), destination.Sequence, route{rack: rack}}
+	sourceRack := fabric.NoRack
+	if key.source != 0 {
+		sourceRack, _ = tenant.GetLocation(key.source)
+	}
+	added := s.flows.claimSlot(now, key.computeHash())
+	added.highMACs, added.lowMACs = key.packMACs()
+	added.sourceRack, added.tenant, added.digest, added.sequence, added.route = sourceRack, &tenant.Segment, tenant.GetDigest(), sequence, route{rack: rack}
 	return added
 }
 

@@ -36,15 +36,26 @@ func drawKey(t *rapid.T) fabric.Key {
 	return fabric.Key{VNI: testVNI + fabric.VNI(rapid.IntRange(0, 1).Draw(t, "vni")), MAC: localMAC + fabric.MAC(rapid.IntRange(0, 2).Draw(t, "mac"))}
 }
 
-// sendAllFlows sends frames between every pair of drawKey's MACs, with a few source ports.
+// sendAllFlows sends frames between every pair of drawKey's MACs, with a few source ports, from the rack and through a tunnel.
+// It prefetches them if isCached and portCount is odd.
 func (f *fixture) sendAllFlows(vni fabric.VNI, portCount uint16, isCached bool) {
 	for pair := range fabric.MAC(9) {
+		var payloads [][]byte
 		for port := range portCount {
-			if !isCached {
-				clear(f.edge.flows.flows)
-			}
 			frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: localMAC + pair/3, DestinationMAC: localMAC + pair%3, SourceIP: 1, SourcePort: port})
-			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: vni, Frame: frame}))
+			payloads = append(payloads, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: vni, Frame: frame}), packet.Append(nil, &packet.Packet{
+				Kind: packet.KindUnicast, VNI: vni, Ingress: remoteSwitch.RouterID, Sender: remoteSwitch.RouterID, SourceRack: remoteRack,
+				Rack: localRack, Sequence: fabric.Sequence(3 * pair), Frame: frame,
+			}))
+		}
+		if isCached && portCount%2 == 1 {
+			f.edge.PrefetchDatagrams(f.Now, payloads)
+		}
+		for index, payload := range payloads {
+			if !isCached {
+				f.edge.flows.deleteAll()
+			}
+			f.edge.HandleDatagram(f.Now, node.DataChannel, [...]fabric.Endpoint{rackHost.Address, remoteSwitch.Address}[index%2], payload)
 		}
 	}
 }
@@ -77,9 +88,31 @@ func TestRepeatedFlowIsInsertedOnceAndTheCacheGrows(t *testing.T) {
 	if f.sendOutboundFrames(5); f.edge.flows.insertionCount != 1 {
 		t.Errorf("5 frames caused %d insertions, expected 1", f.edge.flows.insertionCount)
 	}
-	clear(f.edge.flows.flows)
+	f.edge.flows.deleteAll()
 	f.edge.flows.insertionCount = flowGrowthCount - 1
 	if f.sendOutboundFrames(5); len(f.edge.flows.flows) != largeFlowCacheSize || f.edge.counters.Tunneled != 10 {
 		t.Errorf("got %d slots and %d tunneled frames, expected %d and 10", len(f.edge.flows.flows), f.edge.counters.Tunneled, largeFlowCacheSize)
+	}
+}
+
+func TestFlowCacheKeepsMostOfAWorkingSetOfHalfItsSize(t *testing.T) {
+	const flowCount = largeFlowCacheSize / 2
+	var cache flowCache
+	cache.allocate(largeFlowCacheSize)
+	makeKey := func(index int) flowKey {
+		return flowKey{destination: localMAC + fabric.MAC(index/8), vni: fabric.VNI(1 + index%8)}
+	}
+	for index := range flowCount {
+		cache.claimSlot(0, makeKey(index).computeHash()).digest = uint64(index)
+	}
+	hitCount := 0
+	for index := range flowCount {
+		if slot := cache.findSlot(makeKey(index).computeHash()); slot != nil && slot.digest == uint64(index) {
+			hitCount++
+		}
+	}
+	// A direct-mapped cache keeps 79%.
+	if hitCount < flowCount*97/100 {
+		t.Errorf("the cache kept %d of %d flows, expected at least 97%%", hitCount, flowCount)
 	}
 }

@@ -91,7 +91,7 @@ func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 }
 
 func (s *Switch) findLink(rack fabric.RackID) *link {
-	if !s.localRacks.Contains(rack) {
+	if !s.localRacks.MayContain(rack) {
 		return nil
 	}
 	// Each Advance visits the links, so a few of them are in the cache, and the racks are not.
@@ -99,6 +99,9 @@ func (s *Switch) findLink(rack fabric.RackID) *link {
 		if l.Rack == rack {
 			return l
 		}
+	}
+	if !s.localRacks.Contains(rack) {
+		return nil
 	}
 	return s.topology.racks.Get(rack).link
 }

@@ -99,7 +99,7 @@ func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target fabric.R
 	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target}
 	switch {
 	case id.Switch != s.config.RouterID:
-		if r := s.topology.remotes[id.Switch]; r != nil && !r.endpoint.IsThirdParty() {
+		if r := s.topology.remotes.Get(id.Switch); r != nil && !r.endpoint.IsThirdParty() {
 			nack.Sender = s.config.RouterID
 			s.send(node.DataChannel, r.endpoint, &nack)
 		}

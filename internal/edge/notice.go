@@ -51,7 +51,7 @@ func (s *Switch) sendFailureNotice(now fabric.Instant) {
 
 // receiveFailureNotice changes the last known reachability, which the next reachable set replaces.
 func (s *Switch) receiveFailureNotice(now fabric.Instant, suspect fabric.RouterID) {
-	if t, r := &s.topology, s.topology.remotes[suspect]; r != nil && r.isReachable && !t.hasView() {
+	if t, r := &s.topology, s.topology.remotes.Get(suspect); r != nil && r.isReachable && !t.hasView() {
 		t.reachable = fabric.SubtractSorted(t.reachable, []fabric.RouterID{suspect})
 		s.setReachable(now, r, false)
 	}

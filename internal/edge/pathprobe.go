@@ -182,7 +182,7 @@ func (s *Switch) receivePathReply(now fabric.Instant, sender *remote, p *packet.
 		s.mergeRelay(now, s.paths.getOrCreateSearch(now, rack.id), answer)
 	}
 	s.held.hasNews = s.held.hasNews || isUsable
-	if ingress := s.topology.remotes[p.Ingress]; ingress != nil && isUsable && !p.IsRelayed {
+	if ingress := s.topology.remotes.Get(p.Ingress); ingress != nil && isUsable && !p.IsRelayed {
 		p.Sender, p.IsRelayed = s.config.RouterID, true
 		s.send(node.DataChannel, ingress.endpoint, p)
 	}

@@ -116,15 +116,15 @@ func TestFailureNoticeCountsOnlyWithoutReflector(t *testing.T) {
 		f.reflector.IsClosed = isCutOff
 		f.RunFor(500 * time.Millisecond)
 		f.injectDatagram(node.LivenessChannel, remoteSwitch.Address, notice)
-		if isReachable := f.edge.topology.remotes[stranger.RouterID].isReachable; isReachable == isCutOff {
+		if isReachable := f.edge.topology.remotes.Get(stranger.RouterID).isReachable; isReachable == isCutOff {
 			t.Errorf("isReachable is %t while isCutOff is %t", isReachable, isCutOff)
 		}
 	}
 	f.edge.setViewMask(f.Now, f.edge.feeds[0].bit)
-	if f.edge.topology.remotes[stranger.RouterID].isReachable {
+	if f.edge.topology.remotes.Get(stranger.RouterID).isReachable {
 		t.Error("a withdrawn switch counts before returnDelay")
 	}
-	if f.edge.advanceRemovals(f.Now.Add(returnDelay), bfd.Allowance{}); !f.edge.topology.remotes[stranger.RouterID].isReachable {
+	if f.edge.advanceRemovals(f.Now.Add(returnDelay), bfd.Allowance{}); !f.edge.topology.remotes.Get(stranger.RouterID).isReachable {
 		t.Error("the feed's reachable set has not replaced the notice")
 	}
 }

@@ -6,74 +6,91 @@ import (
 	"bilvane.example/evpn/internal/table"
 )
 
+// A frame's lookups are a chain of dependent loads. So each step is taken for a whole batch before the next,
+// and the results go to the flow cache, where the frames then find them.
+
 // frameLookup is the progress of one frame through PrefetchDatagrams.
 type frameLookup struct {
-	macs   *macPair
+	key    flowKey
+	hash   keyHash
 	cached *flow
 	tenant *segment
-	rack   *ethernetSegment
-	vni    fabric.VNI
-	rackID fabric.RackID
+	// sender is zero for a frame from a link.
+	sender fabric.RouterID
 }
 
 // PrefetchDatagrams implements node.DatagramPrefetcher. It covers the first table.PrefetchBatchSize frames.
-func (s *Switch) PrefetchDatagrams(payloads [][]byte) {
+func (s *Switch) PrefetchDatagrams(now fabric.Instant, payloads [][]byte) {
 	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
 	for _, payload := range payloads[:min(len(payloads), cap(lookups))] {
-		if vni, frame := packet.PeekFrame(payload); frame != nil {
-			lookups = append(lookups, frameLookup{macs: (*macPair)(frame), cached: s.flows.getSlot(frame), vni: vni})
-			table.Prefetch(lookups[len(lookups)-1].cached)
+		vni, sender, frame := packet.PeekFrame(payload)
+		if frame == nil || packet.GetDestination(frame).IsMulticast() {
+			continue
 		}
-	}
-	uncached := lookups[:0]
-	for _, lookup := range lookups {
-		if cached := lookup.cached; cached.macs == *lookup.macs {
-			table.Prefetch(cached.tenant)
-			table.Prefetch(cached.route.rack)
-			table.Prefetch(cached.route.nextHop)
+		lookups = lookups[:len(lookups)+1]
+		lookup := &lookups[len(lookups)-1]
+		key := flowKey{destination: packet.GetDestination(frame), vni: vni}
+		if lookup.sender = sender; sender == 0 {
+			key.source = packet.GetSource(frame)
 		} else {
-			s.addresses.segments.PrefetchKey(lookup.vni)
-			uncached = append(uncached, lookup)
+			s.topology.remotes.PrefetchKey(sender)
+		}
+		lookup.key, lookup.hash = key, key.computeHash()
+		table.Prefetch(s.flows.getTags(lookup.hash))
+	}
+	for index := range lookups {
+		lookup := &lookups[index]
+		lookup.cached = s.flows.findSlot(lookup.hash)
+		table.PrefetchHead(lookup.cached)
+	}
+	for index := range lookups {
+		lookup := &lookups[index]
+		if cached := lookup.cached; cached != nil {
+			cached.tenant.PrefetchDigest()
+			if nextHop := cached.route.nextHop; nextHop != nil {
+				table.PrefetchHead(cached.route.rack)
+				table.Prefetch(nextHop)
+			}
+		}
+		if lookup.sender != 0 {
+			table.PrefetchHead(s.topology.remotes.Get(lookup.sender))
 		}
 	}
-	s.prefetchRacks(s.prefetchAddresses(uncached))
+	misses := lookups[:0]
+	for index := range lookups {
+		if lookup := &lookups[index]; !lookup.cached.isCurrent(lookup.key) {
+			if lookup.tenant = s.addresses.segments.Get(lookup.key.vni); lookup.tenant != nil {
+				misses = append(misses, *lookup)
+			}
+		}
+	}
+	if len(misses) > 0 {
+		s.addFlows(now, misses)
+	}
 }
 
-// prefetchAddresses returns the lookups whose tenant segment is imported.
-func (s *Switch) prefetchAddresses(lookups []frameLookup) []frameLookup {
+// addFlows caches the flows of lookups, and prefetches what the selection of their next hops reads.
+func (s *Switch) addFlows(now fabric.Instant, lookups []frameLookup) {
 	var sources, destinations table.Prefetcher
-	imported := lookups[:0]
-	for _, lookup := range lookups {
-		if lookup.tenant = s.addresses.segments.Get(lookup.vni); lookup.tenant != nil {
-			table.Prefetch(lookup.tenant)
-			sources.Add(&lookup.tenant.Segment, packet.GetSource(lookup.macs[:]))
-			destinations.Add(&lookup.tenant.Segment, packet.GetDestination(lookup.macs[:]))
-			imported = append(imported, lookup)
+	for index := range lookups {
+		lookup := &lookups[index]
+		if destinations.Add(&lookup.tenant.Segment, lookup.key.destination); lookup.sender == 0 {
+			sources.Add(&lookup.tenant.Segment, lookup.key.source)
 		}
 	}
 	destinations.Flush()
 	sources.Flush()
-	return imported
-}
-
-// prefetchRacks covers the destinations' racks and their switches.
-func (s *Switch) prefetchRacks(lookups []frameLookup) {
 	for index := range lookups {
 		lookup := &lookups[index]
-		record, _ := lookup.tenant.Get(packet.GetDestination(lookup.macs[:]))
-		lookup.rackID = record.Rack
-		s.topology.racks.PrefetchKey(lookup.rackID)
-	}
-	for index := range lookups {
-		lookup := &lookups[index]
-		if lookup.rack = s.topology.racks.Get(lookup.rackID); lookup.rack != nil {
-			table.Prefetch(lookup.rack)
+		if lookup.cached = s.addFlow(now, lookup.tenant, lookup.key); lookup.cached != nil {
+			table.Prefetch(lookup.cached.route.rack)
 		}
 	}
-	for _, lookup := range lookups {
-		if lookup.rack != nil {
-			for index := range lookup.rack.members {
-				table.Prefetch(lookup.rack.members[index].remote)
+	for index := range lookups {
+		if lookup := &lookups[index]; lookup.cached != nil && lookup.sender == 0 {
+			members := lookup.cached.route.rack.members
+			for index := range members {
+				table.Prefetch(members[index].remote)
 			}
 		}
 	}

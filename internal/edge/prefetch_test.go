@@ -18,7 +18,7 @@ func TestPrefetchDatagramsNeitherSendsNorAllocates(t *testing.T) {
 	f.Datagrams = nil
 	allocationCount := testing.AllocsPerRun(1, func() {
 		for start := range payloads {
-			f.edge.PrefetchDatagrams(payloads[start:])
+			f.edge.PrefetchDatagrams(f.Now, payloads[start:])
 		}
 	})
 	if allocationCount != 0 || len(f.Datagrams) != 0 || len(f.edge.learner.tasks) != 0 {

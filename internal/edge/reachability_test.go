@@ -29,7 +29,7 @@ func TestMassRemovalWaits(t *testing.T) {
 				f.reflector.Send(&change)
 			}
 			f.RunFor(settleTime)
-			r := f.edge.topology.remotes[remoteSwitch.RouterID]
+			r := f.edge.topology.remotes.Get(remoteSwitch.RouterID)
 			if r.isReachable != test.isReachableExpected {
 				t.Errorf("isReachable is %t before massRemovalDelay, expected %t", r.isReachable, test.isReachableExpected)
 			}

@@ -57,7 +57,7 @@ func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *pac
 
 // receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
 func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Packet) {
-	if p.IsOptional && s.isHeardOnEverySide(s.topology.remotes[p.Sender]) {
+	if p.IsOptional && s.isHeardOnEverySide(s.topology.remotes.Get(p.Sender)) {
 		// Each sibling would take a number of its own, and every number goes to the whole fabric.
 		return
 	}

@@ -8,6 +8,16 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
+// isAddressResolution reports whether frame may be ARP or neighbor discovery. No other frame of a source
+// that is in its rack, and has no task, matters to learnSource or snoopFrame.
+func isAddressResolution(frame []byte) bool {
+	if packet.GetEtherType(frame) == packet.EtherTypeIPv6 {
+		_, isND := packet.DecodeND(frame)
+		return isND
+	}
+	return packet.HasARPType(frame)
+}
+
 // snoopFrame looks for an IP address that the sender of a frame may have taken. Like learnSource it
 // claims nothing, and only starts probes. It reports whether the frame is an ARP packet for an IP that
 // another MAC may have had, so that other hosts need to see it if it is gratuitous.

@@ -226,7 +226,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 }
 
 func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
-	sender := s.topology.remotes[p.Sender]
+	sender := s.topology.remotes.Get(p.Sender)
 	if sender == nil && p.Kind == packet.KindEchoReply {
 		for _, f := range s.feeds {
 			if f.Address == from {

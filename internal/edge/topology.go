@@ -12,7 +12,7 @@ import (
 // its attachments, so one attachment record redirects all of a rack's addresses.
 type topology struct {
 	racks   table.Index[fabric.RackID, ethernetSegment]
-	remotes map[fabric.RouterID]*remote
+	remotes table.Index[fabric.RouterID, remote]
 	// remoteList holds the other switches in the order in which they became known.
 	remoteList []*remote
 	self       *remote
@@ -42,6 +42,8 @@ type ethernetSegment struct {
 	version uint32
 	// link is nil unless the rack is attached to this switch.
 	link *link
+	// hasSpareMember means that some attachment is neither down nor a next hop. It spares most frames a read of members.
+	hasSpareMember bool
 	// members is sorted by router ID.
 	members []member
 	// inlineMembers backs members for the usual rack, which saves a cache miss per lookup.
@@ -107,10 +109,7 @@ func (m *member) getUnicastRank() rank {
 }
 
 func newTopology(id fabric.RouterID, endpoint fabric.Endpoint) topology {
-	return topology{
-		remotes: map[fabric.RouterID]*remote{},
-		self:    &remote{id: id, endpoint: endpoint, isReachable: true},
-	}
+	return topology{self: &remote{id: id, endpoint: endpoint, isReachable: true}}
 }
 
 func (t *topology) getOrCreateRack(id fabric.RackID) *ethernetSegment {
@@ -127,10 +126,11 @@ func (t *topology) getOrCreateRemote(id fabric.RouterID) *remote {
 	if id == t.self.id {
 		return t.self
 	}
-	r := t.remotes[id]
+	r := t.remotes.Get(id)
 	if r == nil {
 		r = &remote{id: id}
-		t.remotes[id], t.remoteList = r, append(t.remoteList, r)
+		t.remotes.Set(id, r)
+		t.remoteList = append(t.remoteList, r)
 	}
 	return r
 }
@@ -212,7 +212,7 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 
 // updateNextHops selects the attachments of the highest rank, and this switch's own if it works.
 func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
-	rack.version++
+	rack.version, rack.hasSpareMember = rack.version+1, false
 	best := rankUnreachable
 	for index := range rack.members {
 		best = max(best, rack.members[index].getUnicastRank())
@@ -220,6 +220,7 @@ func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
 	for index := range rack.members {
 		m := &rack.members[index]
 		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
+		rack.hasSpareMember = rack.hasSpareMember || !isNextHop && m.state != fabric.LinkDown
 		if isNextHop != m.isNextHop {
 			if !isNextHop {
 				m.usedUntil = now

@@ -77,7 +77,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	switch p.Kind {
 	case packet.KindUnicast, packet.KindBroadcast:
 		var from fabric.Endpoint
-		if sender := s.topology.remotes[p.Sender]; sender != nil {
+		if sender := s.topology.remotes.Get(p.Sender); sender != nil {
 			from = sender.endpoint
 		}
 		p.EchoToken = 0

@@ -27,14 +27,13 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 		return
 	}
 	s.observer.ObserveFrame(now, p.Frame)
-	arp, isARP := packet.DecodeARP(p.Frame)
-	if cached := s.findFlow(l, source, p); cached != nil && !isARP {
-		cached.tenant.usedAt = now
-		s.snoopFrame(now, l, cached.tenant, p, &arp)
+	key := flowKey{destination, source.MAC, p.VNI}
+	if cached := s.findIngressFlow(l, key); cached != nil && !isAddressResolution(p.Frame) {
 		p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
 		s.forwardFlow(now, cached, p)
 		return
 	}
+	arp, isARP := packet.DecodeARP(p.Frame)
 	tenant := s.learnSource(now, l, source, p, &arp)
 	mayHaveMoved := s.snoopFrame(now, l, tenant, p, &arp)
 	p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
@@ -47,7 +46,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 		if !s.answerRequest(now, l, tenant, p.Frame, &arp) && s.admitBroadcast(now, l, tenant) {
 			s.floodFrame(now, tenant, p)
 		}
-	} else if added := s.addFlow(now, l, tenant, p); added != nil {
+	} else if added := s.addFlow(now, tenant, key); added != nil {
 		s.forwardFlow(now, added, p)
 	} else {
 		s.routeUnicast(now, tenant, p)
@@ -91,9 +90,13 @@ func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Pa
 
 // updateDestination overrides the rack of p if this switch has a newer record.
 func (s *Switch) updateDestination(p *packet.Packet) {
-	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !p.IsForced {
-		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Sequence > p.Sequence && !record.IsWithdrawn() {
-			p.Rack, p.Sequence = record.Rack, record.Sequence
+	key := flowKey{destination: packet.GetDestination(p.Frame), vni: p.VNI}
+	if cached := s.flows.findSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !s.hasTable || p.IsForced {
+		return
+	}
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil {
+		if location, sequence := tenant.GetLocation(key.destination); sequence > p.Sequence && location != fabric.NoRack {
+			p.Rack, p.Sequence = location, sequence
 		}
 	}
 }
@@ -125,7 +128,7 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		return
 	}
 	nextHop := s.getNextHop(r, p)
-	if rack.isThirdParty() {
+	if nextHop != nil && nextHop.endpoint.IsThirdParty() || nextHop == nil && rack.isThirdParty() {
 		s.forwardToThirdParty(now, nextHop, p)
 		return
 	}

@@ -54,7 +54,7 @@ func (s *Switch) floodToThirdParty(tenant *segment, rack *ethernetSegment, p *pa
 }
 
 func (s *Switch) receiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload []byte) {
-	vtep := s.topology.remotes[fabric.RouterID(from.IP)]
+	vtep := s.topology.remotes.Get(fabric.RouterID(from.IP))
 	// The attachments of a VTEP outlive its entry in a gateway's configuration, but its reachability does not.
 	if vtep == nil || !vtep.endpoint.IsThirdParty() || !vtep.isReachable {
 		s.drops[node.DropUnknownSource]++

@@ -37,13 +37,19 @@ func (arp *ARP) IsGratuitous() bool {
 	return arp.Operation == RARPRequest || arp.SenderIP != 0 && arp.SenderIP == arp.TargetIP
 }
 
+// HasARPType reports whether a frame that has at least EthernetHeaderSize bytes has the EtherType of ARP or RARP.
+func HasARPType(frame []byte) bool {
+	etherType := GetEtherType(frame)
+	return etherType == EtherTypeARP || etherType == EtherTypeRARP
+}
+
 // DecodeARP parses an ARP or RARP frame.
 func DecodeARP(frame []byte) (arp ARP, isARP bool) {
 	if len(frame) < EthernetHeaderSize+arpSize {
 		return ARP{}, false
 	}
-	body, etherType := frame[EthernetHeaderSize:], GetEtherType(frame)
-	if etherType != EtherTypeARP && etherType != EtherTypeRARP || string(body[:len(arpFormat)]) != arpFormat {
+	body := frame[EthernetHeaderSize:]
+	if !HasARPType(frame) || string(body[:len(arpFormat)]) != arpFormat {
 		return ARP{}, false
 	}
 	return ARP{

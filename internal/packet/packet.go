@@ -328,11 +328,13 @@ var flagMasks = [len(headerSizes)]byte{
 
 func getFlagMask(kind Kind) byte { return flagMasks[kind] }
 
+// selectFlag has the form that the compiler makes branchless.
 func selectFlag(isSet bool, flag byte) byte {
+	var bit byte
 	if isSet {
-		return flag
+		bit = 1
 	}
-	return 0
+	return bit * flag
 }
 
 func appendUint32[T ~uint32](buffer []byte, value T) []byte {
@@ -417,17 +419,21 @@ func Decode(payload []byte, packet *Packet) error {
 	return err
 }
 
-// PeekFrame returns the VNI and the frame that Decode would return, or a nil frame for a datagram
-// without one. It validates only the length, so the result is a hint.
-func PeekFrame(payload []byte) (vni fabric.VNI, frame []byte) {
-	if len(payload) < prefixSize || binary.BigEndian.Uint16(payload[2:]) != protocolEthernet {
-		return 0, nil
+// PeekFrame returns the VNI, the frame and for KindUnicast the sender that Decode would return, or a nil frame
+// for a datagram without one. It validates only the length, so the result is a hint.
+func PeekFrame(payload []byte) (vni fabric.VNI, sender fabric.RouterID, frame []byte) {
+	const senderOffset = prefixSize + 8
+	if len(payload) < senderOffset+4 || binary.BigEndian.Uint16(payload[2:]) != protocolEthernet {
+		return 0, 0, nil
 	}
 	headerSize := geneveHeaderSize + 4*int(payload[0])
 	if len(payload) < headerSize+EthernetHeaderSize {
-		return 0, nil
+		return 0, 0, nil
 	}
-	return fabric.VNI(binary.BigEndian.Uint32(payload[4:]) >> 8), payload[headerSize:]
+	if Kind(payload[10]^optionCritical) == KindUnicast {
+		sender = fabric.RouterID(binary.BigEndian.Uint32(payload[senderOffset:]))
+	}
+	return fabric.VNI(binary.BigEndian.Uint32(payload[4:]) >> 8), sender, payload[headerSize:]
 }
 
 // decodePrefix resets packet, sets its kind and flags, and returns the size of the whole header.

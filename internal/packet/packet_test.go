@@ -151,12 +151,12 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var first, second Packet
-		vni, frame := PeekFrame(payload)
+		vni, sender, frame := PeekFrame(payload)
 		if Decode(payload, &first) != nil {
 			return
 		}
-		if vni != first.VNI || !bytes.Equal(frame, first.Frame) {
-			t.Fatalf("PeekFrame = %d, %x, expected %d, %x", vni, frame, first.VNI, first.Frame)
+		if vni != first.VNI || !bytes.Equal(frame, first.Frame) || first.Kind == KindUnicast && sender != first.Sender || first.Kind != KindUnicast && sender != 0 {
+			t.Fatalf("PeekFrame = %d, %v, %x, expected the fields of %+v", vni, sender, frame, first)
 		}
 		if err := Decode(Append(nil, &first), &second); err != nil || formatPacket(&first) != formatPacket(&second) {
 			t.Fatalf("round trip of %+v gave %+v, %v", first, second, err)

@@ -51,6 +51,17 @@ const prefetchRadius = 6
 // Prefetch starts to load *value into the cache.
 func Prefetch[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// PrefetchHead is Prefetch for the first 32 bytes of *value. value may be nil.
+func PrefetchHead[T any](value *T) {
+	prefetchRange(unsafe.Pointer(value), min(32, unsafe.Sizeof(*value)))
+}
+
+// PrefetchDigest starts to load what GetDigest and VNI read.
+func (s *Segment) PrefetchDigest() {
+	// The nil check of &s.digest would be a load, which waits for the memory.
+	prefetchRange(unsafe.Add(unsafe.Pointer(s), unsafe.Offsetof(s.digest)), unsafe.Sizeof(s.digest)+unsafe.Sizeof(s.vni))
+}
+
 // PrefetchKey starts to load the slot that Get(key) reads first.
 func (x *Index[Key, Value]) PrefetchKey(key Key) {
 	if x.count > 0 {

@@ -26,6 +26,9 @@ func (s *RackSet) Contains(rack fabric.RackID) bool {
 	return s.filter[rack>>6&15]>>(rack&63)&1 != 0 && s.search(rack)
 }
 
+// MayContain is true for the racks of the set, and for few others.
+func (s *RackSet) MayContain(rack fabric.RackID) bool { return s.filter[rack>>6&15]>>(rack&63)&1 != 0 }
+
 // search is separate so that Contains is inlined.
 func (s *RackSet) search(rack fabric.RackID) bool {
 	_, isFound := slices.BinarySearch(s.racks, rack)

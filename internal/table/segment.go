@@ -98,6 +98,14 @@ func (s *Segment) Get(mac fabric.MAC) (address fabric.Address, isFound bool) {
 	return address, isFound
 }
 
+// GetLocation returns the rack and the sequence number of the live record of mac, or fabric.NoRack and zero.
+func (s *Segment) GetLocation(mac fabric.MAC) (fabric.RackID, fabric.Sequence) {
+	if b, index, isFound := s.search(hashMAC(mac)); isFound && !b.entries[index].isWithdrawn() {
+		return b.entries[index].getLocation(), b.entries[index].sequence
+	}
+	return fabric.NoRack, 0
+}
+
 // Merge stores address if it supersedes the current record, and returns the previous location.
 // The record's mark is kept.
 func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isApplied bool) {
