@@ -130,8 +130,8 @@ func (driver *Driver) splitMessages(channel node.Channel, count int) {
 
 func (driver *Driver) deliverDatagrams(now fabric.Instant, channel node.Channel, count int) {
 	batch := driver.receiver
-	if count >= minPrefetchCount && channel == node.DataChannel && driver.Prefetcher != nil {
-		driver.Prefetcher.PrefetchDatagrams(now, batch.payloads[:count])
+	if count >= minPrefetchCount && driver.Prefetcher != nil {
+		driver.Prefetcher.PrefetchDatagrams(now, channel, batch.payloads[:count])
 	}
 	for index, payload := range batch.payloads[:count] {
 		driver.machine.HandleDatagram(now, channel, batch.senders[index], payload)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -24,6 +25,7 @@ import (
 const (
 	benchmarkSegments, benchmarkAddresses = 1000, 718_000
 	benchmarkRacks, benchmarkWindow       = 3000, 256
+	benchmarkSwitches                     = 1500
 	shortCycle, longCycle                 = 1 << 15, 1 << 19
 	benchmarkSource                       = fabric.MAC(0x020100000000)
 )
@@ -36,15 +38,48 @@ type trafficSource struct {
 	datagrams           [][]byte
 	sent, received, end int
 	stop                context.CancelFunc
+	input               packet.Packet
+	answeredAllAt       fabric.Instant
 }
 
-func (source *trafficSource) HandleDatagram(_ fabric.Instant, _ node.Channel, _ fabric.Endpoint, payload []byte) {
-	if _, _, frame := packet.PeekFrame(payload); frame == nil {
+// HandleDatagram also acknowledges what steering asks for, as the rack or as the frame's next hop.
+func (source *trafficSource) HandleDatagram(now fabric.Instant, _ node.Channel, _ fabric.Endpoint, payload []byte) {
+	p := &source.input
+	switch {
+	case packet.Decode(payload, p) != nil:
+		return
+	case p.Stamp != 0:
+		source.sendReply(&packet.Packet{Kind: packet.KindLinkAck, Rack: p.Rack, Stamp: p.Stamp})
+	case p.Kind == packet.KindUnicast && p.EchoToken != 0:
+		members, flow := listBenchmarkMembers(p.Rack), packet.HashFlow(p.Frame)
+		nextHop := slices.MaxFunc(members[:], func(a, b fabric.RouterID) int {
+			return cmp.Compare(computeFlowWeight(flow, a), computeFlowWeight(flow, b))
+		})
+		source.sendReply(&packet.Packet{Kind: packet.KindEchoReply, Sender: nextHop, EchoToken: p.EchoToken})
+	case p.Kind == packet.KindEchoRequest && now.Sub(source.answeredAllAt) > 20*time.Millisecond:
+		// The source has been descheduled, and the request does not name the switch that is avoided.
+		for id := range fabric.RouterID(benchmarkSwitches) {
+			source.sendReply(&packet.Packet{Kind: packet.KindEchoReply, Sender: 2 + id, EchoToken: p.EchoToken})
+		}
+		source.answeredAllAt = now
+	}
+	if p.Frame == nil {
 		return
 	}
 	if source.received++; source.received == source.end {
 		source.stop()
 	}
+}
+
+func (source *trafficSource) sendReply(reply *packet.Packet) {
+	source.network.Send(node.LivenessChannel, source.target, packet.Append(source.network.GetSendBuffer(), reply))
+}
+
+func listBenchmarkMembers(rack fabric.RackID) (members [3]fabric.RouterID) {
+	for index := range members {
+		members[index] = 2 + (fabric.RouterID(rack-2)+500*fabric.RouterID(index))%benchmarkSwitches
+	}
+	return members
 }
 
 func (source *trafficSource) Advance(fabric.Instant) fabric.Instant {
@@ -85,8 +120,7 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 	settings.ApplyDefaults()
 	s := New(settings, node.Environment{Network: network, Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler), Now: now})
 	for rack := range fabric.RackID(benchmarkRacks) {
-		for member := range fabric.RouterID(3) {
-			id := 2 + (fabric.RouterID(rack)+500*member)%1500
+		for _, id := range listBenchmarkMembers(rack + 2) {
 			s.topology.getOrCreateRemote(id).isReachable = true
 			s.applyAttachment(now, &fabric.Attachment{Rack: rack + 2, Switch: id, Sequence: 1, Endpoint: peer, State: fabric.LinkUp})
 		}
@@ -150,7 +184,7 @@ func (load traffic) generateDatagrams() (datagrams [][]byte) {
 		if load.isEgress {
 			udp.DestinationMAC, udp.SourceMAC = udp.SourceMAC, udp.DestinationMAC
 			p.Kind, p.SourceRack, p.Sequence = packet.KindUnicast, fabric.RackID(2+index%2999), 1
-			p.Ingress = 2 + fabric.RouterID(p.SourceRack-2)%1500
+			p.Ingress = listBenchmarkMembers(p.SourceRack)[0]
 			p.Sender = p.Ingress
 		}
 		p.Frame = packet.AppendUDP(nil, &udp)

@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/steering"
+	"bilvane.example/evpn/internal/table"
 )
 
 const (
@@ -26,6 +27,7 @@ const (
 	failureLifetime = 2 * time.Second
 	// A busy switch advances every 100 µs. It pauses for scanPause per scanBatchSize tunnels that it has scanned.
 	scanBatchSize, scanPause = 128, 500 * time.Microsecond
+	scanPrefetchDistance     = 16
 )
 
 // tunnel is what echoes have shown about the path to one switch. They need no reflector, and flow
@@ -140,7 +142,10 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 	}
 	deadline := fabric.Never
 	// What the loop appends to watched has just been asked, and so has no deadline yet.
-	for _, r := range s.echo.watched {
+	for index, r := range s.echo.watched {
+		if ahead := index + scanPrefetchDistance; ahead < len(s.echo.watched) {
+			table.Prefetch(s.echo.watched[ahead])
+		}
 		deadline = min(deadline, s.watchTunnel(now, allowance, r))
 	}
 	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })

@@ -49,7 +49,7 @@ func (f *fixture) sendAllFlows(vni fabric.VNI, portCount uint16, isCached bool) 
 			}))
 		}
 		if isCached && portCount%2 == 1 {
-			f.edge.PrefetchDatagrams(f.Now, payloads)
+			f.edge.PrefetchDatagrams(f.Now, node.DataChannel, payloads)
 		}
 		for index, payload := range payloads {
 			if !isCached {

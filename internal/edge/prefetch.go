@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 )
@@ -9,7 +10,7 @@ import (
 // A frame's lookups are a chain of dependent loads. So each step is taken for a whole batch before the next,
 // and the results go to the flow cache, where the frames then find them.
 
-// frameLookup is the progress of one frame through PrefetchDatagrams.
+// frameLookup is the progress of one frame through prefetchFrames.
 type frameLookup struct {
 	key    flowKey
 	hash   keyHash
@@ -19,8 +20,33 @@ type frameLookup struct {
 	sender fabric.RouterID
 }
 
-// PrefetchDatagrams implements node.DatagramPrefetcher. It covers the first table.PrefetchBatchSize frames.
-func (s *Switch) PrefetchDatagrams(now fabric.Instant, payloads [][]byte) {
+// PrefetchDatagrams implements node.DatagramPrefetcher.
+func (s *Switch) PrefetchDatagrams(now fabric.Instant, channel node.Channel, payloads [][]byte) {
+	switch channel {
+	case node.DataChannel:
+		s.prefetchFrames(now, payloads)
+	case node.LivenessChannel:
+		s.prefetchEchoReplies(payloads)
+	case node.VXLANChannel:
+	}
+}
+
+// prefetchEchoReplies covers the tunnels. A busy switch gets 100 replies a second from each of them.
+func (s *Switch) prefetchEchoReplies(payloads [][]byte) {
+	for _, payload := range payloads {
+		if sender := packet.PeekEchoReply(payload); sender != 0 {
+			s.topology.remotes.PrefetchKey(sender)
+		}
+	}
+	for _, payload := range payloads {
+		if sender := packet.PeekEchoReply(payload); sender != 0 {
+			table.Prefetch(s.topology.remotes.Get(sender))
+		}
+	}
+}
+
+// prefetchFrames covers the first table.PrefetchBatchSize payloads.
+func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
 	for _, payload := range payloads[:min(len(payloads), cap(lookups))] {
 		vni, sender, frame := packet.PeekFrame(payload)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -18,7 +19,8 @@ func TestPrefetchDatagramsNeitherSendsNorAllocates(t *testing.T) {
 	f.Datagrams = nil
 	allocationCount := testing.AllocsPerRun(1, func() {
 		for start := range payloads {
-			f.edge.PrefetchDatagrams(f.Now, payloads[start:])
+			f.edge.PrefetchDatagrams(f.Now, node.DataChannel, payloads[start:])
+			f.edge.PrefetchDatagrams(f.Now, node.LivenessChannel, payloads[start:])
 		}
 	})
 	if allocationCount != 0 || len(f.Datagrams) != 0 || len(f.edge.learner.tasks) != 0 {

@@ -50,9 +50,8 @@ type Machine interface {
 
 // DatagramPrefetcher is a Machine that can overlap the cache misses of several datagrams.
 type DatagramPrefetcher interface {
-	// PrefetchDatagrams precedes the HandleDatagram calls for payloads, which are datagrams of the
-	// data channel. It may fill caches, but changes no output.
-	PrefetchDatagrams(now fabric.Instant, payloads [][]byte)
+	// PrefetchDatagrams precedes the HandleDatagram calls for payloads. It may fill caches, but changes no output.
+	PrefetchDatagrams(now fabric.Instant, channel Channel, payloads [][]byte)
 }
 
 // Network carries a Machine's output. No method blocks. Output leaves at the latest when the

@@ -436,6 +436,14 @@ func PeekFrame(payload []byte) (vni fabric.VNI, sender fabric.RouterID, frame []
 	return fabric.VNI(binary.BigEndian.Uint32(payload[4:]) >> 8), sender, payload[headerSize:]
 }
 
+// PeekEchoReply returns the sender of a KindEchoReply, or zero. Like PeekFrame it is a hint.
+func PeekEchoReply(payload []byte) fabric.RouterID {
+	if len(payload) != headerSizes[KindEchoReply] || Kind(payload[10]^optionCritical) != KindEchoReply {
+		return 0
+	}
+	return fabric.RouterID(binary.BigEndian.Uint32(payload[prefixSize:]))
+}
+
 // decodePrefix resets packet, sets its kind and flags, and returns the size of the whole header.
 func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	if len(payload) < prefixSize {

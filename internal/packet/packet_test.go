@@ -158,6 +158,9 @@ func FuzzDecode(f *testing.F) {
 		if vni != first.VNI || !bytes.Equal(frame, first.Frame) || first.Kind == KindUnicast && sender != first.Sender || first.Kind != KindUnicast && sender != 0 {
 			t.Fatalf("PeekFrame = %d, %v, %x, expected the fields of %+v", vni, sender, frame, first)
 		}
+		if sender := PeekEchoReply(payload); first.Kind == KindEchoReply && len(payload) == headerSizes[KindEchoReply] && sender != first.Sender {
+			t.Fatalf("PeekEchoReply = %v, expected %v", sender, first.Sender)
+		}
 		if err := Decode(Append(nil, &first), &second); err != nil || formatPacket(&first) != formatPacket(&second) {
 			t.Fatalf("round trip of %+v gave %+v, %v", first, second, err)
 		}
