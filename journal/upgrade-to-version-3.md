@@ -27,7 +27,7 @@ Measured on 12 switches, 4 reflectors in two sites, 12 racks and 343 VMs, with U
 A frame stays in the half that it entered, and each half has a link into every rack. So no packet crosses between the builds, and one ingress still names each rack once.
 The two runs had an `address_timeout` of 3 s and 2 s, and waited 8 s after each step: neither half timed out a VM.
 
-`TestUpgradeFromPreviousRelease` lost no datagram in steps 3 to 6 in six runs.
+`TestUpgradeFromPreviousRelease` lost no datagram in steps 3 to 6 in seven of eight runs, and 10 ms of traffic in step 4 of the other.
 
 ## What the steps had to work around
 
@@ -39,7 +39,7 @@ The two runs had an `address_timeout` of 3 s and 2 s, and waited 8 s after each 
 
 ## What remains
 
-- The old rack process saves no VMs and cannot pass on its descriptors, so each guest loses its carrier once. Restart and attach took 80 to 280 ms. In two of nine runs of the test a guest lost 0.8 s of traffic, with a silence of 1.2 s in the one that measured it.
+- The old rack process saves no VMs and cannot pass on its descriptors, so each guest loses its carrier once. Restart and attach took 80 to 280 ms. In three of eleven runs of the test a guest lost 0.8 s of traffic, with a silence of up to 1.2 s.
   The likely cause is that Linux discards its neighbors with the carrier, and repeats a lost ARP request after 1 s. Migrating the guests first avoids both.
 - Racks that form an odd cycle over their switches have no two such halves. One of them needs a further link, or loses its traffic for part of the upgrade.
 - The order was not tried at full size, or with delay between sites.
