@@ -64,6 +64,9 @@ func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous,
 		r.gateway.NoteAddress(now, key, current)
 	}
 	if previous != current {
+		if previous != fabric.NoRack && current != fabric.NoRack {
+			r.feed.redirection.addFormerRack(previous)
+		}
 		r.addresses.addToCount(previous, key.VNI, -1)
 		r.addresses.addToCount(current, key.VNI, 1)
 		r.observer.ObserveAddress(now, key, current)

@@ -48,6 +48,7 @@ type feed struct {
 	visitedCount    uint64
 	clientsDueAt    fabric.Instant
 	topologyUpdates fabric.TokenBucket
+	redirection     redirection
 	// slack is the host's overload, which lengthens every pause.
 	slack time.Duration
 	// isResumptionDue means that some peer may wait for the answer to a ResumeRequest.
@@ -90,7 +91,10 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	if isTopologyCurrent {
 		r.answerResumptions(now)
 	}
-	return min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost, meshFlushCredit), r.flushClients(now))
+	// A paced flush of the switches takes milliseconds, so the former racks precede it.
+	deadline = min(deadline, r.flushGroup(now, r.mesh, &f.meshPacing, meshWakeUpCost, meshFlushCredit))
+	r.flushFormerRacks(now)
+	return min(deadline, r.flushClients(now))
 }
 
 // flushClients visits the switches during a pause only if something may be due. The mesh wakes a
