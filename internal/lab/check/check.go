@@ -91,6 +91,9 @@ func Check(input *Input) (*report.Report, error) {
 	c.reportRecovery(results, output)
 	c.reportForwarding(output)
 	c.reportDeliveries(results, output)
+	for key, samples := range results.slowest {
+		output.Slowest[key] = c.buildExamples(samples)
+	}
 	c.reportMissing(output)
 	return output, nil
 }
@@ -180,9 +183,6 @@ func (c *checker) reportFindings(results *findings, output *report.Report) {
 			output.Violations[violation] = count
 		}
 		output.Examples[violation] = c.buildExamples(results.examples[violation])
-	}
-	for key, samples := range results.slowest {
-		output.Slowest[key] = c.buildExamples(samples)
 	}
 }
 

@@ -132,7 +132,7 @@ func (c *checker) reportDeliveries(results *findings, output *report.Report) {
 			end++
 		}
 		if c.truth.MoveFlows[id] {
-			blackouts = append(blackouts, c.measureBlackout(first, end))
+			blackouts = append(blackouts, c.measureBlackout(first, end, results))
 		} else if c.truth.RestartFlows[id] == 0 {
 			c.countUnicast(first, end, results, output)
 		}
@@ -142,7 +142,7 @@ func (c *checker) reportDeliveries(results *findings, output *report.Report) {
 }
 
 // measureBlackout returns the longest time without a delivery of the packets first to below end, in milliseconds.
-func (c *checker) measureBlackout(first, end int) float64 {
+func (c *checker) measureBlackout(first, end int, results *findings) float64 {
 	// The wait for the first delivery includes the transit time, so it is a gap only after a loss.
 	var instants []fabric.Instant
 	for index := first; index < end; index++ {
@@ -153,11 +153,26 @@ func (c *checker) measureBlackout(first, end int) float64 {
 		}
 	}
 	slices.Sort(instants)
-	longest := 0.0
+	var longest gap
 	for index := 1; index < len(instants); index++ {
-		longest = max(longest, convertToMilliseconds(instants[index].Sub(instants[index-1])))
+		if current := (gap{interval: interval{instants[index-1], instants[index]}}); current.getDuration() > longest.getDuration() {
+			longest = current
+		}
 	}
-	return longest
+	c.addBlackoutSample(&c.packets[first], longest, results)
+	return convertToMilliseconds(longest.getDuration())
+}
+
+// addBlackoutSample describes the longest gap of the move flow that starts with sent.
+func (c *checker) addBlackoutSample(sent *packet, longest gap, results *findings) {
+	index := c.vmsByKey[sent.destination]
+	vm := &c.vms[index]
+	if before := vm.findStay(sent.sentAt); before+1 < len(vm.stays) {
+		move := vm.stays[before+1]
+		results.addSlowSample("move_blackout_ms", longest.getDuration(), finding{at: longest.end, vm: index},
+			"no packet from rack %d for %v, from %v after the move from rack %d to rack %d (prepared: %v, join: %v)", sent.source, longest.getDuration(),
+			longest.start.Sub(move.start), vm.stays[before].rack, move.rack, c.truth.Events[move.event].IsPrepared, move.isJoin)
+	}
 }
 
 // countUnicast counts the packets first to below end, which have one flow ID. Each background packet is a flow of its own.
