@@ -88,6 +88,12 @@ func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) b
 	return false
 }
 
+// isOnlyPathThroughIngress reports whether p.Rack has no other switch than the ingress, to which p may not return.
+func (s *Switch) isOnlyPathThroughIngress(p *packet.Packet) bool {
+	rack := s.topology.racks.Get(p.Rack)
+	return rack != nil && len(rack.members) == 1 && rack.members[0].id == p.Ingress
+}
+
 // forwardToTarget forbids any other rack, because the old one may have received the frame already.
 func (s *Switch) forwardToTarget(now fabric.Instant, p *packet.Packet, target fabric.RackID) {
 	p.Rack, p.IsForced = target, true

@@ -79,9 +79,7 @@ func (s *Switch) getDestinationRack(record *fabric.Address) fabric.RackID {
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
 	s.observer.ObserveFrame(now, p.Frame)
 	s.reportBadLink(now, sender, p.Rack)
-	addressed := p.Rack
-	if s.updateDestination(p); p.CopyID.Switch != 0 && p.Rack != addressed {
-		// The copy is at one of the two racks, and unlike p it can reach any switch of the new one.
+	if s.updateDestination(p); p.CopyID.Switch != 0 && s.isOnlyPathThroughIngress(p) {
 		s.routeNack(now, p.CopyID, p.Rack)
 	} else if !s.receiveVerificationRequest(now, p) {
 		s.forwardUnicast(now, p, now)

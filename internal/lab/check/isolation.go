@@ -324,6 +324,10 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 	if held == fabric.NoRack || held != c.vm.getRackAt(record.Time) || held == record.SourceRack {
 		return
 	}
+	if len(c.racks[held].findReceipts(sent, sent)) > 0 {
+		// The packet has taken its last known path. This is a further copy, which promise 1 keeps off that path.
+		return
+	}
 	isolation, _ := c.router.findIsolation(record.Time)
 	// A path that has failed counts as working again after failoverDeadline.
 	past := c.physical.failover[:c.physical.failover.findIndex(record.Time)+1]
