@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // skipOutsideCI fails the test in CI, which has every prerequisite.
@@ -77,4 +80,23 @@ func (space *namespace) expectSuccess(commandLine string) string {
 func (space *namespace) waitForSuccess(commandLine string) {
 	space.t.Helper()
 	waitUntil(space.t, commandLine+" succeeds", func() bool { return space.newCommand(commandLine).Run() == nil })
+}
+
+// runInside calls action on a thread in the namespace. The sockets that it opens stay there.
+func (space *namespace) runInside(action func() error) error {
+	result := make(chan error)
+	go func() {
+		// The thread stays locked, so it ends with the goroutine.
+		runtime.LockOSThread()
+		file, err := os.Open("/run/netns/" + space.name)
+		if err == nil {
+			defer file.Close()
+			err = unix.Setns(int(file.Fd()), unix.CLONE_NEWNET)
+		}
+		if err == nil {
+			err = action()
+		}
+		result <- err
+	}()
+	return <-result
 }

@@ -5,33 +5,19 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // listenUDP returns a socket of the namespace, which is closed at the end of the test.
 func (space *namespace) listenUDP(port int) *net.UDPConn {
 	var connection *net.UDPConn
-	result := make(chan error)
-	go func() {
-		// The thread stays locked, so it ends with the goroutine.
-		runtime.LockOSThread()
-		file, err := os.Open("/run/netns/" + space.name)
-		if err == nil {
-			defer file.Close()
-			err = unix.Setns(int(file.Fd()), unix.CLONE_NEWNET)
-		}
-		if err == nil {
-			connection, err = net.ListenUDP("udp4", &net.UDPAddr{Port: port})
-		}
-		result <- err
-	}()
-	if err := <-result; err != nil {
+	if err := space.runInside(func() (err error) {
+		connection, err = net.ListenUDP("udp4", &net.UDPAddr{Port: port})
+		return err
+	}); err != nil {
 		space.t.Fatalf("listen on UDP port %d in namespace %s: %v", port, space.name, err)
 	}
 	space.t.Cleanup(func() { connection.Close() })
