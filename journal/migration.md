@@ -1,0 +1,60 @@
+# A migration as the VM sees it
+
+## Problem
+
+The figure for moves was the time to the last switch. A VM waits for something else: until its packets reach it. Two things made it wait or lose packets.
+
+1. The old rack's switches redirect as soon as they know the move, but they learned it with everyone else, after a feed's pause of up to 42 ms.
+2. `vm prepare` attached an inactive port, but each frame that reached the source after the guest's stop was lost. So was each frame of a sender in either rack.
+
+## Frames in flight at the stop
+
+A frame that is on the link when the port stops has already been given to the source rack. Promise 1 forbids a second visit to a switch, a second copy into a rack, and a delivery into the sender's rack.
+
+| option | why not |
+|---|---|
+| Send every frame to both racks, as OVN does, and let the inactive port drop it | The destination cannot know which frames the source has delivered, so a queue there duplicates, and no queue loses the downtime |
+| The source rack returns the frame | It visits the egress twice, or needs a sibling, which a single-homed rack lacks. It is also a second redirection |
+| Rack processes tunnel to each other | Racks reach each other only through switches. It needs new trust, and no fault of the lab would apply to it |
+| The switches hold frames after a handshake, before the port stops | It fails when the port stops first, as after a detach. A sender in the destination rack still loses |
+| Cumulative acknowledgement on the link, as in an LTE handover | One datagram instead of one per frame, but a frame that is overtaken on the link is lost |
+| **Chosen: a retained copy and a negative acknowledgement per frame** | |
+
+The first node on the path that knows of the migration keeps the copy. The egress alone is not enough: it may not send to the ingress, which can be the destination's only
+switch, and no switch may deliver into the sender's rack. So the destination's switches, and the destination rack itself, retain copies too. No switch needs to know when the port stops.
+
+The queue is at the destination, not at the old switches, so it empties at the activation without any signal crossing the fabric.
+
+A released copy must be *forced*. Otherwise a switch that is cut off, or has a newer record, sends it to the old rack again. The mutant `released-copy-returns-to-the-old-rack` shows that the checker counts that.
+
+| | packets lost |
+|---|---|
+| simulator, 400 random fabrics of 4 to 8 switches without faults, in the seeds without datagram loss: 11,621 prepared moves | 0 of 797,677 |
+| simulator, the seeds that lose 1 datagram in 1,000 | 0.25%, the network's own rate over three hops |
+| QEMU guest, ping every 5 ms, with `vm pause`: 8 migrations | 0 |
+| the same without a pause: 8 migrations | 1 to 24 each |
+
+## What failed
+
+- **Answering with a `Nack` whenever the old switch knew the move.** It worked, but forced more frames than necessary, and a forced frame cannot fall back to a cut-off switch's last known path. Now that switch redirects as usual if it can.
+- **The checker counted the drop of a copy as an `isolated_drops`,** in 7 of 1,000 dense seeds and none of 2,000 default ones. In each, the last known rack had received the packet already. The rule now leaves out such a packet, which could not exist before.
+- **Seeing QEMU's stop without a pause.** A stopped QEMU reads one more frame from its TAP device and keeps it. The device's counters would tell roughly how many remain, but a miscount
+  duplicates, and the frames would arrive after newer ones. Not built, so the orchestrator has to pause.
+- The first QEMU test ended its window at the last reply seen, before the queue had drained, and so checked 54 of about 150 requests. It now counts by elapsed time.
+
+## The old rack first
+
+| option | |
+|---|---|
+| The new rack's switch tells the old rack's switches directly | One hop, but it is forwarding state that no reflector has accepted, and after a join the switch must first learn the old rack. Not built |
+| **Chosen: reflectors flush the old rack's active feeds, and the mesh towards them, at once** | It changes only when records are sent. It is bounded at 200 moves/s per reflector |
+
+In the simulator, with 200 switches, 100 moves/s and 20 ms between sites, this change alone gave:
+
+| ms | before | after |
+|---|---|---|
+| `move_blackout_ms`, p50 | 24.7 | 9.6 |
+| `move_blackout_ms`, worst of 60 | 53.1 | 32.1 |
+| `move_ms`, p99 | 58.2 | 58.4 |
+
+What remains for an unmanaged VM is its clock wait, about half the round trip between sites, and for a move between sites the round trip itself.
