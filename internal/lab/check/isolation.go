@@ -228,7 +228,10 @@ func (c *routerCheck) mayBeEarlierRoute(record *routeRecord, reflector *router, 
 	}
 	earliest := c.findEarliestStay(reflector, at-1)
 	if c.mayBeRestoredCopy(reflector, record.Rack, at) {
-		earliest = 0
+		if earliest = 0; c.vm.stays[0].rack == record.Rack {
+			// The initial stay needs no advertisement during the load.
+			return true
+		}
 	} else if earliest == 0 && c.vm.stays[0].rack == record.Rack {
 		return c.getHeldEntry(reflector, c.vmIndex, at-1).rack == fabric.NoRack
 	}
