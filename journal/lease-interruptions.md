@@ -30,4 +30,5 @@ After it, 3,000 seeds of `saturation` and 2,000 of `dense` had neither violation
 
 All six `isolated_advertisements` looked like leases. With sequence numbers printed at each merge, five were not: the checker knows records only by their rack, and
 blamed the route for the arrival of an earlier stay in the same rack, from a switch's copy, a kept disk or a lagging mesh. They are `--focus saturation` 1000483 and 1001811, and
-`--focus dense` 1001116, 1001317 and 1002030, at the commit before this change. The checker was left as it is, so it can still report such a run.
+`--focus dense` 1001116, 1001317 and 1002030, at the commit before this change. Two had one cause: the rule for a copy from a switch demanded an advertisement, which the initial stay
+never has. That is corrected. The checker can still report the other three kinds.

@@ -25,18 +25,19 @@ switch, and no switch may deliver into the sender's rack. So the destination's s
 
 The queue is at the destination, not at the old switches, so it empties at the activation without any signal crossing the fabric.
 
-A released copy must be *forced*. Otherwise a switch that is cut off, or has a newer record, sends it to the old rack again. The mutant `released-copy-returns-to-the-old-rack` shows that the checker counts that.
+A released copy names the rack that has had the frame. Otherwise a switch that is cut off, or has a newer record, sends it there again. The mutant `released-copy-returns-to-the-old-rack` shows that the checker counts that.
 
 | | packets lost |
 |---|---|
 | simulator, 400 random fabrics of 4 to 8 switches without faults, in the seeds without datagram loss: 11,621 prepared moves | 0 of 797,677 |
 | simulator, the seeds that lose 1 datagram in 1,000 | 0.25%, the network's own rate over three hops |
-| QEMU guest, ping every 5 ms, with `vm pause`: 8 migrations | 0 |
-| the same without a pause: 8 migrations | 1 to 24 each |
+| QEMU guest, ping every 5 ms, with `vm pause`: 10 migrations | 0 |
+| the same without a pause: 10 migrations | 1 to 15 each |
 
 ## What failed
 
-- **Answering with a `Nack` whenever the old switch knew the move.** It worked, but forced more frames than necessary, and a forced frame cannot fall back to a cut-off switch's last known path. Now that switch redirects as usual if it can.
+- **Forcing a released copy into the target rack,** by a flag that forbade any other. A switch that was cut off held such a copy for 500 ms and dropped it, although the VM had
+  moved on to a rack that it knew: 3 `isolated_drops` in 1,500 dense seeds (`released-copy-follows-later-move.yaml`). Excluding one rack is all that promise 1 needs.
 - **The checker counted the drop of a copy as an `isolated_drops`,** in 7 of 1,000 dense seeds and none of 2,000 default ones. In each, the last known rack had received the packet already. The rule now leaves out such a packet, which could not exist before.
 - **Seeing QEMU's stop without a pause.** A stopped QEMU reads one more frame from its TAP device and keeps it. The device's counters would tell roughly how many remain, but a miscount
   duplicates, and the frames would arrive after newer ones. Not built, so the orchestrator has to pause.

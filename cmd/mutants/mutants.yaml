@@ -34,8 +34,8 @@
   violation: late_failovers
 - name: released-copy-returns-to-the-old-rack
   file: internal/edge/migration.go
-  old: "p.Rack, p.IsForced = target, true"
-  new: "p.IsForced = true"
+  old: "p.Rack, p.ExcludedRack = target, excluded"
+  new: "p.ExcludedRack = excluded"
   violation: duplicates
 
 # Election

@@ -43,7 +43,7 @@ func (s *Switch) holdPacket(now fabric.Instant, p *packet.Packet, rack *ethernet
 	}
 	s.held.packets = append(s.held.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
 		Kind: p.Kind, VNI: p.VNI, Rack: rack.id, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
-		IsRedirected: p.IsRedirected, IsForced: p.IsForced && p.Kind == packet.KindUnicast, CopyID: p.CopyID, Frame: frame,
+		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, Frame: frame,
 	}})
 	return true
 }

@@ -65,10 +65,10 @@ func (s *Switch) expireMigrations(now fabric.Instant) {
 // p.Rack, and reports whether it has consumed p.
 func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) bool {
 	switch {
-	case p.IsForced:
+	case p.ExcludedRack != fabric.NoRack:
 		return false
 	case p.CopyID.Switch != 0 && p.Rack == p.SourceRack:
-		s.routeNack(now, p.CopyID, p.Rack)
+		s.routeNack(now, p.CopyID, p.Rack, p.SourceRack)
 		return true
 	case p.CopyID.Switch != 0:
 		return false
@@ -81,7 +81,7 @@ func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) b
 			return false
 		case isSource:
 			// A rack sends a frame for its own VM only after the port has stopped.
-			s.forwardToTarget(now, p, entry.target)
+			s.forwardToTarget(now, p, entry.target, p.SourceRack)
 			return true
 		}
 	}
@@ -94,15 +94,15 @@ func (s *Switch) isOnlyPathThroughIngress(p *packet.Packet) bool {
 	return rack != nil && len(rack.members) == 1 && rack.members[0].id == p.Ingress
 }
 
-// forwardToTarget forbids any other rack, because the old one may have received the frame already.
-func (s *Switch) forwardToTarget(now fabric.Instant, p *packet.Packet, target fabric.RackID) {
-	p.Rack, p.IsForced = target, true
+// forwardToTarget lets newer records, or a last known path, replace target by any rack but excluded.
+func (s *Switch) forwardToTarget(now fabric.Instant, p *packet.Packet, target, excluded fabric.RackID) {
+	p.Rack, p.ExcludedRack = target, excluded
 	s.forwardUnicast(now, p, now)
 }
 
-// routeNack passes on that the frame of id has reached no VM, and belongs in target.
-func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target fabric.RackID) {
-	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target}
+// routeNack passes on that the frame of id has reached no VM, and belongs in target. excluded is packet.Packet.ExcludedRack.
+func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target, excluded fabric.RackID) {
+	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target, ExcludedRack: excluded}
 	switch {
 	case id.Switch != s.config.RouterID:
 		if r := s.topology.remotes.Get(id.Switch); r != nil && !r.endpoint.IsThirdParty() {
@@ -117,7 +117,7 @@ func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target fabric.R
 	default:
 		if retained := s.migrations.copies.ReleaseCopy(id.Number); retained != nil {
 			s.counters.CopiesReleased++
-			s.forwardToTarget(now, retained, target)
+			s.forwardToTarget(now, retained, target, excluded)
 		}
 	}
 }

@@ -213,7 +213,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case p.Kind == packet.KindMigration:
 		s.receiveMigration(now, l, p)
 	case p.Kind == packet.KindNack:
-		s.routeNack(now, p.CopyID, p.Target)
+		s.routeNack(now, p.CopyID, p.Target, p.ExcludedRack)
 	case p.Kind == packet.KindAnnouncements:
 		s.receiveAnnouncements(now, l, p)
 	case s.isOversize(p.Frame):
@@ -265,7 +265,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		s.receiveBroadcast(now, sender, p)
 	case packet.KindNack:
 		if p.CopyID.Switch == s.config.RouterID {
-			s.routeNack(now, p.CopyID, p.Target)
+			s.routeNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
 	case packet.KindFailureNotice:
 		s.receiveFailureNotice(now, p.Suspect)

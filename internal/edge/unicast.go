@@ -80,7 +80,7 @@ func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Pa
 	s.observer.ObserveFrame(now, p.Frame)
 	s.reportBadLink(now, sender, p.Rack)
 	if s.updateDestination(p); p.CopyID.Switch != 0 && s.isOnlyPathThroughIngress(p) {
-		s.routeNack(now, p.CopyID, p.Rack)
+		s.routeNack(now, p.CopyID, p.Rack, p.SourceRack)
 	} else if !s.receiveVerificationRequest(now, p) {
 		s.forwardUnicast(now, p, now)
 	}
@@ -89,11 +89,11 @@ func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Pa
 // updateDestination overrides the rack of p if this switch has a newer record.
 func (s *Switch) updateDestination(p *packet.Packet) {
 	key := flowKey{destination: packet.GetDestination(p.Frame), vni: p.VNI}
-	if cached := s.flows.findSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !s.hasTable || p.IsForced {
+	if cached := s.flows.findSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !s.hasTable {
 		return
 	}
 	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil {
-		if location, sequence := tenant.GetLocation(key.destination); sequence > p.Sequence && location != fabric.NoRack {
+		if location, sequence := tenant.GetLocation(key.destination); sequence > p.Sequence && location != fabric.NoRack && location != p.ExcludedRack {
 			p.Rack, p.Sequence = location, sequence
 		}
 	}
@@ -180,8 +180,8 @@ func (s *Switch) isLastKnownPath(m *member) bool { return m.isNextHop || m.usedU
 // revertDestination drops p, unless the switch is cut off and its own record names another rack than the sender's
 // newer one. That is its last known path, and the VM may have returned there.
 func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
-	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !s.isOnline && !p.IsForced {
-		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack {
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !s.isOnline {
+		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack && record.Rack != p.ExcludedRack {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 			s.forwardUnicast(now, p, now)
 			return

@@ -19,7 +19,7 @@ const (
 	MaxDowntime = 5 * time.Second
 
 	// copyIDSize is switch(4) rack(4) number(8), and migrationKeySize VNI(4) MAC(6) and 2 bytes of padding.
-	copyIDSize, migrationKeySize = 16, 12
+	copyIDSize, migrationKeySize, excludedRackSize = 16, 12, 4
 	// maxCopyCount and maxCopyAge bound a CopyBuffer. A copy is needed for one round trip to the old rack.
 	maxCopyCount = 4096
 	maxCopyAge   = time.Second
@@ -37,6 +37,10 @@ func (kind Kind) mayHaveCopyID() bool { return kind == KindLinkFrame || kind == 
 
 func (packet *Packet) hasCopyID() bool {
 	return packet.CopyID.Switch != 0 && packet.Kind.mayHaveCopyID()
+}
+
+func (packet *Packet) hasExcludedRack() bool {
+	return packet.ExcludedRack != fabric.NoRack && packet.Kind == KindUnicast
 }
 
 func appendCopyID(buffer []byte, id *CopyID) []byte {
@@ -59,13 +63,15 @@ func decodeMigration(fields []byte, packet *Packet) (isValid bool) {
 }
 
 func appendNack(buffer []byte, packet *Packet) []byte {
-	return appendCopyID(appendUint32(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Target), &packet.CopyID)
+	buffer = appendUint32(appendUint32(appendUint32(buffer, packet.Sender), packet.Rack), packet.Target)
+	return appendCopyID(appendUint32(buffer, packet.ExcludedRack), &packet.CopyID)
 }
 
 func decodeNack(fields []byte, packet *Packet) (isValid bool) {
 	packet.Sender = fabric.RouterID(binary.BigEndian.Uint32(fields))
 	isOnLink := decodeRack(fields[4:], &packet.Rack)
-	return (isOnLink || packet.Rack == fabric.NoRack && packet.Sender != 0) && decodeRack(fields[8:], &packet.Target) && decodeCopyID(fields[12:], &packet.CopyID)
+	return (isOnLink || packet.Rack == fabric.NoRack && packet.Sender != 0) && decodeRack(fields[8:], &packet.Target) &&
+		decodeRack(fields[12:], &packet.ExcludedRack) && decodeCopyID(fields[16:], &packet.CopyID)
 }
 
 // CopyBuffer holds a node's most recent copies, and releases each at most once.

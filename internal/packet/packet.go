@@ -22,11 +22,12 @@
 //	FloodLease      rack(4) requested(8)                                           none
 //	Silence         rack(4) requested(8) silence(20)                               none
 //	Migration       rack(4) target(4) VNI(4) MAC(6) padding(2)                     none
-//	Nack            sender(4) rack(4) target(4) copy ID(16)                        none
+//	Nack            sender(4) rack(4) target(4) excluded rack(4) copy ID(16)       none
 //	LinkProbe       rack(4)                                                        none
 //	LinkAck         rack(4)                                                        none
 //
-// LinkFrame, ProbeRelay and Announcements may add a Presence to their fields, and LinkFrame and Unicast then a CopyID. On a link, a PathRequest
+// LinkFrame, ProbeRelay and Announcements may add a Presence to their fields, and LinkFrame and Unicast then a CopyID.
+// A Unicast may have an excluded rack(4) instead. On a link, a PathRequest
 // has the epoch in place of the ingress.
 //
 // Kinds without a frame set the O bit, and have VNI 0 and the local experimental EtherType.
@@ -46,7 +47,7 @@ const (
 	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, Stamp, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
-	// IsRedirected, IsForced, Sender, EchoToken, CopyID, Frame.
+	// IsRedirected, Sender, EchoToken, CopyID or ExcludedRack, Frame.
 	KindUnicast
 	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
 	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
@@ -82,7 +83,7 @@ const (
 	KindSilence
 	// KindMigration tells a switch that a VM will move from or to its rack: Rack, Key, Target.
 	KindMigration
-	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, and Rack on a link or else Sender.
+	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, ExcludedRack, and Rack on a link or else Sender.
 	KindNack
 	// KindLinkProbe asks for a KindLinkAck without a frame: Rack, Stamp.
 	KindLinkProbe
@@ -166,7 +167,7 @@ var headerSizes = [...]int{
 	KindFloodLease:    prefixSize + 12,
 	KindSilence:       prefixSize + 12 + silenceSize,
 	KindMigration:     prefixSize + 8 + migrationKeySize,
-	KindNack:          prefixSize + 12 + copyIDSize,
+	KindNack:          prefixSize + 16 + copyIDSize,
 	KindLinkProbe:     linkHeaderSize,
 	KindLinkAck:       linkHeaderSize,
 }
@@ -201,8 +202,7 @@ type Packet struct {
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
 	IsRedirected bool
-	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder, and a unicast
-	// that may enter no other rack than Rack.
+	// IsForced marks a broadcast whose ingress bypassed the elected designated forwarder.
 	IsForced bool
 	// IsRelayed lets the receiver pass a path request on, and marks a path reply that was passed back.
 	IsRelayed bool
@@ -218,6 +218,8 @@ type Packet struct {
 	Target fabric.RackID
 	Key    fabric.Key
 	CopyID CopyID
+	// ExcludedRack marks a released copy. That rack has received the frame already, or is its source.
+	ExcludedRack fabric.RackID
 	// Ingress is the switch that received the frame from SourceRack, or that started a path request.
 	Ingress fabric.RouterID
 	// Sender is the switch that sent this datagram.
@@ -289,6 +291,8 @@ func Append(buffer []byte, packet *Packet) []byte {
 	}
 	if packet.hasCopyID() {
 		buffer = appendCopyID(buffer, &packet.CopyID)
+	} else if packet.hasExcludedRack() {
+		buffer = appendUint32(buffer, packet.ExcludedRack)
 	}
 	return append(buffer, packet.Frame...)
 }
@@ -302,6 +306,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	}
 	if packet.hasCopyID() {
 		headerSize += copyIDSize
+	} else if packet.hasExcludedRack() {
+		headerSize += excludedRackSize
 	}
 	optionWords := uint64(headerSize-geneveHeaderSize) / 4
 	geneve := optionWords<<56 | (geneveControl|geneveCritical)<<48 | protocolControl<<32
@@ -322,7 +328,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 // flagMasks holds the flags that each kind defines.
 var flagMasks = [len(headerSizes)]byte{
 	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
-	KindUnicast: flagRedirected | flagForced, KindBroadcast: flagRedirected | flagForced,
+	KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 }
 
@@ -480,17 +486,21 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence, packet.Silence = 0, 0, 0, nil, Presence{}, Silence{}
-	packet.Target, packet.Key, packet.CopyID = 0, fabric.Key{}, CopyID{}
+	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID = 0, 0, fabric.Key{}, CopyID{}
 	packet.Racks, packet.Announcements, packet.Verdicts = packet.Racks[:0], packet.Announcements[:0], packet.Verdicts[:0]
 	return headerSize, nil
 }
 
-// isOptionalSize reports whether a Presence, a CopyID or both may add size bytes to the header of kind.
+// isOptionalSize reports whether the optional fields may add size bytes to the header of kind.
 func (kind Kind) isOptionalSize(size int) bool {
-	return size == presenceSize && kind.mayHavePresence() || size == copyIDSize && kind.mayHaveCopyID() || size == presenceSize+copyIDSize && kind == KindLinkFrame
+	return size == presenceSize && kind.mayHavePresence() || size == copyIDSize && kind.mayHaveCopyID() ||
+		size == presenceSize+copyIDSize && kind == KindLinkFrame || size == excludedRackSize && kind == KindUnicast
 }
 
 func decodeOptionalFields(fields []byte, packet *Packet) (isValid bool) {
+	if len(fields) == excludedRackSize {
+		return decodeRack(fields, &packet.ExcludedRack)
+	}
 	return (len(fields) == copyIDSize || decodePresence(fields, &packet.Presence)) &&
 		(len(fields) == presenceSize || decodeCopyID(fields[len(fields)-copyIDSize:], &packet.CopyID))
 }

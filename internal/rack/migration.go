@@ -174,7 +174,7 @@ func (host *Host) deferFrame(now fabric.Instant, rack *rack, delivery Delivery, 
 	if departure := rack.migrations.departures[key]; departure != nil && id.Switch != 0 {
 		for index := range rack.links {
 			if link := &rack.links[index]; link.peer.RouterID == delivery.Switch {
-				host.sendPacket(link, &packet.Packet{Kind: packet.KindNack, Rack: rack.id, CopyID: id, Target: departure.target})
+				host.sendPacket(link, &packet.Packet{Kind: packet.KindNack, Rack: rack.id, CopyID: id, Target: departure.target, ExcludedRack: rack.id})
 			}
 		}
 		return false

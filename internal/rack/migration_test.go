@@ -91,7 +91,7 @@ func TestRepeatedNackReleasesOneCopy(t *testing.T) {
 	}
 	second := f.takeKind(packet.KindLinkFrame)[1]
 	for range 2 {
-		f.Deliver(second.Link, packet.Packet{Kind: packet.KindNack, CopyID: second.CopyID, Target: testRack})
+		f.Deliver(second.Link, packet.Packet{Kind: packet.KindNack, CopyID: second.CopyID, Target: testRack, ExcludedRack: targetRack})
 	}
 	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 	if !slices.EqualFunc(port.frames, [][]byte{newNumberedFrame(vm, 1)}, slices.Equal) {
