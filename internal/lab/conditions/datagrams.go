@@ -97,10 +97,14 @@ func (queue *datagramQueue) popDue(now fabric.Instant) *datagram {
 	}
 	first := queue.scheduled[0]
 	heap.Pop(&queue.scheduled)
-	if len(queue.spare) < maxSpareDatagrams {
-		queue.spare = append(queue.spare, first)
-	}
+	queue.recycleDatagram(first)
 	return first
+}
+
+func (queue *datagramQueue) recycleDatagram(unused *datagram) {
+	if len(queue.spare) < maxSpareDatagrams {
+		queue.spare = append(queue.spare, unused)
+	}
 }
 
 // findLink returns the link that a datagram crosses, or the zero Link if it crosses none or no
@@ -150,6 +154,17 @@ func (emulator *Emulator) Send(channel node.Channel, to fabric.Endpoint, payload
 // were in flight when a fault began.
 func (emulator *Emulator) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	emulator.reportChanges(now)
+	if channel != node.LivenessChannel {
+		emulator.deliverEarlyDatagrams(now)
+	} else if stripped, due, isEarly := cutDueTime(payload); isEarly {
+		emulator.early.addDatagram(due.Sub(now), channel, from, stripped)
+		emulator.early.scheduleDatagrams(now)
+		return
+	}
+	emulator.receiveDatagram(now, channel, from, payload)
+}
+
+func (emulator *Emulator) receiveDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	peer := emulator.findPeer(from)
 	if string(payload) == wakePayload || emulator.current.partitioned[peer.node].isInbound ||
 		emulator.current.links[emulator.findLink(peer.node, channel, payload)].isInbound {
@@ -167,12 +182,14 @@ func (emulator *Emulator) HandleDatagram(now fabric.Instant, channel node.Channe
 }
 
 func (emulator *Emulator) deliverDatagrams(now fabric.Instant) {
+	emulator.deliverEarlyDatagrams(now)
 	for next := emulator.inbound.popDue(now); next != nil; next = emulator.inbound.popDue(now) {
 		emulator.machine.HandleDatagram(now, next.channel, next.peer, next.payload)
 	}
 }
 
 func (emulator *Emulator) releaseDatagrams(now fabric.Instant) {
+	emulator.sendEarlyDatagrams(now)
 	emulator.outbound.scheduleDatagrams(now)
 	for next := emulator.outbound.popDue(now); next != nil; next = emulator.outbound.popDue(now) {
 		emulator.options.Network.Send(next.channel, next.peer, next.payload)

@@ -22,6 +22,8 @@ type Options struct {
 	// Network is the real or simulated network below the emulator.
 	Network node.Network
 	Seed    uint64
+	// HasHostClock means that all nodes with one IP address read the same monotonic clock.
+	HasHostClock bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -36,9 +38,9 @@ type Callbacks struct {
 
 // Emulator is the node.Network of the machine above it, and the node.Machine of the driver below.
 //
-// The sender applies the delay between sites, with one exception: what a switch sends to a
+// The sender applies the delay between sites, with an exception: what a switch sends to a
 // reflector is delayed by the reflector. A reflector is awake anyway, whereas a timer per BFD packet
-// would add a third to the wake-ups of every switch.
+// would add a third to the wake-ups of every switch. early.go has a second exception.
 type Emulator struct {
 	options   Options
 	self      *Node
@@ -53,7 +55,9 @@ type Emulator struct {
 
 	advancedAt        fabric.Instant
 	outbound, inbound datagramQueue
-	streams           streamTable
+	// early holds the datagrams that have arrived with a due time.
+	early   datagramQueue
+	streams streamTable
 	// linkPacket and bfdPacket are decoding buffers.
 	linkPacket packet.Packet
 	bfdPacket  bfd.Packet

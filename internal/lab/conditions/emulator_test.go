@@ -265,3 +265,22 @@ func TestOnlyThinStreamsRetransmitWithoutBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiverDelaysLivenessDatagramsOfItsHostWithoutADeadline(t *testing.T) {
+	sender, receiver := newFixture(t, nearSwitch), newFixture(t, farSwitch)
+	sender.options.HasHostClock = true
+	sender.Send(node.LivenessChannel, testNodes[farSwitch].Endpoint, []byte("reply"))
+	if deadline := sender.Advance(sender.now); deadline != fabric.Never || len(sender.log.events) != 1 {
+		t.Fatalf("got the deadline %d and the events %q, expected no deadline and one datagram", deadline, sender.log.events)
+	}
+	from := testNodes[nearSwitch].Endpoint
+	receiver.HandleDatagram(receiver.now.Add(time.Millisecond), node.LivenessChannel, from, []byte(strings.TrimPrefix(sender.log.events[0], "send ")))
+	if deadline := receiver.Advance(receiver.now.Add(time.Millisecond)); deadline != fabric.Never {
+		t.Errorf("the receiver's deadline is %d, expected none", deadline)
+	}
+	receiver.HandleDatagram(receiver.now.Add(10*time.Millisecond-1), node.DataChannel, from, []byte("before"))
+	receiver.HandleDatagram(receiver.now.Add(10*time.Millisecond), node.DataChannel, from, []byte("after"))
+	if expected := []string{"datagram before", "datagram reply", "datagram after"}; !slices.Equal(receiver.log.events, expected) {
+		t.Errorf("the receiver's events are %q, expected %q", receiver.log.events, expected)
+	}
+}

@@ -46,7 +46,7 @@ func Join(self daemon.Node, environment *node.Environment) (daemon.Lab, error) {
 	}
 	emulator := conditions.NewEmulator(conditions.Options{
 		Directory: subscriber.GetDirectory(), Source: subscriber, Self: self.Settings.Listen,
-		Network: environment.Network, Seed: environment.Seed, Logger: environment.Logger,
+		Network: environment.Network, Seed: environment.Seed, Logger: environment.Logger, HasHostClock: true,
 	})
 	environment.Network, environment.Observer = emulator, recorder
 	self.Admin.EnableProfiling()
