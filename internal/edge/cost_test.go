@@ -145,3 +145,10 @@ func BenchmarkIdleAdvance(b *testing.B) {
 		f.edge.Advance(f.Now)
 	}
 }
+
+func TestIdleAdvanceDoesNotAllocate(t *testing.T) {
+	f := newConvergedFixture(t)
+	if count := testing.AllocsPerRun(10, func() { f.edge.Advance(f.Now) }); count != 0 {
+		t.Errorf("Advance allocated %v times, expected 0", count)
+	}
+}

@@ -17,6 +17,9 @@ type pendingChange struct {
 	owed, sent feedMask
 }
 
+// maxRetainedPendingCount is the capacity that an empty Import.pending keeps, so that most moves allocate nothing.
+const maxRetainedPendingCount = 4
+
 // removeRepeat reports whether record is pending, and records that the feed of bit has it.
 func (imported *Import) removeRepeat(bit feedMask, record *fabric.Address) bool {
 	for index := range imported.pending {
@@ -34,7 +37,7 @@ func (imported *Import) removeRepeat(bit feedMask, record *fabric.Address) bool 
 }
 
 func (imported *Import) deletePending(index int) {
-	if imported.pending = slices.Delete(imported.pending, index, index+1); len(imported.pending) == 0 {
+	if imported.pending = slices.Delete(imported.pending, index, index+1); len(imported.pending) == 0 && cap(imported.pending) > maxRetainedPendingCount {
 		imported.pending = nil
 	}
 }
@@ -156,7 +159,8 @@ func (f *Feed) stateFloor() {
 // unconfirmed tenant segments. Each switch that bridges a partition would otherwise repeat every change.
 func (f *Feed) sendCopies(isFlush bool) {
 	c := f.client
-	copies, offer := wire.Addresses{IsBulk: true}, wire.Offer{}
+	var copies []fabric.Address
+	var offers []wire.SegmentDigest
 	slices.SortFunc(f.unsent, func(left, right *Import) int { return int(left.VNI()) - int(right.VNI()) })
 	for _, imported := range f.unsent {
 		isQueued := imported.queued&f.bit != 0
@@ -170,22 +174,22 @@ func (f *Feed) sendCopies(isFlush bool) {
 			}
 			change.sent |= f.bit
 			if record, isKnown := imported.Get(change.record.MAC); isKnown && (!c.isBehind(imported) || !isOldAddress(&record, c.floor)) {
-				copies.Records = append(copies.Records, record)
+				copies = append(copies, record)
 			}
 		}
 		if (imported.confirmed|imported.offered)&f.bit == 0 && !imported.IsEmpty() {
 			imported.unswept |= f.bit
-			imported.offered, offer.Segments = imported.offered|f.bit, append(offer.Segments, imported.summarize())
+			imported.offered, offers = imported.offered|f.bit, append(offers, imported.summarize())
 		}
 	}
-	if f.unsent = nil; len(copies.Records) > 0 {
-		f.transport.Send(&copies)
+	if f.unsent = nil; len(copies) > 0 {
+		f.transport.Send(&wire.Addresses{IsBulk: true, Records: copies})
 	}
 	if isFlush && f.readiness.CopyEpoch != 0 && !f.readiness.IsComplete {
-		offer.Segments = f.appendLeftOffers(offer.Segments)
+		offers = f.appendLeftOffers(offers)
 	}
-	if len(offer.Segments) > 0 {
-		f.transport.Send(&offer)
+	if len(offers) > 0 {
+		f.transport.Send(&wire.Offer{Segments: offers})
 	}
 }
 

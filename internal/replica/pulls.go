@@ -82,7 +82,7 @@ func (l *link) addRequest(vni fabric.VNI, kind requestKind) {
 
 // sendRequests sends those that are ready.
 func (l *link) sendRequests() {
-	var request wire.Subscribe
+	var subscriptions []wire.Subscription
 	var digests []uint64
 	for _, vni := range l.queue {
 		p, isPulling := l.pulls[vni]
@@ -102,10 +102,10 @@ func (l *link) sendRequests() {
 			digests = s.AppendDigests(digests, wire.MaxDigestCount)
 			subscription.Digests, subscription.BindingDigests = digests[start:], s.Bindings.GetDigests()
 		}
-		l.pulls[vni], request.Subscriptions = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest}, append(request.Subscriptions, subscription)
+		l.pulls[vni], subscriptions = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest}, append(subscriptions, subscription)
 	}
-	if l.queue = nil; len(request.Subscriptions) > 0 {
-		l.transport.Send(&request)
+	if l.queue = nil; len(subscriptions) > 0 {
+		l.transport.Send(&wire.Subscribe{Subscriptions: subscriptions})
 	}
 }
 
