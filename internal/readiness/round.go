@@ -63,7 +63,7 @@ func (t *Tracker) startAttempt(now fabric.Instant, r *round, targets []target) {
 
 func (t *Tracker) sendMarker(now fabric.Instant, s *Source, asked []fabric.RouterID) (id uint64) {
 	t.lastMarkerID++
-	s.markers = append(s.markers, marker{id: t.lastMarkerID, sentAt: now, isDirect: len(asked) == 0})
+	s.markers = append(s.markers, marker{id: t.lastMarkerID, sentAt: now, isDirect: len(asked) == 0 || !s.isReflector})
 	s.channel.SendMarker(&wire.Marker{ID: t.lastMarkerID, Asked: asked})
 	return t.lastMarkerID
 }

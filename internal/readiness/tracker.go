@@ -252,9 +252,20 @@ func (t *Tracker) finishRounds(now fabric.Instant) {
 func (t *Tracker) advanceSource(now fabric.Instant, s *Source, flushAt fabric.Instant) {
 	isDeferred := !s.isReflector && t.AreSwitchesDeferred()
 	if s.hasSession && !isDeferred && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.isDirect }) {
-		t.sendMarker(now, s, nil)
+		t.sendMarker(now, s, t.listFlushed(s))
 	}
 	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped {
 		t.completeUntil = min(t.completeUntil, s.coveredAt)
 	}
+}
+
+// listFlushed returns the reflectors whose records the switch s need not offer, or nil for a reflector.
+func (t *Tracker) listFlushed(s *Source) (ids []fabric.RouterID) {
+	for _, other := range t.reflectors {
+		if !s.isReflector && other.IsFlushed() {
+			ids = append(ids, other.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }

@@ -38,6 +38,8 @@ type feedSession struct {
 	// left holds the tenant segments to unsubscribe from, and markerIDs the markers to answer.
 	left      []fabric.VNI
 	markerIDs []uint64
+	// flushed has this feed, and those whose reflector had been flushed at its last marker.
+	flushed feedMask
 	// unsent holds the imports that may have something that the reflector needs.
 	unsent []*Import
 }
@@ -173,14 +175,25 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Progress:
 		f.receiveProgress(message)
 	case *wire.Marker:
-		if !f.readiness.IsComplete {
-			f.client.verifyWithheld(now)
-		}
-		if f.markerIDs = append(f.markerIDs, message.ID); len(f.markerIDs) > maxOutstandingCount {
-			return ErrOutstanding
-		}
+		return f.receiveMarker(now, message)
 	case *wire.Readiness:
 		f.receiveReadiness(message)
+	}
+	return nil
+}
+
+func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
+	if !f.readiness.IsComplete {
+		f.client.verifyWithheld(now)
+	}
+	f.flushed = f.bit
+	for _, other := range f.client.feeds {
+		if other.isIntroduced && !other.isSuspended && slices.Contains(marker.Asked, other.id) {
+			f.flushed |= other.bit
+		}
+	}
+	if f.markerIDs = append(f.markerIDs, marker.ID); len(f.markerIDs) > maxOutstandingCount {
+		return ErrOutstanding
 	}
 	return nil
 }

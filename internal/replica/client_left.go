@@ -61,16 +61,10 @@ func (f *Feed) forgetLeftTables() {
 	}
 }
 
-// appendLeftOffers offers the tables that no connected reflector is known to hold.
+// appendLeftOffers offers the tables that the reflector cannot have got from one that holds them.
 func (f *Feed) appendLeftOffers(offers []wire.SegmentDigest) []wire.SegmentDigest {
-	var connected feedMask
-	for _, other := range f.client.feeds {
-		if other.isIntroduced && !other.isSuspended {
-			connected |= other.bit
-		}
-	}
 	for _, kept := range f.client.left.tables {
-		if kept.holders&connected == 0 && kept.offered&f.bit == 0 {
+		if kept.holders&f.flushed == 0 && kept.offered&f.bit == 0 {
 			kept.offered, offers = kept.offered|f.bit, append(offers, kept.summarize())
 		}
 	}

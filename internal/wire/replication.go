@@ -62,7 +62,8 @@ type SegmentsComplete Offer
 type Marker struct {
 	ID uint64
 	// Asked lists, in ascending order, the reflectors that get a marker from someone else. The receiver first
-	// flushes its switches and every other reflector. If Asked is empty, it flushes no source.
+	// flushes its switches and every other reflector. If Asked is empty, it flushes no source. A switch is sent
+	// the reflectors that the sender has flushed.
 	Asked []fabric.RouterID
 }
 
