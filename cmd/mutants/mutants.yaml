@@ -123,8 +123,8 @@
   explore: TestSmall/forwarded-markers
 - name: marker-overtakes-the-offers
   file: internal/readiness/source.go
-  old: " || !s.channel.IsReconciledUpTo(sent.generation)"
-  new: ""
+  old: "!s.channel.IsReconciledUpTo(sent.generation)"
+  new: "false"
   explore: TestSmall/only-reflector
 - name: round-survives-a-lost-session
   file: internal/readiness/round.go

@@ -121,6 +121,13 @@ func TestAfterSetup(t *testing.T) {
 			Sessions: oneSwitch, Bounds: Bounds{Partitions: 1},
 			Setup: []Step{{kind: stepDelete}, crashS1, crashReflector(R2, firstDisk), {kind: stepPartition, node: R1, peer: R2}, blockOutput(R1, R1), restartR2, restartS1},
 		},
+		"left-table": {
+			Sessions: twoInFull, Bounds: Bounds{Partitions: 1, Joins: 1},
+			Setup: []Step{
+				{kind: stepMove, node: S2}, {kind: stepLeave, node: S1}, crashS2, {kind: stepPartition, node: R1, peer: R2},
+				crashReflector(R1, firstDisk), blockOutput(R2, S1),
+			},
+		},
 		"slow-join": {
 			Sessions: oneReflector, Bounds: Bounds{Moves: 1, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
 			Setup: []Step{{kind: stepJoin, node: S2}, crashS1, crashReflector(R1, emptyDisk), restartS1},

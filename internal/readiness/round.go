@@ -20,6 +20,9 @@ type round struct {
 	targets []target
 	// skipCount is the tracker's at the start of the attempt.
 	skipCount uint64
+	// scope is nil for the whole table. Its first reconciledCount tenant segments have no offer left.
+	scope           []fabric.VNI
+	reconciledCount int
 }
 
 type target struct {
@@ -44,6 +47,9 @@ func (t *Tracker) advanceRound(now fabric.Instant, r *round) bool {
 		t.startAttempt(now, r, reachable)
 	}
 	isPending := func(asked target) bool { return asked.source.hasMarker(asked.markerID) }
+	if r.scope != nil {
+		return t.advanceScope(r, slices.ContainsFunc(r.targets, isPending))
+	}
 	isAwaited := func(s *Source) bool { return !s.isSkipped && s.flushedAt < t.getSwitchFlushTime(r.requestedAt) }
 	return !slices.ContainsFunc(r.targets, isPending) && !slices.ContainsFunc(t.switches, isAwaited)
 }
@@ -56,21 +62,26 @@ func (t *Tracker) startAttempt(now fabric.Instant, r *round, targets []target) {
 	slices.Sort(asked)
 	asked = slices.Compact(asked)
 	for index := range targets {
-		targets[index].markerID = t.sendMarker(now, targets[index].source, asked)
+		targets[index].markerID = t.sendMarker(now, targets[index].source, wire.Marker{Asked: asked, Scope: r.scope})
 	}
 	r.targets, r.skipCount = targets, t.skipCount
 }
 
-func (t *Tracker) sendMarker(now fabric.Instant, s *Source, asked []fabric.RouterID) (id uint64) {
+func (t *Tracker) sendMarker(now fabric.Instant, s *Source, sent wire.Marker) (id uint64) {
 	t.lastMarkerID++
-	s.markers = append(s.markers, marker{id: t.lastMarkerID, sentAt: now, isDirect: len(asked) == 0 || !s.isReflector})
-	s.channel.SendMarker(&wire.Marker{ID: t.lastMarkerID, Asked: asked})
-	return t.lastMarkerID
+	sent.ID = t.lastMarkerID
+	s.markers = append(s.markers, marker{id: sent.ID, sentAt: now, isDirect: len(sent.Asked) == 0 || !s.isReflector, isScoped: sent.Scope != nil})
+	s.channel.SendMarker(&sent)
+	return sent.ID
 }
 
 func (t *Tracker) finishRound(r *round) {
 	if r.requester != nil {
-		r.requester.channel.AcknowledgeMarker(r.markerID)
+		r.requester.channel.AcknowledgeMarker(r.markerID, r.scope)
+		return
+	}
+	if r.scope != nil {
+		t.scopeState = ScopeProven
 		return
 	}
 	t.completedAt = r.requestedAt

@@ -11,8 +11,10 @@ import (
 type Channel interface {
 	// SendMarker sends marker behind everything that the peer must know to answer it.
 	SendMarker(marker *wire.Marker)
-	// AcknowledgeMarker sends or offers everything that the peer lacks, and then a MarkerAck.
-	AcknowledgeMarker(id uint64)
+	// AcknowledgeMarker sends or offers everything that the peer lacks within scope, and then a MarkerAck.
+	AcknowledgeMarker(id uint64, scope []fabric.VNI)
+	// IsSegmentReconciled reports whether everything that the peer has offered of vni is merged.
+	IsSegmentReconciled(vni fabric.VNI) bool
 	// IsReconciledUpTo reports whether everything that the peer offered before the MarkerAck of generation is merged.
 	IsReconciledUpTo(generation uint64) bool
 }
@@ -28,7 +30,9 @@ type Source struct {
 	sessionAt                          fabric.Instant
 	// flushedAt is the sending of the latest marker that has taken effect: the table has all that the source had then.
 	flushedAt fabric.Instant
-	// coveredAt is the same for a switch, or the start of a later round for which it needed no marker. For a
+	// offeredAt is the same for a switch's marker that is acknowledged: all that it had then is merged or offered.
+	offeredAt fabric.Instant
+	// coveredAt is flushedAt for a switch, or the start of a later round for which it needed no marker. For a
 	// reflector it is the start of the latest own round that it has answered: a direct marker omits its sources.
 	coveredAt fabric.Instant
 	// markers holds those of this session that have not taken effect.
@@ -40,6 +44,8 @@ type marker struct {
 	sentAt fabric.Instant
 	// isDirect means that the source flushes no source of its own.
 	isDirect bool
+	// isScoped means that the answer describes only some tenant segments.
+	isScoped bool
 	// generation is the channel's number of the MarkerAck, or zero before it.
 	generation uint64
 }
@@ -59,7 +65,10 @@ func (s *Source) hasMarker(id uint64) bool {
 // applyAcknowledgements puts the acknowledged markers into effect, once the offers before them are merged.
 func (s *Source) applyAcknowledgements() {
 	s.markers = slices.DeleteFunc(s.markers, func(sent marker) bool {
-		if sent.generation == 0 || !s.channel.IsReconciledUpTo(sent.generation) {
+		if sent.generation == 0 || sent.isScoped {
+			return sent.generation != 0
+		}
+		if s.offeredAt = max(s.offeredAt, sent.sentAt); !s.channel.IsReconciledUpTo(sent.generation) {
 			return false
 		}
 		if s.flushedAt = max(s.flushedAt, sent.sentAt); !s.isReflector {

@@ -32,6 +32,7 @@ type Tracker struct {
 	completeUntil fabric.Instant
 	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
 	meshWaitUntil fabric.Instant
+	scopeState    ScopeState
 	// isIdle means that Advance has nothing to do until the next event.
 	isIdle bool
 }
@@ -45,20 +46,19 @@ func NewTracker(self fabric.RouterID, now fabric.Instant) *Tracker {
 func (t *Tracker) Restart(now fabric.Instant) {
 	*t = Tracker{self: t.self, startedAt: now, requiredAt: now, meshChangedAt: now, reflectors: t.reflectors, switches: t.switches}
 	for _, s := range slices.Concat(t.reflectors, t.switches) {
-		s.flushedAt, s.coveredAt, s.isSkipped = 0, 0, false
+		s.flushedAt, s.offeredAt, s.coveredAt, s.isSkipped = 0, 0, 0, false
 	}
 }
 
-// DeferSwitches keeps the first round from asking the switches until the connected reflectors are flushed, and
-// without any until the instant until. One reflector's table replaces the same records from every switch.
+// DeferSwitches keeps the first round from asking the switches until the reflectors are flushed. Those without
+// a session count only before the instant until. One reflector's table replaces the same records from every switch.
 func (t *Tracker) DeferSwitches(until fabric.Instant) { t.meshWaitUntil = until }
 
 // AreSwitchesDeferred reports whether the switches get no marker yet.
 func (t *Tracker) AreSwitchesDeferred() bool { return t.meshWaitUntil != 0 }
 
 func (t *Tracker) updateDeferral(now fabric.Instant) {
-	mayConnect := now < t.meshWaitUntil && !slices.ContainsFunc(t.reflectors, (*Source).isConnected)
-	isAwaited := func(s *Source) bool { return s.isConnected() && !s.IsFlushed() || mayConnect && !s.isSkipped }
+	isAwaited := func(s *Source) bool { return !s.IsFlushed() && (s.isConnected() || now < t.meshWaitUntil && !s.isSkipped) }
 	if !slices.ContainsFunc(t.reflectors, isAwaited) {
 		t.meshWaitUntil = 0
 	}
@@ -93,7 +93,7 @@ func (t *Tracker) OpenSession(now fabric.Instant, s *Source) {
 // CloseSession forgets the markers in both directions.
 func (t *Tracker) CloseSession(now fabric.Instant, s *Source) {
 	t.updateMesh(now, s.isReflector && s.hasSession)
-	s.hasSession, s.isSuspended, s.markers, t.isIdle = false, false, nil, false
+	s.hasSession, s.isSuspended, s.markers, s.offeredAt, t.isIdle = false, false, nil, s.flushedAt, false
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return r.requester == s })
 }
 
@@ -122,10 +122,11 @@ func (t *Tracker) updateMesh(now fabric.Instant, hasLostReflector bool) {
 // ReceiveMarker answers the marker of the reflector s, at once or after a round. It reports false past the limit.
 func (t *Tracker) ReceiveMarker(now fabric.Instant, s *Source, received *wire.Marker) bool {
 	if len(received.Asked) == 0 {
-		s.channel.AcknowledgeMarker(received.ID)
+		s.channel.AcknowledgeMarker(received.ID, nil)
 		return true
 	}
-	t.rounds, t.isIdle = append(t.rounds, &round{requestedAt: now, requester: s, markerID: received.ID, asked: slices.Clone(received.Asked)}), false
+	requested := &round{requestedAt: now, requester: s, markerID: received.ID, asked: slices.Clone(received.Asked), scope: append([]fabric.VNI(nil), received.Scope...)}
+	t.rounds, t.isIdle = append(t.rounds, requested), false
 	return len(t.rounds) <= maxRoundCount*len(t.reflectors)
 }
 
@@ -216,7 +217,7 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 	t.updateDeferral(now)
 	t.finishRounds(now)
 	hasReturned := func(s *Source) bool { return !s.isSkipped && s.coveredAt < t.completedAt }
-	if (t.completedAt < t.requiredAt || slices.ContainsFunc(t.reflectors, hasReturned)) && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil }) {
+	if (t.completedAt < t.requiredAt || slices.ContainsFunc(t.reflectors, hasReturned)) && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil && r.scope == nil }) {
 		t.rounds = append(t.rounds, &round{requestedAt: now})
 		t.finishRounds(now)
 	}
@@ -240,6 +241,9 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 
 func (t *Tracker) finishRounds(now fabric.Instant) {
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
+		if t.abandonScope(r) {
+			return true
+		}
 		isFinished := t.advanceRound(now, r)
 		if isFinished {
 			t.finishRound(r)
@@ -251,8 +255,12 @@ func (t *Tracker) finishRounds(now fabric.Instant) {
 // advanceSource sends s a direct marker unless it has answered one since flushAt.
 func (t *Tracker) advanceSource(now fabric.Instant, s *Source, flushAt fabric.Instant) {
 	isDeferred := !s.isReflector && t.AreSwitchesDeferred()
-	if s.hasSession && !isDeferred && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.isDirect }) {
-		t.sendMarker(now, s, t.listFlushed(s))
+	// A scoped round needs a switch's offers long before the earlier ones are merged.
+	isOutstanding := func(sent marker) bool {
+		return sent.isDirect && (s.isReflector || sent.generation == 0 || sent.sentAt >= flushAt || !t.HasScopes())
+	}
+	if s.hasSession && !isDeferred && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, isOutstanding) {
+		t.sendMarker(now, s, wire.Marker{Asked: t.listFlushed(s)})
 	}
 	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped {
 		t.completeUntil = min(t.completeUntil, s.coveredAt)

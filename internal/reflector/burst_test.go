@@ -47,7 +47,8 @@ func TestOfferOfMergedTableNeedsNoRequest(t *testing.T) {
 				end.Segments[0] = wire.SegmentDigest{VNI: record.VNI}
 			}
 			f.send(f.first, newOffer(record))
-			f.send(f.first, newCopy(record), end, newUpdate(newAddress(1, 2, 1, 1)))
+			// The route comes first, so that this table never equals the offered one.
+			f.send(f.first, newUpdate(newAddress(1, 2, 1, 1)), newCopy(record), end)
 			if f.send(f.second, newOffer(record)); len(*requests) > 0 != isPartial {
 				t.Errorf("the second switch got the requests %v, expected one: %t", *requests, isPartial)
 			}
@@ -73,7 +74,7 @@ func TestRecoveryAsksSwitchesAfterTheMesh(t *testing.T) {
 	if f.RunFor(config.DefaultRecoveryTimeout); len(events) > 0 {
 		t.Fatalf("during the pull from the mesh the switch received %v, expected nothing", events)
 	}
-	if f.answerRequest(mesh, record); !slices.Equal(events, []string{"addresses", "marker"}) {
-		t.Errorf("after the pull from the mesh the switch received %v, expected its rack's addresses and a marker", events)
+	if f.answerRequest(mesh, record); !slices.Equal(events, []string{"marker"}) {
+		t.Errorf("after the pull from the mesh the switch received %v, expected a marker and no copy of the pulled table", events)
 	}
 }

@@ -180,7 +180,9 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	if len(q.attachments) > 0 {
 		p.Send(&wire.Attachments{Records: q.attachments})
 	}
-	r.topology.sendChanges(now, p)
+	if p.neighbor != nil || r.recovery.hasView {
+		r.topology.sendChanges(now, p)
+	}
 	q.attachments, q.isUrgent = nil, false
 	// Relayed changes that are half due save a write of their own.
 	isLazyDue := now >= q.lazyAt || p.neighbor != nil && now >= q.lazyAt.Add(-r.parameters.RelayInterval/2)

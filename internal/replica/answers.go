@@ -25,7 +25,10 @@ const MaxShortCount = 16
 type priority uint8
 
 const (
-	shortJoinPriority priority = iota
+	// A scoped round has ended for the joins of provenJoinPriority, and is open for those of scopedJoinPriority.
+	provenJoinPriority priority = iota
+	scopedJoinPriority
+	shortJoinPriority
 	longJoinPriority
 	repairPriority
 	priorityCount

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -133,7 +134,7 @@ func (f *Feed) Flush() {
 		f.transport.Send(&wire.Unsubscribe{VNIs: f.left})
 		f.left = nil
 	}
-	f.sendRequests()
+	f.sendRequests(math.MaxInt)
 	if !f.isMarkerDue() {
 		f.sendCopies(false)
 		return
@@ -198,7 +199,7 @@ func (f *Feed) HasRequests() bool { return f.countTransfers() > 0 && !f.isSuspen
 
 // SendAnswers sends about one UPDATE, and returns its cost in records.
 func (f *Feed) SendAnswers() (cost int) {
-	c, queue := f.client, f.selectQueue(shortJoinPriority)
+	c, queue := f.client, f.selectQueue(provenJoinPriority)
 	f.stateFloor()
 	_, cost = f.sendChunk(queue, &c.chunk, func(vni fabric.VNI) (source answerSource) {
 		if imported := c.host.FindImport(vni); imported == nil || !imported.isComplete {

@@ -132,6 +132,8 @@ func (f *Feed) resolveOffer(s *Table, isEqual bool) {
 	f.recordReconciliation(f.client.host.FindImport(s.VNI()), isEqual)
 }
 
+func (f *Feed) hasHeld(*Table, uint64) bool { return false }
+
 // recordReconciliation follows the proof that imported has everything that the reflector has.
 func (f *Feed) recordReconciliation(imported *Import, isEqual bool) {
 	f.setConfirmed(imported, isEqual)
@@ -229,6 +231,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 			imported.setConfirmed(f.bit, false)
 		}
 	}
+	f.client.isReviewDue = true
 	f.client.mergeFloor(introduction.Floor)
 	return nil
 }
@@ -272,6 +275,9 @@ func (f *Feed) completeSegment(answered wire.SegmentDigest) {
 	imported.subscribed |= f.bit
 	if st := imported.staging; st != nil && kind == joinRequest && st.asked&f.bit != 0 {
 		st.answered, st.verifiedAt, f.client.changed = st.answered|f.bit, max(st.verifiedAt, f.verifiedAt), append(f.client.changed, imported)
+		if st.proven &^= f.bit; !f.readiness.IsComplete {
+			st.proven |= f.bit
+		}
 		if answered.Digest == st.table.GetRootDigest() {
 			st.equal |= f.bit
 		}

@@ -20,6 +20,8 @@ type staging struct {
 	table table.Segment
 	// contributors has the feeds whose records are in table.
 	asked, answered, contributors feedMask
+	// proven has the feeds whose last answer followed a scoped round, which covers every reflector.
+	proven feedMask
 	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
 	equal      feedMask
 	verifiedAt fabric.Timestamp
@@ -115,11 +117,14 @@ func (c *Client) Advance(now fabric.Instant) {
 		if st == nil {
 			continue
 		}
-		if !c.isCovered(st.answered) || imported.isComplete && st.answered&^answering != 0 {
+		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^answering != 0 {
 			st.sweepAt = 0
 		} else if !imported.isComplete || c.isSweepDue(now, imported) {
 			c.commitStaging(now, imported)
 			continue
+		}
+		if preferred == nil && !imported.isComplete && c.hasBeenComplete {
+			c.askRecoveringFeed(imported)
 		}
 		if isStarting && st.asked == 0 {
 			f := c.findFeedBelow(c.config.Parameters.JoinWindow)
@@ -133,6 +138,19 @@ func (c *Client) Advance(now fabric.Instant) {
 			c.askFeeds(imported, preferred.bit)
 		}
 		c.askFeeds(imported, answering&c.findUncovered(st.asked&answering))
+	}
+}
+
+// askRecoveringFeed makes the best feed start a scoped round, unless one that is as good has been asked.
+func (c *Client) askRecoveringFeed(imported *Import) {
+	var best *Feed
+	for _, f := range c.feeds {
+		if f.isIntroduced && !f.isSuspended && (best == nil || f.rank > best.rank || f.rank == best.rank && imported.staging.asked&f.bit != 0) {
+			best = f
+		}
+	}
+	if best != nil {
+		c.askFeeds(imported, best.bit)
 	}
 }
 

@@ -38,6 +38,8 @@ type Table struct {
 	merged []uint64
 	// hasBeenPulled means that some link has been the puller.
 	hasBeenPulled bool
+	// isUrgent means that a scoped round waits for the table.
+	isUrgent bool
 }
 
 func (s *Table) summarize() wire.SegmentDigest {
@@ -54,9 +56,9 @@ type link struct {
 	incarnation wire.Incarnation
 	cursor      wire.Cursor
 	// pulls holds the tenant segments in which the peer may have records that this replica lacks. queue has
-	// those that may be ready for a request.
-	pulls map[fabric.VNI]pull
-	queue []fabric.VNI
+	// those that may be ready for a request, and urgentQueue those of them that need no credit.
+	pulls              map[fabric.VNI]pull
+	queue, urgentQueue []fabric.VNI
 	// generation counts the peer's answers to markers.
 	generation uint64
 	linkSession
@@ -69,6 +71,8 @@ type linkSession struct {
 	isIntroduced, isSuspended bool
 	// floor and verifiedAt are what the peer's stream has last stated.
 	floor, verifiedAt fabric.Timestamp
+	// outstandingCost is the sum of pull.cost.
+	outstandingCost int
 	// transfers holds the peer's requests, by priority.
 	transfers [priorityCount][]transfer
 }
@@ -79,6 +83,8 @@ type linkOwner interface {
 	findSegment(vni fabric.VNI) *Table
 	// resolveOffer follows an offer that needed no request. isEqual is false if the peer's table was empty.
 	resolveOffer(s *Table, isEqual bool)
+	// hasHeld reports whether s is known to have had this root digest before.
+	hasHeld(s *Table, digest uint64) bool
 }
 
 // introduce reports whether the peer has lost its table since the last session.

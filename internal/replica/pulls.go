@@ -19,10 +19,16 @@ type pull struct {
 	generation, offerGeneration uint64
 	// sentDigest is that of the offer which the outstanding request follows, or zero.
 	sentDigest uint64
+	// cost estimates the outstanding request and its answer, in records.
+	cost int
 }
 
-// maxMergedCount bounds Table.merged.
-const maxMergedCount = 8
+const (
+	// maxMergedCount bounds Table.merged.
+	maxMergedCount = 8
+	// minPullCost is about the size of one bucket.
+	minPullCost = 64
+)
 
 type requestKind uint8
 
@@ -42,6 +48,14 @@ func (l *link) setPull(vni fabric.VNI, p pull) {
 		p.generation = l.generation
 	}
 	if l.pulls[vni] = p; p.sent == noRequest {
+		l.enqueuePull(l.owner.findSegment(vni), vni)
+	}
+}
+
+func (l *link) enqueuePull(s *Table, vni fabric.VNI) {
+	if s != nil && s.isUrgent {
+		l.urgentQueue = append(l.urgentQueue, vni)
+	} else {
 		l.queue = append(l.queue, vni)
 	}
 }
@@ -54,14 +68,14 @@ func (l *link) deletePull(vni fabric.VNI) {
 }
 
 // covers reports whether s has everything that offer describes.
-func (s *Table) covers(offer wire.SegmentDigest) bool {
-	return offer.Digest == s.GetRootDigest() || offer.RecordCount == 0 || slices.Contains(s.merged, offer.Digest)
+func (l *link) covers(s *Table, offer wire.SegmentDigest) bool {
+	return offer.Digest == s.GetRootDigest() || offer.RecordCount == 0 || slices.Contains(s.merged, offer.Digest) || l.owner.hasHeld(s, offer.Digest)
 }
 
 // addOffer starts a pull unless s has everything that offer describes.
 func (l *link) addOffer(s *Table, offer wire.SegmentDigest) {
 	p, isPulling := l.pulls[offer.VNI]
-	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && s.covers(offer) {
+	if isEqual := offer.Digest == s.GetRootDigest(); !isPulling && l.covers(s, offer) {
 		l.owner.resolveOffer(s, isEqual)
 		return
 	}
@@ -80,38 +94,57 @@ func (l *link) addRequest(vni fabric.VNI, kind requestKind) {
 	}
 }
 
-// sendRequests sends those that are ready.
-func (l *link) sendRequests() {
-	var subscriptions []wire.Subscription
-	var digests []uint64
-	for _, vni := range l.queue {
-		p, isPulling := l.pulls[vni]
-		if !isPulling || p.sent != noRequest {
-			continue
-		}
-		s := l.owner.findSegment(vni)
-		if s == nil {
-			l.deletePull(vni)
-			continue
-		}
-		if p.next == noRequest && !l.admitOffer(s, p.offer) {
-			continue
-		}
-		subscription := wire.Subscription{VNI: vni}
-		if start := len(digests); p.next != joinRequest {
-			digests = s.AppendDigests(digests, wire.MaxDigestCount)
-			subscription.Digests, subscription.BindingDigests = digests[start:], s.Bindings.GetDigests()
-		}
-		l.pulls[vni], subscriptions = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest}, append(subscriptions, subscription)
+// sendRequests sends those that are ready, until their cost reaches credit, and returns that cost.
+func (l *link) sendRequests(credit int) (cost int) {
+	var batch requestBatch
+	for _, vni := range l.urgentQueue {
+		cost += l.appendRequest(&batch, vni)
 	}
-	if l.queue = nil; len(subscriptions) > 0 {
-		l.transport.Send(&wire.Subscribe{Subscriptions: subscriptions})
+	for l.urgentQueue = nil; len(l.queue) > 0 && cost < credit; l.queue = l.queue[1:] {
+		cost += l.appendRequest(&batch, l.queue[0])
 	}
+	if len(l.queue) == 0 {
+		l.queue = nil
+	}
+	if l.outstandingCost += cost; len(batch.subscriptions) > 0 {
+		l.transport.Send(&wire.Subscribe{Subscriptions: batch.subscriptions})
+	}
+	return cost
+}
+
+// requestBatch holds the requests of one Subscribe, and the storage of their digests.
+type requestBatch struct {
+	subscriptions []wire.Subscription
+	digests       []uint64
+}
+
+func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
+	p, isPulling := l.pulls[vni]
+	if !isPulling || p.sent != noRequest {
+		return 0
+	}
+	s := l.owner.findSegment(vni)
+	if s == nil {
+		l.deletePull(vni)
+		return 0
+	}
+	if p.next == noRequest && !l.admitOffer(s, p.offer) {
+		return 0
+	}
+	subscription := wire.Subscription{VNI: vni}
+	if start := len(batch.digests); p.next != joinRequest {
+		batch.digests = s.AppendDigests(batch.digests, wire.MaxDigestCount)
+		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
+	}
+	cost = minPullCost + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
+	l.pulls[vni] = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest, cost: cost}
+	batch.subscriptions = append(batch.subscriptions, subscription)
+	return cost
 }
 
 // admitOffer reports whether offer needs a request now. Otherwise it ends the pull, or makes it wait for another link's.
 func (l *link) admitOffer(s *Table, offer wire.SegmentDigest) bool {
-	if isEqual := offer.Digest == s.GetRootDigest(); s.covers(offer) {
+	if isEqual := offer.Digest == s.GetRootDigest(); l.covers(s, offer) {
 		l.deletePull(offer.VNI)
 		l.owner.resolveOffer(s, isEqual)
 		return false
@@ -132,7 +165,7 @@ func (l *link) releaseSegment(s *Table) {
 		return
 	}
 	for _, waiter := range s.waiters {
-		waiter.queue = append(waiter.queue, s.VNI())
+		waiter.enqueuePull(s, s.VNI())
 	}
 	s.puller, s.waiters = nil, nil
 }
@@ -144,6 +177,7 @@ func (l *link) completePull(vni fabric.VNI) requestKind {
 		return noRequest
 	}
 	answered := p.sent
+	l.outstandingCost -= p.cost
 	l.releaseSegment(l.owner.findSegment(vni))
 	if p.next == noRequest {
 		p.generation = p.offerGeneration

@@ -12,6 +12,9 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
+// maxPullerCount is the number of peers that share PullWindow when more have offers.
+const maxPullerCount = 16
+
 // ServerHost is the reflector around a Server.
 type ServerHost interface {
 	ReadClock(now fabric.Instant) fabric.Timestamp
@@ -62,8 +65,11 @@ type Server struct {
 	retention         retention
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
-	chunk       chunk
-	output      wire.Addresses
+	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
+	hasWaitingJoins bool
+	urgent          []*Table
+	chunk           chunk
+	output          wire.Addresses
 }
 
 type serverSegment struct {
@@ -166,24 +172,42 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 // Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
 // whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
-	// The mesh gets a burst of routes by the log, so its offers can wait, unless a switch waits for a round.
-	isMeshDeferred := s.hasRequests && s.isInBurst(now) && s.unlogged.routedAt >= s.unlogged.startedAt && !s.Tracker.HasRounds()
-	isReady := func(p *Peer) bool { return p.hasRequests() && (!p.isReflector || !isMeshDeferred) }
-	for ; s.hasRequests; s.hasRequests = slices.ContainsFunc(s.peers, isReady) {
-		for _, p := range s.peers {
-			if isReady(p) {
-				p.stateFloor()
-				p.sendRequests()
-			}
-		}
-	}
-	s.hasRequests = isMeshDeferred
+	s.sendRequests(now)
 	s.advanceVerification(now)
 	if s.Tracker.Advance(now) {
 		for _, p := range s.peers {
 			p.updateReadiness()
 		}
 	}
+	hasWork = s.advanceScope(now)
 	s.advanceFloor(now)
-	return s.collectTombstones(now)
+	return s.collectTombstones(now) || hasWork
+}
+
+// sendRequests keeps about PullWindow records in flight. More would only fill the queues that liveness and changes share.
+func (s *Server) sendRequests(now fabric.Instant) {
+	if !s.hasRequests {
+		return
+	}
+	credit, busyCount := s.config.Parameters.PullWindow, 0
+	for _, p := range s.peers {
+		if p.hasRequests() || p.outstandingCost > 0 {
+			busyCount++
+		}
+	}
+	// A request may exceed the share. One connection is slow on a lossy path, so it never takes the credit of others.
+	share := max(1, credit/min(busyCount+1, maxPullerCount))
+	for _, p := range s.peers {
+		if !p.isSuspended {
+			credit -= min(p.outstandingCost, share)
+		}
+	}
+	// The mesh gets a burst of routes by the log, so its offers can wait, unless a switch waits for a round.
+	s.hasRequests = s.isInBurst(now) && s.unlogged.routedAt >= s.unlogged.startedAt && !s.Tracker.HasRounds()
+	for _, p := range s.peers {
+		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
+			p.stateFloor()
+			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
+		}
+	}
 }

@@ -73,8 +73,8 @@ func (p *Peer) recordRouteSource(now fabric.Instant, rack fabric.RackID) {
 // recordChange puts added into the log, or makes its tenant segment due for an Offer. The mesh still gets a
 // switch's route by the log, because it has no other source.
 func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added change, rack fabric.RackID, isNew, isBulk bool) (isLogged bool) {
-	// The peers have a table that is pulled whole, or will pull it too.
-	if isNew && (isBulk && segment.puller != nil && !s.Tracker.HasRecovered() || !s.admitCreation(now, rack, isBulk)) {
+	// The peers have what a recovering reflector pulls, or pull it too.
+	if isNew && (isBulk && !s.Tracker.HasRecovered() || !s.admitCreation(now, rack, isBulk)) {
 		if !s.isInBurst(now) {
 			s.unlogged.startedAt = now
 		}

@@ -99,7 +99,7 @@ func (p *Peer) OpenSession(session Session) {
 func (p *Peer) CloseSession(now fabric.Instant) {
 	if p.closeSession(); !p.isReflector {
 		// A switch offers again in its next session.
-		p.pulls, p.queue = nil, nil
+		p.pulls, p.queue, p.urgentQueue = nil, nil, nil
 	}
 	p.peerSession, p.Racks, p.server.hasRequests = peerSession{}, table.RackSet{}, true
 	p.server.Tracker.CloseSession(now, p.source)
@@ -129,11 +129,24 @@ func (p *Peer) TakeDropped() (hasDropped bool) {
 	return hasDropped
 }
 
-func (p *Peer) hasRequests() bool { return len(p.queue) > 0 && p.isIntroduced && !p.isSuspended }
+func (p *Peer) hasRequests() bool {
+	return len(p.queue)+len(p.urgentQueue) > 0 && p.isIntroduced && !p.isSuspended
+}
 
 func (p *Peer) findSegment(vni fabric.VNI) *Table { return &p.server.getOrCreate(vni).Table }
 
 func (p *Peer) resolveOffer(*Table, bool) {}
+
+// hasHeld rewinds the logged changes of s. Most offers differ only by those that were in flight.
+func (p *Peer) hasHeld(s *Table, digest uint64) bool {
+	held := s.GetRootDigest()
+	for change := range p.server.log.listChanges(p.server.segments.Get(s.VNI())) {
+		if held -= change.DigestDelta; held == digest {
+			return true
+		}
+	}
+	return false
+}
 
 // HandleMessage applies message, and reports whether it belongs to replication.
 func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandled bool, err error) {
@@ -165,6 +178,7 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		for index := 0; !p.isReflector && index < len(message.Subscriptions); index++ {
 			p.subscriptions.add(s.getOrCreate(message.Subscriptions[index].VNI).ordinal)
 		}
+		s.hasWaitingJoins = s.hasWaitingJoins || !p.isReflector && !p.readiness.IsComplete
 		return p.addTransfers(message.Subscriptions)
 	case *wire.Unsubscribe:
 		for _, vni := range message.VNIs {
@@ -186,6 +200,9 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.Marker:
 		if p.isReflector && !s.Tracker.ReceiveMarker(now, p.source, message) {
 			return ErrOutstanding
+		}
+		if p.isReflector {
+			s.prioritizeScope(message.Scope)
 		}
 	case *wire.MarkerAck:
 		p.generation++
@@ -221,7 +238,7 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 		s.Tracker.Require(startedAt)
 	}
 	p.startStream(introduction.Cursor)
-	p.flush(true)
+	p.flush(!p.isOfferPremature())
 	return nil
 }
 

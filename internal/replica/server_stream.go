@@ -25,7 +25,10 @@ func (p *Peer) startStream(cursor wire.Cursor) {
 	s, st := p.server, &p.stream
 	if cursor.Incarnation != s.incarnation || cursor.Index < s.log.first || cursor.Index > s.log.count || cursor.OfferedCount > s.unlogged.count {
 		s.Counters.Reconciliations++
-		cursor = wire.Cursor{Index: s.log.count}
+		if cursor = (wire.Cursor{Index: s.log.count}); !s.Tracker.HasRecovered() {
+			// The changes since the start do not wait for the offers.
+			cursor.Index = s.log.first
+		}
 	}
 	st.index, st.eagerIndex, st.offeredCount, st.replayEnd = cursor.Index, cursor.Index, cursor.OfferedCount, s.log.count
 }
@@ -91,7 +94,17 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	if isStandby {
 		quietTime, maxDelay = 4*quietTime, 2*maxDelay
 	}
-	p.flush(st.offeredCount == 0 || now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay)
+	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay
+	if p.isOfferPremature() {
+		p.flush(isDue && now.Sub(st.owedSince) >= 2*p.parameters.MeshDelay)
+	} else {
+		p.flush(isDue || st.offeredCount == 0)
+	}
+}
+
+// isOfferPremature reports whether the peer is a switch that would compare its tables with partial ones.
+func (p *Peer) isOfferPremature() bool {
+	return !p.isReflector && !p.server.Tracker.HasRecovered() && p.stream.offeredCount != p.server.unlogged.count
 }
 
 // flush sends every logged change. With shouldOffer, or before a new VerifiedAt, it sends the offers too.
@@ -102,8 +115,12 @@ func (p *Peer) flush(shouldOffer bool) {
 	if p.isReflector {
 		progress.StoredAt, progress.HasHeardSwitches = s.retention.storedAt, s.retention.hasHeardSwitches
 	}
+	isWithheld := !shouldOffer && p.isOfferPremature()
+	if isWithheld {
+		progress.VerifiedAt = max(st.stated.VerifiedAt, progress.Floor)
+	}
 	isDue := progress != st.stated
-	if (shouldOffer || isDue) && st.offeredCount != s.unlogged.count {
+	if (shouldOffer || isDue && !isWithheld) && st.offeredCount != s.unlogged.count {
 		p.sendOffers()
 		isDue = true
 	}
@@ -205,15 +222,17 @@ func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 func (p *Peer) SendMarker(marker *wire.Marker) {
 	if p.stateFloor(); !p.isReflector {
 		// The switch need not return what it is sent first.
-		p.flush(!p.server.Tracker.HasRecovered())
+		p.flush(false)
 		p.updateCopyEpoch()
 	}
 	p.transport.Send(marker)
 }
 
 // AcknowledgeMarker implements readiness.Channel.
-func (p *Peer) AcknowledgeMarker(id uint64) {
-	p.flush(true)
+func (p *Peer) AcknowledgeMarker(id uint64, scope []fabric.VNI) {
+	if p.flush(scope == nil); scope != nil {
+		p.offerScope(scope)
+	}
 	p.transport.Send(&wire.MarkerAck{ID: id})
 }
 
@@ -250,16 +269,17 @@ func (p *Peer) updateReadiness() {
 		p.session.SendRackSegments()
 	}
 	p.readiness.IsComplete, p.readiness.Unreached = isComplete, unreached
+	p.server.hasWaitingJoins = true
 	p.transport.Send(&p.readiness)
 }
 
 // IsServed reports whether the switch has been told that its joins are answered.
 func (p *Peer) IsServed() bool { return p.readiness.IsComplete }
 
-// selectRequests makes a switch's joins wait for a complete table.
+// selectRequests makes a switch's joins wait for a complete table, or for a scoped round.
 func (p *Peer) selectRequests() *[]transfer {
-	if p.isReflector || p.readiness.IsComplete {
-		return p.selectQueue(shortJoinPriority)
+	if p.isReflector || p.readiness.IsComplete || len(p.transfers[provenJoinPriority]) > 0 {
+		return p.selectQueue(provenJoinPriority)
 	}
 	return p.selectQueue(repairPriority)
 }

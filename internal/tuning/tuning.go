@@ -23,6 +23,8 @@ type Parameters struct {
 	ExclusivePullCount int
 	// JoinWindow is the number of requests that a starting switch has outstanding with each reflector.
 	JoinWindow int
+	// PullWindow bounds the records that a reflector has requested and not received.
+	PullWindow int
 	// CollectionBudget is the number of records after which one step of a collection starts no further tenant segment.
 	CollectionBudget int
 
@@ -49,7 +51,7 @@ type Parameters struct {
 	AwaitedCommitInterval, IdleCommitInterval time.Duration
 	// ViewDelay is how long a starting reflector waits for sessions before its reachable set counts.
 	ViewDelay time.Duration
-	// MeshDelay is how long it waits for a session with another reflector before it asks the switches for their tables.
+	// MeshDelay is how long it waits for its sessions with the other reflectors before it compares tables with the switches.
 	MeshDelay time.Duration
 }
 
@@ -59,7 +61,7 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
 		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
-		ExclusivePullCount: 16, JoinWindow: 128, CollectionBudget: 1 << 16,
+		ExclusivePullCount: 16, PullWindow: 1 << 17, JoinWindow: 128, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
@@ -67,6 +69,6 @@ func GetDefaults() *Parameters {
 
 		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
 		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,
-		ViewDelay: 1400 * time.Millisecond, MeshDelay: 250 * time.Millisecond,
+		ViewDelay: 1400 * time.Millisecond, MeshDelay: 1500 * time.Millisecond,
 	}
 }

@@ -65,7 +65,12 @@ type Marker struct {
 	// flushes its switches and every other reflector. If Asked is empty, it flushes no source. A switch is sent
 	// the reflectors that the sender has flushed.
 	Asked []fabric.RouterID
+	// Scope lists the only tenant segments that a reflector must flush and offer. If it is empty, it means all.
+	Scope []fabric.VNI
 }
+
+// MaxScopeLength bounds Marker.Scope.
+const MaxScopeLength = 256
 
 // MarkerAck answers the Marker with this ID.
 type MarkerAck struct{ ID uint64 }
@@ -131,6 +136,7 @@ func appendReplication(output writer, message Message) writer {
 			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches)
 	case *Marker:
 		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
+		output, _ = putList(output, message.Scope, MaxScopeLength)
 	case *MarkerAck:
 		output = output.begin(subtypeMarkerAck).putInteger(message.ID, 8)
 	case *Readiness:
@@ -194,7 +200,8 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 	case subtypeMarker:
 		marker := &storage.marker
 		marker.ID, marker.Asked = input.readInteger(8), readList(input, marker.Asked, isValidRouterID)
-		input.require(slices.IsSorted(marker.Asked))
+		marker.Scope = readList(input, marker.Scope, isValidVNI)
+		input.require(slices.IsSorted(marker.Asked) && len(marker.Scope) <= MaxScopeLength)
 		return marker
 	case subtypeMarkerAck:
 		storage.markerAck.ID = input.readInteger(8)
