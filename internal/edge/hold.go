@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -19,12 +20,12 @@ const (
 // round trip, so neither is a reason to drop a packet at once.
 type holdQueue struct {
 	packets []heldPacket
-	// hasNews means that some rack has gained a path since triedAt.
+	// hasNews means that some rack has gained a path, or some join has ended, since triedAt.
 	hasNews bool
 	triedAt fabric.Instant
 }
 
-// heldPacket is a unicast, or a broadcast for the one rack packet.Rack.
+// heldPacket is a unicast, or a broadcast for the one rack packet.Rack. A unicast without a rack waits for a join.
 type heldPacket struct {
 	packet packet.Packet
 	heldAt fabric.Instant
@@ -34,7 +35,17 @@ type heldPacket struct {
 // without a path for maxHoldTime, so that its packets cannot fill the queue.
 func (s *Switch) holdPacket(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, arrivedAt fabric.Instant) bool {
 	search := s.paths.searches[rack.id]
-	if len(s.held.packets) == maxHeldPackets || now.Sub(arrivedAt) >= maxHoldTime || search != nil && search.hasFailed(now) {
+	return (search == nil || !search.hasFailed(now)) && s.enqueueHeld(now, p, rack.id, arrivedAt, maxHeldPackets)
+}
+
+// holdForJoin queues a copy of p while the table of tenant is on its way, and reports whether it did. A VM that
+// has just arrived sends before that. Half of the queue stays free for the packets that wait for a path.
+func (s *Switch) holdForJoin(now fabric.Instant, tenant *segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
+	return tenant.state == node.SegmentJoining && s.isOnline && s.enqueueHeld(now, p, fabric.NoRack, arrivedAt, maxHeldPackets/2)
+}
+
+func (s *Switch) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant, limit int) bool {
+	if len(s.held.packets) >= limit || now.Sub(arrivedAt) >= maxHoldTime {
 		return false
 	}
 	frame := p.Frame
@@ -42,7 +53,7 @@ func (s *Switch) holdPacket(now fabric.Instant, p *packet.Packet, rack *ethernet
 		frame = slices.Clone(frame)
 	}
 	s.held.packets = append(s.held.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
-		Kind: p.Kind, VNI: p.VNI, Rack: rack.id, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
+		Kind: p.Kind, VNI: p.VNI, Rack: rack, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
 		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, Frame: frame,
 	}})
 	return true
@@ -57,10 +68,13 @@ func (s *Switch) releaseHeld(now fabric.Instant) {
 	packets := queue.packets
 	*queue = holdQueue{triedAt: now}
 	for index := range packets {
-		if p, heldAt := &packets[index].packet, packets[index].heldAt; p.Kind == packet.KindUnicast {
+		switch p, heldAt := &packets[index].packet, packets[index].heldAt; {
+		case p.Rack == fabric.NoRack:
+			s.routeUnicast(now, s.join(now, p.VNI), p, heldAt)
+		case p.Kind == packet.KindUnicast:
 			s.updateDestination(p)
 			s.forwardUnicast(now, p, heldAt)
-		} else {
+		default:
 			s.routeBroadcast(now, p, s.topology.racks.Get(p.Rack), heldAt)
 			s.sendCopies(now, p)
 		}

@@ -46,7 +46,7 @@ func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Impor
 	for _, t := range tenant.joinTasks {
 		s.resumeJoinTask(now, t)
 	}
-	tenant.joinTasks = nil
+	tenant.joinTasks, s.held.hasNews = nil, true
 }
 
 func (s *Switch) addJoinTask(added *task) {

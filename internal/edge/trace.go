@@ -106,7 +106,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	case packet.GetDestination(p.Frame).IsMulticast():
 		s.floodFrame(now, tenant, p)
 	default:
-		s.routeUnicast(now, tenant, p)
+		s.routeUnicast(now, tenant, p, now)
 	}
 	return nil
 }

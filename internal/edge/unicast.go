@@ -49,15 +49,17 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	} else if added := s.addFlow(now, tenant, key); added != nil {
 		s.forwardFlow(now, added, p)
 	} else {
-		s.routeUnicast(now, tenant, p)
+		s.routeUnicast(now, tenant, p, now)
 	}
 }
 
 // routeUnicast is the ingress's lookup of the destination rack.
-func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Packet) {
+func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Packet, arrivedAt fabric.Instant) {
 	record, _ := tenant.Get(packet.GetDestination(p.Frame))
 	if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, s.getDestinationRack(&record), record.Sequence; p.Rack == fabric.NoRack {
-		s.dropUnicast(now, p, node.DropUnknownAddress)
+		if !s.holdForJoin(now, tenant, p, arrivedAt) {
+			s.dropUnicast(now, p, node.DropUnknownAddress)
+		}
 		return
 	}
 	// A rack without attachment records may still be reachable through a relay that has them.

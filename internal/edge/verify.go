@@ -30,7 +30,7 @@ func (s *Switch) requestVerification(now fabric.Instant, l *link, tenant *segmen
 	if ownerLink := s.findLink(location); ownerLink != nil && ownerLink.isWorking() {
 		s.startVerification(now, ownerLink, tenant, owner, ip)
 	} else if location != l.Rack {
-		s.routeUnicast(now, tenant, s.newSearchPacket(l, tenant, owner, ip))
+		s.routeUnicast(now, tenant, s.newSearchPacket(l, tenant, owner, ip), now)
 	}
 }
 

@@ -93,7 +93,7 @@ func (s *Switch) forwardFromThirdParty(now fabric.Instant, vtep *remote, p *pack
 			return
 		}
 		p.Ingress, p.SourceRack = vtep.id, source.id
-		s.routeUnicast(now, tenant, p)
+		s.routeUnicast(now, tenant, p, now)
 	}
 }
 

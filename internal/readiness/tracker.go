@@ -51,15 +51,17 @@ func (t *Tracker) Restart(now fabric.Instant) {
 }
 
 // DeferSwitches keeps the first round from asking the switches until the reflectors are flushed. Those without
-// a session count only before the instant until. One reflector's table replaces the same records from every switch.
+// a session count only before the instant until. A scoped round ends the deferral. One reflector's table replaces the same records from every switch.
 func (t *Tracker) DeferSwitches(until fabric.Instant) { t.meshWaitUntil = until }
 
 // AreSwitchesDeferred reports whether the switches get no marker yet.
 func (t *Tracker) AreSwitchesDeferred() bool { return t.meshWaitUntil != 0 }
 
 func (t *Tracker) updateDeferral(now fabric.Instant) {
-	isAwaited := func(s *Source) bool { return !s.IsFlushed() && (s.isConnected() || now < t.meshWaitUntil && !s.isSkipped) }
-	if !slices.ContainsFunc(t.reflectors, isAwaited) {
+	isAwaited := func(s *Source) bool {
+		return !s.IsFlushed() && (s.isConnected() || now < t.meshWaitUntil && !s.isSkipped)
+	}
+	if t.meshWaitUntil != 0 && (t.HasScopes() || !slices.ContainsFunc(t.reflectors, isAwaited)) {
 		t.meshWaitUntil = 0
 	}
 }

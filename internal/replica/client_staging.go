@@ -94,21 +94,8 @@ func (c *Client) Advance(now fabric.Instant) {
 	if c.changed = nil; len(reviewed) == 0 {
 		return
 	}
-	var answering, prompt feedMask
-	var preferred *Feed
-	for _, f := range c.feeds {
-		if !f.isAnswering() {
-			continue
-		}
-		if answering |= f.bit; f.rank != Lagging {
-			prompt |= f.bit
-		}
-		if preferred == nil || f.rank > preferred.rank {
-			preferred = f
-		}
-	}
-	isStarting := !c.hasBeenComplete && prompt != 0
-	if isStarting && len(reviewed) > c.config.Parameters.JoinWindow {
+	choice := c.rankFeeds()
+	if choice.isStarting && len(reviewed) > c.config.Parameters.JoinWindow {
 		// Neighboring VNIs may have similar sizes, and would make one window most of the table.
 		slices.SortFunc(reviewed, func(left, right *Import) int { return cmp.Compare(left.VNI()*0x9e3779b1, right.VNI()*0x9e3779b1) })
 	}
@@ -117,28 +104,60 @@ func (c *Client) Advance(now fabric.Instant) {
 		if st == nil {
 			continue
 		}
-		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^answering != 0 {
+		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
 			st.sweepAt = 0
 		} else if !imported.isComplete || c.isSweepDue(now, imported) {
 			c.commitStaging(now, imported)
 			continue
 		}
-		if preferred == nil && !imported.isComplete && c.hasBeenComplete {
+		c.requestCopies(imported, choice)
+	}
+}
+
+// feedChoice holds the feeds that answer joins, and those of them that do not lag.
+type feedChoice struct {
+	answering, prompt feedMask
+	preferred         *Feed
+	isStarting        bool
+}
+
+func (c *Client) rankFeeds() (choice feedChoice) {
+	for _, f := range c.feeds {
+		if !f.isAnswering() {
+			continue
+		}
+		if choice.answering |= f.bit; f.rank != Lagging {
+			choice.prompt |= f.bit
+		}
+		if choice.preferred == nil || f.rank > choice.preferred.rank {
+			choice.preferred = f
+		}
+	}
+	choice.isStarting = !c.hasBeenComplete && choice.prompt != 0
+	return choice
+}
+
+// requestCopies asks one feed for a staged import, and then each that its answer does not cover.
+func (c *Client) requestCopies(imported *Import, choice feedChoice) {
+	st := imported.staging
+	if choice.preferred == nil {
+		if !imported.isComplete && c.hasBeenComplete {
 			c.askRecoveringFeed(imported)
 		}
-		if isStarting && st.asked == 0 {
-			f := c.findFeedBelow(c.config.Parameters.JoinWindow)
-			if f == nil {
-				c.hasUnaskedJoins = true
-				continue
-			}
-			c.askFeeds(imported, f.bit)
-		}
-		if preferred != nil && (st.asked&answering == 0 || st.asked&prompt == 0 && prompt != 0) {
-			c.askFeeds(imported, preferred.bit)
-		}
-		c.askFeeds(imported, answering&c.findUncovered(st.asked&answering))
+		return
 	}
+	if choice.isStarting && st.asked == 0 {
+		f := c.findFeedBelow(c.config.Parameters.JoinWindow)
+		if f == nil {
+			c.hasUnaskedJoins = true
+			return
+		}
+		c.askFeeds(imported, f.bit)
+	}
+	if st.asked&choice.answering == 0 || st.asked&choice.prompt == 0 && choice.prompt != 0 {
+		c.askFeeds(imported, choice.preferred.bit)
+	}
+	c.askFeeds(imported, choice.answering&c.findUncovered(st.asked&choice.answering))
 }
 
 // askRecoveringFeed makes the best feed start a scoped round, unless one that is as good has been asked.

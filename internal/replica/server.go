@@ -57,6 +57,7 @@ type Server struct {
 	// sortedVNIs caches the keys of segments. freeOrdinals holds those of deleted ones.
 	sortedVNIs   []fabric.VNI
 	freeOrdinals []uint32
+	byOrdinal    []*serverSegment
 	// reflectors is the part of peers that is in the mesh.
 	peers, reflectors []*Peer
 	log               changeLog
@@ -65,6 +66,8 @@ type Server struct {
 	retention         retention
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
+	// isReadinessDue means that some switch may have an outdated Readiness.
+	isReadinessDue bool
 	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
 	hasWaitingJoins bool
 	urgent          []*Table
@@ -112,6 +115,9 @@ func (s *Server) getOrCreate(vni fabric.VNI) *serverSegment {
 	segment = &serverSegment{Table: Table{Segment: table.NewSegment(vni)}, ordinal: uint32(s.segments.Count())}
 	if last := len(s.freeOrdinals) - 1; last >= 0 {
 		segment.ordinal, s.freeOrdinals = s.freeOrdinals[last], s.freeOrdinals[:last]
+		s.byOrdinal[segment.ordinal] = segment
+	} else {
+		s.byOrdinal = append(s.byOrdinal, segment)
 	}
 	s.segments.Set(vni, segment)
 	s.sortedVNIs = nil
@@ -126,7 +132,7 @@ func (s *Server) deleteIfUnused(segment *serverSegment) {
 	}
 	if segment.IsEmpty() && !slices.ContainsFunc(s.peers, isUsed) {
 		s.segments.Delete(segment.VNI())
-		s.sortedVNIs, s.freeOrdinals = nil, append(s.freeOrdinals, segment.ordinal)
+		s.sortedVNIs, s.freeOrdinals, s.byOrdinal[segment.ordinal] = nil, append(s.freeOrdinals, segment.ordinal), nil
 	}
 }
 
@@ -174,14 +180,23 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
 	s.sendRequests(now)
 	s.advanceVerification(now)
-	if s.Tracker.Advance(now) {
-		for _, p := range s.peers {
-			p.updateReadiness()
-		}
-	}
-	hasWork = s.advanceScope(now)
+	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue
+	s.updateReadiness()
+	hasWork = s.advanceScope(now) || s.isReadinessDue
 	s.advanceFloor(now)
 	return s.collectTombstones(now) || hasWork
+}
+
+// updateReadiness tells a few switches per call that the table is complete, because each is offered all its tenant segments first.
+func (s *Server) updateReadiness() {
+	if !s.isReadinessDue {
+		return
+	}
+	budget := s.config.Parameters.ReadinessBudget
+	s.isReadinessDue = false
+	for _, p := range s.peers {
+		p.updateReadiness(&budget)
+	}
 }
 
 // sendRequests keeps about PullWindow records in flight. More would only fill the queues that liveness and changes share.

@@ -104,7 +104,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 
 // isOfferPremature reports whether the peer is a switch that would compare its tables with partial ones.
 func (p *Peer) isOfferPremature() bool {
-	return !p.isReflector && !p.server.Tracker.HasRecovered() && p.stream.offeredCount != p.server.unlogged.count
+	return !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && p.stream.offeredCount != p.server.unlogged.count
 }
 
 // flush sends every logged change. With shouldOffer, or before a new VerifiedAt, it sends the offers too.
@@ -188,9 +188,9 @@ func (s *Server) isCurrent(entry *change) bool {
 func (p *Peer) sendOffers() {
 	s, st := p.server, &p.stream
 	var offer wire.Offer
-	for _, vni := range s.ListVNIs() {
-		segment := s.segments.Get(vni)
-		if (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && ((p.isReflector || p.ImportsAll) && !segment.IsEmpty() || p.subscriptions.contains(segment.ordinal)) {
+	for ordinal, segment := range s.byOrdinal {
+		isImported := p.subscriptions.contains(uint32(ordinal)) || (p.isReflector || p.ImportsAll) && segment != nil && !segment.IsEmpty()
+		if isImported && (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) {
 			offer.Segments = append(offer.Segments, segment.summarize())
 		}
 	}
@@ -250,7 +250,7 @@ func (p *Peer) updateCopyEpoch() {
 }
 
 // updateReadiness tells a switch how complete the table is, behind everything that the table holds.
-func (p *Peer) updateReadiness() {
+func (p *Peer) updateReadiness(budget *int) {
 	if p.isReflector || !p.isIntroduced || p.isSuspended {
 		return
 	}
@@ -260,6 +260,12 @@ func (p *Peer) updateReadiness() {
 	isComplete := tracker.IsComplete(p.startedAt)
 	if isComplete {
 		unreached = tracker.ListUnreached(p.startedAt)
+	}
+	if isComplete && !p.readiness.IsComplete {
+		if *budget--; *budget < 0 {
+			p.server.isReadinessDue = true
+			return
+		}
 	}
 	if isComplete == p.readiness.IsComplete && slices.Equal(unreached, p.readiness.Unreached) {
 		return

@@ -25,6 +25,8 @@ type Parameters struct {
 	JoinWindow int
 	// PullWindow bounds the records that a reflector has requested and not received.
 	PullWindow int
+	// ReadinessBudget is the number of switches that one Advance tells that the table has become complete.
+	ReadinessBudget int
 	// CollectionBudget is the number of records after which one step of a collection starts no further tenant segment.
 	CollectionBudget int
 
@@ -61,7 +63,7 @@ func GetDefaults() *Parameters {
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
 		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
-		ExclusivePullCount: 16, PullWindow: 1 << 17, JoinWindow: 128, CollectionBudget: 1 << 16,
+		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
