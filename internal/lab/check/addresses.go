@@ -182,7 +182,9 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)
-	isCurrentCopy := func(held heldRecord) bool { return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 }
+	isCurrentCopy := func(held heldRecord) bool {
+		return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 && (own == fabric.NoRack || !c.isReplacedStay(held, known.stay, at))
+	}
 	var source *router
 	if isKnown {
 		source = c.findRequiredCopy(at, created, isCurrentCopy)
@@ -198,9 +200,32 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	if c.exempted[c.classifyAbsence(at)]++; isKnown {
 		c.checkSlowCopy(at, isCurrentCopy)
 	}
-	c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), interval{at, c.table.getEntryEnd(c.entries, findEntry(c.entries, at))}, isCopy, func(now fabric.Instant) bool {
+	c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), interval{at, c.findAbsenceEnd(at)}, isCopy, func(now fabric.Instant) bool {
 		return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 	})
+}
+
+// isReplacedStay reports whether held is the location of a stay before the given one, and its source has another rack at at.
+func (c *routerCheck) isReplacedStay(held heldRecord, stay int, at fabric.Instant) bool {
+	if !held.source.isReflector || held.acknowledgedAt != 0 || c.findEarliestStay(held.source, held.knownAt) >= stay {
+		return false
+	}
+	logged := held.source.listLoggedEntries(c.vmIndex, c.vm)
+	current := logged[findEntry(logged, at)].rack
+	return current != fabric.NoRack && current != held.rack
+}
+
+// findAbsenceEnd returns until when the checked router lacks the address that it lacks at at. A reflector that has
+// stopped serving holds a record from when it logs it.
+func (c *routerCheck) findAbsenceEnd(at fabric.Instant) fabric.Instant {
+	end := c.table.getEntryEnd(c.entries, findEntry(c.entries, at))
+	if c.router.isReflector {
+		logged := c.router.listLoggedEntries(c.vmIndex, c.vm)
+		for index := findEntry(logged, end-1); logged[index].rack != fabric.NoRack && logged[index].start > at; index-- {
+			end = logged[index].start
+		}
+	}
+	return end
 }
 
 // findCreation returns the index of the first stay since the last deletion before at.

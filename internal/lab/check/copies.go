@@ -265,14 +265,14 @@ func (c *checker) hasOldDisk(source *router, process *incarnation) bool {
 // mayHaveLostWrite reports whether a fault of source can keep a write before commit from reaching its next process.
 func (c *checker) mayHaveLostWrite(source *router, commit interval) bool {
 	return slices.ContainsFunc(c.faults, func(f *fault) bool {
-		switch f.Action {
-		case history.ActionKill:
-			return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(commit)
-		case history.ActionPause, history.ActionSlowDisk, history.ActionFullDisk:
-			return f.isTarget[source.index] && f.possible.extend(f.Delay).overlaps(commit)
-		}
-		return false
+		return f.Action == history.ActionKill && f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(commit) || f.delaysWrites(source, commit)
 	})
+}
+
+// delaysWrites reports whether f is a pause or a disk fault of source during commit.
+func (f *fault) delaysWrites(source *router, commit interval) bool {
+	isDelay := f.Action == history.ActionPause || f.Action == history.ActionSlowDisk || f.Action == history.ActionFullDisk
+	return isDelay && f.isTarget[source.index] && f.possible.extend(f.Delay).overlaps(commit)
 }
 
 // erasesDisk reports whether the kill f replaces or damages a reflector's disk.

@@ -199,7 +199,7 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 			continue
 		}
 		isOverdue := func(networks *view, _ bool) bool {
-			return current.reaches(networks.failover.getNetwork(record.Time), c.router)
+			return current.reaches(networks.failover.getNetwork(record.Time), c.router) && !c.isOwnLastKnownPath(networks, current, record.Time)
 		}
 		if isOverdue(c.due, true) {
 			c.addViolation(report.LateWithdrawals, c.newLinkFinding(record.Time, target), "sent %s to the failed attachment %s",
@@ -208,6 +208,15 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 		}
 		c.countDelay(report.LateWithdrawals, interval{record.Time, record.Time + 1}, isOverdue)
 	}
+}
+
+// isOwnLastKnownPath reports whether failed is a blackhole on a link of the checked switch, which has had no reflector from the deadline
+// until at. The link may as well be slow, and promise 5, which outranks promise 2, then requires the switch to send on it.
+func (c *routerCheck) isOwnLastKnownPath(networks *view, failed *failure, at fabric.Instant) bool {
+	return failed.owner == c.router && failed.fault.Action == history.ActionLinkBlackhole &&
+		networks.failover.findFirst(interval{failed.getOverdueInterval().start, at + 1}, func(state *network, _ fabric.Instant) bool {
+			return state.hasSession(c.router)
+		}) == fabric.Never
 }
 
 func (c *checker) reportFailures(results *findings, output *report.Report) {

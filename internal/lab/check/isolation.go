@@ -140,6 +140,9 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				if arrivedAt <= record.Time && record.Time < current.start {
 					continue
 				}
+				if record.Flag != 0 && current.start > record.Time && c.mayBeEarlierWithdrawal(record, reflector, entries[:first+index+1]) {
+					continue
+				}
 				// An old disk's location is the earliest, so it can replace no other in a served table.
 				isReplacement := index > 0 && current.start > current.period.start && entries[first+index-1].rack != fabric.NoRack
 				if firstAt = min(firstAt, arrivedAt); current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
@@ -149,7 +152,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				break
 			}
 		}
-		at, recoveringAt = min(at, c.findFirstVisit(logged, record)), min(recoveringAt, findUnservedChange(logged, location, record.Time))
+		at, recoveringAt = min(at, c.findFirstVisit(logged, record)), min(recoveringAt, c.findUnservedChange(reflector, location, record.Time))
 	}
 	if at <= record.Time || at >= reloadedAt || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
@@ -182,15 +185,34 @@ func (c *routerCheck) findFirstVisit(logged []entry, record *routeRecord) fabric
 	return fabric.Never
 }
 
-// findUnservedChange returns when the logged entries of a reflector first change to location after sentAt, before
-// their process serves, or Never.
-func findUnservedChange(logged []entry, location fabric.RackID, sentAt fabric.Instant) fabric.Instant {
-	for _, current := range logged {
-		if current.cause == causeChange && current.rack == location && sentAt < current.start && current.start < current.period.completeAt {
-			return current.start
+// findUnservedChange returns when reflector first logs location after sentAt while it does not serve, or Never.
+func (c *routerCheck) findUnservedChange(reflector *router, location fabric.RackID, sentAt fabric.Instant) fabric.Instant {
+	for _, period := range reflector.getTable().imports[c.vm.segment.index] {
+		for _, logged := range period.findChanges(c.vmIndex, c.vm, nil) {
+			if logged.isDeferred && logged.rack == location && logged.loggedAt > sentAt {
+				return logged.loggedAt
+			}
 		}
 	}
 	return fabric.Never
+}
+
+// mayBeEarlierWithdrawal reports whether the last of entries, a removal at reflector, ends a stay before that of record, which
+// a connected switch has withdrawn since the reflector's previous removal.
+func (c *routerCheck) mayBeEarlierWithdrawal(record *routeRecord, reflector *router, entries []entry) bool {
+	last := len(entries) - 1
+	earliest := c.findEarliestStay(reflector, entries[last].start-1)
+	held := c.vm.stays[earliest]
+	if entries[last-1].rack != held.rack || held.rack == fabric.NoRack || held.rack == record.Rack {
+		return false
+	}
+	span := interval{held.start, record.Time}
+	for index := 1; index < last; index++ {
+		if entries[index].cause == causeChange && entries[index].rack == fabric.NoRack {
+			span.start = max(span.start, entries[index].start)
+		}
+	}
+	return c.hasAdvertisement(record, held.rack, span)
 }
 
 // findReload returns the first start of reflector after sentAt with a kept disk that was written before sentAt
@@ -203,12 +225,29 @@ func (c *routerCheck) findReload(reflector *router, entries []entry, sentAt fabr
 	}
 	killed := entries[kill-1].getIncarnation()
 	// The last changes before the kill need not have been committed.
-	stored := entries[findEntry(entries, max(entries[kill].start.Add(-c.getCommitDelay()), 0)):kill]
+	committedAt := entries[kill].start.Add(-c.getCommitDelay())
+	if loaded := entries[min(kill+2, len(entries)-1)]; loaded.cause == causeChange && loaded.rack == location {
+		committedAt = c.findLastCommit(reflector, entries[kill].start)
+	}
+	stored := entries[findEntry(entries, max(committedAt, 0)):kill]
 	if slices.ContainsFunc(stored, func(held entry) bool { return held.period != nil && held.rack == location && held.start <= sentAt }) &&
 		!c.hasLostTable(reflector, killed, entries[kill+1].getIncarnation()) {
 		return reflector.incarnations[killed+1].start
 	}
 	return fabric.Never
+}
+
+// findLastCommit returns the latest instant before killedAt whose table reflector has certainly written to its disk.
+func (c *checker) findLastCommit(reflector *router, killedAt fabric.Instant) fabric.Instant {
+	commit := interval{killedAt.Add(-c.getCommitDelay()), killedAt}
+	for {
+		index := slices.IndexFunc(c.faults, func(f *fault) bool { return f.delaysWrites(reflector, commit) && f.possible.start < commit.end })
+		if index < 0 {
+			return commit.start
+		}
+		blockedAt := c.faults[index].possible.start
+		commit = interval{blockedAt.Add(-c.getCommitDelay()), blockedAt}
+	}
 }
 
 // hasOldDiskStart reports whether a reflector started with the disk from before the load during span.

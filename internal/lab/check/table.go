@@ -179,6 +179,12 @@ func (p *tableParser) parseAddress(record *history.Record) {
 		}
 		return
 	}
+	// A drop that the log has before this change, with the same time, was decided by the previous entry.
+	for position := len(p.table.packetRecords) - 1; position >= 0 && p.table.packetRecords[position].Time >= record.Time-1; position-- {
+		if earlier := &p.table.packetRecords[position]; earlier.Kind == history.KindDrop && earlier.Key == record.Key {
+			earlier.Time = record.Time - 1
+		}
+	}
 	at, segment := p.getEffectiveTime(record.Time), p.vms[index].segment
 	if record.Rack == fabric.NoRack && p.table.findOpenPeriod(segment) == nil {
 		return

@@ -1,0 +1,108 @@
+package check
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/lab/report"
+	"bilvane.example/evpn/internal/node"
+)
+
+// The cases in this file fix which stay, route or log record the checker attributes a table change to.
+
+func (s *script) setServing(at milliseconds, target fabric.RouterID, isServing bool) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, isServing) })
+}
+
+// sendOnFailedLink fails switch 3's own link at 2 s, and makes it send there at 3 s. It is cut off from isolatedAt.
+func (s *script) sendOnFailedLink(action string, isolatedAt milliseconds) {
+	s.isolate(isolatedAt, 5000, switch3)
+	s.failLink(2000, 4000, rack2Link3)
+	s.run.Faults[1].Action = action
+	s.setNextHop(2020, allSwitches, rack2Link3, false)
+	frame := s.send(3000, 2)
+	s.addStep(3001, list(switch3), func(n *fakeNode, now fabric.Instant) { n.ObserveUnicast(now, frame, 2, switch3) })
+}
+
+var attributionCases = []violationCase{
+	{"reflector that has stopped serving gets a missing address late", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.partition(0, 12000, "control", list(reflector1), nil)
+		s.restartWithLoss(1000, reflector1, "empty")
+		s.setServing(12100, reflector1, false)
+		s.setAddress(choose[milliseconds](isBroken, 13100, 12900), list(reflector1), vmInRack2, 2)
+		s.setServing(15000, reflector1, true)
+	}},
+	{"old disk's location in the switch's rack has not been replaced", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
+		s.truth.VMs[otherTenantVM].IsManaged = false
+		s.moveVM(100, otherTenantVM, 1)
+		s.setAddress(110, list(switch5, reflector1, reflector2), otherTenantVM, 1)
+		s.setAddress(110, importers[:2], otherTenantVM, 1)
+		for _, id := range importers[:2] {
+			s.addStep(110, list(id), func(n *fakeNode, now fabric.Instant) { n.ObserveSegment(now, otherVNI, node.SegmentComplete) })
+		}
+		s.moveVM(1990, otherTenantVM, 3)
+		s.setAddress(1995, list(switch5), otherTenantVM, 3)
+		s.restartWithOldDisk(2000, reflector1)
+		s.setAddress(2250, choose(isBroken, nil, list(reflector1)), otherTenantVM, 1)
+		s.restart(2050, switch5, nil)
+		s.setAddress(2400, list(switch5, switch1, switch2, reflector1, reflector2), otherTenantVM, 3)
+		s.addStep(2400, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveSegment(now, otherVNI, node.SegmentComplete) })
+	}},
+	{"lagging reflector has applied the withdrawal of an earlier stay before", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, fabric.NoRack)
+		s.advertise(105, switch1, managedVM, 1, true)
+		s.setAddress(110, choose(isBroken, holders, exclude(holders, reflector1)), managedVM, fabric.NoRack)
+		s.moveVM(500, managedVM, 2)
+		s.setAddress(510, choose(isBroken, holders, exclude(holders, reflector1)), managedVM, 2)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, fabric.NoRack)
+		s.advertise(2010, switch3, managedVM, 2, true)
+		s.setAddress(3000, list(reflector1), managedVM, fabric.NoRack)
+		s.setAddress(3001, choose(isBroken, nil, list(reflector1)), managedVM, 2)
+		s.advertise(4100, switch4, managedVM, 2, true)
+		s.setAddress(4110, holders, managedVM, fabric.NoRack)
+	}},
+	{"disk with the location of an isolated route has had no fault", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.addFault(200, 3500, history.Fault{Action: history.ActionFullDisk, Nodes: list(choose(isBroken, reflector2, reflector1))})
+		s.moveVM(300, managedVM, 1)
+		s.setAddress(310, holders, managedVM, 1)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.restart(3000, reflector1, map[int]fabric.RackID{managedVM: 2})
+		s.advertise(4005, switch4, managedVM, 2, false)
+		s.setAddress(4010, holders, managedVM, 2)
+	}},
+	{"route passes a one-way partition into a reflector that has stopped serving", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.moveVM(200, managedVM, 1)
+		s.setAddress(210, holders, managedVM, 1)
+		s.setServing(1000, reflector1, false)
+		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: true})
+		s.moveVM(1140, managedVM, 2)
+		s.advertise(1150, switch3, managedVM, 2, false)
+		s.setAddress(choose[milliseconds](isBroken, 4005, 1151), list(reflector1), managedVM, 2)
+		s.setAddress(4010, exclude(holders, reflector1), managedVM, 2)
+		s.moveVM(4100, managedVM, 1)
+		s.setAddress(4110, holders, managedVM, 1)
+		s.setServing(4500, reflector1, true)
+	}},
+	{"cut-off switch sends on its own link without carrier", report.LateWithdrawals, "", func(s *script, isBroken bool) {
+		s.sendOnFailedLink(choose(isBroken, history.ActionLinkDown, history.ActionLinkBlackhole), 1000)
+	}},
+	{"switch sends on its own link, whose deadline passed before the isolation", report.LateWithdrawals, "", func(s *script, isBroken bool) {
+		s.sendOnFailedLink(history.ActionLinkBlackhole, choose[milliseconds](isBroken, 2520, 2500))
+	}},
+	{"drop follows a table change of the same instant", report.IsolatedDrops, "", func(s *script, isBroken bool) {
+		s.isolate(1900, 4000, switch1)
+		s.moveVM(1800, vmInRack2, 1)
+		s.setAddress(1810, holders, vmInRack2, 1)
+		s.moveVM(1890, vmInRack2, 2)
+		s.setAddress(1895, exclude(holders, switch1), vmInRack2, 2)
+		s.setAddress(2001, choose(isBroken, list(switch1), nil), vmInRack2, 2)
+		s.dropPacket(switch1, node.DropSplitHorizon)
+		s.setAddress(2001, choose(isBroken, nil, list(switch1)), vmInRack2, 2)
+	}},
+}
