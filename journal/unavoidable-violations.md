@@ -14,22 +14,6 @@ Item 1 needs 3 s without a chain, and the 10 ms interrupt that. If the node send
 A probe every 50 ms sees 1 in 5 such heals, and none that is shorter than a round trip. Faster probes only move the limit. A node that never skips a source is never wrong,
 but then one dead switch keeps every restarted reflector from serving.
 
-## A cut-off switch with a bad link
-
-`dense` seed 20756: a switch without reflectors has one path to a VM, its own link, which loses 75% of its frames. Seed 20430 has a round trip of about 0.9 s instead. The switch drops the packet: `isolated_drops`.
-
-Take a run in which that link is a blackhole. From 500 ms after the detection, a packet sent into it is `late_withdrawals`. In the first run all replies of that time may be lost or still on their way,
-so the inputs are the same, and a drop is the violation.
-
-| option | `isolated_drops` on its own link | `late_withdrawals` |
-|---|---|---|
-| drop once BFD has been down for 250 ms | 2 of 1,500 `paths` seeds | rare |
-| send on any link with carrier | 0 of 600 `paths` seeds, 0 of 600 `dense` | 153 of 600 `dense` seeds |
-| send while the rack has heard the switch in the last 500 ms (chosen) | 0 of 1,500 `paths` seeds, 2 of 1,500 `dense` | rare |
-
-Promise 5 outranks promise 2, which favors the second option: a packet that has no other path loses nothing in a blackhole. But the checker of 83e89df applies the deadline to a switch's
-own link even while it is cut off, and the second option would need that rule removed.
-
 ## A new copy behind a lagging stream
 
 `saturation` seed 447: every node restarts with an empty disk, so every copy is lost. Reflector 1 serves, and takes a new route for an address. Reflector 0 serves 170 ms later without it,
@@ -40,6 +24,23 @@ The reflector serves in both, and is wrong in one. More markers do not help, bec
 
 The proof assumes that the other reflector may take a route meanwhile. A design in which it takes none until every connected reflector serves avoids the case, but then one slow reflector stops all moves,
 which is the defect that markers were introduced to remove.
+
+## Decided by rank: a cut-off switch with a bad link
+
+`dense` seed 20756: a switch without reflectors has one path to a VM, its own link, which loses 75% of its frames. Seed 20430 has a round trip of about 0.9 s instead. If the switch drops the packet, that is `isolated_drops`.
+
+Take a run in which that link is a blackhole. From 500 ms after the detection, a packet sent into it was `late_withdrawals`. In the first run all replies of that time may be lost or still on their way,
+so the inputs are the same, and a drop is the violation.
+
+| option | `isolated_drops` on its own link | `late_withdrawals` |
+|---|---|---|
+| drop once BFD has been down for 250 ms | 2 of 1,500 `paths` seeds | rare |
+| send on any link with carrier | 0 of 600 `paths` seeds, 0 of 600 `dense` | 153 of 600 `dense` seeds |
+| send while the rack has heard the switch in the last 500 ms | 0 of 1,500 `paths` seeds, 2 of 1,500 `dense`, 5 of 60 with a delay of 596 ms | rare |
+| send on a link with carrier that has been a next hop since the last exchange with a reflector (chosen) | 0 of 500 `paths` seeds, 0 of those 60 | none, by the rule below |
+
+Promise 5 outranks promise 2, and no chain of reflectors joins a cut-off switch to anything. So the send is right, and counting it was an error of the checker, which 83e89df had too.
+The checker still counts it if the link has no carrier, or if the switch has had a reflector since the deadline. The link must stop being a next hop in any case.
 
 ## Not in this list
 

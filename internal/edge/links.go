@@ -26,8 +26,6 @@ type link struct {
 	holdover      holdover
 	floodLease    floodLease
 	flappingSince fabric.Instant
-	// heardByRackAt is the arrival of the last BFD packet in which the rack heard this switch.
-	heardByRackAt fabric.Instant
 	hasCarrier    bool
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment

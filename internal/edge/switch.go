@@ -180,9 +180,6 @@ func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *b
 	if l := s.findLink(control.MyDiscriminator.GetRack()); l == nil || l.Address != from {
 		s.drops[node.DropUnknownSource]++
 	} else if l.hasCarrier {
-		if control.State >= bfd.Init {
-			l.heardByRackAt = now
-		}
 		s.applyTransition(now, l, l.bfd.Receive(now, control))
 	}
 }

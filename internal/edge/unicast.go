@@ -189,10 +189,12 @@ func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason 
 			return
 		}
 	}
-	if l := s.findLink(p.Rack); !s.isOnline && l != nil && l.hasCarrier && now.Sub(l.heardByRackAt) < maxHoldTime {
+	if l := s.findLink(p.Rack); !s.isOnline && l != nil && l.hasCarrier {
 		// A long delay fails BFD too, but the link still delivers.
-		s.forwardToMember(now, l.rack, p, s.topology.self)
-		return
+		if own := l.rack.findMember(s.topology.self); own != nil && s.isLastKnownPath(own) {
+			s.forwardToMember(now, l.rack, p, own.remote)
+			return
+		}
 	}
 	s.dropUnicast(now, p, reason)
 }
