@@ -137,10 +137,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				(!needsChange || current.cause == causeChange && current.start > current.period.start || current.start <= record.Time) {
 				// A recovering reflector accepts and relays routes before its table takes effect.
 				arrivedAt := current.findArrival(c.vmIndex, c.vm)
-				if arrivedAt <= record.Time && record.Time < current.start {
-					continue
-				}
-				if record.Flag != 0 && current.start > record.Time && c.mayBeEarlierWithdrawal(record, reflector, entries[:first+index+1]) {
+				if record.Time < current.start && (arrivedAt <= record.Time || c.mayBeEarlierWithdrawal(record, reflector, entries[:first+index+1])) {
 					continue
 				}
 				// An old disk's location is the earliest, so it can replace no other in a served table.
@@ -197,9 +194,12 @@ func (c *routerCheck) findUnservedChange(reflector *router, location fabric.Rack
 	return fabric.Never
 }
 
-// mayBeEarlierWithdrawal reports whether the last of entries, a removal at reflector, ends a stay before that of record, which
+// mayBeEarlierWithdrawal reports whether the last of entries is a removal at reflector that ends a stay before that of record, which
 // a connected switch has withdrawn since the reflector's previous removal.
 func (c *routerCheck) mayBeEarlierWithdrawal(record *routeRecord, reflector *router, entries []entry) bool {
+	if record.Flag == 0 {
+		return false
+	}
 	last := len(entries) - 1
 	earliest := c.findEarliestStay(reflector, entries[last].start-1)
 	held := c.vm.stays[earliest]
