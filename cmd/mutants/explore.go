@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os/exec"
 	"regexp"
 	"strings"
 )
@@ -12,15 +11,15 @@ import (
 var counterexamplePattern = regexp.MustCompile(`\.go:\d+: (.*, after \d+ steps):`)
 
 // exploreMutant reports whether the test m.Explore finds a counterexample. The unchanged program passes each.
-func exploreMutant(ctx context.Context, m *mutant, overlayPath string) (isCaught bool, err error) {
+func (r *runner) exploreMutant(ctx context.Context, m *mutant, overlayPath string) (isCaught bool, err error) {
 	pattern := "^" + strings.ReplaceAll(m.Explore, "/", "$/^") + "$"
-	output, err := exec.CommandContext(ctx, "go", "test", "-overlay="+overlayPath, "-vet=off", "-count=1", "-v", "./internal/explore", "-run", pattern, "-large").CombinedOutput()
+	output, errorOutput, err := r.runLimited(ctx, "go", "test", "-overlay="+overlayPath, "-vet=off", "-count=1", "-v", "./internal/explore", "-run", pattern, "-large")
 	if match := counterexamplePattern.FindSubmatch(output); match != nil {
 		fmt.Printf("%-8s %-44s %s: %s\n", "caught", m.Name, m.Explore, match[1])
 		return true, nil
 	}
 	if err != nil {
-		return false, fmt.Errorf("mutant %s: %w\n%s", m.Name, err, output)
+		return false, fmt.Errorf("mutant %s: %w\n%s%s", m.Name, err, output, errorOutput)
 	}
 	if !strings.Contains(string(output), "--- PASS: "+m.Explore+" ") {
 		return false, fmt.Errorf("mutant %s: internal/explore has no test %s", m.Name, m.Explore)

@@ -35,6 +35,7 @@ type runner struct {
 	firstSeed, maxSeedCount uint64
 	workerCount             int
 	batchTimeout            time.Duration
+	memoryLimitMiB          uint64
 	directory               string
 	// originalFailures caches the results of the unchanged program, by its arguments.
 	originalFailures map[string]failedSeeds
@@ -49,6 +50,7 @@ func main() {
 	flag.Uint64Var(&r.maxSeedCount, "count", 6400, "the most seeds per mutant")
 	flag.IntVar(&r.workerCount, "jobs", runtime.GOMAXPROCS(0), "number of parallel runs")
 	flag.DurationVar(&r.batchTimeout, "timeout", 20*time.Minute, "the longest time of one batch of seeds, in case a mutant never terminates")
+	flag.Uint64Var(&r.memoryLimitMiB, "memory", 8192, "the most memory of one process in MiB, in case a mutant allocates without end")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := r.runMutants(ctx, flag.Args())
@@ -83,7 +85,9 @@ func (r *runner) runMutants(ctx context.Context, names []string) (err error) {
 	caughtCount := 0
 	for index := range mutants {
 		isCaught, err := r.runMutant(ctx, &mutants[index])
-		if err != nil {
+		if errors.Is(err, errOutOfMemory) {
+			fmt.Printf("%-8s %-44s %v\n", "ABORTED", mutants[index].Name, err)
+		} else if err != nil {
 			return err
 		}
 		if isCaught {
@@ -102,7 +106,7 @@ func (r *runner) runMutant(ctx context.Context, m *mutant) (isCaught bool, err e
 		return false, err
 	}
 	if m.Explore != "" {
-		return exploreMutant(ctx, m, overlayPath)
+		return r.exploreMutant(ctx, m, overlayPath)
 	}
 	if err := r.buildProgram(ctx, "mutant", overlayPath); err != nil {
 		return false, fmt.Errorf("mutant %s: %w", m.Name, err)
@@ -155,13 +159,13 @@ func (r *runner) simulateBatch(ctx context.Context, name string, arguments []str
 	arguments = append([]string{"lab", "sim", "--json", "--jobs", strconv.Itoa(r.workerCount)}, arguments...)
 	ctx, cancel := context.WithTimeout(ctx, r.batchTimeout)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, filepath.Join(r.directory, name), arguments...).Output()
+	output, errorOutput, err := r.runLimited(ctx, filepath.Join(r.directory, name), arguments...)
 	if ctx.Err() != nil {
 		return nil, fmt.Errorf("%s %v, with -timeout %v: %w", name, arguments, r.batchTimeout, ctx.Err())
 	}
 	// Exit status 1 means that a seed failed.
 	if exit, isExit := errors.AsType[*exec.ExitError](err); isExit && exit.ExitCode() != 1 {
-		return nil, fmt.Errorf("%s %v: %w\n%s", name, arguments, err, exit.Stderr)
+		return nil, fmt.Errorf("%s %v: %w\n%s", name, arguments, err, errorOutput)
 	} else if err != nil && !isExit {
 		return nil, err
 	}
