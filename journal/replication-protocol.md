@@ -39,7 +39,7 @@ This costs time, and the cost is large. A switch that starts while one of its re
 missed a deadline in 20 of 204 seeds, against 2 of 100 at 83e89df under its looser checker, and the slowest move took 21.8 s. Three relaxations were thought through and not built:
 
 - Keeping the answer of a reflector that then fails. It may have received a record from a target that had not answered and has since restarted.
-- Skipping a stopped reflector at once if every node of its last Adjacency is flushed by another. That is sound, and would remove about half of the late joins of the default distribution.
+- Skipping a stopped reflector at once if every node of its last Adjacency is flushed by another. That seems sound, and would help only when no switch has failed too.
 - Skipping a switch whose connection was reset. A one-way partition delivers the reset too. An ICMP error would be proof, but neither the driver nor the lab reports it.
 
 ## The lease

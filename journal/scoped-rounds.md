@@ -26,7 +26,7 @@ In the simulator, with a window of 131 records to make the table slow, 36 switch
 
 ## What limits it
 
-A scoped round still needs every reflector to merge its switches' records of the scope, so one slow machine delays all joins. The first round has the backlog of the whole outage, about a third of the table.
+A scoped round still needs every reflector to merge its switches' records of the scope, so one slow machine delays all joins. The first round has the backlog of the whole outage.
 A reflector could forward its switches' digests instead, which the requester has almost always merged already. That was not built.
 
 Not built either: starting the machine while the store loads, which takes 0.5 to 2 s; keeping sessions through a pause of more than 2 s; and lookups or a checkpoint for a starting switch.

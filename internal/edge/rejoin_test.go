@@ -72,3 +72,19 @@ func TestReturnedRouteGetsItsVerdictDuringTheJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameWaitsForTheJoin(t *testing.T) {
+	f, destination := newConvergedFixture(t), remoteAddress
+	destination.VNI++
+	frame := packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: destination.VNI, Frame: newFrame(localMAC, remoteMAC)}
+	f.reflector.OnMessage = nil
+	f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &frame))
+	if status := f.edge.GetStatus(f.Now); status.HeldCount != 1 {
+		t.Fatalf("%d frames are held during the join, expected 1", status.HeldCount)
+	}
+	f.RunFor(f.edge.config.BFDInterval)
+	f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{destination}}, &wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: destination.VNI}}})
+	if status := f.edge.GetStatus(f.Now); status.HeldCount != 0 || status.Counters.Tunneled != 1 {
+		t.Errorf("after the join %d frames are held and %d were tunneled, expected 0 and 1", status.HeldCount, status.Counters.Tunneled)
+	}
+}
