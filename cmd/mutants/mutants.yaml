@@ -176,6 +176,11 @@
   old: "st.index, st.eagerIndex, st.offeredCount = s.log.count, s.log.count, 0"
   new: "st.index, st.eagerIndex = s.log.count, s.log.count"
   explore: TestSmall/overflow
+- name: receipt-covers-later-changes
+  file: internal/replica/server_relays.go
+  old: " && entry.serial.number < receipt.End"
+  new: ""
+  explore: TestSmall/receipts
 - name: unlogged-change-is-not-offered
   file: internal/replica/server_merge.go
   old: "s.unlogged.count++"

@@ -130,6 +130,9 @@ func (c *processCache) startProcess(self nodeIndex, start input) *process {
 	if c.configuration.HasMinimalBounds {
 		parameters.LogSize, parameters.ProgressSpacing, parameters.MaxPendingCount, parameters.ExclusivePullCount = 1, 1, 0, 0
 	}
+	if c.configuration.AsksForReceipts {
+		parameters.MaxUnaskedRelayCount = 0
+	}
 	if seed := uint64(start.startCount); self.isReflector() {
 		p.role = newReflectorHost(p, seed, c.disks.values[start.id])
 	} else {

@@ -41,6 +41,8 @@ type Configuration struct {
 	IncrementsSequence bool
 	// HasMinimalBounds sets a log of one change, no pending changes, and exclusive pulls.
 	HasMinimalBounds bool
+	// AsksForReceipts makes every relay wait for the peer's receipts.
+	AsksForReceipts bool
 	// AreCreationsUnlogged exceeds the rates of logged creations.
 	AreCreationsUnlogged bool
 

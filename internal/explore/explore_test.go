@@ -80,6 +80,7 @@ func TestSmall(t *testing.T) {
 		"chain":             {Sessions: threeInLine, Bounds: Bounds{Partitions: 1, ReflectorCrashes: 1}},
 		"collection":        {Sessions: oneReflector, Bounds: Bounds{Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}},
 		"leave":             {Sessions: twoInPart, Bounds: Bounds{Events: 4, Moves: 2, Joins: 1, Leaves: 1, Partitions: 1, Pauses: 1}, ImportsOnDemand: true},
+		"receipts":          {Sessions: threeInLine, Bounds: Bounds{Events: 3, Moves: 2, Partitions: 1, ReflectorCrashes: 1}, AsksForReceipts: true},
 		"overflow": {
 			Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 2, Deletions: 1, Pauses: 1, Resets: 1, ReflectorCrashes: 1},
 			HasMinimalBounds: true, AreCreationsUnlogged: true,

@@ -124,7 +124,7 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 		if isEager && !p.isClosed {
 			unsentCount = p.replica.CountUnsent()
 		}
-		hasMoves, hasUrgent := unsentCount > 0 || p.needsRelays && p.replica.HasRelays(), isEager && q.isUrgent
+		hasMoves, hasUrgent := unsentCount > 0 || p.neighbor != nil && p.replica.HasUrgentRelays(), isEager && q.isUrgent
 		switch {
 		case p.isClosed || !hasMoves && !hasUrgent && now < r.getLazyAt(p):
 		case (hasUrgent && !isUrgentDue || !hasUrgent && hasMoves) && !isMoveDue && unsentCount < maxUnsentCount:
@@ -186,7 +186,7 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	q.attachments, q.isUrgent = nil, false
 	// Relayed changes that are half due save a write of their own.
 	isLazyDue := now >= q.lazyAt || p.neighbor != nil && now >= q.lazyAt.Add(-r.parameters.RelayInterval/2)
-	if p.replica.SendChanges(now, isLazyDue || p.needsRelays, p.neighbor == nil && !p.isActive); isLazyDue {
+	if p.replica.SendChanges(now, isLazyDue, p.neighbor == nil && !p.isActive); isLazyDue {
 		if q.lazyAt = now.Add(r.parameters.LazyInterval); p.neighbor != nil {
 			q.lazyAt = now.Add(r.parameters.RelayInterval)
 		}

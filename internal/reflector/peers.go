@@ -65,8 +65,6 @@ type peer struct {
 	neighbor  *neighbor
 	status    wire.Status
 	hasStatus bool
-	// needsRelays means that some reflector of the component has no session with this one.
-	needsRelays bool
 	// confirmedAt is the reflector's last BarrierAck.
 	confirmedAt fabric.Instant
 

@@ -136,7 +136,7 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	}
 	t.isStale, t.isPartial = false, edgeCount < len(component)*(len(component)-1)
 	for _, p := range r.mesh {
-		p.needsRelays = t.isPartial && slices.ContainsFunc(component, func(id fabric.RouterID) bool { return id != p.id && id != t.self && !t.hears(id, p.id) })
+		p.replica.NeedsRelays = !p.isClosed && t.isPartial && slices.ContainsFunc(component, func(id fabric.RouterID) bool { return id != p.id && id != t.self && !t.hears(id, p.id) })
 	}
 	if reachable := t.listReachable(); !slices.Equal(reachable, t.reachable) {
 		t.reachable = reachable

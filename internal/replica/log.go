@@ -26,6 +26,8 @@ type change struct {
 	binding *fabric.Binding
 	// origin is the reflector that sent the change, or nil.
 	origin *Peer
+	// serial is from origin, or from this reflector without one.
+	serial serial
 	// ordinal is that of the tenant segment.
 	ordinal uint32
 	// isMeshOnly means that switches get an Offer instead.

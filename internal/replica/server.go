@@ -61,9 +61,11 @@ type Server struct {
 	// reflectors is the part of peers that is in the mesh.
 	peers, reflectors []*Peer
 	log               changeLog
-	unlogged          unloggedChanges
-	applied           table.RecentFilter
-	retention         retention
+	// ownCount is the number of the next changed address that the log has from no other reflector.
+	ownCount  uint64
+	unlogged  unloggedChanges
+	applied   table.RecentFilter
+	retention retention
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
 	// isReadinessDue means that some switch may have an outdated Readiness.
@@ -72,7 +74,8 @@ type Server struct {
 	hasWaitingJoins bool
 	urgent          []*Table
 	chunk           chunk
-	output          wire.Addresses
+	output          changeBatch
+	receipts        wire.Receipts
 }
 
 type serverSegment struct {

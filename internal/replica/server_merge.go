@@ -86,6 +86,10 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 			return false
 		}
 	}
+	if added.origin == nil && added.binding == nil {
+		added.serial = serial{s.incarnation, s.ownCount}
+		s.ownCount++
+	}
 	added.appliedAt = s.host.ReadClock(now)
 	s.log.add(segment, added, s.config.Parameters.LogSize)
 	return true
@@ -93,10 +97,10 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 
 // MergeAddress applies a record that this reflector originates.
 func (s *Server) MergeAddress(now fabric.Instant, record *fabric.Address) {
-	s.mergeAddress(now, s.getOrCreate(record.VNI), record, nil, false)
+	s.mergeAddress(now, s.getOrCreate(record.VNI), record, nil, serial{}, false)
 }
 
-func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record *fabric.Address, origin *Peer, isBulk bool) {
+func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record *fabric.Address, origin *Peer, number serial, isBulk bool) {
 	if record.IsCollectable(s.retention.floor) {
 		// It may withdraw a record that other replicas hold too, so it must outlive the next collection.
 		if current, _ := segment.Get(record.MAC); current.Location() != fabric.NoRack {
@@ -110,7 +114,7 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 	}
 	s.host.RecordAddress(now, &segment.Segment, record, previous)
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
-	if s.recordChange(now, segment, change{address: *record, origin: origin, digestDelta: segment.GetDigest() - digest}, record.Rack, isNew, isBulk) {
+	if s.recordChange(now, segment, change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest}, record.Rack, isNew, isBulk) {
 		s.applied.Add(now, record)
 	}
 }
@@ -124,7 +128,8 @@ func (p *Peer) getOrigin() *Peer {
 
 func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 	s, records, isRoute := p.server, message.Records, !p.isReflector && !message.IsBulk
-	if p.isReflector && !message.IsBulk {
+	first := p.takeSerials(message)
+	if p.isReflector && !message.IsBulk && first.incarnation == 0 {
 		records = s.applied.DeleteRepeats(records)
 	}
 	var segment *serverSegment
@@ -146,10 +151,10 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			s.recordRoute(now, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
-			if s.mergeAddress(now, segment, record, p.getOrigin(), message.IsBulk); isRoute {
+			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, message.IsBulk); isRoute {
 				p.recordRouteSource(now, record.Rack)
 			}
-		} else if !record.IsWithdrawn() {
+		} else if p.merged.First = p.merged.End; !record.IsWithdrawn() {
 			p.hasDropped, s.hasRequests = true, true
 		}
 	}

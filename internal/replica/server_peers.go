@@ -25,7 +25,10 @@ type Peer struct {
 	// Racks and ImportsAll select the changes that a switch gets without a subscription.
 	Racks      table.RackSet
 	ImportsAll bool
+	// NeedsRelays means that a reflector has no session with some origin of changes, so its relays do not wait.
+	NeedsRelays bool
 
+	id          fabric.RouterID
 	server      *Server
 	source      *readiness.Source
 	isReflector bool
@@ -34,6 +37,8 @@ type Peer struct {
 	// storedAt and hasHeardSwitches are from a reflector's last Progress.
 	storedAt         fabric.Timestamp
 	hasHeardSwitches bool
+	// merged is the latest run of a reflector's numbered changes that this table has merged.
+	merged wire.Receipt
 	peerSession
 }
 
@@ -42,6 +47,7 @@ type peerSession struct {
 	session       Session
 	subscriptions bitSet
 	stream        stream
+	relays        relays
 	// readiness is the last one sent to a switch.
 	readiness wire.Readiness
 	// copyEpochCount counts the values of readiness.CopyEpoch.
@@ -71,7 +77,7 @@ func (set bitSet) remove(index uint32) {
 
 // AddPeer adds a peer without a session.
 func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector bool) *Peer {
-	p := &Peer{link: link{isCopySource: !isReflector}, server: s, isReflector: isReflector}
+	p := &Peer{link: link{isCopySource: !isReflector}, id: id, server: s, isReflector: isReflector}
 	p.owner, p.parameters, p.source = p, s.config.Parameters, s.Tracker.AddSource(now, id, isReflector, p)
 	if s.peers = append(s.peers, p); isReflector {
 		s.reflectors = append(s.reflectors, p)
@@ -101,7 +107,7 @@ func (p *Peer) CloseSession(now fabric.Instant) {
 		// A switch offers again in its next session.
 		p.pulls, p.queue, p.urgentQueue = nil, nil, nil
 	}
-	p.peerSession, p.Racks, p.server.hasRequests = peerSession{}, table.RackSet{}, true
+	p.peerSession, p.Racks, p.NeedsRelays, p.server.hasRequests = peerSession{}, table.RackSet{}, false, true
 	p.server.Tracker.CloseSession(now, p.source)
 }
 
@@ -158,7 +164,8 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 		return true, nil
 	case *wire.Introduction:
 		return true, p.receiveIntroduction(now, message)
-	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck:
+	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
+		*wire.Numbering, *wire.ReceiptRequest, *wire.Receipts:
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -172,6 +179,14 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Addresses:
 		p.receiveAddresses(now, message)
+	case *wire.Numbering:
+		if p.isReflector {
+			p.receiveNumbering(message)
+		}
+	case *wire.ReceiptRequest:
+		p.relays.isOwed = p.isReflector
+	case *wire.Receipts:
+		p.receiveReceipts(message)
 	case *wire.Bindings:
 		p.receiveBindings(now, message)
 	case *wire.Subscribe:

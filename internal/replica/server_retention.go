@@ -94,6 +94,7 @@ func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
 		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return isOldBinding(record, floor) }))
 	}
 	for _, p := range s.peers {
+		p.merged = wire.Receipt{}
 		p.cursor, p.pulls, p.queue, p.urgentQueue = wire.Cursor{}, nil, nil, nil
 	}
 	s.incarnation, s.log.first = s.incarnation+2, s.log.count

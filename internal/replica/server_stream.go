@@ -64,8 +64,10 @@ func (p *Peer) CountUnsent() int {
 	return int(log.count - st.eagerIndex)
 }
 
-// HasRelays reports whether a reflector may be owed a change from another one.
-func (p *Peer) HasRelays() bool { return p.isIntroduced && p.stream.index < p.server.log.count }
+// HasUrgentRelays reports whether a reflector may be owed a change from another one that it has no session with.
+func (p *Peer) HasUrgentRelays() bool {
+	return p.NeedsRelays && p.isIntroduced && p.stream.index < p.server.log.count
+}
 
 // IsStreamCurrent reports whether no Offer is owed, and no request is unanswered.
 func (p *Peer) IsStreamCurrent() bool {
@@ -78,13 +80,14 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	if !p.isIntroduced {
 		return
 	}
-	if !isLazyDue && p.isReflector {
-		p.sendLog(false)
+	s, st := p.server, &p.stream
+	p.answerReceiptRequest()
+	if p.validateCursor(); !isLazyDue && p.isReflector && !p.NeedsRelays {
+		p.sendEagerChanges()
 		return
 	}
-	s, st := p.server, &p.stream
-	if p.validateCursor(); st.offeredCount == s.unlogged.count {
-		p.flush(false)
+	if st.offeredCount == s.unlogged.count {
+		p.flushWithoutOffers()
 		return
 	}
 	if st.owedSince == 0 {
@@ -107,14 +110,34 @@ func (p *Peer) isOfferPremature() bool {
 	return !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && p.stream.offeredCount != p.server.unlogged.count
 }
 
+// getProgress returns what the stream may state behind every change and offer, with the cursor that it has last stated.
+func (p *Peer) getProgress() wire.Progress {
+	r := &p.server.retention
+	progress := wire.Progress{Cursor: p.stream.stated.Cursor, Floor: r.floor, VerifiedAt: r.verifiedAt}
+	if p.isReflector {
+		progress.StoredAt, progress.HasHeardSwitches = r.storedAt, r.hasHeardSwitches
+	}
+	return progress
+}
+
+// flushWithoutOffers lets a reflector's latest relays wait for its receipts, unless the stream has more to state than a cursor.
+func (p *Peer) flushWithoutOffers() {
+	if !p.isReflector || p.getProgress() != p.stream.stated {
+		p.flush(false)
+		return
+	}
+	hasSent, end := p.sendEagerChanges(), p.getRelayEnd()
+	p.stateCursor(p.stream.stated, p.sendRelays(end) || hasSent, false)
+	p.requestReceipts()
+}
+
 // flush sends every logged change. With shouldOffer, or before a new VerifiedAt, it sends the offers too.
 func (p *Peer) flush(shouldOffer bool) {
 	s, st := p.server, &p.stream
-	hasSent := p.sendLog(true)
-	progress := wire.Progress{Cursor: st.stated.Cursor, Floor: s.retention.floor, VerifiedAt: s.retention.verifiedAt}
-	if p.isReflector {
-		progress.StoredAt, progress.HasHeardSwitches = s.retention.storedAt, s.retention.hasHeardSwitches
-	}
+	p.validateCursor()
+	hasSent := p.sendEagerChanges()
+	hasSent = p.sendRelays(s.log.count) || hasSent
+	progress := p.getProgress()
 	isWithheld := !shouldOffer && p.isOfferPremature()
 	if isWithheld {
 		progress.VerifiedAt = max(st.stated.VerifiedAt, progress.Floor)
@@ -124,7 +147,12 @@ func (p *Peer) flush(shouldOffer bool) {
 		p.sendOffers()
 		isDue = true
 	}
-	// A cursor alone wakes the peer only if its last one would soon be invalid.
+	p.stateCursor(progress, hasSent, isDue)
+}
+
+// stateCursor sends progress with the current cursor. A cursor alone wakes the peer only if its last one would soon be invalid.
+func (p *Peer) stateCursor(progress wire.Progress, hasSent, isDue bool) {
+	s, st := p.server, &p.stream
 	lag := int(st.index - st.stated.Cursor.Index)
 	if isDue || st.stated.Cursor.Incarnation == 0 || hasSent && lag >= p.parameters.ProgressSpacing || lag > p.parameters.LogSize/8 {
 		progress.Cursor = wire.Cursor{Incarnation: s.incarnation, Index: st.index, OfferedCount: st.offeredCount}
@@ -140,35 +168,56 @@ func (p *Peer) stateFloor() {
 	}
 }
 
-func (p *Peer) sendLog(withRelays bool) (hasSent bool) {
-	p.validateCursor()
+// sendEagerChanges numbers those for a reflector, unless a replay omits some.
+func (p *Peer) sendEagerChanges() (hasSent bool) {
 	s, st := p.server, &p.stream
-	records, start := s.output.Records[:0], st.eagerIndex
-	if withRelays && p.isReflector {
-		start = st.index
-	}
-	var bindings wire.Bindings
-	for index := start; index < s.log.count; index++ {
-		entry := s.log.get(index)
-		isOwed := index >= st.eagerIndex && p.isEager(entry) || withRelays && p.isReflector && entry.origin != nil && entry.origin != p
-		switch {
-		case !isOwed || index < st.replayEnd && !s.isCurrent(entry):
-		case entry.binding != nil:
-			bindings.Records = append(bindings.Records, *entry.binding)
-		default:
-			records = append(records, entry.address)
+	isNumbered := p.isReflector && len(s.reflectors) > 1 && st.eagerIndex >= st.replayEnd
+	for s.output.reset(); st.eagerIndex < s.log.count; st.eagerIndex++ {
+		if entry := s.log.get(st.eagerIndex); p.isEager(entry) && p.isSendable(st.eagerIndex, entry) {
+			s.output.add(entry)
 		}
 	}
-	if st.eagerIndex = s.log.count; withRelays {
-		st.index = s.log.count
+	if !p.isReflector {
+		st.index = st.eagerIndex
 	}
-	if s.output.Records = records; len(records) > 0 {
-		p.transport.Send(&s.output)
+	if count := len(s.output.addresses.Records); isNumbered && count > 0 {
+		s.output.numbering = wire.Numbering{First: s.ownCount - uint64(count), Count: uint32(count)}
+		p.transport.Send(&s.output.numbering)
 	}
-	if len(bindings.Records) > 0 {
-		p.transport.Send(&bindings)
+	return s.output.send(p.transport)
+}
+
+func (p *Peer) isSendable(index uint64, entry *change) bool {
+	return index >= p.stream.replayEnd || p.server.isCurrent(entry)
+}
+
+// changeBatch holds the messages of one flush.
+type changeBatch struct {
+	numbering wire.Numbering
+	addresses wire.Addresses
+	bindings  wire.Bindings
+}
+
+func (b *changeBatch) reset() {
+	b.addresses.Records, b.bindings.Records = b.addresses.Records[:0], b.bindings.Records[:0]
+}
+
+func (b *changeBatch) add(entry *change) {
+	if entry.binding != nil {
+		b.bindings.Records = append(b.bindings.Records, *entry.binding)
+	} else {
+		b.addresses.Records = append(b.addresses.Records, entry.address)
 	}
-	return len(records)+len(bindings.Records) > 0
+}
+
+func (b *changeBatch) send(transport Transport) (hasSent bool) {
+	if len(b.addresses.Records) > 0 {
+		transport.Send(&b.addresses)
+	}
+	if len(b.bindings.Records) > 0 {
+		transport.Send(&b.bindings)
+	}
+	return len(b.addresses.Records)+len(b.bindings.Records) > 0
 }
 
 func (s *Server) isCurrent(entry *change) bool {
@@ -206,16 +255,14 @@ func (p *Peer) sendOffers() {
 func (p *Peer) SendRecords(keys []fabric.Key) []fabric.Address {
 	s := p.server
 	p.stateFloor()
-	s.output.Records = s.output.Records[:0]
+	s.output.reset()
 	for _, key := range keys {
 		if record, isKnown := s.GetAddress(key); isKnown {
-			s.output.Records = append(s.output.Records, record)
+			s.output.addresses.Records = append(s.output.addresses.Records, record)
 		}
 	}
-	if len(s.output.Records) > 0 {
-		p.transport.Send(&s.output)
-	}
-	return s.output.Records
+	s.output.send(p.transport)
+	return s.output.addresses.Records
 }
 
 // SendMarker implements readiness.Channel.

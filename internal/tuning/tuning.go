@@ -42,6 +42,8 @@ type Parameters struct {
 	LazyInterval, StandbyMoveInterval time.Duration
 	// RelayInterval batches the changes that the mesh has most likely received from their origin.
 	RelayInterval time.Duration
+	// More than MaxUnaskedRelayCount relays first ask the peer for its receipts, which cost as much as that many.
+	MaxUnaskedRelayCount int
 
 	// BarrierInterval groups routes for acknowledgement, on a switch and between reflectors.
 	BarrierInterval time.Duration
@@ -67,7 +69,7 @@ func GetDefaults() *Parameters {
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
-		RelayInterval: 100 * time.Millisecond,
+		RelayInterval: 100 * time.Millisecond, MaxUnaskedRelayCount: 32,
 
 		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
 		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,

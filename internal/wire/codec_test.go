@@ -87,6 +87,7 @@ func listMessages(count int) []Message {
 		&Introduction{Incarnation: 1 << 63, Uptime: 2, Floor: 3, Cursor: Cursor{Incarnation: 1<<63 + 4, Index: 1<<63 + 5, OfferedCount: 1<<63 + 6}},
 		&Progress{Cursor: Cursor{Incarnation: 1, Index: 2, OfferedCount: 3}, Floor: 1 << 62, VerifiedAt: 1<<62 + 1, StoredAt: 1<<62 + 2, HasHeardSwitches: true},
 		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3)}, &Marker{ID: 1}, &MarkerAck{ID: 1 << 63},
+		&Numbering{First: 1 << 63, Count: 1 << 31}, &ReceiptRequest{}, &Receipts{Ranges: []Receipt{{Reflector: 1 << 31, Incarnation: 1 << 63, First: 1, End: 1 << 63}}},
 		&Readiness{IsComplete: true, CopyEpoch: 1 << 31, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},
 		&Signal{Kind: Resumed}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2, IsRefused: true},
 		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true, Lag: 3, FarthestRoundTrip: 4}, &ClockStep{Step: 3},

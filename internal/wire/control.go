@@ -39,6 +39,9 @@ const (
 	subtypeMarker
 	subtypeMarkerAck
 	subtypeReadiness
+	subtypeNumbering
+	subtypeReceiptRequest
+	subtypeReceipts
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are

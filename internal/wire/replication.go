@@ -142,6 +142,12 @@ func appendReplication(output writer, message Message) writer {
 	case *Readiness:
 		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putInteger(uint64(message.CopyEpoch), 4)
 		output, _ = putList(output, message.Unreached, MaxListLength)
+	case *Numbering:
+		output = output.begin(subtypeNumbering).putInteger(message.First, 8).putInteger(uint64(message.Count), 4)
+	case *ReceiptRequest:
+		output = output.begin(subtypeReceiptRequest)
+	case *Receipts:
+		output = output.begin(subtypeReceipts).putReceipts(message)
 	default:
 		panic("wire: a Message type has no encoding")
 	}
@@ -172,6 +178,8 @@ type replicationStorage struct {
 	marker       Marker
 	markerAck    MarkerAck
 	readiness    Readiness
+	numbering    Numbering
+	receipts     Receipts
 }
 
 // readReplication returns nil unless kind is a message of this file.
@@ -211,6 +219,13 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		readiness.IsComplete, readiness.CopyEpoch = input.readBool(), uint32(input.readInteger(4))
 		readiness.Unreached = readList(input, readiness.Unreached, isValidRouterID)
 		return readiness
+	case subtypeNumbering:
+		storage.numbering = Numbering{First: input.readInteger(8), Count: uint32(input.readInteger(4))}
+		return &storage.numbering
+	case subtypeReceiptRequest:
+		return &ReceiptRequest{}
+	case subtypeReceipts:
+		return input.readReceipts(&storage.receipts)
 	}
 	return nil
 }
