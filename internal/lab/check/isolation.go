@@ -116,7 +116,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		location = fabric.NoRack
 	}
 	isHeld := c.getHeldEntry(c.router, c.vmIndex, record.Time).rack == location
-	if current := c.vm.stays[c.vm.findStay(record.Time)]; isHeld && location != fabric.NoRack && current.rack == location && current.start < isolation.start {
+	if isHeld && c.vm.hasStayed(location, interval{isolation.start, record.Time}) {
 		// The switch had this very stay from a reflector, so its appearance shows nothing new.
 		return fabric.Never
 	}
@@ -140,10 +140,8 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				if record.Time < current.start && (arrivedAt <= record.Time || c.mayBeEarlierWithdrawal(record, reflector, entries[:first+index+1])) {
 					continue
 				}
-				// An old disk's location is the earliest, so it can replace no other in a served table.
-				isReplacement := index > 0 && current.start > current.period.start && entries[first+index-1].rack != fabric.NoRack
-				if firstAt = min(firstAt, arrivedAt); current.start <= record.Time || !c.mayBeEarlierRoute(record, reflector, current.start) &&
-					(isReplacement || location != c.vm.stays[0].rack || !c.hasOldDiskStart(interval{record.Time, current.start + 1})) {
+				if firstAt = min(firstAt, arrivedAt); current.start <= record.Time ||
+					!c.mayBeEarlierRoute(record, reflector, current.start) && !c.mayBeFromOldDisk(entries[first:first+index+1], record.Time) {
 					at = min(at, arrivedAt)
 				}
 				break
@@ -168,6 +166,12 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		return fabric.Never
 	}
 	return at
+}
+
+// hasStayed reports whether one stay of v in the rack id covers span, and its end.
+func (v *vm) hasStayed(id fabric.RackID, span interval) bool {
+	current := v.stays[v.findStay(span.end)]
+	return id != fabric.NoRack && current.rack == id && current.start < span.start
 }
 
 // findFirstVisit returns when the logged entries of a reflector first have the location of record, or Never.
@@ -248,6 +252,15 @@ func (c *checker) findLastCommit(reflector *router, killedAt fabric.Instant) fab
 		blockedAt := c.faults[index].possible.start
 		commit = interval{blockedAt.Add(-c.getCommitDelay()), blockedAt}
 	}
+}
+
+// mayBeFromOldDisk reports whether the last of entries, which cover the time since sentAt, may come from an old disk.
+// That location is the earliest, so it can replace no other in a served table.
+func (c *routerCheck) mayBeFromOldDisk(entries []entry, sentAt fabric.Instant) bool {
+	last := len(entries) - 1
+	current := entries[last]
+	isReplacement := last > 0 && current.start > current.period.start && entries[last-1].rack != fabric.NoRack
+	return !isReplacement && current.rack == c.vm.stays[0].rack && c.hasOldDiskStart(interval{sentAt, current.start + 1})
 }
 
 // hasOldDiskStart reports whether a reflector started with the disk from before the load during span.
