@@ -16,6 +16,9 @@ const (
 	// which then doubles. Resending all of them would overload the reflectors that are merely slow.
 	resendWindow   = 64
 	maxResendDelay = 8 * time.Second
+	// A route that the table has already waits only for disks, and must not keep new addresses from being learned. So it
+	// starts no task from maxRepeatTasks on, and without acknowledgements its task ends from releaseTaskCount on.
+	maxRepeatTasks, releaseTaskCount = maxTasks / 2, maxTasks * 3 / 4
 )
 
 // advertiser sends this switch's routes until a reflector has made them durable.
@@ -31,6 +34,8 @@ type advertiser struct {
 	resendDelay time.Duration
 	// retryAt is when the refused batches are sent again, or zero.
 	retryAt fabric.Instant
+	// nextReleaseAt paces releaseReturnedRoutes.
+	nextReleaseAt fabric.Instant
 }
 
 type batch struct {
@@ -44,6 +49,9 @@ func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record 
 	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || s.refuseStickyAddress(now, l, tenant, record.MAC)) {
 		return
 	}
+	if len(s.learner.tasks) >= maxRepeatTasks && s.learner.tasks[localKey{record.Key, l.Rack}] == nil && tenant.hasRoute(record) {
+		return
+	}
 	t := s.startTask(l, tenant, record.Key, purposeAdvertise, record.IP)
 	if t == nil {
 		return
@@ -52,6 +60,25 @@ func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record 
 	s.advertiser.open = append(s.advertiser.open, t)
 	s.counters.Advertised++
 	s.observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
+}
+
+// hasRoute reports whether a reflector has returned route, or a later record.
+func (tenant *segment) hasRoute(route *fabric.Address) bool {
+	record, isKnown := tenant.Get(route.MAC)
+	return isKnown && !route.Supersedes(&record)
+}
+
+// releaseReturnedRoutes ends the advertisements that wait only for disks. Their racks have no verdict, and announce them again.
+func (s *Switch) releaseReturnedRoutes(now fabric.Instant) {
+	a := &s.advertiser
+	a.nextReleaseAt = now.Add(s.parameters.ResendDelay)
+	for _, b := range a.batches {
+		for _, t := range b.tasks {
+			if s.isCurrent(t) && t.segment.hasRoute(&t.record) {
+				s.endTask(t)
+			}
+		}
+	}
 }
 
 func (s *Switch) isCurrent(t *task) bool { return s.learner.tasks[t.localKey] == t }
@@ -96,6 +123,9 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 	}
 	if isResendDue {
 		s.resendOldest(now)
+	}
+	if len(s.learner.tasks) >= releaseTaskCount && a.resendDelay != 0 && now >= a.nextReleaseAt {
+		s.releaseReturnedRoutes(now)
 	}
 }
 

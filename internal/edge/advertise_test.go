@@ -1,0 +1,39 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// A reflector whose only peer has a full disk returns each route, and acknowledges none.
+func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
+	const groupSize, addressCount = 4096, maxTasks + 4096
+	f := newFixture(t)
+	f.edge.config.Limits.AddressesPerRack = 2 * addressCount
+	f.reflector.OnMessage = func(message wire.Message) {
+		if routes, isAddresses := message.(*wire.Addresses); isAddresses {
+			f.reflector.Send(routes)
+		}
+	}
+	announce := func(first, count int) {
+		for index := first; index < first+count; index++ {
+			announcement := packet.Announcement{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + fabric.MAC(index)}, Sequence: 1}
+			f.edge.receiveAnnouncement(f.Now, f.edge.links[0], &announcement)
+		}
+		f.RunFor(settleTime)
+	}
+	for first := 0; first < addressCount; first += groupSize {
+		announce(first, groupSize)
+	}
+	// The rack has no verdict, and repeats every announcement.
+	announce(0, addressCount)
+	announce(addressCount, groupSize)
+	f.RunFor(time.Second)
+	if count, expected := f.edge.addresses.liveCount, 1+addressCount+groupSize; count != expected || f.edge.counters.LearningRefused != 0 {
+		t.Errorf("the table has %d addresses, expected %d; %d were refused", count, expected, f.edge.counters.LearningRefused)
+	}
+}
