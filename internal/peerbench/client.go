@@ -24,7 +24,8 @@ const (
 
 // client is a plain iBGP speaker with graceful restart, 4,096-byte messages and no hold timer.
 type client struct {
-	reflector netip.AddrPort
+	reflector   netip.AddrPort
+	holdSeconds uint16
 	// initialTable is what the client advertises in each session.
 	initialTable []byte
 	// output has room for every message of a run, so the schedule never waits for the reflector.
@@ -63,7 +64,7 @@ func (speaker *client) connect(ctx context.Context, isRestart bool) error {
 }
 
 func (speaker *client) exchangeOpen(input *messageReader, isRestart bool) error {
-	open := bgp.Open{ASN: asn, RouterID: uint32(firstRouterID + speaker.self), Capabilities: bgp.Capabilities{
+	open := bgp.Open{ASN: asn, HoldSeconds: speaker.holdSeconds, RouterID: uint32(firstRouterID + speaker.self), Capabilities: bgp.Capabilities{
 		Families: []bgp.Family{bgp.FamilyEVPN}, HasFourOctetAS: true, HasRouteRefresh: true,
 		GracefulRestart: &bgp.GracefulRestart{
 			IsRestarted: isRestart, RestartSeconds: restartSeconds,

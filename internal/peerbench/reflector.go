@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -29,7 +30,9 @@ type Reflector struct {
 	// PID is the process whose CPU time and memory are reported, or zero.
 	PID int
 
-	command *exec.Cmd
+	// holdSeconds is what the clients offer.
+	holdSeconds uint16
+	command     *exec.Cmd
 	// exited is closed when command has ended.
 	exited    chan struct{}
 	directory string
@@ -40,14 +43,19 @@ type launcher struct {
 	defaultProgram string
 	// configure returns the contents of the file "config" in directory, and the arguments.
 	configure func(directory string, address netip.AddrPort, clientCount int) (config string, arguments []string)
+	// holdSeconds is zero or goBGPHoldSeconds, because the clients send no keepalives.
+	holdSeconds uint16
 }
 
+// goBGPHoldSeconds outlasts any run. GoBGP 3.10 takes a hold time of zero as the timeout of its writes.
+const goBGPHoldSeconds = math.MaxUint16
+
 var launchers = map[string]launcher{
-	"evpn":  {"evpn", configureEVPN},
-	"frr":   {bgpdPath, configureFRR},
-	"gobgp": {"gobgpd", configureGoBGP},
-	"bird2": {"bird", configureBIRD2},
-	"bird3": {"bird", configureBIRD3},
+	"evpn":  {"evpn", configureEVPN, 0},
+	"frr":   {bgpdPath, configureFRR, 0},
+	"gobgp": {"gobgpd", configureGoBGP, goBGPHoldSeconds},
+	"bird2": {"bird", configureBIRD2, 0},
+	"bird3": {"bird", configureBIRD3, 0},
 }
 
 // StartReflector starts "KIND" or "KIND=PROGRAM" on a free loopback port. KIND is evpn, frr, gobgp,
@@ -62,7 +70,7 @@ func StartReflector(specification string, clientCount int, cpuList string) (*Ref
 	if err != nil {
 		return nil, fmt.Errorf("find the %s program (give its path as %s=PATH): %w", kind, kind, err)
 	}
-	reflector := &Reflector{Name: specification, exited: make(chan struct{})}
+	reflector := &Reflector{Name: specification, holdSeconds: starter.holdSeconds, exited: make(chan struct{})}
 	if reflector.Address, err = findFreeAddress(); err != nil {
 		return nil, err
 	}
@@ -199,6 +207,7 @@ func configureGoBGP(directory string, address netip.AddrPort, clientCount int) (
 	config := fmt.Sprintf("global:\n  config: {as: %d, router-id: %s, port: %d, local-address-list: [%s]}\nneighbors:\n",
 		asn, reflectorRouterID, address.Port(), address.Addr())
 	config += formatNeighbors(`  - config: {neighbor-address: %s, peer-as: `+strconv.Itoa(asn)+`}
+    timers: {config: {hold-time: `+strconv.Itoa(goBGPHoldSeconds)+`}}
     transport: {config: {passive-mode: true}}
     route-reflector: {config: {route-reflector-client: true, route-reflector-cluster-id: `+reflectorRouterID+`}}
     graceful-restart: {config: {enabled: true, restart-time: 120}}

@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -91,7 +90,7 @@ type run struct {
 func Run(parent context.Context, reflector *Reflector, options Options) Result {
 	ctx, failRun := context.WithCancelCause(parent)
 	defer failRun(nil)
-	state := newRun(newWorkload(options), reflector.Address, failRun)
+	state := newRun(newWorkload(options), reflector, failRun)
 	state.result = Result{Reflector: reflector.Name, Options: options}
 	defer func() {
 		for _, speaker := range state.clients {
@@ -120,11 +119,11 @@ func Run(parent context.Context, reflector *Reflector, options Options) Result {
 	return state.result
 }
 
-func newRun(plan *workload, address netip.AddrPort, failRun context.CancelCauseFunc) *run {
+func newRun(plan *workload, reflector *Reflector, failRun context.CancelCauseFunc) *run {
 	state := &run{plan: plan, movedAt: make([]time.Time, len(plan.moves)), withdrawnAt: make([]time.Time, plan.segmentCount)}
 	for index := range plan.ClientCount {
 		state.clients = append(state.clients, &client{
-			reflector: address, failRun: failRun, disconnect: func() {},
+			reflector: reflector.Address, holdSeconds: reflector.holdSeconds, failRun: failRun, disconnect: func() {},
 			output: make(chan []byte, len(plan.moves)+plan.segmentCount+2),
 			receiver: receiver{
 				plan: plan, self: index, held: newTable(plan.RouteCount),

@@ -101,3 +101,15 @@ func TestReceiverRejectsAlteredRoutes(t *testing.T) {
 		message[offset] ^= 1
 	}
 }
+
+func TestGoBGPEndsWithCorrectTables(t *testing.T) {
+	requirePrograms(t, "gobgpd")
+	reflector, err := StartReflector("gobgp", smallOptions.ClientCount, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := Run(t.Context(), reflector, smallOptions)
+	if err := reflector.Stop(); err != nil || result.Failure != "" {
+		t.Fatalf("the failure is %q and Stop returned %v, expected neither", result.Failure, err)
+	}
+}
