@@ -204,6 +204,7 @@ func (s *Switch) abandonAdvertisements(now fabric.Instant) {
 			s.endTask(t)
 			s.recheckTimeout(now, t)
 		} else {
+			s.reportAbandonedClaim(now, t.link)
 			s.schedule(s.startTask(t.link, t.segment, t.Key, purposeLearn, t.ip), now)
 		}
 	}

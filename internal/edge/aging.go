@@ -43,7 +43,7 @@ type probePath struct {
 	// distributingSince is zero unless the rack sends on the link. Only then do replies arrive without
 	// a sibling's relay, which a partition may block.
 	distributingSince fabric.Instant
-	// memberUnheardAt is the last time that a switch of the rack may have had no reflector.
+	// memberUnheardAt is the last time that a switch of the rack may have had no reflector, or has abandoned a route.
 	memberUnheardAt fabric.Instant
 }
 
@@ -161,6 +161,14 @@ func (s *Switch) updateSeenClaims(now fabric.Instant, l *link) {
 		l.hasSeenAllClaims = s.hasTable
 	} else if since == now && isMemberUnheard {
 		l.hasSeenAllClaims = false
+	}
+}
+
+// reportAbandonedClaim follows the end of a lease with a route of l unacknowledged. One reflector may have its number,
+// although no session has failed. The rack's switches learn that from an attachment that repeats the link's state.
+func (s *Switch) reportAbandonedClaim(now fabric.Instant, l *link) {
+	if l.probePath.memberUnheardAt = now; l.isAnnounced && !l.isUnsent {
+		s.setLinkState(now, l, l.attachment.State)
 	}
 }
 

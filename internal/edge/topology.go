@@ -199,6 +199,10 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 	if record.State < m.state && r != s.topology.self && s.hasTable {
 		s.withdrawalLatency.AddReplacement(s.clock.Read(now), m.sequence, record.Sequence)
 	}
+	if rack.link != nil && r != s.topology.self && m.sequence != 0 && record.State == m.state {
+		// See reportAbandonedClaim.
+		rack.link.probePath.memberUnheardAt = now
+	}
 	m.sequence, m.state, m.isUntested = record.Sequence, record.State, record.IsUntested
 	if record.Sequence >= r.endpointSequence {
 		r.endpoint, r.endpointSequence = record.Endpoint, record.Sequence

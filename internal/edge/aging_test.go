@@ -1,0 +1,49 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// A lease can end without the failure of any session. The reflector that fails next may be the only one with the route.
+func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
+	sibling := fabric.Attachment{Rack: localRack, Switch: remoteSwitch.RouterID, Sequence: 1, Endpoint: remoteSwitch.Address, State: fabric.LinkStandby}
+	for name, abandonRoute := range map[string]func(*fixture){
+		"no route": nil,
+		"own route": func(f *fixture) {
+			route, own := localAddress, f.edge.links[0].attachment
+			route.Sequence++
+			f.edge.advertise(f.Now, f.edge.links[0], f.edge.addresses.segments.Get(testVNI), &route, false)
+			f.edge.abandonAdvertisements(f.Now)
+			f.RunFor(settleTime)
+			if !slices.ContainsFunc(f.reflector.Attachments, func(sent fabric.Attachment) bool { return sent.Sequence > own.Sequence && sent.State == own.State }) {
+				t.Errorf("the switch has not repeated its attachment %+v: %+v", own, f.reflector.Attachments)
+			}
+		},
+		"sibling's route": func(f *fixture) {
+			repeated := sibling
+			repeated.Sequence++
+			f.send(&wire.Attachments{Records: []fabric.Attachment{repeated}})
+		},
+	} {
+		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID, sibling.Switch}}, &wire.Attachments{Records: []fabric.Attachment{sibling}})
+		if f.RunFor(2 * meshMergeTime); abandonRoute != nil {
+			abandonRoute(f)
+		}
+		incomplete := newServingStatus(reflectorPeer)
+		incomplete.IsMeshComplete = false
+		f.send(incomplete)
+		f.edge.config.AddressTimeout = time.Second
+		if f.RunFor(10 * time.Second); (f.edge.counters.Expired == 0) != (abandonRoute != nil) {
+			t.Errorf("%s: %d timeouts while a reflector is absent", name, f.edge.counters.Expired)
+		}
+		f.send(newServingStatus(reflectorPeer))
+		if f.RunFor(10 * time.Second); f.edge.counters.Expired == 0 {
+			t.Errorf("%s: no timeout after the reflector's return", name)
+		}
+	}
+}
