@@ -197,16 +197,20 @@ func (s *Switch) abandonAdvertisements(now fabric.Instant) {
 	}
 	a.open, a.sentCount, a.batches = nil, 0, nil
 	for _, t := range tasks {
-		if !s.isCurrent(t) {
-			continue
+		if s.isCurrent(t) {
+			s.abandonRoute(now, t)
 		}
-		if t.record.IsWithdrawn() {
-			s.endTask(t)
-			s.recheckTimeout(now, t)
-		} else {
-			s.reportAbandonedClaim(now, t.link)
-			s.schedule(s.startTask(t.link, t.segment, t.Key, purposeLearn, t.ip), now)
-		}
+	}
+}
+
+// abandonRoute confirms the VM of t again.
+func (s *Switch) abandonRoute(now fabric.Instant, t *task) {
+	if t.record.IsWithdrawn() {
+		s.endTask(t)
+		s.recheckTimeout(now, t)
+	} else {
+		s.reportAbandonedClaim(now, t.link)
+		s.schedule(s.startTask(t.link, t.segment, t.Key, purposeLearn, t.ip), now)
 	}
 }
 

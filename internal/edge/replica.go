@@ -58,13 +58,19 @@ func (s *Switch) addJoinTask(added *task) {
 }
 
 func (s *Switch) resumeJoinTask(now fabric.Instant, t *task) {
-	if record, isKnown := t.segment.Get(t.MAC); isKnown && s.isCurrent(t) {
+	record, isKnown := t.segment.Get(t.MAC)
+	if isKnown && s.isCurrent(t) {
 		s.reviewTasks(now, &record)
 	}
-	if t.isAcknowledged {
-		s.finishAdvertisements(now, []*task{t})
-	} else if s.isCurrent(t) {
+	switch {
+	case !s.isCurrent(t):
+	case !t.isAcknowledged:
 		s.resumeLookups(now, t.segment, t.MAC)
+	case record.Sequence < t.record.Sequence:
+		// The reflectors have lost the route during the join, and no table has a copy.
+		s.abandonRoute(now, t)
+	default:
+		s.finishAdvertisements(now, []*task{t})
 	}
 }
 

@@ -63,7 +63,7 @@ func (host *Host) AnnounceAll(now fabric.Instant) {
 
 // restartAnnouncements starts the announcement of every VM from its first round.
 func (rack *rack) restartAnnouncements(now fabric.Instant) {
-	rack.bulk = make(timerQueue, 0, len(rack.vms.entries))
+	rack.bulk, rack.awaitsAbsentSwitch = make(timerQueue, 0, len(rack.vms.entries)), false
 	// The second round of a VM that arrived without a link must not wait for the first of all others.
 	lastBulkOrder := rack.vms.arrivalCount
 	if rack.detachedAt != 0 {

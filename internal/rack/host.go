@@ -55,6 +55,8 @@ type rack struct {
 	// hasNewLink means that since the rack last had an active link, one has come up whose switch may
 	// have restarted or aged out addresses.
 	hasNewLink bool
+	// awaitsAbsentSwitch means that a link was down when the reflectors returned. Its switch may have had the only copies.
+	awaitsAbsentSwitch bool
 	// detachedAt is when the rack last lost all links, and detachedArrivalOrder that of its latest VM then.
 	detachedAt           fabric.Instant
 	detachedArrivalOrder uint32

@@ -1,6 +1,8 @@
 package rack
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -273,7 +275,10 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 			rack.restartAnnouncements(now)
 		} else {
 			rack.repeatUnheard(now)
+			rack.awaitsAbsentSwitch = rack.awaitsAbsentSwitch || !previous.hasReflector() && slices.ContainsFunc(rack.links, func(l link) bool { return !l.session.IsUp() })
 		}
+	case isNewLink && rack.awaitsAbsentSwitch && !host.isHeld:
+		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)
 	case hasLostLink && !host.isHeld:
