@@ -206,6 +206,51 @@
   old: "c.sweep(now, imported, &st.table)"
   new: ""
   explore: TestSmall/collection
+- name: scope-awaits-no-reflector
+  file: internal/readiness/scope.go
+  old: "if awaitsReflector || "
+  new: "if "
+  explore: TestScopedRounds/forwarded
+- name: scope-awaits-no-switch
+  file: internal/readiness/scope.go
+  old: "return !s.isSkipped && s.offeredAt < flushAt"
+  new: "return flushAt == 0"
+  explore: TestScopedRounds/only-reflector
+- name: scope-ignores-a-switch-offer
+  file: internal/readiness/scope.go
+  old: "slices.ContainsFunc(t.switches, hasOffer) || "
+  new: ""
+  explore: TestScopedRounds/only-reflector
+- name: scope-ignores-a-reflector-offer
+  file: internal/readiness/scope.go
+  old: "return hasOffer(asked.source)"
+  new: "return false"
+  explore: TestScopedRounds/forwarded
+- name: scope-survives-a-skipped-reflector
+  file: internal/readiness/tracker.go
+  old: "if t.abandonScope(r) {"
+  new: "if r == nil {"
+  explore: TestScopedRounds/skipped
+- name: abandoned-scope-is-answered
+  file: internal/replica/server_scope.go
+  old: "s.moveScopedJoins(shortJoinPriority)"
+  new: "s.moveScopedJoins(provenJoinPriority)"
+  explore: TestScopedRounds/skipped
+- name: scoped-marker-is-answered-without-offers
+  file: internal/replica/server_stream.go
+  old: "p.offerScope(scope)"
+  new: ""
+  explore: TestScopedRounds/forwarded
+- name: offers-outlive-their-session
+  file: internal/readiness/tracker.go
+  old: "false, false, nil, s.flushedAt, false"
+  new: "false, false, nil, s.offeredAt, false"
+  explore: TestScopedRounds/only-reflector
+- name: any-answer-counts-as-scoped
+  file: internal/replica/client_feeds.go
+  old: "st.proven &^= f.bit; !f.readiness.IsComplete {"
+  new: "st.proven &^= f.bit; true {"
+  explore: TestScopedRounds/skipped
 - name: lease-never-expires
   file: internal/peering/lease.go
   old: "l.stream.at != 0 && !hasEpochEnded && l.IsRecent(now, at)"

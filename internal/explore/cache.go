@@ -88,7 +88,7 @@ func (c *processCache) computeTransition(key transitionKey) (result *transition)
 	v := view{sessions: p.sessions}
 	p.role.fillView(&v)
 	sum := c.hasher.computeFingerprint(p, p.now)
-	v.hasTimer = !key.node.isReflector() && slices.Max(c.hasher.instants) > p.now
+	v.hasTimer = v.hasTimer || !key.node.isReflector() && slices.Max(c.hasher.instants) > p.now
 	id := processID(c.states.intern(sum, processState{origin: key, viewID: c.views.intern(v, v)}))
 	c.live[id%liveProcessCount] = liveProcess{id, p}
 	return &transition{to: id, effects: p.effects}

@@ -43,6 +43,8 @@ type Configuration struct {
 	HasMinimalBounds bool
 	// AsksForReceipts makes every relay wait for the peer's receipts.
 	AsksForReceipts bool
+	// HasLargeTable makes a starting reflector load another tenant segment until its timer, so that joins need a scoped round.
+	HasLargeTable bool
 	// AreCreationsUnlogged exceeds the rates of logged creations.
 	AreCreationsUnlogged bool
 

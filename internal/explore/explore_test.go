@@ -20,6 +20,7 @@ var (
 	oneSwitch    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S1, R2}}
 	twoInLine    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S2, R2}}
 	twoInPart    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S2, R2}, {S2, R1}}
+	twoBridged   = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S1, R2}, {S2, R2}}
 	twoInFull    = [][2]nodeIndex{{R1, R2}, {S1, R1}, {S1, R2}, {S2, R2}, {S2, R1}}
 	threeInLine  = [][2]nodeIndex{{R1, R2}, {R2, R3}, {R1, R3}, {S1, R1}, {S2, R3}}
 	threeInPart  = [][2]nodeIndex{{R1, R2}, {R2, R3}, {R1, R3}, {S1, R1}, {S1, R2}, {S2, R3}, {S2, R2}}
@@ -136,6 +137,24 @@ func TestAfterSetup(t *testing.T) {
 	})
 }
 
+// S1 has forgotten the move to S2, and joins while the reflectors load their tables.
+func TestScopedRounds(t *testing.T) {
+	t.Parallel()
+	const emptyDisk = 0
+	configure := func(sessions [][2]nodeIndex, bounds Bounds, setup ...Step) Configuration {
+		forget := []Step{{kind: stepMove, node: S2}, {kind: stepCrashSwitch, node: S1}, {kind: stepRestart, node: S1}}
+		return Configuration{Sessions: sessions, Bounds: bounds, Setup: append(forget, setup...), ImportsOnDemand: true, HasLargeTable: true}
+	}
+	crashR1, crashR2 := crashReflector(R1, emptyDisk), crashReflector(R2, emptyDisk)
+	restartR1, restartR2 := Step{kind: stepRestart, node: R1}, Step{kind: stepRestart, node: R2}
+	searchFabrics(t, map[string]Configuration{
+		"only-reflector": configure(oneReflector, Bounds{Joins: 1, Resets: 1, Preemptions: 2}, crashR1),
+		"forwarded":      configure(twoInLine, Bounds{Joins: 1, Preemptions: 1}, crashR1, crashR2),
+		"interrupted":    configure(twoInLine, Bounds{Joins: 1, Resets: 1}, blockOutput(S2, S2), crashR1, crashR2, restartR1, restartR2),
+		"skipped":        configure(twoBridged, Bounds{Joins: 1, Partitions: 1}, blockOutput(S2, S2), crashR1, crashR2, restartR1, restartR2),
+	})
+}
+
 func TestLarge(t *testing.T) {
 	if !*isLarge {
 		t.Skip("needs -large")
@@ -172,10 +191,12 @@ func TestWalks(t *testing.T) {
 	withoutTime, withTime := allowEachKind(3, 0, 8), allowEachKind(3, 0, 6)
 	withoutTime.Ticks, withTime.Ticks = 0, 5
 	for name, configuration := range map[string]Configuration{
-		"recovery":   {Sessions: twoInFull, Bounds: withoutTime, ImportsOnDemand: true, SendsStandbyRoutes: true},
-		"chain":      {Sessions: threeInPart, Bounds: withoutTime, HasMinimalBounds: true, AreCreationsUnlogged: true},
-		"collection": {Sessions: twoInPart, Bounds: withTime, ImportsAll: true},
-		"one-switch": {Sessions: oneSwitch, Bounds: withTime, AreCreationsUnlogged: true},
+		"recovery":     {Sessions: twoInFull, Bounds: withoutTime, ImportsOnDemand: true, SendsStandbyRoutes: true},
+		"chain":        {Sessions: threeInPart, Bounds: withoutTime, HasMinimalBounds: true, AreCreationsUnlogged: true},
+		"collection":   {Sessions: twoInPart, Bounds: withTime, ImportsAll: true},
+		"scoped":       {Sessions: twoBridged, Bounds: withoutTime, ImportsOnDemand: true, HasLargeTable: true},
+		"scoped-chain": {Sessions: threeInPart, Bounds: withTime, ImportsOnDemand: true, HasLargeTable: true},
+		"one-switch":   {Sessions: oneSwitch, Bounds: withTime, AreCreationsUnlogged: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -96,9 +96,10 @@ type view struct {
 	hasTable bool
 	// isComplete means that nothing is outstanding from any source that is not skipped.
 	isComplete bool
+	hasTimer   bool
 	// The remaining fields belong to a switch. route is the version that it advertises.
-	isImporting, isOnline, hasTimer bool
-	route                           version
+	isImporting, isOnline bool
+	route                 version
 }
 
 // effects is the output of one input.
@@ -155,7 +156,9 @@ func (p *process) handleInput(in input) {
 		p.tick, p.now = p.tick+1, p.now.Add(tickDuration)
 		p.role.handleInput(in)
 	case inputTimer:
-		p.now = p.now.Add(timerDuration)
+		if p.now = p.now.Add(timerDuration); p.self.isReflector() {
+			p.role.handleInput(in)
+		}
 	case inputOpen:
 		*session = sessionState{isOpen: true}
 		p.role.openSession(in.peer)

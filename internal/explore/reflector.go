@@ -23,6 +23,7 @@ type reflectorHost struct {
 	// barriers holds the unanswered ones of switches. The ID of a Barrier is the version of its route.
 	barriers []barrier
 	stored   disk
+	loading  loading
 }
 
 type barrier struct {
@@ -32,7 +33,7 @@ type barrier struct {
 }
 
 func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
-	h := &reflectorHost{process: p, stored: stored}
+	h := &reflectorHost{process: p, stored: stored, loading: loading{isActive: p.cache.configuration.HasLargeTable}}
 	h.server = replica.NewServer(p.now, replica.ServerConfig{RouterID: p.self.getRouterID(), TombstoneRetention: tickDuration, Seed: seed, Parameters: &p.parameters}, h)
 	for _, peer := range p.cache.configuration.peers[p.self] {
 		h.peers[peer], h.switchStartedAt[peer] = h.server.AddPeer(p.now, peer.getRouterID(), peer.isReflector()), 1
@@ -71,7 +72,7 @@ func (h *reflectorHost) openSession(peer nodeIndex) {
 
 func (h *reflectorHost) closeSession(peer nodeIndex) {
 	h.peers[peer].CloseSession(h.now)
-	h.hasRefusedRoutes[peer] = false
+	h.hasRefusedRoutes[peer], h.loading.isRequested[peer] = false, false
 	h.barriers = slices.DeleteFunc(h.barriers, func(b barrier) bool { return b.peer == peer })
 	for index := range h.barriers {
 		if b := &h.barriers[index]; b.replica == peer {
@@ -88,6 +89,7 @@ func (h *reflectorHost) handleInput(in input) {
 	if in.kind == inputPeerStart {
 		h.switchStartedAt[in.peer] = h.now
 	}
+	h.loading.isActive = h.loading.isActive && in.kind != inputTimer
 }
 
 func (h *reflectorHost) handleMessage(peer nodeIndex, message wire.Message) error {
@@ -95,6 +97,10 @@ func (h *reflectorHost) handleMessage(peer nodeIndex, message wire.Message) erro
 	case *wire.Introduction:
 		if !peer.isReflector() {
 			message.Uptime = h.now.Sub(h.switchStartedAt[peer])
+		}
+	case *wire.MarkerAck:
+		if err := h.offerLargeSegment(peer); err != nil {
+			return err
 		}
 	case *wire.Lease:
 		// It stands for a route whose lease has expired.
@@ -157,7 +163,8 @@ func (h *reflectorHost) advance() (hasWork bool) {
 	for _, peer := range peers {
 		h.peers[peer].SetSkipped(mayRecover && h.sessions[peer].isSilent)
 	}
-	hasWork = h.server.Advance(h.now)
+	hasAnswered := h.answerLargeSegment()
+	hasWork = h.server.Advance(h.now) || hasAnswered
 	h.answerBarriers()
 	for _, peer := range peers {
 		h.flushPeer(peer)
@@ -192,7 +199,7 @@ func (h *reflectorHost) flushPeer(peer nodeIndex) {
 func (h *reflectorHost) fillView(v *view) {
 	awaited, _ := h.server.Tracker.ListUncovered()
 	v.table, v.hasTable = h.getTable(), h.server.Tracker.HasRecovered()
-	v.isComplete = v.hasTable && len(awaited) == 0
+	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive
 }
 
 // reflectorSession implements replica.Session.
