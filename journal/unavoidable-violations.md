@@ -25,6 +25,29 @@ The reflector serves in both, and is wrong in one. More markers do not help, bec
 The proof assumes that the other reflector may take a route meanwhile. A design in which it takes none until every connected reflector serves avoids the case, but then one slow reflector stops all moves,
 which is the defect that markers were introduced to remove.
 
+## An old disk that has been served
+
+`dense` seeds 1001907 and 3000135: a reflector serves an old disk, because every node that knows of a collection is out of reach. Such a node returns and states the floor.
+The reflector discards its old records, recovers, and serves without an address whose rack is still cut off. Item 7 calls the disk a lost copy, but 83e89df counted every removal from a served table.
+
+Take one old record. The node with the floor does not import its tenant segment, and a restarted switch joins that tenant segment. In run A the VM lives in its cut-off rack. In run B it was deleted,
+the switch's former process saw that, and the tombstone was collected. All reachable nodes have the same inputs in both.
+
+| the reflector | run A | run B |
+|---|---|---|
+| removes the record (chosen) | `lost_addresses` | right |
+| answers the join with it | right | a deleted address returns although a reachable node knows of the collection |
+| keeps it, and answers without it | the switch lacks a record of which a reachable node has a copy | right |
+| does not answer until the rack returns | `late_moves` without end, for every tenant segment with such a record | the same |
+
+So no design keeps every promise in both. The removal ends soonest: the rack advertises the VM as soon as it is reachable.
+
+The proof needs a rack that is cut off. In seeds 21130, 30389 and 41108 the rack is reachable, but all its switches have restarted. They raise their links only once they have a table, so they advertise
+3 to 50 ms after the first answer. A switch that took announcements before it has a table would avoid that. It would need a clock and a lease without a serving reflector, and was not built. These seeds stay counted as defects.
+
+So does a managed VM that is advertised again under a number older than the retention, and acknowledged by such reflectors. Each exempts that route from the floor, but not after its restart, and not if it
+came by the mesh. A new number for each such route would avoid that. But a reflector cannot tell the loss of every disk from a fabric's first start, so it would replace numbers that an orchestrator has chosen.
+
 ## Decided by rank: a cut-off switch with a bad link
 
 `dense` seed 20756: a switch without reflectors has one path to a VM, its own link, which loses 75% of its frames. Seed 20430 has a round trip of about 0.9 s instead. If the switch drops the packet, that is `isolated_drops`.
@@ -44,10 +67,9 @@ The checker still counts it if the link has no carrier, or if the switch has had
 
 ## Not in this list
 
-Three other cases looked unavoidable, and 83e89df counted each of them.
+Two other cases looked unavoidable, and 83e89df counted each of them.
 
 | case | a design that avoids it |
 |---|---|
 | a switch leaves a tenant segment, every other copy is lost, and its next join steps back | it keeps the tables that it has left. A bound on them makes the case rare, not impossible |
 | a reflector discards records behind the collection floor that running switches hold | their racks' switches advertise them again before they answer its marker |
-| a reflector has served an old disk, and then learns of a collection | it keeps each old record until a current replica or the record's rack has spoken |

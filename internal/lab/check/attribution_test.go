@@ -47,6 +47,16 @@ var attributionCases = []violationCase{
 		s.setAddress(2400, list(switch5, switch1, switch2, reflector1, reflector2), otherTenantVM, 3)
 		s.addStep(2400, list(switch5), func(n *fakeNode, now fabric.Instant) { n.ObserveSegment(now, otherVNI, node.SegmentComplete) })
 	}},
+	{"old disk had the address before the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+		for _, id := range exclude(holders, reflector2) {
+			s.restartWithLoss(1000, id, "empty")
+		}
+		s.restartWithLoss(1000, reflector2, "old")
+		s.steps[len(s.steps)-1].at = 2000
+		s.setAddress(1100, choose(isBroken, list(reflector2), nil), vmInRack2, 2)
+		s.advertise(1400, switch3, vmInRack2, 2, false)
+		s.setAddress(1410, holders, vmInRack2, 2)
+	}},
 	{"lagging reflector has applied the withdrawal of an earlier stay before", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, fabric.NoRack)
 		s.advertise(105, switch1, managedVM, 1, true)

@@ -218,7 +218,7 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 	}
 	if c.hasOldDisk(source, process) {
 		// By excuse 7, the disk counts as lost once a tombstone may have been collected.
-		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index) && c.isDurable(at, 0) &&
+		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index, at) && c.isDurable(at, 0) &&
 			isCopy(heldRecord{source: source, rack: c.vm.stays[0].rack})
 	}
 	return c.hasKeptCopy(source, source.incarnations[index-1].end, process.start, isCopy)
@@ -248,12 +248,13 @@ func (c *checker) hasErasedDisk(source *router, span interval) bool {
 	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(span) })
 }
 
-// hasLoadedAddress reports whether the given incarnation of source had the address at any time of its
-// startup. An old disk lacks the initial addresses that were not committed when it was copied.
-func (c *routerCheck) hasLoadedAddress(source *router, incarnation int) bool {
+// hasLoadedAddress reports whether the given incarnation of source had the address during its startup, and
+// by at. An old disk lacks the initial addresses that were not committed when it was copied.
+func (c *routerCheck) hasLoadedAddress(source *router, incarnation int, at fabric.Instant) bool {
 	return slices.ContainsFunc(source.getTable().imports[c.vm.segment.index], func(period *importPeriod) bool {
 		changes := period.findChanges(c.vmIndex, c.vm, nil)
-		return int(period.incarnation) == incarnation && len(changes) > 0 && changes[0].isDeferred && changes[0].rack != fabric.NoRack
+		return int(period.incarnation) == incarnation && len(changes) > 0 && changes[0].isDeferred && changes[0].rack != fabric.NoRack &&
+			(changes[0].loggedAt <= at || period.loaded.contains(c.vm.position))
 	})
 }
 

@@ -84,9 +84,9 @@ type tableParser struct {
 	process     *incarnation
 	incarnation int32
 	// servingCount is the number of process.servingStarts that have passed.
-	servingCount, checkpointCount int
-	isServing, isFinished         bool
-	digests                       map[fabric.VNI]history.Digest
+	servingCount, checkpointCount    int
+	isServing, isFinished, isDiskOld bool
+	digests                          map[fabric.VNI]history.Digest
 }
 
 func (c *checker) parseTable(r *router) *table {
@@ -94,7 +94,7 @@ func (c *checker) parseTable(r *router) *table {
 	for index, process := range r.incarnations {
 		parser := tableParser{
 			checker: c, table: result, router: r, process: process, incarnation: int32(index),
-			digests: map[fabric.VNI]history.Digest{},
+			digests: map[fabric.VNI]history.Digest{}, isDiskOld: r.isReflector && c.hasOldDisk(r, process),
 		}
 		if index > 0 && c.importsAll(r) {
 			parser.importAllSegments(process.getServingStart())
@@ -191,7 +191,7 @@ func (p *tableParser) parseAddress(record *history.Record) {
 	}
 	period := p.openPeriod(segment, at)
 	if v := &p.vms[index]; len(v.stays) == 1 {
-		if !period.hasStaticChange && !period.isInitial && record.Rack == v.stays[0].rack && at <= period.completeAt {
+		if !period.hasStaticChange && !period.isInitial && record.Rack == v.stays[0].rack && at <= period.completeAt && !p.needsArrivalTime(v, record.Time) {
 			if period.loaded == nil {
 				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
 			}
@@ -204,6 +204,11 @@ func (p *tableParser) parseAddress(record *history.Record) {
 	period.changes = append(period.changes, change{
 		at: at, loggedAt: record.Time, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
 	})
+}
+
+// needsArrivalTime reports whether the record of v that is logged at loggedAt may be a new route, which an old disk lacked.
+func (p *tableParser) needsArrivalTime(v *vm, loggedAt fabric.Instant) bool {
+	return p.isDiskOld && slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool { return p.process.start <= sent.Time && sent.Time <= loggedAt })
 }
 
 func (p *tableParser) parseSegment(record *history.Record) {
