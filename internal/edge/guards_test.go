@@ -133,12 +133,12 @@ func TestRoutesResolveInAnyOrder(t *testing.T) {
 		}
 	}
 	f := newFixture(t, routes[0], routes[2])
-	destinations := f.injectDatagram(node.DataChannel, rackHost.Address, outbound)
+	f.injectDatagram(node.DataChannel, rackHost.Address, outbound)
 	info, isKnown := f.edge.GetAddress(remoteAddress.Key)
 	// The frame is held during the search for a relay.
 	f.RunFor(maxHoldTime + settleTime)
-	if drops := f.edge.GetStatus(f.Now).Drops; !isKnown || len(info.Members) > 0 || len(destinations) > 0 || drops[node.DropNoNextHop.String()] != 1 {
-		t.Errorf("without the attachment: entry %+v, sent to %v, drops %v", info, destinations, drops)
+	if drops := f.edge.GetStatus(f.Now).Drops; !isKnown || len(info.Members) > 0 || len(f.output) > 0 || drops[node.DropNoNextHop.String()] != 1 {
+		t.Errorf("without the attachment: entry %+v, sent %v, drops %v", info, f.output, drops)
 	}
 }
 

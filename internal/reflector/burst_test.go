@@ -61,7 +61,11 @@ func TestRecoveryAsksSwitchesAfterTheMesh(t *testing.T) {
 	mesh, client := f.OpenSession(meshPeer, wire.RoleReflector), f.OpenSession(firstSwitch, wire.RoleSwitch)
 	var events []string
 	client.OnMessage = func(message wire.Message) {
-		switch message.(type) {
+		switch message := message.(type) {
+		case *wire.RackSegments:
+			if slices.Contains(message.VNIs, record.VNI) {
+				events = append(events, "rack segments")
+			}
 		case *wire.Marker:
 			events = append(events, "marker")
 		case *wire.Addresses:
@@ -74,7 +78,7 @@ func TestRecoveryAsksSwitchesAfterTheMesh(t *testing.T) {
 	if f.RunFor(config.DefaultRecoveryTimeout); len(events) > 0 {
 		t.Fatalf("during the pull from the mesh the switch received %v, expected nothing", events)
 	}
-	if f.answerRequest(mesh, record); !slices.Equal(events, []string{"marker"}) {
-		t.Errorf("after the pull from the mesh the switch received %v, expected a marker and no copy of the pulled table", events)
+	if f.answerRequest(mesh, record); !slices.Equal(events, []string{"marker", "rack segments"}) {
+		t.Errorf("after the pull from the mesh the switch received %v, expected a marker, its rack's tenant segment, and no copy of the pulled table", events)
 	}
 }
