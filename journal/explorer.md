@@ -86,3 +86,10 @@ Random walks found these, at rates between about 1 in 3,000 and 1 in 65,000, apa
   a kind of event by weights of its own, often in an idle state.
 - The hosts and the oracle gave false alarms too: a route that stayed unacknowledged for two retentions, a session that stayed suspended for ever, a disk from a history that an earlier crash had
   discarded, and a later floor taken for a collection that every node had forgotten. `Client.IsComplete` changes state, so calling it outside the replayed inputs made a replay diverge.
+
+## Scoped rounds
+
+With one tenant segment the round over the whole table ends no later than a scoped one, so no join depended on the latter. `HasLargeTable` adds a tenant segment whose answers are withheld.
+`TestScopedRounds` then searches 340,000 states, and 36,000 random walks ran with it. Neither found a violation, and 9 mutants of scoped rounds are caught.
+
+Two more survived, and are not listed. A round that starts without every reflector is abandoned or waits anyway. A scoped marker that counts as a flush of the whole table needs a second address to show.
