@@ -30,3 +30,8 @@ A scoped round still needs every reflector to merge its switches' records of the
 A reflector could forward its switches' digests instead, which the requester has almost always merged already. That was not built.
 
 Not built either: starting the machine while the store loads, which takes 0.5 to 2 s; keeping sessions through a pause of more than 2 s; and lookups or a checkpoint for a starting switch.
+
+## One empty reflector
+
+Its profile had 29% of the event loop in the index by rack: one sorted insertion per rack and tenant segment, which had been cheap only while tables arrived in ascending order. The index now appends
+changes and merges them in batches. For the reference table in random order that takes 0.36 s instead of 0.83 s (three runs each).

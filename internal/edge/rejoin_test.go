@@ -88,3 +88,19 @@ func TestFrameWaitsForTheJoin(t *testing.T) {
 		t.Errorf("after the join %d frames are held and %d were tunneled, expected 0 and 1", status.HeldCount, status.Counters.Tunneled)
 	}
 }
+
+func TestRouteThatTheJoinLacksIsConfirmedAgain(t *testing.T) {
+	f, route := newFixture(t), localAddress
+	route.VNI++
+	f.reflector.OnMessage = func(message wire.Message) {
+		if barrier, isBarrier := message.(*wire.Barrier); isBarrier {
+			f.reflector.Send(&wire.BarrierAck{ID: barrier.ID})
+		}
+	}
+	f.edge.receiveAnnouncement(f.Now, f.edge.findLink(route.Rack), &packet.Announcement{Key: route.Key, Sequence: route.Sequence, IP: route.IP})
+	f.RunFor(settleTime)
+	probeCount := f.edge.counters.Probes
+	if f.send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: route.VNI}}}); f.edge.counters.Probes == probeCount {
+		t.Error("no probe followed a join that lacks an acknowledged route")
+	}
+}

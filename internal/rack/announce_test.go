@@ -247,6 +247,24 @@ func TestRackAnnouncesOnItsFirstLinkAndFirstActiveLink(t *testing.T) {
 	}
 }
 
+func TestRackAnnouncesToASwitchThatWasAbsentWhenTheReflectorsReturned(t *testing.T) {
+	rounds := []string{"0s GARP", "400ms GARP"}
+	f := newFixture(t, []config.VM{makeVM(1, false)})
+	f.expectOutputs(time.Second)
+	f.host.AnnounceAll(f.Now)
+	f.acceptFrames(f.expectOutputs(time.Second, rounds...)...)
+	f.Links[0].Session.SetDiagnostic(bfd.ConcatenatedPathDown)
+	f.Links[1].Session.SetAdminDown(true)
+	f.Links[2].Session.SetAdminDown(true)
+	f.expectOutputs(recentArrivalAge)
+	f.Links[0].Session.SetDiagnostic(bfd.NoDiagnostic)
+	f.expectOutputs(time.Second)
+	for index, expected := range [][]string{rounds, nil} {
+		f.Links[1+index].Session.SetAdminDown(false)
+		f.acceptFrames(f.expectOutputs(time.Second, expected...)...)
+	}
+}
+
 func makeRacks(rackCount, vmsPerRack int) [][]config.VM {
 	racks := make([][]config.VM, rackCount)
 	for index := range rackCount * vmsPerRack {

@@ -33,7 +33,7 @@ func (host replicaHost) RecordDeletion(now fabric.Instant, record *fabric.Addres
 
 func (t *addressIndex) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {
 	for _, rack := range racks {
-		totals := t.getRack(rack).counts
+		totals := t.getRack(rack).listCounts()
 		hosted := make([]fabric.VNI, len(totals))
 		for index := range totals {
 			hosted[index] = totals[index].vni

@@ -29,7 +29,7 @@ func TestRackIndexFollowsItsTenantSegments(t *testing.T) {
 			continue
 		}
 		var listed []fabric.VNI
-		for _, total := range index.counts {
+		for _, total := range index.listCounts() {
 			listed = append(listed, slices.Repeat([]fabric.VNI{total.vni}, int(total.count))...)
 		}
 		if !slices.Equal(listed, slices.Sorted(slices.Values(hosted))) || index.addressCount != len(hosted) {

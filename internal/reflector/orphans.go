@@ -95,7 +95,7 @@ func (r *Reflector) withdrawOrphans(now fabric.Instant) {
 func (r *Reflector) withdrawRack(now fabric.Instant, rack fabric.RackID, budget int) int {
 	var selected table.RackSet
 	selected.Add(rack)
-	for _, hosted := range slices.Clone(r.addresses.getRack(rack).counts) {
+	for _, hosted := range slices.Clone(r.addresses.getRack(rack).listCounts()) {
 		if budget <= 0 {
 			break
 		}

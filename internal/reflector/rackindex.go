@@ -7,10 +7,14 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// rackIndex counts one rack's live addresses per tenant segment.
+const minSpareCounts = 8
+
+// rackIndex counts one rack's live addresses per tenant segment. A table arrives in any order of tenant segments,
+// so changes are merged in batches: one sorted insertion each took a third of a reflector's recovery.
 type rackIndex struct {
-	// counts is in ascending order of VNI, and has no count of zero.
+	// counts is in ascending order of VNI up to sortedCount, and has no count of zero there. The rest are changes.
 	counts       []segmentCount
+	sortedCount  int
 	addressCount int
 }
 
@@ -21,36 +25,49 @@ type segmentCount struct {
 
 func (index *rackIndex) add(vni fabric.VNI, delta int32) {
 	index.addressCount += int(delta)
-	position, isFound := index.find(vni)
-	if !isFound {
-		if len(index.counts) == cap(index.counts) {
-			index.reallocate()
-		}
-		index.counts = slices.Insert(index.counts, position, segmentCount{vni, delta})
+	if last := len(index.counts) - 1; last >= index.sortedCount && index.counts[last].vni == vni {
+		index.counts[last].count += delta
 		return
 	}
-	if index.counts[position].count += delta; index.counts[position].count == 0 {
-		if index.counts = slices.Delete(index.counts, position, position+1); cap(index.counts) > 2*len(index.counts)+2*minSpareCounts {
-			index.reallocate()
+	if len(index.counts) == cap(index.counts) {
+		index.listCounts()
+		index.reallocate()
+	}
+	index.counts = append(index.counts, segmentCount{vni, delta})
+}
+
+// listCounts returns the counts above zero, in ascending order of VNI. The next add invalidates them.
+func (index *rackIndex) listCounts() []segmentCount {
+	if index.sortedCount == len(index.counts) {
+		return index.counts
+	}
+	var buffer [256]segmentCount
+	changes := append(buffer[:0], index.counts[index.sortedCount:]...)
+	slices.SortFunc(changes, func(left, right segmentCount) int { return cmp.Compare(left.vni, right.vni) })
+	// The merge runs backwards, in place.
+	counts, sorted := index.counts, index.counts[:index.sortedCount]
+	start := len(counts)
+	for len(sorted)+len(changes) > 0 {
+		source := &changes
+		if len(changes) == 0 || len(sorted) > 0 && sorted[len(sorted)-1].vni > changes[len(changes)-1].vni {
+			source = &sorted
+		}
+		next := (*source)[len(*source)-1]
+		if *source = (*source)[:len(*source)-1]; start < len(counts) && counts[start].vni == next.vni {
+			counts[start].count += next.count
+		} else {
+			start--
+			counts[start] = next
 		}
 	}
-}
-
-// find tests the last element first, because the disk and a copy of a table are in ascending order.
-func (index *rackIndex) find(vni fabric.VNI) (position int, isFound bool) {
-	last := len(index.counts) - 1
-	switch {
-	case last < 0 || index.counts[last].vni < vni:
-		return last + 1, false
-	case index.counts[last].vni == vni:
-		return last, true
+	index.counts = slices.DeleteFunc(counts[:copy(counts, counts[start:])], func(total segmentCount) bool { return total.count == 0 })
+	if index.sortedCount = len(index.counts); cap(index.counts) > 2*len(index.counts)+2*minSpareCounts {
+		index.reallocate()
 	}
-	return slices.BinarySearchFunc(index.counts, vni, func(total segmentCount, vni fabric.VNI) int { return cmp.Compare(total.vni, vni) })
+	return index.counts
 }
-
-const minSpareCounts = 8
 
 // reallocate leaves a quarter of spare capacity, where append would double.
 func (index *rackIndex) reallocate() {
-	index.counts = append(slices.Grow([]segmentCount(nil), len(index.counts)*5/4+minSpareCounts), index.counts...)
+	index.counts = append(make([]segmentCount, 0, len(index.counts)*5/4+minSpareCounts), index.counts...)
 }

@@ -6,5 +6,7 @@ Each file here fails `evpn lab sim FILE` under its own seed. Once it passes, mov
 |---|---|
 | `announcement-outlives-tombstone` | `late_broadcasts`, `late_moves` |
 | `dial-behind-ended-delay` | `late_withdrawals` |
+| `only-copy-behind-the-floor` | `lost_addresses` |
+| `route-lost-during-join` | `late_moves` |
 | `siblings-restart-in-control-partition` | `late_moves` |
 | `sparse-broadcasts-in-partial-partition` | `late_broadcasts` |
