@@ -115,8 +115,11 @@ func TestTenantPastLimitsSparesOthersInItsRack(t *testing.T) {
 	index := 1000
 	waitUntil(t, "rack 1 is full", func() bool {
 		index++
-		nodes.attachEmulatedVM(1, 101, index)
-		return hasLogged("limits.addresses_per_rack")
+		err := nodes.tryAttachEmulatedVM(1, 101, index)
+		if err != nil && !strings.Contains(err.Error(), "limits.addresses_per_rack") {
+			t.Fatal(err)
+		}
+		return err != nil && hasLogged("limits.addresses_per_rack")
 	})
 	startProcess(t, flooder.newCommand("ping -q -b -i 0.002 192.168.0.255"))
 	waitUntil(t, "broadcasts are refused", func() bool { return hasLogged("limits.broadcast_rate") })
@@ -135,10 +138,17 @@ func TestRackCannotUseForbiddenSegment(t *testing.T) {
 	requirePrograms(t, "ping")
 	client, server := newGuest(t, 1), newGuest(t, 2)
 	nodes := newTestFabric(t)
-	nodes.startTwoRacksWith(strings.Replace(bothLinks, "rack: 1,", "rack: 1, segments: [200-299],", 1))
+	// The rack would refuse to attach the VM, so it is attached first. Only the switches can then keep it out.
+	nodes.startTwoRacksWith(bothLinks)
 	nodes.attachGuest(server, 2, "--vni 100 --ip 192.168.0.2")
 	nodes.attachGuest(client, 1, "--vni 100 --ip 192.168.0.1 --managed")
-	nodes.waitForLocation(getGuestMAC(2), 2)
+	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
+	nodes.killNode("switch1")
+	nodes.killNode("switch2")
+	for index := 1; index <= 2; index++ {
+		nodes.startSwitch(index, strings.Replace(bothLinks, "rack: 1,", "rack: 1, segments: [200-299],", 1))
+	}
+	nodes.waitUntilSettled("switch1", "switch2", "rack2")
 	nodes.waitForLog("switch1", "not in the link's segments")
 	if client.newCommand("ping -c 1 -W 1 192.168.0.2").Run() == nil {
 		t.Error("a host reached a tenant segment that its rack may not use")

@@ -107,10 +107,15 @@ func (nodes *testFabric) attachGuest(guest *namespace, rackID int, flags string)
 // attachEmulatedVM attaches a managed VM without a device, whose MAC and IP follow from index.
 func (nodes *testFabric) attachEmulatedVM(rackID fabric.RackID, vni fabric.VNI, index int) {
 	nodes.t.Helper()
-	vm := admin.VM{Rack: rackID, VNI: vni, MAC: getGuestMAC(index), IP: 10<<24 | fabric.IPv4(index), IsManaged: true}
-	if _, err := admin.NewClient(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID))).AttachVM(nodes.t.Context(), vm); err != nil {
+	if err := nodes.tryAttachEmulatedVM(rackID, vni, index); err != nil {
 		nodes.t.Fatal(err)
 	}
+}
+
+func (nodes *testFabric) tryAttachEmulatedVM(rackID fabric.RackID, vni fabric.VNI, index int) error {
+	vm := admin.VM{Rack: rackID, VNI: vni, MAC: getGuestMAC(index), IP: 10<<24 | fabric.IPv4(index), IsManaged: true}
+	_, err := admin.NewClient(filepath.Join(nodes.directory, fmt.Sprintf("rack%d.sock", rackID))).AttachVM(nodes.t.Context(), vm)
+	return err
 }
 
 // migrateGuest returns once the reflector has the new location.
