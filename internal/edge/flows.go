@@ -124,16 +124,22 @@ func (c *flowCache) claimSlot(now fabric.Instant, hash keyHash) *flow {
 	if c.insertionCount++; c.insertionCount == flowGrowthCount && len(c.flows) < largeFlowCacheSize {
 		c.allocate(largeFlowCacheSize)
 	}
-	set, tag := c.getSet(hash), hash.getTag()
-	tags := &c.tags[set]
-	way := findTag(*tags, tag)
+	index, tags := c.selectSlot(hash), c.getTags(hash)
+	shift := 8 * (index % flowSetSize)
+	*tags = *tags&^(0xff<<shift) | hash.getTag()<<shift
+	return &c.flows[index]
+}
+
+// selectSlot returns the index of the slot that has the tag of hash, or else of a free one, or else of a pseudo-random one.
+func (c *flowCache) selectSlot(hash keyHash) int {
+	tags := *c.getTags(hash)
+	way := findTag(tags, hash.getTag())
 	if way == flowSetSize {
-		if way = findTag(*tags, 0); way == flowSetSize {
-			way = c.insertionCount % flowSetSize
+		if way = findTag(tags, 0); way == flowSetSize {
+			way = int(packet.Mix(tags^uint64(hash)) % flowSetSize)
 		}
-		*tags = *tags&^(0xff<<(8*way)) | tag<<(8*way)
 	}
-	return &c.flows[set*flowSetSize+way]
+	return c.getSet(hash)*flowSetSize + way
 }
 
 // findIngressFlow returns the current flow of a frame from l, or nil. It also returns nil if

@@ -86,6 +86,8 @@ func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 	for index := range lookups {
 		if lookup := &lookups[index]; !lookup.cached.isCurrent(lookup.key) {
 			if lookup.tenant = s.addresses.segments.Get(lookup.key.vni); lookup.tenant != nil {
+				table.PrefetchHead(lookup.tenant)
+				table.PrefetchHead(&s.flows.flows[s.flows.selectSlot(lookup.hash)])
 				misses = append(misses, *lookup)
 			}
 		}
