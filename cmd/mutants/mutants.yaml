@@ -150,7 +150,7 @@
   file: internal/replica/client.go
   old: "if c.hasOldContribution(imported) {"
   new: "if imported == nil {"
-  explore: TestAfterSetup/slow-join
+  explore: TestAfterSetup/slow-subscription
 - name: switch-start-needs-no-round
   file: internal/replica/server_peers.go
   old: "p.startedAt, s.hasRequests = startedAt, true"
@@ -190,7 +190,7 @@
   file: internal/replica/floor.go
   old: "isSuspect := l.floor < floor && isOldAddress(record, floor)"
   new: "isSuspect := false"
-  explore: TestLarge/old-disk
+  explore: TestLarge/slow-stream
 - name: disk-behind-the-floor-is-kept
   file: internal/replica/server_retention.go
   old: "if !slices.ContainsFunc(s.ListVNIs(), hasOld) {"

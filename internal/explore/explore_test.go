@@ -130,6 +130,10 @@ func TestAfterSetup(t *testing.T) {
 				crashReflector(R1, firstDisk), blockOutput(R2, S1),
 			},
 		},
+		"slow-subscription": {
+			Sessions: oneReflector, Bounds: Bounds{Moves: 2, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
+			Setup: []Step{{kind: stepMove, node: S2}, crashS1, restartS1},
+		},
 		"slow-join": {
 			Sessions: oneReflector, Bounds: Bounds{Moves: 1, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
 			Setup: []Step{{kind: stepJoin, node: S2}, crashS1, crashReflector(R1, emptyDisk), restartS1},
@@ -166,6 +170,7 @@ func TestLarge(t *testing.T) {
 		"any-preemption":   {Sessions: oneSwitch, Bounds: allowEachKind(1, 2, 1)},
 		"partitioned-join": {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, SwitchCrashes: 1, Partitions: 1, Preemptions: 2}},
 		"chain":            {Sessions: threeInLine, Bounds: Bounds{Events: 3, Moves: 1, Partitions: 2, ReflectorCrashes: 1, SwitchCrashes: 1}},
+		"slow-stream":      {Sessions: twoInPart, Bounds: Bounds{Moves: 1, Deletions: 1, Ticks: 2, Preemptions: 1}},
 		"old-disk":         {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 1, Preemptions: 1}},
 		"collection":       {Sessions: oneSwitch, Bounds: Bounds{Deletions: 1, Ticks: 2, ReflectorCrashes: 2, SwitchCrashes: 1}},
 		"imports-all":      {Sessions: twoInLine, Bounds: Bounds{Events: 4, Moves: 1, Deletions: 1, Ticks: 2, ReflectorCrashes: 1, SwitchCrashes: 1, Partitions: 1}, ImportsAll: true},
