@@ -28,11 +28,13 @@ Thread CPU time in ns per packet. The builds of a row alternated, three to five 
 | **Branchless flags** | small | 620-625 | 619-695 |
 | **No nil check of the tenant segment in the prefetch**, and no snooping of a cached frame | small | 615-688 | 560-708 |
 | **Prefetching for echo replies and the scan of tunnels** | small | 830-972 | 695-806 |
+| **Prefetching the slot of a new flow**, whose read-back had waited for its cache line | uniform | 1,195-1,799 | 1,211-1,358 |
+| 9 entries of a bucket prefetched instead of 13; not kept | uniform | 1,211-1,358 | 1,189-1,426 |
 
 The first row matters most for real traffic, whose sizes vary: such a packet costs 20 times as much as a coalesced one, nearly all in the kernel. It speeds up the relay and the rack process equally, so it does not raise the share.
 Reads and writes of TAP devices now bypass the scheduler, which was not timed. The traces of 100 simulator seeds are identical before and after the flow cache, and of 40 for the driver's changes.
 
-Steering landed meanwhile. With 1,500 busy tunnels, it has a switch handle up to 150,000 echo replies a second, one for every 7 to 10 packets of this benchmark. That is why the last row starts higher.
+Steering landed meanwhile. With 1,500 busy tunnels, it has a switch handle up to 150,000 echo replies a second, one for every 7 to 10 packets of this benchmark. That is why the row for echo replies starts higher.
 
 ## What failed
 
