@@ -129,10 +129,20 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 			rackPrefix := fmt.Sprintf("%s.racks[%d]", prefix, rackIndex)
 			check.requireUnique(rackPrefix+".id", current.ID)
 			check.requireReferences(rackPrefix+".switches", current.Switches, source.switchIndexes, "switch")
+			check.requirePermittedVMs(rackPrefix, current)
 		}
 	}
 	check.requireSpeakers(source)
 	return source, check.err
+}
+
+// requirePermittedVMs reports a VM that its switches would refuse. No node's file has both settings. The order of
+// the ranges is not checked yet.
+func (check *validator) requirePermittedVMs(prefix string, current rack) {
+	for index, vm := range current.VMs {
+		isPermitted := slices.ContainsFunc(current.Segments, func(span config.VNIRange) bool { return span.First <= vm.VNI && vm.VNI <= span.Last })
+		check.require(len(current.Segments) == 0 || isPermitted, fmt.Sprintf("%s.vms[%d].vni", prefix, index), "VNI %d is not in the segments of rack %d", vm.VNI, current.ID)
+	}
 }
 
 // requireSpeakers runs after the racks are known. A reflector checks only the racks of its own switches.
