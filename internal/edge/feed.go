@@ -71,7 +71,7 @@ func (s *Switch) newFeed(now fabric.Instant, configured config.Peer, bit uint64)
 
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
 	opened := peering.New(session.Config{
-		ASN: s.config.ASN, RouterID: s.config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers,
+		ASN: s.config.ASN, RouterID: s.config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers, Logger: s.logger,
 		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen, Fabric: s.config.Fabric},
 	}, s.network, connection, now)
 	f.connection, f.openedAt = &opened, now

@@ -183,3 +183,8 @@ func FuzzSwitchInput(f *testing.F) {
 		}
 	})
 }
+
+func TestMalformedUpdateOfReflectorIsLogged(t *testing.T) {
+	f := newFixture(t)
+	f.ExpectMalformedMessagesLogged(t, f.reflector)
+}

@@ -178,3 +178,8 @@ func FuzzReflectorInput(f *testing.F) {
 		}
 	})
 }
+
+func TestMalformedUpdateOfSwitchIsLogged(t *testing.T) {
+	f := newFixture(t)
+	f.ExpectMalformedMessagesLogged(t, f.first)
+}

@@ -105,7 +105,7 @@ func (r *Reflector) addConnection(now fabric.Instant, connection node.Connection
 	}
 	p := &peer{reflector: r, remote: remote, neighbor: dialed}
 	settings := session.Config{
-		ASN: r.config.ASN, RouterID: r.config.RouterID, IsPassive: dialed == nil, Admit: p.admit, Buffers: &r.buffers,
+		ASN: r.config.ASN, RouterID: r.config.RouterID, IsPassive: dialed == nil, Admit: p.admit, Buffers: &r.buffers, Logger: r.logger,
 		Capability: wire.Capability{Role: wire.RoleReflector, Site: r.config.Site, Endpoint: r.config.Listen, Fabric: r.config.Fabric},
 	}
 	if dialed != nil {

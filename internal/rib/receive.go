@@ -1,11 +1,11 @@
 package rib
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 
 	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/bgp/malformed"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -14,8 +14,6 @@ const (
 	// maxChangeBurst is the number of a source's changes per Advance that precede bulk.
 	maxChangeBurst = 256
 	maxMemberships = 1 << 18
-	// A source's malformed UPDATEs are logged at malformedLogRate a second, after a burst of malformedLogBurst.
-	malformedLogRate, malformedLogBurst = 1, 64
 )
 
 // HandleMessage applies the body of an UPDATE or ROUTE-REFRESH. After an error, which is a
@@ -66,12 +64,7 @@ func (rib *RIB) applyUpdate(from *source, body []byte) error {
 }
 
 func (rib *RIB) logMalformed(from *source, body []byte, action string, cause error) {
-	if remaining, hasToken := from.logBucket.Take(rib.now, malformedLogRate, malformedLogBurst); hasToken {
-		from.logBucket = remaining
-		rib.config.Logger.Error("malformed UPDATE", "peer", from.routerID, "action", action, "cause", cause,
-			"nlri", hex.EncodeToString(rib.update.Reach), "withdrawn_nlri", hex.EncodeToString(rib.update.Unreach),
-			"update", hex.EncodeToString(bgp.AppendMessage(nil, bgp.TypeUpdate, body)))
-	}
+	from.malformedLog.WriteMessage(rib.now, rib.config.Logger, malformed.Message{Peer: from.routerID, Type: bgp.TypeUpdate, Body: body, Action: action, Cause: cause})
 }
 
 func (rib *RIB) applyUpdateBody(from *source, body []byte) error {

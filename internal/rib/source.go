@@ -1,6 +1,9 @@
 package rib
 
-import "bilvane.example/evpn/internal/fabric"
+import (
+	"bilvane.example/evpn/internal/bgp/malformed"
+	"bilvane.example/evpn/internal/fabric"
+)
 
 type sourceID uint32
 
@@ -21,9 +24,8 @@ type source struct {
 	pathCount, currentPathCount       int
 	attributeSetCount                 int
 
-	restart restartTimers
-	// logBucket limits the log of malformed UPDATEs.
-	logBucket fabric.TokenBucket
+	restart      restartTimers
+	malformedLog malformed.Log
 
 	// changeCount counts the changes since the Advance numbered changeRound.
 	changeRound uint64

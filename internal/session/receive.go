@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/bgp/malformed"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -131,10 +132,18 @@ func (session *Session) handleFabricMessage(now fabric.Instant, messageType bgp.
 		session.counters.Skipped++
 	default:
 		if _, isSkipped := errors.AsType[*wire.SkipError](err); !isSkipped {
+			session.logMalformed(now, messageType, body, "session reset", err)
 			return session.failMalformed(err)
 		}
+		session.logMalformed(now, messageType, body, "skip", err)
 		session.counters.Malformed++
 		session.lastSkipError = err
 	}
 	return nil
+}
+
+func (session *Session) logMalformed(now fabric.Instant, messageType bgp.MessageType, body []byte, action string, cause error) {
+	if logger := session.config.Logger; logger != nil {
+		session.malformedLog.WriteMessage(now, logger, malformed.Message{Peer: session.peer.RouterID, Type: messageType, Body: body, Action: action, Cause: cause})
+	}
 }

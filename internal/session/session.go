@@ -5,9 +5,11 @@ package session
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"time"
 
 	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/bgp/malformed"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
@@ -39,6 +41,8 @@ type Config struct {
 	Admit func(Peer) error
 	// Buffers should be one value for all sessions of a node. Nil allocates a private one.
 	Buffers *Buffers
+	// Logger, if not nil, is told of a fabric peer's malformed messages.
+	Logger *slog.Logger
 }
 
 // Buffers is the scratch memory of the sessions of one node, which must have the same ASN and
@@ -112,6 +116,7 @@ type Session struct {
 	counters   Counters
 	// lastSkipError is the reason for which a malformed message was last dropped.
 	lastSkipError error
+	malformedLog  malformed.Log
 
 	// holdTime is negotiated. Zero disables both timers.
 	holdTime          time.Duration

@@ -4,6 +4,7 @@ package peeringtest
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -32,6 +33,8 @@ type Datagram struct {
 
 // Harness is the driver and the node.Network of Machine.
 type Harness struct {
+	// Log holds the errors that the machine has logged.
+	Log     strings.Builder
 	Machine node.Machine
 	Now     fabric.Instant
 	// Datagrams holds the machine's output until the test clears it, apart from what a Peer consumes.
@@ -77,7 +80,7 @@ type Peer struct {
 func NewHarness() (*Harness, node.Environment) {
 	h := &Harness{Now: fabric.Instant(time.Second)}
 	return h, node.Environment{
-		Network: h, Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler), Now: h.Now, WallClock: h.GetFabricTime(), Seed: 1,
+		Network: h, Observer: node.NopObserver{}, Logger: slog.New(slog.NewTextHandler(&h.Log, &slog.HandlerOptions{Level: slog.LevelError})), Now: h.Now, WallClock: h.GetFabricTime(), Seed: 1,
 	}
 }
 
