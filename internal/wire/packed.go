@@ -19,7 +19,7 @@ const (
 	columnCount   = 7
 	paddingLength = 8
 
-	minPackedAddressCount    = 64
+	minPackedAddressCount    = 16
 	minPackedAttachmentCount = 8
 )
 
