@@ -62,6 +62,7 @@ type Client struct {
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool
+	pending         pendingTable
 	left            leftTables
 	collection      collection
 	chunk           chunk
@@ -70,10 +71,8 @@ type Client struct {
 // Import is one imported tenant segment. Its table is empty until it is complete.
 type Import struct {
 	Table
-	// pending holds the latest changes that some subscribed feed has not sent too.
-	pending []pendingChange
 	// subscribed has the feeds that send every change. confirmed has those whose reflector holds this whole
-	// table, apart from pending.
+	// table, apart from Client.pending.
 	subscribed, confirmed feedMask
 	// offered has the feeds that were offered the table since it became unconfirmed, and queued those with it in Feed.unsent.
 	offered, queued feedMask
@@ -114,10 +113,7 @@ func (c *Client) Leave(imported *Import) bool {
 	if imported.staging != nil || slices.ContainsFunc(c.feeds, func(f *Feed) bool { return !f.isIntroduced || f.isSuspended }) {
 		return false
 	}
-	unproven := ^imported.confirmed
-	for _, change := range imported.pending {
-		unproven |= change.owed
-	}
+	unproven := ^imported.confirmed | c.pending.getOwed(imported.VNI())
 	isReady := true
 	for _, f := range c.feeds {
 		if _, isPulling := f.pulls[imported.VNI()]; isPulling {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,80 +13,50 @@ import (
 // partition. So the switch knows, for each reflector, what that one may lack. Every feed carries every change,
 // which normally settles that within one batch. Anything else is an unconfirmed tenant segment, and is offered.
 
-// pendingChange is a record that the feeds of owed have not sent yet. The feeds of sent have been sent a copy.
-type pendingChange struct {
-	record     fabric.Address
-	owed, sent feedMask
-}
-
-// maxRetainedPendingCount is the capacity that an empty Import.pending keeps, so that most moves allocate nothing.
-const maxRetainedPendingCount = 4
-
-// removeRepeat reports whether record is pending, and records that the feed of bit has it.
-func (imported *Import) removeRepeat(bit feedMask, record *fabric.Address) bool {
-	for index := range imported.pending {
-		if change := &imported.pending[index]; change.record.MAC == record.MAC && change.record.Sequence == record.Sequence {
-			if change.record.Supersedes(record) || record.Supersedes(&change.record) {
-				return false
-			}
-			if change.owed &^= bit; change.owed == 0 {
-				imported.deletePending(index)
-			}
-			return true
-		}
-	}
-	return false
-}
-
-func (imported *Import) deletePending(index int) {
-	if imported.pending = slices.Delete(imported.pending, index, index+1); len(imported.pending) == 0 && cap(imported.pending) > maxRetainedPendingCount {
-		imported.pending = nil
-	}
-}
-
 // addPending follows the merge of record, which f has sent.
 func (f *Feed) addPending(imported *Import, record *fabric.Address) {
-	c := f.client
-	if index := slices.IndexFunc(imported.pending, func(change pendingChange) bool { return change.record.MAC == record.MAC }); index >= 0 {
-		imported.deletePending(index)
+	c, owed := f.client, imported.subscribed&^f.bit
+	if c.pending.replace(record, owed); c.config.Racks.Contains(record.Rack) {
+		c.queueImport(imported, owed)
 	}
-	owed := imported.subscribed &^ f.bit
-	if len(imported.pending) >= c.config.Parameters.MaxPendingCount {
-		c.revokeConfirmations(imported, ^f.bit)
-	} else if owed != 0 {
-		imported.pending = append(imported.pending, pendingChange{record: *record, owed: owed})
-		if c.config.Racks.Contains(record.Rack) {
-			c.queueImport(imported, owed)
+	for c.pending.count > c.config.Parameters.MaxPendingCount {
+		c.revokeSlowestFeeds()
+	}
+}
+
+// revokeSlowestFeeds replaces every pending change of the feeds that owe the oldest one by an offer.
+func (c *Client) revokeSlowestFeeds() {
+	var slowest feedMask
+	for index := range c.pending.changes {
+		change := &c.pending.changes[index]
+		if slowest = cmp.Or(slowest, change.owed); change.owed&slowest != 0 {
+			c.revokeConfirmations(c.host.FindImport(change.record.VNI), slowest)
 		}
 	}
 }
 
 // revokeConfirmations makes the whole table due for an offer to the feeds of mask, which covers their pending changes.
 func (c *Client) revokeConfirmations(imported *Import, mask feedMask) {
-	imported.setConfirmed(mask, false)
+	c.setConfirmed(imported, mask, false)
 	imported.offered &^= mask
 	c.queueImport(imported, mask)
 }
 
 // setConfirmed follows a comparison of the whole table, which settles the pending changes too.
-func (imported *Import) setConfirmed(bit feedMask, isConfirmed bool) {
-	if imported.confirmed &^= bit; isConfirmed {
-		imported.confirmed |= bit
+func (c *Client) setConfirmed(imported *Import, mask feedMask, isConfirmed bool) {
+	if imported.confirmed &^= mask; isConfirmed {
+		imported.confirmed, imported.offered = imported.confirmed|mask, imported.offered&^mask
 	}
-	for index := len(imported.pending) - 1; index >= 0; index-- {
-		if change := &imported.pending[index]; change.owed&bit != 0 {
-			if change.owed, imported.offered = change.owed&^bit, imported.offered&^bit; change.owed == 0 {
-				imported.deletePending(index)
-			}
+	for change := range c.pending.listChanges(imported.VNI()) {
+		if change.owed&mask != 0 {
+			imported.offered &^= mask
+			c.pending.settle(change, mask)
 		}
-	}
-	if isConfirmed {
-		imported.offered &^= bit
 	}
 }
 
 func (f *Feed) setConfirmed(imported *Import, isConfirmed bool) {
-	if imported.setConfirmed(f.bit, isConfirmed); !isConfirmed {
+	if f.client.setConfirmed(imported, f.bit, isConfirmed); !isConfirmed {
 		f.client.queueImport(imported, f.bit)
 	}
 }
@@ -102,9 +73,9 @@ func (c *Client) queueImport(imported *Import, mask feedMask) {
 func (f *Feed) restartCopies() {
 	for imported := range f.client.host.ListImports() {
 		imported.offered &^= f.bit
-		for index := range imported.pending {
-			imported.pending[index].sent &^= f.bit
-		}
+	}
+	for index := range f.client.pending.changes {
+		f.client.pending.changes[index].sent &^= f.bit
 	}
 	for _, kept := range f.client.left.tables {
 		kept.offered &^= f.bit
@@ -114,7 +85,7 @@ func (f *Feed) restartCopies() {
 
 func (f *Feed) queueAllImports() {
 	for imported := range f.client.host.ListImports() {
-		if len(imported.pending) > 0 || (imported.confirmed|imported.offered)&f.bit == 0 {
+		if (imported.confirmed|imported.offered)&f.bit == 0 || f.client.pending.getOwed(imported.VNI())&f.bit != 0 {
 			f.client.queueImport(imported, f.bit)
 		}
 	}
@@ -168,8 +139,7 @@ func (f *Feed) sendCopies(isFlush bool) {
 		if imported.queued &^= f.bit; !isQueued || f.readiness.CopyEpoch == 0 || !imported.isComplete {
 			continue
 		}
-		for index := range imported.pending {
-			change := &imported.pending[index]
+		for change := range c.pending.listChanges(imported.VNI()) {
 			if change.owed&^change.sent&f.bit == 0 || !isFlush && !c.config.Racks.Contains(change.record.Rack) {
 				continue
 			}

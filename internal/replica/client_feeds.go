@@ -50,7 +50,7 @@ func (f *Feed) Remove() {
 	c.feeds, c.isReviewDue = slices.DeleteFunc(c.feeds, func(other *Feed) bool { return other == f }), true
 	f.forgetLeftTables()
 	for imported := range c.host.ListImports() {
-		imported.setConfirmed(f.bit, false)
+		c.setConfirmed(imported, f.bit, false)
 		imported.subscribed &^= f.bit
 	}
 }
@@ -228,7 +228,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 	if f.introduce(introduction) {
 		f.forgetLeftTables()
 		for imported := range f.client.host.ListImports() {
-			imported.setConfirmed(f.bit, false)
+			f.client.setConfirmed(imported, f.bit, false)
 		}
 	}
 	f.client.isReviewDue = true
@@ -301,6 +301,8 @@ func (c *Client) findImport(now fabric.Instant, vni fabric.VNI, location fabric.
 
 func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 	c := f.client
+	// A complete import that is behind stages the repeats too.
+	records = c.pending.settleRepeats(f.bit, records, len(c.staged) > c.joiningCount)
 	for index := range records {
 		if index%table.PrefetchBatchSize == 0 {
 			f.prefetchRecords(records[index:min(len(records), index+table.PrefetchBatchSize)])
@@ -313,8 +315,7 @@ func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 		if imported.staging != nil {
 			f.stageAddresses(imported.staging, records[index:index+1])
 		}
-		if imported.isComplete && !imported.removeRepeat(f.bit, record) && f.admitAddress(&imported.Segment, record, c.floor) &&
-			c.host.MergeAddress(now, imported, record, false) {
+		if imported.isComplete && f.admitAddress(&imported.Segment, record, c.floor) && c.host.MergeAddress(now, imported, record, false) {
 			f.addPending(imported, record)
 		}
 	}
@@ -364,21 +365,17 @@ func (imported *Import) getReceivingTable() *table.Segment {
 	return &imported.Segment
 }
 
-// prefetchRecords overlaps the cache misses of records. A standby feed's are mostly repeats, which need no table.
+// prefetchRecords overlaps the cache misses of records.
 func (f *Feed) prefetchRecords(records []fabric.Address) {
 	var imports [table.PrefetchBatchSize]*Import
 	for index := range records {
 		if imports[index] = f.client.host.FindImport(records[index].VNI); imports[index] != nil {
 			table.Prefetch(imports[index])
-			table.Prefetch(&imports[index].pending)
 		}
 	}
 	var prefetcher table.Prefetcher
 	for index, imported := range imports[:len(records)] {
-		if imported != nil && len(imported.pending) > 0 {
-			table.Prefetch(&imported.pending[0])
-		}
-		if imported != nil && f.rank == Active {
+		if imported != nil {
 			prefetcher.Add(&imported.Segment, records[index].MAC)
 		}
 	}

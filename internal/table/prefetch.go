@@ -33,6 +33,9 @@ func (p *Prefetcher) Flush() {
 	lookups := p.lookups[:p.count]
 	for _, lookup := range lookups {
 		Prefetch(&lookup.segment.buckets[lookup.segment.getBucketIndex(lookup.hash)])
+		if tracked := lookup.segment.tracked; tracked != nil {
+			Prefetch(tracked)
+		}
 	}
 	for _, lookup := range lookups {
 		s := lookup.segment

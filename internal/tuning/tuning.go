@@ -10,7 +10,7 @@ type Parameters struct {
 	LogSize int
 	// ProgressSpacing is the number of logged changes after which a peer is sent its cursor.
 	ProgressSpacing int
-	// MaxPendingCount bounds the changes of one tenant segment that a switch has from only some of its reflectors.
+	// MaxPendingCount bounds the changes that a switch has from only some of its reflectors.
 	MaxPendingCount int
 	// New addresses are logged up to CreationRate per second, or up to RackCreationRate for each rack. Those in
 	// the answer to a request are logged up to CopyRate. Peers get the others by reconciliation, which costs a
@@ -62,7 +62,7 @@ type Parameters struct {
 // GetDefaults returns the values of a real fabric.
 func GetDefaults() *Parameters {
 	return &Parameters{
-		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 256,
+		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
 		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
 		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, CollectionBudget: 1 << 16,
