@@ -18,8 +18,10 @@ const (
 	failoverDeadline     = 500 * time.Millisecond
 	moveDeadline         = time.Second
 	broadcastDeadline    = moveDeadline
-	restartDeadline      = 10 * time.Second
 	unmanagedOrderWindow = 2 * time.Millisecond
+	// restartDeadline is how long a restarted switch may catch up. A restarted reflector must relay withdrawals and
+	// moves within imported tenant segments after relayDeadline, and answer joins after joinDeadline.
+	restartDeadline, relayDeadline, joinDeadline = 10 * time.Second, 2 * time.Second, 5 * time.Second
 	// detectionAllowance is how long a node may take to notice a silent failure.
 	detectionAllowance = 500 * time.Millisecond
 )

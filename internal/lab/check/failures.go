@@ -145,7 +145,7 @@ func (c *routerCheck) checkWithdrawal(current *failure) {
 			if used.start < overdue.start {
 				stoppedAt = max(stoppedAt, late.end)
 			}
-			if lateAt = min(lateAt, c.due.failover.findFirst(late, isDue)); lateAt == fabric.Never && late.end > excusedUntil {
+			if lateAt = min(lateAt, c.relaying.failover.findFirst(late, isDue)); lateAt == fabric.Never && late.end > excusedUntil {
 				if explanation := c.explainDelay(late, func(networks *view, _ bool) bool {
 					return networks.failover.findFirst(late, isDue) != fabric.Never
 				}); explanation != "" {
@@ -201,7 +201,7 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 		isOverdue := func(networks *view, _ bool) bool {
 			return current.reaches(networks.failover.getNetwork(record.Time), c.router) && !c.isOwnLastKnownPath(networks, current, record.Time)
 		}
-		if isOverdue(c.due, true) {
+		if isOverdue(c.relaying, true) {
 			c.addViolation(report.LateWithdrawals, c.newLinkFinding(record.Time, target), "sent %s to the failed attachment %s",
 				formatPacket(record.Packet, record.Key, record.SourceRack), formatLink(target))
 			return

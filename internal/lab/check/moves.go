@@ -91,7 +91,7 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 		if overdue.start >= overdue.end {
 			continue
 		}
-		if lateAt = min(lateAt, c.findFirstDue(c.due, overdue, index, true)); lateAt == fabric.Never && wrong.end.Sub(concernedAt) > delay {
+		if lateAt = min(lateAt, c.findFirstDue(c.selectMoveView(move, current), overdue, index, true)); lateAt == fabric.Never && wrong.end.Sub(concernedAt) > delay {
 			if explanation := c.explainDelay(overdue, func(networks *view, hasLAGLimits bool) bool {
 				return c.findFirstDue(networks, overdue, index, hasLAGLimits) != fabric.Never
 			}); explanation != "" {
@@ -100,6 +100,15 @@ func (c *routerCheck) checkMove(index, firstEntry int) {
 		}
 	}
 	c.recordMove(index, convergedAt, lateAt, reason, delay)
+}
+
+// selectMoveView returns the view that decides whether the switch, which holds current, must know move. Both the
+// VM's rack and the switch must have had the tenant segment for the move to need no join.
+func (c *routerCheck) selectMoveView(move *stay, current entry) *view {
+	if move.isJoin || current.period == nil || current.period.completeAt > move.start {
+		return c.due
+	}
+	return c.relaying
 }
 
 // recordMove adds the result of checkMove to the outcome of the given stay. convergedAt is 0 if the switch is not concerned.

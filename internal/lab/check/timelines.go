@@ -19,12 +19,14 @@ type view struct {
 	failover, move timeline
 }
 
-// timelines holds views of the same faults. Only due and sampling apply excuse 6.
+// timelines holds views of the same faults. Only due, relaying and sampling apply excuse 6.
 type timelines struct {
 	// due decides the deadlines.
 	due *view
 	// dueWithCPU is due without CPU starvation, which excuses no wrong answer.
 	dueWithCPU *view
+	// relaying is due for withdrawals and for moves that need no join: a restarted reflector counts after relayDeadline.
+	relaying *view
 	// sampling is due, except that a restarted router counts as soon as it serves, so that its
 	// restartDeadline hides no latency.
 	sampling *view
@@ -70,13 +72,18 @@ func (c *checker) buildTimelines(results *findings) {
 	})
 
 	// A switch's time to catch up runs only while it has a reflector that must serve it.
-	due := slices.Concat(faults, starvation)
-	due = append(due, c.listRestartConditions(c.reflectors, due, results)...)
-	due = append(due, c.listRestartConditions(c.switches, due, results)...)
+	injected := slices.Concat(faults, starvation)
+	due := slices.Concat(injected, c.listRestartConditions(c.reflectors, injected, joinDeadline, results))
+	switchRestarts := c.listRestartConditions(c.switches, due, restartDeadline, results)
+	due = append(due, switchRestarts...)
 	c.due = c.buildView(due, deadlineLimits)
 	c.dueWithCPU, c.sampling = c.due, c.due
 	if len(starvation) > 0 {
 		c.dueWithCPU = c.buildView(removeStarvation(due), deadlineLimits)
+	}
+	c.relaying = c.due
+	if reflectorRestarts := c.listRestartConditions(c.reflectors, injected, relayDeadline, results); len(reflectorRestarts) > 0 {
+		c.relaying = c.buildView(slices.Concat(injected, reflectorRestarts, switchRestarts), deadlineLimits)
 	}
 	served := slices.DeleteFunc(slices.Clone(due), func(entry condition) bool { return entry.phase == flagCatchingUp })
 	if len(served) < len(due) {
@@ -143,26 +150,26 @@ func extendConditions(conditions []condition, duration time.Duration) []conditio
 }
 
 // listRestartConditions returns the phases of each restart of routers, and reports each switch that
-// was not synchronized after restartDeadline with a reflector.
-func (c *checker) listRestartConditions(routers []*router, faults []condition, results *findings) (conditions []condition) {
+// was not synchronized after allowance with a reflector.
+func (c *checker) listRestartConditions(routers []*router, faults []condition, allowance time.Duration, results *findings) (conditions []condition) {
 	getTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(faults, deadlineLimits) })
 	getPhysicalTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(removeStarvation(faults), physicalLimits) })
 	for _, current := range routers {
 		for _, process := range current.incarnations[1:] {
-			servingAt, deadline := process.getServingStart(), process.start.Add(restartDeadline)
+			servingAt, deadline := process.getServingStart(), process.start.Add(allowance)
 			if servingAt > deadline {
-				deadline = findRestartDeadline(getTimeline(), current, process.start)
+				deadline = findRestartDeadline(getTimeline(), current, process.start, allowance)
 			}
 			switch waiting := (interval{process.start, min(servingAt, process.end, c.end)}); {
-			case current.isReflector || waiting.end.Sub(waiting.start) <= restartDeadline:
+			case current.isReflector || waiting.end.Sub(waiting.start) <= allowance:
 			case deadline < waiting.end:
 				results.addViolation(report.LateMoves, finding{at: deadline, router: current, vm: noVM},
 					"had no table %v after its restart", deadline.Sub(process.start))
-			case findRestartDeadline(getPhysicalTimeline(), current, process.start) < waiting.end:
+			case findRestartDeadline(getPhysicalTimeline(), current, process.start, allowance) < waiting.end:
 				results.addExemption(report.LateMoves, c.nameResourceExcuse(waiting))
 			}
 			synchronizedAt := min(servingAt, deadline, process.end)
-			caughtUpAt := min(max(synchronizedAt, process.start.Add(restartDeadline)), process.end)
+			caughtUpAt := min(max(synchronizedAt, process.start.Add(allowance)), process.end)
 			conditions = append(conditions,
 				condition{interval: interval{process.start, synchronizedAt}, router: current, phase: flagUnsynchronized | flagCatchingUp},
 				condition{interval: interval{process.start, caughtUpAt}, router: current, phase: flagCatchingUp})
@@ -171,10 +178,10 @@ func (c *checker) listRestartConditions(routers []*router, faults []condition, r
 	return conditions
 }
 
-// findRestartDeadline returns when r has had a session for restartDeadline, counting from start.
-func findRestartDeadline(networks timeline, r *router, start fabric.Instant) fabric.Instant {
+// findRestartDeadline returns when r has had a session for allowance, counting from start.
+func findRestartDeadline(networks timeline, r *router, start fabric.Instant, allowance time.Duration) fabric.Instant {
 	for _, span := range networks.listIntervals(func(state *network) bool { return state.hasSession(r) }) {
-		if deadline := max(span.start, start).Add(restartDeadline); deadline < span.end {
+		if deadline := max(span.start, start).Add(allowance); deadline < span.end {
 			return deadline
 		}
 	}

@@ -100,6 +100,14 @@ var packetCases = []violationCase{
 	}},
 }
 
+// restartReflectorsSlowly starts both reflectors at 1.1 s. They serve from 7 s.
+func (s *script) restartReflectorsSlowly() {
+	for _, id := range reflectors {
+		s.restart(1000, id, nil)
+		s.steps[len(s.steps)-1].at = 7000
+	}
+}
+
 var moveCases = []violationCase{
 	{"one switch learns a move late", report.LateMoves, "", func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
@@ -147,6 +155,23 @@ var moveCases = []violationCase{
 		s.setAddress(1951, list(switch5), vmInRack2, 2)
 		s.setAddress(1951, list(switch5), unmanagedVM, 1)
 		s.setSegment(2100, switch5, node.SegmentComplete)
+	}},
+	{"restarted reflectors relay a move late", report.LateMoves, "", func(s *script, isBroken bool) {
+		s.restartReflectorsSlowly()
+		s.moveVM(1500, managedVM, 2)
+		s.setAddress(choose[milliseconds](isBroken, 4110, 4090), holders, managedVM, 2)
+	}},
+	{"restarted reflectors answer a join late", report.LateMoves, "", func(s *script, isBroken bool) {
+		s.restartReflectorsSlowly()
+		s.moveVM(1500, managedVM, 3)
+		s.setAddress(7000, holders, managedVM, 3)
+		s.joinSegment(choose[milliseconds](isBroken, 7110, 7090), switch5, map[int]fabric.RackID{managedVM: 3})
+	}},
+	{"restarted reflectors relay a withdrawal late", report.LateWithdrawals, "", func(s *script, isBroken bool) {
+		s.restartReflectorsSlowly()
+		s.failLink(1500, 9000, rack2Link3)
+		s.setNextHop(1520, list(switch3), rack2Link3, false)
+		s.setNextHop(choose[milliseconds](isBroken, 3610, 3590), exclude(allSwitches, switch3), rack2Link3, false)
 	}},
 	{"switch keeps the middle location of a round trip", report.LateMoves, "", func(s *script, isBroken bool) {
 		s.moveVM(1000, managedVM, 2)
