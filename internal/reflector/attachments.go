@@ -10,15 +10,16 @@ import (
 )
 
 // sendAttachments sends the groups of records that differ from p's. While this table may be incomplete,
-// a switch that has any record gets none. It asks again once this reflector serves.
+// a switch that has any record gets only the links that are not up. It asks again once this reflector serves.
 func (r *Reflector) sendAttachments(p *peer, digests fabric.AttachmentDigests) {
 	p.needsAttachments = !slices.ContainsFunc(digests, func(digest uint32) bool { return digest != 0 })
-	if p.neighbor == nil && !p.needsAttachments && !r.recovery.isServing || slices.Equal(digests, r.attachmentDigest) {
+	if slices.Equal(digests, r.attachmentDigest) {
 		return
 	}
+	omitsWorking := p.neighbor == nil && !p.needsAttachments && !r.recovery.isServing
 	var differing wire.Attachments
 	for _, record := range r.listAttachments() {
-		if digests.Get(record.Rack) != r.attachmentDigest.Get(record.Rack) {
+		if (!omitsWorking || record.State != fabric.LinkUp) && digests.Get(record.Rack) != r.attachmentDigest.Get(record.Rack) {
 			differing.Records = append(differing.Records, record)
 		}
 	}

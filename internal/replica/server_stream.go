@@ -99,7 +99,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	}
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay
 	if p.isOfferPremature() {
-		p.flush(isDue && now.Sub(st.owedSince) >= 2*p.parameters.MeshDelay)
+		p.flush(isDue && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
 	} else {
 		p.flush(isDue || st.offeredCount == 0)
 	}

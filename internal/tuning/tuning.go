@@ -19,6 +19,8 @@ type Parameters struct {
 	CreationBurstTime                        time.Duration
 	// The tenant segments with unlogged changes are offered after OfferQuietTime without one, or after MaxOfferDelay.
 	OfferQuietTime, MaxOfferDelay time.Duration
+	// RecoveryOfferDelay is how long after its start a recovering reflector offers a switch nothing, because its table may be partial.
+	RecoveryOfferDelay time.Duration
 	// A tenant segment that lacks more than ExclusivePullCount records is requested from one peer at a time.
 	ExclusivePullCount int
 	// JoinWindow is the number of requests that a starting switch has outstanding with each reflector.
@@ -64,7 +66,7 @@ func GetDefaults() *Parameters {
 	return &Parameters{
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
 		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
-		OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
+		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
 		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, CollectionBudget: 1 << 16,
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
