@@ -133,6 +133,7 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		records = s.applied.DeleteRepeats(records)
 	}
 	var segment *serverSegment
+	isAnswer := false
 	for index := 0; index < len(records) && p.session != nil; index++ {
 		if !message.IsBulk {
 			// A copy is in hash order, and needs none.
@@ -145,13 +146,15 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		if segment == nil || segment.VNI() != record.VNI {
 			if segment = s.getOrCreate(record.VNI); message.IsBulk {
 				segment.Reserve(records[index:])
+				// A copy that no request has caused is a change that crosses a partition.
+				isAnswer = p.pulls[record.VNI].sent != noRequest
 			}
 		}
 		if isRoute {
 			s.recordRoute(now, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
-			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, message.IsBulk); isRoute {
+			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, isAnswer); isRoute {
 				p.recordRouteSource(now, record.Rack)
 			}
 		} else if p.merged.First = p.merged.End; !record.IsWithdrawn() {
