@@ -282,8 +282,10 @@ func (p *Poller) ShouldRequest(now fabric.Instant) bool {
 	return true
 }
 
-// Hasten makes the next request follow as quickly as the initial ones.
-func (p *Poller) Hasten(now fabric.Instant) { p.nextAt = min(p.nextAt, now.Add(initialInterval)) }
+// ShortenInterval makes the next request follow as quickly as the initial ones.
+func (p *Poller) ShortenInterval(now fabric.Instant) {
+	p.nextAt = min(p.nextAt, now.Add(initialInterval))
+}
 
 // Expedite makes the next request due.
 func (p *Poller) Expedite() { p.nextAt = 0 }

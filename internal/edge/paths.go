@@ -170,8 +170,8 @@ func (s *Switch) selectPath(now fabric.Instant, rack *ethernetSegment, p *packet
 	}
 	if isIngress && search != nil && !best.isRelay {
 		// The other next hop may be behind the same partition. If it is distant, its own miss would come too late.
-		isDoubtful := bestScore == scoreNextHop && hasNewMiss && s.getRoundTrip(best.via) > 2*s.config.BFDInterval
-		if bestScore == scoreOverdue || isDoubtful && s.random.IntN(2) == 0 {
+		isPathUnverified := bestScore == scoreNextHop && hasNewMiss && s.getRoundTrip(best.via) > 2*s.config.BFDInterval
+		if bestScore == scoreOverdue || isPathUnverified && s.random.IntN(2) == 0 {
 			return search.selectCandidate(best)
 		}
 	}

@@ -38,7 +38,7 @@ type Switch struct {
 	estimate      clock.Estimate
 	stall         bfd.StallDetector
 	buffers       session.Buffers
-	crowding      crowding
+	hostOverload  hostOverload
 	counters      Counters
 	drops         [node.DropReasonCount]uint64
 
@@ -314,7 +314,7 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 // Advance implements node.Machine. BFD wakes the switch once per interval, so timers that tolerate
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
-	s.sampleCrowding(now)
+	s.sampleOverload(now)
 	allowance := s.stall.Measure(now, s.config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)
 	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))

@@ -235,8 +235,8 @@ func (p *Peering) ConvertClockReply(now fabric.Instant, reply *wire.ClockReply) 
 	return sample, isValid
 }
 
-// HastenClockPolling takes the next sample soon.
-func (p *Peering) HastenClockPolling(now fabric.Instant) { p.clockPoller.Hasten(now) }
+// ShortenClockPollInterval takes the next sample soon.
+func (p *Peering) ShortenClockPollInterval(now fabric.Instant) { p.clockPoller.ShortenInterval(now) }
 
 // RestartClockPolling takes the initial samples again.
 func (p *Peering) RestartClockPolling() { p.clockPoller = clock.Poller{} }

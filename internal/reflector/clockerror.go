@@ -71,10 +71,10 @@ func (r *Reflector) alignClock(now fabric.Instant, p *peer) {
 	mayBeSymmetric := !r.isLocal(p) && (r.saturatedAt == 0 || now.Sub(r.saturatedAt) > quietPeriod)
 	r.announceClockStep(r.clock.Align(&p.neighbor.estimate, mayBeSymmetric))
 	if r.clock.GetStartLag() > maxIdleStartLag {
-		p.HastenClockPolling(now)
+		p.ShortenClockPollInterval(now)
 	}
 	if local := r.findLocalPeer(); local != nil && mayBeSymmetric && !p.neighbor.estimate.HasLocalRoundTrip() {
 		local.Send(&wire.ClockRequest{SentAt: now})
-		p.HastenClockPolling(now)
+		p.ShortenClockPollInterval(now)
 	}
 }

@@ -8,19 +8,19 @@ import (
 	"bilvane.example/evpn/internal/node"
 )
 
-func TestCrowdedHostRequestsLongerDetectionWhileUnserved(t *testing.T) {
+func TestOverloadedHostRequestsLongerDetectionWhileUnserved(t *testing.T) {
 	for name, test := range map[string]struct {
 		host               node.Host
 		isServed, isLonger bool
 	}{
-		"crowded and unserved": {host: saturatedHost{}, isLonger: true},
-		"crowded and served":   {host: saturatedHost{}, isServed: true},
-		"unserved":             {},
+		"overloaded and unserved": {host: saturatedHost{}, isLonger: true},
+		"overloaded and served":   {host: saturatedHost{}, isServed: true},
+		"unserved":                {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.edge.stall.Host, f.reflector.IsClosed = test.host, !test.isServed
-			f.RunFor(crowdedGrace + time.Second)
+			f.RunFor(overloadGrace + time.Second)
 			var sent bfd.Packet
 			if err := bfd.Decode(f.edge.links[0].bfd.AppendPacket(f.Now, nil), &sent); err != nil {
 				t.Fatal(err)

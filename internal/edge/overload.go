@@ -1,0 +1,44 @@
+package edge
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// When reflectors return, all switches of a host have work at once, and their BFD packets wait for a core. A peer on
+// another host cannot see that run queue, and each link that it fails sends a record to every switch. So a switch
+// on an overloaded host asks such peers for a longer detection time while it is not served, and for overloadGrace afterwards.
+const (
+	overloadDepth                            = 3
+	overloadSampleInterval, overloadLifetime = time.Second, 30 * time.Second
+	overloadGrace                            = 3 * time.Second
+	overloadExtraIntervals                   = 4
+)
+
+// hostOverload holds the last sample of the run queue, the last one that was long, and the last time without service.
+type hostOverload struct {
+	sampledAt, overloadedAt, unservedAt fabric.Instant
+}
+
+func (s *Switch) sampleOverload(now fabric.Instant) {
+	o := &s.hostOverload
+	if !s.isServing {
+		o.unservedAt = now
+	}
+	// A new process does not wait a whole interval for its second sample.
+	if s.stall.Host != nil && (now.Sub(o.sampledAt) >= overloadSampleInterval || !s.hasTable) {
+		if o.sampledAt = now; s.stall.Host.GetRunQueueDepth(now) >= overloadDepth {
+			o.overloadedAt = now
+		}
+	}
+}
+
+// getPeerAllowance adds to allowance the time that peer is asked to wait.
+func (s *Switch) getPeerAllowance(now fabric.Instant, allowance bfd.Allowance, peer fabric.Endpoint) bfd.Allowance {
+	if o := &s.hostOverload; peer.IP != s.config.Listen.IP && o.overloadedAt != 0 && now.Sub(o.overloadedAt) < overloadLifetime && now.Sub(o.unservedAt) < overloadGrace {
+		allowance.Requested = overloadExtraIntervals * s.config.BFDInterval
+	}
+	return allowance
+}
