@@ -24,6 +24,8 @@ const (
 
 	// maxUnsentCount changes end a pause, long before the log passes a cursor.
 	maxUnsentCount = 4 * wire.MaxAddressCount
+	// maxStandbyCount changes end a standby feed's longest interval, long before the switch's pending changes overflow.
+	maxStandbyCount = 2048
 	// maxQueuedAttachments and maxBacklog close the session of a peer that does not read.
 	maxQueuedAttachments = 1 << 17
 	maxBacklog           = 32 << 20
@@ -37,6 +39,8 @@ type queue struct {
 	// isUrgent means that attachments or adjacencies must not wait for lazyAt.
 	isUrgent bool
 	lazyAt   fabric.Instant
+	// changeCount is the replica's at the last flush.
+	changeCount uint64
 }
 
 // feed is the pacing of the fan-out to switches and reflectors.
@@ -153,13 +157,18 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 	return fabric.Never
 }
 
-// getLazyAt lets a standby feed wait longer while it has only moves, whose deadline is longer.
+// getLazyAt lets a standby feed wait longer while it has only moves, whose deadline is longer. It waits longest while
+// nothing suggests that the active feed lacks any, because each batch wakes the switch.
 func (r *Reflector) getLazyAt(p *peer) fabric.Instant {
 	q := &p.queue
 	if p.isActive || p.neighbor != nil || q.isUrgent || q.lazyAt == 0 {
 		return q.lazyAt
 	}
-	return q.lazyAt.Add(r.parameters.StandbyMoveInterval - r.parameters.LazyInterval)
+	interval := r.parameters.StandbyMoveInterval
+	if t := &r.topology; r.feed.isMeshComplete && !t.isPartial && !t.hasLag && !fabric.ContainsSorted(t.missing, p.id) && r.server.CountChanges()-q.changeCount < maxStandbyCount {
+		interval = r.parameters.HealthyStandbyInterval
+	}
+	return q.lazyAt.Add(interval - r.parameters.LazyInterval)
 }
 
 func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {
@@ -183,7 +192,7 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	if p.neighbor != nil || r.recovery.hasView {
 		r.topology.sendChanges(now, p)
 	}
-	q.attachments, q.isUrgent = nil, false
+	q.attachments, q.isUrgent, q.changeCount = nil, false, r.server.CountChanges()
 	// Relayed changes that are half due save a write of their own.
 	isLazyDue := now >= q.lazyAt || p.neighbor != nil && now >= q.lazyAt.Add(-r.parameters.RelayInterval/2)
 	if p.replica.SendChanges(now, isLazyDue, p.neighbor == nil && !p.isActive); isLazyDue {

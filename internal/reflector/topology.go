@@ -31,7 +31,9 @@ type topology struct {
 	// isSuperseded means that the mesh holds a later record of this reflector than its own.
 	isSuperseded bool
 	// isPartial means that some reflectors of the component have no session with each other.
-	isPartial        bool
+	isPartial bool
+	// hasLag means that some session of the component lags.
+	hasLag           bool
 	reachableVersion uint64
 }
 
@@ -135,6 +137,7 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 		r.announceStatus()
 	}
 	t.isStale, t.isPartial = false, edgeCount < len(component)*(len(component)-1)
+	t.hasLag = slices.ContainsFunc(component, func(id fabric.RouterID) bool { return len(t.adjacencies[id].Lagging) > 0 })
 	for _, p := range r.mesh {
 		p.replica.NeedsRelays = !p.isClosed && t.isPartial && slices.ContainsFunc(component, func(id fabric.RouterID) bool { return id != p.id && id != t.self && !t.hears(id, p.id) })
 	}

@@ -41,7 +41,8 @@ type Parameters struct {
 	// BFD interval, so a busy switch needs no wake-up of its own for BFD.
 	MaxMoveInterval time.Duration
 	// LazyInterval batches the output of a standby feed, and StandbyMoveInterval one that has only moves.
-	LazyInterval, StandbyMoveInterval time.Duration
+	// HealthyStandbyInterval replaces that while the mesh is complete, no session lags, and no reflector misses the switch.
+	LazyInterval, StandbyMoveInterval, HealthyStandbyInterval time.Duration
 	// RelayInterval batches the changes that the mesh has most likely received from their origin.
 	RelayInterval time.Duration
 	// More than MaxUnaskedRelayCount relays first ask the peer for its receipts, which cost as much as that many.
@@ -71,7 +72,7 @@ func GetDefaults() *Parameters {
 
 		BulkWindow: 128 << 10, ChangeWindow: 1 << 20, BulkBudget: 16 << 10,
 		MaxMoveInterval: 42 * time.Millisecond, LazyInterval: 200 * time.Millisecond, StandbyMoveInterval: 500 * time.Millisecond,
-		RelayInterval: 100 * time.Millisecond, MaxUnaskedRelayCount: 32,
+		HealthyStandbyInterval: 2 * time.Second, RelayInterval: 100 * time.Millisecond, MaxUnaskedRelayCount: 32,
 
 		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
 		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,

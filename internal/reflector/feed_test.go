@@ -1,0 +1,49 @@
+package reflector
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// countStandbyBatches returns how many batches a standby feed gets in 6 s of moves, while meshPeer reports adjacency.
+func countStandbyBatches(adjacency wire.Adjacency) (batchCount int) {
+	f := newFixtureWithMesh([]config.Peer{meshPeer})
+	other := f.Connect(meshPeer, wire.RoleReflector)
+	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+	adjacency.Reflector, adjacency.Sequence = meshPeer.RouterID, 1
+	f.send(other, &adjacency)
+	f.send(f.second, newJoin(1), &wire.FeedMode{})
+	f.RunFor(time.Second)
+	f.second.OnMessage = func(message wire.Message) {
+		if _, isBatch := message.(*wire.Addresses); isBatch {
+			batchCount++
+		}
+	}
+	for index := range 30 {
+		f.send(f.first, newUpdate(newAddress(1, index, 1, 1)))
+	}
+	return batchCount
+}
+
+func TestStandbyFeedWaitsLongestInAHealthyFabric(t *testing.T) {
+	mesh, third := []fabric.RouterID{self.RouterID}, []fabric.RouterID{peeringtest.NewIdentity(9).RouterID}
+	for name, test := range map[string]struct {
+		adjacency          wire.Adjacency
+		minCount, maxCount int
+	}{
+		"healthy":                {wire.Adjacency{Reflectors: mesh}, 2, 3},
+		"another switch missing": {wire.Adjacency{Reflectors: mesh, Missing: third}, 2, 3},
+		"this switch missing":    {wire.Adjacency{Reflectors: mesh, Missing: []fabric.RouterID{secondSwitch.RouterID}}, 11, 12},
+		"lagging session":        {wire.Adjacency{Reflectors: mesh, Lagging: mesh}, 11, 12},
+		"incomplete mesh":        {wire.Adjacency{}, 11, 12},
+	} {
+		if count := countStandbyBatches(test.adjacency); count < test.minCount || count > test.maxCount {
+			t.Errorf("%s: %d batches, expected %d to %d", name, count, test.minCount, test.maxCount)
+		}
+	}
+}
