@@ -59,3 +59,13 @@ In the simulator, with 200 switches, 100 moves/s and 20 ms between sites, this c
 | `move_ms`, p99 | 58.2 | 58.4 |
 
 What remains for an unmanaged VM is its clock wait, about half the round trip between sites, and for a move between sites the round trip itself.
+
+At full size, one run each with the same seed: blackout p50 from 28 to 9 ms, p99 from 64 to 50 ms, and 16.7 against 16.9 cores. The move's p99 stayed at 81 ms. With another seed and
+every eligible managed move prepared, the p99 was 38 ms, and 11,291 prepared moves lost 0 of 44,910 packets.
+
+## The missed target
+
+The target for the p99 is 35 ms. The ten longest blackouts of those two runs were all of unmanaged VMs, seven of them with a join. The two worst, 66 and 56 ms, came 0.14 s after the
+kill of a reflector. Between sites, the clock wait and the round trip alone take 30 ms, which leaves 5 ms for about six process wake-ups and any join.
+
+The next step would be the direct notice above, sent at the first RARP. It would skip the clock wait, because it needs no number. But a delayed RARP would then misdirect packets until the notice expires.
