@@ -16,11 +16,6 @@ import (
 // addPending follows the merge of record, which f has sent.
 func (f *Feed) addPending(imported *Import, record *fabric.Address) {
 	c, owed := f.client, imported.subscribed&^f.bit
-	for _, other := range c.feeds {
-		if other.rank != Active && other.isIntroduced && !other.isSuspended {
-			owed &^= other.bit
-		}
-	}
 	if c.pending.replace(record, owed); c.config.Racks.Contains(record.Rack) {
 		c.queueImport(imported, owed)
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sort"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
@@ -87,10 +86,6 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 		p.sendEagerChanges()
 		return
 	}
-	if isStandby && st.offeredCount == s.unlogged.count && p.getProgress() == st.stated {
-		p.skipOldChanges(now)
-		return
-	}
 	if st.offeredCount == s.unlogged.count {
 		p.flushWithoutOffers()
 		return
@@ -113,16 +108,6 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 // isOfferPremature reports whether the peer is a switch that would compare its tables with partial ones.
 func (p *Peer) isOfferPremature() bool {
 	return !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && p.stream.offeredCount != p.server.unlogged.count
-}
-
-// skipOldChanges advances a standby feed's cursor over the changes that the active feed has most likely sent.
-// Nothing proves that, so this breaks invariant 4. It measures the most that cursors alone can save.
-func (p *Peer) skipOldChanges(now fabric.Instant) {
-	s, st := p.server, &p.stream
-	limit := s.host.ReadClock(now).Add(-2 * p.parameters.StandbyMoveInterval)
-	st.index += uint64(sort.Search(int(s.log.count-st.index), func(offset int) bool { return s.log.get(st.index+uint64(offset)).appliedAt >= limit }))
-	st.eagerIndex = st.index
-	p.stateCursor(st.stated, false, false)
 }
 
 // getProgress returns what the stream may state behind every change and offer, with the cursor that it has last stated.
