@@ -6,7 +6,7 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
-// addressIndex counts the live addresses of the replica. The mark of a record means that its key is in disk.dirty.
+// addressIndex counts the live addresses of the replica.
 type addressIndex struct {
 	byRack    table.Index[fabric.RackID, rackIndex]
 	liveCount int
@@ -21,14 +21,13 @@ func (host replicaHost) ReadClock(now fabric.Instant) fabric.Timestamp { return 
 // RecordAddress implements replica.ServerHost.
 func (host replicaHost) RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID) {
 	host.recordLocation(now, record.Key, previous, record.Location())
-	host.disk.markDirty(s, record.Key)
+	host.disk.RecordChange(s, record.Key)
 }
 
 // RecordDeletion implements replica.ServerHost.
-func (host replicaHost) RecordDeletion(now fabric.Instant, record *fabric.Address, isDirty bool) {
-	if host.recordLocation(now, record.Key, record.Location(), fabric.NoRack); !isDirty {
-		host.disk.enqueue(record.Key)
-	}
+func (host replicaHost) RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool) {
+	host.recordLocation(now, record.Key, record.Location(), fabric.NoRack)
+	host.disk.RecordDeletion(record.Key, isMarked)
 }
 
 func (t *addressIndex) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {

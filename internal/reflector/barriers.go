@@ -3,6 +3,7 @@ package reflector
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -22,10 +23,8 @@ type barriers struct {
 	// fromMesh holds those of reflectors, which ask only for the local disk, by ascending position.
 	fromMesh []waiter
 	// open holds those of switches until they form a group, which shares one request to a replica.
-	open   []waiter
-	groups []group
-	// position is that of the latest waiter.
-	position    uint64
+	open        []waiter
+	groups      []group
 	lastID      uint64
 	nextGroupAt fabric.Instant
 }
@@ -33,8 +32,8 @@ type barriers struct {
 type waiter struct {
 	peer *peer
 	id   uint64
-	// position is the storedCount at which the local disk has everything before the Barrier.
-	position uint64
+	// position is that at which the local disk has everything before the Barrier.
+	position durability.Position
 	claims   []fabric.Key
 	// sequences has the number of each claim.
 	sequences []fabric.Sequence
@@ -57,9 +56,9 @@ func (p *peer) addClaim(route *fabric.Address) {
 }
 
 func (r *Reflector) receiveBarrier(p *peer, id uint64) {
-	b, w := &r.barriers, waiter{peer: p, id: id, position: r.disk.enqueuedCount, claims: p.claims, sequences: p.sequences}
+	b, w := &r.barriers, waiter{peer: p, id: id, position: r.disk.AddBarrier(), claims: p.claims, sequences: p.sequences}
 	isRefused := p.replica.TakeDropped() || p.hasRefusedRoutes
-	p.claims, p.sequences, p.hasRefusedRoutes, b.position = nil, nil, false, w.position
+	p.claims, p.sequences, p.hasRefusedRoutes = nil, nil, false
 	switch {
 	case isRefused:
 		p.Send(&wire.BarrierAck{ID: id, IsRefused: true})
@@ -85,7 +84,7 @@ func (b *barriers) confirmReplica(now fabric.Instant, p *peer, ack *wire.Barrier
 // or this disk alone if no reflector is connected. It returns now if work remains.
 func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 	b := &r.barriers
-	for ; len(b.fromMesh) > 0 && r.disk.isStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
+	for ; len(b.fromMesh) > 0 && r.disk.IsStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
 		b.fromMesh[0].peer.Send(&wire.BarrierAck{ID: b.fromMesh[0].id})
 	}
 	if len(b.open) > 0 && now >= b.nextGroupAt {
@@ -101,7 +100,7 @@ func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 				replicatingCount += g.claimCount
 				r.replicate(now, g)
 			}
-		case !r.recovery.isServing || !r.disk.isStored(g.waiters[len(g.waiters)-1].position):
+		case !r.recovery.isServing || !r.disk.IsStored(g.waiters[len(g.waiters)-1].position):
 		case acknowledgedCount >= claimWindow:
 			deadline = now
 		default:

@@ -55,7 +55,7 @@ func openStoredFixture(b *testing.B, directory string) *storedFixture {
 	f.reflector.Restore(f.Now, contents.Tables)
 	f.reflector.RestoreMetadata(node.StoreMetadata{})
 	f.Machine, f.BeforeStep = f.reflector, func() {
-		if f.Datagrams = nil; f.reflector.disk.isCommitting {
+		if f.Datagrams = nil; f.reflector.disk.IsCommitting() {
 			f.reflector.HandleCommit(f.Now, <-f.results)
 		}
 	}

@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
 func TestLostStoreIsRewrittenBeforeAnyAcknowledgement(t *testing.T) {
-	const addressCount = maxBatchRecords + 100
+	const addressCount = durability.MaxBatchRecords + 100
 	f, update := newFixture(t), newUpdate()
 	for index := range addressCount {
 		update.Records = append(update.Records, newAddress(100+fabric.VNI(index%3), index, 1, 5))

@@ -25,7 +25,7 @@ func (r *Reflector) establishClock(now fabric.Instant) {
 	}
 	r.clock.ApplyHoldovers(now, times)
 	if r.clock.IsProvisional() {
-		r.clock.AdvanceTo(now, max(r.disk.metadata.SavedAt, r.server.GetRetention().Horizon))
+		r.clock.AdvanceTo(now, max(r.disk.GetSavedAt(), r.server.GetRetention().Horizon))
 	}
 	r.clock.Establish()
 	r.announcedStartLag = r.clock.GetStartLag()

@@ -66,7 +66,7 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
 		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
-		UnsavedCount: r.countUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
+		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
 	// A new process raises the floor only after a whole retention period.
@@ -91,8 +91,8 @@ func (r *Reflector) GetStatus(now fabric.Instant) Status {
 func (r *Reflector) listReasons() (reasons node.Reasons) {
 	reasons.AddIf(!r.recovery.isServing, node.Reason{Kind: node.ReasonCatchingUp})
 	reasons.AddIf(r.isDrained, node.Reason{Kind: node.ReasonDrained})
-	reasons.AddIf(r.disk.hasFailed, node.Reason{Kind: node.ReasonDiskFailing})
-	unsavedCount := r.countUnsaved()
+	reasons.AddIf(r.disk.HasFailed(), node.Reason{Kind: node.ReasonDiskFailing})
+	unsavedCount := r.disk.CountUnsaved()
 	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
 	awaited, skipped := r.server.Tracker.ListUncovered()
 	for _, id := range awaited {

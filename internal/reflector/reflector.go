@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering"
@@ -55,16 +56,17 @@ type Reflector struct {
 	members   []*member
 	byAddress map[fabric.Endpoint]*member
 
-	server           *replica.Server
-	addresses        addressIndex
-	bindings         bindingState
+	server    *replica.Server
+	addresses addressIndex
+	// bindingCounts includes tombstones.
+	bindingCounts    map[fabric.RackID]int
 	attachments      map[fabric.RackID][]fabric.Attachment
 	attachmentDigest fabric.AttachmentDigests
 	// attachmentList caches the contents of attachments.
 	attachmentList []fabric.Attachment
 	feed           feed
 	bulk           bulk
-	disk           disk
+	disk           *durability.Writer
 	barriers       barriers
 	recovery       recovery
 	stalls         stalls
@@ -99,7 +101,6 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		parameters:   cmp.Or(environment.Tuning, tuning.GetDefaults()),
 		attachments:  map[fabric.RackID][]fabric.Attachment{},
 		recovery:     recovery{startedAt: environment.Now},
-		disk:         disk{store: store},
 		topology:     newTopology(settings.RouterID),
 	}
 	r.authenticator = environment.Authenticator
@@ -107,6 +108,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 	r.server = replica.NewServer(environment.Now, replica.ServerConfig{
 		RouterID: settings.RouterID, TombstoneRetention: settings.TombstoneRetention, Seed: environment.Seed, Parameters: r.parameters,
 	}, replicaHost{r})
+	r.disk = durability.NewWriter(store, r.server, r.parameters)
 	r.replaceMembers(environment.Now)
 	return r
 }

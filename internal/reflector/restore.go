@@ -46,7 +46,7 @@ func (t *addressIndex) prefetchRacks(locations []restoredLocation) {
 
 // RestoreMetadata loads the rest of the disk's contents.
 func (r *Reflector) RestoreMetadata(metadata node.StoreMetadata) {
-	r.disk.metadata = metadata
+	r.disk.RestoreMetadata(metadata)
 	r.server.RestoreRetention(metadata.Retention)
 	r.clock.AdvanceTo(r.recovery.startedAt, metadata.SavedAt)
 }

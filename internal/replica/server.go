@@ -155,6 +155,14 @@ func (s *Server) GetAddress(key fabric.Key) (record fabric.Address, isKnown bool
 	return fabric.Address{}, false
 }
 
+// GetBinding returns the record of key, which may be a tombstone.
+func (s *Server) GetBinding(key fabric.BindingKey) (record fabric.Binding, isKnown bool) {
+	if segment := s.segments.Get(key.VNI); segment != nil {
+		return segment.Bindings.Get(key.IP)
+	}
+	return fabric.Binding{}, false
+}
+
 // ListVNIs returns an immutable list in ascending order.
 func (s *Server) ListVNIs() []fabric.VNI {
 	if s.sortedVNIs == nil {

@@ -225,11 +225,7 @@ func (s *Server) isCurrent(entry *change) bool {
 		current, _ := s.GetAddress(entry.address.Key)
 		return current == entry.address
 	}
-	segment := s.GetTable(entry.binding.VNI)
-	if segment == nil {
-		return false
-	}
-	current, _ := segment.Bindings.Get(entry.binding.IP)
+	current, _ := s.GetBinding(entry.binding.BindingKey)
 	return current == *entry.binding
 }
 

@@ -1,0 +1,44 @@
+package durability
+
+import (
+	"cmp"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// buildBatch moves up to MaxBatchRecords changed addresses, and as many bindings, into the batch.
+func (w *Writer) buildBatch(liveCount int, savedAt fabric.Timestamp) {
+	w.batchKeyCount = min(len(w.dirty), MaxBatchRecords)
+	w.batch = node.StoreBatch{Clear: w.needsClear, Addresses: make([]fabric.Address, 0, w.batchKeyCount), Metadata: w.metadata, LiveCount: liveCount}
+	w.needsClear = false
+	for index, key := range w.dirty[:w.batchKeyCount] {
+		w.server.PrefetchBatch(index, w.batchKeyCount, func(index int) fabric.Key { return w.dirty[index] })
+		if record, isKnown := w.server.GetAddress(key); isKnown {
+			w.server.GetTable(key.VNI).SetMark(key.MAC, false)
+			w.batch.Addresses = append(w.batch.Addresses, record)
+		} else {
+			w.batch.Deleted = append(w.batch.Deleted, key)
+		}
+	}
+	w.addBindings()
+	// The metadata describes the whole table, so it waits for the batch that completes the table.
+	if w.dirty = w.dirty[w.batchKeyCount:]; len(w.dirty)+len(w.dirtyBindings) == 0 {
+		w.dirty, w.batch.Metadata.Retention, w.batch.Metadata.SavedAt = nil, w.server.GetRetention(), cmp.Or(savedAt, w.metadata.SavedAt)
+	}
+}
+
+func (w *Writer) addBindings() {
+	count := min(len(w.dirtyBindings), MaxBatchRecords)
+	for _, key := range w.dirtyBindings[:count] {
+		delete(w.isBindingDirty, key)
+		if record, isKnown := w.server.GetBinding(key); isKnown {
+			w.batch.Bindings = append(w.batch.Bindings, record)
+		} else {
+			w.batch.DeletedBindings = append(w.batch.DeletedBindings, key)
+		}
+	}
+	if w.dirtyBindings = w.dirtyBindings[count:]; len(w.dirtyBindings) == 0 {
+		w.dirtyBindings, w.isBindingDirty = nil, nil
+	}
+}

@@ -1,0 +1,167 @@
+// Package durability writes a reflector's table to its store, and tells which changes are durable. A change
+// propagates at once and never waits for it.
+package durability
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/replica"
+	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/tuning"
+)
+
+const (
+	// MaxBatchRecords bounds the addresses, and the bindings, of one commit.
+	MaxBatchRecords     = 1 << 15
+	retryCommitInterval = 500 * time.Millisecond
+)
+
+// Position counts the changes of addresses, in the order in which they are committed.
+type Position uint64
+
+// Writer owns the marks of the table's records: a mark means that the key is in dirty.
+type Writer struct {
+	store      node.Store
+	server     *replica.Server
+	parameters *tuning.Parameters
+	// dirty holds each key that differs from the disk once, so the table's size bounds it.
+	dirty []fabric.Key
+	// dirtyBindings is the same for bindings, and isBindingDirty is its set.
+	dirtyBindings  []fabric.BindingKey
+	isBindingDirty map[fabric.BindingKey]bool
+	// enqueued and stored count the keys that ever entered dirty, and were committed. A barrier waits for awaited.
+	enqueued, stored, awaited Position
+	// rewriteEnd is the position at which a lost store holds the whole table again, and
+	// needsClear means that no batch of that rewrite has been built yet.
+	rewriteEnd Position
+	needsClear bool
+	batch      node.StoreBatch
+	// batchKeyCount is the number of keys in batch, which is in use until its commit succeeds.
+	batchKeyCount           int
+	isCommitting, hasFailed bool
+	lastCommitAt            fabric.Instant
+	// metadata is what the disk holds.
+	metadata node.StoreMetadata
+}
+
+// NewWriter returns the writer of an empty store.
+func NewWriter(store node.Store, server *replica.Server, parameters *tuning.Parameters) *Writer {
+	return &Writer{store: store, server: server, parameters: parameters}
+}
+
+// RestoreMetadata records what the disk holds at the start.
+func (w *Writer) RestoreMetadata(metadata node.StoreMetadata) { w.metadata = metadata }
+
+// GetSavedAt returns the fabric time of the last commit that completed a recovered table.
+func (w *Writer) GetSavedAt() fabric.Timestamp { return w.metadata.SavedAt }
+
+// HasFailed reports whether the last commit has failed.
+func (w *Writer) HasFailed() bool { return w.hasFailed }
+
+// IsCommitting reports whether a commit is in progress.
+func (w *Writer) IsCommitting() bool { return w.isCommitting }
+
+// RecordChange follows a change of key in s.
+func (w *Writer) RecordChange(s *table.Segment, key fabric.Key) {
+	if !s.SetMark(key.MAC, true) {
+		w.enqueue(key)
+	}
+}
+
+// RecordDeletion precedes the removal of key, whose record has the mark isMarked.
+func (w *Writer) RecordDeletion(key fabric.Key, isMarked bool) {
+	if !isMarked {
+		w.enqueue(key)
+	}
+}
+
+func (w *Writer) enqueue(key fabric.Key) {
+	w.dirty = append(w.dirty, key)
+	w.enqueued++
+}
+
+// RecordBinding follows a change or the removal of key.
+func (w *Writer) RecordBinding(key fabric.BindingKey) {
+	if w.isBindingDirty == nil {
+		w.isBindingDirty = map[fabric.BindingKey]bool{}
+	}
+	if !w.isBindingDirty[key] {
+		w.isBindingDirty[key], w.dirtyBindings = true, append(w.dirtyBindings, key)
+	}
+}
+
+// AddBarrier returns the position of every change so far, and makes their commit due soon.
+func (w *Writer) AddBarrier() Position {
+	w.awaited = w.enqueued
+	return w.awaited
+}
+
+// IsStored reports whether the disk holds every change up to position.
+func (w *Writer) IsStored(position Position) bool { return max(position, w.rewriteEnd) <= w.stored }
+
+// CountUnsaved returns the number of changed addresses and bindings that are not durable yet.
+func (w *Writer) CountUnsaved() int {
+	count := int(w.enqueued-w.stored) + len(w.dirtyBindings)
+	if w.isCommitting || w.hasFailed {
+		count += len(w.batch.Bindings) + len(w.batch.DeletedBindings)
+	}
+	return count
+}
+
+// StartRewrite replaces the pending changes by the whole table. Until the last batch the metadata is
+// that of an empty disk, so a restart treats a partial rewrite as an unfinished catch-up.
+func (w *Writer) StartRewrite() {
+	w.dirty, w.stored, w.metadata = nil, w.enqueued, node.StoreMetadata{}
+	for _, vni := range w.server.ListVNIs() {
+		s := w.server.GetTable(vni)
+		s.MarkAll()
+		s.ContainsFunc(func(record *fabric.Address) bool {
+			w.enqueue(record.Key)
+			return false
+		})
+		for _, record := range s.Bindings.List() {
+			w.RecordBinding(record.BindingKey)
+		}
+	}
+	w.rewriteEnd, w.needsClear = w.enqueued, true
+	w.server.RecordStored(node.Retention{})
+}
+
+// FinishCommit follows the end of the commit in progress. One that has failed is repeated.
+func (w *Writer) FinishCommit(hasFailed bool) {
+	if w.isCommitting, w.hasFailed = false, hasFailed; hasFailed {
+		return
+	}
+	w.stored += Position(w.batchKeyCount)
+	w.server.RecordStored(w.batch.Metadata.Retention)
+	w.metadata = w.batch.Metadata
+}
+
+// GetDeadline returns when the next call of Commit is due.
+func (w *Writer) GetDeadline() fabric.Instant {
+	interval := w.parameters.IdleCommitInterval
+	switch {
+	case w.isCommitting:
+		return fabric.Never
+	case w.hasFailed:
+		interval = retryCommitInterval
+	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention():
+		return fabric.Never
+	case max(len(w.dirty), len(w.dirtyBindings)) >= MaxBatchRecords:
+		interval = 0
+	case w.awaited > w.stored:
+		interval = w.parameters.AwaitedCommitInterval
+	}
+	return w.lastCommitAt.Add(interval)
+}
+
+// Commit starts a commit. liveCount is the size of the table. savedAt is fabric time, or zero while the table may be incomplete.
+func (w *Writer) Commit(now fabric.Instant, liveCount int, savedAt fabric.Timestamp) {
+	if !w.hasFailed || w.needsClear {
+		w.buildBatch(liveCount, savedAt)
+	}
+	w.isCommitting, w.lastCommitAt = true, now
+	w.store.Commit(&w.batch)
+}
