@@ -44,4 +44,4 @@ The guest gets the last form, and the second too once it has missed one.
 | across SIGKILL and restart of the rack process | 211 and 217 ms |
 | until a VRRP MAC and a macvlan have followed, twelve moves, with the command's own time | 63 to 252 ms |
 
-With a TAP device in the guest's namespace the last took up to 1.2 s, probably because `migrate` drops the carrier and Linux handles one such change per second. A hypervisor's guest keeps its carrier.
+With a TAP device in the guest's namespace the last took up to 1.2 s, because `migrate` dropped the carrier ([tap-devices.md](tap-devices.md#carrier-during-a-migration)).

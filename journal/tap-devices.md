@@ -19,3 +19,20 @@ A single-queue TAP device has one reader. Only the last option was built.
 | **a second device, and tc redirection both ways** | the kernel segments for a device without offloads, and the host's stack sees nothing |
 
 The filter is `u32`, because some kernels lack `matchall`. The deletion of QEMU's device is not visible on the second one, so it is polled once a second.
+
+Any interface was accepted at first, so a mistyped name such as the host's uplink would have lost all of its input. Now only a TAP device or veth without an address or a bridge is.
+
+## Carrier during a migration
+
+With `--tap`, the source closed the device and the destination opened it. Linux drops the carrier in between. keepalived took that for a fault, left the master state, and
+waited three advertisement intervals. The MAC's location, which the test watched, hid most of that outage.
+
+| option | longest gap of a 20 ms ping to the virtual IP, `advert_int 1`, four moves |
+|---|---|
+| close and open | 3.24 to 3.26 s |
+| keep the device if both racks are in one process | not built: it leaves the usual case |
+| a multi-queue device, which both can open | not built: the user would have to create it so, and the kernel would split the frames between them |
+| **pass the descriptor over an abstract Unix socket in the device's namespace** | 28 to 43 ms |
+| for comparison, `--interface` on a veth | 71 to 125 ms |
+
+The source cannot know that a destination will come, so it closes the device after 2 s. A restart of the rack process still drops the carrier, because no process holds the descriptor.

@@ -52,6 +52,15 @@ func (attached *attachment) releaseDevice() {
 	}
 }
 
+// handOverDevice is releaseDevice for a VM that migrates.
+func (attached *attachment) handOverDevice() {
+	if attached.device != nil && attached.request.TAP != "" {
+		attached.device.HandOver(attached.request.TAP, attached.request.Namespace)
+		attached.device = nil
+	}
+	attached.releaseDevice()
+}
+
 // hostVM runs on the loop, or before it.
 func (service *vmService) hostVM(now fabric.Instant, added *attachment, arrival rack.Arrival) error {
 	name, sockets := added.request.GetName(), service.process.driver

@@ -236,7 +236,11 @@ func (service *vmService) detachVM(request admin.DetachRequest) (admin.VM, error
 		return vm, err
 	})
 	if removed != nil && service.attachments[name] == nil {
-		removed.releaseDevice()
+		if request.IsMigration {
+			removed.handOverDevice()
+		} else {
+			removed.releaseDevice()
+		}
 		err = errors.Join(err, service.files.remove(name))
 	}
 	return vm, err

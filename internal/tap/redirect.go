@@ -3,6 +3,8 @@ package tap
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -17,6 +19,8 @@ const (
 	filterPriority = 0x4556
 	// addressGenerationNone is IN6_ADDR_GEN_MODE_NONE.
 	addressGenerationNone = 1
+	// ownNamePrefix and the index of the hypervisor's interface name the second device.
+	ownNamePrefix = "evpn"
 )
 
 // redirection is the state of a Device that OpenInterface has returned.
@@ -50,8 +54,11 @@ func openInterface(name string) (_ *Device, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkGuestLink(handle, guest); err != nil {
+		return nil, err
+	}
 	// The name makes a second use of the interface fail, also in another process.
-	ownName := fmt.Sprint("evpn", guest.Attrs().Index)
+	ownName := fmt.Sprint(ownNamePrefix, guest.Attrs().Index)
 	device, err := attachDescriptor(ownName)
 	if errors.Is(err, unix.EBUSY) {
 		return nil, errors.New("another VM is attached to it")
@@ -64,6 +71,31 @@ func openInterface(name string) (_ *Device, err error) {
 	}
 	device.MAC, device.MTU, device.redirection = 0, guest.Attrs().MTU, &redirection{handle, guest.Attrs().Index}
 	return device, nil
+}
+
+// checkGuestLink refuses an interface that the host uses itself. The redirection would take all of its input.
+func checkGuestLink(handle *netlink.Handle, guest netlink.Link) error {
+	tuntap, isTuntap := guest.(*netlink.Tuntap)
+	index, hasPrefix := strings.CutPrefix(guest.Attrs().Name, ownNamePrefix)
+	switch _, indexErr := strconv.Atoi(index); {
+	case guest.Type() != "veth" && (!isTuntap || tuntap.Mode != netlink.TUNTAP_MODE_TAP):
+		return fmt.Errorf("its type is %s, expected a TAP device or a veth", guest.Type())
+	case hasPrefix && indexErr == nil:
+		return errors.New("it has the name of a rack process's own device")
+	case guest.Attrs().MasterIndex != 0:
+		return errors.New("it is a member of a bridge or bond, expected an interface that only the guest uses")
+	}
+	addresses, err := handle.AddrList(guest, netlink.FAMILY_ALL)
+	// A concurrent change of any interface interrupts the list.
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	for _, address := range addresses {
+		if !address.IP.IsLinkLocalUnicast() {
+			return fmt.Errorf("it has the address %v, expected the host's end of the guest's link, without one", address.IP)
+		}
+	}
+	return nil
 }
 
 func connectLinks(handle *netlink.Handle, guest netlink.Link, ownName string) error {

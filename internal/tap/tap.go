@@ -2,6 +2,7 @@
 package tap
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -33,7 +34,7 @@ func Open(name, namespacePath string) (*Device, error) {
 	return device, nil
 }
 
-func openInNamespace(namespacePath string, open func() (*Device, error)) (device *Device, err error) {
+func openInNamespace[T any](namespacePath string, open func() (T, error)) (opened T, err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -44,10 +45,10 @@ func openInNamespace(namespacePath string, open func() (*Device, error)) (device
 				return
 			}
 		}
-		device, err = open()
+		opened, err = open()
 	}()
 	<-done
-	return device, err
+	return opened, err
 }
 
 func enterNamespace(path string) error {
@@ -84,7 +85,12 @@ func openDevice(name string) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	device, err := attachDescriptor(name)
+	var device *Device
+	if descriptor, handoverErr := receiveDescriptor(name); handoverErr == nil {
+		device, err = newDevice(descriptor, request)
+	} else {
+		device, err = attachDescriptor(name)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; expected a single-queue TAP device that is not in use. Attach one that a hypervisor opens as 'interface'", err)
 	}
@@ -98,15 +104,21 @@ func attachDescriptor(name string) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	device := &Device{}
-	if device.Descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
-	if err = unix.IoctlIfreq(device.Descriptor, unix.TUNSETIFF, request); err == nil {
-		err = unix.IoctlIfreq(device.Descriptor, unix.SIOCGIFHWADDR, request)
+	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
 	}
-	if err != nil {
+	return newDevice(descriptor, request)
+}
+
+// newDevice takes ownership of descriptor, which is attached to the device that request names.
+func newDevice(descriptor int, request *unix.Ifreq) (*Device, error) {
+	device := &Device{Descriptor: descriptor}
+	if err := unix.IoctlIfreq(descriptor, unix.SIOCGIFHWADDR, request); err != nil {
 		device.Close()
 		return nil, err
 	}
