@@ -1,6 +1,8 @@
 package check
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/report"
@@ -56,6 +58,31 @@ var attributionCases = []violationCase{
 		s.setAddress(1100, choose(isBroken, list(reflector2), nil), vmInRack2, 2)
 		s.advertise(1400, switch3, vmInRack2, 2, false)
 		s.setAddress(1410, holders, vmInRack2, 2)
+	}},
+	{"timeout of a later stay is sent after the detection of an isolation", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.withdrawInterimStay(3210, switch3)
+		s.addFault(3100, 3900, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: list(switch3), IsOneWay: true})
+		s.detectIsolation(choose[milliseconds](isBroken, 3200, 3220), switch3, reflectors)
+		s.advertise(3000, switch4, managedVM, 2, true)
+	}},
+	{"removal of an old disk's location is the deletion", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = time.Second
+		s.addFault(500, 6000, history.Fault{Action: history.ActionPause, Nodes: list(switch2)})
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.moveVM(600, managedVM, fabric.NoRack)
+		running := exclude(holders, switch2)
+		s.setAddress(610, running, managedVM, fabric.NoRack)
+		for _, id := range running {
+			s.restartWithOldDisk(2000, id)
+		}
+		s.advertise(4000, choose(isBroken, switch3, switch1), managedVM, choose[fabric.RackID](isBroken, 2, 1), true)
+		s.setAddress(4010, running, managedVM, fabric.NoRack)
+		s.setAddress(6010, running, managedVM, 2)
+		s.setAddress(6500, holders, managedVM, fabric.NoRack)
+		s.setNextHop(600, exclude(allSwitches, switch2), history.Link{Rack: 1, Switch: switch2}, false)
+		s.setNextHop(2200, exclude(importers, switch2), history.Link{Rack: 1, Switch: switch2}, false)
+		s.setNextHop(6010, allSwitches, history.Link{Rack: 1, Switch: switch2}, true)
 	}},
 	{"lagging reflector has applied the withdrawal of an earlier stay before", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, fabric.NoRack)

@@ -349,6 +349,12 @@ func (c *routerCheck) mayReachReflector(sent routeMessage) bool {
 	return !isIsolated || sent.sender != c.router && c.isBuffered(sent.sender, sent.Time, isolation)
 }
 
+// precedesDetection reports whether the sender of sent was cut off, and did not have to know that yet.
+func (sent routeMessage) precedesDetection() bool {
+	span, isIsolated := sent.sender.findIsolation(sent.Time)
+	return isIsolated && sent.Time < span.detectedAt
+}
+
 // isRemovalForbidden reports whether the switch is cut off at at and can know it. It counts a removal
 // that precedes the detection.
 func (c *routerCheck) isRemovalForbidden(at fabric.Instant) bool {

@@ -31,7 +31,7 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 	}
 	for _, current := range held[start:] {
 		match := c.vm.findNextStay(earliest, current.rack, current.start)
-		if current.rack == fabric.NoRack && previous.rack == fabric.NoRack {
+		if current.rack == fabric.NoRack && (previous.rack == fabric.NoRack || c.isEarlierTimeout(previous, current.start, match)) {
 			match = earliest
 		} else if current.rack != fabric.NoRack && match < 0 {
 			match = c.vm.findNextStay(0, current.rack, current.start)
@@ -41,6 +41,12 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 		}
 	}
 	return earliest
+}
+
+// isEarlierTimeout reports whether held ends at removedAt by the withdrawal of its own rack, which is not the one that
+// the VM left at the given deletion.
+func (c *routerCheck) isEarlierTimeout(held entry, removedAt fabric.Instant, deletion int) bool {
+	return deletion > 0 && c.vm.stays[deletion-1].rack != held.rack && c.hasAdvertisement(&routeRecord{Flag: 1}, held.rack, interval{held.start, removedAt + 1})
 }
 
 // hasLostTable reports whether source's incarnation last started without the table of its incarnation first.
