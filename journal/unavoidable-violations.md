@@ -14,6 +14,8 @@ Item 1 needs 3 s without a chain, and the 10 ms interrupt that. If the node send
 A probe every 50 ms sees 1 in 5 such heals, and none that is shorter than a round trip. Faster probes only move the limit. A node that never skips a source is never wrong,
 but then one dead switch keeps every restarted reflector from serving.
 
+One frequent form was avoidable. A reflector that had been cut off served at its first session, about 1 ms before the others. It now counts the last 250 ms of each silence from that session.
+
 ## A new copy behind a lagging stream
 
 `saturation` seed 447: every node restarts with an empty disk, so every copy is lost. Reflector 1 serves, and takes a new route for an address. Reflector 0 serves 170 ms later without it,
@@ -45,7 +47,10 @@ So no design keeps every promise in both. The removal ends soonest: the rack adv
 The proof needs a rack that is cut off. In seeds 21130, 30389 and 41108 the rack is reachable, but all its switches have restarted. They raise their links only once they have a table, so they advertise
 3 to 50 ms after the first answer. A switch that took announcements before it has a table would avoid that. It would need a clock and a lease without a serving reflector, and was not built. These seeds stay counted as defects.
 
-So does a managed VM that is advertised again under a number older than the retention, and acknowledged by such reflectors. Each exempts that route from the floor, but not after its restart, and not if it
+Seed 4001571 is of the same family. A switch returns after more than a retention with the only copy of a stay in its own rack, and the reflectors have an earlier stay. It withholds and sweeps its record,
+because the lower number may also be that of a VM which was deleted and created again. Item 7 calls that copy lost, but 83e89df counted it, and so does this checker.
+
+The discard also takes a managed VM that has been advertised again under a number older than the retention, and acknowledged by reflectors with old disks. Each exempts that route from the floor, but not after its restart, and not if it
 came by the mesh. A new number for each such route would avoid that. But a reflector cannot tell the loss of every disk from a fabric's first start, so it would replace numbers that an orchestrator has chosen.
 
 ## Decided by rank: a cut-off switch with a bad link

@@ -27,3 +27,24 @@ func TestStreamBehindTheFloorDoesNotRestoreCollectedAddress(t *testing.T) {
 		}
 	}
 }
+
+// A reflector with an old disk discards its old records at the floor. The one that it has skipped may have the live ones.
+func TestSweepWaitsForTheReflectorThatADiscardedTableLacks(t *testing.T) {
+	for name, step := range map[string]struct {
+		verifiedAfterFloor time.Duration
+		isKept             bool
+	}{"discarded table": {0, true}, "current table": {time.Minute, false}} {
+		f := newConvergedFixture(t)
+		floor := f.edge.clock.Read(f.Now)
+		f.send(&wire.Readiness{IsComplete: true, Unreached: []fabric.RouterID{standbyPeer.RouterID}}, &wire.Progress{VerifiedAt: floor.Add(step.verifiedAfterFloor), Floor: floor})
+		f.RunFor(5 * time.Second)
+		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown != step.isKept {
+			t.Errorf("%s: the address is known: %t, expected %t", name, isKnown, step.isKept)
+		}
+		f.send(&wire.Readiness{IsComplete: true})
+		f.RunFor(5 * time.Second)
+		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
+			t.Errorf("%s: the address stays although no reflector has it", name)
+		}
+	}
+}

@@ -159,7 +159,7 @@ func (h *reflectorHost) answerBarriers() {
 
 func (h *reflectorHost) advance() (hasWork bool) {
 	peers := h.cache.configuration.peers[h.self]
-	mayRecover := h.server.Tracker.HasRecovered() || slices.ContainsFunc(h.sessions[:], func(s sessionState) bool { return s.isOpen })
+	mayRecover := h.server.Tracker.HasRecovered() || slices.ContainsFunc(h.sessions[:], func(s sessionState) bool { return s.isWorking() })
 	for _, peer := range peers {
 		h.peers[peer].SetSkipped(mayRecover && h.sessions[peer].isSilent)
 	}

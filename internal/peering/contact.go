@@ -53,6 +53,9 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 	return c.silence >= timeout
 }
 
+// LimitSilence follows a time in which this node may itself have been cut off. The peer must then miss further probes.
+func (c *Contact) LimitSilence(timeout time.Duration) { c.silence = min(c.silence, timeout) }
+
 // IsContactDatagram reports whether payload is for Receive.
 func IsContactDatagram(payload []byte) bool {
 	return bytes.Equal(payload, contactRequest) || bytes.Equal(payload, contactReply)

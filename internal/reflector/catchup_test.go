@@ -70,6 +70,18 @@ func TestCatchUpDoesNotWaitForOfferBehindTheMarker(t *testing.T) {
 	}
 }
 
+func TestCatchUpWaitsForTheSessionsThatFollowTheFirst(t *testing.T) {
+	f := newStartingFixture()
+	f.RunFor(2 * config.DefaultRecoveryTimeout)
+	f.connectSwitch(firstSwitch, 1)
+	if f.isServing() {
+		t.Fatal("the reflector has skipped its other sources at its first session")
+	}
+	if f.RunFor(time.Second); !f.isServing() {
+		t.Error("the reflector waits for sources that stay silent")
+	}
+}
+
 func TestCatchUpSkipsNoSourceThatAnswersContactProbes(t *testing.T) {
 	f := newStartingFixture()
 	source := f.OpenSession(meshPeer, wire.RoleReflector)

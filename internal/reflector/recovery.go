@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"errors"
+	"slices"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -36,17 +37,24 @@ func (r *Reflector) addMember(now fabric.Instant, configured config.Peer, isRefl
 	return added
 }
 
+func (m *member) hasWorkingSession() bool {
+	return m.session != nil && !m.session.isAbsent && m.replica.IsIntroduced()
+}
+
 // probeMembers tells the replica which of the members without a working session it may skip.
 func (r *Reflector) probeMembers(now fabric.Instant) {
-	// A reflector that has met no other node has nobody to serve, and no fabric time.
-	mayRecover := r.recovery.isServing || len(r.byEndpoint) > 0
+	// A reflector that reaches no other node has nobody to serve, and may have no fabric time.
+	mayRecover := r.recovery.isServing || slices.ContainsFunc(r.members, (*member).hasWorkingSession)
 	for _, m := range r.members {
-		if p := m.session; p != nil && !p.isAbsent && m.replica.IsIntroduced() {
+		if m.hasWorkingSession() {
 			m.contact.Reset()
 			continue
 		}
 		isSilent := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
-		m.replica.SetSkipped(mayRecover && isSilent)
+		if m.replica.SetSkipped(mayRecover && isSilent); !mayRecover {
+			// The first session usually means that this reflector's own path is back, and the others follow.
+			m.contact.LimitSilence(r.config.RecoveryTimeout)
+		}
 	}
 }
 

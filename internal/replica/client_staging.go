@@ -106,7 +106,7 @@ func (c *Client) Advance(now fabric.Instant) {
 		}
 		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
 			st.sweepAt = 0
-		} else if !imported.isComplete || c.isSweepDue(now, imported) {
+		} else if !imported.isComplete || c.isSweepDue(now, imported) && !c.mayRestoreLacking(imported) {
 			c.commitStaging(now, imported)
 			continue
 		}
@@ -262,6 +262,14 @@ func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
 		c.sweepAt = min(cmp.Or(c.sweepAt, st.sweepAt), st.sweepAt)
 	}
 	return now >= st.sweepAt
+}
+
+// mayRestoreLacking reports whether a reflector that no answer has reached may hold an old record that the answers lack.
+// One that is verified only up to the floor may have discarded it.
+func (c *Client) mayRestoreLacking(imported *Import) bool {
+	st := imported.staging
+	hasReachedAll := func(f *Feed) bool { return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 }
+	return st.verifiedAt <= c.floor && !slices.ContainsFunc(c.feeds, hasReachedAll) && len(c.listLacking(imported, &st.table)) > 0
 }
 
 // sweep deletes the old records that current lacks. The import has merged its others on their arrival.
