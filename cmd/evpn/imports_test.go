@@ -35,7 +35,7 @@ var layers = [][]string{
 
 // protocolPackages hold the state machines of the nodes, and what they are built from.
 var protocolPackages = []string{
-	"bgp", "wire", "packet", "mtu", "bfd", "steering", "clock", "table", "session", "peering", "readiness", "replica", "durability", "rib", "gateway", "reflector", "edge", "rack",
+	"bgp", "wire", "packet", "mtu", "bfd", "steering", "clock", "table", "session", "peering", "readiness", "replica", "durability", "linkstate", "rib", "gateway", "reflector", "edge", "rack",
 }
 
 // deterministicPackages run unchanged in the simulator.

@@ -76,7 +76,7 @@ func (p *pacing) getUrgentAt() fabric.Instant {
 func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	f := &r.feed
 	deadline, isTopologyCurrent := r.topologyAt, false
-	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.isStale) {
+	if now >= r.topologyAt && (r.topology.isLocalStale || r.topology.IsStale()) {
 		r.updateTopology(now)
 		isTopologyCurrent = true
 		r.topologyAt = now.Add(time.Duration(len(r.mesh))*topologyCost + f.slack/4)
@@ -85,7 +85,7 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 			r.topologyAt = r.topologyAt.Add(time.Second / topologyUpdateRate)
 		}
 	}
-	if !r.topology.isLocalStale && !r.topology.isStale {
+	if !r.topology.isLocalStale && !r.topology.IsStale() {
 		deadline, isTopologyCurrent = fabric.Never, true
 	}
 	if isComplete := r.isMeshComplete(); isComplete != f.isMeshComplete {
@@ -165,7 +165,7 @@ func (r *Reflector) getLazyAt(p *peer) fabric.Instant {
 		return q.lazyAt
 	}
 	interval := r.parameters.StandbyMoveInterval
-	if t := &r.topology; r.feed.isMeshComplete && !t.isPartial && !t.hasLag && !fabric.ContainsSorted(t.missing, p.id) && r.server.CountChanges()-q.changeCount < maxStandbyCount {
+	if t := &r.topology; r.feed.isMeshComplete && !t.IsPartial && !t.HasLag && !fabric.ContainsSorted(t.Missing, p.id) && r.server.CountChanges()-q.changeCount < maxStandbyCount {
 		interval = r.parameters.HealthyStandbyInterval
 	}
 	return q.lazyAt.Add(interval - r.parameters.LazyInterval)
@@ -205,14 +205,14 @@ func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 
 // isMeshComplete reports whether this reflector exchanges changes with every other, and has merged the tables of its peers.
 func (r *Reflector) isMeshComplete() bool {
-	return len(r.topology.component) > len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.replica.HasBeenFlushed() })
+	return len(r.topology.Component) > len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.replica.HasBeenFlushed() })
 }
 
 // sendStatus sends the status if it has changed.
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.recovery.isServing, HasView: r.recovery.hasView, IsMeshComplete: r.feed.isMeshComplete,
-		HasLostHistory: !r.server.IsContinuous(), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.component,
+		HasLostHistory: !r.server.IsContinuous(), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.Component,
 	}
 	if !p.hasSentStatus || !status.Equal(&p.sentStatus) {
 		p.sentStatus, p.hasSentStatus = status, true

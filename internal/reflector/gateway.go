@@ -26,7 +26,7 @@ func (r *Reflector) advanceGateway(now fabric.Instant) fabric.Instant {
 		return fabric.Never
 	}
 	if link.hasUnseenTopology() {
-		link.reachableVersion, link.isMeshComplete = r.topology.reachableVersion, link.IsMeshComplete()
+		link.reachableVersion, link.isMeshComplete = r.topology.ReachableVersion, link.IsMeshComplete()
 		link.NoteTopology()
 	}
 	return link.Advance(now)
@@ -48,7 +48,7 @@ func (link *gatewayLink) noteSession() {
 }
 
 func (link *gatewayLink) hasUnseenTopology() bool {
-	return link.reachableVersion != link.reflector.topology.reachableVersion || link.isMeshComplete != link.IsMeshComplete()
+	return link.reachableVersion != link.reflector.topology.ReachableVersion || link.isMeshComplete != link.IsMeshComplete()
 }
 
 // formatESI returns the configured ESI of a third-party rack, and else the one that derives from the ID.
@@ -71,7 +71,7 @@ func (link *gatewayLink) GetAttachments(rack fabric.RackID) []fabric.Attachment 
 }
 
 func (link *gatewayLink) IsReachable(id fabric.RouterID) bool {
-	return fabric.ContainsSorted(link.reflector.topology.reachable, id)
+	return fabric.ContainsSorted(link.reflector.topology.Reachable, id)
 }
 
 func (link *gatewayLink) IsMeshComplete() bool { return link.reflector.isMeshComplete() }

@@ -65,7 +65,7 @@ type Status struct {
 func (r *Reflector) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
-		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.component), SwitchCount: len(r.topology.reachable),
+		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.Component), SwitchCount: len(r.topology.Reachable),
 		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}
@@ -159,7 +159,7 @@ func (r *Reflector) describeMembers(rack fabric.RackID) (members []node.MemberIn
 		if attachment.IsRemoved {
 			continue
 		}
-		_, isReachable := slices.BinarySearch(r.topology.reachable, attachment.Switch)
+		_, isReachable := slices.BinarySearch(r.topology.Reachable, attachment.Switch)
 		members = append(members, node.MemberInfo{
 			Switch: attachment.Switch, State: attachment.State.String(), Sequence: attachment.Sequence, IsReachable: isReachable,
 			IsThirdParty: attachment.Endpoint.IsThirdParty(),

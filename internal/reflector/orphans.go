@@ -66,7 +66,7 @@ func (r *Reflector) isOrphaned(rack fabric.RackID) bool {
 	}
 	return r.recovery.isServing && r.isMeshComplete() && r.addresses.getRack(rack).addressCount > 0 &&
 		!slices.ContainsFunc(r.attachments[rack], func(record fabric.Attachment) bool {
-			return !record.Endpoint.IsThirdParty() || fabric.ContainsSorted(r.topology.reachable, record.Switch)
+			return !record.Endpoint.IsThirdParty() || fabric.ContainsSorted(r.topology.Reachable, record.Switch)
 		})
 }
 

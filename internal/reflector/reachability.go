@@ -40,7 +40,7 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.A
 		return fabric.Never
 	case !isSilent:
 		return expiresAt.Add(-maxLead)
-	case fabric.ContainsSorted(r.topology.missing, p.id):
+	case fabric.ContainsSorted(r.topology.Missing, p.id):
 		return fabric.Never
 	}
 	dueAt := expiresAt.Add(-min(maxLead, r.getSiteRoundTrip(p.Peer().Capability.Site)/2))
@@ -66,7 +66,7 @@ func (r *Reflector) getSiteRoundTrip(site fabric.SiteID) time.Duration {
 
 // shouldReportLag omits the switches whose lag cannot change the reachable set, which saves a flood.
 func (t *topology) shouldReportLag(p *peer) bool {
-	return p.neighbor != nil || fabric.ContainsSorted(t.missing, p.id)
+	return p.neighbor != nil || fabric.ContainsSorted(t.Missing, p.id)
 }
 
 // listMissing returns the switches that are configured or have been heard, and are not in switches.
@@ -80,28 +80,4 @@ func (r *Reflector) listMissing(previous *wire.Adjacency, switches []fabric.Rout
 	}
 	missing := fabric.SubtractSorted(known, switches)
 	return missing[:min(len(missing), wire.MaxListLength)]
-}
-
-// listReachable returns the switches that some reflector of the component hears. A record that arrives
-// late must not keep a failed switch in use. So a switch that another reflector is missing counts only
-// if its own session, and a chain of sessions from that reflector to this one, do not lag.
-func (t *topology) listReachable() []fabric.RouterID {
-	var heard, missing []fabric.RouterID
-	for _, id := range t.component {
-		heard, missing = fabric.MergeSorted(heard, t.adjacencies[id].Switches), fabric.MergeSorted(missing, t.adjacencies[id].Missing)
-	}
-	if !slices.Equal(missing, t.missing) {
-		t.missing, t.isLocalStale = missing, true
-	}
-	current := []fabric.RouterID{t.self}
-	for index := 0; index < len(current) && len(missing) > 0; index++ {
-		adjacency := t.adjacencies[current[index]]
-		missing = fabric.SubtractSorted(missing, fabric.SubtractSorted(adjacency.Switches, adjacency.Lagging))
-		for _, other := range fabric.SubtractSorted(adjacency.Reflectors, adjacency.Lagging) {
-			if t.hears(other, adjacency.Reflector) && !slices.Contains(current, other) {
-				current = append(current, other)
-			}
-		}
-	}
-	return fabric.SubtractSorted(heard, missing)
 }

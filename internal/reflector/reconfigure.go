@@ -33,7 +33,7 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 			r.grantRacks(p)
 		}
 	}
-	r.timersDueAt, r.topology.isStale = 0, true
+	r.timersDueAt = 0
 	r.announceStatus()
 	return nil
 }
@@ -61,7 +61,7 @@ func (r *Reflector) replaceMembers(now fabric.Instant) {
 			return false
 		}
 		n.dialer.Cancel(r.network)
-		delete(r.topology.adjacencies, n.RouterID)
+		r.topology.DeleteAdjacency(n.RouterID)
 		for _, p := range r.mesh {
 			p.queue.adjacencies = slices.DeleteFunc(p.queue.adjacencies, func(id fabric.RouterID) bool { return id == n.RouterID })
 		}

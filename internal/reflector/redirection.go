@@ -62,7 +62,7 @@ func (r *Reflector) appendWaitingPeers(peers []*peer, links []fabric.Attachment)
 		if p.isClosed || p.replica.CountUnsent() == 0 {
 			continue
 		}
-		if adjacency := r.topology.adjacencies[p.id]; adjacency != nil && slices.ContainsFunc(links, func(link fabric.Attachment) bool {
+		if adjacency := r.topology.GetAdjacency(p.id); adjacency != nil && slices.ContainsFunc(links, func(link fabric.Attachment) bool {
 			return fabric.ContainsSorted(adjacency.Switches, link.Switch)
 		}) {
 			peers = append(peers, p)

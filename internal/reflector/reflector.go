@@ -14,6 +14,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/linkstate"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/replica"
@@ -101,7 +102,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 		parameters:   cmp.Or(environment.Tuning, tuning.GetDefaults()),
 		attachments:  map[fabric.RackID][]fabric.Attachment{},
 		recovery:     recovery{startedAt: environment.Now},
-		topology:     newTopology(settings.RouterID),
+		topology:     topology{Database: linkstate.NewDatabase(settings.RouterID), self: settings.RouterID},
 	}
 	r.authenticator = environment.Authenticator
 	r.startStandardService()

@@ -1,10 +1,10 @@
 package reflector
 
 import (
-	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/linkstate"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -16,48 +16,23 @@ const (
 	topologyUpdateRate, topologyUpdateBurst = 100, 32
 )
 
-// topology is the link-state database of the mesh. A record counts only while its reflector is
-// connected to this one through adjacencies that both ends report, so no record needs a lifetime.
+// topology is the link-state database of the mesh, with the state of this reflector's own record.
 type topology struct {
-	self        fabric.RouterID
-	adjacencies map[fabric.RouterID]*wire.Adjacency
-	// component and reachable are sorted, and replaced rather than modified.
-	component []fabric.RouterID
-	reachable []fabric.RouterID
-	// missing is the union of the component's Missing lists.
-	missing []fabric.RouterID
-	// isLocalStale means that this reflector's record must be rebuilt; isStale, the two lists.
-	isLocalStale, isStale bool
-	// isSuperseded means that the mesh holds a later record of this reflector than its own.
-	isSuperseded bool
-	// isPartial means that some reflectors of the component have no session with each other.
-	isPartial bool
-	// hasLag means that some session of the component lags.
-	hasLag           bool
-	reachableVersion uint64
-}
-
-func newTopology(self fabric.RouterID) topology {
-	return topology{
-		self: self, component: []fabric.RouterID{self},
-		adjacencies: map[fabric.RouterID]*wire.Adjacency{self: {Reflector: self}},
-	}
-}
-
-func (t *topology) hears(reflector, other fabric.RouterID) bool {
-	adjacency := t.adjacencies[reflector]
-	return adjacency != nil && fabric.ContainsSorted(adjacency.Reflectors, other)
+	linkstate.Database
+	self fabric.RouterID
+	// isLocalStale means that the own record must be rebuilt, and isSuperseded that the mesh holds a later one.
+	isLocalStale, isSuperseded bool
 }
 
 // needsRelay reports whether target may not get from source itself what source sent here. Everything
 // is relayed in any case, but later.
 func (t *topology) needsRelay(source, target *peer) bool {
-	return source == nil || source.neighbor == nil || t.isPartial && !t.hears(source.id, target.id)
+	return source == nil || source.neighbor == nil || t.IsPartial && !t.Hears(source.id, target.id)
 }
 
 func (t *topology) sendAll(p *peer) {
-	for _, id := range slices.Sorted(maps.Keys(t.adjacencies)) {
-		p.Send(t.adjacencies[id])
+	for adjacency := range t.ListAdjacencies() {
+		p.Send(adjacency)
 	}
 }
 
@@ -72,19 +47,19 @@ func (t *topology) sendChanges(now fabric.Instant, p *peer) {
 			}
 			q.adjacencyRelays = remainder
 		}
-		p.Send(t.adjacencies[id])
+		p.Send(t.GetAdjacency(id))
 		return true
 	})
-	if p.neighbor != nil || p.reachableVersion == t.reachableVersion {
+	if p.neighbor != nil || p.reachableVersion == t.ReachableVersion {
 		return
 	}
-	p.Send(&wire.Reachability{Added: fabric.SubtractSorted(t.reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.reachable)})
-	p.reachable, p.reachableVersion = t.reachable, t.reachableVersion
+	p.Send(&wire.Reachability{Added: fabric.SubtractSorted(t.Reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.Reachable)})
+	p.reachable, p.reachableVersion = t.Reachable, t.ReachableVersion
 }
 
 func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
 	t := &r.topology
-	current := t.adjacencies[received.Reflector]
+	current := t.GetAdjacency(received.Reflector)
 	switch {
 	case current != nil && received.Sequence <= current.Sequence:
 	case received.Reflector == t.self:
@@ -99,7 +74,7 @@ func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
 }
 
 func (r *Reflector) floodAdjacency(source *peer, adjacency *wire.Adjacency) {
-	r.topology.adjacencies[adjacency.Reflector], r.topology.isStale = adjacency, true
+	r.topology.SetAdjacency(adjacency)
 	for _, p := range r.mesh {
 		if p == source || p.id == adjacency.Reflector {
 			continue
@@ -116,34 +91,17 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	if t.isLocalStale {
 		r.updateLocalAdjacency(now)
 	}
-	if !t.isStale {
+	if !t.IsStale() {
 		return
 	}
-	component, edgeCount := []fabric.RouterID{t.self}, 0
-	for index := 0; index < len(component); index++ {
-		adjacency := t.adjacencies[component[index]]
-		for _, other := range adjacency.Reflectors {
-			if !t.hears(other, adjacency.Reflector) {
-				continue
-			}
-			if edgeCount++; !slices.Contains(component, other) {
-				component = append(component, other)
-			}
-		}
-	}
-	slices.Sort(component)
-	if !slices.Equal(component, t.component) {
-		t.component = component
+	changes := t.Update()
+	if t.isLocalStale = t.isLocalStale || changes.Missing; changes.Component {
 		r.announceStatus()
 	}
-	t.isStale, t.isPartial = false, edgeCount < len(component)*(len(component)-1)
-	t.hasLag = slices.ContainsFunc(component, func(id fabric.RouterID) bool { return len(t.adjacencies[id].Lagging) > 0 })
 	for _, p := range r.mesh {
-		p.replica.NeedsRelays = !p.isClosed && t.isPartial && slices.ContainsFunc(component, func(id fabric.RouterID) bool { return id != p.id && id != t.self && !t.hears(id, p.id) })
+		p.replica.NeedsRelays = !p.isClosed && t.LacksSession(p.id)
 	}
-	if reachable := t.listReachable(); !slices.Equal(reachable, t.reachable) {
-		t.reachable = reachable
-		t.reachableVersion++
+	if changes.Reachable {
 		r.feed.isVisitDue = true
 		for _, p := range r.clients {
 			p.queue.isUrgent = true
@@ -155,7 +113,7 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 // attachment records are current.
 func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	t := &r.topology
-	previous := t.adjacencies[t.self]
+	previous := t.GetAdjacency(t.self)
 	local := &wire.Adjacency{
 		Reflector: t.self, Sequence: max(previous.Sequence+1, fabric.Sequence(r.clock.Read(now))),
 	}
