@@ -14,8 +14,8 @@
   violation: duplicates
 - name: redirection-is-not-marked
   file: internal/edge/unicast.go
-  old: "s.config.RouterID, p.Ingress != s.config.RouterID, false"
-  new: "s.config.RouterID, false, false"
+  old: "s.device.Config.RouterID, p.Ingress != s.device.Config.RouterID, false"
+  new: "s.device.Config.RouterID, false, false"
   violation: loops
 - name: redirection-returns-to-the-ingress
   file: internal/edge/unicast.go
@@ -25,7 +25,7 @@
 - name: cut-off-switch-drops-tunneled-packets
   file: internal/edge/unicast.go
   old: "case p.Rack == p.SourceRack:"
-  new: "case p.Rack == p.SourceRack || !s.isOnline && p.Ingress != s.config.RouterID:"
+  new: "case p.Rack == p.SourceRack || !s.device.IsOnline && p.Ingress != s.device.Config.RouterID:"
   violation: isolated_drops
 - name: delivery-changes-the-tenant-segment
   file: internal/edge/steering.go
@@ -68,18 +68,18 @@
   violation: stale_overrides
 - name: managed-deletion-is-a-location
   file: internal/edge/learn.go
-  old: "claim.Withdraw(s.clock.Read(now), false)"
+  old: "claim.Withdraw(s.device.Clock.Read(now), false)"
   new: "claim.IP = 0"
   violation: final_mismatches
 - name: aging-withdraws-at-half-the-timeout
   file: internal/edge/silence.go
-  old: "remaining := s.config.AddressTimeout - p.Silence.Duration"
-  new: "remaining := s.config.AddressTimeout/2 - p.Silence.Duration"
+  old: "remaining := s.device.Config.AddressTimeout - p.Silence.Duration"
+  new: "remaining := s.device.Config.AddressTimeout/2 - p.Silence.Duration"
   focus: aging
   violation: lost_addresses
 - name: aging-never-withdraws
   file: internal/edge/aging.go
-  old: "tombstone.Withdraw(s.clock.Read(now), true)"
+  old: "tombstone.Withdraw(s.device.Clock.Read(now), true)"
   new: "tombstone.WithdrawnAt = 0"
   violation: final_mismatches
 

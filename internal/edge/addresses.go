@@ -77,26 +77,26 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 	tenant.TrackRacks(&s.localRacks)
 	s.addresses.segments.Set(vni, tenant)
 	s.queueIdle(now, tenant)
-	s.observer.ObserveSegment(now, vni, tenant.state)
+	s.device.Observer.ObserveSegment(now, vni, tenant.state)
 	return tenant
 }
 
 func (s *Switch) queueIdle(now fabric.Instant, tenant *segment) {
-	if !tenant.isQueuedIdle && s.config.Import != config.ImportAll {
+	if !tenant.isQueuedIdle && s.device.Config.Import != config.ImportAll {
 		tenant.isQueuedIdle = true
-		s.addresses.idle = append(s.addresses.idle, idleSegment{tenant, now.Add(s.config.SegmentHoldDown)})
+		s.addresses.idle = append(s.addresses.idle, idleSegment{tenant, now.Add(s.device.Config.SegmentHoldDown)})
 	}
 }
 
 // leaveIdleSegments drops the tenant segments whose hold-down has ended.
 func (s *Switch) leaveIdleSegments(now fabric.Instant) {
-	for t := &s.addresses; len(t.idle) > 0 && t.idle[0].checkAt <= now && s.isMeshComplete(); {
+	for t := &s.addresses; len(t.idle) > 0 && t.idle[0].checkAt <= now && s.device.IsMeshComplete(); {
 		tenant := t.idle[0].segment
 		t.idle[0], t.idle, tenant.isQueuedIdle = idleSegment{}, t.idle[1:], false
 		if tenant.localCount > 0 {
 			continue
 		}
-		if tenant.taskCount+tenant.bindingTaskCount > 0 || now.Sub(tenant.usedAt) < s.config.SegmentHoldDown ||
+		if tenant.taskCount+tenant.bindingTaskCount > 0 || now.Sub(tenant.usedAt) < s.device.Config.SegmentHoldDown ||
 			tenant.failedLink != nil && !tenant.failedLink.isWorking() || tenant.hasLocalTombstone() || !t.replica.Leave(&tenant.Import) {
 			s.queueIdle(now, tenant)
 			continue
@@ -105,7 +105,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 		s.flows.deleteAll()
 		t.liveCount -= tenant.CountLive()
 		tenant.state = node.SegmentLeft
-		s.observer.ObserveSegment(now, tenant.VNI(), tenant.state)
+		s.device.Observer.ObserveSegment(now, tenant.VNI(), tenant.state)
 	}
 }
 
@@ -140,7 +140,7 @@ func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.
 	if previous == current {
 		return
 	}
-	s.observer.ObserveAddress(now, key, current)
+	s.device.Observer.ObserveAddress(now, key, current)
 	tenant.hostingRacks = nil
 	if previous == fabric.NoRack {
 		s.addresses.liveCount++

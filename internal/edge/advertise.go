@@ -58,8 +58,8 @@ func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record 
 	}
 	t.record, t.isManaged = *record, isManaged
 	s.advertiser.open = append(s.advertiser.open, t)
-	s.counters.Advertised++
-	s.observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
+	s.device.Counters.Advertised++
+	s.device.Observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
 }
 
 // hasRoute reports whether a reflector has returned route, or a later record.
@@ -71,7 +71,7 @@ func (tenant *segment) hasRoute(route *fabric.Address) bool {
 // releaseReturnedRoutes ends the advertisements that wait only for disks. Their racks have no verdict, and announce them again.
 func (s *Switch) releaseReturnedRoutes(now fabric.Instant) {
 	a := &s.advertiser
-	a.nextReleaseAt = now.Add(s.parameters.ResendDelay)
+	a.nextReleaseAt = now.Add(s.device.Parameters.ResendDelay)
 	for _, b := range a.batches {
 		for _, t := range b.tasks {
 			if s.isCurrent(t) && t.segment.hasRoute(&t.record) {
@@ -107,10 +107,10 @@ func (s *Switch) flushAdvertisements(now fabric.Instant) {
 		}
 	}
 	isRetryDue := a.retryAt != 0 && now >= a.retryAt
-	isResendDue := len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.parameters.ResendDelay)
+	isResendDue := len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.device.Parameters.ResendDelay)
 	// The answer to a Barrier is about the routes since the previous one, so no resent batch may separate the two.
 	if a.sentCount = len(a.open); a.sentCount > 0 && (now >= a.nextBarrierAt || isRetryDue || isResendDue) {
-		a.nextBarrierAt = now.Add(s.parameters.BarrierInterval)
+		a.nextBarrierAt = now.Add(s.device.Parameters.BarrierInterval)
 		s.closeBatch(now)
 		for _, f := range s.feeds {
 			if f.isActive {
@@ -147,7 +147,7 @@ func (s *Switch) resendRefused() {
 // resendOldest offers the oldest batches to every reflector, in case the active one cannot store them.
 func (s *Switch) resendOldest(now fabric.Instant) {
 	a, sentCount := &s.advertiser, 0
-	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, s.parameters.ResendDelay), maxResendDelay)
+	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, s.device.Parameters.ResendDelay), maxResendDelay)
 	for index := range a.batches {
 		b := &a.batches[index]
 		if b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return !s.isCurrent(t) }); sentCount < resendWindow {
@@ -223,7 +223,7 @@ func (s *Switch) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.B
 		return
 	}
 	if ack.IsRefused {
-		a.batches[index].refusedBy, a.retryAt = a.batches[index].refusedBy|f.bit, cmp.Or(a.retryAt, now.Add(s.config.BFDInterval/2))
+		a.batches[index].refusedBy, a.retryAt = a.batches[index].refusedBy|f.bit, cmp.Or(a.retryAt, now.Add(s.device.Config.BFDInterval/2))
 		return
 	}
 	if index == 0 {

@@ -13,7 +13,7 @@ import (
 func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
 	const groupSize, addressCount = 4096, maxTasks + 4096
 	f := newFixture(t)
-	f.edge.config.Limits.AddressesPerRack = 2 * addressCount
+	f.edge.device.Config.Limits.AddressesPerRack = 2 * addressCount
 	f.reflector.OnMessage = func(message wire.Message) {
 		if routes, isAddresses := message.(*wire.Addresses); isAddresses {
 			f.reflector.Send(routes)
@@ -33,7 +33,7 @@ func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
 	announce(0, addressCount)
 	announce(addressCount, groupSize)
 	f.RunFor(time.Second)
-	if count, expected := f.edge.addresses.liveCount, 1+addressCount+groupSize; count != expected || f.edge.counters.LearningRefused != 0 {
-		t.Errorf("the table has %d addresses, expected %d; %d were refused", count, expected, f.edge.counters.LearningRefused)
+	if count, expected := f.edge.addresses.liveCount, 1+addressCount+groupSize; count != expected || f.edge.device.Counters.LearningRefused != 0 {
+		t.Errorf("the table has %d addresses, expected %d; %d were refused", count, expected, f.edge.device.Counters.LearningRefused)
 	}
 }

@@ -32,8 +32,6 @@ const (
 // its designated forwarder changes.
 type aging struct {
 	step int64
-	// phase is a random share of one step, which spreads the switches' probes.
-	phase float64
 	// meshIncompleteAt is the last time that this switch had a table and did not reach every reflector, or zero.
 	meshIncompleteAt fabric.Instant
 }
@@ -48,7 +46,7 @@ type probePath struct {
 }
 
 func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
-	if !s.isServing || !s.isOnline || !l.isWorking() || l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
+	if !s.device.IsServing || !s.device.IsOnline || !l.isWorking() || l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
 		l.probePath.distributingSince = 0
 	} else if l.probePath.distributingSince == 0 {
 		l.probePath.distributingSince = now
@@ -57,19 +55,19 @@ func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
 
 // advanceAging probes the addresses whose turn has come.
 func (s *Switch) advanceAging(now fabric.Instant) {
-	if s.hasTable && !s.isMeshComplete() {
+	if s.device.HasTable && !s.device.IsMeshComplete() {
 		s.aging.meshIncompleteAt = now
 	}
 	for _, l := range s.links {
 		s.updateProbePath(now, l)
 		s.updateSeenClaims(now, l)
 		// A sibling's link may have returned unseen.
-		if !s.isServing || s.stall.GetLateness(now) >= bfd.DetectMultiplier*s.config.BFDInterval {
+		if !s.device.IsServing || s.device.Stall.GetLateness(now) >= bfd.DetectMultiplier*s.device.Config.BFDInterval {
 			l.unattachedAt = 0
 		}
 	}
-	a, interval := &s.aging, max(s.config.AddressTimeout/agingPasses/agingSteps, 1)
-	step := int64(s.clock.Read(now).Add(time.Duration(a.phase*float64(interval)))) / int64(interval)
+	a, interval := &s.aging, max(s.device.Config.AddressTimeout/agingPasses/agingSteps, 1)
+	step := int64(s.device.Clock.Read(now).Add(time.Duration(s.device.Phase*float64(interval)))) / int64(interval)
 	// A short timeout, or a stall, makes several steps due at once.
 	first, stepCount := int(a.step%agingSteps), int(min(step-a.step, agingSteps))
 	if a.step = step; stepCount <= 0 {
@@ -77,13 +75,13 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 	}
 	maps.DeleteFunc(s.learner.conflicts, func(_ localKey, c conflict) bool { return now.Sub(c.lastAt) > conflictLifetime })
 	for _, l := range s.links {
-		if !s.isServing || !l.rack.isKnownUnattached() {
+		if !s.device.IsServing || !l.rack.isKnownUnattached() {
 			l.unattachedAt = 0
 		} else if l.unattachedAt == 0 {
 			l.unattachedAt = now
 		}
 	}
-	if !s.isServing {
+	if !s.device.IsServing {
 		return
 	}
 	isDue := func(tenant *segment) bool {
@@ -124,7 +122,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 	isAdvertising := current != nil && current.purpose == purposeAdvertise && (current.isManaged || current.record.Supersedes(record))
 	switch {
 	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isAdvertising:
-	case l.unattachedAt != 0 && l.hasSeenAllClaims && now.Sub(l.unattachedAt) >= max(s.config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
+	case l.unattachedAt != 0 && l.hasSeenAllClaims && now.Sub(l.unattachedAt) >= max(s.device.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
 		s.withdraw(now, l, tenant, record)
 	case (current == nil || current.purpose == purposeAdvertise) && s.shouldProbe(l, record.VNI):
 		s.startAging(now, l, tenant, record.Key)
@@ -151,14 +149,14 @@ func (s *Switch) recheckTimeout(now fabric.Instant, abandoned *task) {
 // one from before this switch started, or of a switch that lost its reflectors before they returned it.
 // So may that switch, after the reflectors have lost their tables. Its number would bring back a withdrawn address.
 func (s *Switch) updateSeenClaims(now fabric.Instant, l *link) {
-	if s.hasTable && (!s.isServing || slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })) {
+	if s.device.HasTable && (!s.device.IsServing || slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })) {
 		l.probePath.memberUnheardAt = now
 	}
 	isMemberUnheard := l.probePath.memberUnheardAt != 0 && now.Sub(l.probePath.memberUnheardAt) < meshMergeTime
 	if isMemberUnheard && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && f.status.HasLostHistory }) {
 		l.hasSeenAllClaims = false
 	} else if since := s.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= meshMergeTime {
-		l.hasSeenAllClaims = s.hasTable
+		l.hasSeenAllClaims = s.device.HasTable
 	} else if since == now && isMemberUnheard {
 		l.hasSeenAllClaims = false
 	}
@@ -175,8 +173,8 @@ func (s *Switch) reportAbandonedClaim(now fabric.Instant, l *link) {
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.
 func (s *Switch) withdraw(now fabric.Instant, l *link, tenant *segment, record *fabric.Address) {
 	tombstone := *record
-	tombstone.Withdraw(s.clock.Read(now), true)
-	s.counters.Expired++
+	tombstone.Withdraw(s.device.Clock.Read(now), true)
+	s.device.Counters.Expired++
 	s.advertise(now, l, tenant, &tombstone, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil {
 		t.ip = record.IP

@@ -37,12 +37,12 @@ func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
 		incomplete := newServingStatus(reflectorPeer)
 		incomplete.IsMeshComplete = false
 		f.send(incomplete)
-		f.edge.config.AddressTimeout = time.Second
-		if f.RunFor(10 * time.Second); (f.edge.counters.Expired == 0) != (abandonRoute != nil) {
-			t.Errorf("%s: %d timeouts while a reflector is absent", name, f.edge.counters.Expired)
+		f.edge.device.Config.AddressTimeout = time.Second
+		if f.RunFor(10 * time.Second); (f.edge.device.Counters.Expired == 0) != (abandonRoute != nil) {
+			t.Errorf("%s: %d timeouts while a reflector is absent", name, f.edge.device.Counters.Expired)
 		}
 		f.send(newServingStatus(reflectorPeer))
-		if f.RunFor(10 * time.Second); f.edge.counters.Expired == 0 {
+		if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
 			t.Errorf("%s: no timeout after the reflector's return", name)
 		}
 	}

@@ -131,7 +131,7 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 		tenant.Merge(&fabric.Address{Key: key, Sequence: 1, Rack: fabric.RackID(2 + index%2999)})
 		tenant.Merge(&fabric.Address{Key: fabric.Key{VNI: key.VNI, MAC: benchmarkSource}, Sequence: 1, Rack: 1})
 	}
-	s.hasTable = true
+	s.device.HasTable = true
 	l := s.links[0]
 	l.bfd.SetAdminDown(false)
 	l.delay = delayMonitor{isUsable: true, isFast: true}

@@ -10,7 +10,7 @@ func (s *Switch) applyBinding(now fabric.Instant, tenant *segment, record *fabri
 	if !record.IsWithdrawn() {
 		s.resumeLookups(now, tenant, record.MAC)
 	}
-	if !s.hasTable || tenant.localCount == 0 {
+	if !s.device.HasTable || tenant.localCount == 0 {
 		return
 	}
 	owner, _ := tenant.Get(record.MAC)

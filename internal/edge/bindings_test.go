@@ -152,7 +152,7 @@ func TestIsolatedSwitchNeitherAdvertisesNorExpiresBindings(t *testing.T) {
 	f.announceServiceIP()
 	oldReplies := f.runGuest(100*time.Millisecond, true, false)
 	f.edge.closeFeed(f.Now, f.edge.feeds[0], errConnectionLost)
-	f.runGuest(2*f.edge.config.AddressTimeout, true, true)
+	f.runGuest(2*f.edge.device.Config.AddressTimeout, true, true)
 
 	f.connectReflector()
 	f.injectDatagram(node.DataChannel, rackHost.Address, oldReplies[0])
@@ -207,7 +207,7 @@ func TestMigratedIPv6OnlyVMIsProbedOnceItsBindingsArrive(t *testing.T) {
 
 func TestStaticSegmentIsAdvertisedUntilItIsRemoved(t *testing.T) {
 	f, rackMAC := newConvergedFixture(t), packet.GetRackMAC(localRack)
-	f.edge.config.AddressTimeout = 3 * time.Second
+	f.edge.device.Config.AddressTimeout = 3 * time.Second
 	f.reflector.OnMessage = func(message wire.Message) {
 		switch message := message.(type) {
 		case *wire.Addresses:
@@ -221,7 +221,7 @@ func TestStaticSegmentIsAdvertisedUntilItIsRemoved(t *testing.T) {
 		expected fabric.RackID
 	}{{[]config.VNIRange{{First: testVNI, Last: testVNI}}, localRack}, {nil, fabric.NoRack}} {
 		f.edge.links[0].StaticSegments, f.reflector.Addresses = step.segments, nil
-		f.RunFor(3 * f.edge.config.AddressTimeout)
+		f.RunFor(3 * f.edge.device.Config.AddressTimeout)
 		sent := slices.DeleteFunc(f.reflector.Addresses, func(record fabric.Address) bool { return record.MAC != rackMAC })
 		if len(sent) != 1 || sent[0].Location() != step.expected {
 			t.Errorf("with static segments %v the switch sent %+v, expected one record with rack %d", step.segments, sent, step.expected)

@@ -43,7 +43,7 @@ type broadcastCopy struct {
 
 // floodFrame is the ingress's side. It never names the source rack, which is the split horizon.
 func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packet) {
-	s.counters.Flooded++
+	s.device.Counters.Flooded++
 	for _, rack := range s.listHostingRacks(tenant) {
 		if rack.isThirdParty() {
 			s.floodToThirdParty(tenant, rack, p)
@@ -57,7 +57,7 @@ func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packe
 // receiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
 // the rack on to its own choice, unless the copy has been redirected or its own view is not current.
 func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.Packet) {
-	s.observer.ObserveFrame(now, p.Frame)
+	s.device.Observer.ObserveFrame(now, p.Frame)
 	for _, id := range p.Racks {
 		s.reportBadLink(now, sender, id)
 		rack := s.topology.racks.Get(id)
@@ -66,7 +66,7 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 		case p.IsForced && rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
 			s.nameRack(now, p, rack, s.steerFrame(now, rack, p, s.topology.self), false)
 		case p.IsRedirected:
-			s.counters.BroadcastsLost++
+			s.device.Counters.BroadcastsLost++
 		default:
 			s.routeBroadcast(now, p, rack, now)
 		}
@@ -76,19 +76,19 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 
 // routeBroadcast names rack for its designated forwarder, or if that is in doubt, for the best path.
 func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, arrivedAt fabric.Instant) {
-	if !s.isServing && rack.link.isGood() {
+	if !s.device.IsServing && rack.link.isGood() {
 		// The election may be out of date, and a forwarder cannot pass the rack back to its ingress.
 		s.nameRack(now, p, rack, s.steerFrame(now, rack, p, s.topology.self), true)
 		return
 	}
 	excluded := p.Ingress
-	if excluded == s.config.RouterID {
+	if excluded == s.device.Config.RouterID {
 		excluded = 0
 	}
 	elected := rack.elect(p.VNI, excluded)
 	selected := s.selectPath(now, rack, p, elected, arrivedAt != now)
 	if selected.via != elected {
-		s.retestTunnels(now, rack, p, selected.via == nil, broadcastEchoIntervals*s.config.BFDInterval)
+		s.retestTunnels(now, rack, p, selected.via == nil, broadcastEchoIntervals*s.device.Config.BFDInterval)
 	}
 	switch {
 	case selected.via != nil:
@@ -101,7 +101,7 @@ func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethe
 		selected.via = elected
 	}
 	if selected.isRelay {
-		s.counters.Detours++
+		s.device.Counters.Detours++
 	} else if selected.via != nil {
 		selected.via = s.steerFrame(now, rack, p, selected.via)
 	}
@@ -112,7 +112,7 @@ func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethe
 func (s *Switch) nameRack(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, forwarder *remote, isForced bool) {
 	switch forwarder {
 	case nil:
-		s.counters.BroadcastsLost++
+		s.device.Counters.BroadcastsLost++
 	case s.topology.self:
 		s.forwardToRack(now, rack.link, p)
 	default:
@@ -141,7 +141,7 @@ func (s *Switch) sendCopies(now fabric.Instant, p *packet.Packet) {
 		f.copies = f.copies[:0]
 		return
 	case len(f.queue) == maxQueuedFloods:
-		s.drops[node.DropRateLimit]++
+		s.device.Drops[node.DropRateLimit]++
 	default:
 		current.header.Frame = slices.Clone(p.Frame)
 		f.queue = append(f.queue, current)

@@ -45,17 +45,12 @@ func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, r
 // captureFrame requires that l.capture is not nil.
 func (s *Switch) captureFrame(l *link, vni fabric.VNI, frame []byte) {
 	switch c, now := l.capture, l.capture.readClock(); {
-	case isTracing(s.network) || c.vni != 0 && c.vni != vni:
+	case s.device.IsTracing || c.vni != 0 && c.vni != vni:
 	case now >= c.expiresAt:
 		l.capture = nil
 	case len(c.Frames) == maxCapturedFrames:
 		c.DropCount++
 	default:
-		c.Frames = append(c.Frames, node.CapturedFrame{At: s.clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
+		c.Frames = append(c.Frames, node.CapturedFrame{At: s.device.Clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
 	}
-}
-
-func isTracing(network node.Network) bool {
-	_, isTrace := network.(*traceNetwork)
-	return isTrace
 }

@@ -20,10 +20,10 @@ const (
 func (s *Switch) receiveClockStep(step time.Duration) {
 	if step > maxWidenedStep {
 		s.estimate.Restart()
-		s.isClockStale = true
-	} else if s.clock.IsEstablished() {
+		s.device.IsClockStale = true
+	} else if s.device.Clock.IsEstablished() {
 		s.estimate.Widen(step)
-		s.clock.Follow(&s.estimate)
+		s.device.Clock.Follow(&s.estimate)
 	}
 	for _, f := range s.feeds {
 		if f.connection != nil {
@@ -38,11 +38,11 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 		return
 	}
 	s.estimate.Add(sample)
-	s.clock.Follow(&s.estimate)
-	s.isClockStale = false
+	s.device.Clock.Follow(&s.estimate)
+	s.device.IsClockStale = false
 	f.clockLag, f.isClockProvisional = reply.Lag, reply.IsProvisional
-	s.clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
-	s.clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
+	s.device.Clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
+	s.device.Clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
 	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
 		f.roundTrip = elapsed
 	}

@@ -23,8 +23,8 @@ func TestProbeDoesNotWaitOutALargeClockStep(t *testing.T) {
 
 func TestAttachmentFromBeforeFabricTimeWentBackIsReplaced(t *testing.T) {
 	f, record := newConvergedFixture(t), remoteAttachment
-	f.edge.clock.AdvanceTo(f.Now, f.GetFabricTime().Add(time.Hour))
-	record.Sequence, record.State = fabric.Sequence(f.edge.clock.Read(f.Now)), fabric.LinkDown
+	f.edge.device.Clock.AdvanceTo(f.Now, f.GetFabricTime().Add(time.Hour))
+	record.Sequence, record.State = fabric.Sequence(f.edge.device.Clock.Read(f.Now)), fabric.LinkDown
 	f.edge.receiveAttachments(f.Now, []fabric.Attachment{record})
 	f.RunFor(3 * time.Second)
 	record.Sequence, record.State = fabric.Sequence(f.GetFabricTime()), fabric.LinkUp
@@ -45,7 +45,7 @@ func TestFirstEchoWaitsForTheMostDistantSite(t *testing.T) {
 		for startedAt := f.Now; f.Now.Sub(startedAt) <= waitTime; f.Now = f.Now.Add(time.Millisecond) {
 			f.edge.watchTunnel(f.Now, bfd.Allowance{}, distant)
 		}
-		if actual := f.edge.counters.TunnelFailures; actual != expectedFailureCount {
+		if actual := f.edge.device.Counters.TunnelFailures; actual != expectedFailureCount {
 			t.Errorf("with a reported round trip of %v, %d tunnels failed within %v, expected %d", farthest, actual, waitTime, expectedFailureCount)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestStreamBehindTheFloorDoesNotRestoreCollectedAddress(t *testing.T) {
 	f := newConvergedFixture(t)
-	withdrawnAt, tombstone := f.edge.clock.Read(f.Now), remoteAddress
+	withdrawnAt, tombstone := f.edge.device.Clock.Read(f.Now), remoteAddress
 	tombstone.Withdraw(withdrawnAt, false)
 	floor := withdrawnAt.Add(time.Minute)
 	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
@@ -35,7 +35,7 @@ func TestSweepWaitsForTheReflectorThatADiscardedTableLacks(t *testing.T) {
 		isKept             bool
 	}{"discarded table": {0, true}, "current table": {time.Minute, false}} {
 		f := newConvergedFixture(t)
-		floor := f.edge.clock.Read(f.Now)
+		floor := f.edge.device.Clock.Read(f.Now)
 		f.send(&wire.Readiness{IsComplete: true, Unreached: []fabric.RouterID{standbyPeer.RouterID}}, &wire.Progress{VerifiedAt: floor.Add(step.verifiedAfterFloor), Floor: floor})
 		f.RunFor(5 * time.Second)
 		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown != step.isKept {

@@ -78,7 +78,7 @@ func newLoadedSwitch(b *testing.B, records []fabric.Address) *Switch {
 		deliverMessages(b, f, &complete)
 		s.addresses.replica.Advance(0)
 	}
-	if s.hasTable = true; s.addresses.liveCount != len(records) {
+	if s.device.HasTable = true; s.addresses.liveCount != len(records) {
 		b.Fatalf("the table has %d addresses, expected %d", s.addresses.liveCount, len(records))
 	}
 	return s

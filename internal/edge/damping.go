@@ -40,7 +40,7 @@ func (s *Switch) isDamped(now fabric.Instant, l *link) bool {
 	if now >= d.endsAt || state < d.sentState {
 		return false
 	}
-	return state == d.sentState || now.Sub(d.roseAt) < minRiseTime || s.isServing && slices.ContainsFunc(l.rack.members, func(m member) bool {
+	return state == d.sentState || now.Sub(d.roseAt) < minRiseTime || s.device.IsServing && slices.ContainsFunc(l.rack.members, func(m member) bool {
 		return m.remote != s.topology.self && m.remote.isReachable && m.state >= state
 	})
 }

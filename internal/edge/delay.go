@@ -28,7 +28,7 @@ type delayMonitor struct {
 
 // measureDelay sends path requests to the rack until one round trip is fast.
 func (s *Switch) measureDelay(now fabric.Instant, l *link, allowance bfd.Allowance) {
-	monitor, interval := &l.delay, s.config.BFDInterval
+	monitor, interval := &l.delay, s.device.Config.BFDInterval
 	if l.bfd.GetState() < bfd.Init {
 		*monitor = delayMonitor{}
 		return

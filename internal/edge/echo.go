@@ -51,8 +51,6 @@ func (t *tunnel) forgetFailure() {
 type echoState struct {
 	// watched holds the switches with an unanswered request, a failure or a proof.
 	watched []*remote
-	// defaultRoundTrip is assumed for a switch that has not answered yet.
-	defaultRoundTrip time.Duration
 	// scanAt is the earliest next scan of watched.
 	scanAt fabric.Instant
 }
@@ -66,7 +64,7 @@ func (s *Switch) updateDefaultRoundTrip() {
 			reported = min(cmp.Or(reported, f.farthestRoundTrip), f.farthestRoundTrip)
 		}
 	}
-	s.echo.defaultRoundTrip = max(measured, min(reported, maxEchoAge))
+	s.device.DefaultRoundTrip = max(measured, min(reported, maxEchoAge))
 }
 
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
@@ -84,7 +82,7 @@ func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Dura
 }
 
 func (s *Switch) getRoundTrip(r *remote) time.Duration {
-	return r.tunnel.GetRoundTrip(s.echo.defaultRoundTrip)
+	return r.tunnel.GetRoundTrip(s.device.DefaultRoundTrip)
 }
 
 // retestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
@@ -110,13 +108,13 @@ func (s *Switch) requestEcho(now fabric.Instant, r *remote, interval time.Durati
 }
 
 func (s *Switch) sendEchoRequest(channel node.Channel, r *remote, token uint64) {
-	s.send(channel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.config.RouterID, EchoToken: token})
+	s.device.SendPacket(channel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.device.Config.RouterID, EchoToken: token})
 }
 
 func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	t, sentAt := &r.tunnel, fabric.Instant(token)
 	if sentAt <= 0 || sentAt > now {
-		s.drops[node.DropMalformed]++
+		s.device.Drops[node.DropMalformed]++
 		return
 	}
 	if now.Sub(sentAt) > maxEchoAge {
@@ -157,7 +155,7 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
 func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *remote) fabric.Instant {
-	t, interval := &r.tunnel, s.config.BFDInterval
+	t, interval := &r.tunnel, s.device.Config.BFDInterval
 	if t.isVerified && !r.isReachable && now.Sub(t.verifiedAt) >= answerLifetime+allowance.Slack {
 		// No reflector will report this switch's failure, and sparse traffic detects it too late.
 		t.isVerified = false
@@ -178,8 +176,8 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)
-	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.echo.defaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
-	if t.GetHealth(now, s.echo.defaultRoundTrip); now < overdueAt {
+	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.device.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
+	if t.GetHealth(now, s.device.DefaultRoundTrip); now < overdueAt {
 		return fabric.Never
 	}
 	failsAt := max(t.GetUnansweredTime().Add(roundTrip+bfd.DetectMultiplier*interval+allowance.Slack), allowance.Until)
@@ -188,10 +186,10 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 			return allowance.GetReviewAt(now, failsAt)
 		}
 		t.isOverdue, t.isFailed, t.isVerified = true, true, false
-		s.counters.TunnelFailures++
+		s.device.Counters.TunnelFailures++
 		s.startSurvey(now)
 		s.suspectSibling(r)
-		s.observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
+		s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
 		s.updateRacksOf(now, r)
 		return fabric.Never
 	}

@@ -71,9 +71,9 @@ func (s *Switch) newFeed(now fabric.Instant, configured config.Peer, bit uint64)
 
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
 	opened := peering.New(session.Config{
-		ASN: s.config.ASN, RouterID: s.config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers, Logger: s.logger,
-		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.config.Site, Endpoint: s.config.Listen, Fabric: s.config.Fabric},
-	}, s.network, connection, now)
+		ASN: s.device.Config.ASN, RouterID: s.device.Config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers, Logger: s.device.Logger,
+		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.device.Config.Site, Endpoint: s.device.Config.Listen, Fabric: s.device.Config.Fabric},
+	}, s.device.Network, connection, now)
 	f.connection, f.openedAt = &opened, now
 }
 
@@ -96,15 +96,15 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 		return
 	}
 	f.connection.Close(nil)
-	s.counters.MalformedMessages += f.connection.Counters().Malformed
+	s.device.Counters.MalformedMessages += f.connection.Counters().Malformed
 	if f.connection.IsStarted() {
-		s.logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
+		s.device.Logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
 		if !f.isAbsent {
-			s.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+			s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
 		}
 	} else if text := cause.Error(); text != f.lastFailure {
 		f.lastFailure = text
-		s.logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
+		s.device.Logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
 	}
 	f.dialer.RecordOutcome(!f.connection.IsStarted() && peering.IsRefusal(cause))
 	f.replica.CloseSession()
@@ -119,12 +119,12 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 	deadline := fabric.Never
 	for _, f := range s.feeds {
 		s.probeFeed(now, f)
-		attempt := peering.Attempt{Network: s.network, Self: s.config.RouterID, Peer: f.Address, Connection: f.connection}
-		if s.checkError(now, f, f.dialer.WatchAttempt(now, attempt, s.config.BFDInterval, allowance)); f.connection == nil {
-			f.dialer.Advance(now, s.network, f.Address, allowance.Slack)
+		attempt := peering.Attempt{Network: s.device.Network, Self: s.device.Config.RouterID, Peer: f.Address, Connection: f.connection}
+		if s.checkError(now, f, f.dialer.WatchAttempt(now, attempt, s.device.Config.BFDInterval, allowance)); f.connection == nil {
+			f.dialer.Advance(now, s.device.Network, f.Address, allowance.Slack)
 			continue
 		}
-		next, err := f.connection.RunTimers(now, s.getPeerAllowance(now, allowance, f.Address), isInPhase)
+		next, err := f.connection.RunTimers(now, s.device.GetPeerAllowance(now, allowance, f.Address), isInPhase)
 		if err != nil {
 			s.closeFeed(now, f, err)
 			continue
@@ -154,7 +154,7 @@ func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
 	if f.hasStatus {
 		f.contact.Reset()
 	} else {
-		isSilent = f.contact.Advance(now, s.network, f.Address, s.config.BFDInterval, s.config.RecoveryTimeout)
+		isSilent = f.contact.Advance(now, s.device.Network, f.Address, s.device.Config.BFDInterval, s.device.Config.RecoveryTimeout)
 	}
 	f.replica.SetSkipped(isSilent)
 }
@@ -162,10 +162,10 @@ func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
 // HandleEstablished implements session.Handler.
 func (f *feed) HandleEstablished(now fabric.Instant) {
 	s := f.edge
-	f.connection.Start(now, f.Address, s.config.BFDInterval, s.seed)
+	f.connection.Start(now, f.Address, s.device.Config.BFDInterval, s.seed)
 	f.connection.Lease.SetEpoch(s.leaseEpoch)
 	f.dialer.RecordOutcome(false)
-	s.counters.Resyncs++
+	s.device.Counters.Resyncs++
 	f.racks = s.listConfirmedRacks()
 	s.requestAttachments(f)
 	s.sendHello(f)
@@ -173,7 +173,7 @@ func (f *feed) HandleEstablished(now fabric.Instant) {
 }
 
 func (s *Switch) sendHello(f *feed) {
-	f.connection.Send(&wire.Hello{Racks: f.racks, ImportsAll: s.config.Import == config.ImportAll})
+	f.connection.Send(&wire.Hello{Racks: f.racks, ImportsAll: s.device.Config.Import == config.ImportAll})
 }
 
 func (s *Switch) requestAttachments(f *feed) {
@@ -207,7 +207,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	case *wire.BarrierAck:
 		s.receiveAcknowledgement(now, f, message)
 	case *wire.ClockRequest:
-		f.connection.AnswerClock(now, message, &s.clock, 0)
+		f.connection.AnswerClock(now, message, &s.device.Clock, 0)
 	case *wire.ClockReply:
 		s.receiveClockReply(now, f, message)
 	case *wire.ClockStep:
@@ -249,6 +249,6 @@ func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
 	if records := s.listRecords(f.standbyTasks); len(records) > 0 {
 		f.sendRoutes(&wire.Addresses{Records: records}, true)
 	}
-	f.lazyAt, f.standbyTasks = now.Add(s.parameters.LazyInterval), nil
+	f.lazyAt, f.standbyTasks = now.Add(s.device.Parameters.LazyInterval), nil
 	f.replica.Flush()
 }

@@ -82,7 +82,7 @@ func (f *fixture) connectReflector() {
 // addReflector configures and connects a second reflector, which has sent only its Introduction.
 func (f *fixture) addReflector(t *testing.T) *peeringtest.Peer {
 	t.Helper()
-	settings := f.edge.config
+	settings := f.edge.device.Config
 	settings.Reflectors = []config.Peer{reflectorPeer, standbyPeer}
 	if err := f.edge.Reconfigure(f.Now, settings); err != nil {
 		t.Fatal(err)
@@ -154,7 +154,7 @@ func (f *fixture) answerDatagrams() {
 				f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, datagram.Payload)
 			}
 		case sent.Kind == packet.KindSilence:
-			sent.Silence.Duration, sent.Silence.IsConfirmed = f.edge.config.AddressTimeout, true
+			sent.Silence.Duration, sent.Silence.IsConfirmed = f.edge.device.Config.AddressTimeout, true
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover && sent.Kind != packet.KindLinkProbe:
 			f.output = append(f.output, datagram)

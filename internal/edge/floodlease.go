@@ -41,7 +41,7 @@ func (lease *floodLease) applyGrant(now, requestedAt fabric.Instant) {
 // requestFloodLeases returns its next deadline. A switch that a partition separates from every gateway gets no
 // copies, so it leaves the leases to its siblings.
 func (s *Switch) requestFloodLeases(now fabric.Instant) fabric.Instant {
-	if !s.config.HasVXLAN {
+	if !s.device.Config.HasVXLAN {
 		return fabric.Never
 	}
 	if now < s.flood.nextLeaseRequestAt {
@@ -51,7 +51,7 @@ func (s *Switch) requestFloodLeases(now fabric.Instant) fabric.Instant {
 	hasThirdParty := slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return r.isReachable && r.endpoint.IsThirdParty() })
 	for _, l := range s.links {
 		if hasThirdParty && l.isWorking() {
-			s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
+			s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
 		}
 	}
 	return s.flood.nextLeaseRequestAt

@@ -76,7 +76,7 @@ func TestFlowCacheChangesNoOutput(t *testing.T) {
 				f.sendAllFlows(vni, portCount, f == cached)
 				f.RunFor(time.Millisecond)
 			}
-			if !reflect.DeepEqual(cached.output, uncached.output) || cached.edge.counters != uncached.edge.counters || cached.edge.drops != uncached.edge.drops {
+			if !reflect.DeepEqual(cached.output, uncached.output) || cached.edge.device.Counters != uncached.edge.device.Counters || cached.edge.device.Drops != uncached.edge.device.Drops {
 				drawn.Fatalf("step %d: the cache changed the output from %v to %v, or a counter", step, uncached.output, cached.output)
 			}
 		}
@@ -90,8 +90,8 @@ func TestRepeatedFlowIsInsertedOnceAndTheCacheGrows(t *testing.T) {
 	}
 	f.edge.flows.deleteAll()
 	f.edge.flows.insertionCount = flowGrowthCount - 1
-	if f.sendOutboundFrames(5); len(f.edge.flows.flows) != largeFlowCacheSize || f.edge.counters.Tunneled != 10 {
-		t.Errorf("got %d slots and %d tunneled frames, expected %d and 10", len(f.edge.flows.flows), f.edge.counters.Tunneled, largeFlowCacheSize)
+	if f.sendOutboundFrames(5); len(f.edge.flows.flows) != largeFlowCacheSize || f.edge.device.Counters.Tunneled != 10 {
+		t.Errorf("got %d slots and %d tunneled frames, expected %d and 10", len(f.edge.flows.flows), f.edge.device.Counters.Tunneled, largeFlowCacheSize)
 	}
 }
 

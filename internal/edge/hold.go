@@ -41,7 +41,7 @@ func (s *Switch) holdPacket(now fabric.Instant, p *packet.Packet, rack *ethernet
 // holdForJoin queues a copy of p while the table of tenant is on its way, and reports whether it did. A VM that
 // has just arrived sends before that. Half of the queue stays free for the packets that wait for a path.
 func (s *Switch) holdForJoin(now fabric.Instant, tenant *segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	return tenant.state == node.SegmentJoining && s.isOnline && s.enqueueHeld(now, p, fabric.NoRack, arrivedAt, maxHeldPackets/2)
+	return tenant.state == node.SegmentJoining && s.device.IsOnline && s.enqueueHeld(now, p, fabric.NoRack, arrivedAt, maxHeldPackets/2)
 }
 
 func (s *Switch) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant, limit int) bool {
@@ -62,7 +62,7 @@ func (s *Switch) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.R
 // releaseHeld forwards each held packet again, which holds it again if it still has no path.
 func (s *Switch) releaseHeld(now fabric.Instant) {
 	queue := &s.held
-	if !queue.hasNews && now.Sub(queue.triedAt) < heldRetryIntervals*s.config.BFDInterval {
+	if !queue.hasNews && now.Sub(queue.triedAt) < heldRetryIntervals*s.device.Config.BFDInterval {
 		return
 	}
 	packets := queue.packets

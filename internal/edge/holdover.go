@@ -29,15 +29,15 @@ type holdover struct {
 func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
 	h, age := &l.holdover, now.Sub(l.holdover.sentAt)
 	switch {
-	case !s.clock.IsEstablished():
-		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.config.BFDInterval {
+	case !s.device.Clock.IsEstablished():
+		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.device.Config.BFDInterval {
 			return
 		}
 	case !l.delay.isFast:
 		h.sentAt = 0
 		return
 	default:
-		earliest, _ := s.clock.ReadBounds(now)
+		earliest, _ := s.device.Clock.ReadBounds(now)
 		if step := time.Duration(earliest - h.sentTime.Add(age)); h.sentAt != 0 && age < holdoverRefreshInterval && step <= clock.Tolerance && step > -clock.MaxHoldoverDelay {
 			return
 		}
@@ -47,11 +47,11 @@ func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
 		}
 	}
 	h.sentAt = now
-	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})
+	s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})
 }
 
 func (s *Switch) receiveHoldover(now fabric.Instant, l *link, held fabric.Timestamp) {
 	if l.holdover.isAnswered = true; held != 0 {
-		s.clock.AddHoldover(now, held)
+		s.device.Clock.AddHoldover(now, held)
 	}
 }

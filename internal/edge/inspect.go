@@ -1,40 +1,10 @@
 package edge
 
 import (
+	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
-
-// Counters counts events since the start of the process.
-type Counters struct {
-	// Delivered counts frames sent into a rack, and Tunneled those sent to a switch, of which
-	// Redirected had come from one.
-	Delivered  uint64 `json:"delivered"`
-	Tunneled   uint64 `json:"tunneled"`
-	Redirected uint64 `json:"redirected"`
-	// CopiesReleased counts the retained frames that were sent to the next rack of a migrating VM.
-	CopiesReleased uint64 `json:"copies_released"`
-	// Steered counts the frames that avoided a silent or lossy link or tunnel.
-	Steered uint64 `json:"steered"`
-	// Detours counts the frames sent through a relay, and PathRequests the requests of path searches.
-	Detours      uint64 `json:"detours"`
-	PathRequests uint64 `json:"path_requests"`
-	Flooded      uint64 `json:"flooded"`
-	// BroadcastsLost counts the destination racks of broadcasts that had no forwarder.
-	BroadcastsLost    uint64 `json:"broadcasts_lost"`
-	VXLANSent         uint64 `json:"vxlan_sent"`
-	VXLANReceived     uint64 `json:"vxlan_received"`
-	ARPAnswered       uint64 `json:"arp_answered"`
-	NDAnswered        uint64 `json:"nd_answered"`
-	Probes            uint64 `json:"probes"`
-	Advertised        uint64 `json:"advertised"`
-	Expired           uint64 `json:"expired"`
-	LearningRefused   uint64 `json:"learning_refused"`
-	TunnelFailures    uint64 `json:"tunnel_failures"`
-	Suspensions       uint64 `json:"suspensions"`
-	Resyncs           uint64 `json:"resyncs"`
-	MalformedMessages uint64 `json:"malformed_messages"`
-}
 
 // Status summarizes a switch.
 type Status struct {
@@ -50,7 +20,7 @@ type Status struct {
 	SegmentCount   int               `json:"tenant_segments"`
 	TaskCount      int               `json:"pending_addresses"`
 	DuplicateCount int               `json:"duplicate_addresses"`
-	Counters       Counters          `json:"counters"`
+	Counters       device.Counters   `json:"counters"`
 	Drops          map[string]uint64 `json:"drops"`
 	FrozenCount    int               `json:"frozen_addresses"`
 	HeldCount      int               `json:"held_packets"`
@@ -62,14 +32,14 @@ type Status struct {
 // GetStatus returns the summary. Its cost does not depend on the size of the table.
 func (s *Switch) GetStatus(now fabric.Instant) Status {
 	status := Status{
-		RouterID: s.config.RouterID, IsServing: s.isServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated(),
-		FabricTime: s.clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
-		TaskCount: len(s.learner.tasks), Counters: s.counters, Drops: map[string]uint64{},
-		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.addressLatency, WithdrawalLatency: s.withdrawalLatency,
+		RouterID: s.device.Config.RouterID, IsServing: s.device.IsServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated(),
+		FabricTime: s.device.Clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
+		TaskCount: len(s.learner.tasks), Counters: s.device.Counters, Drops: map[string]uint64{},
+		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
 		Reasons: s.listReasons(),
 	}
 	status.IsSettled = len(status.Reasons) == 0
-	for reason, count := range s.drops {
+	for reason, count := range s.device.Drops {
 		status.Drops[node.DropReason(reason).String()] = count
 	}
 	for _, c := range s.learner.conflicts {
@@ -87,7 +57,7 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 
 // listReasons returns why the switch is not settled.
 func (s *Switch) listReasons() (reasons node.Reasons) {
-	reasons.AddIf(!s.isServing, node.Reason{Kind: node.ReasonNoReflector})
+	reasons.AddIf(!s.device.IsServing, node.Reason{Kind: node.ReasonNoReflector})
 	reasons.AddIf(s.isDrained, node.Reason{Kind: node.ReasonDrained})
 	// Other switches do not know one without links, so they never answer its survey.
 	reasons.AddIf(s.survey.isMinority() && len(s.links) > 0, node.Reason{Kind: node.ReasonIsolated})

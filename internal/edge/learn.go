@@ -45,7 +45,7 @@ func (s *Switch) countConflict(now fabric.Instant, key localKey, rival *fabric.A
 	}
 	c.count, c.lastAt, c.otherRack = c.count+1, now, rival.Rack
 	if s.learner.conflicts[key] = c; c.count == freeReclaimCount {
-		s.logger.Warn("duplicate address", "vni", key.VNI, "mac", key.MAC, "rack", key.rack, "other_rack", rival.Rack)
+		s.device.Logger.Warn("duplicate address", "vni", key.VNI, "mac", key.MAC, "rack", key.rack, "other_rack", rival.Rack)
 	}
 }
 
@@ -94,7 +94,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	t.ip = cmp.Or(t.senderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
 	s.noteRecord(now, t, &record)
 	shortfall := t.getShortfall(&seen, &record)
-	canClaim := !p.IsManaged && s.isOnline && seen.seenAt != 0 && record.Sequence < fabric.MaxSequence
+	canClaim := !p.IsManaged && s.device.IsOnline && seen.seenAt != 0 && record.Sequence < fabric.MaxSequence
 	switch ip := cmp.Or(t.senderIP, record.IP); {
 	case canClaim && shortfall <= 0 && (ip != 0 || t.mayClaimWithoutIP(isReply)):
 		s.claimAddress(now, t, &seen, &record, ip)
@@ -146,7 +146,7 @@ func (s *Switch) confirmStay(now fabric.Instant, l *link, tenant *segment, curre
 		s.endTask(current)
 	}
 	switch announcement := p.Presence.Announcement; {
-	case announcement == 0 || !s.isOnline:
+	case announcement == 0 || !s.device.IsOnline:
 	case p.IsRepeat:
 		s.acceptAnnouncement(l, record.Key, announcement)
 	case p.Kind == packet.KindLinkFrame && packet.GetDestination(p.Frame).IsMulticast():
@@ -155,7 +155,7 @@ func (s *Switch) confirmStay(now fabric.Instant, l *link, tenant *segment, curre
 }
 
 func (s *Switch) advertiseStay(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, announcement uint32) {
-	s.observer.ObserveConfirmation(now, record.Key, l.Rack)
+	s.device.Observer.ObserveConfirmation(now, record.Key, l.Rack)
 	s.advertise(now, l, tenant, record, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil && t.purpose == purposeAdvertise {
 		t.announcement = announcement
@@ -221,7 +221,7 @@ func (s *Switch) receiveAnnouncements(now fabric.Instant, l *link, p *packet.Pac
 			s.answerQuery(now, l, announcement.Key)
 		case !s.admitSegment(now, l, announcement.VNI):
 			s.reportRefusal(l, announcement.Key)
-		case isCurrent && s.isOnline:
+		case isCurrent && s.device.IsOnline:
 			s.receiveAnnouncement(now, l, announcement)
 		default:
 			s.deferAnnouncement(now, l, announcement)
@@ -233,11 +233,11 @@ func (s *Switch) receiveAnnouncements(now fabric.Instant, l *link, p *packet.Pac
 // announcement is harmless, because that number is below every later location's.
 func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
 	local := localKey{announcement.Key, l.Rack}
-	s.observer.ObserveConfirmation(now, local.Key, l.Rack)
+	s.device.Observer.ObserveConfirmation(now, local.Key, l.Rack)
 	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
 	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
 	if announcement.IsDeleted {
-		claim.Withdraw(s.clock.Read(now), false)
+		claim.Withdraw(s.device.Clock.Read(now), false)
 	}
 	record, isKnown := tenant.Get(local.MAC)
 	claim.Mobility = record.Mobility

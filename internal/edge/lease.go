@@ -16,16 +16,16 @@ var errDeferredInput = errors.New("a session has delivered more than 1 MiB to a 
 // updateOnline ends the lease epoch when no reflector exchanges packets with the switch. It precedes the
 // handling of each BFD packet, so no route of that epoch gets a token from after the interruption.
 func (s *Switch) updateOnline(now fabric.Instant) {
-	wasOnline := s.isOnline
-	s.isOnline = false
+	wasOnline := s.device.IsOnline
+	s.device.IsOnline = false
 	for _, f := range s.feeds {
-		if s.hasTable && f.hasStatus && f.connection.Lease.HasRecentExchange(now) {
-			s.isOnline, s.exchangedAt = true, max(s.exchangedAt, f.connection.Lease.GetExchangeTime())
+		if s.device.HasTable && f.hasStatus && f.connection.Lease.HasRecentExchange(now) {
+			s.device.IsOnline, s.device.ExchangedAt = true, max(s.device.ExchangedAt, f.connection.Lease.GetExchangeTime())
 		}
 	}
-	if s.isOnline && !wasOnline {
+	if s.device.IsOnline && !wasOnline {
 		s.resumeTasks(now)
-	} else if wasOnline && !s.isOnline {
+	} else if wasOnline && !s.device.IsOnline {
 		s.leaseEpoch++
 		for _, f := range s.feeds {
 			if f.connection != nil {
@@ -51,7 +51,7 @@ func (f *feed) hasRecentExchange(now fabric.Instant) bool {
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
 	s.updateOnline(now)
-	isCutOff := s.hasTable && !s.isOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
+	isCutOff := s.device.HasTable && !s.device.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}
@@ -76,9 +76,9 @@ func (s *Switch) updateSuspension(now fabric.Instant, f *feed) {
 		return
 	}
 	if f.isAbsent = f.connection.IsSuspended(); f.isAbsent {
-		s.counters.Suspensions++
-		s.logger.Info("session suspended", "reflector", f.RouterID)
-		s.observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+		s.device.Counters.Suspensions++
+		s.device.Logger.Info("session suspended", "reflector", f.RouterID)
+		s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
 	}
 	f.replica.SetSuspended(f.isAbsent)
 	if f.hasStatus = f.isIntroduced && !f.isAbsent; f.hasStatus {

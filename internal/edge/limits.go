@@ -51,10 +51,10 @@ type linkLimits struct {
 }
 
 func (s *Switch) refuse(now fabric.Instant, l *link, vni fabric.VNI, reason refusal, details ...any) {
-	s.drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit, node.DropStickyAddress}[reason]]++
+	s.device.Drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit, node.DropStickyAddress}[reason]]++
 	if now >= l.limits.nextLogAt[reason] {
 		l.limits.nextLogAt[reason] = now.Add(refusalLogInterval)
-		s.logger.Warn([...]string{
+		s.device.Logger.Warn([...]string{
 			"refused a tenant segment that is not in the link's segments",
 			"refused an address: the rack is at limits.addresses_per_rack",
 			"refused an address: limits.learning_rate is exceeded",
@@ -93,7 +93,7 @@ func (s *Switch) admitAddress(now fabric.Instant, l *link, tenant *segment, loca
 
 // getAddressLimit keeps a rack that one tenant segment has filled open for the small ones.
 func (s *Switch) getAddressLimit(tenant *segment) int {
-	limit := s.config.Limits.AddressesPerRack
+	limit := s.device.Config.Limits.AddressesPerRack
 	if int(tenant.localCount) < limit/smallSegmentDivisor {
 		return rackShare * limit
 	}
@@ -101,7 +101,7 @@ func (s *Switch) getAddressLimit(tenant *segment) int {
 }
 
 func (s *Switch) admitLearning(now fabric.Instant, l *link, tenant *segment) bool {
-	if takeTokens(now, &tenant.buckets.learning, &l.limits.learning, s.config.Limits.LearningRate, s.config.Limits.AddressesPerRack) {
+	if takeTokens(now, &tenant.buckets.learning, &l.limits.learning, s.device.Config.Limits.LearningRate, s.device.Config.Limits.AddressesPerRack) {
 		return true
 	}
 	s.refuse(now, l, tenant.VNI(), refusedLearning)
@@ -109,7 +109,7 @@ func (s *Switch) admitLearning(now fabric.Instant, l *link, tenant *segment) boo
 }
 
 func (s *Switch) admitBroadcast(now fabric.Instant, l *link, tenant *segment) bool {
-	rate := s.config.Limits.BroadcastRate
+	rate := s.device.Config.Limits.BroadcastRate
 	if takeTokens(now, &tenant.buckets.broadcast, &l.limits.broadcast, rate, rate) {
 		return true
 	}

@@ -36,7 +36,7 @@ func newLimitFixture(t *testing.T, limits config.SwitchLimits, segments ...confi
 	fixture.Switch = New(settings, node.Environment{
 		Network: discardNetwork{}, Observer: node.NopObserver{}, Logger: slog.New(slog.NewTextHandler(&fixture.log, nil)), Now: fixture.now,
 	})
-	fixture.hasTable, fixture.isOnline = true, true
+	fixture.device.HasTable, fixture.device.IsOnline = true, true
 	return fixture
 }
 
@@ -69,8 +69,8 @@ func (fixture *limitFixture) sendBroadcasts(vni fabric.VNI, count int) {
 
 func (fixture *limitFixture) expectState(taskCount int, reason node.DropReason, dropCount uint64) {
 	fixture.t.Helper()
-	if len(fixture.learner.tasks) != taskCount || fixture.drops[reason] != dropCount {
-		fixture.t.Fatalf("%d tasks and %d drops for %v, expected %d and %d", len(fixture.learner.tasks), fixture.drops[reason], reason, taskCount, dropCount)
+	if len(fixture.learner.tasks) != taskCount || fixture.device.Drops[reason] != dropCount {
+		fixture.t.Fatalf("%d tasks and %d drops for %v, expected %d and %d", len(fixture.learner.tasks), fixture.device.Drops[reason], reason, taskCount, dropCount)
 	}
 }
 
@@ -134,8 +134,8 @@ func TestBroadcastRateSparesOtherTenants(t *testing.T) {
 	fixture := newLimitFixture(t, config.SwitchLimits{BroadcastRate: 10})
 	fixture.sendBroadcasts(10, 100)
 	fixture.sendBroadcasts(11, 10)
-	if fixture.expectState(2, node.DropRateLimit, 90); fixture.counters.Flooded != 20 {
-		t.Errorf("flooded %d frames, expected 20", fixture.counters.Flooded)
+	if fixture.expectState(2, node.DropRateLimit, 90); fixture.device.Counters.Flooded != 20 {
+		t.Errorf("flooded %d frames, expected 20", fixture.device.Counters.Flooded)
 	}
 	fixture.expectOneLogLine("limits.broadcast_rate")
 }

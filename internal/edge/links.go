@@ -66,7 +66,7 @@ func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality 
 		return packet.LinkSlow
 	case l.isWorking():
 		return packet.LinkUnmeasured
-	case l.hasCarrier && l.flappingSince != 0 && now.Sub(l.flappingSince) < flappingIntervals*s.config.BFDInterval:
+	case l.hasCarrier && l.flappingSince != 0 && now.Sub(l.flappingSince) < flappingIntervals*s.device.Config.BFDInterval:
 		return packet.LinkFlapping
 	}
 	return packet.LinkUnusable
@@ -75,10 +75,10 @@ func (s *Switch) getLinkQuality(now fabric.Instant, l *link) packet.LinkQuality 
 func (s *Switch) addLink(now fabric.Instant, configured config.Link) {
 	l := &link{
 		Link: configured, rack: s.topology.getOrCreateRack(configured.Rack), hasCarrier: true,
-		bfd:        bfd.NewSession(bfd.MakeSwitchDiscriminator(configured.Rack, uint8(packet.Mix(uint64(s.clock.Read(now))))), s.config.BFDInterval),
-		attachment: fabric.Attachment{Rack: configured.Rack, Switch: s.config.RouterID, Endpoint: s.config.Listen, IsUntested: true},
+		bfd:        bfd.NewSession(bfd.MakeSwitchDiscriminator(configured.Rack, uint8(packet.Mix(uint64(s.device.Clock.Read(now))))), s.device.Config.BFDInterval),
+		attachment: fabric.Attachment{Rack: configured.Rack, Switch: s.device.Config.RouterID, Endpoint: s.device.Config.Listen, IsUntested: true},
 	}
-	if sequence, isRemoved := s.topology.removed[attachmentKey{l.Rack, s.config.RouterID}]; isRemoved {
+	if sequence, isRemoved := s.topology.removed[attachmentKey{l.Rack, s.device.Config.RouterID}]; isRemoved {
 		l.attachment.Sequence = sequence + 1
 	}
 	l.bfd.SetAdminDown(true)
@@ -149,8 +149,8 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 		}
 		l.delay = delayMonitor{}
 		l.bfd.RenewDiscriminator()
-		s.logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
-		s.observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.config.RouterID, Rack: l.Rack})
+		s.device.Logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
+		s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.device.Config.RouterID, Rack: l.Rack})
 	}
 	s.updateLinkState(now, l)
 }
@@ -158,20 +158,20 @@ func (s *Switch) applyTransition(now fabric.Instant, l *link, transition bfd.Tra
 // getLinkDiagnostic returns the worst reason for standby, by which a rack ranks its standby links.
 func (s *Switch) getLinkDiagnostic() bfd.Diagnostic {
 	reach := s.survey.reach
-	if len(s.topology.remoteList) == 0 && !s.isMeshComplete() {
+	if len(s.topology.remoteList) == 0 && !s.device.IsMeshComplete() {
 		// The table is from a reflector that is cut off too, and there is no witness to ask.
 		reach = reachNone
 	}
 	switch {
-	case !s.isServing && reach == reachNone:
+	case !s.device.IsServing && reach == reachNone:
 		return bfd.EchoFunctionFailed
 	case reach == reachNone:
 		return bfd.DetectionTimeExpired
-	case !s.isServing && reach != reachTwoThirds:
+	case !s.device.IsServing && reach != reachTwoThirds:
 		return bfd.PathDown
 	case reach == reachSome:
 		return bfd.ReverseConcatenatedPathDown
-	case !s.isServing:
+	case !s.device.IsServing:
 		return bfd.ConcatenatedPathDown
 	case reach == reachThird:
 		return bfd.NeighborSignaledDown
@@ -204,8 +204,8 @@ func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkStat
 	l.damping.recordChange(now, l.attachment.State, state)
 	l.attachment.State, l.isUnsent, l.isAnnounced = state, true, true
 	l.attachment.IsUntested = l.attachment.IsUntested && state == fabric.LinkDown
-	if l.attachment.Sequence++; s.clock.IsEstablished() {
-		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.clock.Read(now)))
+	if l.attachment.Sequence++; s.device.Clock.IsEstablished() {
+		l.attachment.Sequence = max(l.attachment.Sequence, fabric.Sequence(s.device.Clock.Read(now)))
 	}
 	s.applyAttachment(now, &l.attachment)
 }
@@ -213,7 +213,7 @@ func (s *Switch) setLinkState(now fabric.Instant, l *link, state fabric.LinkStat
 // expireLinks runs link failure detection, and reports whether the links' periodic packets are due.
 func (s *Switch) expireLinks(now fabric.Instant, allowance bfd.Allowance) (isInPhase bool) {
 	for _, l := range s.links {
-		l.bfd.Allow(now, s.getPeerAllowance(now, allowance, l.Address))
+		l.bfd.Allow(now, s.device.GetPeerAllowance(now, allowance, l.Address))
 		s.applyTransition(now, l, l.bfd.Expire(now))
 	}
 	return len(s.links) == 0 || s.links[0].bfd.ShouldSend(now)
@@ -222,10 +222,10 @@ func (s *Switch) expireLinks(now fabric.Instant, allowance bfd.Allowance) (isInP
 // enableLink lets BFD come up once the switch can forward. If it does not, the link is advertised as
 // down: other switches may hold a record from before a restart, which the reflectors have lost.
 func (s *Switch) enableLink(now fabric.Instant, l *link, allowance bfd.Allowance) {
-	isDisabled := !s.hasTable || l.isPending
+	isDisabled := !s.device.HasTable || l.isPending
 	if l.bfd.SetAdminDown(isDisabled); isDisabled {
 		l.disabledAt = now
-	} else if l.attachment.IsUntested && now.Sub(l.disabledAt) > flappingIntervals*s.config.BFDInterval+allowance.Slack {
+	} else if l.attachment.IsUntested && now.Sub(l.disabledAt) > flappingIntervals*s.device.Config.BFDInterval+allowance.Slack {
 		l.attachment.IsUntested = false
 		s.setLinkState(now, l, fabric.LinkDown)
 	}
@@ -256,7 +256,7 @@ func (s *Switch) signalLinks(now fabric.Instant, allowance bfd.Allowance) fabric
 		}
 		if l.bfd.ShouldSend(now) {
 			if s.output = l.bfd.AppendPacket(now, s.output[:0]); l.hasCarrier {
-				s.network.Send(node.LivenessChannel, l.Address, s.output)
+				s.device.Network.Send(node.LivenessChannel, l.Address, s.output)
 			}
 		}
 		deadline = min(deadline, l.bfd.GetDeadline())
@@ -278,14 +278,14 @@ func (s *Switch) deliver(l *link, vni fabric.VNI, frame []byte) {
 // sendLinkFrame is deliver for a frame with further fields. It sets the kind and the rack of p.
 func (s *Switch) sendLinkFrame(l *link, p *packet.Packet) {
 	if !l.isPermitted(p.VNI) {
-		s.drops[node.DropSegmentDenied]++
+		s.device.Drops[node.DropSegmentDenied]++
 		return
 	}
 	if l.capture != nil {
 		s.captureFrame(l, p.VNI, p.Frame)
 	}
 	p.Kind, p.Rack = packet.KindLinkFrame, l.Rack
-	s.send(node.DataChannel, l.Address, p)
+	s.device.SendPacket(node.DataChannel, l.Address, p)
 }
 
 func (s *Switch) queueVerdict(l *link, verdict packet.Verdict) {
@@ -296,7 +296,7 @@ func (s *Switch) queueVerdict(l *link, verdict packet.Verdict) {
 
 func (s *Switch) flushVerdicts(l *link) {
 	if len(l.verdicts) > 0 {
-		s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindVerdicts, Rack: l.Rack, Verdicts: l.verdicts})
+		s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindVerdicts, Rack: l.Rack, Verdicts: l.verdicts})
 		l.verdicts = l.verdicts[:0]
 	}
 }

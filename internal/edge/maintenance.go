@@ -23,14 +23,14 @@ func (s *Switch) getLink(rack fabric.RackID) (*link, error) {
 	if l := s.findLink(rack); l != nil {
 		return l, nil
 	}
-	return nil, fmt.Errorf("switch %v has no link to rack %d; its racks are %v", s.config.RouterID, rack, s.localRacks.List())
+	return nil, fmt.Errorf("switch %v has no link to rack %d; its racks are %v", s.device.Config.RouterID, rack, s.localRacks.List())
 }
 
 // ListLastLinks returns the racks whose link to this switch works, and that have no attachment that
 // is up on another reachable switch.
 func (s *Switch) ListLastLinks() (racks []fabric.RackID) {
 	for _, l := range s.links {
-		if l.isWorking() && !slices.ContainsFunc(l.rack.members, func(m member) bool { return m.id != s.config.RouterID && m.getRank() == rankUp }) {
+		if l.isWorking() && !slices.ContainsFunc(l.rack.members, func(m member) bool { return m.id != s.device.Config.RouterID && m.getRank() == rankUp }) {
 			racks = append(racks, l.Rack)
 		}
 	}
@@ -63,7 +63,7 @@ func (s *Switch) ListDrainedLinks() (racks []fabric.RackID) {
 // selectDrainBypass returns the sibling that takes a frame from another local rack instead of the drained
 // link of rack, which may be unplugged at any time. At any doubt about that sibling it returns nil.
 func (s *Switch) selectDrainBypass(rack *ethernetSegment, p *packet.Packet) *remote {
-	if !s.isDrained && !rack.link.isDrained || p.Ingress != s.config.RouterID || !s.isServing || s.paths.searches[rack.id] != nil {
+	if !s.isDrained && !rack.link.isDrained || p.Ingress != s.device.Config.RouterID || !s.device.IsServing || s.paths.searches[rack.id] != nil {
 		return nil
 	}
 	if sibling := s.selectNextHop(rack, p.Ingress, packet.HashFlow(p.Frame)); s.isTrusted(rack, sibling) && rack.findMember(sibling).getUnicastRank() == rankUp {
@@ -137,7 +137,7 @@ func (s *Switch) GetDuplicates() (duplicates []node.Duplicate) {
 // of fabric.NoRack ends that. Either way the backoff ends, and each rack that may advertise is probed.
 func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabric.RackID, keptRack fabric.RackID) error {
 	if keptRack != fabric.NoRack && len(s.frozen)+len(racks) > maxFrozenAddresses {
-		return fmt.Errorf("switch %v is at its limit of %d frozen addresses", s.config.RouterID, maxFrozenAddresses)
+		return fmt.Errorf("switch %v is at its limit of %d frozen addresses", s.device.Config.RouterID, maxFrozenAddresses)
 	}
 	tenant := s.addresses.segments.Get(key.VNI)
 	var record fabric.Address
@@ -177,5 +177,5 @@ func (s *Switch) describeSettings(l *link) string {
 	for _, span := range l.Segments {
 		segments += fmt.Sprintf(" %d-%d", span.First, span.Last)
 	}
-	return fmt.Sprintf("address_timeout %v, bfd_interval %v, segments%s", s.config.AddressTimeout, s.config.BFDInterval, cmp.Or(segments, " all"))
+	return fmt.Sprintf("address_timeout %v, bfd_interval %v, segments%s", s.device.Config.AddressTimeout, s.device.Config.BFDInterval, cmp.Or(segments, " all"))
 }

@@ -60,7 +60,7 @@ func (saturatedHost) HasUnreadInput() bool                { return false }
 
 func TestSaturatedHostLeavesDrainedReflector(t *testing.T) {
 	f, status := newFixture(t), newServingStatus(reflectorPeer, standbyPeer)
-	f.edge.stall.Host = saturatedHost{}
+	f.edge.device.Stall.Host = saturatedHost{}
 	standby := f.addReflector(t)
 	answerSubscriptions(standby)
 	standby.Send(status)

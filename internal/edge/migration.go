@@ -77,7 +77,7 @@ func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) b
 		switch isSource := entry.rack != entry.target; {
 		case entry.target == p.Rack || isSource && entry.rack != p.Rack:
 		case p.Rack != p.SourceRack:
-			p.CopyID = packet.CopyID{Switch: s.config.RouterID, Number: s.migrations.copies.RetainCopy(now, p)}
+			p.CopyID = packet.CopyID{Switch: s.device.Config.RouterID, Number: s.migrations.copies.RetainCopy(now, p)}
 			return false
 		case isSource:
 			// A rack sends a frame for its own VM only after the port has stopped.
@@ -104,19 +104,19 @@ func (s *Switch) forwardToTarget(now fabric.Instant, p *packet.Packet, target, e
 func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target, excluded fabric.RackID) {
 	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target, ExcludedRack: excluded}
 	switch {
-	case id.Switch != s.config.RouterID:
+	case id.Switch != s.device.Config.RouterID:
 		if r := s.topology.remotes.Get(id.Switch); r != nil && !r.endpoint.IsThirdParty() {
-			nack.Sender = s.config.RouterID
-			s.send(node.DataChannel, r.endpoint, &nack)
+			nack.Sender = s.device.Config.RouterID
+			s.device.SendPacket(node.DataChannel, r.endpoint, &nack)
 		}
 	case id.Rack != fabric.NoRack:
 		if l := s.findLink(id.Rack); l != nil {
 			nack.Rack = l.Rack
-			s.send(node.DataChannel, l.Address, &nack)
+			s.device.SendPacket(node.DataChannel, l.Address, &nack)
 		}
 	default:
 		if retained := s.migrations.copies.ReleaseCopy(id.Number); retained != nil {
-			s.counters.CopiesReleased++
+			s.device.Counters.CopiesReleased++
 			s.forwardToTarget(now, retained, target, excluded)
 		}
 	}

@@ -35,15 +35,15 @@ func (s *Switch) suspectSibling(r *remote) {
 func (s *Switch) sendFailureNotice(now fabric.Instant) {
 	n := &s.notices
 	n.suspects = slices.DeleteFunc(n.suspects, func(r *remote) bool { return s.topology.hasView() || !r.isReachable || !r.tunnel.isFailed })
-	if len(n.suspects) == 0 || s.survey.isRunning || s.survey.reach != reachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.stall.Host, now) {
+	if len(n.suspects) == 0 || s.survey.isRunning || s.survey.reach != reachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.device.Stall.Host, now) {
 		return
 	}
 	n.sentAt = now
-	s.logger.Info("reporting a failed sibling", "switch", n.suspects[0].id)
-	notice := packet.Packet{Kind: packet.KindFailureNotice, Sender: s.config.RouterID, Suspect: n.suspects[0].id}
+	s.device.Logger.Info("reporting a failed sibling", "switch", n.suspects[0].id)
+	notice := packet.Packet{Kind: packet.KindFailureNotice, Sender: s.device.Config.RouterID, Suspect: n.suspects[0].id}
 	for _, r := range s.topology.remoteList {
 		if r.isReachable && r.endpoint.Port != 0 {
-			s.send(node.LivenessChannel, r.endpoint, &notice)
+			s.device.SendPacket(node.LivenessChannel, r.endpoint, &notice)
 		}
 	}
 	s.receiveFailureNotice(now, notice.Suspect)

@@ -11,13 +11,13 @@ import (
 // a node with a higher underlay_mtu. The ICMP error returns the way that the frame came.
 
 func (s *Switch) isOversize(frame []byte) bool {
-	return len(frame) > mtu.GetMaxFrameSize(s.config.UnderlayMTU)
+	return len(frame) > mtu.GetMaxFrameSize(s.device.Config.UnderlayMTU)
 }
 
 // dropOversize returns the ICMP error for the sender of p, which may be empty.
 func (s *Switch) dropOversize(now fabric.Instant, p *packet.Packet) []byte {
-	s.drops[node.DropOversize]++
-	return s.oversize.ReportOversize(now, s.logger, s.config.UnderlayMTU, p.VNI, p.Frame)
+	s.device.Drops[node.DropOversize]++
+	return s.oversize.ReportOversize(now, s.device.Logger, s.device.Config.UnderlayMTU, p.VNI, p.Frame)
 }
 
 func (s *Switch) rejectLinkFrame(now fabric.Instant, l *link, p *packet.Packet) {
@@ -28,7 +28,7 @@ func (s *Switch) rejectLinkFrame(now fabric.Instant, l *link, p *packet.Packet) 
 
 func (s *Switch) rejectTunnelFrame(now fabric.Instant, p *packet.Packet) {
 	if reply := s.dropOversize(now, p); len(reply) > 0 && p.Kind == packet.KindUnicast {
-		s.forwardUnicast(now, &packet.Packet{Kind: packet.KindUnicast, VNI: p.VNI, Ingress: s.config.RouterID, SourceRack: p.Rack, Rack: p.SourceRack, Frame: reply}, now)
+		s.forwardUnicast(now, &packet.Packet{Kind: packet.KindUnicast, VNI: p.VNI, Ingress: s.device.Config.RouterID, SourceRack: p.Rack, Rack: p.SourceRack, Frame: reply}, now)
 	}
 }
 

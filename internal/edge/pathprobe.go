@@ -43,7 +43,7 @@ func (state *pathState) getOrCreateSearch(now fabric.Instant, id fabric.RackID) 
 // expireSearches also renews the budget.
 func (s *Switch) expireSearches(now fabric.Instant) {
 	if state := &s.paths; len(state.searches) > 0 && now >= state.intervalEnd {
-		state.probeCount, state.intervalEnd = 0, now.Add(s.config.BFDInterval)
+		state.probeCount, state.intervalEnd = 0, now.Add(s.device.Config.BFDInterval)
 		maps.DeleteFunc(state.searches, func(_ fabric.RackID, search *pathSearch) bool { return now >= search.expiresAt })
 	}
 }
@@ -51,7 +51,7 @@ func (s *Switch) expireSearches(now fabric.Instant) {
 // probePaths sends a round of requests for rack, if one is due and the budget allows it. It asks every
 // member, whatever its record says. It returns the search, which may be nil.
 func (s *Switch) probePaths(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, includesRelays bool) *pathSearch {
-	interval, search := s.config.BFDInterval, s.paths.searches[rack.id]
+	interval, search := s.device.Config.BFDInterval, s.paths.searches[rack.id]
 	spacing, budget := interval*3/4, probeBudget
 	if p.Kind == packet.KindBroadcast {
 		spacing, budget = broadcastProbeIntervals*interval, probeBudget/2
@@ -67,7 +67,7 @@ func (s *Switch) probePaths(now fabric.Instant, rack *ethernetSegment, p *packet
 	}
 	search.probedAt = now
 	request := packet.Packet{
-		Kind: packet.KindPathRequest, Sender: s.config.RouterID, Ingress: s.config.RouterID, Rack: rack.id, RequestedAt: now,
+		Kind: packet.KindPathRequest, Sender: s.device.Config.RouterID, Ingress: s.device.Config.RouterID, Rack: rack.id, RequestedAt: now,
 		IsRelayed: includesRelays,
 	}
 	for index := range rack.members {
@@ -97,7 +97,7 @@ func (search *pathSearch) hasFailed(now fabric.Instant) bool {
 func (s *Switch) needsRelay(now fabric.Instant, rack *ethernetSegment, search *pathSearch) bool {
 	return len(rack.members) == 0 || slices.ContainsFunc(rack.members, func(m member) bool {
 		return m.remote.tunnel.isOverdue || m.remote != s.topology.self && search.findAnswer(m.remote) != nil
-	}) || search != nil && search.pathlessSince != 0 && now.Sub(search.pathlessSince) > s.echo.defaultRoundTrip+s.config.BFDInterval
+	}) || search != nil && search.pathlessSince != 0 && now.Sub(search.pathlessSince) > s.device.DefaultRoundTrip+s.device.Config.BFDInterval
 }
 
 // probeRelays asks the relay that last worked, and unless that still answers for rack, a random sample.
@@ -109,7 +109,7 @@ func (s *Switch) probeRelays(now fabric.Instant, rack *ethernetSegment, search *
 	if current != nil && rack.findMember(current) == nil {
 		s.sendPathRequest(current, request)
 	}
-	if quality == packet.LinkGood && now.Sub(search.relay.receivedAt) < 2*s.config.BFDInterval && !current.tunnel.isOverdue {
+	if quality == packet.LinkGood && now.Sub(search.relay.receivedAt) < 2*s.device.Config.BFDInterval && !current.tunnel.isOverdue {
 		return
 	}
 	search.candidates = slices.DeleteFunc(s.drawSample(search.candidates), func(r *remote) bool { return rack.findMember(r) != nil })
@@ -122,8 +122,8 @@ func (s *Switch) probeRelays(now fabric.Instant, rack *ethernetSegment, search *
 
 func (s *Switch) sendPathRequest(r *remote, request *packet.Packet) {
 	s.paths.probeCount++
-	s.counters.PathRequests++
-	s.send(node.DataChannel, r.endpoint, request)
+	s.device.Counters.PathRequests++
+	s.device.SendPacket(node.DataChannel, r.endpoint, request)
 }
 
 // receivePathRequest answers for the local link. If that is not good and the ingress has asked for a
@@ -133,11 +133,11 @@ func (s *Switch) receivePathRequest(now fabric.Instant, sender *remote, p *packe
 	if rack == nil {
 		return
 	}
-	mayRelay, quality := p.IsRelayed && p.Ingress == sender.id && s.hasTable, s.getLinkQuality(now, rack.link)
-	p.Sender, p.IsRelayed = s.config.RouterID, false
+	mayRelay, quality := p.IsRelayed && p.Ingress == sender.id && s.device.HasTable, s.getLinkQuality(now, rack.link)
+	p.Sender, p.IsRelayed = s.device.Config.RouterID, false
 	if rack.link != nil {
 		p.Kind, p.Quality = packet.KindPathReply, quality
-		s.send(node.DataChannel, sender.endpoint, p)
+		s.device.SendPacket(node.DataChannel, sender.endpoint, p)
 	}
 	if !mayRelay || quality == packet.LinkGood {
 		return
@@ -145,7 +145,7 @@ func (s *Switch) receivePathRequest(now fabric.Instant, sender *remote, p *packe
 	p.Kind, p.RelayedAt = packet.KindPathRequest, now
 	for index := range rack.members {
 		if r := rack.members[index].remote; r != s.topology.self && r != sender {
-			s.send(node.DataChannel, r.endpoint, p)
+			s.device.SendPacket(node.DataChannel, r.endpoint, p)
 		}
 	}
 }
@@ -154,22 +154,22 @@ func (s *Switch) receivePathRequest(now fabric.Instant, sender *remote, p *packe
 // record may reach it late, or never.
 func (s *Switch) reportBadLink(now fabric.Instant, sender *remote, rack fabric.RackID) {
 	if l := s.findLink(rack); l != nil && !l.isGood() {
-		s.send(node.DataChannel, sender.endpoint, &packet.Packet{
-			Kind: packet.KindPathReply, Sender: s.config.RouterID, Ingress: sender.id, Rack: rack, Quality: s.getLinkQuality(now, l),
+		s.device.SendPacket(node.DataChannel, sender.endpoint, &packet.Packet{
+			Kind: packet.KindPathReply, Sender: s.device.Config.RouterID, Ingress: sender.id, Rack: rack, Quality: s.getLinkQuality(now, l),
 		})
 	}
 }
 
 // receivePathReply records an answer. A relay also passes it on, if it offers a path.
 func (s *Switch) receivePathReply(now fabric.Instant, sender *remote, p *packet.Packet) {
-	rack, isOwn := s.topology.racks.Get(p.Rack), p.Ingress == s.config.RouterID
+	rack, isOwn := s.topology.racks.Get(p.Rack), p.Ingress == s.device.Config.RouterID
 	answer := pathAnswer{from: sender, quality: p.Quality, requestedAt: p.RelayedAt, receivedAt: now}
 	if isOwn {
 		answer.requestedAt = p.RequestedAt
 	}
 	switch {
 	case rack == nil || answer.requestedAt < 0 || answer.requestedAt > now:
-		s.drops[node.DropMalformed]++
+		s.device.Drops[node.DropMalformed]++
 		return
 	case answer.requestedAt != 0:
 		s.receiveEchoReply(now, sender, uint64(answer.requestedAt))
@@ -183,8 +183,8 @@ func (s *Switch) receivePathReply(now fabric.Instant, sender *remote, p *packet.
 	}
 	s.held.hasNews = s.held.hasNews || isUsable
 	if ingress := s.topology.remotes.Get(p.Ingress); ingress != nil && isUsable && !p.IsRelayed {
-		p.Sender, p.IsRelayed = s.config.RouterID, true
-		s.send(node.DataChannel, ingress.endpoint, p)
+		p.Sender, p.IsRelayed = s.device.Config.RouterID, true
+		s.device.SendPacket(node.DataChannel, ingress.endpoint, p)
 	}
 }
 
@@ -208,7 +208,7 @@ func (search *pathSearch) mergeDirect(answer pathAnswer) {
 func (s *Switch) mergeRelay(now fabric.Instant, search *pathSearch, answer pathAnswer) {
 	current := &search.relay
 	lead := answer.requestedAt.Sub(current.requestedAt)
-	if answer.quality > s.getQuality(now, current) || answer.from == current.from && lead > 0 || lead > 2*s.config.BFDInterval || current.from.tunnel.isOverdue {
+	if answer.quality > s.getQuality(now, current) || answer.from == current.from && lead > 0 || lead > 2*s.device.Config.BFDInterval || current.from.tunnel.isOverdue {
 		*current, s.paths.lastRelay = answer, answer
 	}
 }

@@ -67,7 +67,7 @@ func (search *pathSearch) selectCandidate(fallback path) path {
 // getQuality returns packet.LinkUnusable for a nil or expired answer.
 func (s *Switch) getQuality(now fabric.Instant, answer *pathAnswer) packet.LinkQuality {
 	if answer == nil || now.Sub(answer.requestedAt) >= answerLifetime ||
-		answer.quality == packet.LinkFlapping && now.Sub(answer.requestedAt) >= flappingAnswerIntervals*s.config.BFDInterval {
+		answer.quality == packet.LinkFlapping && now.Sub(answer.requestedAt) >= flappingAnswerIntervals*s.device.Config.BFDInterval {
 		return packet.LinkUnusable
 	}
 	return answer.quality
@@ -153,7 +153,7 @@ func (s *Switch) selectPath(now fabric.Instant, rack *ethernetSegment, p *packet
 		}
 		hasNextHop = hasNextHop || score == scoreNextHop || score == scoreAnsweredNextHop
 	}
-	isIngress := p.Ingress == s.config.RouterID
+	isIngress := p.Ingress == s.device.Config.RouterID
 	if isIngress && search != nil && scoreQuality(s.getQuality(now, &search.relay), scoreRelayed) > bestScore && !search.relay.from.tunnel.isOverdue {
 		best = path{via: search.relay.from, isRelay: true}
 	}
@@ -170,8 +170,8 @@ func (s *Switch) selectPath(now fabric.Instant, rack *ethernetSegment, p *packet
 	}
 	if isIngress && search != nil && !best.isRelay {
 		// The other next hop may be behind the same partition. If it is distant, its own miss would come too late.
-		isPathUnverified := bestScore == scoreNextHop && hasNewMiss && s.getRoundTrip(best.via) > 2*s.config.BFDInterval
-		if bestScore == scoreOverdue || isPathUnverified && s.random.IntN(2) == 0 {
+		isPathUnverified := bestScore == scoreNextHop && hasNewMiss && s.getRoundTrip(best.via) > 2*s.device.Config.BFDInterval
+		if bestScore == scoreOverdue || isPathUnverified && s.device.Random.IntN(2) == 0 {
 			return search.selectCandidate(best)
 		}
 	}

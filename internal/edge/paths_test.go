@@ -85,7 +85,7 @@ func TestHealthyTrafficStartsNoSearch(t *testing.T) {
 func TestFrameFollowsTimeoutButNotDeletion(t *testing.T) {
 	for _, isTimeout := range []bool{true, false} {
 		f, tombstone := newConvergedFixture(t), remoteAddress
-		tombstone.Withdraw(f.edge.clock.Read(f.Now), isTimeout)
+		tombstone.Withdraw(f.edge.device.Clock.Read(f.Now), isTimeout)
 		f.send(&wire.Addresses{Records: []fabric.Address{tombstone}})
 		destinations := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
 		if slices.Contains(destinations, remoteSwitch.Address) != isTimeout {
@@ -133,7 +133,7 @@ func TestFlowLeavesSilentNextHopWhileDetectionIsDeferred(t *testing.T) {
 	f, silent := newConvergedFixture(t), remoteAttachment
 	silent.Switch, silent.Endpoint = stranger.RouterID, stranger.Address
 	f.send(&wire.Attachments{Records: []fabric.Attachment{silent}}, &wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}})
-	f.edge.stall.Host = overloadedHost{}
+	f.edge.device.Stall.Host = overloadedHost{}
 	countSilentFrames := func() (count int) {
 		for source := range fabric.MAC(16) {
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC+source<<8, remoteMAC)))
@@ -147,8 +147,8 @@ func TestFlowLeavesSilentNextHopWhileDetectionIsDeferred(t *testing.T) {
 		}
 		return count
 	}
-	if before, after := countSilentFrames(), countSilentFrames(); before == 0 || after != 0 || f.edge.counters.TunnelFailures != 0 {
-		t.Errorf("sent %d and then %d frames to the silent switch, with %d tunnel failures: expected some, 0 and 0", before, after, f.edge.counters.TunnelFailures)
+	if before, after := countSilentFrames(), countSilentFrames(); before == 0 || after != 0 || f.edge.device.Counters.TunnelFailures != 0 {
+		t.Errorf("sent %d and then %d frames to the silent switch, with %d tunnel failures: expected some, 0 and 0", before, after, f.edge.device.Counters.TunnelFailures)
 	}
 }
 
@@ -175,7 +175,7 @@ func TestFrameWithoutPathTakesTheLastKnownOne(t *testing.T) {
 			f.sendOutboundFrames(1)
 			f.RunFor(settleTime)
 		}
-		if dropCount := f.edge.drops[node.DropNoNextHop]; (dropCount == 0) != test.expectsFrame {
+		if dropCount := f.edge.device.Drops[node.DropNoNextHop]; (dropCount == 0) != test.expectsFrame {
 			t.Errorf("%s: dropped %d frames, expected none: %t", name, dropCount, test.expectsFrame)
 		}
 	}

@@ -41,7 +41,7 @@ func (p *presence) isCoveredBy(sequence fabric.Sequence) bool {
 // getPresence converts the date of p, a frame from l or from a sibling.
 func (s *Switch) getPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
 	result := s.convertPresence(now, l, p)
-	if s.getAge(now, fabric.Sequence(result.seenAt)) >= s.config.AddressTimeout {
+	if s.device.GetAge(now, fabric.Sequence(result.seenAt)) >= s.device.Config.AddressTimeout {
 		// The address may have timed out since, and a number from this frame would override that.
 		result.seenAt = 0
 	}
@@ -51,13 +51,13 @@ func (s *Switch) getPresence(now fabric.Instant, l *link, p *packet.Packet) pres
 func (s *Switch) convertPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
 	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat}
 	if p.Kind == packet.KindProbeRelay {
-		if result.receivedAt = p.ReceivedAt; s.getAge(now, fabric.Sequence(p.Presence.SeenAt)) <= maxPresenceAge {
+		if result.receivedAt = p.ReceivedAt; s.device.GetAge(now, fabric.Sequence(p.Presence.SeenAt)) <= maxPresenceAge {
 			result.seenAt = p.Presence.SeenAt
 		}
 		return result
 	}
-	latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
-	if result.receivedAt = latest; s.isRecent(now, l, &p.Presence) && !s.isClockStale {
+	latest, passedAt := s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
+	if result.receivedAt = latest; s.isRecent(now, l, &p.Presence) && !s.device.IsClockStale {
 		result.seenAt = latest.Add(fabric.Instant(p.Presence.SeenAt).Sub(passedAt))
 	}
 	return result
@@ -69,7 +69,7 @@ func (s *Switch) isRecent(now fabric.Instant, l *link, date *packet.Presence) bo
 	if age := now.Sub(fabric.Instant(date.SeenAt)); date.Epoch == s.epoch && age >= 0 && age <= maxPresenceAge {
 		return true
 	}
-	if now.Sub(l.echoRequestedAt) >= s.config.BFDInterval {
+	if now.Sub(l.echoRequestedAt) >= s.device.Config.BFDInterval {
 		s.sendLinkEcho(now, l)
 	}
 	return false
@@ -95,16 +95,12 @@ func (t *task) getShortfall(seen *presence, record *fabric.Address) time.Duratio
 func (s *Switch) noteRecord(now fabric.Instant, t *task, record *fabric.Address) {
 	if t.knownAt == 0 || record.Sequence != t.knownSequence {
 		t.knownSequence = record.Sequence
-		t.knownAt, _ = s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
+		t.knownAt, _ = s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
 	}
-}
-
-func (s *Switch) getAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
-	return time.Duration(s.clock.Read(now) - fabric.Timestamp(sequence))
 }
 
 // sendLinkEcho measures the round trip of l, and gives the rack the token by which it dates its datagrams.
 func (s *Switch) sendLinkEcho(now fabric.Instant, l *link) {
 	l.echoRequestedAt = now
-	s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, Presence: packet.Presence{Epoch: s.epoch}})
+	s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, Presence: packet.Presence{Epoch: s.epoch}})
 }

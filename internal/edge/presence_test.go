@@ -28,16 +28,16 @@ func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 		"before another rack's claim":    {age: maxPresenceAge * 3 / 4, stay: stay, rivalAge: maxPresenceAge / 4},
 	} {
 		f := newConvergedFixture(t)
-		f.edge.config.AddressTimeout = cmp.Or(test.addressTimeout, f.edge.config.AddressTimeout)
+		f.edge.device.Config.AddressTimeout = cmp.Or(test.addressTimeout, f.edge.device.Config.AddressTimeout)
 		rival := remoteAddress
-		rival.Sequence = fabric.Sequence(f.edge.clock.Read(f.Now).Add(-test.rivalAge))
+		rival.Sequence = fabric.Sequence(f.edge.device.Clock.Read(f.Now).Add(-test.rivalAge))
 		f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &rival)
-		sentAt := f.edge.clock.Read(f.Now).Add(-test.age)
+		sentAt := f.edge.device.Clock.Read(f.Now).Add(-test.age)
 		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: packet.AppendRARP(nil, remoteMAC),
 			Presence: packet.Presence{Epoch: f.edge.epoch + test.epochError, SeenAt: fabric.Timestamp(f.Now.Add(-test.age)), Stay: test.stay},
 		}))
-		if count := f.edge.counters.Advertised; count != test.expectedCount {
+		if count := f.edge.device.Counters.Advertised; count != test.expectedCount {
 			t.Errorf("%s: %d routes, expected %d", name, count, test.expectedCount)
 		} else if route := f.edge.learner.tasks[localKey{rival.Key, localRack}].record; count > 0 && fabric.Timestamp(route.Sequence) > sentAt {
 			t.Errorf("%s: the number %d is after the frame, at %d", name, route.Sequence, sentAt)
@@ -62,7 +62,7 @@ func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
 			reply = packet.AppendARPReply(nil, &probe, remoteMAC)
 		}
 	}
-	if count := f.edge.counters.Probes; count == 0 || count > uint64(len(roundIntervals)*probesPerRound) {
+	if count := f.edge.device.Counters.Probes; count == 0 || count > uint64(len(roundIntervals)*probesPerRound) {
 		t.Errorf("%d probes in 1 s, expected at most the rounds of one task", count)
 	}
 }

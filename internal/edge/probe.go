@@ -30,7 +30,7 @@ var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millis
 // before, whose late answers would then count for this one.
 func (s *Switch) takeNonce() uint32 {
 	if s.learner.lastNonce == 0 {
-		s.learner.lastNonce = s.random.Uint32()
+		s.learner.lastNonce = s.device.Random.Uint32()
 	}
 	s.learner.lastNonce += nonceRounds * probesPerRound
 	return s.learner.lastNonce & nonceBaseMask
@@ -46,7 +46,7 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 
 // startLookup waits for the join that may bring the IP of a VM, and reports whether it does.
 func (s *Switch) startLookup(now fabric.Instant, t *task) bool {
-	if t.ip != 0 || !s.isOnline || s.hasProbeTargets(t) || t.segment.state == node.SegmentComplete {
+	if t.ip != 0 || !s.device.IsOnline || s.hasProbeTargets(t) || t.segment.state == node.SegmentComplete {
 		return false
 	}
 	t.round, t.isAwaitingIP = 1, true
@@ -61,7 +61,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 		s.runAgingTask(now, t)
 	case !t.link.isWorking() && t.purpose != purposeLearn:
 		s.endTask(t)
-	case !s.isOnline || !t.link.isWorking() && t.round > 1:
+	case !s.device.IsOnline || !t.link.isWorking() && t.round > 1:
 		// A link that has just carried a frame is still tried, because a rise of its delay fails BFD too.
 		t.round = 0
 		s.schedule(t, fabric.Never)
@@ -85,7 +85,7 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 func (s *Switch) shouldDeferRetry(now, probedAt fabric.Instant) bool {
 	wait := now.Sub(probedAt)
 	return wait < maxProbeDeferral && s.isBacklogged(now) &&
-		(wait < time.Duration(len(s.learner.tasks))*probeDeferralPerTask || !s.stall.HasElapsed(now, probedAt))
+		(wait < time.Duration(len(s.learner.tasks))*probeDeferralPerTask || !s.device.Stall.HasElapsed(now, probedAt))
 }
 
 func (s *Switch) runLearningRound(now fabric.Instant, t *task) {
@@ -111,7 +111,7 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 		count = probesPerRound
 	}
 	getProbe := func(index int) packet.Probe {
-		return packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.getRoundNonce() | uint32(index)}
+		return packet.Probe{Tag: getProbeTag(s.device.Config.RouterID), Nonce: t.getRoundNonce() | uint32(index)}
 	}
 	record, _ := t.segment.Get(t.MAC)
 	isSuperseded := t.purpose == purposeReclaim && record.Location() != fabric.NoRack && record.Rack != t.rack
@@ -120,7 +120,7 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 		s.sendLinkFrame(t.link, &packet.Packet{VNI: t.VNI, IsSuperseded: isSuperseded, Frame: s.frame})
 	}
 	s.probeFurtherIPs(t, count, getProbe)
-	if s.counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == len(roundIntervals)-1 {
+	if s.device.Counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == len(roundIntervals)-1 {
 		s.requestSilence(now, t)
 	}
 	t.round++
@@ -139,10 +139,10 @@ func getProbeTag(id fabric.RouterID) uint16 { return uint16(id ^ id>>16) }
 func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet, mayRelay bool) {
 	probe, isProbe := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
 	if !isProbe {
-		s.drops[node.DropMalformed]++
+		s.device.Drops[node.DropMalformed]++
 		return
 	}
-	isOwn, mayBeLost := probe.Tag == getProbeTag(s.config.RouterID), false
+	isOwn, mayBeLost := probe.Tag == getProbeTag(s.device.Config.RouterID), false
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
 			s.relayFrame(now, r, l, p, false)

@@ -83,7 +83,7 @@ func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, 
 	t := p.findTask(key, ip)
 	if t == nil {
 		if len(p.tasks)+int(tenant.bindingTaskCount) >= maxBindingTasks || len(p.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
-			s.counters.LearningRefused++
+			s.device.Counters.LearningRefused++
 			return nil
 		}
 		if t = new(bindingTask); p.byMAC == nil {
@@ -94,7 +94,7 @@ func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, 
 	}
 	*t = bindingTask{localKey: key, ip: ip, link: l, segment: tenant, purpose: purpose, dueAt: now, expiresAt: now.Add(claimLifetime)}
 	if purpose == bindingRefresh {
-		t.expiresAt = now.Add(s.config.AddressTimeout)
+		t.expiresAt = now.Add(s.device.Config.AddressTimeout)
 	}
 	return t
 }
@@ -111,7 +111,7 @@ func (s *Switch) confirmBinding(now fabric.Instant, l *link, tenant *segment, ma
 		s.resumeLookups(now, tenant, mac)
 	}
 	owner, _ := tenant.Get(mac)
-	t.claimedAt, t.ownerSequence, t.advertised, t.expiresAt = fabric.Sequence(s.clock.Read(now)), owner.Sequence, 0, now.Add(claimLifetime)
+	t.claimedAt, t.ownerSequence, t.advertised, t.expiresAt = fabric.Sequence(s.device.Clock.Read(now)), owner.Sequence, 0, now.Add(claimLifetime)
 }
 
 // reclaimBinding probes the former owner, in case the IP came back before the record arrived.
@@ -124,7 +124,7 @@ func (s *Switch) reclaimBinding(now fabric.Instant, l *link, tenant *segment, ma
 	default:
 		current.isFinished = true
 		rival, _ := tenant.Bindings.Get(ip)
-		s.logger.Warn("duplicate IP address", "vni", tenant.VNI(), "ip", ip, "mac", mac, "other_mac", rival.MAC)
+		s.device.Logger.Warn("duplicate IP address", "vni", tenant.VNI(), "ip", ip, "mac", mac, "other_mac", rival.MAC)
 	}
 }
 
@@ -161,9 +161,9 @@ func (s *Switch) advanceBindings(now fabric.Instant) {
 // because an answer at any IP keeps an address alive.
 func (s *Switch) refreshBindings(now fabric.Instant) {
 	p := &s.prober
-	p.refreshAt, p.refreshStep = now.Add(s.config.AddressTimeout/agingPasses/agingSteps), (p.refreshStep+1)%agingSteps
+	p.refreshAt, p.refreshStep = now.Add(s.device.Config.AddressTimeout/agingPasses/agingSteps), (p.refreshStep+1)%agingSteps
 	for _, tenant := range s.listBindingSegments() {
-		if !s.isServing || int(tenant.VNI()%agingSteps) != p.refreshStep {
+		if !s.device.IsServing || int(tenant.VNI()%agingSteps) != p.refreshStep {
 			continue
 		}
 		for _, binding := range tenant.Bindings.List() {
@@ -195,18 +195,18 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	case t.advertised != 0 && binding.MAC == t.MAC && binding.Sequence >= t.advertised, s.findLink(t.rack) != t.link:
 		t.isFinished = true
 	case t.purpose == bindingRefresh:
-		interval = max(s.config.AddressTimeout/agingRounds, agingReplyTimeout)
+		interval = max(s.device.Config.AddressTimeout/agingRounds, agingReplyTimeout)
 		t.isFinished = !isHere || t.link.probePath.distributingSince == 0 || !isBound && owner.IP.ToIP() != t.ip
 		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
 			s.expireIP(now, t, isBound)
 		}
 	case t.purpose == bindingVerify:
 		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
-		t.isFinished = !isHere || isRebound || !s.isOnline || !t.link.isWorking()
+		t.isFinished = !isHere || isRebound || !s.device.IsOnline || !t.link.isWorking()
 		if t.round == verificationRounds {
-			t.purpose, t.expiresAt = bindingRefresh, now.Add(s.config.AddressTimeout)
+			t.purpose, t.expiresAt = bindingRefresh, now.Add(s.device.Config.AddressTimeout)
 		}
-	case !s.isOnline || !t.link.isWorking():
+	case !s.device.IsOnline || !t.link.isWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.sequence, t.isNumbered, t.expiresAt = 0, 0, false, now.Add(claimLifetime)
 		return false
@@ -218,18 +218,18 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	if t.isFinished || !isHere {
 		return false
 	}
-	if !t.isNumbered && s.isClockStale {
+	if !t.isNumbered && s.device.IsClockStale {
 		t.dueAt = now.Add(staleClockRetry)
 		return false
 	}
 	if !t.isNumbered {
-		latest, passedAt := s.clock.ReadLatest(now, s.echo.defaultRoundTrip)
+		latest, passedAt := s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
 		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
 		t.nonce, t.dueAt, t.isNumbered = s.takeNonce(), passedAt, true
 		return false
 	}
 	for index := range count {
-		s.sendIPProbe(t.link, t.Key, packet.Probe{Tag: getProbeTag(s.config.RouterID), Nonce: t.nonce | uint32(index)}, t.ip)
+		s.sendIPProbe(t.link, t.Key, packet.Probe{Tag: getProbeTag(s.device.Config.RouterID), Nonce: t.nonce | uint32(index)}, t.ip)
 	}
 	if t.purpose == bindingVerify && t.round >= unicastVerificationRounds {
 		s.searchOwner(now, t)
@@ -243,7 +243,7 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 func (s *Switch) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
 	if owner.Location() != fabric.NoRack && (t.isFinished || owner.Sequence > t.ownerSequence) {
 		s.sendBindings(fabric.Binding{
-			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: s.clock.Read(now).Seconds(),
+			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: s.device.Clock.Read(now).Seconds(),
 		})
 		t.dueAt = now.Add(advertisementTimeout)
 	}
@@ -252,7 +252,7 @@ func (s *Switch) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric
 // expireIP withdraws a binding under its own number, or learns an address again without its IP.
 func (s *Switch) expireIP(now fabric.Instant, t *bindingTask, isBound bool) {
 	if t.isFinished = true; isBound {
-		s.counters.Expired++
+		s.device.Counters.Expired++
 		s.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	} else if s.learner.tasks[t.localKey] == nil {
 		if relearning := s.startTask(t.link, t.segment, t.Key, purposeLearn, 0); relearning != nil {
@@ -264,7 +264,7 @@ func (s *Switch) expireIP(now fabric.Instant, t *bindingTask, isBound bool) {
 // receiveBindingReply advertises the binding that the answer to one of this switch's probes confirms.
 func (s *Switch) receiveBindingReply(now fabric.Instant, l *link, p *packet.Packet, probe packet.Probe) {
 	key := localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}
-	if len(s.prober.byMAC[key]) == 0 || probe.Tag != getProbeTag(s.config.RouterID) || !s.isOnline {
+	if len(s.prober.byMAC[key]) == 0 || probe.Tag != getProbeTag(s.device.Config.RouterID) || !s.device.IsOnline {
 		return
 	}
 	ip := packet.GetSourceIP(p.Frame).ToIP()
@@ -293,13 +293,13 @@ func (s *Switch) receiveBindingReply(now fabric.Instant, l *link, p *packet.Pack
 		if t.isFinished = current.IsWithdrawn() || !isKnown && indexed.MAC == 0; t.isFinished {
 			return
 		}
-		claim.WithdrawnAt = s.clock.Read(now).Seconds()
+		claim.WithdrawnAt = s.device.Clock.Read(now).Seconds()
 	}
 	if t.advertised == 0 {
 		t.advertised = t.sequence
 	}
 	t.sequence, t.dueAt = 0, now.Add(advertisementTimeout)
-	s.counters.Advertised++
+	s.device.Counters.Advertised++
 	s.sendBindings(claim)
 }
 

@@ -26,7 +26,7 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 			return fmt.Errorf("rack %d has %d addresses and no other link: move or delete its VMs first", l.Rack, count)
 		}
 	}
-	s.config = settings
+	s.device.Config = settings
 	for _, l := range removed {
 		s.removeLink(now, l)
 	}
@@ -48,7 +48,7 @@ func (s *Switch) removeLink(now fabric.Instant, l *link) {
 	// AdminDown makes the rack stop using the link without waiting for a detection.
 	l.bfd.SetAdminDown(true)
 	s.output = l.bfd.AppendPacket(now, s.output[:0])
-	s.network.Send(node.LivenessChannel, l.Address, s.output)
+	s.device.Network.Send(node.LivenessChannel, l.Address, s.output)
 	for _, t := range s.learner.tasks {
 		if t.link == l {
 			s.endTask(t)
@@ -156,25 +156,25 @@ func (s *Switch) advanceRacks() {
 		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized" || !s.addresses.replica.IsComplete())
 	}
 	for _, l := range s.links {
-		l.isPending = l.isPending && (!s.isServing || slices.ContainsFunc(s.feeds, isBehind))
+		l.isPending = l.isPending && (!s.device.IsServing || slices.ContainsFunc(s.feeds, isBehind))
 	}
 }
 
-// replaceFeeds makes s.feeds match s.config.Reflectors.
+// replaceFeeds makes s.feeds match s.device.Config.Reflectors.
 func (s *Switch) replaceFeeds(now fabric.Instant) {
 	kept, usedBits := map[config.Peer]*feed{}, uint64(0)
 	for _, f := range s.feeds {
-		if slices.Contains(s.config.Reflectors, f.Peer) {
+		if slices.Contains(s.device.Config.Reflectors, f.Peer) {
 			kept[f.Peer], usedBits = f, usedBits|f.bit
 			continue
 		}
-		if f.dialer.Cancel(s.network); f.connection != nil {
+		if f.dialer.Cancel(s.device.Network); f.connection != nil {
 			s.closeFeed(now, f, f.connection.Fail(bgp.CeaseDeconfigured, "the reflector was removed from the configuration"))
 		}
 		f.replica.Remove()
 	}
 	s.feeds = nil
-	for _, configured := range s.config.Reflectors {
+	for _, configured := range s.device.Config.Reflectors {
 		f := kept[configured]
 		if f == nil {
 			f = s.newFeed(now, configured, 1<<bits.TrailingZeros64(^usedBits))

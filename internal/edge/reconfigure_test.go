@@ -11,7 +11,7 @@ import (
 )
 
 func (f *fixture) reconfigureLinks(racks ...fabric.RackID) error {
-	settings := f.edge.config
+	settings := f.edge.device.Config
 	settings.Links = nil
 	for _, rack := range racks {
 		settings.Links = append(settings.Links, config.Link{Rack: rack, Address: rackHost.Address})

@@ -27,7 +27,7 @@ func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 			older := remoteAddress
 			older.VNI = vni
 			f.send(&readiness, &wire.RackSegments{VNIs: []fabric.VNI{vni}}, &wire.Addresses{Records: []fabric.Address{older}})
-			f.RunFor(2 * f.edge.config.RecoveryTimeout)
+			f.RunFor(2 * f.edge.device.Config.RecoveryTimeout)
 			tenant := f.edge.addresses.segments.Get(vni)
 			if _, isKnown := f.edge.GetAddress(older.Key); (tenant.state == node.SegmentJoining) != test.isUnreached || isKnown == test.isUnreached {
 				t.Fatalf("the state is %v and the first answer is in effect: %t; expected the join to wait: %t", tenant.state, isKnown, test.isUnreached)
@@ -82,7 +82,7 @@ func TestFrameWaitsForTheJoin(t *testing.T) {
 	if status := f.edge.GetStatus(f.Now); status.HeldCount != 1 {
 		t.Fatalf("%d frames are held during the join, expected 1", status.HeldCount)
 	}
-	f.RunFor(f.edge.config.BFDInterval)
+	f.RunFor(f.edge.device.Config.BFDInterval)
 	f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{destination}}, &wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: destination.VNI}}})
 	if status := f.edge.GetStatus(f.Now); status.HeldCount != 0 || status.Counters.Tunneled != 1 {
 		t.Errorf("after the join %d frames are held and %d were tunneled, expected 0 and 1", status.HeldCount, status.Counters.Tunneled)
@@ -99,8 +99,8 @@ func TestRouteThatTheJoinLacksIsConfirmedAgain(t *testing.T) {
 	}
 	f.edge.receiveAnnouncement(f.Now, f.edge.findLink(route.Rack), &packet.Announcement{Key: route.Key, Sequence: route.Sequence, IP: route.IP})
 	f.RunFor(settleTime)
-	probeCount := f.edge.counters.Probes
-	if f.send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: route.VNI}}}); f.edge.counters.Probes == probeCount {
+	probeCount := f.edge.device.Counters.Probes
+	if f.send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: route.VNI}}}); f.edge.device.Counters.Probes == probeCount {
 		t.Error("no probe followed a join that lacks an acknowledged route")
 	}
 }

@@ -42,7 +42,7 @@ func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Impor
 		s.recordLocation(now, tenant, fabric.Key{VNI: vni, MAC: mac}, fabric.NoRack, rack, 0)
 	})
 	tenant.state, s.prober.hasBindings = node.SegmentComplete, s.prober.hasBindings || tenant.Bindings != nil
-	s.observer.ObserveSegment(now, vni, tenant.state)
+	s.device.Observer.ObserveSegment(now, vni, tenant.state)
 	for _, t := range tenant.joinTasks {
 		s.resumeJoinTask(now, t)
 	}
@@ -78,7 +78,7 @@ func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, reco
 	s := host.Switch
 	isApplied := s.mergeRecord(now, s.addresses.segments.Get(record.VNI), record)
 	if isApplied && !isBulk && !record.IsWithdrawn() {
-		s.addressLatency.AddSample(s.clock.Read(now), record.Sequence)
+		s.device.AddressLatency.AddSample(s.device.Clock.Read(now), record.Sequence)
 	}
 	return isApplied
 }
@@ -110,12 +110,12 @@ func (s *Switch) advanceReplica(now fabric.Instant) {
 	t.replica.Advance(now)
 	s.collectTombstones(now)
 	hasChanged := false
-	if !s.hasTable && s.clock.IsEstablished() && s.topology.hasView() && t.replica.IsComplete() {
-		s.hasTable, hasChanged = true, true
-		s.logger.Info("table complete", "addresses", t.liveCount, "segments", t.segments.Count())
+	if !s.device.HasTable && s.device.Clock.IsEstablished() && s.topology.hasView() && t.replica.IsComplete() {
+		s.device.HasTable, hasChanged = true, true
+		s.device.Logger.Info("table complete", "addresses", t.liveCount, "segments", t.segments.Count())
 	}
 	for _, f := range s.feeds {
-		if !f.isSynced && s.hasTable && f.status.IsServing && f.replica.IsSynchronized() {
+		if !f.isSynced && s.device.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
 			f.isSynced, hasChanged = true, true
 		}
 	}
@@ -126,7 +126,7 @@ func (s *Switch) advanceReplica(now fabric.Instant) {
 
 // answerRequests sends one step of the records that the reflector of f has requested, and returns when the next is due.
 func (s *Switch) answerRequests(now fabric.Instant, f *feed) fabric.Instant {
-	for budget := s.parameters.BulkBudget; f.replica.HasRequests() && f.connection.GetBacklog() < s.parameters.BulkWindow; budget -= f.replica.SendAnswers() {
+	for budget := s.device.Parameters.BulkBudget; f.replica.HasRequests() && f.connection.GetBacklog() < s.device.Parameters.BulkWindow; budget -= f.replica.SendAnswers() {
 		if budget <= 0 {
 			return now
 		}

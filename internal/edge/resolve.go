@@ -63,7 +63,7 @@ func (s *Switch) indexAddress(tenant *segment, record *fabric.Address) {
 // announceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
 // gave before the record arrived (RFC 9161 section 3.2).
 func (s *Switch) announceOwner(tenant *segment, binding *fabric.Binding, ownerRack fabric.RackID) {
-	if !s.hasTable || tenant.state != node.SegmentComplete || tenant.localCount == 0 {
+	if !s.device.HasTable || tenant.state != node.SegmentComplete || tenant.localCount == 0 {
 		return
 	}
 	s.frame = packet.AppendBindingAnnouncement(s.frame[:0], binding)
@@ -104,7 +104,7 @@ func (s *Switch) answerRequest(now fabric.Instant, l *link, tenant *segment, fra
 	switch {
 	case location == fabric.NoRack || binding.MAC == requester:
 		return false
-	case binding.Sequence != 0 && !s.isMeshComplete():
+	case binding.Sequence != 0 && !s.device.IsMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.
 		return false
 	case binding.Sequence != 0 && s.topology.getOrCreateRack(location).isThirdParty():
@@ -116,10 +116,10 @@ func (s *Switch) answerRequest(now fabric.Instant, l *link, tenant *segment, fra
 	case location == l.Rack:
 		return true
 	case isND:
-		s.counters.NDAnswered++
+		s.device.Counters.NDAnswered++
 		s.frame = packet.AppendNDReply(s.frame[:0], &nd, &binding)
 	default:
-		s.counters.ARPAnswered++
+		s.device.Counters.ARPAnswered++
 		s.frame = packet.AppendARPReply(s.frame[:0], arp, binding.MAC)
 	}
 	s.deliver(l, tenant.VNI(), s.frame)

@@ -17,7 +17,7 @@ func (s *Switch) collectTombstones(now fabric.Instant) {
 		t.collectAt = 0
 	case t.collectAt == 0:
 		spread := min(time.Duration(t.liveCount)*collectionSpread, maxCollectionDelay)
-		t.collectAt = now.Add(time.Duration(s.aging.phase * float64(spread)))
+		t.collectAt = now.Add(time.Duration(s.device.Phase * float64(spread)))
 	case now >= t.collectAt:
 		t.replica.CollectTombstones()
 	}

@@ -20,7 +20,7 @@ func TestCollectionIsDelayedInProportionToTheTable(t *testing.T) {
 		}
 		records[0].Withdraw(horizon/2, false)
 		f := newFixture(t, &wire.Addresses{IsBulk: true, Records: records}, &wire.Progress{VerifiedAt: horizon})
-		f.edge.aging.phase = 0.5
+		f.edge.device.Phase = 0.5
 		f.reflector.Send(&wire.Progress{VerifiedAt: horizon, Floor: horizon})
 
 		startedAt, tenant := f.Now, f.edge.addresses.segments.Get(testVNI)

@@ -15,7 +15,7 @@ import (
 // other serves.
 func (s *Switch) selectFeeds(now fabric.Instant) {
 	var viewMask, laggingMask uint64
-	isServing := false
+	isServing, followsCompleteMesh := false, false
 	for _, f := range s.feeds {
 		isActive := f.hasStatus
 		for _, other := range s.feeds {
@@ -37,11 +37,13 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		}
 		f.replica.SetRank(f.getRank())
 		isServing = isServing || f.isFollowed()
+		followsCompleteMesh = followsCompleteMesh || f.isFollowed() && f.status.IsMeshComplete
 	}
+	s.device.FollowsCompleteMesh = followsCompleteMesh
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
-	if isServing != s.isServing {
-		s.isServing = isServing
-		s.observer.ObserveServing(now, isServing)
+	if isServing != s.device.IsServing {
+		s.device.IsServing = isServing
+		s.device.Observer.ObserveServing(now, isServing)
 	}
 	s.updateOnline(now)
 }
@@ -58,11 +60,6 @@ func (f *feed) getRank() replica.Rank {
 
 // isFollowed reports whether the switch has the reflector's table and receives its changes.
 func (f *feed) isFollowed() bool { return f.isSynced && f.hasStatus }
-
-// isMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
-func (s *Switch) isMeshComplete() bool {
-	return s.isServing && s.isOnline && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isFollowed() && f.status.IsMeshComplete })
-}
 
 // sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long
 // as one of the two has not heard of it.

@@ -24,12 +24,12 @@ const (
 func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
 	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
 	isOverdue := s.isLearningOverdue(now, l, tenant, key)
-	isSufficient := (s.isMeshComplete() || p.IsRepeat) && !isOverdue
+	isSufficient := (s.device.IsMeshComplete() || p.IsRepeat) && !isOverdue
 	for index := range l.rack.members {
 		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
-			s.relayFrame(now, r, l, p, s.isOnline && r.isReachable && !isOverdue)
+			s.relayFrame(now, r, l, p, s.device.IsOnline && r.isReachable && !isOverdue)
 			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
-			s.requestEcho(now, r, s.config.BFDInterval)
+			s.requestEcho(now, r, s.device.Config.BFDInterval)
 		}
 	}
 }
@@ -42,15 +42,15 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 		return false
 	}
 	record, _ := tenant.Get(key.MAC)
-	isUnanswered := t.purpose == purposeAdvertise && t.record.Supersedes(&record) && s.clock.Read(now) > fabric.Timestamp(t.record.Sequence).Add(routeEchoTimeout)
+	isUnanswered := t.purpose == purposeAdvertise && t.record.Supersedes(&record) && s.device.Clock.Read(now) > fabric.Timestamp(t.record.Sequence).Add(routeEchoTimeout)
 	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
 }
 
 func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet, isOptional bool) {
 	seen, date := s.getPresence(now, l, p), p.Presence
 	date.SeenAt = seen.seenAt
-	s.send(node.DataChannel, sibling.endpoint, &packet.Packet{
-		Kind: packet.KindProbeRelay, Sender: s.config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
+	s.device.SendPacket(node.DataChannel, sibling.endpoint, &packet.Packet{
+		Kind: packet.KindProbeRelay, Sender: s.device.Config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
 		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsOptional: isOptional, Frame: p.Frame,
 	})
 }
@@ -64,7 +64,7 @@ func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Pack
 	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
 	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
 		s.receiveProbeReply(now, l, p, false)
-	} else if s.hasTable && l.isWorking() && packet.IsValidKey(source) {
+	} else if s.device.HasTable && l.isWorking() && packet.IsValidKey(source) {
 		s.learnSource(now, l, source, p, &arp)
 	}
 }
@@ -99,7 +99,7 @@ func (s *Switch) relayRoutes(now fabric.Instant) {
 	if len(s.unrelayed) == 0 {
 		return
 	}
-	isMeshComplete := s.isMeshComplete()
+	isMeshComplete := s.device.IsMeshComplete()
 	s.unrelayed = slices.DeleteFunc(s.unrelayed, func(route fabric.Address) bool {
 		l := s.findLink(route.Rack)
 		if l == nil || !s.isRecentRoute(now, route.Sequence) {
@@ -109,12 +109,12 @@ func (s *Switch) relayRoutes(now fabric.Instant) {
 			return false
 		}
 		relay := packet.Packet{
-			Kind: packet.KindRouteRelay, Sender: s.config.RouterID, Rack: l.Rack,
+			Kind: packet.KindRouteRelay, Sender: s.device.Config.RouterID, Rack: l.Rack,
 			Announcements: []packet.Announcement{{Key: route.Key, Sequence: route.Sequence, IP: route.IP}},
 		}
 		for index := range l.rack.members {
 			if r := l.rack.members[index].remote; r != s.topology.self && !s.isBacklogged(now) {
-				s.send(node.DataChannel, r.endpoint, &relay)
+				s.device.SendPacket(node.DataChannel, r.endpoint, &relay)
 			}
 		}
 		return true
@@ -122,7 +122,7 @@ func (s *Switch) relayRoutes(now fabric.Instant) {
 }
 
 func (s *Switch) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
-	return s.getAge(now, sequence).Abs() <= maxRelayedRouteAge
+	return s.device.GetAge(now, sequence).Abs() <= maxRelayedRouteAge
 }
 
 // receiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the
@@ -130,11 +130,11 @@ func (s *Switch) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) boo
 func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *packet.Packet) {
 	l := s.findLink(p.Rack)
 	if l == nil || l.rack.findMember(sender) == nil {
-		s.drops[node.DropUnknownSource]++
+		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
 	for _, route := range p.Announcements {
-		if !s.isOnline || route.IsDeleted || !s.isRecentRoute(now, route.Sequence) || !s.admitSegment(now, l, route.VNI) {
+		if !s.device.IsOnline || route.IsDeleted || !s.isRecentRoute(now, route.Sequence) || !s.admitSegment(now, l, route.VNI) {
 			continue
 		}
 		tenant := s.join(now, route.VNI)

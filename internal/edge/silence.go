@@ -10,7 +10,7 @@ import (
 // lost. So after an unanswered probe a switch asks the rack, which sees both, and acts only on its answer.
 
 func (s *Switch) requestSilence(now fabric.Instant, t *task) {
-	s.send(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindSilence, Rack: t.rack, RequestedAt: now, Silence: packet.Silence{Key: t.Key}})
+	s.device.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindSilence, Rack: t.rack, RequestedAt: now, Silence: packet.Silence{Key: t.Key}})
 }
 
 // runAgingTask probes a VM until it answers, or its rack does. It always reschedules or ends t.
@@ -49,15 +49,15 @@ func (s *Switch) receiveSilence(now fabric.Instant, l *link, p *packet.Packet) {
 	if t.purpose != purposeAge || record != t.record {
 		return
 	}
-	switch remaining := s.config.AddressTimeout - p.Silence.Duration; {
+	switch remaining := s.device.Config.AddressTimeout - p.Silence.Duration; {
 	case p.Silence.Duration == 0:
 		s.endTask(t)
 	case remaining > 0:
 		// A guest that is only slow gets at least agingRounds probes.
 		t.missedRoundCount = 0
-		s.schedule(t, now.Add(max(agingReplyTimeout, min(remaining, s.config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
-	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= maxPresenceAge && s.isServing && s.isOnline && l.hasSeenAllClaims:
-		s.observer.ObserveConfirmation(now, t.Key, t.rack)
+		s.schedule(t, now.Add(max(agingReplyTimeout, min(remaining, s.device.Config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
+	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= maxPresenceAge && s.device.IsServing && s.device.IsOnline && l.hasSeenAllClaims:
+		s.device.Observer.ObserveConfirmation(now, t.Key, t.rack)
 		s.withdraw(now, l, t.segment, &record)
 	}
 }

@@ -101,7 +101,7 @@ func (s *Switch) probeFurtherIPs(t *task, count int, getProbe func(index int) pa
 }
 
 func (s *Switch) sendIPProbe(l *link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
-	s.counters.Probes++
+	s.device.Counters.Probes++
 	s.frame = packet.AppendIPProbe(s.frame[:0], probe, key.MAC, ip)
 	s.deliver(l, key.VNI, s.frame)
 }

@@ -23,7 +23,7 @@ func (l *link) isStaticAddress(key fabric.Key) bool {
 }
 
 func (s *Switch) advertiseStaticSegments(now fabric.Instant) {
-	if now < s.staticCheckAt || !s.isServing {
+	if now < s.staticCheckAt || !s.device.IsServing {
 		return
 	}
 	s.staticCheckAt = now.Add(staticCheckInterval)
@@ -32,7 +32,7 @@ func (s *Switch) advertiseStaticSegments(now fabric.Instant) {
 			for vni := span.First; vni <= span.Last && l.isWorking(); vni++ {
 				tenant, key := s.join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
 				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && tenant.state == node.SegmentComplete && s.learner.tasks[localKey{key, l.Rack}] == nil {
-					s.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(s.clock.Read(now)))}, false)
+					s.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(s.device.Clock.Read(now)))}, false)
 				}
 			}
 		}

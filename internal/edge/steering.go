@@ -12,7 +12,7 @@ func (s *Switch) getHealth(now fabric.Instant, rack *ethernetSegment, via *remot
 	if via == s.topology.self {
 		return rack.link.monitor.GetHealth(now)
 	}
-	return via.tunnel.GetHealth(now, s.echo.defaultRoundTrip)
+	return via.tunnel.GetHealth(now, s.device.DefaultRoundTrip)
 }
 
 // steerFrame returns the member of rack that takes p instead of selected: the healthiest of the next hops that the path
@@ -33,7 +33,7 @@ func (s *Switch) steerFrame(now fabric.Instant, rack *ethernetSegment, p *packet
 		}
 	}
 	if best != selected {
-		s.counters.Steered++
+		s.device.Counters.Steered++
 		if selected != s.topology.self && selected.tunnel.IsRequestDue(now) {
 			selected.tunnel.usedAt = now
 			s.requestEcho(now, selected, 0)
@@ -44,7 +44,7 @@ func (s *Switch) steerFrame(now fabric.Instant, rack *ethernetSegment, p *packet
 
 // forwardToRack is deliver for a tenant's frame, which may ask for an acknowledgement.
 func (s *Switch) forwardToRack(now fabric.Instant, l *link, p *packet.Packet) {
-	s.counters.Delivered++
+	s.device.Counters.Delivered++
 	output := packet.Packet{VNI: p.VNI, CopyID: p.CopyID, Frame: p.Frame}
 	if l.isPermitted(p.VNI) {
 		output.Stamp = l.monitor.TakeStamp(now)
@@ -57,6 +57,6 @@ func (s *Switch) probeLink(now fabric.Instant, l *link) {
 	if !l.bfd.IsUp() {
 		l.monitor.ForgetRequests()
 	} else if stamp := l.monitor.TakeProbeStamp(now); stamp != 0 {
-		s.send(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp})
+		s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp})
 	}
 }

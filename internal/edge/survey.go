@@ -94,7 +94,7 @@ func (s *Switch) drawSample(buffer []*remote) []*remote {
 		remotes = slices.DeleteFunc(slices.Clone(remotes), (*remote).isRetired)
 	}
 	for limit := max(0, len(remotes)-sampleSize); limit < len(remotes); limit++ {
-		drawn := remotes[s.random.IntN(limit+1)]
+		drawn := remotes[s.device.Random.IntN(limit+1)]
 		if slices.Contains(sample, drawn) {
 			drawn = remotes[limit]
 		}
@@ -117,7 +117,7 @@ func (s *Switch) startSurvey(now fabric.Instant) {
 }
 
 func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
-	v, interval := &s.survey, s.config.BFDInterval
+	v, interval := &s.survey, s.device.Config.BFDInterval
 	if now >= v.backgroundAt {
 		v.backgroundAt = now.Add(surveyIntervals * interval)
 		if witness := s.drawWitness(true); witness != nil && !s.topology.hasView() {
@@ -125,10 +125,10 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 		} else if witness != nil {
 			// Both ends read this exchange on their own ticks, so it wakes nobody.
 			s.sendEchoRequest(node.LivenessChannel, witness, uint64(now))
-			v.backgroundDeadline = now.Add(s.echo.defaultRoundTrip + 2*interval + allowance.Slack)
+			v.backgroundDeadline = now.Add(s.device.DefaultRoundTrip + 2*interval + allowance.Slack)
 		}
 	}
-	isDemoted := v.isMinority() || v.reach != reachTwoThirds && !s.isServing
+	isDemoted := v.isMinority() || v.reach != reachTwoThirds && !s.device.IsServing
 	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !allowance.ShouldDefer(now, v.backgroundDeadline) || isDemoted && now.Sub(v.startedAt) >= surveyIntervals*interval {
 		v.backgroundDeadline = 0
 		s.startSurvey(now)
@@ -145,7 +145,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 		if v.round++; v.round < bfd.DetectMultiplier {
 			v.dueAt = now.Add(interval * 3 / 4)
 		} else {
-			v.dueAt = now.Add(s.echo.defaultRoundTrip + interval/2 + allowance.Slack)
+			v.dueAt = now.Add(s.device.DefaultRoundTrip + interval/2 + allowance.Slack)
 		}
 	case allowance.ShouldDefer(now, v.dueAt):
 		return allowance.GetReviewAt(now, v.dueAt)
@@ -160,7 +160,7 @@ func (s *Switch) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabr
 
 // requestSurvey starts a survey unless the last one is recent.
 func (s *Switch) requestSurvey(now fabric.Instant) {
-	if now.Sub(s.survey.startedAt) >= surveyIntervals*s.config.BFDInterval {
+	if now.Sub(s.survey.startedAt) >= surveyIntervals*s.device.Config.BFDInterval {
 		s.startSurvey(now)
 	}
 }
@@ -170,7 +170,7 @@ func (s *Switch) requestSurvey(now fabric.Instant) {
 // Only a switch whose own traffic has missed an echo alerts, so an alert causes no other.
 func (s *Switch) alertSiblings(now fabric.Instant, allowance bfd.Allowance) {
 	v := &s.survey
-	dueAt := v.startedAt.Add(s.echo.defaultRoundTrip + s.config.BFDInterval/4 + allowance.Slack)
+	dueAt := v.startedAt.Add(s.device.DefaultRoundTrip + s.device.Config.BFDInterval/4 + allowance.Slack)
 	if !v.isRunning || now < dueAt || v.missedAt < v.startedAt || v.isMinority() || v.measureReach() <= reachHalf ||
 		v.alertedAt != 0 && now.Sub(v.alertedAt) < alertSpacing || allowance.ShouldDefer(now, dueAt) {
 		return
@@ -181,7 +181,7 @@ func (s *Switch) alertSiblings(now fabric.Instant, allowance bfd.Allowance) {
 		for index := range l.rack.members {
 			if r := l.rack.members[index].remote; !slices.Contains(alerted, r) {
 				alerted = append(alerted, r)
-				s.send(node.DataChannel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.config.RouterID, IsAlert: true})
+				s.device.SendPacket(node.DataChannel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.device.Config.RouterID, IsAlert: true})
 			}
 		}
 	}
@@ -191,15 +191,15 @@ func (s *Switch) alertSiblings(now fabric.Instant, allowance bfd.Allowance) {
 // preferSibling is set and the draw finds one, or nil.
 func (s *Switch) drawWitness(preferSibling bool) *remote {
 	if preferSibling && len(s.links) > 0 {
-		members := s.links[s.random.IntN(len(s.links))].rack.members
-		for index, offset := 0, s.random.IntN(len(members)); index < len(members); index++ {
+		members := s.links[s.device.Random.IntN(len(s.links))].rack.members
+		for index, offset := 0, s.device.Random.IntN(len(members)); index < len(members); index++ {
 			if r := members[(index+offset)%len(members)].remote; r != s.topology.self && r.isReachable {
 				return r
 			}
 		}
 	}
 	remotes := s.topology.remoteList
-	for index, offset := 0, s.random.IntN(len(remotes)+1); index < len(remotes); index++ {
+	for index, offset := 0, s.device.Random.IntN(len(remotes)+1); index < len(remotes); index++ {
 		if r := remotes[(index+offset)%len(remotes)]; r.isReachable && r.endpoint.Port != 0 {
 			return r
 		}

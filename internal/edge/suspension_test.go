@@ -34,23 +34,23 @@ func TestSaturatedHostOriginatesNothingWhileReflectorsAreSilent(t *testing.T) {
 
 func testOriginationAfterSilence(t *testing.T, silence time.Duration) {
 	f := newConvergedFixture(t)
-	f.edge.stall.Host = overloadedHost{}
+	f.edge.device.Stall.Host = overloadedHost{}
 	// The harness exchanges nothing with a closed peer, and does not tell the switch.
 	f.reflector.IsClosed = true
 	f.RunFor(silence)
-	if f.announceVM(); !f.edge.isServing || f.edge.counters.Advertised != 0 {
-		t.Fatalf("isServing is %t after %d advertisements, expected true after 0", f.edge.isServing, f.edge.counters.Advertised)
+	if f.announceVM(); !f.edge.device.IsServing || f.edge.device.Counters.Advertised != 0 {
+		t.Fatalf("isServing is %t after %d advertisements, expected true after 0", f.edge.device.IsServing, f.edge.device.Counters.Advertised)
 	}
 	f.reflector.IsClosed = false
 	f.RunFor(settleTime)
-	if f.announceVM(); f.edge.counters.Advertised != 1 {
-		t.Errorf("%d advertisements after the silence, expected 1", f.edge.counters.Advertised)
+	if f.announceVM(); f.edge.device.Counters.Advertised != 1 {
+		t.Errorf("%d advertisements after the silence, expected 1", f.edge.device.Counters.Advertised)
 	}
 }
 
 func TestRouteFromBeforeAnInterruptionIsNotSentInTheNextLeaseEpoch(t *testing.T) {
 	f := newConvergedFixture(t)
-	f.edge.stall.Host = overloadedHost{}
+	f.edge.device.Stall.Host = overloadedHost{}
 	var epochs []uint32
 	f.reflector.OnMessage = func(message wire.Message) {
 		if lease, isLease := message.(*wire.Lease); isLease {

@@ -3,14 +3,12 @@
 package edge
 
 import (
-	"cmp"
 	"errors"
-	"log/slog"
-	"math/rand/v2"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
@@ -19,41 +17,21 @@ import (
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
 	"bilvane.example/evpn/internal/table"
-	"bilvane.example/evpn/internal/tuning"
 )
 
 var errConnectionLost = errors.New("connection lost")
 
 // Switch implements node.Machine and node.TableReader.
 type Switch struct {
-	config        config.Switch
-	parameters    *tuning.Parameters
-	network       node.Network
-	observer      node.Observer
-	logger        *slog.Logger
+	device        device.Device
 	authenticator node.Authenticator
 	seed          uint64
-	random        *rand.Rand
-	clock         clock.Clock
 	estimate      clock.Estimate
-	stall         bfd.StallDetector
 	buffers       session.Buffers
-	hostOverload  hostOverload
-	counters      Counters
-	drops         [node.DropReasonCount]uint64
 
-	// hasTable is set by the first complete synchronization. Until then the links are out.
-	hasTable bool
-	// isServing means that some feed is synchronized.
-	isServing bool
-	// isOnline means that there is a table, and a lease for new routes. leaseEpoch counts its ends.
-	isOnline   bool
+	// leaseEpoch counts the ends of device.Service.IsOnline.
 	leaseEpoch uint32
-	// exchangedAt precedes the current isolation, if there is one: a reflector answered a packet that was sent then.
-	exchangedAt fabric.Instant
-	isDrained   bool
-	// isClockStale means that a reflector's clock has taken a large step since the last sample.
-	isClockStale bool
+	isDrained  bool
 	// epoch is packet.Presence.Epoch.
 	epoch uint32
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
@@ -81,8 +59,6 @@ type Switch struct {
 	oversize   mtu.Reporter
 	frozen     map[localKey]frozenAddress
 
-	addressLatency, withdrawalLatency node.LatencyHistogram
-
 	// Reused for the packet being handled and the datagram being sent.
 	received packet.Packet
 	output   []byte
@@ -92,26 +68,18 @@ type Switch struct {
 // New returns a switch without a table.
 func New(settings config.Switch, environment node.Environment) *Switch {
 	s := &Switch{
-		config:        settings,
-		parameters:    cmp.Or(environment.Tuning, tuning.GetDefaults()),
-		network:       environment.Network,
-		observer:      environment.Observer,
-		logger:        environment.Logger,
+		device:        device.Make(settings, environment),
 		authenticator: environment.Authenticator,
 		seed:          environment.Seed,
-		stall:         bfd.StallDetector{Host: environment.Host},
-		random:        rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID))),
-		clock:         clock.New(environment.Now, environment.WallClock),
 		topology:      newTopology(settings.RouterID, settings.Listen),
 		flows:         newFlowCache(),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
 	s.addresses.replica = replica.NewClient(replica.ClientConfig{
-		Racks: &s.localRacks, ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.parameters,
+		Racks: &s.localRacks, ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.device.Parameters,
 	}, replicaHost{s})
 	s.epoch = uint32(packet.Mix(uint64(environment.WallClock))) | 1
 	s.migrations.copies = packet.NewCopyBuffer(environment.Seed ^ uint64(environment.WallClock))
-	s.aging.phase = s.random.Float64()
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured)
 	}
@@ -136,7 +104,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 	}
 	p := &s.received
 	if packet.Decode(payload, p) != nil {
-		s.drops[node.DropMalformed]++
+		s.device.Drops[node.DropMalformed]++
 		return
 	}
 	if isFromLink(p) {
@@ -159,11 +127,11 @@ func isFromLink(p *packet.Packet) bool {
 func (s *Switch) receiveContact(from fabric.Endpoint, payload []byte) {
 	for _, f := range s.feeds {
 		if f.Address == from {
-			f.contact.Receive(s.network, from, payload, f.dialer.IsRefused())
+			f.contact.Receive(s.device.Network, from, payload, f.dialer.IsRefused())
 			return
 		}
 	}
-	s.drops[node.DropUnknownSource]++
+	s.device.Drops[node.DropUnknownSource]++
 }
 
 func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet, datagram []byte) {
@@ -178,7 +146,7 @@ func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *b
 		}
 	}
 	if l := s.findLink(control.MyDiscriminator.GetRack()); l == nil || l.Address != from {
-		s.drops[node.DropUnknownSource]++
+		s.device.Drops[node.DropUnknownSource]++
 	} else if l.hasCarrier {
 		s.applyTransition(now, l, l.bfd.Receive(now, control))
 	}
@@ -187,11 +155,11 @@ func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *b
 func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
 	l := s.findLink(p.Rack)
 	if l == nil || l.Address != from {
-		s.drops[node.DropUnknownSource]++
+		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
-	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.hasTable {
-		s.send(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindLinkAck, Rack: l.Rack, Stamp: p.Stamp})
+	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.device.HasTable {
+		s.device.SendPacket(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindLinkAck, Rack: l.Rack, Stamp: p.Stamp})
 	}
 	switch {
 	case p.Kind == packet.KindLinkProbe:
@@ -201,10 +169,10 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.receiveHoldover(now, l, p.ReceivedAt)
 	case p.Kind == packet.KindFloodLease:
 		l.floodLease.applyGrant(now, p.RequestedAt)
-	case !s.hasTable:
-		s.drops[node.DropNoTable]++
+	case !s.device.HasTable:
+		s.device.Drops[node.DropNoTable]++
 	case p.Kind == packet.KindPathReply:
-		l.delay.receiveReply(now, p.RequestedAt, s.config.BFDInterval)
+		l.delay.receiveReply(now, p.RequestedAt, s.device.Config.BFDInterval)
 	case p.Kind == packet.KindSilence:
 		s.receiveSilence(now, l, p)
 	case p.Kind == packet.KindMigration:
@@ -233,7 +201,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		}
 	}
 	if sender == nil || sender.endpoint != from || from.IsThirdParty() {
-		s.drops[node.DropUnknownSource]++
+		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
 	if p.Kind == packet.KindEchoReply {
@@ -241,7 +209,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 		return
 	}
 	if p.EchoToken != 0 {
-		s.send(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindEchoReply, Sender: s.config.RouterID, EchoToken: p.EchoToken})
+		s.device.SendPacket(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindEchoReply, Sender: s.device.Config.RouterID, EchoToken: p.EchoToken})
 	}
 	if s.isOversize(p.Frame) {
 		s.rejectTunnelFrame(now, p)
@@ -261,7 +229,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, sender, p)
 	case packet.KindNack:
-		if p.CopyID.Switch == s.config.RouterID {
+		if p.CopyID.Switch == s.device.Config.RouterID {
 			s.routeNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
 	case packet.KindFailureNotice:
@@ -276,10 +244,6 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	}
 }
 
-func (s *Switch) send(channel node.Channel, to fabric.Endpoint, p *packet.Packet) {
-	s.network.Send(channel, to, packet.Append(s.network.GetSendBuffer(), p))
-}
-
 // HandleConnect implements node.Machine.
 func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID, _ fabric.Endpoint) {
 	for _, f := range s.feeds {
@@ -288,7 +252,7 @@ func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID,
 			return
 		}
 	}
-	s.network.Close(connection)
+	s.device.Network.Close(connection)
 }
 
 // HandleStream implements node.Machine.
@@ -314,10 +278,10 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 // Advance implements node.Machine. BFD wakes the switch once per interval, so timers that tolerate
 // that much delay report no deadline of their own.
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
-	s.sampleOverload(now)
-	allowance := s.stall.Measure(now, s.config.BFDInterval)
+	s.device.SampleOverload(now)
+	allowance := s.device.Stall.Measure(now, s.device.Config.BFDInterval)
 	isInPhase := s.expireLinks(now, allowance)
-	deadline := min(now.Add(s.config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
+	deadline := min(now.Add(s.device.Config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
 	deadline = min(deadline, s.advanceRemovals(now, allowance))
 	s.advanceRacks()
 	s.advanceReplica(now)
@@ -339,5 +303,5 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 		s.flushFeed(now, f)
 		deadline = min(deadline, s.answerRequests(now, f))
 	}
-	return s.stall.RecordDeadline(now, deadline)
+	return s.device.Stall.RecordDeadline(now, deadline)
 }

@@ -60,22 +60,22 @@ func TestCursorIsSentOnceAndBeforeTheStatus(t *testing.T) {
 		t.Fatalf("before the Status the switch sent the cursors %v for %v, expected %v for VNI %d", cursors, followed, cursor, testVNI)
 	}
 	f.send(peeringtest.NewIntroduction(), newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
-	if !f.edge.isServing || len(cursors) != 1 || requestCount != 0 {
-		t.Errorf("isServing is %t after %d cursors and %d requests, expected true after 1 and 0", f.edge.isServing, len(cursors), requestCount)
+	if !f.edge.device.IsServing || len(cursors) != 1 || requestCount != 0 {
+		t.Errorf("isServing is %t after %d cursors and %d requests, expected true after 1 and 0", f.edge.device.IsServing, len(cursors), requestCount)
 	}
 }
 
 func TestSaturatedHostJoinsBeforeItsComparisonEnds(t *testing.T) {
 	f, joined := newFixture(t), localAddress
-	f.edge.stall.Host, joined.VNI = saturatedHost{}, testVNI+1
+	f.edge.device.Stall.Host, joined.VNI = saturatedHost{}, testVNI+1
 	f.reopenSession(nil)
 	f.send(peeringtest.NewIntroduction(), newDifferingOffer(testVNI), newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
 	answerSubscriptions(f.reflector)
 	f.send(&wire.Addresses{Records: []fabric.Address{joined}})
-	if state := f.edge.addresses.segments.Get(joined.VNI).state; state != node.SegmentComplete || f.edge.isServing {
-		t.Fatalf("the join is in state %v and isServing is %t, expected a complete join before the comparison", state, f.edge.isServing)
+	if state := f.edge.addresses.segments.Get(joined.VNI).state; state != node.SegmentComplete || f.edge.device.IsServing {
+		t.Fatalf("the join is in state %v and isServing is %t, expected a complete join before the comparison", state, f.edge.device.IsServing)
 	}
-	if f.send(newAnswerEnd(testVNI)); !f.edge.isServing {
+	if f.send(newAnswerEnd(testVNI)); !f.edge.device.IsServing {
 		t.Error("the comparison has not ended with its answer")
 	}
 }

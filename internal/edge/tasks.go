@@ -127,7 +127,7 @@ func (s *Switch) startTask(l *link, tenant *segment, key fabric.Key, purpose pur
 	if previous := s.learner.tasks[local]; previous != nil {
 		s.endTask(previous)
 	} else if len(s.learner.tasks) >= maxTasks {
-		s.counters.LearningRefused++
+		s.device.Counters.LearningRefused++
 		return nil
 	}
 	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.takeNonce()}
@@ -164,7 +164,7 @@ func (s *Switch) schedule(t *task, dueAt fabric.Instant) {
 // isBacklogged reports whether retries would be many and would meet a saturated host. A few tasks are
 // moves, whose deadline matters more than the load of their retries.
 func (s *Switch) isBacklogged(now fabric.Instant) bool {
-	return len(s.learner.tasks) > taskBudget/4 && node.IsSaturated(s.stall.Host, now)
+	return len(s.learner.tasks) > taskBudget/4 && node.IsSaturated(s.device.Stall.Host, now)
 }
 
 // resumeTasks makes the tasks due that have waited for a reflector or a link.

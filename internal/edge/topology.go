@@ -154,7 +154,7 @@ func (rack *ethernetSegment) getWorkingLink() *link {
 func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachment) {
 	for index := range records {
 		record := &records[index]
-		if record.Switch != s.config.RouterID {
+		if record.Switch != s.device.Config.RouterID {
 			s.applyAttachment(now, record)
 		} else if l := s.findLink(record.Rack); l == nil {
 			s.advertiseRemoval(now, *record)
@@ -169,8 +169,8 @@ func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachm
 // hasTimeRegressed reports whether only the held version is from the future. Fabric time goes back if
 // every connected node restarts with a wall clock in the past, and no switch then goes above held.
 func (s *Switch) hasTimeRegressed(now fabric.Instant, held, received fabric.Sequence) bool {
-	limit := fabric.Sequence(s.clock.Read(now).Add(time.Second))
-	return s.hasTable && held > limit && received <= limit
+	limit := fabric.Sequence(s.device.Clock.Read(now).Add(time.Second))
+	return s.device.HasTable && held > limit && received <= limit
 }
 
 func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) {
@@ -196,8 +196,8 @@ func (s *Switch) applyAttachment(now fabric.Instant, record *fabric.Attachment) 
 	}
 	r := m.remote
 	s.topology.digest.Replace(rack.id, m.id, m.sequence, record.Sequence)
-	if record.State < m.state && r != s.topology.self && s.hasTable {
-		s.withdrawalLatency.AddReplacement(s.clock.Read(now), m.sequence, record.Sequence)
+	if record.State < m.state && r != s.topology.self && s.device.HasTable {
+		s.device.WithdrawalLatency.AddReplacement(s.device.Clock.Read(now), m.sequence, record.Sequence)
 	}
 	if rack.link != nil && r != s.topology.self && m.sequence != 0 && record.State == m.state {
 		// See reportAbandonedClaim.
@@ -230,7 +230,7 @@ func (s *Switch) updateNextHops(now fabric.Instant, rack *ethernetSegment) {
 				m.usedUntil = now
 			}
 			m.isNextHop, s.held.hasNews = isNextHop, s.held.hasNews || isNextHop
-			s.observer.ObserveNextHop(now, rack.id, m.id, isNextHop)
+			s.device.Observer.ObserveNextHop(now, rack.id, m.id, isNextHop)
 		}
 	}
 }

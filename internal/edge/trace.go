@@ -54,22 +54,23 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 	if err := packet.Decode(datagram, &p); err != nil {
 		return node.TraceStep{}, fmt.Errorf("datagram: %w", err)
 	}
-	recorder := &traceNetwork{Network: s.network, edge: s}
-	observer, counters, drops, heldCount := s.observer, s.counters, s.drops, len(s.held.packets)
-	s.network, s.observer = recorder, node.NopObserver{}
+	recorder := &traceNetwork{Network: s.device.Network, edge: s}
+	observer, counters, drops, heldCount := s.device.Observer, s.device.Counters, s.device.Drops, len(s.held.packets)
+	s.device.Network, s.device.Observer, s.device.IsTracing = recorder, node.NopObserver{}, true
 	err := s.forwardTraced(now, &p)
 
+	s.device.IsTracing = false
 	step := recorder.step
 	for reason := range drops {
-		if s.drops[reason] != drops[reason] {
+		if s.device.Drops[reason] != drops[reason] {
 			step.Drops = append(step.Drops, node.DropReason(reason).String())
 		}
 	}
-	if s.counters.BroadcastsLost != counters.BroadcastsLost {
+	if s.device.Counters.BroadcastsLost != counters.BroadcastsLost {
 		step.Drops = append(step.Drops, "no_forwarder")
 	}
 	step.IsHeld = len(s.held.packets) > heldCount
-	s.network, s.observer, s.counters, s.drops, s.held.packets = recorder.Network, observer, counters, drops, s.held.packets[:heldCount]
+	s.device.Network, s.device.Observer, s.device.Counters, s.device.Drops, s.held.packets = recorder.Network, observer, counters, drops, s.held.packets[:heldCount]
 	return step, err
 }
 
@@ -95,14 +96,14 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	if err != nil {
 		return err
 	}
-	p.Ingress, p.SourceRack = s.config.RouterID, p.Rack
+	p.Ingress, p.SourceRack = s.device.Config.RouterID, p.Rack
 	switch tenant := s.addresses.segments.Get(p.VNI); {
-	case !s.hasTable:
-		s.drops[node.DropNoTable]++
+	case !s.device.HasTable:
+		s.device.Drops[node.DropNoTable]++
 	case !l.isPermitted(p.VNI):
-		s.drops[node.DropSegmentDenied]++
+		s.device.Drops[node.DropSegmentDenied]++
 	case tenant == nil:
-		s.drops[node.DropUnknownAddress]++
+		s.device.Drops[node.DropUnknownAddress]++
 	case packet.GetDestination(p.Frame).IsMulticast():
 		s.floodFrame(now, tenant, p)
 	default:

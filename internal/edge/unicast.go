@@ -15,7 +15,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 	}
 	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
 	if !packet.IsValidKey(source) {
-		s.drops[node.DropMalformed]++
+		s.device.Drops[node.DropMalformed]++
 		return
 	}
 	if isSearchMAC(destination) {
@@ -26,17 +26,17 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
 		s.receiveProbeReply(now, l, p, true)
 		return
 	}
-	s.observer.ObserveFrame(now, p.Frame)
+	s.device.Observer.ObserveFrame(now, p.Frame)
 	key := flowKey{destination, source.MAC, p.VNI}
 	if cached := s.findIngressFlow(l, key); cached != nil && !isAddressResolution(p.Frame) {
-		p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
+		p.Ingress, p.SourceRack = s.device.Config.RouterID, l.Rack
 		s.forwardFlow(now, cached, p)
 		return
 	}
 	arp, isARP := packet.DecodeARP(p.Frame)
 	tenant := s.learnSource(now, l, source, p, &arp)
 	mayHaveMoved := s.snoopFrame(now, l, tenant, p, &arp)
-	p.Ingress, p.SourceRack = s.config.RouterID, l.Rack
+	p.Ingress, p.SourceRack = s.device.Config.RouterID, l.Rack
 	if isARP && arp.IsGratuitous() {
 		if s.relayAnnouncement(now, l, tenant, source, p); !mayHaveMoved {
 			return
@@ -79,7 +79,7 @@ func (s *Switch) getDestinationRack(record *fabric.Address) fabric.RackID {
 
 // receiveUnicast handles a tunneled frame.
 func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
-	s.observer.ObserveFrame(now, p.Frame)
+	s.device.Observer.ObserveFrame(now, p.Frame)
 	s.reportBadLink(now, sender, p.Rack)
 	if s.updateDestination(p); p.CopyID.Switch != 0 && s.isOnlyPathThroughIngress(p) {
 		s.routeNack(now, p.CopyID, p.Rack, p.SourceRack)
@@ -91,7 +91,7 @@ func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Pa
 // updateDestination overrides the rack of p if this switch has a newer record.
 func (s *Switch) updateDestination(p *packet.Packet) {
 	key := flowKey{destination: packet.GetDestination(p.Frame), vni: p.VNI}
-	if cached := s.flows.findSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !s.hasTable {
+	if cached := s.flows.findSlot(key.computeHash()); cached.isCurrent(key) && cached.sequence <= p.Sequence || !s.device.HasTable {
 		return
 	}
 	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil {
@@ -133,14 +133,14 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 		return
 	}
 	selected := s.selectPath(now, rack, p, nextHop, arrivedAt != now)
-	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.config.BFDInterval*3/4)
+	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.device.Config.BFDInterval*3/4)
 	switch {
 	case selected.via == nil:
 		if !s.holdPacket(now, p, rack, arrivedAt) {
 			s.forwardWithoutPath(now, rack, p)
 		}
 	case selected.isRelay:
-		s.counters.Detours++
+		s.device.Counters.Detours++
 		s.tunnelFrame(now, selected.via, p)
 	default:
 		s.forwardToMember(now, rack, p, s.steerFrame(now, rack, p, selected.via))
@@ -149,7 +149,7 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 
 // forwardToMember sends p to via, a member of rack, which may be this switch.
 func (s *Switch) forwardToMember(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, via *remote) {
-	if s.observer.ObserveUnicast(now, p.Frame, p.Rack, via.id); via == s.topology.self {
+	if s.device.Observer.ObserveUnicast(now, p.Frame, p.Rack, via.id); via == s.topology.self {
 		s.forwardToRack(now, rack.link, p)
 	} else {
 		s.tunnelFrame(now, via, p)
@@ -163,7 +163,7 @@ func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p
 	var best *member
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		isCandidate := s.isLastKnownPath(m) || m.getRank() >= rankStandby && (!s.isOnline || node.IsSaturated(s.stall.Host, now))
+		isCandidate := s.isLastKnownPath(m) || m.getRank() >= rankStandby && (!s.device.IsOnline || node.IsSaturated(s.device.Stall.Host, now))
 		if m.id != p.Ingress && m.remote != s.topology.self && isCandidate && (best == nil || m.getRank() > best.getRank()) {
 			best = m
 		}
@@ -177,19 +177,21 @@ func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p
 
 // isLastKnownPath reports whether m has been a next hop since the last exchange with a reflector. The switch may have been
 // cut off since, whether it knows that or not, and then nothing corrects a false withdrawal.
-func (s *Switch) isLastKnownPath(m *member) bool { return m.isNextHop || m.usedUntil > s.exchangedAt }
+func (s *Switch) isLastKnownPath(m *member) bool {
+	return m.isNextHop || m.usedUntil > s.device.ExchangedAt
+}
 
 // revertDestination drops p, unless the switch is cut off and its own record names another rack than the sender's
 // newer one. That is its last known path, and the VM may have returned there.
 func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
-	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.hasTable && !s.isOnline {
+	if tenant := s.addresses.segments.Get(p.VNI); tenant != nil && s.device.HasTable && !s.device.IsOnline {
 		if record, _ := tenant.Get(packet.GetDestination(p.Frame)); record.Location() != fabric.NoRack && record.Rack != p.Rack && record.Rack != p.ExcludedRack {
 			p.Rack, p.Sequence = record.Rack, record.Sequence
 			s.forwardUnicast(now, p, now)
 			return
 		}
 	}
-	if l := s.findLink(p.Rack); !s.isOnline && l != nil && l.hasCarrier {
+	if l := s.findLink(p.Rack); !s.device.IsOnline && l != nil && l.hasCarrier {
 		// A long delay fails BFD too, but the link still delivers.
 		if own := l.rack.findMember(s.topology.self); own != nil && s.isLastKnownPath(own) {
 			s.forwardToMember(now, l.rack, p, own.remote)
@@ -216,15 +218,15 @@ func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet) {
 	if r.tunnel.usedAt, p.EchoToken = now, 0; r.tunnel.IsRequestDue(now) {
 		p.EchoToken = s.takeEchoToken(now, r, 0)
 	}
-	p.Sender, p.IsRedirected, p.IsManaged = s.config.RouterID, p.Ingress != s.config.RouterID, false
+	p.Sender, p.IsRedirected, p.IsManaged = s.device.Config.RouterID, p.Ingress != s.device.Config.RouterID, false
 	if p.IsRedirected {
-		s.counters.Redirected++
+		s.device.Counters.Redirected++
 	}
-	s.counters.Tunneled++
-	s.send(node.DataChannel, r.endpoint, p)
+	s.device.Counters.Tunneled++
+	s.device.SendPacket(node.DataChannel, r.endpoint, p)
 }
 
 func (s *Switch) dropUnicast(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
-	s.drops[reason]++
-	s.observer.ObserveDrop(now, p.Frame, reason)
+	s.device.Drops[reason]++
+	s.device.Observer.ObserveDrop(now, p.Frame, reason)
 }

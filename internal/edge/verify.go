@@ -23,7 +23,7 @@ func isSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.N
 
 // requestVerification follows a request from the rack of l that the table has resolved to owner.
 func (s *Switch) requestVerification(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
-	if s.topology.getOrCreateRack(location).isThirdParty() || isTracing(s.network) ||
+	if s.topology.getOrCreateRack(location).isThirdParty() || s.device.IsTracing ||
 		!takeTokens(now, &tenant.buckets.verification, &l.limits.verification, verificationRate, verificationRate) {
 		return
 	}
@@ -35,7 +35,7 @@ func (s *Switch) requestVerification(now fabric.Instant, l *link, tenant *segmen
 }
 
 func (s *Switch) newSearchPacket(l *link, tenant *segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
-	return &packet.Packet{VNI: tenant.VNI(), Ingress: s.config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
+	return &packet.Packet{VNI: tenant.VNI(), Ingress: s.device.Config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
 }
 
 // receiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
@@ -89,7 +89,7 @@ func (s *Switch) withdrawIP(now fabric.Instant, l *link, tenant *segment, owner 
 		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
 	}
 	if binding.MAC == owner && !binding.IsWithdrawn() {
-		binding.Rack, binding.WithdrawnAt = l.Rack, s.clock.Read(now).Seconds()
+		binding.Rack, binding.WithdrawnAt = l.Rack, s.device.Clock.Read(now).Seconds()
 		s.sendBindings(binding)
 	}
 }
@@ -107,7 +107,7 @@ func (s *Switch) receiveSearchReply(now fabric.Instant, l *link, source fabric.K
 // No switch can probe that host, so the IP gets no new binding.
 func (s *Switch) snoopThirdParty(now fabric.Instant, tenant *segment, frame []byte) {
 	ip := packet.GetClaimedIP(frame)
-	if !ip.IsUnicast() || isTracing(s.network) {
+	if !ip.IsUnicast() || s.device.IsTracing {
 		return
 	}
 	binding, location := tenant.resolveIP(ip)

@@ -30,13 +30,13 @@ func (tenant *segment) isFloodedTo(rack *ethernetSegment) bool {
 }
 
 func (s *Switch) sendVXLAN(vtep *remote, p *packet.Packet) {
-	if !s.config.HasVXLAN {
-		s.drops[node.DropVXLANDisabled]++
+	if !s.device.Config.HasVXLAN {
+		s.device.Drops[node.DropVXLANDisabled]++
 		return
 	}
-	s.counters.VXLANSent++
+	s.device.Counters.VXLANSent++
 	s.output = packet.AppendVXLAN(s.output[:0], p.VNI, p.Frame)
-	s.network.Send(node.VXLANChannel, fabric.Endpoint{IP: vtep.endpoint.IP, Port: fabric.VXLANPort}, s.output)
+	s.device.Network.Send(node.VXLANChannel, fabric.Endpoint{IP: vtep.endpoint.IP, Port: fabric.VXLANPort}, s.output)
 }
 
 func (s *Switch) forwardToThirdParty(now fabric.Instant, nextHop *remote, p *packet.Packet) {
@@ -57,17 +57,17 @@ func (s *Switch) receiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload 
 	vtep := s.topology.remotes.Get(fabric.RouterID(from.IP))
 	// The attachments of a VTEP outlive its entry in a gateway's configuration, but its reachability does not.
 	if vtep == nil || !vtep.endpoint.IsThirdParty() || !vtep.isReachable {
-		s.drops[node.DropUnknownSource]++
+		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
 	vni, frame, err := packet.DecodeVXLAN(payload)
 	switch {
 	case err != nil || !packet.IsValidKey(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}):
-		s.drops[node.DropMalformed]++
+		s.device.Drops[node.DropMalformed]++
 	case s.isOversize(frame):
 		s.rejectVXLANFrame(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
 	default:
-		s.counters.VXLANReceived++
+		s.device.Counters.VXLANReceived++
 		s.forwardFromThirdParty(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
 	}
 }
@@ -81,10 +81,10 @@ func (s *Switch) forwardFromThirdParty(now fabric.Instant, vtep *remote, p *pack
 		s.snoopThirdParty(now, tenant, p.Frame)
 	}
 	switch destination := packet.GetDestination(p.Frame); {
-	case !s.hasTable:
-		s.drops[node.DropNoTable]++
+	case !s.device.HasTable:
+		s.device.Drops[node.DropNoTable]++
 	case source == nil:
-		s.drops[node.DropSegmentDenied]++
+		s.device.Drops[node.DropSegmentDenied]++
 	case destination.IsMulticast():
 		s.floodFromThirdParty(now, tenant, p)
 	default:
@@ -112,10 +112,10 @@ func (vtep *remote) findFloodedRack(tenant *segment) *ethernetSegment {
 
 // floodFromThirdParty has no ingress to name the racks, so each rack's flood lease decides.
 func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *packet.Packet) {
-	if !isTracing(s.network) {
-		bucket, hasToken := tenant.buckets.broadcast.Take(now, s.config.Limits.BroadcastRate, s.config.Limits.BroadcastRate)
+	if !s.device.IsTracing {
+		bucket, hasToken := tenant.buckets.broadcast.Take(now, s.device.Config.Limits.BroadcastRate, s.device.Config.Limits.BroadcastRate)
 		if !hasToken {
-			s.drops[node.DropRateLimit]++
+			s.device.Drops[node.DropRateLimit]++
 			return
 		}
 		tenant.buckets.broadcast = bucket
@@ -129,8 +129,8 @@ func (s *Switch) floodFromThirdParty(now fabric.Instant, tenant *segment, p *pac
 
 // traceFromThirdParty handles a traced link frame of a third-party rack as VXLAN from its first switch.
 func (s *Switch) traceFromThirdParty(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
-	if !s.config.HasVXLAN {
-		s.drops[node.DropVXLANDisabled]++
+	if !s.device.Config.HasVXLAN {
+		s.device.Drops[node.DropVXLANDisabled]++
 		return
 	}
 	vtep := rack.members[0].remote

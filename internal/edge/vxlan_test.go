@@ -21,7 +21,7 @@ var vtepEndpoint = fabric.Endpoint{IP: fabric.IPv4(vtepID), Port: fabric.VXLANPo
 // newVXLANFixture adds a third-party switch, with thirdPartyMAC on an Ethernet segment of its own.
 func newVXLANFixture(t *testing.T) *fixture {
 	f := newConvergedFixture(t)
-	f.edge.config.HasVXLAN = true
+	f.edge.device.Config.HasVXLAN = true
 	attachment := fabric.Attachment{Rack: segmentRack, Switch: vtepID, Sequence: 1, Endpoint: fabric.NewThirdPartyEndpoint(vtepID), State: fabric.LinkUp}
 	own := attachment
 	own.Rack = vtepRack
@@ -91,20 +91,20 @@ func TestVXLANReachesOnlyLocalRacksAndSiblings(t *testing.T) {
 func TestFrameForThirdPartyIsSentOnce(t *testing.T) {
 	f := newVXLANFixture(t)
 	sendFrame := func(destination fabric.MAC) uint64 {
-		previousCount := f.edge.counters.VXLANSent
+		previousCount := f.edge.device.Counters.VXLANSent
 		f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, destination)))
-		return f.edge.counters.VXLANSent - previousCount
+		return f.edge.device.Counters.VXLANSent - previousCount
 	}
 	if unicastCount, broadcastCount := sendFrame(thirdPartyMAC), sendFrame(broadcastMAC); unicastCount != 1 || broadcastCount != 1 {
 		t.Errorf("sent %d copies of a unicast and %d of a broadcast, expected one each", unicastCount, broadcastCount)
 	}
-	if f.edge.config.HasVXLAN = false; sendFrame(thirdPartyMAC) != 0 || f.edge.drops[node.DropVXLANDisabled] != 1 {
-		t.Errorf("without the vxlan setting the drops are %v", f.edge.drops)
+	if f.edge.device.Config.HasVXLAN = false; sendFrame(thirdPartyMAC) != 0 || f.edge.device.Drops[node.DropVXLANDisabled] != 1 {
+		t.Errorf("without the vxlan setting the drops are %v", f.edge.device.Drops)
 	}
-	f.edge.config.HasVXLAN = true
+	f.edge.device.Config.HasVXLAN = true
 	f.send(&wire.Reachability{Removed: []fabric.RouterID{vtepID}})
-	if count := sendFrame(thirdPartyMAC) + sendFrame(broadcastMAC); count != 0 || f.edge.drops[node.DropNoNextHop] != 1 {
-		t.Errorf("sent %d frames to an unreachable VTEP; drops %v", count, f.edge.drops)
+	if count := sendFrame(thirdPartyMAC) + sendFrame(broadcastMAC); count != 0 || f.edge.device.Drops[node.DropNoNextHop] != 1 {
+		t.Errorf("sent %d frames to an unreachable VTEP; drops %v", count, f.edge.device.Drops)
 	}
 	if destinations := f.injectDatagram(node.VXLANChannel, vtepEndpoint, encodeVXLAN(localMAC)); len(destinations) > 0 {
 		t.Errorf("a frame of an unreachable VTEP went to %v", destinations)

@@ -1,0 +1,89 @@
+// Package device holds what the components of one edge switch share: its settings, its interfaces to the
+// outside, its counters, and its standing with the reflectors. It has no protocol logic of its own.
+package device
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/clock"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
+)
+
+// Device is shared by pointer.
+type Device struct {
+	Config     config.Switch
+	Parameters *tuning.Parameters
+	Network    node.Network
+	Observer   node.Observer
+	Logger     *slog.Logger
+	Random     *rand.Rand
+	// Phase is a constant in [0, 1), which spreads the periodic work of different switches.
+	Phase float64
+	Clock clock.Clock
+	Stall bfd.StallDetector
+	Service
+	// IsTracing means that the frame being forwarded is an operator's trace, which must change no state.
+	IsTracing bool
+
+	Counters Counters
+	Drops    [node.DropReasonCount]uint64
+	// The latencies run from the time in a record's sequence number to its arrival.
+	AddressLatency, WithdrawalLatency node.LatencyHistogram
+
+	hostOverload hostOverload
+}
+
+// Service is what the switch has from its reflectors. Only the feeds change it.
+type Service struct {
+	// HasTable is set by the first complete synchronization. Until then the links are out.
+	HasTable bool
+	// IsServing means that some feed is synchronized.
+	IsServing bool
+	// IsOnline means that there is a table, and a lease for new routes.
+	IsOnline bool
+	// FollowsCompleteMesh means that the reflector of some synchronized feed reaches every other.
+	FollowsCompleteMesh bool
+	// IsClockStale means that a reflector's clock has taken a large step since the last sample.
+	IsClockStale bool
+	// ExchangedAt precedes the current isolation, if there is one: a reflector answered a packet that was sent then.
+	ExchangedAt fabric.Instant
+	// DefaultRoundTrip is that of the most distant site. It is assumed for a switch that has not answered yet.
+	DefaultRoundTrip time.Duration
+}
+
+// IsMeshComplete reports whether the switch exchanges changes with every reflector of the fabric.
+func (s *Service) IsMeshComplete() bool { return s.IsOnline && s.FollowsCompleteMesh }
+
+// Make returns the device of a switch that has just started.
+func Make(settings config.Switch, environment node.Environment) Device {
+	random := rand.New(rand.NewPCG(environment.Seed, uint64(settings.RouterID)))
+	return Device{
+		Config:     settings,
+		Parameters: cmp.Or(environment.Tuning, tuning.GetDefaults()),
+		Network:    environment.Network,
+		Observer:   environment.Observer,
+		Logger:     environment.Logger,
+		Random:     random,
+		Phase:      random.Float64(),
+		Clock:      clock.New(environment.Now, environment.WallClock),
+		Stall:      bfd.StallDetector{Host: environment.Host},
+	}
+}
+
+// SendPacket encodes p and sends it as one datagram.
+func (d *Device) SendPacket(channel node.Channel, to fabric.Endpoint, p *packet.Packet) {
+	d.Network.Send(channel, to, packet.Append(d.Network.GetSendBuffer(), p))
+}
+
+// GetAge returns the fabric time that has passed since sequence.
+func (d *Device) GetAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
+	return time.Duration(d.Clock.Read(now) - fabric.Timestamp(sequence))
+}
