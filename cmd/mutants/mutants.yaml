@@ -182,9 +182,9 @@
   new: ""
   explore: TestSmall/receipts
 - name: unlogged-change-is-not-offered
-  file: internal/replica/server_merge.go
-  old: "s.unlogged.count++"
-  new: ""
+  file: internal/replica/server_bursts.go
+  old: "u.count++; !isBulk"
+  new: "!isBulk"
   explore: TestSmall/overflow
 - name: stream-behind-the-floor-is-trusted
   file: internal/replica/floor.go

@@ -124,8 +124,7 @@ func (c *processCache) startProcess(self nodeIndex, start input) *process {
 	parameters := &p.parameters
 	parameters.CreationRate, parameters.RackCreationRate, parameters.CopyRate = unlimitedRate, unlimitedRate, unlimitedRate
 	if c.configuration.AreCreationsUnlogged {
-		// Each positive rate has a first token, and one address cannot exhaust that. These values have none.
-		parameters.CreationRate, parameters.RackCreationRate, parameters.CopyRate, parameters.CreationBurstTime = -1, -1, -1, -2*time.Second
+		parameters.CreationRate, parameters.RackCreationRate, parameters.CopyRate, parameters.CreationBurstTime = 1, 1, 1, 0
 	}
 	if c.configuration.HasMinimalBounds {
 		parameters.LogSize, parameters.ProgressSpacing, parameters.MaxPendingCount, parameters.ExclusivePullCount = 1, 1, 0, 0

@@ -162,19 +162,27 @@ func (rack *rack) scheduleRound(at fabric.Instant, index slot) {
 	}
 }
 
-// runUrgentTimers delays only a burst of arrivals, which would overflow the switches' sockets.
+// runUrgentTimers delays only a burst of arrivals, which would overflow the switches' sockets. The
+// tenant segments of the delayed ones take turns.
 func (host *Host) runUrgentTimers(now fabric.Instant, rack *rack) {
 	if now >= rack.nextUrgentStepAt {
 		rack.nextUrgentStepAt, rack.urgentCost = now.Add(urgentStepInterval), 0
 	}
-	for rack.getUrgentDeadline() <= now {
-		rack.urgentCost += host.runTimer(now, rack, rack.urgent.pop())
+	for rack.urgent.getDeadline() <= now {
+		if due := rack.urgent.pop(); rack.urgentCost < rackStepBudget && rack.overdue.isEmpty() {
+			rack.urgentCost += host.runTimer(now, rack, due)
+		} else {
+			rack.overdue.push(rack.vms.entries[due.slot].key.VNI, due)
+		}
+	}
+	for rack.urgentCost < rackStepBudget && !rack.overdue.isEmpty() {
+		rack.urgentCost += host.runTimer(now, rack, rack.overdue.pop())
 	}
 }
 
 func (rack *rack) getUrgentDeadline() fabric.Instant {
-	if rack.urgentCost >= rackStepBudget {
-		return max(rack.urgent.getDeadline(), rack.nextUrgentStepAt)
+	if !rack.overdue.isEmpty() {
+		return rack.nextUrgentStepAt
 	}
 	return rack.urgent.getDeadline()
 }

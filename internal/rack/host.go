@@ -65,6 +65,8 @@ type rack struct {
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk yields to congestion.
 	urgent, bulk timerQueue
+	// overdue holds the urgent timers that wait for the budget of a later step.
+	overdue fairQueue
 	// urgentCost is what the step that ends at nextUrgentStepAt has spent of rackStepBudget.
 	urgentCost       int
 	nextUrgentStepAt fabric.Instant

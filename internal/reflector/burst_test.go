@@ -6,35 +6,107 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
-func TestBurstIsNotStreamedAndDelaysOnlyTheJoinsOfItsSource(t *testing.T) {
-	const batchSize, batchCount, burstSize = 100, 10, 30
-	f := newFixture(t)
+const burstBatchSize, burstBatchCount, loggedBurstSize = 100, 10, 30
+
+// newBurstFixture returns a reflector that logs loggedBurstSize creations a second. Its first switch also has racks 10 to 19.
+func newBurstFixture(t *testing.T) *fixture {
+	f, racks := newFixture(t), []fabric.RackID{1, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19}
 	parameters := f.reflector.parameters
-	parameters.CreationRate, parameters.RackCreationRate, parameters.CreationBurstTime = burstSize, 1, time.Second
-	f.send(f.second, newJoin(1))
-	for batchIndex := range batchCount {
-		update := newUpdate()
-		for index := range batchSize {
-			update.Records = append(update.Records, newAddress(1, batchIndex*batchSize+index, 1, 1))
-		}
-		if f.send(f.first, update); batchIndex == 0 {
+	parameters.CreationRate, parameters.CreationPeerCount, parameters.RackCreationRate, parameters.CreationBurstTime = loggedBurstSize, 1, 1, time.Second
+	if err := f.reconfigureSwitches(config.Client{Peer: firstSwitch, Racks: racks}, config.Client{Peer: secondSwitch, Racks: []fabric.RackID{2}}); err != nil {
+		t.Fatal(err)
+	}
+	f.send(f.first, &wire.Hello{Racks: racks})
+	return f
+}
+
+// newBurstBatch spreads its addresses over segmentCount tenant segments from firstVNI, and over rackCount racks from 10.
+func newBurstBatch(batchIndex int, firstVNI fabric.VNI, segmentCount, rackCount int) *wire.Addresses {
+	update := newUpdate()
+	for index := range burstBatchSize {
+		update.Records = append(update.Records, newAddress(firstVNI+fabric.VNI(index%segmentCount), batchIndex*burstBatchSize+index, fabric.RackID(10+index%rackCount), 1))
+	}
+	return update
+}
+
+func TestFabricWideBurstIsNotStreamedAndDelaysOnlyTheJoinsOfItsSource(t *testing.T) {
+	const segmentCount, rackCount = 16, 10
+	f := newBurstFixture(t)
+	for vni := range fabric.VNI(segmentCount) {
+		f.send(f.second, newJoin(1+vni))
+	}
+	for batchIndex := range burstBatchCount {
+		if f.send(f.first, newBurstBatch(batchIndex, 1, segmentCount, rackCount)); batchIndex == 0 {
 			f.first.Send(newJoin(1))
-			f.second.Send(newJoin(2))
+			f.second.Send(newJoin(100))
 		}
 	}
-	if count := len(f.second.Addresses); count > burstSize+1 {
-		t.Errorf("a subscriber was streamed %d addresses of the burst, expected at most %d", count, burstSize+1)
+	if count := len(f.second.Addresses); count > loggedBurstSize+rackCount {
+		t.Errorf("a subscriber was streamed %d addresses of the burst, expected at most %d", count, loggedBurstSize+rackCount)
 	}
 	source, other := f.reflector.clients[0].replica, f.reflector.clients[1].replica
 	if !source.HasRequests() || other.HasRequests() {
 		t.Errorf("during the burst its source's join is pending: %t, and another switch's: %t; expected only the source's", source.HasRequests(), other.HasRequests())
 	}
-	if f.RunFor(2 * parameters.OfferQuietTime); source.HasRequests() {
+	if f.RunFor(2 * f.reflector.parameters.OfferQuietTime); source.HasRequests() {
 		t.Error("the source's join is pending after the burst")
+	}
+}
+
+func TestBurstOfOneTenantOrRackDelaysNoOther(t *testing.T) {
+	const otherVNI = 100
+	for name, test := range map[string]struct {
+		segmentCount, rackCount int
+		otherRack               fabric.RackID
+	}{"one tenant segment in the same racks": {1, 10, 10}, "one rack": {50, 1, 11}} {
+		t.Run(name, func(t *testing.T) {
+			f := newBurstFixture(t)
+			f.send(f.second, newJoin(1, otherVNI))
+			for batchIndex := range burstBatchCount {
+				f.send(f.first, newBurstBatch(batchIndex, 1, test.segmentCount, test.rackCount))
+			}
+			burstCount := len(f.second.Addresses)
+			if burstCount > loggedBurstSize+1 {
+				t.Errorf("a subscriber was streamed %d addresses of the burst, expected at most %d", burstCount, loggedBurstSize+1)
+			}
+			f.send(f.first, newUpdate(newAddress(otherVNI, 1, test.otherRack, 1), newAddress(otherVNI, 2, test.otherRack, 1), newAddress(otherVNI, 3, test.otherRack, 1)), newJoin(otherVNI))
+			if count := len(f.second.Addresses) - burstCount; count != 3 {
+				t.Errorf("a subscriber was streamed %d addresses of another tenant segment, expected 3", count)
+			}
+			if f.reflector.clients[0].replica.HasRequests() {
+				t.Error("the source's join of another tenant segment is pending")
+			}
+		})
+	}
+}
+
+func TestEndedBurstIsOfferedDuringAnother(t *testing.T) {
+	const longVNI, shortVNI, batchInterval = 1, 2, 100 * time.Millisecond
+	f := newBurstFixture(t)
+	f.send(f.second, newJoin(longVNI, shortVNI))
+	var offered []fabric.VNI
+	f.second.OnMessage = func(message wire.Message) {
+		if offer, isOffer := message.(*wire.Offer); isOffer {
+			for _, segment := range offer.Segments {
+				offered = append(offered, segment.VNI)
+			}
+		}
+	}
+	f.send(f.first, newBurstBatch(0, shortVNI, 1, 1))
+	for batchIndex := range burstBatchCount {
+		f.send(f.first, newBurstBatch(batchIndex, longVNI, 1, 1))
+		f.RunFor(batchInterval)
+	}
+	if !slices.Equal(offered, []fabric.VNI{shortVNI}) {
+		t.Errorf("during the burst of VNI %d the offers were %v, expected only VNI %d", longVNI, offered, shortVNI)
+	}
+	if f.RunFor(time.Second); !slices.Equal(offered, []fabric.VNI{shortVNI, longVNI}) {
+		t.Errorf("after both bursts the offers were %v, expected one of each", offered)
 	}
 }
 

@@ -84,6 +84,8 @@ type serverSegment struct {
 	ordinal uint32
 	// changeCount and unloggedCount are the server's counts after the latest such change here.
 	changeCount, unloggedCount uint64
+	// creations is the tenant segment's share of the logged creations.
+	creations fabric.TokenBucket
 }
 
 // NewServer returns an empty replica without peers, which has yet to recover.

@@ -1,87 +1,17 @@
 package replica
 
 import (
-	"time"
-
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
-
-// quietTimeDivisor is the length of a burst over that of the gap which ends it.
-const quietTimeDivisor = 24
-
-// unloggedChanges counts the new records that came too fast for the log. Peers get an Offer instead.
-type unloggedChanges struct {
-	// count starts at 1, so that a cursor with zero is owed every tenant segment.
-	count uint64
-	// A burst lasts from startedAt until getQuietTime after latestAt.
-	startedAt, latestAt fabric.Instant
-	// routedAt is the latest unlogged change that was no copy.
-	routedAt          fabric.Instant
-	creations, copies fabric.TokenBucket
-	// byRack keeps one rack's burst from delaying the new addresses of another.
-	byRack table.Index[fabric.RackID, fabric.TokenBucket]
-}
-
-// admitCreation reports whether the new record of rack is logged. Refused records are charged too, so
-// none of a burst is logged while it lasts: its tenant segments will be reconciled anyway.
-func (s *Server) admitCreation(now fabric.Instant, rack fabric.RackID, isBulk bool) bool {
-	u, parameters := &s.unlogged, s.config.Parameters
-	charge := func(bucket *fabric.TokenBucket, rate int, maxDebt time.Duration) (hasToken bool) {
-		*bucket, hasToken = bucket.Take(now, rate, max(1, int(time.Duration(rate)*parameters.CreationBurstTime/time.Second)))
-		*bucket = min(*bucket, fabric.TokenBucket(now.Add(parameters.CreationBurstTime+maxDebt)))
-		return hasToken
-	}
-	if isBulk {
-		return charge(&u.copies, parameters.CopyRate, parameters.OfferQuietTime)
-	}
-	if charge(&u.creations, parameters.CreationRate, parameters.OfferQuietTime) {
-		return true
-	}
-	bucket := u.byRack.Get(rack)
-	if bucket == nil {
-		bucket = new(fabric.TokenBucket)
-		u.byRack.Set(rack, bucket)
-	}
-	return charge(bucket, parameters.RackCreationRate, parameters.CreationBurstTime)
-}
-
-// getQuietTime returns the time without an unlogged change that ends the burst. A long one has longer gaps, and costs more to repeat.
-func (s *Server) getQuietTime() time.Duration {
-	return max(s.config.Parameters.OfferQuietTime, s.unlogged.latestAt.Sub(s.unlogged.startedAt)/quietTimeDivisor)
-}
-
-func (s *Server) isInBurst(now fabric.Instant) bool {
-	u := &s.unlogged
-	return u.latestAt != 0 && now.Sub(u.latestAt) < s.getQuietTime() && now.Sub(u.startedAt) < s.config.Parameters.MaxOfferDelay
-}
-
-// isBursting reports whether the switch is a source of a burst that goes on. Its requests wait for the end,
-// because an answer now would have to be repeated then.
-func (p *Peer) isBursting(now fabric.Instant) bool {
-	return p.burstAt >= p.server.unlogged.startedAt && p.server.isInBurst(now)
-}
-
-// recordRouteSource follows a route of rack. On a standby feed that is a repeat, so it cannot ask admitCreation.
-func (p *Peer) recordRouteSource(now fabric.Instant, rack fabric.RackID) {
-	if bucket := p.server.unlogged.byRack.Get(rack); bucket != nil && fabric.Instant(*bucket).Sub(now) > p.parameters.CreationBurstTime {
-		p.burstAt = now
-	}
-}
 
 // recordChange puts added into the log, or makes its tenant segment due for an Offer. The mesh still gets a
 // switch's route by the log, because it has no other source.
 func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added change, rack fabric.RackID, isNew, isBulk bool) (isLogged bool) {
 	// The peers have what a recovering reflector pulls, or pull it too.
-	if isNew && (isBulk && !s.Tracker.HasRecovered() || !s.admitCreation(now, rack, isBulk)) {
-		if !s.isInBurst(now) {
-			s.unlogged.startedAt = now
-		}
-		if s.unlogged.count++; !isBulk {
-			s.unlogged.routedAt = now
-		}
-		segment.unloggedCount, s.unlogged.latestAt, added.isMeshOnly = s.unlogged.count, now, true
+	if isNew && (isBulk && !s.Tracker.HasRecovered() || !s.admitCreation(now, segment, rack, isBulk)) {
+		s.recordUnlogged(now, segment, isBulk)
+		added.isMeshOnly = true
 		if added.origin != nil || isBulk {
 			return false
 		}

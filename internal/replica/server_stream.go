@@ -100,8 +100,8 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay
 	if p.isOfferPremature() {
 		p.flush(isDue && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
-	} else {
-		p.flush(isDue || st.offeredCount == 0)
+	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
+		p.offerQuietSegments()
 	}
 }
 
@@ -144,7 +144,7 @@ func (p *Peer) flush(shouldOffer bool) {
 	}
 	isDue := progress != st.stated
 	if (shouldOffer || isDue && !isWithheld) && st.offeredCount != s.unlogged.count {
-		p.sendOffers()
+		p.sendOffers(s.unlogged.count)
 		isDue = true
 	}
 	p.stateCursor(progress, hasSent, isDue)
@@ -229,17 +229,21 @@ func (s *Server) isCurrent(entry *change) bool {
 	return current == *entry.binding
 }
 
-// sendOffers also offers a switch the empty ones of its tenant segments, so that it finds what this table lacks.
-func (p *Peer) sendOffers() {
+// sendOffers offers the tenant segments whose last unlogged change is at most endCount. It also offers a switch its
+// empty ones, so that it finds what this table lacks.
+func (p *Peer) sendOffers(endCount uint64) {
 	s, st := p.server, &p.stream
 	var offer wire.Offer
 	for ordinal, segment := range s.byOrdinal {
 		isImported := p.subscriptions.contains(uint32(ordinal)) || (p.isReflector || p.ImportsAll) && segment != nil && !segment.IsEmpty()
-		if isImported && (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) {
+		if isImported && (st.offeredCount == 0 || segment.unloggedCount > st.offeredCount) && segment.unloggedCount <= endCount {
 			offer.Segments = append(offer.Segments, segment.summarize())
 		}
 	}
-	if st.offeredCount, st.owedSince = s.unlogged.count, 0; len(offer.Segments) > 0 {
+	if st.offeredCount = endCount; endCount == s.unlogged.count {
+		st.owedSince = 0
+	}
+	if len(offer.Segments) > 0 {
 		p.transport.Send(&offer)
 	}
 	if p.readiness.IsComplete {

@@ -17,6 +17,8 @@ type Parameters struct {
 	// fifth as much per record. Each burst is the rate times CreationBurstTime.
 	CreationRate, RackCreationRate, CopyRate int
 	CreationBurstTime                        time.Duration
+	// A reflector with fewer than CreationPeerCount peers multiplies CreationRate by that ratio.
+	CreationPeerCount int
 	// The tenant segments with unlogged changes are offered after OfferQuietTime without one, or after MaxOfferDelay.
 	OfferQuietTime, MaxOfferDelay time.Duration
 	// RecoveryOfferDelay is how long after its start a recovering reflector offers a switch nothing, because its table may be partial.
@@ -66,7 +68,7 @@ type Parameters struct {
 func GetDefaults() *Parameters {
 	return &Parameters{
 		LogSize: 1 << 16, ProgressSpacing: 128, MaxPendingCount: 1 << 13,
-		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second,
+		CreationRate: 5000, RackCreationRate: 2, CopyRate: 1500, CreationBurstTime: 3 * time.Second, CreationPeerCount: 200,
 		RecoveryOfferDelay: 2 * time.Second, OfferQuietTime: 300 * time.Millisecond, MaxOfferDelay: time.Minute,
 		ExclusivePullCount: 16, PullWindow: 1 << 17, ReadinessBudget: 4, JoinWindow: 128, CollectionBudget: 1 << 16,
 

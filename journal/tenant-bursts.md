@@ -1,0 +1,42 @@
+# One tenant's burst of new addresses
+
+## Problem
+
+A reflector stops streaming new addresses past a rate, because a cold start would otherwise merge a billion records in random order (`overload.md`). One bucket served all tenants,
+so a rack that booted 60,000 VMs delayed everybody's new VMs until it had finished. `TestBurstDoesNotDelayAnotherTenant` showed three separate causes:
+
+1. The bucket was empty for everybody. A quiet rack had a reserve of 6 addresses, which 50 new VMs exceed.
+2. The reflector held all requests of the burst's switches, also the join that another tenant's VM needs.
+3. The rack sent its urgent announcements in the order of their deadlines, at 64 unmanaged VMs per ms.
+
+The rate also ignored the fan-out. In `churn-8000.yaml`, 4 switches waited for offers at a rate that was chosen for 1,500, and 226,850 new addresses were late.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Log everything, and pace the racks | The cold start would take 6 minutes at 5,000 a second |
+| A fixed rate per tenant segment | It also throttles a tenant while the fabric is idle |
+| Max-min fair shares of the rate | In a cold start it keeps logging 5,000 a second, which is the load that made the start collapse (`recovery-speed.md`) |
+| **One bucket with two depths** | Chosen. A tenant segment or rack beyond its share may draw only the first half. It has the whole rate while nobody else needs it, and the others always find the second half. A cold start empties the bucket as before |
+| Weigh each record by its subscribers | Not built. In a cold start the subscriptions follow the records, so the burst would be detected late. The number of configured peers is known beforehand |
+
+The tenant segment's share is charged before the rack's, and a record beyond it costs the rack nothing. So a neighbor in the same rack is unaffected. A rack that boots VMs of many tenants exceeds its own share, and those are all offered.
+
+Offers had waited for the end of the last burst of anybody. A cursor's offered count means that every tenant segment whose *last* unlogged change is at most that count has been offered.
+So the count of 300 ms ago is a valid cursor too, and offers the tenant segments that have been quiet since, with no change on the wire.
+
+## Result
+
+The time until 50 new VMs of another tenant are on every switch, in the simulator, with the rate of a large fabric. The three batches follow each other, so before the change the first one that waited outlasted the burst.
+
+| burst of 60,000 | before, worst batch, ms | after, worst batch, ms |
+|---|---|---|
+| managed, 20,000 a second | 2,272 | 7 |
+| unmanaged, 20,000 a second | 3,157 | 21 |
+| managed, at once | 505 | 10 |
+| unmanaged, at once | 1,337 | 22 |
+
+`churn-8000.yaml` passes under seeds 1 to 8, through the scaled rate alone.
+
+What remains: the VMs of the burst itself reach remote switches only after it. A sustained rate above the limit is therefore up to 60 s late.
