@@ -183,7 +183,7 @@ func (nodes *testFabric) startDHCPServer(server *namespace) {
 func TestGuestWithoutIPIsLearnedFromAnyFrame(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "busybox", "ping")
-	server, guest := newGuest(t, 1), newSilentGuest(t, 2)
+	server, guest, neighbor := newGuest(t, 1), newSilentGuest(t, 2), newSilentGuest(t, 3)
 	guest.expectSuccess("ip address flush dev eth0")
 	nodes := newTestFabric(t)
 	const addressTimeout = 2 * time.Second
@@ -196,15 +196,21 @@ func TestGuestWithoutIPIsLearnedFromAnyFrame(t *testing.T) {
 		t.Errorf("udhcpc printed %s", output)
 	}
 
-	t.Log("a guest that sends, but answers no ARP, does not age out")
 	guest.runScript("ip address add 192.168.0.2/24 dev eth0; sysctl net.ipv4.conf.eth0.arp_ignore=8")
-	guest.expectSuccess(fmt.Sprintf("ip neighbor replace 192.168.0.1 lladdr %v dev eth0", getGuestMAC(1)))
-	server.expectSuccess(fmt.Sprintf("ip neighbor replace 192.168.0.2 lladdr %v dev eth0", getGuestMAC(2)))
-	guest.waitForSuccess("ping -c 1 -W 1 192.168.0.1")
-	before := nodes.getRecord(getGuestMAC(2))
-	guest.expectSuccess("ping -c 10 -i 0.5 192.168.0.1")
-	if after := nodes.getRecord(getGuestMAC(2)); after != before {
-		t.Errorf("the record changed from %+v to %+v", before, after)
+	nodes.attachGuest(neighbor, 2, "--vni 100 --ip 192.168.0.3")
+	// No switch sees the frames to neighbor, so only the rack knows that the guest is alive.
+	for index, peer := range map[int]*namespace{1: server, 3: neighbor} {
+		peerIP := fmt.Sprint("192.168.0.", index)
+		t.Log("a guest that answers no ARP does not age out while it sends to", peerIP)
+		guest.expectSuccess(fmt.Sprintf("ip neighbor replace %s lladdr %v dev eth0", peerIP, getGuestMAC(index)))
+		peer.expectSuccess(fmt.Sprintf("ip neighbor replace 192.168.0.2 lladdr %v dev eth0", getGuestMAC(2)))
+		guest.waitForSuccess("ping -c 1 -W 1 " + peerIP)
+		nodes.waitForLocation(getGuestMAC(2), 2)
+		before := nodes.getRecord(getGuestMAC(2))
+		guest.expectSuccess("ping -c 10 -i 0.5 " + peerIP)
+		if after := nodes.getRecord(getGuestMAC(2)); after != before {
+			t.Errorf("the record changed from %+v to %+v", before, after)
+		}
 	}
 }
 
@@ -273,7 +279,7 @@ func TestEveryMACOfPortFollowsMigration(t *testing.T) {
 			nodes.startTwoRacks()
 			nodes.attachGuest(client, 1, "--vni 100 --ip 192.168.0.1")
 			nodes.expectCommand(fmt.Sprintf("vm attach --interface vm0 --netns %s --ip 192.168.0.2 --macs %v %s", host.name, childMAC, flags)+formatVMFlags(2, 2), 0, "attached")
-			nodes.startKeepalived(router, 200, "use_vmac\nvmac_xmit_base\nvirtual_ipaddress {\n192.168.0.100\n}")
+			nodes.startKeepalived(router, 200, "use_vmac\nvmac_xmit_base\ngarp_master_delay 0\nvirtual_ipaddress {\n192.168.0.100\n}")
 			ips := map[fabric.MAC]string{virtualMAC: "192.168.0.100", childMAC: "192.168.0.20"}
 			for mac, ip := range ips {
 				client.waitForSuccess("ping -c 1 -W 1 " + ip)
@@ -293,6 +299,13 @@ func TestEveryMACOfPortFollowsMigration(t *testing.T) {
 				}
 				t.Logf("every MAC followed in %v", time.Since(startedAt))
 			}
+
+			// An orchestrator attaches with its own list of MACs, so only an advertisement names the virtual one.
+			startedAt := time.Now()
+			nodes.expectCommand("vm detach --migration"+formatVMFlags(2, 2), 0, "detached")
+			nodes.expectCommand(fmt.Sprintf("vm attach --interface vm0 --netns %s --ip 192.168.0.2 %s", host.name, flags)+formatVMFlags(1, 2), 0, "attached")
+			nodes.waitForLocation(virtualMAC, 1)
+			t.Logf("the unlisted virtual MAC followed in %v", time.Since(startedAt))
 		})
 	}
 }

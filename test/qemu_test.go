@@ -65,6 +65,13 @@ func (nodes *testFabric) startQEMU(host *namespace, name, kernel, options string
 		"-device virtio-net-pci,netdev=net,romfile=,mac=%v,host_mtu=1390 %s", kernel, name, getGuestMAC(2), options))...)
 	command.Dir, command.Stderr = nodes.directory, os.Stderr
 	startProcess(nodes.t, command)
+	nodes.t.Cleanup(func() {
+		// These tell a guest that has crashed from one that gets no frames. An ended process has no device.
+		if nodes.t.Failed() {
+			counters, _ := host.newCommand("ip -statistics link show dev " + name).CombinedOutput()
+			nodes.t.Logf("the console of %s shows:\n%s\n%s", name, nodes.readFile(name+".console"), counters)
+		}
+	})
 	host.waitForSuccess("ip link set " + name + " mtu 1390")
 	return &hypervisor{nodes, name, command}
 }
@@ -164,8 +171,12 @@ func TestQEMUGuestGetsLeaseAndMigrates(t *testing.T) {
 			for index, move := range [][2]int{{2, 1}, {1, 2}} {
 				from, to, name := move[0], move[1], fmt.Sprint("vm", index+1)
 				destination := nodes.startQEMU(host, name, kernel, "-incoming unix:"+name+".incoming")
+				before := nodes.getRecord(getGuestMAC(2))
 				nodes.expectCommand(fmt.Sprintf("vm prepare --to-admin rack%d.sock --to-rack %[1]d --to-interface %s", to, name)+formatVMFlags(from, 2), 0, "prepared")
-				nodes.expectStableLocation(getGuestMAC(2), fabric.RackID(from))
+				if after := nodes.expectStableLocation(getGuestMAC(2), fabric.RackID(from)); after != before {
+					t.Errorf("prepare changed the record from %+v to %+v", before, after)
+				}
+				nodes.expectCommand("vm list"+formatVMFlags(to, 2), 0, string(node.VMInactive))
 				stream.waitForProgress("while the destination is prepared")
 
 				destination.runMonitor("info status")

@@ -102,6 +102,26 @@ func TestProbeOfGuestIsNoAddressConflict(t *testing.T) {
 	}
 }
 
+func TestAnyFrameOfGuestAnswersProbeOnce(t *testing.T) {
+	vm := makeVM(1, false)
+	vm.IP = 0
+	f, _ := newPortFixture(t, Arrival{VM: vm})
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.RunFor(time.Second)
+	probe := packet.Probe{Tag: 1, Nonce: 7}
+	f.deliverFrame(0, testVNI, packet.AppendProbe(nil, probe, vm.MAC, 0))
+	for frameCount, expectedCount := range []int{0, 1, 0} {
+		replies := slices.DeleteFunc(f.TakeOutputs(), func(output racktest.Output) bool {
+			answered, isReply := packet.DecodeProbeMAC(packet.GetDestination(output.Frame))
+			return !isReply || answered != probe
+		})
+		if len(replies) != expectedCount {
+			t.Errorf("%d replies after %d frames, expected %d", len(replies), frameCount, expectedCount)
+		}
+		f.sendFromPort(vm, newDataFrame(vm.MAC))
+	}
+}
+
 func TestStoppedGuestEndsItsAnnouncement(t *testing.T) {
 	vm := makeVM(1, false)
 	f, _ := newPortFixture(t, Arrival{VM: vm})
