@@ -27,6 +27,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} racks have a link that is down or standby. Run 'evpn show es'."}
+      - alert: EVPNVMsWithoutTraffic
+        expr: evpn_unsettled_reasons{kind=~"vms_refused|devices_failed"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} hosts VMs that get no traffic ({{ $labels.kind }}). Run 'evpn vm list'."}
       - alert: EVPNDuplicateAddress
         expr: evpn_switch_duplicate_addresses > 0
         labels: {severity: warning}
@@ -58,6 +63,14 @@ groups:
         expr: (evpn_certificate_expiry_timestamp_seconds or evpn_client_certificate_expiry_timestamp_seconds) - time() < 2 * 86400
         labels: {severity: critical}
         annotations: {summary: "The certificate of {{ or $labels.node \"evpn web\" }} expires within 2 days. Renew it with 'evpn cert'."}
+      - alert: EVPNAuthorityExpiring
+        expr: min(evpn_authority_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate authority expires within 60 days. Replace it, and every certificate."}
+      - alert: EVPNAuthorityExpiring
+        expr: min(evpn_authority_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "The certificate authority expires within 7 days. Replace it, and every certificate."}
       - alert: EVPNCertificateNotReloaded
         expr: evpn_certificate_reload_failed == 1
         for: 5m

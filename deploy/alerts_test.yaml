@@ -59,6 +59,39 @@ tests:
           - exp_labels: {node: leaf-2, severity: warning}
             exp_annotations: {summary: "leaf-2 refuses its new certificate files, and would not start with them. See 'evpn show status --node'."}
 
+  - name: authority
+    interval: 1m
+    input_series:
+      # These expire after 60 days and 10 minutes, and then after 7 days; and after 100 days.
+      - {series: 'evpn_authority_expiry_timestamp_seconds{node="leaf-1"}', values: 5184600x15 604800x15}
+      - {series: 'evpn_authority_expiry_timestamp_seconds{node="leaf-2"}', values: 8640000x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: EVPNAuthorityExpiring}
+      - eval_time: 11m
+        alertname: EVPNAuthorityExpiring
+        exp_alerts:
+          - &authority_warning
+            exp_labels: {severity: warning}
+            exp_annotations: {summary: "The certificate authority expires within 60 days. Replace it, and every certificate."}
+      - eval_time: 20m
+        alertname: EVPNAuthorityExpiring
+        exp_alerts:
+          - *authority_warning
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The certificate authority expires within 7 days. Replace it, and every certificate."}
+
+  - name: VMs
+    interval: 1m
+    input_series:
+      - {series: 'evpn_unsettled_reasons{node="racks-1", kind="devices_failed"}', values: 1x10}
+      - {series: 'evpn_unsettled_reasons{node="racks-2", kind="link_down"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: EVPNVMsWithoutTraffic
+        exp_alerts:
+          - exp_labels: {node: racks-1, kind: devices_failed, severity: warning}
+            exp_annotations: {summary: "racks-1 hosts VMs that get no traffic (devices_failed). Run 'evpn vm list'."}
+
   - name: tombstones
     interval: 1m
     input_series:

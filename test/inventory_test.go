@@ -44,7 +44,8 @@ func TestCommandsReachEveryMachineOfAnInventory(t *testing.T) {
 	if output := f.expectCommand("show status"+asReader, 1, "no answer from rr-3, leaf-3, leaf-4, racks-2 ("); !strings.Contains(output, "within 600ms") {
 		t.Errorf("expected the straggler timeout to end the requests:\n%s", output)
 	}
-	f.expectCommand("locate 10.1.0.1"+asReader, 1, "DISAGREES rr-3")
+	f.expectCommand("locate 10.1.0.1"+asReader, 1, "NO ANSWER rr-3")
+	f.expectCommand("vm list --rack 3"+asReader, 2, "no answer within 600ms")
 	f.expectCommand("trace 10.1.0.3 10.1.0.1 --ingress leaf-3"+asReader, 1, "no answer within 600ms")
 	f.expectCommand("trace 10.1.0.3 10.1.0.1"+asReader, 1, "no answer from racks-2")
 	f.expectCommand("config diff"+asOperator, 1, "no answer within 600ms")

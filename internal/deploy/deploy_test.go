@@ -97,6 +97,7 @@ func TestInvalidInventoryNamesLineAndKey(t *testing.T) {
 		{"asn: 65000", "asn: 23456", ":1: asn: AS number 23456 is reserved"},
 		{"asn: 65000", "underlay_mtu: 9217\nasn: 65000", ":1: underlay_mtu: 9217 is out of range: expected 1390 to 9216"},
 		{"asn: 65000", "bfd_interval: 0s", ":1: bfd_interval:"},
+		{"asn: 65000", "recovery_timeout: 0s", ":1: recovery_timeout:"},
 		{"tls_directory: /etc/evpn/pki", "user: evpn", "tls_directory: expected either"},
 		{"tls_directory", "binary: /opt/a b\ntls_directory", ":2: binary:"},
 		{"name: rr-2", "name: rr-1", ":5: reflectors[1].name: rr-1 is already used by reflectors[0].name"},

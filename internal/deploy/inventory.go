@@ -34,6 +34,7 @@ type Inventory struct {
 	AddressTimeout     time.Duration `yaml:"address_timeout"`
 	SegmentHoldDown    time.Duration `yaml:"segment_hold_down"`
 	TombstoneRetention time.Duration `yaml:"tombstone_retention"`
+	RecoveryTimeout    time.Duration `yaml:"recovery_timeout"`
 	UnderlayMTU        int           `yaml:"underlay_mtu"`
 
 	// These four apply to each reflector with HasSpeakers.
@@ -102,7 +103,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 	source := &Inventory{
 		Binary: "/usr/local/bin/evpn", ConfigDirectory: "/etc/evpn", User: "evpn", RuntimeDirectory: defaultRuntimeDirectory, StateDirectory: defaultStateDirectory,
 		UnderlayMTU: config.DefaultUnderlayMTU, BFDInterval: config.DefaultBFDInterval, Import: config.ImportLocal, AddressTimeout: config.DefaultAddressTimeout,
-		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention,
+		SegmentHoldDown: config.DefaultSegmentHoldDown, TombstoneRetention: config.DefaultTombstoneRetention, RecoveryTimeout: config.DefaultRecoveryTimeout,
 		reflectorIndexes: map[string]int{}, switchIndexes: map[string]int{},
 	}
 	document, err := config.Decode(path, data, source)
@@ -204,7 +205,7 @@ func (check *validator) requireSettings(source *Inventory) {
 		key   string
 		value time.Duration
 	}{
-		{"bfd_interval", source.BFDInterval}, {"address_timeout", source.AddressTimeout},
+		{"bfd_interval", source.BFDInterval}, {"address_timeout", source.AddressTimeout}, {"recovery_timeout", source.RecoveryTimeout},
 		{"segment_hold_down", source.SegmentHoldDown}, {"tombstone_retention", source.TombstoneRetention},
 	} {
 		// A node would replace zero by its default.

@@ -50,6 +50,7 @@ func (source *Inventory) buildTLS(member Member) config.TLS {
 func (source *Inventory) buildRouter(member Member) config.Router {
 	return config.Router{
 		RouterID: member.RouterID, ASN: source.ASN, Site: member.Site, Fabric: source.Fabric, TLS: source.buildTLS(member), IsInsecure: source.IsInsecure,
+		RecoveryTimeout: source.RecoveryTimeout,
 	}
 }
 
@@ -157,7 +158,7 @@ func (source *Inventory) validateNodes(nodes []memberConfig) error {
 			_, linkKey, _ := strings.Cut(path, ".")
 			rootKey := path[:strings.IndexAny(path+".", ".[")]
 			switch {
-			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "underlay_mtu", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
+			case slices.Contains([]string{"asn", "bfd_interval", "address_timeout", "segment_hold_down", "tombstone_retention", "recovery_timeout", "underlay_mtu", "allow", "tcp_md5", "filters", "gateway"}, rootKey):
 			case path == "listen" || path == "router_id" || current.Role == admin.RoleRack:
 				path = current.keyPath + "." + path
 			case scanErr == nil && strings.HasPrefix(linkKey, "segments"):

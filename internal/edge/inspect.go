@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -57,7 +59,12 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 
 // listReasons returns why the switch is not settled.
 func (s *Switch) listReasons() (reasons node.Reasons) {
-	reasons.AddIf(!s.device.IsServing, node.Reason{Kind: node.ReasonNoReflector})
+	isCatchingUp := !s.device.HasTable && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.hasStatus })
+	reasons.AddIf(isCatchingUp, node.Reason{Kind: node.ReasonCatchingUp})
+	for _, f := range s.feeds {
+		reasons.AddIf(isCatchingUp && !f.hasStatus && !f.replica.IsSkipped(), node.Reason{Kind: node.ReasonSourceAwaited, Peer: f.RouterID})
+	}
+	reasons.AddIf(!s.device.IsServing && !isCatchingUp, node.Reason{Kind: node.ReasonNoReflector})
 	reasons.AddIf(s.isDrained, node.Reason{Kind: node.ReasonDrained})
 	// Other switches do not know one without links, so they never answer its survey.
 	reasons.AddIf(s.survey.isMinority() && len(s.links) > 0, node.Reason{Kind: node.ReasonIsolated})

@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -32,7 +33,7 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 	}
 	for _, configured := range settings.Links {
 		if l := s.findLink(configured.Rack); l != nil {
-			l.Link = configured
+			s.reconfigureLink(l, configured)
 			continue
 		}
 		s.addLink(now, configured)
@@ -42,6 +43,20 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 	}
 	s.replaceFeeds(now)
 	return nil
+}
+
+// reconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
+func (s *Switch) reconfigureLink(l *link, configured config.Link) {
+	previous := link{Link: l.Link}
+	l.Link = configured
+	for _, tenant := range s.addresses.listSegmentsFunc(func(tenant *segment) bool { return l.isPermitted(tenant.VNI()) != previous.isPermitted(tenant.VNI()) }) {
+		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+			if key := (fabric.Key{VNI: tenant.VNI(), MAC: mac}); rack == l.Rack {
+				s.queueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+			}
+		})
+	}
+	s.flushVerdicts(l)
 }
 
 func (s *Switch) removeLink(now fabric.Instant, l *link) {

@@ -42,7 +42,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonNoReflector:          "no reflector is synchronized",
 	ReasonCatchingUp:           "catching up",
 	ReasonSourceAwaited:        "waiting for the records of {peer}",
-	ReasonSourceSkipped:        "degraded: recovered without {peer}",
+	ReasonSourceSkipped:        "may lack records of {peer}",
 	ReasonRackUnattached:       "{rack} has no usable link",
 	ReasonDrained:              "drained",
 	ReasonIsolated:             "most other switches do not answer",

@@ -203,7 +203,7 @@ func isLostSession(reason node.Reason) bool {
 func (survey *Survey) isLasting(reason node.Reason) bool {
 	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]node.ReasonKind{
 		node.ReasonDrained, node.ReasonLinkDrained, node.ReasonLinkDown, node.ReasonLinkSlow, node.ReasonLinkStandby,
-		node.ReasonRackUnattached, node.ReasonDiskFailing,
+		node.ReasonRackUnattached, node.ReasonDiskFailing, node.ReasonVMsRefused, node.ReasonDevicesFailed,
 	}, reason.Kind)
 }
 

@@ -45,8 +45,8 @@ func (f *Fabric) listSourceCandidates() []*Node {
 // hasMajority reports whether the one of members that has reasons forms a majority with its connected peers.
 func hasMajority(reasons node.Reasons, members []*Node) bool {
 	lostCount := 0
-	for _, reason := range reasons {
-		if isLostSession(reason) && slices.ContainsFunc(members, func(member *Node) bool { return member.RouterID == reason.Peer }) {
+	for _, member := range members {
+		if slices.ContainsFunc(reasons, func(reason node.Reason) bool { return isLostSession(reason) && reason.Peer == member.RouterID }) {
 			lostCount++
 		}
 	}

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -27,13 +28,28 @@ type Credentials struct {
 type loadedFiles struct {
 	config *tls.Config
 	// infos describes the files from which config was loaded.
-	infos       [2]os.FileInfo
-	reloadError string
+	infos              [2]os.FileInfo
+	authorityExpiresAt time.Time
+	reloadError        string
+}
+
+func newLoadedFiles(config *tls.Config, infos [2]os.FileInfo) *loadedFiles {
+	loaded := &loadedFiles{config: config, infos: infos}
+	// load has verified the certificate. If it has expired since, there is no chain, and the time stays zero.
+	chains, _ := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	for _, chain := range chains {
+		if expiresAt := chain[len(chain)-1].NotAfter; expiresAt.After(loaded.authorityExpiresAt) {
+			loaded.authorityExpiresAt = expiresAt
+		}
+	}
+	return loaded
 }
 
 // CertificateStatus describes the certificate that new connections use.
 type CertificateStatus struct {
 	ExpiresAt time.Time `json:"expires_at"`
+	// AuthorityExpiresAt is the expiry of its issuer, after which no peer accepts it either.
+	AuthorityExpiresAt time.Time `json:"authority_expires_at"`
 	// ReloadError is why the present files were refused, so that earlier ones are still in use.
 	ReloadError string `json:"reload_error,omitempty"`
 }
@@ -60,7 +76,7 @@ func openCredentials(authorityPath, certificatePath string, logger *slog.Logger,
 	if err != nil {
 		return nil, err
 	}
-	credentials.current.Store(&loadedFiles{config: config, infos: infos})
+	credentials.current.Store(newLoadedFiles(config, infos))
 	return credentials, nil
 }
 
@@ -102,10 +118,10 @@ func (credentials *Credentials) reloadAndUnlock() {
 	}
 	switch config, err := credentials.load(); {
 	case err == nil:
-		credentials.current.Store(&loadedFiles{config: config, infos: infos})
+		credentials.current.Store(newLoadedFiles(config, infos))
 		credentials.logger.Info("certificate reloaded", "expires_at", config.Certificates[0].Leaf.NotAfter)
 	case err.Error() != previous.reloadError:
-		credentials.current.Store(&loadedFiles{config: previous.config, reloadError: err.Error()})
+		credentials.current.Store(&loadedFiles{config: previous.config, authorityExpiresAt: previous.authorityExpiresAt, reloadError: err.Error()})
 		credentials.logger.Warn("certificate not reloaded; the earlier one stays in use", "error", err)
 	}
 }
@@ -114,5 +130,5 @@ func (credentials *Credentials) reloadAndUnlock() {
 func (credentials *Credentials) GetStatus() CertificateStatus {
 	credentials.Reload()
 	loaded := credentials.current.Load()
-	return CertificateStatus{ExpiresAt: loaded.config.Certificates[0].Leaf.NotAfter, ReloadError: loaded.reloadError}
+	return CertificateStatus{ExpiresAt: loaded.config.Certificates[0].Leaf.NotAfter, AuthorityExpiresAt: loaded.authorityExpiresAt, ReloadError: loaded.reloadError}
 }

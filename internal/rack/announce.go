@@ -357,8 +357,14 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 	switch entry := &rack.vms.entries[index]; {
 	case verdict.Refusal != packet.NotRefused:
 		// A hosted VM keeps being announced, because the switch's settings can change.
-		if entry.state == vmDeleted && rack.isRefusedByAll(entry.key) {
+		switch {
+		case !rack.isRefusedByAll(entry.key):
+		case entry.state == vmDeleted:
 			rack.vms.release(index)
+		case entry.isAccepted && verdict.Refusal == packet.RefusedSegment:
+			// A switch that restarts with other settings does not report the end of its refusal.
+			entry.isAccepted = false
+			rack.startTimer(now, index, false)
 		}
 	case entry.activity != activityActive:
 	case !entry.isManaged:

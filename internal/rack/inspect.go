@@ -93,10 +93,10 @@ func (host *Host) listReasons() node.Reasons {
 			links.AddIf(link.getState() == fabric.LinkDown, node.Reason{Kind: node.ReasonLinkDown, Rack: rack.id, Peer: link.peer.RouterID})
 			links.AddIf(link.getState() == fabric.LinkStandby, node.Reason{Kind: node.ReasonLinkStandby, Rack: rack.id, Peer: link.peer.RouterID})
 		}
-		refusedCount, failedCount := rack.countUnservedVMs()
+		refusedCount, failedCount, pendingCount := rack.countUnservedVMs()
 		pending.AddIf(refusedCount > 0, node.Reason{Kind: node.ReasonVMsRefused, Rack: rack.id, Count: refusedCount})
 		pending.AddIf(failedCount > 0, node.Reason{Kind: node.ReasonDevicesFailed, Rack: rack.id, Count: failedCount})
-		pending.AddIf(rack.vms.pendingCount > 0, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: rack.vms.pendingCount})
+		pending.AddIf(pendingCount > 0, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: pendingCount})
 	}
 	return slices.Concat(unattached, links, pending)
 }

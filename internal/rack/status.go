@@ -84,11 +84,15 @@ func (rack *rack) describeVM(entry *vm) VMStatus {
 	return status
 }
 
-// countUnservedVMs returns the numbers of VMs that a switch refuses, and of those whose device has failed under them.
-func (rack *rack) countUnservedVMs() (refusedCount, failedCount int) {
+// countUnservedVMs returns the numbers of VMs that a switch refuses, of those whose device has failed under them,
+// and of pending announcements. A refused VM is announced until it is accepted, and counts only as refused.
+func (rack *rack) countUnservedVMs() (refusedCount, failedCount, pendingCount int) {
+	pendingCount = rack.vms.pendingCount
 	for key := range rack.vms.admissions {
 		if cause, _ := rack.describeRefusal(key); cause != "" {
-			refusedCount++
+			if refusedCount++; rack.vms.entries[rack.vms.byKey[key]].isPending {
+				pendingCount--
+			}
 		}
 	}
 	for key, port := range rack.ports.byKey {
@@ -99,5 +103,5 @@ func (rack *rack) countUnservedVMs() (refusedCount, failedCount int) {
 			failedCount++
 		}
 	}
-	return refusedCount, failedCount
+	return refusedCount, failedCount, pendingCount
 }

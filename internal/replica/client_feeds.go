@@ -108,6 +108,9 @@ func (f *Feed) SetSkipped(isSkipped bool) {
 	f.isSkipped, f.client.isReviewDue = isSkipped, f.client.isReviewDue || isSkipped != f.isSkipped
 }
 
+// IsSkipped returns the last value of SetSkipped.
+func (f *Feed) IsSkipped() bool { return f.isSkipped }
+
 // SetRank sets the preference for joins.
 func (f *Feed) SetRank(rank Rank) {
 	f.rank, f.client.isReviewDue = rank, f.client.isReviewDue || rank != f.rank

@@ -139,6 +139,11 @@ func (o *observation) assessNode(member *observedNode, links linkCounts) (state 
 		return stateDown, "no answer"
 	case !member.hasAnswered():
 		return stateDegraded, "no answer from the admin API, but a reflector hears it"
+	case member.Role == admin.RoleSwitch && slices.Contains(member.status.Reasons, node.Reason{Kind: node.ReasonCatchingUp}):
+		// Its links are down until it has a table.
+		return stateDown, slices.DeleteFunc(slices.Clone(member.status.Reasons), func(reason node.Reason) bool {
+			return reason.Kind != node.ReasonCatchingUp && reason.Kind != node.ReasonSourceAwaited
+		}).Summarize(o.getName)
 	case links.isEveryLinkDown() && member.status.IsServing:
 		return stateDown, noUsableLinkProblem
 	case links.isEveryLinkDown():
@@ -148,7 +153,8 @@ func (o *observation) assessNode(member *observedNode, links linkCounts) (state 
 	}
 	// Each fault is reported once: a dead node by its own element, and a rack process's links by its racks.
 	reasons := slices.DeleteFunc(slices.Clone(member.lastingReasons), func(reason node.Reason) bool {
-		return o.isDown(o.routers[reason.Peer]) || member.Role == admin.RoleRack && !reason.Kind.IsRoutine() && o.racks.hasRack(reason.Rack)
+		isAboutLinks := reason.Kind == node.ReasonRackUnattached || reason.Kind == node.ReasonLinkDown || reason.Kind == node.ReasonLinkStandby
+		return o.isDown(o.routers[reason.Peer]) || member.Role == admin.RoleRack && isAboutLinks && o.racks.hasRack(reason.Rack)
 	})
 	if len(reasons) > 0 {
 		return stateDegraded, reasons.Summarize(o.getName)

@@ -15,21 +15,31 @@ type latencies struct {
 // latencyTotals sums histograms without ever decreasing when a switch restarts or does not answer.
 type latencyTotals struct {
 	sum      latencies
-	previous map[string]latencies
+	previous map[string]switchLatencies
+}
+
+// switchLatencies is one switch's histograms at an uptime.
+type switchLatencies struct {
+	latencies
+	uptimeSeconds float64
 }
 
 // addNodes adds the new samples of the switches among nodes, and returns the totals.
 func (totals *latencyTotals) addNodes(nodes []observedNode) latencies {
 	if totals.previous == nil {
-		totals.previous = map[string]latencies{}
+		totals.previous = map[string]switchLatencies{}
 	}
 	for _, member := range nodes {
 		var current latencies
 		if member.status.Role == admin.RoleSwitch && json.Unmarshal(member.status.Detail, &current) == nil {
 			previous := totals.previous[member.Name]
+			if member.status.UptimeSeconds < previous.uptimeSeconds {
+				// A new process may have as many samples as the earlier one had.
+				previous = switchLatencies{}
+			}
 			addIncrease(&totals.sum.Address, previous.Address, current.Address)
 			addIncrease(&totals.sum.Withdrawal, previous.Withdrawal, current.Withdrawal)
-			totals.previous[member.Name] = current
+			totals.previous[member.Name] = switchLatencies{current, member.status.UptimeSeconds}
 		}
 	}
 	return totals.sum

@@ -74,6 +74,7 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 	s.addMetric("socket_overflows_total", "Datagrams dropped at a full socket buffer.", float64(status.Sockets.DataOverflows+status.Sockets.LivenessOverflows), labels)
 	if certificate := status.Certificate; certificate != nil {
 		s.addMetric("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(certificate.ExpiresAt.Unix()), labels)
+		s.addMetric("authority_expiry_timestamp_seconds", "When the issuer of the node's certificate expires.", float64(certificate.AuthorityExpiresAt.Unix()), labels)
 		s.addMetric("certificate_reload_failed", "1 if the node has refused its present certificate files.", certificate.ReloadError != "", labels)
 	}
 	if disk := status.Disk; disk != nil {

@@ -1,7 +1,6 @@
 package operatorcmd
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -77,11 +76,13 @@ func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.
 		lines = append(lines, fmt.Sprintf("  change    %s  %s", formatTime(change.AppliedAt), describeLocation(&change.Address)))
 	}
 	for _, answer := range location.Disagreements {
-		text := cmp.Or(answer.Error, answer.Node+" has no record")
-		if answer.Result != nil {
-			text = fmt.Sprintf("%s has it %s, sequence %d", answer.Node, describeLocation(&answer.Result.Address), answer.Result.Sequence)
+		text := "DISAGREES " + answer.Node + " has no record"
+		if answer.Error != "" {
+			text = "NO ANSWER " + answer.Error
+		} else if answer.Result != nil {
+			text = fmt.Sprintf("DISAGREES %s has it %s, sequence %d", answer.Node, describeLocation(&answer.Result.Address), answer.Result.Sequence)
 		}
-		lines = append(lines, "  DISAGREES "+text)
+		lines = append(lines, "  "+text)
 	}
 	lines = append(lines, fmt.Sprintf("  %d of %d nodes asked agree; %d hold the tenant segment",
 		location.AskedCount-len(location.Disagreements), location.AskedCount, location.HolderCount))

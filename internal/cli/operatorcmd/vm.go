@@ -170,8 +170,8 @@ func newVMListCommand() *cobra.Command {
 			ctx, cancel := context.WithTimeout(command.Context(), vmCallTimeout)
 			defer cancel()
 			query := admin.ListVMs.Bind(admin.VMFilter(options.vm.GetName()))
-			if options.client == nil {
-				return listFabricVMs(command, options.nodes, query)
+			if options.nodes != nil {
+				return options.listFabricVMs(command, query)
 			}
 			list, err := query(options.client, ctx)
 			if err != nil {
@@ -184,8 +184,15 @@ func newVMListCommand() *cobra.Command {
 	return command
 }
 
-func listFabricVMs(command *cobra.Command, nodes *operator.Fabric, query operator.Query[[]admin.VMStatus]) error {
-	answers, _ := operator.AskNodes(command.Context(), nodes, nodes.ListNodes(admin.RoleRack), query)
+func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Query[[]admin.VMStatus]) error {
+	hosts := options.nodes.ListNodes(admin.RoleRack)
+	if options.client != nil {
+		hosts = options.nodes.ListRackProcesses(options.vm.Rack)
+	}
+	answers, firstErr := operator.AskNodes(command.Context(), options.nodes, hosts, query)
+	if firstErr != nil && len(hosts) == 1 {
+		return firstErr
+	}
 	list := []admin.VMStatus{}
 	for _, answer := range answers {
 		list = append(list, answer.Result...)
