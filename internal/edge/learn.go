@@ -179,7 +179,7 @@ func (s *Switch) startReclaim(now fabric.Instant, l *link, tenant *segment, key 
 		return
 	}
 	if t := s.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
-		s.schedule(t, max(now, s.getReclaimTime(t)))
+		s.schedule(t, max(s.learner.budget.reserve(now), s.getReclaimTime(t)))
 	}
 }
 

@@ -103,11 +103,11 @@ func (s *Switch) runLearningRound(now fabric.Instant, t *task) {
 func (t *task) getRoundNonce() uint32 { return t.nonce | uint32(t.round%nonceRounds*probesPerRound) }
 
 // sendProbes sends one round. The rack hashes each reply to any of its links, and the switch at that
-// link may be unable to relay it. So a VM that is expected to answer gets several after misses.
+// link may be unable to relay it. So a VM that is expected to answer gets several after misses, within the budget.
 func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	count := 1
-	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 1 || (t.round > 0 || t.link.rack.hasCutOffMember()) && !s.isBacklogged(now))
-	if t.hasLostReplies {
+	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 0 || t.link.rack.hasCutOffMember())
+	if t.hasLostReplies && s.learner.budget.takeRedundant(now, probesPerRound-1) {
 		count = probesPerRound
 	}
 	getProbe := func(index int) packet.Probe {

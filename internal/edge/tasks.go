@@ -89,6 +89,7 @@ type learner struct {
 	conflicts map[localKey]conflict
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt  fabric.Instant
+	budget    guestProbeBudget
 	peakCount int
 	lastNonce uint32
 }
@@ -169,9 +170,12 @@ func (s *Switch) isBacklogged(now fabric.Instant) bool {
 
 // resumeTasks makes the tasks due that have waited for a reflector or a link.
 func (s *Switch) resumeTasks(now fabric.Instant) {
-	for _, t := range s.learner.timers {
-		if t.dueAt == fabric.Never {
-			t.dueAt = now
+	// The moves get the budget first.
+	for _, isLearning := range [...]bool{true, false} {
+		for _, t := range s.learner.timers {
+			if t.dueAt == fabric.Never && (t.purpose == purposeLearn) == isLearning {
+				t.dueAt = s.learner.budget.reserve(now)
+			}
 		}
 	}
 	heap.Init(&s.learner.timers)

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/topology"
@@ -120,5 +123,50 @@ func TestDeadReflectorDoesNotMultiplyMoves(t *testing.T) {
 	s.runFor(2 * time.Second)
 	if count := s.countAdvertisements() - previousCount; count > moveCount*3/2 {
 		t.Errorf("%d moves caused %d advertisements, expected at most %d", moveCount, count, moveCount*3/2)
+	}
+}
+
+// countProbes returns the probes of all switches so far.
+func (s *script) countProbes() (count int) {
+	for _, target := range s.layout.Switches {
+		count += int(s.getSwitchStatus(target).Counters.Probes)
+	}
+	return count
+}
+
+// The moves of a pause are all learned at its end. They may cost what they would have cost meanwhile, on an underlay of 100,000 packets/s.
+func TestPauseOfReflectorsDoesNotMultiplyProbes(t *testing.T) {
+	t.Parallel()
+	const recoveryTime, window = 3 * time.Second, 200 * time.Millisecond
+	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		s := startScenarioScript(t, fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 2, switches: 12, vms: 14400, unmanaged_vms: 0.5, site_rtt: 20ms},
+			load: {duration: 20s, moves_per_second: 400, racing_moves: 0.05}}`, *scriptSeed))
+		s.underlay.datagramInterval = time.Second / 100_000
+		start := s.now.Add(loadLead)
+		s.callWorkloads(func(state *member) { state.workload.StartLoad(start, getWallClock(start)) })
+		s.runFor(4 * time.Second)
+		initialCount := s.countProbes()
+		s.runFor(2 * time.Second)
+		pausedCount := s.countProbes()
+		steadyRate, peakRate := float64(pausedCount-initialCount)/2, 0.0
+		s.pauseNodes(pause, s.layout.Reflectors...)
+		for range recoveryTime / window {
+			previousCount := s.countProbes()
+			s.runFor(window)
+			peakRate = max(peakRate, float64(s.countProbes()-previousCount)/window.Seconds())
+		}
+		meanRate := float64(s.countProbes()-pausedCount) / (pause + recoveryTime).Seconds()
+		t.Logf("pause of %v: %.0f probes/s before it, a mean of %.0f from its start, and a peak of %.0f", pause, steadyRate, meanRate, peakRate)
+		if meanRate > 1.5*steadyRate {
+			t.Errorf("a pause of %v raised the mean from %.0f to %.0f probes/s, expected at most 1.5 times as many", pause, steadyRate, meanRate)
+		}
+		if limit := 3 * steadyRate * pause.Seconds(); peakRate > limit {
+			t.Errorf("a pause of %v caused a peak of %.0f probes/s, expected at most %.0f", pause, peakRate, limit)
+		}
+		for _, target := range slices.Concat(s.layout.Switches, s.layout.RackHosts) {
+			if count := len(slices.DeleteFunc(s.listRecords(target, history.KindDetection), func(record history.Record) bool { return record.Rack == fabric.NoRack })); count > 0 {
+				t.Errorf("a pause of %v made %s fail %d links, expected none", pause, target.Name, count)
+			}
+		}
 	}
 }

@@ -179,11 +179,11 @@ func (p *process) GetSendBuffer() []byte { return p.world.sendBuffer[:0] }
 // Send implements node.Network.
 func (p *process) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
 	w := p.world
-	receiver := w.findProcess(to)
+	receiver, queueDelay := w.findProcess(to), w.underlay.enqueue(w.now)
 	if receiver == nil || len(receiver.sockets[channel]) >= w.noise.socketCapacity || w.now >= w.loadStart && w.now < w.loadEnd && w.noise.drawLoss() {
 		return
 	}
-	arrivesAt := w.drawArrival()
+	arrivesAt := w.drawArrival().Add(queueDelay)
 	receiver.sockets[channel].insert(input{arrivesAt: arrivesAt, from: p.node.Endpoint, data: w.copyBuffer(payload)})
 	if channel == node.DataChannel {
 		receiver.wakeUp(arrivesAt)

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/packet"
@@ -18,8 +20,21 @@ type world struct {
 	// The noise loses datagrams only from loadStart to loadEnd. Both are zero during the startup.
 	loadStart, loadEnd fabric.Instant
 	runQueue           runQueue
+	underlay           underlay
 	spareBuffers       [][]byte
 	sendBuffer         [packet.MaxDatagramSize]byte
+}
+
+// underlay is one queue that all datagrams share. The zero value delays none.
+type underlay struct {
+	datagramInterval time.Duration
+	idleAt           fabric.Instant
+}
+
+// enqueue returns how long a datagram that is sent at now waits.
+func (u *underlay) enqueue(now fabric.Instant) time.Duration {
+	u.idleAt = max(u.idleAt, now).Add(u.datagramInterval)
+	return u.idleAt.Sub(now)
 }
 
 // host is what outlives a process.
