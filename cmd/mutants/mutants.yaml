@@ -4,21 +4,21 @@
 # Forwarding
 - name: broadcast-names-its-source-rack
   file: internal/edge/broadcast.go
-  old: "} else if rack.id != p.SourceRack {"
+  old: "} else if rack.ID != p.SourceRack {"
   new: "} else {"
   violation: echoes
 - name: ingress-delivers-besides-the-forwarder
   file: internal/edge/broadcast.go
-  old: "s.nameRack(now, p, rack, selected.via, selected.via != elected && !selected.isRelay)"
-  new: "s.nameRack(now, p, rack, selected.via, selected.via != elected && !selected.isRelay); if selected.via != elected { s.nameRack(now, p, rack, elected, true) }"
+  old: "s.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay)"
+  new: "s.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay); if selected.Via != elected { s.nameRack(now, p, rack, elected, true) }"
   violation: duplicates
 - name: redirection-is-not-marked
-  file: internal/edge/unicast.go
-  old: "s.device.Config.RouterID, p.Ingress != s.device.Config.RouterID, false"
-  new: "s.device.Config.RouterID, false, false"
+  file: internal/edge/paths/echo.go
+  old: "s.Config.RouterID, p.Ingress != s.Config.RouterID, false"
+  new: "s.Config.RouterID, false, false"
   violation: loops
 - name: redirection-returns-to-the-ingress
-  file: internal/edge/unicast.go
+  file: internal/edge/paths/nexthops.go
   old: "m.isNextHop && m.id != ingress && m.remote"
   new: "m.isNextHop && m.remote"
   violation: loops
@@ -28,7 +28,7 @@
   new: "case p.Rack == p.SourceRack || !s.device.IsOnline && p.Ingress != s.device.Config.RouterID:"
   violation: isolated_drops
 - name: delivery-changes-the-tenant-segment
-  file: internal/edge/steering.go
+  file: internal/edge/links/frames.go
   old: "{VNI: p.VNI, CopyID: p.CopyID"
   new: "{VNI: p.VNI + 1, CopyID: p.CopyID"
   violation: late_failovers

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/replica"
@@ -23,13 +25,13 @@ type segment struct {
 	isQueuedIdle bool
 	// failedLink is the link that was down when its rack last lost an address here. The VM may return
 	// with the link, at a time when no reflector can answer a join.
-	failedLink *link
+	failedLink *links.Link
 	// joinTasks holds the tasks that started during the join, among others that have ended.
 	joinTasks []*task
 	// hostingRacks and owners are built by the first broadcast or ARP request that needs them.
-	hostingRacks []*ethernetSegment
+	hostingRacks []*paths.Rack
 	owners       map[fabric.IPv4]ipv4Owner
-	buckets      rateBuckets
+	buckets      links.RateBuckets
 }
 
 // addressTable changes only by what reflectors send, also for this switch's own racks.
@@ -74,7 +76,7 @@ func (s *Switch) join(now fabric.Instant, vni fabric.VNI) *segment {
 	if s.addresses.replica.Join(&tenant.Import, vni) {
 		tenant.state = node.SegmentComplete
 	}
-	tenant.TrackRacks(&s.localRacks)
+	tenant.TrackRacks(s.links.GetRacks())
 	s.addresses.segments.Set(vni, tenant)
 	s.queueIdle(now, tenant)
 	s.device.Observer.ObserveSegment(now, vni, tenant.state)
@@ -97,7 +99,7 @@ func (s *Switch) leaveIdleSegments(now fabric.Instant) {
 			continue
 		}
 		if tenant.taskCount+tenant.bindingTaskCount > 0 || now.Sub(tenant.usedAt) < s.device.Config.SegmentHoldDown ||
-			tenant.failedLink != nil && !tenant.failedLink.isWorking() || tenant.hasLocalTombstone() || !t.replica.Leave(&tenant.Import) {
+			tenant.failedLink != nil && !tenant.failedLink.IsWorking() || tenant.hasLocalTombstone() || !t.replica.Leave(&tenant.Import) {
 			s.queueIdle(now, tenant)
 			continue
 		}
@@ -147,15 +149,15 @@ func (s *Switch) recordLocation(now fabric.Instant, tenant *segment, key fabric.
 	} else if current == fabric.NoRack {
 		s.addresses.liveCount--
 	}
-	if l := s.findLink(current); l != nil {
+	if l := s.links.Find(current); l != nil {
 		// A claim shows that the rack is attached, even while the record of that link is damped.
-		l.unattachedAt = 0
-		l.limits.addressCount++
+		s.getWatch(l.Rack).unattachedAt = 0
+		l.Usage.AddressCount++
 		tenant.localCount++
 	}
-	if l := s.findLink(previous); l != nil {
-		l.limits.addressCount--
-		if current == fabric.NoRack && !l.isWorking() {
+	if l := s.links.Find(previous); l != nil {
+		l.Usage.AddressCount--
+		if current == fabric.NoRack && !l.IsWorking() {
 			tenant.failedLink = l
 		}
 		if tenant.localCount--; tenant.localCount == 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -45,7 +46,7 @@ type batch struct {
 	refusedBy uint64
 }
 
-func (s *Switch) advertise(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, isManaged bool) {
+func (s *Switch) advertise(now fabric.Instant, l *links.Link, tenant *segment, record *fabric.Address, isManaged bool) {
 	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || s.refuseStickyAddress(now, l, tenant, record.MAC)) {
 		return
 	}
@@ -263,7 +264,7 @@ func (s *Switch) acceptRoute(t *task, winningSequence fabric.Sequence) {
 	switch {
 	case t.isAccepted:
 	case t.isManaged:
-		s.queueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.record.Sequence, WinningSequence: winningSequence, IsAccepted: true})
+		s.links.QueueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.record.Sequence, WinningSequence: winningSequence, IsAccepted: true})
 	default:
 		s.acceptAnnouncement(t.link, t.Key, t.announcement)
 	}

@@ -22,7 +22,7 @@ func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
 	announce := func(first, count int) {
 		for index := first; index < first+count; index++ {
 			announcement := packet.Announcement{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + fabric.MAC(index)}, Sequence: 1}
-			f.edge.receiveAnnouncement(f.Now, f.edge.links[0], &announcement)
+			f.edge.receiveAnnouncement(f.Now, f.edge.links.List()[0], &announcement)
 		}
 		f.RunFor(settleTime)
 	}

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
 )
 
 const (
@@ -32,24 +35,51 @@ const (
 // its designated forwarder changes.
 type aging struct {
 	step int64
+	// watches has an element per link, and watchIndex finds it by rack.
+	watches    []*rackWatch
+	watchIndex table.Index[fabric.RackID, rackWatch]
 	// meshIncompleteAt is the last time that this switch had a table and did not reach every reflector, or zero.
 	meshIncompleteAt fabric.Instant
 }
 
-// probePath is what a link's probes depend on.
-type probePath struct {
+// rackWatch is what the aging of one rack's addresses depends on.
+type rackWatch struct {
+	link *links.Link
+	rack *paths.Rack
 	// distributingSince is zero unless the rack sends on the link. Only then do replies arrive without
 	// a sibling's relay, which a partition may block.
 	distributingSince fabric.Instant
 	// memberUnheardAt is the last time that a switch of the rack may have had no reflector, or has abandoned a route.
 	memberUnheardAt fabric.Instant
+	// unattachedAt is since when every link of the rack is known to be down.
+	unattachedAt fabric.Instant
+	// hasSeenAllClaims permits timeouts. updateSeenClaims sets it.
+	hasSeenAllClaims bool
 }
 
-func (s *Switch) updateProbePath(now fabric.Instant, l *link) {
-	if !s.device.IsServing || !s.device.IsOnline || !l.isWorking() || l.bfd.GetRemoteDiagnostic() != bfd.NoDiagnostic {
-		l.probePath.distributingSince = 0
-	} else if l.probePath.distributingSince == 0 {
-		l.probePath.distributingSince = now
+func (s *Switch) watchRack(l *links.Link) {
+	w := &rackWatch{link: l, rack: s.paths.GetOrCreateRack(l.Rack)}
+	s.aging.watches = append(s.aging.watches, w)
+	s.aging.watchIndex.Set(l.Rack, w)
+}
+
+// getWatch requires that the switch has a link to rack.
+func (s *Switch) getWatch(rack fabric.RackID) *rackWatch { return s.aging.watchIndex.Get(rack) }
+
+// observeAttachment follows each applied record of a rack that has a link here. isRepeat means that a
+// sibling has repeated the state of its link, as reportAbandonedClaim does.
+func (s *Switch) observeAttachment(now fabric.Instant, rack fabric.RackID, isRepeat bool) {
+	w := s.getWatch(rack)
+	if w.unattachedAt = 0; isRepeat {
+		w.memberUnheardAt = now
+	}
+}
+
+func (s *Switch) updateDistribution(now fabric.Instant, w *rackWatch) {
+	if !s.device.IsServing || !s.device.IsOnline || !w.link.IsDistributing() {
+		w.distributingSince = 0
+	} else if w.distributingSince == 0 {
+		w.distributingSince = now
 	}
 }
 
@@ -58,12 +88,12 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 	if s.device.HasTable && !s.device.IsMeshComplete() {
 		s.aging.meshIncompleteAt = now
 	}
-	for _, l := range s.links {
-		s.updateProbePath(now, l)
-		s.updateSeenClaims(now, l)
+	for _, w := range s.aging.watches {
+		s.updateDistribution(now, w)
+		s.updateSeenClaims(now, w)
 		// A sibling's link may have returned unseen.
 		if !s.device.IsServing || s.device.Stall.GetLateness(now) >= bfd.DetectMultiplier*s.device.Config.BFDInterval {
-			l.unattachedAt = 0
+			w.unattachedAt = 0
 		}
 	}
 	a, interval := &s.aging, max(s.device.Config.AddressTimeout/agingPasses/agingSteps, 1)
@@ -74,11 +104,11 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 		return
 	}
 	maps.DeleteFunc(s.learner.conflicts, func(_ localKey, c conflict) bool { return now.Sub(c.lastAt) > conflictLifetime })
-	for _, l := range s.links {
-		if !s.device.IsServing || !l.rack.isKnownUnattached() {
-			l.unattachedAt = 0
-		} else if l.unattachedAt == 0 {
-			l.unattachedAt = now
+	for _, w := range s.aging.watches {
+		if !s.device.IsServing || !w.rack.IsKnownUnattached() {
+			w.unattachedAt = 0
+		} else if w.unattachedAt == 0 {
+			w.unattachedAt = now
 		}
 	}
 	if !s.device.IsServing {
@@ -96,33 +126,25 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 	}
 }
 
-// isKnownUnattached requires every switch's own word. One that is not heard may still serve the rack, and one that is starting may soon.
-func (rack *ethernetSegment) isKnownUnattached() bool {
-	for index := range rack.members {
-		if m := &rack.members[index]; m.state != fabric.LinkDown || m.isUntested || !m.remote.isReachable {
-			return false
-		}
-	}
-	return true
-}
-
 // shouldProbe reports whether this switch ages the addresses of vni in the rack of l. The rack may
 // not send on the link of a standby forwarder, so each standby switch that it does send to takes part.
-func (s *Switch) shouldProbe(l *link, vni fabric.VNI) bool {
-	if l.attachment.State == fabric.LinkUp {
-		return l.rack.elect(vni, 0) == s.topology.self
+func (s *Switch) shouldProbe(l *links.Link, vni fabric.VNI) bool {
+	w := s.getWatch(l.Rack)
+	if l.GetAttachment().State == fabric.LinkUp {
+		return w.rack.Elect(vni, 0) == s.paths.GetSelf()
 	}
-	return l.probePath.distributingSince != 0
+	return w.distributingSince != 0
 }
 
 func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.Address) {
-	l := s.findLink(record.Rack)
+	w := s.getWatch(record.Rack)
+	l := w.link
 	current := s.learner.tasks[localKey{record.Key, l.Rack}]
 	// An unmanaged route that is in the table waits only for a disk, which must not postpone aging.
 	isAdvertising := current != nil && current.purpose == purposeAdvertise && (current.isManaged || current.record.Supersedes(record))
 	switch {
-	case record.IsWithdrawn() || l.isStaticAddress(record.Key) || isAdvertising:
-	case l.unattachedAt != 0 && l.hasSeenAllClaims && now.Sub(l.unattachedAt) >= max(s.device.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && l.rack.members[0].remote == s.topology.self:
+	case record.IsWithdrawn() || l.IsStaticAddress(record.Key) || isAdvertising:
+	case w.unattachedAt != 0 && w.hasSeenAllClaims && now.Sub(w.unattachedAt) >= max(s.device.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && w.rack.GetFirstMember() == s.paths.GetSelf():
 		s.withdraw(now, l, tenant, record)
 	case (current == nil || current.purpose == purposeAdvertise) && s.shouldProbe(l, record.VNI):
 		s.startAging(now, l, tenant, record.Key)
@@ -130,8 +152,8 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 }
 
 // startAging probes the VM with key, if the table has it in the rack of l.
-func (s *Switch) startAging(now fabric.Instant, l *link, tenant *segment, key fabric.Key) {
-	if record, _ := tenant.Get(key.MAC); record.Location() == l.Rack && !l.isStaticAddress(key) {
+func (s *Switch) startAging(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key) {
+	if record, _ := tenant.Get(key.MAC); record.Location() == l.Rack && !l.IsStaticAddress(key) {
 		if t := s.startTask(l, tenant, key, purposeAge, record.IP); t != nil {
 			s.schedule(t, now)
 		}
@@ -148,30 +170,29 @@ func (s *Switch) recheckTimeout(now fabric.Instant, abandoned *task) {
 // updateSeenClaims tracks whether a reflector that is away may have the only copy of a claim of the rack:
 // one from before this switch started, or of a switch that lost its reflectors before they returned it.
 // So may that switch, after the reflectors have lost their tables. Its number would bring back a withdrawn address.
-func (s *Switch) updateSeenClaims(now fabric.Instant, l *link) {
-	if s.device.HasTable && (!s.device.IsServing || slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable })) {
-		l.probePath.memberUnheardAt = now
+func (s *Switch) updateSeenClaims(now fabric.Instant, w *rackWatch) {
+	if s.device.HasTable && (!s.device.IsServing || w.rack.HasUnreachableMember()) {
+		w.memberUnheardAt = now
 	}
-	isMemberUnheard := l.probePath.memberUnheardAt != 0 && now.Sub(l.probePath.memberUnheardAt) < meshMergeTime
+	isMemberUnheard := w.memberUnheardAt != 0 && now.Sub(w.memberUnheardAt) < meshMergeTime
 	if isMemberUnheard && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.isActive && f.status.HasLostHistory }) {
-		l.hasSeenAllClaims = false
+		w.hasSeenAllClaims = false
 	} else if since := s.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= meshMergeTime {
-		l.hasSeenAllClaims = s.device.HasTable
+		w.hasSeenAllClaims = s.device.HasTable
 	} else if since == now && isMemberUnheard {
-		l.hasSeenAllClaims = false
+		w.hasSeenAllClaims = false
 	}
 }
 
 // reportAbandonedClaim follows the end of a lease with a route of l unacknowledged. One reflector may have its number,
 // although no session has failed. The rack's switches learn that from an attachment that repeats the link's state.
-func (s *Switch) reportAbandonedClaim(now fabric.Instant, l *link) {
-	if l.probePath.memberUnheardAt = now; l.isAnnounced && !l.isUnsent {
-		s.setLinkState(now, l, l.attachment.State)
-	}
+func (s *Switch) reportAbandonedClaim(now fabric.Instant, l *links.Link) {
+	s.getWatch(l.Rack).memberUnheardAt = now
+	s.links.RepeatAttachment(now, l)
 }
 
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.
-func (s *Switch) withdraw(now fabric.Instant, l *link, tenant *segment, record *fabric.Address) {
+func (s *Switch) withdraw(now fabric.Instant, l *links.Link, tenant *segment, record *fabric.Address) {
 	tombstone := *record
 	tombstone.Withdraw(s.device.Clock.Read(now), true)
 	s.device.Counters.Expired++

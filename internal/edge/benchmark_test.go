@@ -16,6 +16,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/node/nodetest"
@@ -53,7 +54,7 @@ func (source *trafficSource) HandleDatagram(now fabric.Instant, _ node.Channel, 
 	case p.Kind == packet.KindUnicast && p.EchoToken != 0:
 		members, flow := listBenchmarkMembers(p.Rack), packet.HashFlow(p.Frame)
 		nextHop := slices.MaxFunc(members[:], func(a, b fabric.RouterID) int {
-			return cmp.Compare(computeFlowWeight(flow, a), computeFlowWeight(flow, b))
+			return cmp.Compare(paths.ComputeFlowWeight(flow, a), paths.ComputeFlowWeight(flow, b))
 		})
 		source.sendReply(&packet.Packet{Kind: packet.KindEchoReply, Sender: nextHop, EchoToken: p.EchoToken})
 	case p.Kind == packet.KindEchoRequest && now.Sub(source.answeredAllAt) > 20*time.Millisecond:
@@ -119,12 +120,15 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 	}
 	settings.ApplyDefaults()
 	s := New(settings, node.Environment{Network: network, Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler), Now: now})
+	var heard []fabric.RouterID
 	for rack := range fabric.RackID(benchmarkRacks) {
 		for _, id := range listBenchmarkMembers(rack + 2) {
-			s.topology.getOrCreateRemote(id).isReachable = true
-			s.applyAttachment(now, &fabric.Attachment{Rack: rack + 2, Switch: id, Sequence: 1, Endpoint: peer, State: fabric.LinkUp})
+			heard = append(heard, id)
+			s.paths.ApplyAttachment(now, &fabric.Attachment{Rack: rack + 2, Switch: id, Sequence: 1, Endpoint: peer, State: fabric.LinkUp})
 		}
 	}
+	slices.Sort(heard)
+	s.paths.SetView(now, slices.Compact(heard), true)
 	for index := range benchmarkAddresses {
 		key := fabric.Key{VNI: fabric.VNI(1 + index%benchmarkSegments), MAC: fabric.MAC(0x020000000000 + index)}
 		tenant := s.join(now, key.VNI)
@@ -132,10 +136,14 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 		tenant.Merge(&fabric.Address{Key: fabric.Key{VNI: key.VNI, MAC: benchmarkSource}, Sequence: 1, Rack: 1})
 	}
 	s.device.HasTable = true
-	l := s.links[0]
-	l.bfd.SetAdminDown(false)
-	l.delay = delayMonitor{isUsable: true, isFast: true}
-	s.applyTransition(now, l, l.bfd.Receive(now, &bfd.Packet{State: bfd.Init, DetectMultiplier: bfd.DetectMultiplier}))
+	// The link comes up, and its delay is measured. No reflector serves the switch, which does not change the link's state.
+	l := s.links.List()[0]
+	s.device.Network = discardNetwork{}
+	s.links.Signal(now, bfd.Allowance{})
+	s.links.ReceiveBFD(now, l, &bfd.Packet{State: bfd.Init, DetectMultiplier: bfd.DetectMultiplier})
+	s.links.Signal(now, bfd.Allowance{})
+	s.links.ReceiveControl(now, l, &packet.Packet{Kind: packet.KindPathReply, RequestedAt: now})
+	s.device.Network = network
 	return s
 }
 

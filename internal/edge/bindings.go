@@ -14,7 +14,7 @@ func (s *Switch) applyBinding(now fabric.Instant, tenant *segment, record *fabri
 		return
 	}
 	owner, _ := tenant.Get(record.MAC)
-	if l := s.findLink(owner.Location()); l != nil && record.IsWithdrawn() && record.Rack != l.Rack {
+	if l := s.links.Find(owner.Location()); l != nil && record.IsWithdrawn() && record.Rack != l.Rack {
 		s.confirmBinding(now, l, tenant, record.MAC, record.IP)
 	}
 	if indexed, _ := tenant.findOwner(record.IP.ToIPv4()); formerMAC == 0 {
@@ -27,7 +27,7 @@ func (s *Switch) applyBinding(now fabric.Instant, tenant *segment, record *fabri
 		s.announceOwner(tenant, record, record.Rack)
 	}
 	former, _ := tenant.Get(formerMAC)
-	if l := s.findLink(former.Location()); l != nil {
+	if l := s.links.Find(former.Location()); l != nil {
 		s.reclaimBinding(now, l, tenant, formerMAC, record.IP)
 	}
 }

@@ -220,7 +220,7 @@ func TestStaticSegmentIsAdvertisedUntilItIsRemoved(t *testing.T) {
 		segments []config.VNIRange
 		expected fabric.RackID
 	}{{[]config.VNIRange{{First: testVNI, Last: testVNI}}, localRack}, {nil, fabric.NoRack}} {
-		f.edge.links[0].StaticSegments, f.reflector.Addresses = step.segments, nil
+		f.edge.links.List()[0].StaticSegments, f.reflector.Addresses = step.segments, nil
 		f.RunFor(3 * f.edge.device.Config.AddressTimeout)
 		sent := slices.DeleteFunc(f.reflector.Addresses, func(record fabric.Address) bool { return record.MAC != rackMAC })
 		if len(sent) != 1 || sent[0].Location() != step.expected {

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -19,8 +20,6 @@ type floodScratch struct {
 	queue  []flood
 	// seenRacks has one bit per rack ID, and is all zero between uses.
 	seenRacks []uint64
-	// nextLeaseRequestAt is when the flood leases of all links are next requested.
-	nextLeaseRequestAt fabric.Instant
 }
 
 const (
@@ -35,7 +34,7 @@ type flood struct {
 }
 
 type broadcastCopy struct {
-	to        *remote
+	to        *paths.Remote
 	racks     [packet.MaxBroadcastRacks]fabric.RackID
 	rackCount int
 	isForced  bool
@@ -45,9 +44,9 @@ type broadcastCopy struct {
 func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packet) {
 	s.device.Counters.Flooded++
 	for _, rack := range s.listHostingRacks(tenant) {
-		if rack.isThirdParty() {
+		if rack.IsThirdParty() {
 			s.floodToThirdParty(tenant, rack, p)
-		} else if rack.id != p.SourceRack {
+		} else if rack.ID != p.SourceRack {
 			s.routeBroadcast(now, p, rack, now)
 		}
 	}
@@ -56,15 +55,15 @@ func (s *Switch) floodFrame(now fabric.Instant, tenant *segment, p *packet.Packe
 
 // receiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
 // the rack on to its own choice, unless the copy has been redirected or its own view is not current.
-func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.Packet) {
+func (s *Switch) receiveBroadcast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
 	s.device.Observer.ObserveFrame(now, p.Frame)
 	for _, id := range p.Racks {
-		s.reportBadLink(now, sender, id)
-		rack := s.topology.racks.Get(id)
+		s.paths.ReportBadLink(now, sender, id)
+		rack := s.paths.FindRack(id)
 		switch {
-		case rack == nil || id == p.SourceRack || rack.isThirdParty():
-		case p.IsForced && rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
-			s.nameRack(now, p, rack, s.steerFrame(now, rack, p, s.topology.self), false)
+		case rack == nil || id == p.SourceRack || rack.IsThirdParty():
+		case p.IsForced && rack.Link.IsGood() || p.IsRedirected && s.links.GetQuality(now, rack.Link) != packet.LinkUnusable:
+			s.nameRack(now, p, rack, s.paths.SteerFrame(now, rack, p, s.paths.GetSelf()), false)
 		case p.IsRedirected:
 			s.device.Counters.BroadcastsLost++
 		default:
@@ -75,54 +74,54 @@ func (s *Switch) receiveBroadcast(now fabric.Instant, sender *remote, p *packet.
 }
 
 // routeBroadcast names rack for its designated forwarder, or if that is in doubt, for the best path.
-func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, arrivedAt fabric.Instant) {
-	if !s.device.IsServing && rack.link.isGood() {
+func (s *Switch) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *paths.Rack, arrivedAt fabric.Instant) {
+	if !s.device.IsServing && rack.Link.IsGood() {
 		// The election may be out of date, and a forwarder cannot pass the rack back to its ingress.
-		s.nameRack(now, p, rack, s.steerFrame(now, rack, p, s.topology.self), true)
+		s.nameRack(now, p, rack, s.paths.SteerFrame(now, rack, p, s.paths.GetSelf()), true)
 		return
 	}
 	excluded := p.Ingress
 	if excluded == s.device.Config.RouterID {
 		excluded = 0
 	}
-	elected := rack.elect(p.VNI, excluded)
-	selected := s.selectPath(now, rack, p, elected, arrivedAt != now)
-	if selected.via != elected {
-		s.retestTunnels(now, rack, p, selected.via == nil, broadcastEchoIntervals*s.device.Config.BFDInterval)
+	elected := rack.Elect(p.VNI, excluded)
+	selected := s.paths.SelectPath(now, rack, p, elected, arrivedAt != now)
+	if selected.Via != elected {
+		s.paths.RetestTunnels(now, rack, p, selected.Via == nil, paths.BroadcastEchoIntervals*s.device.Config.BFDInterval)
 	}
 	switch {
-	case selected.via != nil:
-	case s.paths.searches[rack.id] != nil:
+	case selected.Via != nil:
+	case s.paths.IsSearching(rack):
 		if s.holdPacket(now, p, rack, arrivedAt) {
 			return
 		}
-	case elected != nil && elected != s.topology.self && !elected.tunnel.isFailed:
+	case elected != nil && elected != s.paths.GetSelf() && !elected.HasFailed():
 		// The budget of requests is spent.
-		selected.via = elected
+		selected.Via = elected
 	}
-	if selected.isRelay {
+	if selected.IsRelay {
 		s.device.Counters.Detours++
-	} else if selected.via != nil {
-		selected.via = s.steerFrame(now, rack, p, selected.via)
+	} else if selected.Via != nil {
+		selected.Via = s.paths.SteerFrame(now, rack, p, selected.Via)
 	}
-	s.nameRack(now, p, rack, selected.via, selected.via != elected && !selected.isRelay)
+	s.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay)
 }
 
 // nameRack makes forwarder the one switch that may deliver p into rack.
-func (s *Switch) nameRack(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, forwarder *remote, isForced bool) {
+func (s *Switch) nameRack(now fabric.Instant, p *packet.Packet, rack *paths.Rack, forwarder *paths.Remote, isForced bool) {
 	switch forwarder {
 	case nil:
 		s.device.Counters.BroadcastsLost++
-	case s.topology.self:
-		s.forwardToRack(now, rack.link, p)
+	case s.paths.GetSelf():
+		s.links.ForwardToRack(now, rack.Link, p)
 	default:
 		copies := s.flood.copies
-		if index := forwarder.copyIndex - 1; index < 0 || copies[index].rackCount == packet.MaxBroadcastRacks || copies[index].isForced != isForced {
+		if index := forwarder.CopyIndex - 1; index < 0 || copies[index].rackCount == packet.MaxBroadcastRacks || copies[index].isForced != isForced {
 			copies = append(copies, broadcastCopy{to: forwarder, isForced: isForced})
-			s.flood.copies, forwarder.copyIndex = copies, int32(len(copies))
+			s.flood.copies, forwarder.CopyIndex = copies, int32(len(copies))
 		}
-		current := &copies[forwarder.copyIndex-1]
-		current.racks[current.rackCount] = rack.id
+		current := &copies[forwarder.CopyIndex-1]
+		current.racks[current.rackCount] = rack.ID
 		current.rackCount++
 	}
 }
@@ -132,7 +131,7 @@ func (s *Switch) nameRack(now fabric.Instant, p *packet.Packet, rack *ethernetSe
 func (s *Switch) sendCopies(now fabric.Instant, p *packet.Packet) {
 	f := &s.flood
 	for index := range f.copies {
-		f.copies[index].to.copyIndex = 0
+		f.copies[index].to.CopyIndex = 0
 	}
 	current := flood{header: packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, Frame: p.Frame}, copies: f.copies}
 	switch {
@@ -154,7 +153,7 @@ func (s *Switch) tunnelCopies(now fabric.Instant, current *flood) {
 	for index := range current.copies[:count] {
 		next := &current.copies[index]
 		current.header.Racks, current.header.IsForced = next.racks[:next.rackCount], next.isForced
-		s.tunnelFrame(now, next.to, &current.header)
+		s.paths.TunnelFrame(now, next.to, &current.header)
 	}
 	current.copies = current.copies[count:]
 }
@@ -171,22 +170,22 @@ func (s *Switch) continueFloods(now fabric.Instant) fabric.Instant {
 }
 
 // listHostingRacks returns each rack that has a live address in tenant, once.
-func (s *Switch) listHostingRacks(tenant *segment) []*ethernetSegment {
+func (s *Switch) listHostingRacks(tenant *segment) []*paths.Rack {
 	if tenant.hostingRacks != nil {
 		return tenant.hostingRacks
 	}
-	seen, racks := s.flood.seenRacks, []*ethernetSegment{}
+	seen, racks := s.flood.seenRacks, []*paths.Rack{}
 	tenant.VisitLive(func(_ fabric.MAC, id fabric.RackID) {
 		if word := int(id / 64); word >= len(seen) {
 			seen = append(seen, make([]uint64, word+1-len(seen))...)
 		}
 		if seen[id/64]>>(id%64)&1 == 0 {
 			seen[id/64] |= 1 << (id % 64)
-			racks = append(racks, s.topology.getOrCreateRack(id))
+			racks = append(racks, s.paths.GetOrCreateRack(id))
 		}
 	})
 	for _, rack := range racks {
-		seen[rack.id/64] = 0
+		seen[rack.ID/64] = 0
 	}
 	s.flood.seenRacks, tenant.hostingRacks = seen, racks
 	return racks

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -48,4 +49,16 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 	}
 	f.farthestRoundTrip = reply.FarthestRoundTrip
 	s.updateDefaultRoundTrip()
+}
+
+// updateDefaultRoundTrip estimates the round trip to the most distant site, which may have none of this
+// switch's reflectors. It takes their lowest report, because one that started on a slow path overestimates.
+func (s *Switch) updateDefaultRoundTrip() {
+	var measured, reported time.Duration
+	for _, f := range s.feeds {
+		if measured = max(measured, f.roundTrip); f.farthestRoundTrip > 0 {
+			reported = min(cmp.Or(reported, f.farthestRoundTrip), f.farthestRoundTrip)
+		}
+	}
+	s.device.DefaultRoundTrip = max(measured, min(reported, paths.MaxEchoAge))
 }

@@ -29,7 +29,7 @@ func TestAttachmentFromBeforeFabricTimeWentBackIsReplaced(t *testing.T) {
 	f.RunFor(3 * time.Second)
 	record.Sequence, record.State = fabric.Sequence(f.GetFabricTime()), fabric.LinkUp
 	f.send(&wire.Attachments{Records: []fabric.Attachment{record}})
-	if !f.edge.topology.racks.Get(remoteRack).members[0].isNextHop {
+	if !f.edge.GetEthernetSegments(remoteRack)[0].Members[0].IsNextHop {
 		t.Error("the attachment is not a next hop, expected the record of the present fabric time to apply")
 	}
 }
@@ -39,11 +39,10 @@ func TestFirstEchoWaitsForTheMostDistantSite(t *testing.T) {
 	for farthest, expectedFailureCount := range map[time.Duration]uint64{0: 1, waitTime: 0} {
 		f := newConvergedFixture(t)
 		f.edge.feeds[0].HandleMessage(f.Now, &wire.ClockReply{SentAt: f.Now, Time: f.GetFabricTime(), IsEstablished: true, FarthestRoundTrip: farthest})
-		distant := f.edge.topology.racks.Get(remoteRack).members[0].remote
-		distant.tunnel = tunnel{}
-		f.edge.requestEcho(f.Now, distant, 0)
+		f.edge.receiveAttachments(f.Now, []fabric.Attachment{{Rack: otherRack, Switch: stranger.RouterID, Sequence: 1, Endpoint: stranger.Address, State: fabric.LinkUp}})
+		f.edge.paths.RequestEcho(f.Now, f.edge.paths.FindRemote(stranger.RouterID), 0)
 		for startedAt := f.Now; f.Now.Sub(startedAt) <= waitTime; f.Now = f.Now.Add(time.Millisecond) {
-			f.edge.watchTunnel(f.Now, bfd.Allowance{}, distant)
+			f.edge.paths.AdvanceEchoes(f.Now, bfd.Allowance{})
 		}
 		if actual := f.edge.device.Counters.TunnelFailures; actual != expectedFailureCount {
 			t.Errorf("with a reported round trip of %v, %d tunnels failed within %v, expected %d", farthest, actual, waitTime, expectedFailureCount)

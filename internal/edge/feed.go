@@ -166,7 +166,7 @@ func (f *feed) HandleEstablished(now fabric.Instant) {
 	f.connection.Lease.SetEpoch(s.leaseEpoch)
 	f.dialer.RecordOutcome(false)
 	s.device.Counters.Resyncs++
-	f.racks = s.listConfirmedRacks()
+	f.racks = s.links.ListConfirmedRacks()
 	s.requestAttachments(f)
 	s.sendHello(f)
 	f.replica.OpenSession(now, f.connection)
@@ -177,7 +177,7 @@ func (s *Switch) sendHello(f *feed) {
 }
 
 func (s *Switch) requestAttachments(f *feed) {
-	f.connection.Send(&wire.AttachmentRequest{Digests: s.topology.digest})
+	f.connection.Send(&wire.AttachmentRequest{Digests: s.paths.GetDigests()})
 }
 
 // HandleMessage implements session.Handler.
@@ -231,14 +231,7 @@ func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status)
 }
 
 func (s *Switch) sendAttachments(f *feed) {
-	var attachments wire.Attachments
-	for _, l := range s.links {
-		if l.isAnnounced {
-			attachments.Records = append(attachments.Records, l.attachment)
-			l.damping.sentState = max(l.damping.sentState, l.attachment.State)
-		}
-	}
-	f.connection.Send(&attachments)
+	f.connection.Send(&wire.Attachments{Records: s.links.ListAnnounced()})
 }
 
 // flushFeed sends the queued output.
@@ -251,4 +244,34 @@ func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
 	}
 	f.lazyAt, f.standbyTasks = now.Add(s.device.Parameters.LazyInterval), nil
 	f.replica.Flush()
+}
+
+// advertiseAttachments sends records of the switch's own links to every reflector.
+func (s *Switch) advertiseAttachments(records []fabric.Attachment) {
+	for _, f := range s.feeds {
+		if len(records) > 0 && f.hasStatus {
+			f.connection.Send(&wire.Attachments{Records: records})
+		}
+	}
+}
+
+// uploadThirdPartyAttachments restores what no disk holds and, once a VTEP has left the gateway's
+// configuration, no reflector writes again. Only these records show that its addresses must be withdrawn.
+func (s *Switch) uploadThirdPartyAttachments(f *feed) {
+	if records := s.paths.ListThirdPartyAttachments(); len(records) > 0 {
+		f.connection.Send(&wire.Attachments{Records: records})
+	}
+}
+
+func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachment) {
+	for index := range records {
+		record := &records[index]
+		if record.Switch != s.device.Config.RouterID {
+			s.paths.ApplyAttachment(now, record)
+		} else if l := s.links.Find(record.Rack); l == nil {
+			s.advertiseRemoval(now, *record)
+		} else {
+			s.links.SupersedeAttachment(now, l, record)
+		}
+	}
 }

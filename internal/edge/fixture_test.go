@@ -39,6 +39,9 @@ type fixture struct {
 	edge      *Switch
 	reflector *peeringtest.Peer
 	rackBFD   bfd.Session
+	// control and epoch are from the last BFD packet and the last token that the rack has received.
+	control bfd.Packet
+	epoch   uint32
 	// isRackSilent drops the rack's acknowledgements, but not its BFD packets.
 	isRackSilent bool
 	// output holds the tenant frames and verdicts that the switch has sent.
@@ -144,10 +147,11 @@ func (f *fixture) answerDatagrams() {
 		var sent packet.Packet
 		switch {
 		case datagram.To == rackHost.Address && bfd.Decode(datagram.Payload, &control) == nil:
+			f.control = control
 			f.rackBFD.Receive(f.Now, &control)
 		case packet.Decode(datagram.Payload, &sent) != nil:
 		case sent.Kind == packet.KindPathRequest && datagram.To == rackHost.Address:
-			sent.Kind = packet.KindPathReply
+			sent.Kind, f.epoch = packet.KindPathReply, sent.Presence.Epoch
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind == packet.KindFloodLease:
 			if f.rackBFD.GetRemoteDiagnostic() == bfd.NoDiagnostic {

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
@@ -60,10 +62,10 @@ func (f *flow) isCurrent(key flowKey) bool {
 	return f != nil && f.highMACs == high && f.lowMACs == low && f.tenant.VNI() == key.vni && f.tenant.GetDigest() == f.digest
 }
 
-// route is a destination rack, which may be nil, and the last result of selectNextHop for it.
+// route is a destination rack, which may be nil, and the last result of SelectNextHop for it.
 type route struct {
-	rack    *ethernetSegment
-	nextHop *remote
+	rack    *paths.Rack
+	nextHop *paths.Remote
 	// flowHash and version are the frame's hash and rack.version that nextHop was selected for.
 	flowHash, version uint32
 }
@@ -144,7 +146,7 @@ func (c *flowCache) selectSlot(hash keyHash) int {
 
 // findIngressFlow returns the current flow of a frame from l, or nil. It also returns nil if
 // the source may have a task, which the frame would affect.
-func (s *Switch) findIngressFlow(l *link, key flowKey) *flow {
+func (s *Switch) findIngressFlow(l *links.Link, key flowKey) *flow {
 	cached := s.flows.findSlot(key.computeHash())
 	if !cached.isCurrent(key) || cached.sourceRack != l.Rack || *s.learner.getFilterSlot(fabric.Key{VNI: key.vni, MAC: key.source}) > 0 && s.addresses.segments.Get(key.vni).taskCount > 0 {
 		return nil
@@ -155,7 +157,7 @@ func (s *Switch) findIngressFlow(l *link, key flowKey) *flow {
 // addFlow caches the flow of key. It returns nil unless the table has the destination in a known rack.
 func (s *Switch) addFlow(now fabric.Instant, tenant *segment, key flowKey) *flow {
 	location, sequence := tenant.GetLocation(key.destination)
-	rack := s.topology.racks.Get(location)
+	rack := s.paths.FindRack(location)
 	if location == fabric.NoRack || rack == nil {
 		return nil
 	}
@@ -170,14 +172,14 @@ func (s *Switch) addFlow(now fabric.Instant, tenant *segment, key flowKey) *flow
 }
 
 func (s *Switch) forwardFlow(now fabric.Instant, cached *flow, p *packet.Packet) {
-	p.Kind, p.Rack, p.Sequence = packet.KindUnicast, cached.route.rack.id, cached.sequence
+	p.Kind, p.Rack, p.Sequence = packet.KindUnicast, cached.route.rack.ID, cached.sequence
 	s.forwardOnRoute(now, p, &cached.route, now)
 }
 
-// getNextHop is selectNextHop for the rack of r. Every p that uses r has the same Ingress.
-func (s *Switch) getNextHop(r *route, p *packet.Packet) *remote {
-	if hash := packet.HashFlow(p.Frame); r.nextHop == nil || r.flowHash != uint32(hash) || r.version != r.rack.version {
-		r.nextHop, r.flowHash, r.version = s.selectNextHop(r.rack, p.Ingress, hash), uint32(hash), r.rack.version
+// getNextHop is SelectNextHop for the rack of r. Every p that uses r has the same Ingress.
+func (s *Switch) getNextHop(r *route, p *packet.Packet) *paths.Remote {
+	if hash := packet.HashFlow(p.Frame); r.nextHop == nil || r.flowHash != uint32(hash) || r.version != r.rack.Version {
+		r.nextHop, r.flowHash, r.version = s.paths.SelectNextHop(r.rack, p.Ingress, hash), uint32(hash), r.rack.Version
 	}
 	return r.nextHop
 }

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -136,7 +137,7 @@ func TestRoutesResolveInAnyOrder(t *testing.T) {
 	f.injectDatagram(node.DataChannel, rackHost.Address, outbound)
 	info, isKnown := f.edge.GetAddress(remoteAddress.Key)
 	// The frame is held during the search for a relay.
-	f.RunFor(maxHoldTime + settleTime)
+	f.RunFor(paths.MaxHoldTime + settleTime)
 	if drops := f.edge.GetStatus(f.Now).Drops; !isKnown || len(info.Members) > 0 || len(f.output) > 0 || drops[node.DropNoNextHop.String()] != 1 {
 		t.Errorf("without the attachment: entry %+v, sent %v, drops %v", info, f.output, drops)
 	}

@@ -2,8 +2,8 @@ package edge
 
 import (
 	"slices"
-	"time"
 
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -11,7 +11,6 @@ import (
 
 const (
 	maxHeldPackets = 1024
-	maxHoldTime    = 500 * time.Millisecond
 	// heldRetryIntervals spaces the attempts that no new path has caused.
 	heldRetryIntervals = 2
 )
@@ -20,9 +19,9 @@ const (
 // round trip, so neither is a reason to drop a packet at once.
 type holdQueue struct {
 	packets []heldPacket
-	// hasNews means that some rack has gained a path, or some join has ended, since triedAt.
-	hasNews bool
-	triedAt fabric.Instant
+	// hasJoinEnded means that the table of some tenant segment has arrived since triedAt.
+	hasJoinEnded bool
+	triedAt      fabric.Instant
 }
 
 // heldPacket is a unicast, or a broadcast for the one rack packet.Rack. A unicast without a rack waits for a join.
@@ -32,10 +31,9 @@ type heldPacket struct {
 }
 
 // holdPacket queues a copy of p for rack, and reports whether it did. It refuses if the rack has been
-// without a path for maxHoldTime, so that its packets cannot fill the queue.
-func (s *Switch) holdPacket(now fabric.Instant, p *packet.Packet, rack *ethernetSegment, arrivedAt fabric.Instant) bool {
-	search := s.paths.searches[rack.id]
-	return (search == nil || !search.hasFailed(now)) && s.enqueueHeld(now, p, rack.id, arrivedAt, maxHeldPackets)
+// without a path for MaxHoldTime, so that its packets cannot fill the queue.
+func (s *Switch) holdPacket(now fabric.Instant, p *packet.Packet, rack *paths.Rack, arrivedAt fabric.Instant) bool {
+	return !s.paths.HasSearchFailed(now, rack) && s.enqueueHeld(now, p, rack.ID, arrivedAt, maxHeldPackets)
 }
 
 // holdForJoin queues a copy of p while the table of tenant is on its way, and reports whether it did. A VM that
@@ -45,7 +43,7 @@ func (s *Switch) holdForJoin(now fabric.Instant, tenant *segment, p *packet.Pack
 }
 
 func (s *Switch) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant, limit int) bool {
-	if len(s.held.packets) >= limit || now.Sub(arrivedAt) >= maxHoldTime {
+	if len(s.held.packets) >= limit || now.Sub(arrivedAt) >= paths.MaxHoldTime {
 		return false
 	}
 	frame := p.Frame
@@ -62,7 +60,7 @@ func (s *Switch) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.R
 // releaseHeld forwards each held packet again, which holds it again if it still has no path.
 func (s *Switch) releaseHeld(now fabric.Instant) {
 	queue := &s.held
-	if !queue.hasNews && now.Sub(queue.triedAt) < heldRetryIntervals*s.device.Config.BFDInterval {
+	if !s.paths.TakeNewPath() && !queue.hasJoinEnded && now.Sub(queue.triedAt) < heldRetryIntervals*s.device.Config.BFDInterval {
 		return
 	}
 	packets := queue.packets
@@ -75,7 +73,7 @@ func (s *Switch) releaseHeld(now fabric.Instant) {
 			s.updateDestination(p)
 			s.forwardUnicast(now, p, heldAt)
 		default:
-			s.routeBroadcast(now, p, s.topology.racks.Get(p.Rack), heldAt)
+			s.routeBroadcast(now, p, s.paths.FindRack(p.Rack), heldAt)
 			s.sendCopies(now, p)
 		}
 	}

@@ -34,7 +34,7 @@ type Status struct {
 // GetStatus returns the summary. Its cost does not depend on the size of the table.
 func (s *Switch) GetStatus(now fabric.Instant) Status {
 	status := Status{
-		RouterID: s.device.Config.RouterID, IsServing: s.device.IsServing, IsDrained: s.isDrained, IsIsolated: s.survey.isIsolated(),
+		RouterID: s.device.Config.RouterID, IsServing: s.device.IsServing, IsDrained: s.links.IsDrained(), IsIsolated: s.paths.GetReach().IsIsolated(),
 		FabricTime: s.device.Clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
 		TaskCount: len(s.learner.tasks), Counters: s.device.Counters, Drops: map[string]uint64{},
 		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
@@ -65,42 +65,23 @@ func (s *Switch) listReasons() (reasons node.Reasons) {
 		reasons.AddIf(isCatchingUp && !f.hasStatus && !f.replica.IsSkipped(), node.Reason{Kind: node.ReasonSourceAwaited, Peer: f.RouterID})
 	}
 	reasons.AddIf(!s.device.IsServing && !isCatchingUp, node.Reason{Kind: node.ReasonNoReflector})
-	reasons.AddIf(s.isDrained, node.Reason{Kind: node.ReasonDrained})
+	reasons.AddIf(s.links.IsDrained(), node.Reason{Kind: node.ReasonDrained})
 	// Other switches do not know one without links, so they never answer its survey.
-	reasons.AddIf(s.survey.isMinority() && len(s.links) > 0, node.Reason{Kind: node.ReasonIsolated})
+	reasons.AddIf(s.paths.GetReach().IsMinority() && len(s.links.List()) > 0, node.Reason{Kind: node.ReasonIsolated})
 	for _, f := range s.feeds {
 		reasons.AddSession(f.RouterID, f.describeState())
 	}
-	for _, l := range s.links {
-		kind := s.getLinkReason(l)
+	for _, l := range s.links.List() {
+		kind := s.links.GetReason(l)
 		reasons.AddIf(kind != "", node.Reason{Kind: kind, Rack: l.Rack})
 	}
-	for _, held := range s.topology.returns {
-		reasons = append(reasons, node.Reason{Kind: node.ReasonSwitchReturning, Peer: held.remote.id})
-	}
+	reasons = s.paths.AppendReturnReasons(reasons)
 	routeCount := len(s.advertiser.open)
 	for _, sent := range s.advertiser.batches {
 		routeCount += len(sent.tasks)
 	}
 	reasons.AddIf(len(s.advertiser.open)+len(s.advertiser.batches) > 0, node.Reason{Kind: node.ReasonRoutesUnacknowledged, Count: routeCount})
 	return reasons
-}
-
-// getLinkReason is empty if l is advertised as up, or is standby only because the whole switch is.
-func (s *Switch) getLinkReason(l *link) node.ReasonKind {
-	switch state := l.attachment.State; {
-	case state == fabric.LinkDown:
-		return node.ReasonLinkDown
-	case l.isDrained:
-		return node.ReasonLinkDrained
-	case l.delay.isLate:
-		return node.ReasonLinkSlow
-	case l.isUnsent:
-		return node.ReasonLinkDamped
-	case state == fabric.LinkStandby && !s.isStandby():
-		return node.ReasonLinkStandby
-	}
-	return ""
 }
 
 func (f *feed) describeState() string {
@@ -129,41 +110,12 @@ func (s *Switch) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
 	return peers
 }
 
-func (rack *ethernetSegment) describeMembers() (members []node.MemberInfo) {
-	for _, m := range rack.members {
-		members = append(members, node.MemberInfo{
-			Switch: m.remote.id, State: m.state.String(), Sequence: m.sequence, IsReachable: m.remote.isReachable, IsNextHop: m.isNextHop,
-			IsThirdParty: m.remote.endpoint.IsThirdParty(),
-		})
-	}
-	return members
-}
-
-// GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
-func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) (racks []node.EthernetSegmentInfo) {
-	for _, id := range node.SelectRacks(s.topology.racks.ListKeys(), selected) {
-		rack := s.topology.racks.Get(id)
-		if len(rack.members) == 0 {
-			continue
-		}
-		racks = append(racks, node.EthernetSegmentInfo{
-			Rack: id, ESI: rack.formatESI(), IsLocal: rack.link != nil, Members: rack.describeMembers(), Settings: s.describeSettings(rack.link),
-		})
-	}
-	return racks
-}
-
 // GetAddress returns the record of key, which may be a tombstone.
 func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
 	if tenant := s.addresses.segments.Get(key.VNI); tenant != nil {
 		info.Address, isKnown = tenant.Get(key.MAC)
 	}
-	if rack := s.topology.racks.Get(info.Rack); rack != nil {
-		info.ESI, info.Members = rack.formatESI(), rack.describeMembers()
-		if forwarder := rack.elect(key.VNI, 0); forwarder != nil && !rack.isThirdParty() {
-			info.DesignatedForwarder = forwarder.id
-		}
-	}
+	s.paths.DescribeLocation(key.VNI, &info)
 	return info, isKnown
 }
 
@@ -181,13 +133,20 @@ func (s *Switch) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.Ra
 	}
 }
 
+// GetEthernetSegments describes the racks in selected, or else every rack, in ascending order.
+func (s *Switch) GetEthernetSegments(selected ...fabric.RackID) []node.EthernetSegmentInfo {
+	return s.paths.DescribeRacks(selected...)
+}
+
+// ExplainElection returns the designated forwarder of vni on rack, with the inputs of its election.
+func (s *Switch) ExplainElection(rack fabric.RackID, vni fabric.VNI) node.Election {
+	return s.paths.ExplainElection(rack, vni)
+}
+
+// ListLastLinks returns the racks whose link to this switch works, and that have no other that is up.
+func (s *Switch) ListLastLinks() []fabric.RackID { return s.paths.ListLastLinks() }
+
 // VisitNextHops implements node.TableReader.
 func (s *Switch) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) {
-	for _, id := range s.topology.racks.ListKeys() {
-		for _, m := range s.topology.racks.Get(id).members {
-			if m.isNextHop {
-				visit(id, m.remote.id)
-			}
-		}
-	}
+	s.paths.VisitNextHops(visit)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -51,7 +52,7 @@ func (s *Switch) countConflict(now fabric.Instant, key localKey, rival *fabric.A
 
 // learnSource claims the sender of a frame if the table lacks this stay, or probes it if the frame
 // proves too little. It returns the tenant segment.
-func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *segment {
+func (s *Switch) learnSource(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *segment {
 	tenant := s.join(now, key.VNI)
 	record, _ := tenant.Get(key.MAC)
 	var current *task
@@ -103,7 +104,7 @@ func (s *Switch) learnSource(now fabric.Instant, l *link, key fabric.Key, p *pac
 	case s.startLookup(now, t):
 	case canClaim && shortfall > 0:
 		t.round, t.isAwaitingClock = 0, true
-		s.schedule(t, now.Add(min(shortfall, maxPresenceAge)+datingMargin))
+		s.schedule(t, now.Add(min(shortfall, links.MaxPresenceAge)+datingMargin))
 	default:
 		t.round = 0
 		s.runProbeTask(now, t)
@@ -141,7 +142,7 @@ func (s *Switch) claimAddress(now fabric.Instant, t *task, seen *presence, recor
 
 // confirmStay handles a frame of a VM whose stay is in the table. Its rack gets the verdict on a new stay
 // only after an acknowledgement, so the record, which may be a sibling's, is advertised again.
-func (s *Switch) confirmStay(now fabric.Instant, l *link, tenant *segment, current *task, record *fabric.Address, p *packet.Packet) {
+func (s *Switch) confirmStay(now fabric.Instant, l *links.Link, tenant *segment, current *task, record *fabric.Address, p *packet.Packet) {
 	if current != nil && current.purpose != purposeAdvertise {
 		s.endTask(current)
 	}
@@ -154,7 +155,7 @@ func (s *Switch) confirmStay(now fabric.Instant, l *link, tenant *segment, curre
 	}
 }
 
-func (s *Switch) advertiseStay(now fabric.Instant, l *link, tenant *segment, record *fabric.Address, announcement uint32) {
+func (s *Switch) advertiseStay(now fabric.Instant, l *links.Link, tenant *segment, record *fabric.Address, announcement uint32) {
 	s.device.Observer.ObserveConfirmation(now, record.Key, l.Rack)
 	s.advertise(now, l, tenant, record, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil && t.purpose == purposeAdvertise {
@@ -166,15 +167,15 @@ func (s *Switch) advertiseStay(now fabric.Instant, l *link, tenant *segment, rec
 }
 
 // acceptAnnouncement ends the retries of an unmanaged VM's announcement, unless its number is zero.
-func (s *Switch) acceptAnnouncement(l *link, key fabric.Key, announcement uint32) {
+func (s *Switch) acceptAnnouncement(l *links.Link, key fabric.Key, announcement uint32) {
 	if announcement != 0 {
-		s.queueVerdict(l, packet.Verdict{Key: key, Sequence: fabric.Sequence(announcement), IsAccepted: true})
+		s.links.QueueVerdict(l, packet.Verdict{Key: key, Sequence: fabric.Sequence(announcement), IsAccepted: true})
 	}
 }
 
 // startReclaim probes a VM whose address has left the rack of l.
-func (s *Switch) startReclaim(now fabric.Instant, l *link, tenant *segment, key fabric.Key, ip fabric.IPv4) {
-	if current := s.learner.tasks[localKey{key, l.Rack}]; !l.isWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
+func (s *Switch) startReclaim(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key, ip fabric.IPv4) {
+	if current := s.learner.tasks[localKey{key, l.Rack}]; !l.IsWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
 		// A rack that has lost its links announces its VMs again, and any other task ends in a probe.
 		return
 	}
@@ -193,7 +194,7 @@ func (s *Switch) getReclaimTime(t *task) fabric.Instant {
 // reviewTasks resumes the tasks that have waited for record: for its IP, or for the end of a conflict.
 // It also ends an advertisement that record has replaced.
 func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
-	for _, l := range s.links {
+	for _, l := range s.links.List() {
 		t := s.learner.tasks[localKey{record.Key, l.Rack}]
 		switch {
 		case t == nil:
@@ -213,13 +214,13 @@ func (s *Switch) reviewTasks(now fabric.Instant, record *fabric.Address) {
 	}
 }
 
-func (s *Switch) receiveAnnouncements(now fabric.Instant, l *link, p *packet.Packet) {
-	isCurrent := s.areAnnouncementsCurrent(now, l, &p.Presence)
+func (s *Switch) receiveAnnouncements(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	isCurrent := s.links.AreAnnouncementsCurrent(now, l, &p.Presence)
 	for index := range p.Announcements {
 		switch announcement := &p.Announcements[index]; {
 		case announcement.IsQuery:
 			s.answerQuery(now, l, announcement.Key)
-		case !s.admitSegment(now, l, announcement.VNI):
+		case !s.links.AdmitSegment(now, l, announcement.VNI):
 			s.reportRefusal(l, announcement.Key)
 		case isCurrent && s.device.IsOnline:
 			s.receiveAnnouncement(now, l, announcement)
@@ -231,7 +232,7 @@ func (s *Switch) receiveAnnouncements(now fabric.Instant, l *link, p *packet.Pac
 
 // receiveAnnouncement advertises a managed VM under the number that travels with it. A late
 // announcement is harmless, because that number is below every later location's.
-func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
+func (s *Switch) receiveAnnouncement(now fabric.Instant, l *links.Link, announcement *packet.Announcement) {
 	local := localKey{announcement.Key, l.Rack}
 	s.device.Observer.ObserveConfirmation(now, local.Key, l.Rack)
 	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
@@ -251,7 +252,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 		s.rejectAnnouncement(now, l, current, &claim, &record)
 	case !isKnown && announcement.MayHaveExpired:
 		// This switch may have collected a tombstone of that number which other nodes still hold.
-		s.queueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: claim.Sequence})
+		s.links.QueueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: claim.Sequence})
 	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
 		// This answers the probe. If the rack does await a verdict, it announces again.
 		s.endTask(current)
@@ -265,7 +266,7 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *link, announcement *
 
 // deferAnnouncement probes the VM once there is a reflector. The rack stops announcing at the verdict
 // of any sibling, whose reflectors may be in another component.
-func (s *Switch) deferAnnouncement(now fabric.Instant, l *link, announcement *packet.Announcement) {
+func (s *Switch) deferAnnouncement(now fabric.Instant, l *links.Link, announcement *packet.Announcement) {
 	if announcement.IsDeleted || s.learner.tasks[localKey{announcement.Key, l.Rack}] != nil {
 		return
 	}
@@ -278,7 +279,7 @@ func (s *Switch) deferAnnouncement(now fabric.Instant, l *link, announcement *pa
 }
 
 // rejectAnnouncement tells the rack the winning number, so that it goes above it if it has the VM.
-func (s *Switch) rejectAnnouncement(now fabric.Instant, l *link, current *task, claim, winner *fabric.Address) {
+func (s *Switch) rejectAnnouncement(now fabric.Instant, l *links.Link, current *task, claim, winner *fabric.Address) {
 	local := localKey{claim.Key, l.Rack}
 	if !claim.IsWithdrawn() {
 		if winner.Location() != fabric.NoRack && now < s.learner.conflicts[local].getNextAt() {
@@ -289,5 +290,5 @@ func (s *Switch) rejectAnnouncement(now fabric.Instant, l *link, current *task, 
 			s.endTask(current)
 		}
 	}
-	s.queueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: winner.Sequence})
+	s.links.QueueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: winner.Sequence})
 }

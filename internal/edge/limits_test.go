@@ -87,7 +87,7 @@ func TestRackUsesOnlyPermittedSegments(t *testing.T) {
 		fixture.announceVMs(vni, 1, 2)
 	}
 	fixture.expectState(6, node.DropSegmentDenied, 8)
-	fixture.deliver(fixture.links[0], 12, make([]byte, 60))
+	fixture.links.Deliver(fixture.links.List()[0], 12, make([]byte, 60))
 	fixture.expectState(6, node.DropSegmentDenied, 9)
 	if count := fixture.addresses.segments.Count(); count != 3 {
 		t.Errorf("imported %d tenant segments, expected 3", count)

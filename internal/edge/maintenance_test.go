@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -31,7 +32,7 @@ func TestSwitchWithDampedLinkIsNotSettled(t *testing.T) {
 		if state, isSettled := f.getAdvertisedState(), f.edge.GetStatus(f.Now).IsSettled; state != expected || isSettled != (expected == fabric.LinkUp) {
 			t.Errorf("the link is advertised as %v, expected %v; settled is %t", state, expected, isSettled)
 		}
-		f.RunFor(flapWindow)
+		f.RunFor(links.FlapWindow)
 	}
 }
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -31,10 +32,10 @@ type migrationTable struct {
 	sweepAt fabric.Instant
 }
 
-func (s *Switch) receiveMigration(now fabric.Instant, l *link, p *packet.Packet) {
+func (s *Switch) receiveMigration(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	t := &s.migrations
 	entries := t.byKey[p.Key]
-	if entries == nil && len(t.byKey) >= maxMigrationCount || !s.admitSegment(now, l, p.Key.VNI) {
+	if entries == nil && len(t.byKey) >= maxMigrationCount || !s.links.AdmitSegment(now, l, p.Key.VNI) {
 		return
 	}
 	if p.Target == l.Rack {
@@ -90,8 +91,8 @@ func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) b
 
 // isOnlyPathThroughIngress reports whether p.Rack has no other switch than the ingress, to which p may not return.
 func (s *Switch) isOnlyPathThroughIngress(p *packet.Packet) bool {
-	rack := s.topology.racks.Get(p.Rack)
-	return rack != nil && len(rack.members) == 1 && rack.members[0].id == p.Ingress
+	rack := s.paths.FindRack(p.Rack)
+	return rack != nil && rack.CountMembers() == 1 && rack.GetFirstMember().ID == p.Ingress
 }
 
 // forwardToTarget lets newer records, or a last known path, replace target by any rack but excluded.
@@ -105,12 +106,12 @@ func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target, exclude
 	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target, ExcludedRack: excluded}
 	switch {
 	case id.Switch != s.device.Config.RouterID:
-		if r := s.topology.remotes.Get(id.Switch); r != nil && !r.endpoint.IsThirdParty() {
+		if r := s.paths.FindRemote(id.Switch); r != nil && !r.Endpoint.IsThirdParty() {
 			nack.Sender = s.device.Config.RouterID
-			s.device.SendPacket(node.DataChannel, r.endpoint, &nack)
+			s.device.SendPacket(node.DataChannel, r.Endpoint, &nack)
 		}
 	case id.Rack != fabric.NoRack:
-		if l := s.findLink(id.Rack); l != nil {
+		if l := s.links.Find(id.Rack); l != nil {
 			nack.Rack = l.Rack
 			s.device.SendPacket(node.DataChannel, l.Address, &nack)
 		}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/node"
 )
@@ -22,12 +21,8 @@ func TestOverloadedHostRequestsLongerDetectionWhileUnserved(t *testing.T) {
 			f := newFixture(t)
 			f.edge.device.Stall.Host, f.reflector.IsClosed = test.host, !test.isServed
 			f.RunFor(device.OverloadGrace + time.Second)
-			var sent bfd.Packet
-			if err := bfd.Decode(f.edge.links[0].bfd.AppendPacket(f.Now, nil), &sent); err != nil {
-				t.Fatal(err)
-			}
-			if interval := f.edge.device.Config.BFDInterval; sent.DesiredMinTX > interval != test.isLonger {
-				t.Errorf("DesiredMinTX is %v at an interval of %v, expected longer: %t", sent.DesiredMinTX, interval, test.isLonger)
+			if interval := f.edge.device.Config.BFDInterval; f.control.DesiredMinTX > interval != test.isLonger {
+				t.Errorf("DesiredMinTX is %v at an interval of %v, expected longer: %t", f.control.DesiredMinTX, interval, test.isLonger)
 			}
 		})
 	}

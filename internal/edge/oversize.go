@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
@@ -20,9 +22,9 @@ func (s *Switch) dropOversize(now fabric.Instant, p *packet.Packet) []byte {
 	return s.oversize.ReportOversize(now, s.device.Logger, s.device.Config.UnderlayMTU, p.VNI, p.Frame)
 }
 
-func (s *Switch) rejectLinkFrame(now fabric.Instant, l *link, p *packet.Packet) {
+func (s *Switch) rejectLinkFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	if reply := s.dropOversize(now, p); len(reply) > 0 {
-		s.deliver(l, p.VNI, reply)
+		s.links.Deliver(l, p.VNI, reply)
 	}
 }
 
@@ -32,7 +34,7 @@ func (s *Switch) rejectTunnelFrame(now fabric.Instant, p *packet.Packet) {
 	}
 }
 
-func (s *Switch) rejectVXLANFrame(now fabric.Instant, vtep *remote, p *packet.Packet) {
+func (s *Switch) rejectVXLANFrame(now fabric.Instant, vtep *paths.Remote, p *packet.Packet) {
 	if reply := s.dropOversize(now, p); len(reply) > 0 {
 		s.sendVXLAN(vtep, &packet.Packet{VNI: p.VNI, Frame: reply})
 	}

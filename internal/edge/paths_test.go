@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -46,8 +47,8 @@ func TestOnlyACurrentPathReplyOverridesARecord(t *testing.T) {
 		expectsUnicast bool
 	}{
 		"good": {packet.LinkGood, 0, true}, "slow": {packet.LinkSlow, 0, true}, "flapping": {packet.LinkFlapping, 0, true},
-		"unusable": {packet.LinkUnusable, 0, false}, "expired": {packet.LinkGood, answerLifetime, false},
-		"expired flapping": {packet.LinkFlapping, answerLifetime / 2, false}, "from the future": {packet.LinkGood, -time.Second, false},
+		"unusable": {packet.LinkUnusable, 0, false}, "expired": {packet.LinkGood, paths.AnswerLifetime, false},
+		"expired flapping": {packet.LinkFlapping, paths.AnswerLifetime / 2, false}, "from the future": {packet.LinkGood, -time.Second, false},
 	} {
 		f := newLinkDownFixture(t)
 		f.sendOutboundFrames(1)
@@ -64,10 +65,10 @@ func TestSearchIsBoundedAndEnds(t *testing.T) {
 	if status.HeldCount != maxHeldPackets || status.Counters.PathRequests != 1 || status.Drops[node.DropNoNextHop.String()] != 1 {
 		t.Errorf("after a burst, expected a full queue, one request and one drop: %+v", status)
 	}
-	f.RunFor(maxHoldTime + 2*avoidanceTime)
+	f.RunFor(paths.MaxHoldTime + 2*paths.AvoidanceTime)
 	status = f.edge.GetStatus(f.Now)
-	if status.HeldCount != 0 || status.Drops[node.DropNoNextHop.String()] != maxHeldPackets+1 || len(f.edge.paths.searches) != 0 {
-		t.Errorf("after the timeouts, expected no held packet and no search: %d searches, %+v", len(f.edge.paths.searches), status)
+	if isSearching := f.edge.paths.IsSearching(f.edge.paths.FindRack(remoteRack)); status.HeldCount != 0 || status.Drops[node.DropNoNextHop.String()] != maxHeldPackets+1 || isSearching {
+		t.Errorf("after the timeouts, expected no held packet and no search: isSearching is %t, %+v", isSearching, status)
 	}
 }
 
@@ -116,15 +117,15 @@ func TestFailureNoticeCountsOnlyWithoutReflector(t *testing.T) {
 		f.reflector.IsClosed = isCutOff
 		f.RunFor(500 * time.Millisecond)
 		f.injectDatagram(node.LivenessChannel, remoteSwitch.Address, notice)
-		if isReachable := f.edge.topology.remotes.Get(stranger.RouterID).isReachable; isReachable == isCutOff {
+		if isReachable := f.edge.paths.FindRemote(stranger.RouterID).IsReachable(); isReachable == isCutOff {
 			t.Errorf("isReachable is %t while isCutOff is %t", isReachable, isCutOff)
 		}
 	}
-	f.edge.setViewMask(f.Now, f.edge.feeds[0].bit)
-	if f.edge.topology.remotes.Get(stranger.RouterID).isReachable {
+	f.edge.paths.SetView(f.Now, []fabric.RouterID{remoteSwitch.RouterID, stranger.RouterID}, true)
+	if f.edge.paths.FindRemote(stranger.RouterID).IsReachable() {
 		t.Error("a withdrawn switch counts before returnDelay")
 	}
-	if f.edge.advanceRemovals(f.Now.Add(returnDelay), bfd.Allowance{}); !f.edge.topology.remotes.Get(stranger.RouterID).isReachable {
+	if f.edge.paths.AdvanceRemovals(f.Now.Add(paths.ReturnDelay), bfd.Allowance{}); !f.edge.paths.FindRemote(stranger.RouterID).IsReachable() {
 		t.Error("the feed's reachable set has not replaced the notice")
 	}
 }
@@ -169,9 +170,9 @@ func TestFrameWithoutPathTakesTheLastKnownOne(t *testing.T) {
 		f.RunFor(time.Second)
 		f.reflector.IsClosed = test.isCutOff
 		if f.RunFor(time.Second); test.isWithdrawnAfter {
-			f.edge.receiveFailureNotice(f.Now, stranger.RouterID)
+			f.edge.paths.ReceiveControl(f.Now, nil, &packet.Packet{Kind: packet.KindFailureNotice, Suspect: stranger.RouterID})
 		}
-		for range 2 * maxHoldTime / settleTime {
+		for range 2 * paths.MaxHoldTime / settleTime {
 			f.sendOutboundFrames(1)
 			f.RunFor(settleTime)
 		}

@@ -35,12 +35,12 @@ func (s *Switch) PrefetchDatagrams(now fabric.Instant, channel node.Channel, pay
 func (s *Switch) prefetchEchoReplies(payloads [][]byte) {
 	for _, payload := range payloads {
 		if sender := packet.PeekEchoReply(payload); sender != 0 {
-			s.topology.remotes.PrefetchKey(sender)
+			s.paths.PrefetchRemoteKey(sender)
 		}
 	}
 	for _, payload := range payloads {
 		if sender := packet.PeekEchoReply(payload); sender != 0 {
-			table.Prefetch(s.topology.remotes.Get(sender))
+			table.Prefetch(s.paths.FindRemote(sender))
 		}
 	}
 }
@@ -59,7 +59,7 @@ func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 		if lookup.sender = sender; sender == 0 {
 			key.source = packet.GetSource(frame)
 		} else {
-			s.topology.remotes.PrefetchKey(sender)
+			s.paths.PrefetchRemoteKey(sender)
 		}
 		lookup.key, lookup.hash = key, key.computeHash()
 		table.Prefetch(s.flows.getTags(lookup.hash))
@@ -79,7 +79,7 @@ func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 			}
 		}
 		if lookup.sender != 0 {
-			table.PrefetchHead(s.topology.remotes.Get(lookup.sender))
+			table.PrefetchHead(s.paths.FindRemote(lookup.sender))
 		}
 	}
 	misses := lookups[:0]
@@ -116,10 +116,7 @@ func (s *Switch) addFlows(now fabric.Instant, lookups []frameLookup) {
 	}
 	for index := range lookups {
 		if lookup := &lookups[index]; lookup.cached != nil && lookup.sender == 0 {
-			members := lookup.cached.route.rack.members
-			for index := range members {
-				table.Prefetch(members[index].remote)
-			}
+			lookup.cached.route.rack.PrefetchMembers()
 		}
 	}
 }

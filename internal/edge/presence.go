@@ -3,17 +3,13 @@ package edge
 import (
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
 // The number of an unmanaged VM is a fabric time within its stay, so a later stay has a higher one. Each
 // frame bounds that stay by packet.Presence. A probe only makes the VM send another frame.
-
-// maxPresenceAge is below the shortest time in which a tombstone can be collected, so no datagram
-// that has waited in a socket outlives its VM's withdrawal.
-const maxPresenceAge = time.Second
 
 // presence is what one frame proves about its sender, in fabric time and whatever the errors of the clocks are.
 type presence struct {
@@ -39,7 +35,7 @@ func (p *presence) isCoveredBy(sequence fabric.Sequence) bool {
 }
 
 // getPresence converts the date of p, a frame from l or from a sibling.
-func (s *Switch) getPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
+func (s *Switch) getPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
 	result := s.convertPresence(now, l, p)
 	if s.device.GetAge(now, fabric.Sequence(result.seenAt)) >= s.device.Config.AddressTimeout {
 		// The address may have timed out since, and a number from this frame would override that.
@@ -48,37 +44,19 @@ func (s *Switch) getPresence(now fabric.Instant, l *link, p *packet.Packet) pres
 	return result
 }
 
-func (s *Switch) convertPresence(now fabric.Instant, l *link, p *packet.Packet) presence {
+func (s *Switch) convertPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
 	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat}
 	if p.Kind == packet.KindProbeRelay {
-		if result.receivedAt = p.ReceivedAt; s.device.GetAge(now, fabric.Sequence(p.Presence.SeenAt)) <= maxPresenceAge {
+		if result.receivedAt = p.ReceivedAt; s.device.GetAge(now, fabric.Sequence(p.Presence.SeenAt)) <= links.MaxPresenceAge {
 			result.seenAt = p.Presence.SeenAt
 		}
 		return result
 	}
 	latest, passedAt := s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
-	if result.receivedAt = latest; s.isRecent(now, l, &p.Presence) && !s.device.IsClockStale {
+	if result.receivedAt = latest; s.links.IsDateRecent(now, l, &p.Presence) && !s.device.IsClockStale {
 		result.seenAt = latest.Add(fabric.Instant(p.Presence.SeenAt).Sub(passedAt))
 	}
 	return result
-}
-
-// isRecent reports whether date, from the rack of l, is at most maxPresenceAge old. Otherwise the rack
-// may lack a good token, and gets one.
-func (s *Switch) isRecent(now fabric.Instant, l *link, date *packet.Presence) bool {
-	if age := now.Sub(fabric.Instant(date.SeenAt)); date.Epoch == s.epoch && age >= 0 && age <= maxPresenceAge {
-		return true
-	}
-	if now.Sub(l.echoRequestedAt) >= s.device.Config.BFDInterval {
-		s.sendLinkEcho(now, l)
-	}
-	return false
-}
-
-// areAnnouncementsCurrent is isRecent for managed VMs. Undated ones that have waited precede the
-// return of the first token, which makes the link usable.
-func (s *Switch) areAnnouncementsCurrent(now fabric.Instant, l *link, date *packet.Presence) bool {
-	return date.Epoch == 0 && l.delay.isUsable || s.isRecent(now, l, date)
 }
 
 // getShortfall returns how much later a frame must be dated to entitle t to a number above record.
@@ -97,10 +75,4 @@ func (s *Switch) noteRecord(now fabric.Instant, t *task, record *fabric.Address)
 		t.knownSequence = record.Sequence
 		t.knownAt, _ = s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
 	}
-}
-
-// sendLinkEcho measures the round trip of l, and gives the rack the token by which it dates its datagrams.
-func (s *Switch) sendLinkEcho(now fabric.Instant, l *link) {
-	l.echoRequestedAt = now
-	s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, Presence: packet.Presence{Epoch: s.epoch}})
 }

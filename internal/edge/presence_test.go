@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -20,12 +21,12 @@ func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 		expectedCount  uint64
 	}{
 		"recent":                         {stay: stay, rivalAge: time.Hour, expectedCount: 1},
-		"delayed":                        {age: maxPresenceAge / 2, stay: stay, rivalAge: time.Hour, expectedCount: 1},
-		"older than a tombstone can be":  {age: 2 * maxPresenceAge, stay: stay, rivalAge: time.Hour},
-		"older than address_timeout":     {age: maxPresenceAge / 2, stay: stay, rivalAge: time.Hour, addressTimeout: maxPresenceAge / 4},
+		"delayed":                        {age: links.MaxPresenceAge / 2, stay: stay, rivalAge: time.Hour, expectedCount: 1},
+		"older than a tombstone can be":  {age: 2 * links.MaxPresenceAge, stay: stay, rivalAge: time.Hour},
+		"older than address_timeout":     {age: links.MaxPresenceAge / 2, stay: stay, rivalAge: time.Hour, addressTimeout: links.MaxPresenceAge / 4},
 		"token of another process":       {stay: stay, epochError: 2, rivalAge: time.Hour},
 		"shorter than the clock's error": {age: time.Millisecond, rivalAge: time.Hour},
-		"before another rack's claim":    {age: maxPresenceAge * 3 / 4, stay: stay, rivalAge: maxPresenceAge / 4},
+		"before another rack's claim":    {age: links.MaxPresenceAge * 3 / 4, stay: stay, rivalAge: links.MaxPresenceAge / 4},
 	} {
 		f := newConvergedFixture(t)
 		f.edge.device.Config.AddressTimeout = cmp.Or(test.addressTimeout, f.edge.device.Config.AddressTimeout)
@@ -35,7 +36,7 @@ func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 		sentAt := f.edge.device.Clock.Read(f.Now).Add(-test.age)
 		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: packet.AppendRARP(nil, remoteMAC),
-			Presence: packet.Presence{Epoch: f.edge.epoch + test.epochError, SeenAt: fabric.Timestamp(f.Now.Add(-test.age)), Stay: test.stay},
+			Presence: packet.Presence{Epoch: f.epoch + test.epochError, SeenAt: fabric.Timestamp(f.Now.Add(-test.age)), Stay: test.stay},
 		}))
 		if count := f.edge.device.Counters.Advertised; count != test.expectedCount {
 			t.Errorf("%s: %d routes, expected %d", name, count, test.expectedCount)
@@ -51,7 +52,7 @@ func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
 	f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &pinned)
 	reply := packet.AppendRARP(nil, remoteMAC)
 	for end := f.Now.Add(time.Second); f.Now < end; {
-		date := packet.Presence{Epoch: f.edge.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: time.Minute}
+		date := packet.Presence{Epoch: f.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: time.Minute}
 		if reply != nil {
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Presence: date, Frame: reply}))
 		}

@@ -1,9 +1,9 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -59,9 +59,9 @@ func (s *Switch) runProbeTask(now fabric.Instant, t *task) {
 	switch t.isAwaitingClock = false; {
 	case t.purpose == purposeAge:
 		s.runAgingTask(now, t)
-	case !t.link.isWorking() && t.purpose != purposeLearn:
+	case !t.link.IsWorking() && t.purpose != purposeLearn:
 		s.endTask(t)
-	case !s.device.IsOnline || !t.link.isWorking() && t.round > 1:
+	case !s.device.IsOnline || !t.link.IsWorking() && t.round > 1:
 		// A link that has just carried a frame is still tried, because a rise of its delay fails BFD too.
 		t.round = 0
 		s.schedule(t, fabric.Never)
@@ -106,7 +106,7 @@ func (t *task) getRoundNonce() uint32 { return t.nonce | uint32(t.round%nonceRou
 // link may be unable to relay it. So a VM that is expected to answer gets several after misses, within the budget.
 func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	count := 1
-	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 0 || t.link.rack.hasCutOffMember())
+	t.hasLostReplies = t.hasLostReplies || t.purpose == purposeLearn && (t.round > 0 || s.paths.FindRack(t.rack).HasCutOffMember())
 	if t.hasLostReplies && s.learner.budget.takeRedundant(now, probesPerRound-1) {
 		count = probesPerRound
 	}
@@ -117,7 +117,7 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	isSuperseded := t.purpose == purposeReclaim && record.Location() != fabric.NoRack && record.Rack != t.rack
 	for index := range count {
 		s.frame = packet.AppendProbe(s.frame[:0], getProbe(index), t.MAC, t.ip)
-		s.sendLinkFrame(t.link, &packet.Packet{VNI: t.VNI, IsSuperseded: isSuperseded, Frame: s.frame})
+		s.links.SendFrame(t.link, &packet.Packet{VNI: t.VNI, IsSuperseded: isSuperseded, Frame: s.frame})
 	}
 	s.probeFurtherIPs(t, count, getProbe)
 	if s.device.Counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == len(roundIntervals)-1 {
@@ -126,27 +126,20 @@ func (s *Switch) sendProbes(now fabric.Instant, t *task) {
 	t.round++
 }
 
-// hasCutOffMember reports whether the rack may send replies to a switch that cannot relay them.
-func (rack *ethernetSegment) hasCutOffMember() bool {
-	return slices.ContainsFunc(rack.members, func(m member) bool {
-		return m.state != fabric.LinkDown && (!m.remote.isReachable || m.remote.tunnel.isFailed)
-	})
-}
-
 func getProbeTag(id fabric.RouterID) uint16 { return uint16(id ^ id>>16) }
 
 // receiveProbeReply handles an unmanaged VM's answer, and with mayRelay passes on a sibling's.
-func (s *Switch) receiveProbeReply(now fabric.Instant, l *link, p *packet.Packet, mayRelay bool) {
+func (s *Switch) receiveProbeReply(now fabric.Instant, l *links.Link, p *packet.Packet, mayRelay bool) {
 	probe, isProbe := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
 	if !isProbe {
 		s.device.Drops[node.DropMalformed]++
 		return
 	}
 	isOwn, mayBeLost := probe.Tag == getProbeTag(s.device.Config.RouterID), false
-	for index := range l.rack.members {
-		if r := l.rack.members[index].remote; mayRelay && r != s.topology.self && getProbeTag(r.id) == probe.Tag {
+	for r := range s.paths.ListSiblings(l.Rack) {
+		if mayRelay && getProbeTag(r.ID) == probe.Tag {
 			s.relayFrame(now, r, l, p, false)
-			mayBeLost = !r.isReachable || r.tunnel.isFailed || probe.Nonce/probesPerRound%nonceRounds > 0
+			mayBeLost = !r.IsReachable() || r.HasFailed() || probe.Nonce/probesPerRound%nonceRounds > 0
 		}
 	}
 	s.receiveBindingReply(now, l, p, probe)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -39,7 +40,7 @@ const (
 type bindingTask struct {
 	localKey
 	ip      fabric.IP
-	link    *link
+	link    *links.Link
 	segment *segment
 	purpose bindingPurpose
 	round   int
@@ -78,7 +79,7 @@ func (p *prober) findTask(key localKey, ip fabric.IP) *bindingTask {
 }
 
 // startBindingTask replaces any task on the same IP and MAC. It returns nil if there are too many.
-func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
+func (s *Switch) startBindingTask(now fabric.Instant, l *links.Link, tenant *segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
 	p, key := &s.prober, localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
 	t := p.findTask(key, ip)
 	if t == nil {
@@ -99,7 +100,7 @@ func (s *Switch) startBindingTask(now fabric.Instant, l *link, tenant *segment, 
 	return t
 }
 
-func (s *Switch) confirmBinding(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
+func (s *Switch) confirmBinding(now fabric.Instant, l *links.Link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
 	t := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
 		if !ip.IsUnicast() || !s.admitLearning(now, l, tenant) {
@@ -115,7 +116,7 @@ func (s *Switch) confirmBinding(now fabric.Instant, l *link, tenant *segment, ma
 }
 
 // reclaimBinding probes the former owner, in case the IP came back before the record arrived.
-func (s *Switch) reclaimBinding(now fabric.Instant, l *link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
+func (s *Switch) reclaimBinding(now fabric.Instant, l *links.Link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
 	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	switch {
 	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
@@ -168,7 +169,7 @@ func (s *Switch) refreshBindings(now fabric.Instant) {
 		}
 		for _, binding := range tenant.Bindings.List() {
 			owner, _ := tenant.Get(binding.MAC)
-			l := s.findLink(owner.Location())
+			l := s.links.Find(owner.Location())
 			if l == nil || binding.IsWithdrawn() || !s.shouldProbe(l, binding.VNI) {
 				continue
 			}
@@ -192,21 +193,21 @@ func (s *Switch) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 		count = probesPerRound
 	}
 	switch {
-	case t.advertised != 0 && binding.MAC == t.MAC && binding.Sequence >= t.advertised, s.findLink(t.rack) != t.link:
+	case t.advertised != 0 && binding.MAC == t.MAC && binding.Sequence >= t.advertised, s.links.Find(t.rack) != t.link:
 		t.isFinished = true
 	case t.purpose == bindingRefresh:
 		interval = max(s.device.Config.AddressTimeout/agingRounds, agingReplyTimeout)
-		t.isFinished = !isHere || t.link.probePath.distributingSince == 0 || !isBound && owner.IP.ToIP() != t.ip
+		t.isFinished = !isHere || s.getWatch(t.rack).distributingSince == 0 || !isBound && owner.IP.ToIP() != t.ip
 		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
 			s.expireIP(now, t, isBound)
 		}
 	case t.purpose == bindingVerify:
 		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
-		t.isFinished = !isHere || isRebound || !s.device.IsOnline || !t.link.isWorking()
+		t.isFinished = !isHere || isRebound || !s.device.IsOnline || !t.link.IsWorking()
 		if t.round == verificationRounds {
 			t.purpose, t.expiresAt = bindingRefresh, now.Add(s.device.Config.AddressTimeout)
 		}
-	case !s.device.IsOnline || !t.link.isWorking():
+	case !s.device.IsOnline || !t.link.IsWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.sequence, t.isNumbered, t.expiresAt = 0, 0, false, now.Add(claimLifetime)
 		return false
@@ -262,7 +263,7 @@ func (s *Switch) expireIP(now fabric.Instant, t *bindingTask, isBound bool) {
 }
 
 // receiveBindingReply advertises the binding that the answer to one of this switch's probes confirms.
-func (s *Switch) receiveBindingReply(now fabric.Instant, l *link, p *packet.Packet, probe packet.Probe) {
+func (s *Switch) receiveBindingReply(now fabric.Instant, l *links.Link, p *packet.Packet, probe packet.Probe) {
 	key := localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}
 	if len(s.prober.byMAC[key]) == 0 || probe.Tag != getProbeTag(s.device.Config.RouterID) || !s.device.IsOnline {
 		return
@@ -287,7 +288,7 @@ func (s *Switch) receiveBindingReply(now fabric.Instant, l *link, p *packet.Pack
 	case isFull || isND && !nd.IsOverride:
 		// A tombstone makes every switch flood requests for an anycast address, or one past the limit.
 		if isFull {
-			s.refuse(now, l, p.VNI, refusedBinding)
+			s.links.Refuse(now, l, p.VNI, links.RefusedBinding)
 		}
 		indexed, _ := t.segment.findOwner(ip.ToIPv4())
 		if t.isFinished = current.IsWithdrawn() || !isKnown && indexed.MAC == 0; t.isFinished {

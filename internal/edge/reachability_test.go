@@ -3,12 +3,13 @@ package edge
 import (
 	"testing"
 
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
 
 func TestMassRemovalWaits(t *testing.T) {
-	others := make([]fabric.RouterID, massRemovalCount)
+	others := make([]fabric.RouterID, paths.MassRemovalCount)
 	for index := range others {
 		others[index] = remoteSwitch.RouterID + 100 + fabric.RouterID(index)
 	}
@@ -17,9 +18,9 @@ func TestMassRemovalWaits(t *testing.T) {
 		changes             []wire.Reachability
 		isReachableExpected bool
 	}{
-		"removal within the limit": {[]wire.Reachability{{Removed: all[:massRemovalCount]}}, false},
+		"removal within the limit": {[]wire.Reachability{{Removed: all[:paths.MassRemovalCount]}}, false},
 		"mass removal":             {[]wire.Reachability{{Removed: all}}, true},
-		"half of them return":      {[]wire.Reachability{{Removed: all}, {Added: others[:massRemovalCount/2]}}, true},
+		"half of them return":      {[]wire.Reachability{{Removed: all}, {Added: others[:paths.MassRemovalCount/2]}}, true},
 		"the others return":        {[]wire.Reachability{{Removed: all}, {Added: others}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -29,11 +30,11 @@ func TestMassRemovalWaits(t *testing.T) {
 				f.reflector.Send(&change)
 			}
 			f.RunFor(settleTime)
-			r := f.edge.topology.remotes.Get(remoteSwitch.RouterID)
-			if r.isReachable != test.isReachableExpected {
-				t.Errorf("isReachable is %t before massRemovalDelay, expected %t", r.isReachable, test.isReachableExpected)
+			r := f.edge.paths.FindRemote(remoteSwitch.RouterID)
+			if r.IsReachable() != test.isReachableExpected {
+				t.Errorf("isReachable is %t before massRemovalDelay, expected %t", r.IsReachable(), test.isReachableExpected)
 			}
-			if f.RunFor(massRemovalDelay - settleTime/2); r.isReachable {
+			if f.RunFor(paths.MassRemovalDelay - settleTime/2); r.IsReachable() {
 				t.Error("isReachable is true after massRemovalDelay")
 			}
 		})

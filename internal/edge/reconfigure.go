@@ -8,22 +8,21 @@ import (
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
 // Reconfigure replaces the settings by a result of config.Switch.MergeReloadable. It closes only the
 // sessions and links that settings lacks. After an error nothing has changed.
 func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
-	removed := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool {
+	removed := slices.DeleteFunc(slices.Clone(s.links.List()), func(l *links.Link) bool {
 		return slices.ContainsFunc(settings.Links, func(configured config.Link) bool { return configured.Rack == l.Rack })
 	})
 	for _, l := range removed {
 		// Only a switch of the rack can withdraw its addresses.
-		if count := l.limits.addressCount; count > 0 && (len(l.rack.members) == 1 || slices.Contains(s.ListLastLinks(), l.Rack)) {
+		if count := l.Usage.AddressCount; count > 0 && (s.paths.FindRack(l.Rack).CountMembers() == 1 || slices.Contains(s.paths.ListLastLinks(), l.Rack)) {
 			return fmt.Errorf("rack %d has %d addresses and no other link: move or delete its VMs first", l.Rack, count)
 		}
 	}
@@ -32,38 +31,47 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 		s.removeLink(now, l)
 	}
 	for _, configured := range settings.Links {
-		if l := s.findLink(configured.Rack); l != nil {
+		if l := s.links.Find(configured.Rack); l != nil {
 			s.reconfigureLink(l, configured)
 			continue
 		}
-		s.addLink(now, configured)
-		l := s.findLink(configured.Rack)
-		l.isPending = true
-		s.countLocalAddresses(now, l, 1)
+		s.countLocalAddresses(now, s.addLink(now, configured, true), 1)
 	}
 	s.replaceFeeds(now)
 	return nil
 }
 
 // reconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
-func (s *Switch) reconfigureLink(l *link, configured config.Link) {
-	previous := link{Link: l.Link}
+func (s *Switch) reconfigureLink(l *links.Link, configured config.Link) {
+	previous := links.Link{Link: l.Link}
 	l.Link = configured
-	for _, tenant := range s.addresses.listSegmentsFunc(func(tenant *segment) bool { return l.isPermitted(tenant.VNI()) != previous.isPermitted(tenant.VNI()) }) {
+	for _, tenant := range s.addresses.listSegmentsFunc(func(tenant *segment) bool { return l.IsPermitted(tenant.VNI()) != previous.IsPermitted(tenant.VNI()) }) {
 		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
 			if key := (fabric.Key{VNI: tenant.VNI(), MAC: mac}); rack == l.Rack {
-				s.queueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+				s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
 			}
 		})
 	}
-	s.flushVerdicts(l)
+	s.links.FlushVerdicts(l)
 }
 
-func (s *Switch) removeLink(now fabric.Instant, l *link) {
-	// AdminDown makes the rack stop using the link without waiting for a detection.
-	l.bfd.SetAdminDown(true)
-	s.output = l.bfd.AppendPacket(now, s.output[:0])
-	s.device.Network.Send(node.LivenessChannel, l.Address, s.output)
+func (s *Switch) addLink(now fabric.Instant, configured config.Link, isPending bool) *links.Link {
+	l := s.links.Add(now, configured, s.paths.GetFirstSequence(configured.Rack), isPending)
+	s.watchRack(l)
+	s.paths.AttachLink(now, l)
+	return l
+}
+
+func (s *Switch) removeLink(now fabric.Instant, l *links.Link) {
+	s.links.Remove(now, l)
+	s.forgetRack(l)
+	s.paths.DetachLink(l)
+	s.countLocalAddresses(now, l, -1)
+	s.advertiseRemoval(now, l.GetAttachment())
+}
+
+// forgetRack ends all work on the addresses in the rack of l, which has been removed.
+func (s *Switch) forgetRack(l *links.Link) {
 	for _, t := range s.learner.tasks {
 		if t.link == l {
 			s.endTask(t)
@@ -71,23 +79,19 @@ func (s *Switch) removeLink(now fabric.Instant, l *link) {
 	}
 	maps.DeleteFunc(s.frozen, func(key localKey, _ frozenAddress) bool { return key.rack == l.Rack })
 	maps.DeleteFunc(s.learner.conflicts, func(key localKey, _ conflict) bool { return key.rack == l.Rack })
-	s.links, l.rack.link, s.localRacks = slices.DeleteFunc(s.links, func(other *link) bool { return other == l }), nil, table.RackSet{}
-	for _, other := range s.links {
-		s.localRacks.Add(other.Rack)
-	}
-	s.countLocalAddresses(now, l, -1)
-	s.advertiseRemoval(now, l.attachment)
+	s.aging.watches = slices.DeleteFunc(s.aging.watches, func(w *rackWatch) bool { return w.link == l })
+	s.aging.watchIndex.Delete(l.Rack)
 }
 
 // countLocalAddresses adds the addresses in the rack of l to the local counts, or with a sign of -1 subtracts them.
-func (s *Switch) countLocalAddresses(now fabric.Instant, l *link, sign int32) {
+func (s *Switch) countLocalAddresses(now fabric.Instant, l *links.Link, sign int32) {
 	for _, tenant := range s.addresses.listSegments() {
-		tenant.TrackRacks(&s.localRacks)
+		tenant.TrackRacks(s.links.GetRacks())
 		previousCount := tenant.localCount
 		tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
 			if rack == l.Rack {
 				tenant.localCount += sign
-				l.limits.addressCount += int(sign)
+				l.Usage.AddressCount += int(sign)
 			}
 		})
 		if tenant.failedLink == l {
@@ -104,74 +108,30 @@ func (s *Switch) countLocalAddresses(now fabric.Instant, l *link, sign int32) {
 func (s *Switch) advertiseRemoval(now fabric.Instant, stale fabric.Attachment) {
 	removal := stale
 	if !stale.IsRemoved {
-		removal.Sequence = max(stale.Sequence+1, s.topology.removed[attachmentKey{stale.Rack, stale.Switch}])
-		removal.State, removal.IsRemoved = fabric.LinkDown, true
+		removal = s.paths.MakeRemoval(stale)
 		for _, f := range s.feeds {
 			if f.connection != nil && f.connection.IsStarted() {
 				f.connection.Send(&wire.Attachments{Records: []fabric.Attachment{removal}})
 			}
 		}
 	}
-	s.applyAttachment(now, &removal)
-}
-
-// applyRemoval takes the link of record out of its rack, so that no other code has to skip it.
-func (s *Switch) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
-	t, key := &s.topology, attachmentKey{record.Rack, record.Switch}
-	rack, previous := t.getOrCreateRack(record.Rack), t.removed[key]
-	index := slices.IndexFunc(rack.members, func(m member) bool { return m.id == record.Switch })
-	if index >= 0 {
-		previous = rack.members[index].sequence
-	}
-	if record.Sequence <= previous {
-		return
-	}
-	if t.removed == nil {
-		t.removed = map[attachmentKey]fabric.Sequence{}
-	}
-	t.removed[key] = record.Sequence
-	t.digest.Replace(record.Rack, record.Switch, previous, record.Sequence)
-	if index < 0 {
-		return
-	}
-	m := &rack.members[index]
-	m.state, m.remote.racks = fabric.LinkDown, slices.DeleteFunc(m.remote.racks, func(other *ethernetSegment) bool { return other == rack })
-	s.updateNextHops(now, rack)
-	rack.members = slices.Delete(rack.members, index, index+1)
-}
-
-// forgetRemoval reports whether record, of a link that is no member of its rack, supersedes any removal of that link.
-func (t *topology) forgetRemoval(record *fabric.Attachment) bool {
-	key := attachmentKey{record.Rack, record.Switch}
-	sequence, isRemoved := t.removed[key]
-	if isRemoved && record.Sequence <= sequence {
-		return false
-	}
-	t.digest.Replace(record.Rack, record.Switch, sequence, 0)
-	delete(t.removed, key)
-	return true
-}
-
-// listConfirmedRacks returns the racks for the first Hello of a session. A reflector refuses a session
-// whose first Hello has a rack that it does not permit.
-func (s *Switch) listConfirmedRacks() []fabric.RackID {
-	return slices.DeleteFunc(slices.Clone(s.localRacks.List()), func(rack fabric.RackID) bool { return s.findLink(rack).isPending })
+	s.paths.ApplyAttachment(now, &removal)
 }
 
 // advanceRacks tells the reflectors of changed racks. A pending link comes into use once each connected
 // reflector has permitted it, and the tenant segments of its rack are complete.
 func (s *Switch) advanceRacks() {
 	for _, f := range s.feeds {
-		if f.status.IsServing && !slices.Equal(f.racks, s.localRacks.List()) {
-			f.racks, f.awaitsRackSegments = slices.Clone(s.localRacks.List()), true
+		if f.status.IsServing && !slices.Equal(f.racks, s.links.GetRacks().List()) {
+			f.racks, f.awaitsRackSegments = slices.Clone(s.links.GetRacks().List()), true
 			s.sendHello(f)
 		}
 	}
 	isBehind := func(f *feed) bool {
 		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized" || !s.addresses.replica.IsComplete())
 	}
-	for _, l := range s.links {
-		l.isPending = l.isPending && (!s.device.IsServing || slices.ContainsFunc(s.feeds, isBehind))
+	if s.links.HasPending() && s.device.IsServing && !slices.ContainsFunc(s.feeds, isBehind) {
+		s.links.ConfirmPending()
 	}
 }
 

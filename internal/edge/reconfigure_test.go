@@ -25,25 +25,26 @@ func TestAddedLinkWaitsForTheSegmentsOfItsRack(t *testing.T) {
 	if err := f.reconfigureLinks(localRack, remoteRack); err != nil {
 		t.Fatal(err)
 	}
-	added := f.edge.findLink(remoteRack)
-	if added.limits.addressCount != 1 || f.edge.addresses.segments.Get(testVNI).localCount != 2 {
-		t.Errorf("the link counts %d addresses, expected the one that the table had in its rack", added.limits.addressCount)
+	added := f.edge.links.Find(remoteRack)
+	if added.Usage.AddressCount != 1 || f.edge.addresses.segments.Get(testVNI).localCount != 2 {
+		t.Errorf("the link counts %d addresses, expected the one that the table had in its rack", added.Usage.AddressCount)
 	}
+	getState := func() string { return f.edge.GetLinkSessions()[1].State }
 	f.reflector.OnMessage = nil
 	for _, message := range []wire.Message{&wire.RackSegments{}, &wire.RackSegments{VNIs: []fabric.VNI{7}, IsFinal: true}, newAnswerEnd(7)} {
-		if state := added.bfd.GetState(); state != bfd.AdminDown {
+		if state := getState(); state != bfd.AdminDown.String() {
 			t.Fatalf("the link is %v before %T", state, message)
 		}
 		f.send(message)
 	}
-	if added.bfd.GetState() == bfd.AdminDown || f.reflector.IsClosed {
-		t.Errorf("the link is %v, and the session is closed: %v", added.bfd.GetState(), f.reflector.IsClosed)
+	if getState() == bfd.AdminDown.String() || f.reflector.IsClosed {
+		t.Errorf("the link is %v, and the session is closed: %v", getState(), f.reflector.IsClosed)
 	}
 }
 
 func TestLinkIsRemovedOnlyIfItsAddressesKeepAnother(t *testing.T) {
 	f := newConvergedFixture(t)
-	if err := f.reconfigureLinks(); err == nil || f.edge.findLink(localRack) == nil {
+	if err := f.reconfigureLinks(); err == nil || f.edge.links.Find(localRack) == nil {
 		t.Fatalf("the last link of a rack with an address was removed (error: %v)", err)
 	}
 	sibling := remoteAttachment
@@ -65,14 +66,14 @@ func TestRemovalAndOlderRecordCommute(t *testing.T) {
 	restored.Sequence = 3
 	for _, records := range [][]fabric.Attachment{{older, removal}, {removal, older}, {older, removal, restored}, {restored, removal, older}} {
 		f := newConvergedFixture(t)
-		expectedDigest, expectedCount := slices.Clone(f.edge.topology.digest), 0
+		expectedDigest, expectedCount := slices.Clone(f.edge.paths.GetDigests()), 0
 		if expectedDigest.Replace(otherRack, older.Switch, 0, removal.Sequence); slices.Contains(records, restored) {
 			expectedDigest.Replace(otherRack, older.Switch, removal.Sequence, restored.Sequence)
 			expectedCount = 1
 		}
 		f.send(&wire.Attachments{Records: records})
-		if members := f.edge.topology.racks.Get(otherRack).members; len(members) != expectedCount || !slices.Equal(f.edge.topology.digest, expectedDigest) {
-			t.Errorf("after %+v: %d members and digest %x, expected %d and %x", records, len(members), f.edge.topology.digest, expectedCount, expectedDigest)
+		if count := f.edge.paths.FindRack(otherRack).CountMembers(); count != expectedCount || !slices.Equal(f.edge.paths.GetDigests(), expectedDigest) {
+			t.Errorf("after %+v: %d members and digest %x, expected %d and %x", records, count, f.edge.paths.GetDigests(), expectedCount, expectedDigest)
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (host replicaHost) JoinSegment(now fabric.Instant, vni fabric.VNI) *replica
 func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Import) {
 	s, vni := host.Switch, imported.VNI()
 	tenant := s.addresses.segments.Get(vni)
-	tenant.TrackRacks(&s.localRacks)
+	tenant.TrackRacks(s.links.GetRacks())
 	tenant.owners = nil
 	tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
 		s.recordLocation(now, tenant, fabric.Key{VNI: vni, MAC: mac}, fabric.NoRack, rack, 0)
@@ -46,7 +46,7 @@ func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Impor
 	for _, t := range tenant.joinTasks {
 		s.resumeJoinTask(now, t)
 	}
-	tenant.joinTasks, s.held.hasNews = nil, true
+	tenant.joinTasks, s.held.hasJoinEnded = nil, true
 }
 
 func (s *Switch) addJoinTask(added *task) {
@@ -92,7 +92,7 @@ func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Impor
 }
 
 func (host replicaHost) VerifyAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
-	s, l := host.Switch, host.findLink(record.Rack)
+	s, l := host.Switch, host.links.Find(record.Rack)
 	if current := s.learner.tasks[localKey{record.Key, l.Rack}]; current == nil || current.purpose == purposeAge {
 		if t := s.startTask(l, s.addresses.segments.Get(record.VNI), record.Key, purposeLearn, record.IP); t != nil {
 			s.schedule(t, now)
@@ -110,7 +110,7 @@ func (s *Switch) advanceReplica(now fabric.Instant) {
 	t.replica.Advance(now)
 	s.collectTombstones(now)
 	hasChanged := false
-	if !s.device.HasTable && s.device.Clock.IsEstablished() && s.topology.hasView() && t.replica.IsComplete() {
+	if !s.device.HasTable && s.device.Clock.IsEstablished() && s.paths.HasView() && t.replica.IsComplete() {
 		s.device.HasTable, hasChanged = true, true
 		s.device.Logger.Info("table complete", "addresses", t.liveCount, "segments", t.segments.Count())
 	}

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -68,8 +69,8 @@ func (s *Switch) announceOwner(tenant *segment, binding *fabric.Binding, ownerRa
 	}
 	s.frame = packet.AppendBindingAnnouncement(s.frame[:0], binding)
 	for _, rack := range s.listHostingRacks(tenant) {
-		if l := rack.getWorkingLink(); l != nil && rack.id != ownerRack {
-			s.deliver(l, binding.VNI, s.frame)
+		if l := rack.GetWorkingLink(); l != nil && rack.ID != ownerRack {
+			s.links.Deliver(l, binding.VNI, s.frame)
 		}
 	}
 }
@@ -91,7 +92,7 @@ func (tenant *segment) resolveIP(ip fabric.IP) (binding fabric.Binding, location
 // answerRequest answers a multicast ARP request or neighbor solicitation from the table, and reports
 // whether it needs no flooding. Duplicate address detection is always flooded: an answer for a former
 // owner would make the new one give up the address.
-func (s *Switch) answerRequest(now fabric.Instant, l *link, tenant *segment, frame []byte, arp *packet.ARP) bool {
+func (s *Switch) answerRequest(now fabric.Instant, l *links.Link, tenant *segment, frame []byte, arp *packet.ARP) bool {
 	target, requester := arp.TargetIP.ToIP(), arp.SenderMAC
 	nd, isND := packet.DecodeND(frame)
 	switch {
@@ -107,7 +108,7 @@ func (s *Switch) answerRequest(now fabric.Instant, l *link, tenant *segment, fra
 	case binding.Sequence != 0 && !s.device.IsMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.
 		return false
-	case binding.Sequence != 0 && s.topology.getOrCreateRack(location).isThirdParty():
+	case binding.Sequence != 0 && s.paths.GetOrCreateRack(location).IsThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
 	}
@@ -122,6 +123,6 @@ func (s *Switch) answerRequest(now fabric.Instant, l *link, tenant *segment, fra
 		s.device.Counters.ARPAnswered++
 		s.frame = packet.AppendARPReply(s.frame[:0], arp, binding.MAC)
 	}
-	s.deliver(l, tenant.VNI(), s.frame)
+	s.links.Deliver(l, tenant.VNI(), s.frame)
 	return true
 }

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -20,12 +21,12 @@ func TestRetiredSwitchesAreNoWitnesses(t *testing.T) {
 			removals = append(removals, link)
 		}
 		f.send(&wire.Attachments{Records: links})
-		f.edge.startSurvey(f.Now)
-		if f.RunFor(time.Second); !f.edge.survey.isMinority() {
+		f.edge.paths.ReceiveControl(f.Now, nil, &packet.Packet{Kind: packet.KindEchoRequest, IsAlert: true})
+		if f.RunFor(time.Second); !f.edge.paths.GetReach().IsMinority() {
 			t.Fatalf("%s: three silent switches left the switch in the majority", name)
 		}
 		f.send(&wire.Attachments{Records: removals})
-		if f.RunFor(time.Second); f.edge.survey.isMinority() {
+		if f.RunFor(time.Second); f.edge.paths.GetReach().IsMinority() {
 			t.Errorf("%s: the switch is in the minority after the silent switches were retired", name)
 		}
 	}

@@ -93,3 +93,30 @@ func (f *feed) isPreferredTo(other *feed) bool {
 	}
 	return f.index < other.index
 }
+
+func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
+	added, removed := slices.Clone(change.Added), slices.Clone(change.Removed)
+	slices.Sort(added)
+	slices.Sort(removed)
+	if f.heard = fabric.SubtractSorted(fabric.MergeSorted(f.heard, slices.Compact(added)), removed); s.viewMask&f.bit != 0 {
+		s.publishView(now)
+	}
+}
+
+func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
+	if mask != s.viewMask {
+		s.viewMask = mask
+		s.publishView(now)
+	}
+}
+
+// publishView passes the union of the reachable sets that count to the path selection.
+func (s *Switch) publishView(now fabric.Instant) {
+	var heard []fabric.RouterID
+	for _, f := range s.feeds {
+		if s.viewMask&f.bit != 0 {
+			heard = fabric.MergeSorted(heard, f.heard)
+		}
+	}
+	s.paths.SetView(now, heard, s.viewMask != 0)
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -21,22 +23,22 @@ const (
 
 // relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
 // which this switch's routes do not reach. The LAG sends it on one link only.
-func (s *Switch) relayAnnouncement(now fabric.Instant, l *link, tenant *segment, key fabric.Key, p *packet.Packet) {
+func (s *Switch) relayAnnouncement(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key, p *packet.Packet) {
 	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
 	isOverdue := s.isLearningOverdue(now, l, tenant, key)
 	isSufficient := (s.device.IsMeshComplete() || p.IsRepeat) && !isOverdue
-	for index := range l.rack.members {
-		if r := l.rack.members[index].remote; r != s.topology.self && (!isSufficient || !r.isReachable) {
-			s.relayFrame(now, r, l, p, s.device.IsOnline && r.isReachable && !isOverdue)
+	for r := range s.paths.ListSiblings(l.Rack) {
+		if !isSufficient || !r.IsReachable() {
+			s.relayFrame(now, r, l, p, s.device.IsOnline && r.IsReachable() && !isOverdue)
 			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
-			s.requestEcho(now, r, s.device.Config.BFDInterval)
+			s.paths.RequestEcho(now, r, s.device.Config.BFDInterval)
 		}
 	}
 }
 
 // isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
 // may then be lost or delayed, while a sibling's are not.
-func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment, key fabric.Key) bool {
+func (s *Switch) isLearningOverdue(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key) bool {
 	t := s.learner.tasks[localKey{key, l.Rack}]
 	if t == nil || s.isBacklogged(now) {
 		return false
@@ -46,37 +48,37 @@ func (s *Switch) isLearningOverdue(now fabric.Instant, l *link, tenant *segment,
 	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
 }
 
-func (s *Switch) relayFrame(now fabric.Instant, sibling *remote, l *link, p *packet.Packet, isOptional bool) {
+func (s *Switch) relayFrame(now fabric.Instant, sibling *paths.Remote, l *links.Link, p *packet.Packet, isOptional bool) {
 	seen, date := s.getPresence(now, l, p), p.Presence
 	date.SeenAt = seen.seenAt
-	s.device.SendPacket(node.DataChannel, sibling.endpoint, &packet.Packet{
+	s.device.SendPacket(node.DataChannel, sibling.Endpoint, &packet.Packet{
 		Kind: packet.KindProbeRelay, Sender: s.device.Config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
 		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsOptional: isOptional, Frame: p.Frame,
 	})
 }
 
 // receiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
-func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *link, p *packet.Packet) {
-	if p.IsOptional && s.isHeardOnEverySide(s.topology.remotes.Get(p.Sender)) {
+func (s *Switch) receiveRelayedFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	if p.IsOptional && s.isHeardOnEverySide(s.paths.FindRemote(p.Sender)) {
 		// Each sibling would take a number of its own, and every number goes to the whole fabric.
 		return
 	}
 	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
 	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
 		s.receiveProbeReply(now, l, p, false)
-	} else if s.device.HasTable && l.isWorking() && packet.IsValidKey(source) {
+	} else if s.device.HasTable && l.IsWorking() && packet.IsValidKey(source) {
 		s.learnSource(now, l, source, p, &arp)
 	}
 }
 
 // isHeardOnEverySide reports whether the routes of sibling reach every serving reflector that this switch's would.
 // Those that are catching up each count as a side, and merge their tables before they serve.
-func (s *Switch) isHeardOnEverySide(sibling *remote) bool {
+func (s *Switch) isHeardOnEverySide(sibling *paths.Remote) bool {
 	isHeard := false
 	for _, f := range s.feeds {
 		switch {
 		case !f.isActive:
-		case fabric.ContainsSorted(f.heard, sibling.id):
+		case fabric.ContainsSorted(f.heard, sibling.ID):
 			isHeard = true
 		case f.status.IsServing:
 			return false
@@ -101,20 +103,20 @@ func (s *Switch) relayRoutes(now fabric.Instant) {
 	}
 	isMeshComplete := s.device.IsMeshComplete()
 	s.unrelayed = slices.DeleteFunc(s.unrelayed, func(route fabric.Address) bool {
-		l := s.findLink(route.Rack)
+		l := s.links.Find(route.Rack)
 		if l == nil || !s.isRecentRoute(now, route.Sequence) {
 			return true
 		}
-		if isMeshComplete && !slices.ContainsFunc(l.rack.members, func(m member) bool { return !m.remote.isReachable }) {
+		if isMeshComplete && !s.paths.FindRack(l.Rack).HasUnreachableMember() {
 			return false
 		}
 		relay := packet.Packet{
 			Kind: packet.KindRouteRelay, Sender: s.device.Config.RouterID, Rack: l.Rack,
 			Announcements: []packet.Announcement{{Key: route.Key, Sequence: route.Sequence, IP: route.IP}},
 		}
-		for index := range l.rack.members {
-			if r := l.rack.members[index].remote; r != s.topology.self && !s.isBacklogged(now) {
-				s.device.SendPacket(node.DataChannel, r.endpoint, &relay)
+		for r := range s.paths.ListSiblings(l.Rack) {
+			if !s.isBacklogged(now) {
+				s.device.SendPacket(node.DataChannel, r.Endpoint, &relay)
 			}
 		}
 		return true
@@ -127,14 +129,14 @@ func (s *Switch) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) boo
 
 // receiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the
 // partition that the sibling has detected first. A switch without reflectors drops them.
-func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *remote, p *packet.Packet) {
-	l := s.findLink(p.Rack)
-	if l == nil || l.rack.findMember(sender) == nil {
+func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
+	l := s.links.Find(p.Rack)
+	if l == nil || !s.paths.FindRack(l.Rack).HasMember(sender) {
 		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
 	for _, route := range p.Announcements {
-		if !s.device.IsOnline || route.IsDeleted || !s.isRecentRoute(now, route.Sequence) || !s.admitSegment(now, l, route.VNI) {
+		if !s.device.IsOnline || route.IsDeleted || !s.isRecentRoute(now, route.Sequence) || !s.links.AdmitSegment(now, l, route.VNI) {
 			continue
 		}
 		tenant := s.join(now, route.VNI)

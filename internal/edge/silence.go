@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -16,14 +17,14 @@ func (s *Switch) requestSilence(now fabric.Instant, t *task) {
 // runAgingTask probes a VM until it answers, or its rack does. It always reschedules or ends t.
 func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
-	if record.Location() != t.rack || s.findLink(t.rack) != t.link {
+	if record.Location() != t.rack || s.links.Find(t.rack) != t.link {
 		s.endTask(t)
 		return
 	}
 	if record != t.record {
 		t.record, t.ip, t.startedAt = record, record.IP, now
 	}
-	if !t.link.isWorking() {
+	if !t.link.IsWorking() {
 		s.schedule(t, fabric.Never)
 		return
 	}
@@ -37,7 +38,7 @@ func (s *Switch) runAgingTask(now fabric.Instant, t *task) {
 
 // receiveSilence withdraws an address whose VM has been silent for the address timeout. The answer must be recent,
 // and to a request that followed the record, which may otherwise be of the VM's return.
-func (s *Switch) receiveSilence(now fabric.Instant, l *link, p *packet.Packet) {
+func (s *Switch) receiveSilence(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	t := s.learner.tasks[localKey{p.Silence.Key, l.Rack}]
 	if t == nil || p.RequestedAt < t.startedAt || p.RequestedAt > now {
 		return
@@ -56,7 +57,7 @@ func (s *Switch) receiveSilence(now fabric.Instant, l *link, p *packet.Packet) {
 		// A guest that is only slow gets at least agingRounds probes.
 		t.missedRoundCount = 0
 		s.schedule(t, now.Add(max(agingReplyTimeout, min(remaining, s.device.Config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
-	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= maxPresenceAge && s.device.IsServing && s.device.IsOnline && l.hasSeenAllClaims:
+	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= links.MaxPresenceAge && s.device.IsServing && s.device.IsOnline && s.getWatch(l.Rack).hasSeenAllClaims:
 		s.device.Observer.ObserveConfirmation(now, t.Key, t.rack)
 		s.withdraw(now, l, t.segment, &record)
 	}

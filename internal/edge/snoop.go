@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -21,7 +22,7 @@ func isAddressResolution(frame []byte) bool {
 // snoopFrame looks for an IP address that the sender of a frame may have taken. Like learnSource it
 // claims nothing, and only starts probes. It reports whether the frame is an ARP packet for an IP that
 // another MAC may have had, so that other hosts need to see it if it is gratuitous.
-func (s *Switch) snoopFrame(now fabric.Instant, l *link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+func (s *Switch) snoopFrame(now fabric.Instant, l *links.Link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	if arp.SenderIP != 0 {
 		return s.snoopARP(now, l, tenant, p, arp)
 	}
@@ -31,7 +32,7 @@ func (s *Switch) snoopFrame(now fabric.Instant, l *link, tenant *segment, p *pac
 	return false
 }
 
-func (s *Switch) snoopARP(now fabric.Instant, l *link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+func (s *Switch) snoopARP(now fabric.Instant, l *links.Link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	mac, ip := packet.GetSource(p.Frame), arp.SenderIP.ToIP()
 	record, _ := tenant.Get(mac)
 	_, isBound := tenant.Bindings.Get(ip)
@@ -47,7 +48,7 @@ func (s *Switch) snoopARP(now fabric.Instant, l *link, tenant *segment, p *packe
 	return true
 }
 
-func (s *Switch) snoopIPv6(now fabric.Instant, l *link, tenant *segment, frame []byte) {
+func (s *Switch) snoopIPv6(now fabric.Instant, l *links.Link, tenant *segment, frame []byte) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
 	nd, isND := packet.DecodeND(frame)
 	ip, isAnnouncement := nd.SourceIP, false
@@ -100,10 +101,10 @@ func (s *Switch) probeFurtherIPs(t *task, count int, getProbe func(index int) pa
 	}
 }
 
-func (s *Switch) sendIPProbe(l *link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
+func (s *Switch) sendIPProbe(l *links.Link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
 	s.device.Counters.Probes++
 	s.frame = packet.AppendIPProbe(s.frame[:0], probe, key.MAC, ip)
-	s.deliver(l, key.VNI, s.frame)
+	s.links.Deliver(l, key.VNI, s.frame)
 }
 
 // resumeLookups starts the probes of the tasks that have waited for any IP of mac.
@@ -112,7 +113,7 @@ func (s *Switch) resumeLookups(now fabric.Instant, tenant *segment, mac fabric.M
 	if tenant.taskCount == 0 || *s.learner.getFilterSlot(key) == 0 {
 		return
 	}
-	for _, l := range s.links {
+	for _, l := range s.links.List() {
 		if t := s.learner.tasks[localKey{key, l.Rack}]; t != nil && t.isAwaitingIP && t.ip == 0 {
 			t.isAwaitingIP, t.round = false, 0
 			s.startProbing(now, t)

@@ -1,10 +1,8 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -16,20 +14,14 @@ import (
 
 const staticCheckInterval = 500 * time.Millisecond
 
-// isStaticAddress reports whether the configuration of l keeps key alive. Otherwise it ages as usual.
-func (l *link) isStaticAddress(key fabric.Key) bool {
-	return key.MAC == packet.GetRackMAC(l.Rack) &&
-		slices.ContainsFunc(l.StaticSegments, func(span config.VNIRange) bool { return span.First <= key.VNI && key.VNI <= span.Last })
-}
-
 func (s *Switch) advertiseStaticSegments(now fabric.Instant) {
 	if now < s.staticCheckAt || !s.device.IsServing {
 		return
 	}
 	s.staticCheckAt = now.Add(staticCheckInterval)
-	for _, l := range s.links {
+	for _, l := range s.links.List() {
 		for _, span := range l.StaticSegments {
-			for vni := span.First; vni <= span.Last && l.isWorking(); vni++ {
+			for vni := span.First; vni <= span.Last && l.IsWorking(); vni++ {
 				tenant, key := s.join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
 				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && tenant.state == node.SegmentComplete && s.learner.tasks[localKey{key, l.Rack}] == nil {
 					s.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(s.device.Clock.Read(now)))}, false)

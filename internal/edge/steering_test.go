@@ -44,7 +44,7 @@ func TestFrameLeavesSilentLinkForSibling(t *testing.T) {
 		if destinations := f.injectDatagram(node.DataChannel, stranger.Address, packet.Append(nil, &p)); !slices.Equal(destinations, []fabric.Endpoint{test.expected}) {
 			t.Errorf("%s: sent to %v, expected only %v", name, destinations, test.expected)
 		}
-		if state := f.edge.links[0].attachment.State; state != fabric.LinkUp {
+		if state := f.edge.links.List()[0].GetAttachment().State; state != fabric.LinkUp {
 			t.Errorf("%s: the attachment is %v, expected steering to change no record", name, state)
 		}
 	}

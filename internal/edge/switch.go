@@ -9,6 +9,8 @@ import (
 	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
@@ -16,7 +18,6 @@ import (
 	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
-	"bilvane.example/evpn/internal/table"
 )
 
 var errConnectionLost = errors.New("connection lost")
@@ -31,27 +32,21 @@ type Switch struct {
 
 	// leaseEpoch counts the ends of device.Service.IsOnline.
 	leaseEpoch uint32
-	isDrained  bool
-	// epoch is packet.Presence.Epoch.
-	epoch uint32
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
 	staticCheckAt fabric.Instant
 
-	links      []*link
-	localRacks table.RackSet
-	feeds      []*feed
-	addresses  addressTable
-	topology   topology
-	echo       echoState
-	survey     survey
-	notices    failureNotices
+	links     links.Set
+	feeds     []*feed
+	addresses addressTable
+	paths     paths.Selector
+	// viewMask has the bits of the feeds whose reachable sets count.
+	viewMask   uint64
 	learner    learner
 	advertiser advertiser
 	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
 	unrelayed  []fabric.Address
 	prober     prober
 	aging      aging
-	paths      pathState
 	held       holdQueue
 	migrations migrationTable
 	flood      floodScratch
@@ -71,17 +66,17 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		device:        device.Make(settings, environment),
 		authenticator: environment.Authenticator,
 		seed:          environment.Seed,
-		topology:      newTopology(settings.RouterID, settings.Listen),
 		flows:         newFlowCache(),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
+	s.links = links.MakeSet(&s.device, environment.WallClock, &s.paths, s.resumeTasks)
+	s.paths = paths.MakeSelector(&s.device, &s.links, s.observeAttachment)
 	s.addresses.replica = replica.NewClient(replica.ClientConfig{
-		Racks: &s.localRacks, ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.device.Parameters,
+		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.device.Parameters,
 	}, replicaHost{s})
-	s.epoch = uint32(packet.Mix(uint64(environment.WallClock))) | 1
 	s.migrations.copies = packet.NewCopyBuffer(environment.Seed ^ uint64(environment.WallClock))
 	for _, configured := range settings.Links {
-		s.addLink(environment.Now, configured)
+		s.addLink(environment.Now, configured, false)
 	}
 	s.replaceFeeds(environment.Now)
 	return s
@@ -145,34 +140,23 @@ func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *b
 			return
 		}
 	}
-	if l := s.findLink(control.MyDiscriminator.GetRack()); l == nil || l.Address != from {
+	if l := s.links.Find(control.MyDiscriminator.GetRack()); l == nil || l.Address != from {
 		s.device.Drops[node.DropUnknownSource]++
-	} else if l.hasCarrier {
-		s.applyTransition(now, l, l.bfd.Receive(now, control))
+	} else {
+		s.links.ReceiveBFD(now, l, control)
 	}
 }
 
 func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
-	l := s.findLink(p.Rack)
+	l := s.links.Find(p.Rack)
 	if l == nil || l.Address != from {
 		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
-	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.device.HasTable {
-		s.device.SendPacket(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindLinkAck, Rack: l.Rack, Stamp: p.Stamp})
-	}
 	switch {
-	case p.Kind == packet.KindLinkProbe:
-	case p.Kind == packet.KindLinkAck:
-		l.monitor.Acknowledge(now, p.Stamp)
-	case p.Kind == packet.KindHoldover:
-		s.receiveHoldover(now, l, p.ReceivedAt)
-	case p.Kind == packet.KindFloodLease:
-		l.floodLease.applyGrant(now, p.RequestedAt)
+	case s.links.ReceiveControl(now, l, p):
 	case !s.device.HasTable:
 		s.device.Drops[node.DropNoTable]++
-	case p.Kind == packet.KindPathReply:
-		l.delay.receiveReply(now, p.RequestedAt, s.device.Config.BFDInterval)
 	case p.Kind == packet.KindSilence:
 		s.receiveSilence(now, l, p)
 	case p.Kind == packet.KindMigration:
@@ -183,7 +167,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 		s.receiveAnnouncements(now, l, p)
 	case s.isOversize(p.Frame):
 		s.rejectLinkFrame(now, l, p)
-	case s.admitSegment(now, l, p.VNI):
+	case s.links.AdmitSegment(now, l, p.VNI):
 		s.receiveFrame(now, l, p)
 	default:
 		s.reportFrameRefusal(l, p)
@@ -191,7 +175,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 }
 
 func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
-	sender := s.topology.remotes.Get(p.Sender)
+	sender := s.paths.FindRemote(p.Sender)
 	if sender == nil && p.Kind == packet.KindEchoReply {
 		for _, f := range s.feeds {
 			if f.Address == from {
@@ -200,12 +184,12 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 			}
 		}
 	}
-	if sender == nil || sender.endpoint != from || from.IsThirdParty() {
+	if sender == nil || sender.Endpoint != from || from.IsThirdParty() {
 		s.device.Drops[node.DropUnknownSource]++
 		return
 	}
 	if p.Kind == packet.KindEchoReply {
-		s.receiveEchoReply(now, sender, p.EchoToken)
+		s.paths.ReceiveEchoReply(now, sender, p.EchoToken)
 		return
 	}
 	if p.EchoToken != 0 {
@@ -218,29 +202,20 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	switch p.Kind {
 	case packet.KindUnicast:
 		s.receiveUnicast(now, sender, p)
-	case packet.KindEchoRequest:
-		if p.IsAlert {
-			s.requestSurvey(now)
-		}
-	case packet.KindPathRequest:
-		s.receivePathRequest(now, sender, p)
-	case packet.KindPathReply:
-		s.receivePathReply(now, sender, p)
 	case packet.KindBroadcast:
 		s.receiveBroadcast(now, sender, p)
 	case packet.KindNack:
 		if p.CopyID.Switch == s.device.Config.RouterID {
 			s.routeNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
-	case packet.KindFailureNotice:
-		s.receiveFailureNotice(now, p.Suspect)
 	case packet.KindRouteRelay:
 		s.receiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:
-		if l := s.findLink(p.Rack); l != nil && l.rack.findMember(sender) != nil && s.admitSegment(now, l, p.VNI) {
+		if l := s.links.Find(p.Rack); l != nil && s.paths.FindRack(l.Rack).HasMember(sender) && s.links.AdmitSegment(now, l, p.VNI) {
 			s.receiveRelayedFrame(now, l, p)
 		}
 	default:
+		s.paths.ReceiveControl(now, sender, p)
 	}
 }
 
@@ -280,16 +255,18 @@ func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.Connection
 func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.device.SampleOverload(now)
 	allowance := s.device.Stall.Measure(now, s.device.Config.BFDInterval)
-	isInPhase := s.expireLinks(now, allowance)
+	isInPhase := s.links.Expire(now, allowance)
 	deadline := min(now.Add(s.device.Config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
-	deadline = min(deadline, s.advanceRemovals(now, allowance))
+	deadline = min(deadline, s.paths.AdvanceRemovals(now, allowance))
 	s.advanceRacks()
 	s.advanceReplica(now)
-	s.expireSearches(now)
+	s.paths.ExpireSearches(now)
 	s.releaseHeld(now)
 	s.expireMigrations(now)
-	deadline = min(deadline, s.advanceEchoes(now, allowance), s.continueFloods(now))
-	deadline = min(deadline, s.signalLinks(now, allowance), s.requestFloodLeases(now))
+	deadline = min(deadline, s.paths.AdvanceEchoes(now, allowance), s.continueFloods(now))
+	changed, linkDeadline := s.links.Signal(now, allowance)
+	s.advertiseAttachments(changed)
+	deadline = min(deadline, linkDeadline, s.links.RequestFloodLeases(now))
 	s.advanceAging(now)
 	deadline = min(deadline, s.runTasks(now))
 	s.advanceBindings(now)

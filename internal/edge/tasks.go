@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -38,7 +39,7 @@ const (
 // task is the work in progress on one localKey.
 type task struct {
 	localKey
-	link    *link
+	link    *links.Link
 	segment *segment
 	purpose purpose
 	ip      fabric.IPv4
@@ -123,7 +124,7 @@ func (h *taskHeap) Pop() any {
 }
 
 // startTask replaces any task on key. It returns nil if there are too many.
-func (s *Switch) startTask(l *link, tenant *segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
+func (s *Switch) startTask(l *links.Link, tenant *segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
 	local := localKey{key, l.Rack}
 	if previous := s.learner.tasks[local]; previous != nil {
 		s.endTask(previous)

@@ -35,11 +35,7 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 		if p.Kind == packet.KindUnicast {
 			traced.Racks = []fabric.RackID{p.Rack}
 		}
-		for _, r := range network.edge.topology.remoteList {
-			if r.endpoint == to {
-				traced.To = r.id
-			}
-		}
+		traced.To = network.edge.paths.FindRouterID(to)
 		network.step.Tunneled = append(network.step.Tunneled, traced)
 		if p.EchoToken != 0 {
 			network.Network.Send(channel, to, packet.Append(nil, &packet.Packet{Kind: packet.KindEchoRequest, Sender: p.Sender, EchoToken: p.EchoToken}))
@@ -78,8 +74,8 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	switch p.Kind {
 	case packet.KindUnicast, packet.KindBroadcast:
 		var from fabric.Endpoint
-		if sender := s.topology.remotes.Get(p.Sender); sender != nil {
-			from = sender.endpoint
+		if sender := s.paths.FindRemote(p.Sender); sender != nil {
+			from = sender.Endpoint
 		}
 		p.EchoToken = 0
 		s.receiveFromTunnel(now, from, p)
@@ -88,11 +84,11 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	default:
 		return errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
 	}
-	if rack := s.topology.racks.Get(p.Rack); rack != nil && rack.isThirdParty() {
+	if rack := s.paths.FindRack(p.Rack); rack != nil && rack.IsThirdParty() {
 		s.traceFromThirdParty(now, rack, p)
 		return nil
 	}
-	l, err := s.getLink(p.Rack)
+	l, err := s.links.Get(p.Rack)
 	if err != nil {
 		return err
 	}
@@ -100,7 +96,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	switch tenant := s.addresses.segments.Get(p.VNI); {
 	case !s.device.HasTable:
 		s.device.Drops[node.DropNoTable]++
-	case !l.isPermitted(p.VNI):
+	case !l.IsPermitted(p.VNI):
 		s.device.Drops[node.DropSegmentDenied]++
 	case tenant == nil:
 		s.device.Drops[node.DropUnknownAddress]++

@@ -3,16 +3,16 @@ package edge
 import (
 	"cmp"
 
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
 // receiveFrame handles a frame from a rack.
-func (s *Switch) receiveFrame(now fabric.Instant, l *link, p *packet.Packet) {
-	if l.capture != nil {
-		s.captureFrame(l, p.VNI, p.Frame)
-	}
+func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	s.links.CaptureFrame(l, p.VNI, p.Frame)
 	source, destination := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, packet.GetDestination(p.Frame)
 	if !packet.IsValidKey(source) {
 		s.device.Drops[node.DropMalformed]++
@@ -63,14 +63,14 @@ func (s *Switch) routeUnicast(now fabric.Instant, tenant *segment, p *packet.Pac
 		return
 	}
 	// A rack without attachment records may still be reachable through a relay that has them.
-	s.forwardOnRoute(now, p, &route{rack: s.topology.getOrCreateRack(p.Rack)}, now)
+	s.forwardOnRoute(now, p, &route{rack: s.paths.GetOrCreateRack(p.Rack)}, now)
 }
 
 // getDestinationRack is the record's location, or the rack in which it has timed out. That VM may only have been
 // silent or detached, and its flows then resume before it is learned again.
 func (s *Switch) getDestinationRack(record *fabric.Address) fabric.RackID {
 	if record.IsTimeout() {
-		if rack := s.topology.racks.Get(record.Rack); rack != nil && !rack.isThirdParty() {
+		if rack := s.paths.FindRack(record.Rack); rack != nil && !rack.IsThirdParty() {
 			return record.Rack
 		}
 	}
@@ -78,9 +78,9 @@ func (s *Switch) getDestinationRack(record *fabric.Address) fabric.RackID {
 }
 
 // receiveUnicast handles a tunneled frame.
-func (s *Switch) receiveUnicast(now fabric.Instant, sender *remote, p *packet.Packet) {
+func (s *Switch) receiveUnicast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
 	s.device.Observer.ObserveFrame(now, p.Frame)
-	s.reportBadLink(now, sender, p.Rack)
+	s.paths.ReportBadLink(now, sender, p.Rack)
 	if s.updateDestination(p); p.CopyID.Switch != 0 && s.isOnlyPathThroughIngress(p) {
 		s.routeNack(now, p.CopyID, p.Rack, p.SourceRack)
 	} else if !s.receiveVerificationRequest(now, p) {
@@ -104,7 +104,7 @@ func (s *Switch) updateDestination(p *packet.Packet) {
 // forwardUnicast delivers p into p.Rack, or tunnels it there. A packet is tunneled by its ingress
 // and redirected at most once, never back to the ingress, so no path visits a switch twice.
 func (s *Switch) forwardUnicast(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) {
-	s.forwardOnRoute(now, p, &route{rack: s.topology.racks.Get(p.Rack)}, arrivedAt)
+	s.forwardOnRoute(now, p, &route{rack: s.paths.FindRack(p.Rack)}, arrivedAt)
 }
 
 func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, arrivedAt fabric.Instant) {
@@ -118,67 +118,51 @@ func (s *Switch) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *route, 
 	case rack == nil:
 		s.revertDestination(now, p, node.DropNoNextHop)
 		return
-	case rack.link.isGood() || p.IsRedirected && s.getLinkQuality(now, rack.link) != packet.LinkUnusable:
-		s.forwardToMember(now, rack, p, s.steerFrame(now, rack, p, cmp.Or(s.selectDrainBypass(rack, p), s.topology.self)))
+	case rack.Link.IsGood() || p.IsRedirected && s.links.GetQuality(now, rack.Link) != packet.LinkUnusable:
+		s.forwardToMember(now, rack, p, s.paths.SteerFrame(now, rack, p, cmp.Or(s.paths.SelectDrainBypass(rack, p), s.paths.GetSelf())))
 		return
 	case p.IsRedirected:
-		if rack.link == nil || !rack.link.hasCarrier || !s.holdPacket(now, p, rack, arrivedAt) {
+		if rack.Link == nil || !rack.Link.HasCarrier() || !s.holdPacket(now, p, rack, arrivedAt) {
 			s.revertDestination(now, p, node.DropAlreadyRedirected)
 		}
 		return
 	}
 	nextHop := s.getNextHop(r, p)
-	if nextHop != nil && nextHop.endpoint.IsThirdParty() || nextHop == nil && rack.isThirdParty() {
+	if nextHop != nil && nextHop.Endpoint.IsThirdParty() || nextHop == nil && rack.IsThirdParty() {
 		s.forwardToThirdParty(now, nextHop, p)
 		return
 	}
-	selected := s.selectPath(now, rack, p, nextHop, arrivedAt != now)
-	s.retestTunnels(now, rack, p, nextHop == nil || !nextHop.isReachable, s.device.Config.BFDInterval*3/4)
+	selected := s.paths.SelectPath(now, rack, p, nextHop, arrivedAt != now)
+	s.paths.RetestTunnels(now, rack, p, nextHop == nil || !nextHop.IsReachable(), s.device.Config.BFDInterval*3/4)
 	switch {
-	case selected.via == nil:
+	case selected.Via == nil:
 		if !s.holdPacket(now, p, rack, arrivedAt) {
 			s.forwardWithoutPath(now, rack, p)
 		}
-	case selected.isRelay:
+	case selected.IsRelay:
 		s.device.Counters.Detours++
-		s.tunnelFrame(now, selected.via, p)
+		s.paths.TunnelFrame(now, selected.Via, p)
 	default:
-		s.forwardToMember(now, rack, p, s.steerFrame(now, rack, p, selected.via))
+		s.forwardToMember(now, rack, p, s.paths.SteerFrame(now, rack, p, selected.Via))
 	}
 }
 
 // forwardToMember sends p to via, a member of rack, which may be this switch.
-func (s *Switch) forwardToMember(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, via *remote) {
-	if s.device.Observer.ObserveUnicast(now, p.Frame, p.Rack, via.id); via == s.topology.self {
-		s.forwardToRack(now, rack.link, p)
+func (s *Switch) forwardToMember(now fabric.Instant, rack *paths.Rack, p *packet.Packet, via *paths.Remote) {
+	if s.device.Observer.ObserveUnicast(now, p.Frame, p.Rack, via.ID); via == s.paths.GetSelf() {
+		s.links.ForwardToRack(now, rack.Link, p)
 	} else {
-		s.tunnelFrame(now, via, p)
+		s.paths.TunnelFrame(now, via, p)
 	}
 }
 
-// forwardWithoutPath sends p, for which echoes and path replies show no path, on a last known path: they may only be
-// late. A switch that is cut off, or whose host is saturated, also tries the attachments behind a failed tunnel.
-func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *ethernetSegment, p *packet.Packet) {
-	flow := packet.HashFlow(p.Frame)
-	var best *member
-	for offset := range uint64(len(rack.members)) {
-		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		isCandidate := s.isLastKnownPath(m) || m.getRank() >= rankStandby && (!s.device.IsOnline || node.IsSaturated(s.device.Stall.Host, now))
-		if m.id != p.Ingress && m.remote != s.topology.self && isCandidate && (best == nil || m.getRank() > best.getRank()) {
-			best = m
-		}
-	}
-	if best == nil {
+// forwardWithoutPath sends p, for which echoes and path replies show no path, on a last known path.
+func (s *Switch) forwardWithoutPath(now fabric.Instant, rack *paths.Rack, p *packet.Packet) {
+	if via := s.paths.SelectLastKnown(now, rack, p); via != nil {
+		s.forwardToMember(now, rack, p, via)
+	} else {
 		s.revertDestination(now, p, node.DropNoNextHop)
-		return
 	}
-	s.forwardToMember(now, rack, p, best.remote)
-}
-
-// isLastKnownPath reports whether m has been a next hop since the last exchange with a reflector. The switch may have been
-// cut off since, whether it knows that or not, and then nothing corrects a false withdrawal.
-func (s *Switch) isLastKnownPath(m *member) bool {
-	return m.isNextHop || m.usedUntil > s.device.ExchangedAt
 }
 
 // revertDestination drops p, unless the switch is cut off and its own record names another rack than the sender's
@@ -191,39 +175,14 @@ func (s *Switch) revertDestination(now fabric.Instant, p *packet.Packet, reason 
 			return
 		}
 	}
-	if l := s.findLink(p.Rack); !s.device.IsOnline && l != nil && l.hasCarrier {
+	if l := s.links.Find(p.Rack); !s.device.IsOnline && l != nil && l.HasCarrier() {
 		// A long delay fails BFD too, but the link still delivers.
-		if own := l.rack.findMember(s.topology.self); own != nil && s.isLastKnownPath(own) {
-			s.forwardToMember(now, l.rack, p, own.remote)
+		if rack := s.paths.FindRack(l.Rack); s.paths.IsLinkLastKnown(rack) {
+			s.forwardToMember(now, rack, p, s.paths.GetSelf())
 			return
 		}
 	}
 	s.dropUnicast(now, p, reason)
-}
-
-// selectNextHop spreads flows over the rack's remote next hops. It returns nil if there is none.
-func (s *Switch) selectNextHop(rack *ethernetSegment, ingress fabric.RouterID, flowHash uint64) (nextHop *remote) {
-	bestWeight := uint64(0)
-	for index := range rack.members {
-		m := &rack.members[index]
-		if weight := computeFlowWeight(flowHash, m.id); m.isNextHop && m.id != ingress && m.remote != s.topology.self && weight >= bestWeight {
-			nextHop, bestWeight = m.remote, weight
-		}
-	}
-	return nextHop
-}
-
-// tunnelFrame sends p to r, with an echo request if one is due.
-func (s *Switch) tunnelFrame(now fabric.Instant, r *remote, p *packet.Packet) {
-	if r.tunnel.usedAt, p.EchoToken = now, 0; r.tunnel.IsRequestDue(now) {
-		p.EchoToken = s.takeEchoToken(now, r, 0)
-	}
-	p.Sender, p.IsRedirected, p.IsManaged = s.device.Config.RouterID, p.Ingress != s.device.Config.RouterID, false
-	if p.IsRedirected {
-		s.device.Counters.Redirected++
-	}
-	s.device.Counters.Tunneled++
-	s.device.SendPacket(node.DataChannel, r.endpoint, p)
 }
 
 func (s *Switch) dropUnicast(now fabric.Instant, p *packet.Packet, reason node.DropReason) {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -22,19 +23,19 @@ var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
 func isSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
 // requestVerification follows a request from the rack of l that the table has resolved to owner.
-func (s *Switch) requestVerification(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
-	if s.topology.getOrCreateRack(location).isThirdParty() || s.device.IsTracing ||
-		!takeTokens(now, &tenant.buckets.verification, &l.limits.verification, verificationRate, verificationRate) {
+func (s *Switch) requestVerification(now fabric.Instant, l *links.Link, tenant *segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
+	if s.paths.GetOrCreateRack(location).IsThirdParty() || s.device.IsTracing ||
+		!takeTokens(now, &tenant.buckets.Verification, &l.Usage.Verification, verificationRate, verificationRate) {
 		return
 	}
-	if ownerLink := s.findLink(location); ownerLink != nil && ownerLink.isWorking() {
+	if ownerLink := s.links.Find(location); ownerLink != nil && ownerLink.IsWorking() {
 		s.startVerification(now, ownerLink, tenant, owner, ip)
 	} else if location != l.Rack {
 		s.routeUnicast(now, tenant, s.newSearchPacket(l, tenant, owner, ip), now)
 	}
 }
 
-func (s *Switch) newSearchPacket(l *link, tenant *segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
+func (s *Switch) newSearchPacket(l *links.Link, tenant *segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
 	return &packet.Packet{VNI: tenant.VNI(), Ingress: s.device.Config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
 }
 
@@ -43,8 +44,8 @@ func (s *Switch) receiveVerificationRequest(now fabric.Instant, p *packet.Packet
 	if !isSearchMAC(packet.GetSource(p.Frame)) {
 		return false
 	}
-	l, tenant := s.findLink(p.Rack), s.addresses.segments.Get(p.VNI)
-	if l == nil || tenant == nil || !l.isWorking() {
+	l, tenant := s.links.Find(p.Rack), s.addresses.segments.Get(p.VNI)
+	if l == nil || tenant == nil || !l.IsWorking() {
 		return false
 	}
 	arp, _ := packet.DecodeARP(p.Frame)
@@ -56,7 +57,7 @@ func (s *Switch) receiveVerificationRequest(now fabric.Instant, p *packet.Packet
 	return true
 }
 
-func (s *Switch) startVerification(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
+func (s *Switch) startVerification(now fabric.Instant, l *links.Link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
 	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
 	switch {
 	case !ip.IsUnicast() || current != nil && current.purpose < bindingRefresh:
@@ -76,14 +77,14 @@ func (s *Switch) searchOwner(now fabric.Instant, t *bindingTask) {
 	}
 	if s.admitBroadcast(now, t.link, t.segment) {
 		p := s.newSearchPacket(t.link, t.segment, fabric.BroadcastMAC, t.ip)
-		s.deliver(t.link, t.VNI, p.Frame)
+		s.links.Deliver(t.link, t.VNI, p.Frame)
 		s.floodFrame(now, t.segment, p)
 	}
 }
 
 // withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
 // The tombstone has the lowest number that replaces the current record, so any later claim wins.
-func (s *Switch) withdrawIP(now fabric.Instant, l *link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
+func (s *Switch) withdrawIP(now fabric.Instant, l *links.Link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
 	binding, isKnown := tenant.Bindings.Get(ip)
 	if !isKnown {
 		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
@@ -95,7 +96,7 @@ func (s *Switch) withdrawIP(now fabric.Instant, l *link, tenant *segment, owner 
 }
 
 // receiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it.
-func (s *Switch) receiveSearchReply(now fabric.Instant, l *link, source fabric.Key, p *packet.Packet) {
+func (s *Switch) receiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) {
 	arp, _ := packet.DecodeARP(p.Frame)
 	tenant, ip := s.learnSource(now, l, source, p, &arp), packet.GetClaimedIP(p.Frame)
 	if binding, _ := tenant.resolveIP(ip); binding.MAC != source.MAC {
@@ -111,7 +112,7 @@ func (s *Switch) snoopThirdParty(now fabric.Instant, tenant *segment, frame []by
 		return
 	}
 	binding, location := tenant.resolveIP(ip)
-	if l := s.findLink(location); l != nil && binding.MAC != packet.GetSource(frame) && s.admitLearning(now, l, tenant) {
+	if l := s.links.Find(location); l != nil && binding.MAC != packet.GetSource(frame) && s.admitLearning(now, l, tenant) {
 		s.withdrawIP(now, l, tenant, binding.MAC, ip)
 	}
 }

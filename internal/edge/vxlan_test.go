@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -30,7 +31,7 @@ func newVXLANFixture(t *testing.T) *fixture {
 			{Key: fabric.Key{VNI: testVNI, MAC: packet.GetRackMAC(vtepRack)}, Rack: vtepRack, Sequence: 1},
 			{Key: fabric.Key{VNI: testVNI, MAC: thirdPartyMAC}, Rack: segmentRack, Sequence: 1},
 		}})
-	f.RunFor(floodGuardInterval)
+	f.RunFor(links.FloodGuardInterval)
 	return f
 }
 

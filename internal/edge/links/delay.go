@@ -1,4 +1,4 @@
-package edge
+package links
 
 import (
 	"cmp"
@@ -12,6 +12,16 @@ import (
 // a flow to it would take most of the failover deadline, so it is a last resort.
 const standbyIntervals, slowIntervals = 2, 6
 
+// delayClass is the limit that the shortest round trip of a link has met.
+type delayClass uint8
+
+const (
+	delayUnmeasured delayClass = iota
+	// delayUsable is within slowIntervals, and delayFast within standbyIntervals.
+	delayUsable
+	delayFast
+)
+
 // delayMonitor measures the round trip of a link that is coming up. BFD detects only the step of a
 // rising delay, and then comes up over a path of any delay. A BFD Poll would not do: it has no
 // identifier, so after a flap an old Final passes for the answer to a new Poll.
@@ -20,20 +30,21 @@ type delayMonitor struct {
 	firstRequestedAt, requestedAt fabric.Instant
 	// slack lengthens both limits while the host is overloaded.
 	slack time.Duration
-	// isUsable means that a round trip was within slowIntervals, and isFast within standbyIntervals.
-	isUsable, isFast bool
+	best  delayClass
 	// isLate means that no round trip has been fast for slowIntervals.
 	isLate bool
 }
 
+func (monitor *delayMonitor) isUsable() bool { return monitor.best != delayUnmeasured }
+
 // measureDelay sends path requests to the rack until one round trip is fast.
-func (s *Switch) measureDelay(now fabric.Instant, l *link, allowance bfd.Allowance) {
-	monitor, interval := &l.delay, s.device.Config.BFDInterval
+func (s *Set) measureDelay(now fabric.Instant, l *Link, allowance bfd.Allowance) {
+	monitor, interval := &l.delay, s.Config.BFDInterval
 	if l.bfd.GetState() < bfd.Init {
 		*monitor = delayMonitor{}
 		return
 	}
-	if monitor.isFast {
+	if monitor.best == delayFast {
 		return
 	}
 	monitor.firstRequestedAt, monitor.slack = cmp.Or(monitor.firstRequestedAt, now), bfd.DetectMultiplier*allowance.Slack
@@ -49,9 +60,10 @@ func (monitor *delayMonitor) receiveReply(now, requestedAt fabric.Instant, inter
 	if monitor.firstRequestedAt == 0 || requestedAt < monitor.firstRequestedAt || requestedAt > now {
 		return
 	}
-	roundTrip := now.Sub(requestedAt) - monitor.slack
-	monitor.isUsable = monitor.isUsable || roundTrip <= slowIntervals*interval
-	if roundTrip <= standbyIntervals*interval {
-		monitor.isFast, monitor.isLate = true, false
+	switch roundTrip := now.Sub(requestedAt) - monitor.slack; {
+	case roundTrip <= standbyIntervals*interval:
+		monitor.best, monitor.isLate = delayFast, false
+	case roundTrip <= slowIntervals*interval:
+		monitor.best = max(monitor.best, delayUsable)
 	}
 }

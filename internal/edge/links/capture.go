@@ -1,4 +1,4 @@
-package edge
+package links
 
 import (
 	"fmt"
@@ -21,14 +21,14 @@ type capture struct {
 	readerID  uint64
 	vni       fabric.VNI
 	expiresAt fabric.Instant
-	// readClock is needed because Switch.deliver is not given the time.
+	// readClock is needed because Deliver is not given the time.
 	readClock func() fabric.Instant
 }
 
 // ReadCapture starts or renews the capture of readerID on the link to rack, and returns the frames
 // since the previous call. A vni of zero captures every tenant segment.
-func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
-	l, err := s.getLink(rack)
+func (s *Set) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
+	l, err := s.Get(rack)
 	if err != nil {
 		return node.Capture{}, err
 	}
@@ -42,15 +42,21 @@ func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, r
 	return frames, nil
 }
 
-// captureFrame requires that l.capture is not nil.
-func (s *Switch) captureFrame(l *link, vni fabric.VNI, frame []byte) {
+// CaptureFrame copies frame if an operator is capturing l.
+func (s *Set) CaptureFrame(l *Link, vni fabric.VNI, frame []byte) {
+	if l.capture != nil {
+		s.appendCapture(l, vni, frame)
+	}
+}
+
+func (s *Set) appendCapture(l *Link, vni fabric.VNI, frame []byte) {
 	switch c, now := l.capture, l.capture.readClock(); {
-	case s.device.IsTracing || c.vni != 0 && c.vni != vni:
+	case s.IsTracing || c.vni != 0 && c.vni != vni:
 	case now >= c.expiresAt:
 		l.capture = nil
 	case len(c.Frames) == maxCapturedFrames:
 		c.DropCount++
 	default:
-		c.Frames = append(c.Frames, node.CapturedFrame{At: s.device.Clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
+		c.Frames = append(c.Frames, node.CapturedFrame{At: s.Clock.Read(now), VNI: vni, Data: slices.Clone(frame)})
 	}
 }

@@ -1,4 +1,4 @@
-package edge
+package paths
 
 import (
 	"cmp"
@@ -7,24 +7,23 @@ import (
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/wire"
 )
 
 // A reflector that is regaining its sessions reports most of the fabric as unreachable. If every switch
 // dropped and restored all of its next hops, that work would delay the sessions. So more than
-// massRemovalCount removals wait until at most residualRemovalCount are left, or for massRemovalDelay.
+// MassRemovalCount removals wait until at most residualRemovalCount are left, or for MassRemovalDelay.
 const (
-	massRemovalCount, residualRemovalCount = 160, 32
-	massRemovalDelay                       = 150 * time.Millisecond
+	MassRemovalCount, residualRemovalCount = 160, 32
+	MassRemovalDelay                       = 150 * time.Millisecond
 )
 
 // A late record, or a change of feeds, can list a failed switch again for a few hundred milliseconds. So a withdrawn
-// switch counts only once it has been listed for returnDelay, or has answered an echo. More than
+// switch counts only once it has been listed for ReturnDelay, or has answered an echo. More than
 // maxHeldReturns at once are the end of a partition, and do not wait.
-const returnDelay, maxHeldReturns = 500 * time.Millisecond, 32
+const ReturnDelay, maxHeldReturns = 500 * time.Millisecond, 32
 
 type heldReturn struct {
-	remote *remote
+	remote *Remote
 	dueAt  fabric.Instant
 }
 
@@ -40,11 +39,11 @@ func (t *topology) holdReturns(now fabric.Instant, heard []fabric.RouterID) []fa
 	}
 	var waiting []fabric.RouterID
 	for _, id := range added {
-		held := heldReturn{t.getOrCreateRemote(id), now.Add(returnDelay)}
+		held := heldReturn{t.getOrCreateRemote(id), now.Add(ReturnDelay)}
 		if index := slices.IndexFunc(previous, func(other heldReturn) bool { return other.remote == held.remote }); index >= 0 {
 			held = previous[index]
 		}
-		if held.remote.wasWithdrawn && !held.isDue(now) {
+		if held.remote.reachability == withdrawn && !held.isDue(now) {
 			t.returns, waiting = append(t.returns, held), append(waiting, id)
 		}
 	}
@@ -54,27 +53,18 @@ func (t *topology) holdReturns(now fabric.Instant, heard []fabric.RouterID) []fa
 	return fabric.SubtractSorted(heard, waiting)
 }
 
-// hasView reports whether some feed's reachable set counts.
-func (t *topology) hasView() bool { return t.viewMask != 0 }
+// HasView reports whether some reflector's reachable set counts.
+func (s *Selector) HasView() bool { return s.topology.hasView }
 
-func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
-	added, removed := slices.Clone(change.Added), slices.Clone(change.Removed)
-	slices.Sort(added)
-	slices.Sort(removed)
-	if f.heard = fabric.SubtractSorted(fabric.MergeSorted(f.heard, slices.Compact(added)), removed); s.topology.viewMask&f.bit != 0 {
-		s.updateReachability(now, false)
-	}
+// SetView takes the sorted list of the switches that the reflectors hear, which the caller must not modify
+// afterwards. Without HasView the last known reachability stays.
+func (s *Selector) SetView(now fabric.Instant, heard []fabric.RouterID, hasView bool) {
+	s.topology.heard, s.topology.hasView = heard, hasView
+	s.updateReachability(now, false)
 }
 
-func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
-	if mask != s.topology.viewMask {
-		s.topology.viewMask = mask
-		s.updateReachability(now, false)
-	}
-}
-
-// advanceRemovals ends the wait of a mass removal or of a return, and returns the next deadline.
-func (s *Switch) advanceRemovals(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
+// AdvanceRemovals ends the wait of a mass removal or of a return, and returns the next deadline.
+func (s *Selector) AdvanceRemovals(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	if slices.ContainsFunc(s.topology.returns, func(held heldReturn) bool { return held.isDue(now) }) {
 		s.updateReachability(now, false)
 	}
@@ -90,26 +80,20 @@ func (s *Switch) advanceRemovals(now fabric.Instant, allowance bfd.Allowance) fa
 	return fabric.Never
 }
 
-// updateReachability applies the reachable sets of viewMask. It visits only the switches that change.
-func (s *Switch) updateReachability(now fabric.Instant, areRemovalsDue bool) {
+// updateReachability applies topology.heard. It visits only the switches that change.
+func (s *Selector) updateReachability(now fabric.Instant, areRemovalsDue bool) {
 	t := &s.topology
-	if !t.hasView() {
+	if !t.hasView {
 		t.removalsDueAt, t.returns = 0, nil
 		return
 	}
-	var heard []fabric.RouterID
-	for _, f := range s.feeds {
-		if t.viewMask&f.bit != 0 {
-			heard = fabric.MergeSorted(heard, f.heard)
-		}
-	}
-	heard = t.holdReturns(now, heard)
+	heard := t.holdReturns(now, t.heard)
 	added, removed := fabric.SubtractSorted(heard, t.reachable), fabric.SubtractSorted(t.reachable, heard)
 	for _, id := range added {
 		s.setReachable(now, t.getOrCreateRemote(id), true)
 	}
-	if !areRemovalsDue && (len(removed) > massRemovalCount || len(removed) > residualRemovalCount && t.removalsDueAt != 0) {
-		t.reachable, t.removalsDueAt = fabric.MergeSorted(t.reachable, added), cmp.Or(t.removalsDueAt, now.Add(massRemovalDelay))
+	if !areRemovalsDue && (len(removed) > MassRemovalCount || len(removed) > residualRemovalCount && t.removalsDueAt != 0) {
+		t.reachable, t.removalsDueAt = fabric.MergeSorted(t.reachable, added), cmp.Or(t.removalsDueAt, now.Add(MassRemovalDelay))
 		return
 	}
 	t.reachable, t.removalsDueAt = heard, 0
@@ -118,17 +102,19 @@ func (s *Switch) updateReachability(now fabric.Instant, areRemovalsDue bool) {
 	}
 }
 
-func (s *Switch) setReachable(now fabric.Instant, r *remote, isReachable bool) {
+func (s *Selector) setReachable(now fabric.Instant, r *Remote, isReachable bool) {
 	if r == s.topology.self {
 		return
 	}
-	if r.isReachable, r.wasWithdrawn = isReachable, !isReachable; isReachable {
+	r.reachability = withdrawn
+	if isReachable {
+		r.reachability = reachable
 		r.tunnel.forgetFailure()
-	} else if r.tunnel.isVerified || r.tunnel.GetUnansweredTime() != 0 && !r.tunnel.isFailed {
+	} else if r.tunnel.isVerified || r.tunnel.GetUnansweredTime() != 0 && !r.tunnel.hasFailed() {
 		// The switch may have just died, so it must answer a new request.
 		r.tunnel.isVerified = false
 		r.tunnel.forgetFailure()
-		s.requestEcho(now, r, 0)
+		s.RequestEcho(now, r, 0)
 	}
 	s.updateRacksOf(now, r)
 }

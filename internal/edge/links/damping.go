@@ -1,16 +1,15 @@
-package edge
+package links
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 )
 
 // Each attachment record goes to every session of the fabric. So a link whose state falls twice within
-// flapWindow is damped until flapWindow after its last fall. It then advertises a rise only if that has
+// FlapWindow is damped until FlapWindow after its last fall. It then advertises a rise only if that has
 // lasted minRiseTime and its rack has no other link that is as good. The path search still finds it.
-const flapWindow, minRiseTime = 3 * time.Second, 400 * time.Millisecond
+const FlapWindow, minRiseTime = 3 * time.Second, 400 * time.Millisecond
 
 // damping limits the records of a flapping link. It changes nothing in the switch's own use of the link.
 type damping struct {
@@ -24,8 +23,8 @@ func (d *damping) recordChange(now fabric.Instant, previous, current fabric.Link
 	case current > previous:
 		d.roseAt = now
 	case current < previous:
-		if d.fellAt != 0 && now.Sub(d.fellAt) < flapWindow {
-			d.endsAt = now.Add(flapWindow)
+		if d.fellAt != 0 && now.Sub(d.fellAt) < FlapWindow {
+			d.endsAt = now.Add(FlapWindow)
 		}
 		d.fellAt = now
 	}
@@ -35,12 +34,10 @@ func (d *damping) recordChange(now fabric.Instant, previous, current fabric.Link
 func (d *damping) clear() { d.fellAt, d.endsAt = 0, 0 }
 
 // isDamped reports whether the changed record of l must wait. One below sentState never does.
-func (s *Switch) isDamped(now fabric.Instant, l *link) bool {
+func (s *Set) isDamped(now fabric.Instant, l *Link) bool {
 	d, state := &l.damping, l.attachment.State
 	if now >= d.endsAt || state < d.sentState {
 		return false
 	}
-	return state == d.sentState || now.Sub(d.roseAt) < minRiseTime || s.device.IsServing && slices.ContainsFunc(l.rack.members, func(m member) bool {
-		return m.remote != s.topology.self && m.remote.isReachable && m.state >= state
-	})
+	return state == d.sentState || now.Sub(d.roseAt) < minRiseTime || s.IsServing && s.topology.HasSibling(l.Rack, state)
 }

@@ -1,9 +1,10 @@
-package edge
+package paths
 
 import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -18,40 +19,40 @@ const noticeSpacing = 500 * time.Millisecond
 
 // failureNotices holds the siblings whose tunnels have failed, until a survey shows whose fault that is.
 type failureNotices struct {
-	suspects []*remote
+	suspects []*Remote
 	sentAt   fabric.Instant
 }
 
 // suspectSibling follows the failure of the tunnel to r.
-func (s *Switch) suspectSibling(r *remote) {
-	isSibling := slices.ContainsFunc(r.racks, func(rack *ethernetSegment) bool { return rack.link != nil })
-	if isSibling && !s.topology.hasView() && !slices.Contains(s.notices.suspects, r) {
+func (s *Selector) suspectSibling(r *Remote) {
+	isSibling := slices.ContainsFunc(r.racks, func(rack *Rack) bool { return rack.Link != nil })
+	if isSibling && !s.topology.hasView && !slices.Contains(s.notices.suspects, r) {
 		s.notices.suspects = append(s.notices.suspects, r)
 	}
 }
 
 // sendFailureNotice sends none from a switch that misses many others, or from a saturated host. Many switches
 // would then send at once. The first sibling's notice makes those of the others unnecessary.
-func (s *Switch) sendFailureNotice(now fabric.Instant) {
+func (s *Selector) sendFailureNotice(now fabric.Instant) {
 	n := &s.notices
-	n.suspects = slices.DeleteFunc(n.suspects, func(r *remote) bool { return s.topology.hasView() || !r.isReachable || !r.tunnel.isFailed })
-	if len(n.suspects) == 0 || s.survey.isRunning || s.survey.reach != reachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.device.Stall.Host, now) {
+	n.suspects = slices.DeleteFunc(n.suspects, func(r *Remote) bool { return s.topology.hasView || !r.IsReachable() || !r.tunnel.hasFailed() })
+	if len(n.suspects) == 0 || s.survey.isRunning || s.survey.reach != links.ReachTwoThirds || now.Sub(n.sentAt) < noticeSpacing || node.IsSaturated(s.Stall.Host, now) {
 		return
 	}
 	n.sentAt = now
-	s.device.Logger.Info("reporting a failed sibling", "switch", n.suspects[0].id)
-	notice := packet.Packet{Kind: packet.KindFailureNotice, Sender: s.device.Config.RouterID, Suspect: n.suspects[0].id}
+	s.Logger.Info("reporting a failed sibling", "switch", n.suspects[0].ID)
+	notice := packet.Packet{Kind: packet.KindFailureNotice, Sender: s.Config.RouterID, Suspect: n.suspects[0].ID}
 	for _, r := range s.topology.remoteList {
-		if r.isReachable && r.endpoint.Port != 0 {
-			s.device.SendPacket(node.LivenessChannel, r.endpoint, &notice)
+		if r.IsReachable() && r.Endpoint.Port != 0 {
+			s.SendPacket(node.LivenessChannel, r.Endpoint, &notice)
 		}
 	}
 	s.receiveFailureNotice(now, notice.Suspect)
 }
 
 // receiveFailureNotice changes the last known reachability, which the next reachable set replaces.
-func (s *Switch) receiveFailureNotice(now fabric.Instant, suspect fabric.RouterID) {
-	if t, r := &s.topology, s.topology.remotes.Get(suspect); r != nil && r.isReachable && !t.hasView() {
+func (s *Selector) receiveFailureNotice(now fabric.Instant, suspect fabric.RouterID) {
+	if t, r := &s.topology, s.topology.remotes.Get(suspect); r != nil && r.IsReachable() && !t.hasView {
 		t.reachable = fabric.SubtractSorted(t.reachable, []fabric.RouterID{suspect})
 		s.setReachable(now, r, false)
 	}

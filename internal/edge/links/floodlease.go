@@ -1,7 +1,6 @@
-package edge
+package links
 
 import (
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -15,9 +14,9 @@ import (
 
 const (
 	floodLeaseRenewalInterval = packet.FloodLeaseDuration / 6
-	// floodGuardInterval is how long a new holder discards copies, which the previous holder may have delivered.
+	// FloodGuardInterval is how long a new holder discards copies, which the previous holder may have delivered.
 	// It is the largest tolerated difference between the delays from one third-party switch to two of ours.
-	floodGuardInterval = 200 * time.Millisecond
+	FloodGuardInterval = 200 * time.Millisecond
 )
 
 // floodLease is a switch's side of the lease of one rack.
@@ -33,26 +32,29 @@ func (lease *floodLease) applyGrant(now, requestedAt fabric.Instant) {
 		return // The reply is for a process with another monotonic clock.
 	}
 	if now >= lease.expiresAt {
-		lease.startsAt = now.Add(floodGuardInterval)
+		lease.startsAt = now.Add(FloodGuardInterval)
 	}
 	lease.expiresAt = max(lease.expiresAt, requestedAt.Add(packet.FloodLeaseDuration))
 }
 
-// requestFloodLeases returns its next deadline. A switch that a partition separates from every gateway gets no
+// RequestFloodLeases returns its next deadline. A switch that a partition separates from every gateway gets no
 // copies, so it leaves the leases to its siblings.
-func (s *Switch) requestFloodLeases(now fabric.Instant) fabric.Instant {
-	if !s.device.Config.HasVXLAN {
+func (s *Set) RequestFloodLeases(now fabric.Instant) fabric.Instant {
+	if !s.Config.HasVXLAN {
 		return fabric.Never
 	}
-	if now < s.flood.nextLeaseRequestAt {
-		return s.flood.nextLeaseRequestAt
+	if now < s.nextLeaseRequestAt {
+		return s.nextLeaseRequestAt
 	}
-	s.flood.nextLeaseRequestAt = now.Add(floodLeaseRenewalInterval)
-	hasThirdParty := slices.ContainsFunc(s.topology.remoteList, func(r *remote) bool { return r.isReachable && r.endpoint.IsThirdParty() })
-	for _, l := range s.links {
-		if hasThirdParty && l.isWorking() {
-			s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
+	s.nextLeaseRequestAt = now.Add(floodLeaseRenewalInterval)
+	hasThirdParty := s.topology.ReachesThirdParty()
+	for _, l := range s.list {
+		if hasThirdParty && l.IsWorking() {
+			s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
 		}
 	}
-	return s.flood.nextLeaseRequestAt
+	return s.nextLeaseRequestAt
 }
+
+// HasFloodLease reports whether this switch may deliver a third-party switch's broadcasts into the rack of l.
+func (l *Link) HasFloodLease(now fabric.Instant) bool { return l.floodLease.isValid(now) }

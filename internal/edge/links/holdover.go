@@ -1,4 +1,4 @@
-package edge
+package links
 
 import (
 	"time"
@@ -26,18 +26,18 @@ type holdover struct {
 
 // exchangeHoldover asks the rack for the time until it answers or a reflector has set the clock. Afterwards
 // it gives the rack the time, over a link that has proved fast.
-func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
+func (s *Set) exchangeHoldover(now fabric.Instant, l *Link) {
 	h, age := &l.holdover, now.Sub(l.holdover.sentAt)
 	switch {
-	case !s.device.Clock.IsEstablished():
-		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.device.Config.BFDInterval {
+	case !s.Clock.IsEstablished():
+		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.Config.BFDInterval {
 			return
 		}
-	case !l.delay.isFast:
+	case l.delay.best != delayFast:
 		h.sentAt = 0
 		return
 	default:
-		earliest, _ := s.device.Clock.ReadBounds(now)
+		earliest, _ := s.Clock.ReadBounds(now)
 		if step := time.Duration(earliest - h.sentTime.Add(age)); h.sentAt != 0 && age < holdoverRefreshInterval && step <= clock.Tolerance && step > -clock.MaxHoldoverDelay {
 			return
 		}
@@ -47,11 +47,11 @@ func (s *Switch) exchangeHoldover(now fabric.Instant, l *link) {
 		}
 	}
 	h.sentAt = now
-	s.device.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})
+	s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindHoldover, Rack: l.Rack, ReceivedAt: h.sentTime})
 }
 
-func (s *Switch) receiveHoldover(now fabric.Instant, l *link, held fabric.Timestamp) {
+func (s *Set) receiveHoldover(now fabric.Instant, l *Link, held fabric.Timestamp) {
 	if l.holdover.isAnswered = true; held != 0 {
-		s.device.Clock.AddHoldover(now, held)
+		s.Clock.AddHoldover(now, held)
 	}
 }

@@ -1,7 +1,6 @@
-package edge
+package paths
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -15,9 +14,9 @@ import (
 
 const (
 	// A broadcast reaches up to every switch, so it retests failed tunnels less often than unicast does.
-	broadcastEchoIntervals = 5
-	// maxEchoAge discards the replies that a pause of either end has delayed.
-	maxEchoAge = 450 * time.Millisecond
+	BroadcastEchoIntervals = 5
+	// MaxEchoAge discards the replies that a pause of either end has delayed.
+	MaxEchoAge = 450 * time.Millisecond
 	// A tunnel that is toleratedDelayIntervals BFD intervals slower than the most distant site misses its echoes
 	// without failing. Its estimate may be out of date, and waiting for it would take most of the failover deadline.
 	toleratedDelayIntervals = 2
@@ -39,36 +38,39 @@ type tunnel struct {
 	verifiedAt fabric.Instant
 	// requestCount counts the requests since the last reply.
 	requestCount uint8
-	// isOverdue is set by the first miss, and isFailed as well by the third.
-	isWatched, isOverdue, isFailed, isVerified bool
+	state        tunnelState
+	// isWatched means that echoState.watched has the switch, and isVerified that it has answered recently.
+	isWatched, isVerified bool
 }
+
+// tunnelState rises with the misses since the last reply.
+type tunnelState uint8
+
+const (
+	tunnelAnswering tunnelState = iota
+	// tunnelOverdue follows the first miss, and tunnelFailed the third.
+	tunnelOverdue
+	tunnelFailed
+)
+
+func (t *tunnel) hasMissed() bool { return t.state >= tunnelOverdue }
+
+func (t *tunnel) hasFailed() bool { return t.state == tunnelFailed }
 
 func (t *tunnel) forgetFailure() {
 	t.ForgetRequests()
-	t.isOverdue, t.isFailed, t.requestCount = false, false, 0
+	t.state, t.requestCount = tunnelAnswering, 0
 }
 
 type echoState struct {
 	// watched holds the switches with an unanswered request, a failure or a proof.
-	watched []*remote
+	watched []*Remote
 	// scanAt is the earliest next scan of watched.
 	scanAt fabric.Instant
 }
 
-// updateDefaultRoundTrip estimates the round trip to the most distant site, which may have none of this
-// switch's reflectors. It takes their lowest report, because one that started on a slow path overestimates.
-func (s *Switch) updateDefaultRoundTrip() {
-	var measured, reported time.Duration
-	for _, f := range s.feeds {
-		if measured = max(measured, f.roundTrip); f.farthestRoundTrip > 0 {
-			reported = min(cmp.Or(reported, f.farthestRoundTrip), f.farthestRoundTrip)
-		}
-	}
-	s.device.DefaultRoundTrip = max(measured, min(reported, maxEchoAge))
-}
-
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
-func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Duration) uint64 {
+func (s *Selector) takeEchoToken(now fabric.Instant, r *Remote, interval time.Duration) uint64 {
 	t := &r.tunnel
 	if now.Sub(t.GetRequestTime()) < interval {
 		return 0
@@ -81,51 +83,52 @@ func (s *Switch) takeEchoToken(now fabric.Instant, r *remote, interval time.Dura
 	return uint64(now)
 }
 
-func (s *Switch) getRoundTrip(r *remote) time.Duration {
-	return r.tunnel.GetRoundTrip(s.device.DefaultRoundTrip)
+func (s *Selector) getRoundTrip(r *Remote) time.Duration {
+	return r.tunnel.GetRoundTrip(s.DefaultRoundTrip)
 }
 
-// retestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
+// RetestTunnels tests the failed tunnels to the members of rack, and with includesUnreachable, those
 // to members that no reflector hears. Either could become a next hop.
-func (s *Switch) retestTunnels(now fabric.Instant, rack *ethernetSegment, p *packet.Packet, includesUnreachable bool, interval time.Duration) {
+func (s *Selector) RetestTunnels(now fabric.Instant, rack *Rack, p *packet.Packet, includesUnreachable bool, interval time.Duration) {
 	if !rack.hasSpareMember {
 		return
 	}
 	for index := range rack.members {
 		m := &rack.members[index]
-		if r := m.remote; !m.isNextHop && m.state != fabric.LinkDown && m.id != p.Ingress && (r.isReachable && r.tunnel.isFailed || !r.isReachable && includesUnreachable) {
+		if r := m.remote; !m.isNextHop && m.state != fabric.LinkDown && m.id != p.Ingress && (r.IsReachable() && r.tunnel.hasFailed() || !r.IsReachable() && includesUnreachable) {
 			r.tunnel.usedAt = now
-			s.requestEcho(now, r, interval)
+			s.RequestEcho(now, r, interval)
 		}
 	}
 }
 
-// requestEcho tests the tunnel to r without a frame, at most once per interval.
-func (s *Switch) requestEcho(now fabric.Instant, r *remote, interval time.Duration) {
+// RequestEcho tests the tunnel to r without a frame, at most once per interval.
+func (s *Selector) RequestEcho(now fabric.Instant, r *Remote, interval time.Duration) {
 	if token := s.takeEchoToken(now, r, interval); token != 0 {
 		s.sendEchoRequest(node.DataChannel, r, token)
 	}
 }
 
-func (s *Switch) sendEchoRequest(channel node.Channel, r *remote, token uint64) {
-	s.device.SendPacket(channel, r.endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.device.Config.RouterID, EchoToken: token})
+func (s *Selector) sendEchoRequest(channel node.Channel, r *Remote, token uint64) {
+	s.SendPacket(channel, r.Endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.Config.RouterID, EchoToken: token})
 }
 
-func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
+// ReceiveEchoReply handles the answer of r to the request with token.
+func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64) {
 	t, sentAt := &r.tunnel, fabric.Instant(token)
 	if sentAt <= 0 || sentAt > now {
-		s.device.Drops[node.DropMalformed]++
+		s.Drops[node.DropMalformed]++
 		return
 	}
-	if now.Sub(sentAt) > maxEchoAge {
+	if now.Sub(sentAt) > MaxEchoAge {
 		return
 	}
 	s.survey.countAnswer(r, sentAt)
-	if !t.Acknowledge(now, sentAt) && !t.isFailed {
+	if !t.Acknowledge(now, sentAt) && !t.hasFailed() {
 		return
 	}
-	wasUsable := t.isVerified && !t.isFailed
-	t.isOverdue, t.isFailed, t.isVerified, t.verifiedAt, t.requestCount = false, false, true, sentAt, 0
+	wasUsable := t.isVerified && !t.hasFailed()
+	t.state, t.isVerified, t.verifiedAt, t.requestCount = tunnelAnswering, true, sentAt, 0
 	if t.GetUnansweredTime() != 0 {
 		t.requestCount = 1
 	}
@@ -134,7 +137,8 @@ func (s *Switch) receiveEchoReply(now fabric.Instant, r *remote, token uint64) {
 	}
 }
 
-func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
+// AdvanceEchoes runs the timers of the tunnels and of the survey, and returns the next deadline.
+func (s *Selector) AdvanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	if now < s.echo.scanAt {
 		return min(s.echo.scanAt, s.advanceSurvey(now, allowance))
 	}
@@ -146,7 +150,7 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 		}
 		deadline = min(deadline, s.watchTunnel(now, allowance, r))
 	}
-	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *remote) bool { return !r.tunnel.isWatched })
+	s.echo.watched = slices.DeleteFunc(s.echo.watched, func(r *Remote) bool { return !r.tunnel.isWatched })
 	s.echo.scanAt = min(deadline, now.Add(time.Duration(len(s.echo.watched)/scanBatchSize)*scanPause))
 	deadline = min(deadline, s.advanceSurvey(now, allowance))
 	s.sendFailureNotice(now)
@@ -154,20 +158,20 @@ func (s *Switch) advanceEchoes(now fabric.Instant, allowance bfd.Allowance) fabr
 }
 
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
-func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *remote) fabric.Instant {
-	t, interval := &r.tunnel, s.device.Config.BFDInterval
-	if t.isVerified && !r.isReachable && now.Sub(t.verifiedAt) >= answerLifetime+allowance.Slack {
+func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *Remote) fabric.Instant {
+	t, interval := &r.tunnel, s.Config.BFDInterval
+	if t.isVerified && !r.IsReachable() && now.Sub(t.verifiedAt) >= AnswerLifetime+allowance.Slack {
 		// No reflector will report this switch's failure, and sparse traffic detects it too late.
 		t.isVerified = false
 		s.updateRacksOf(now, r)
 	}
-	if t.isFailed || t.GetUnansweredTime() == 0 {
+	if t.hasFailed() || t.GetUnansweredTime() == 0 {
 		lifetime := proofLifetime
-		if t.isFailed {
+		if t.hasFailed() {
 			lifetime = failureLifetime
 		}
 		if now.Sub(max(t.usedAt, t.GetRequestTime())) > lifetime {
-			matters := t.isFailed || !r.isReachable
+			matters := t.hasFailed() || !r.IsReachable()
 			t.forgetFailure()
 			if t.isWatched, t.isVerified = false, false; matters {
 				s.updateRacksOf(now, r)
@@ -176,8 +180,8 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)
-	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.device.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
-	if t.GetHealth(now, s.device.DefaultRoundTrip); now < overdueAt {
+	overdueAt := t.GetUnansweredTime().Add(min(roundTrip, s.DefaultRoundTrip+toleratedDelayIntervals*interval) + interval + allowance.Slack)
+	if t.GetHealth(now, s.DefaultRoundTrip); now < overdueAt {
 		return fabric.Never
 	}
 	failsAt := max(t.GetUnansweredTime().Add(roundTrip+bfd.DetectMultiplier*interval+allowance.Slack), allowance.Until)
@@ -185,23 +189,36 @@ func (s *Switch) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *rem
 		if allowance.ShouldDefer(now, failsAt) {
 			return allowance.GetReviewAt(now, failsAt)
 		}
-		t.isOverdue, t.isFailed, t.isVerified = true, true, false
-		s.device.Counters.TunnelFailures++
+		t.state, t.isVerified = tunnelFailed, false
+		s.Counters.TunnelFailures++
 		s.startSurvey(now)
 		s.suspectSibling(r)
-		s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.id})
+		s.Observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.ID})
 		s.updateRacksOf(now, r)
 		return fabric.Never
 	}
-	s.requestEcho(now, r, interval*3/4)
+	s.RequestEcho(now, r, interval*3/4)
 	if allowance.ShouldDefer(now, overdueAt) {
 		// Testing other switches now would only lengthen the run queue.
 		return t.GetRequestTime().Add(interval * 3 / 4)
 	}
-	t.isOverdue, s.survey.missedAt = true, now
+	t.state, s.survey.missedAt = tunnelOverdue, now
 	s.requestSurvey(now)
 	if repeatAt := t.GetRequestTime().Add(interval * 3 / 4); repeatAt < failsAt || now >= failsAt {
 		return repeatAt
 	}
 	return failsAt
+}
+
+// TunnelFrame sends p to r, with an echo request if one is due.
+func (s *Selector) TunnelFrame(now fabric.Instant, r *Remote, p *packet.Packet) {
+	if r.tunnel.usedAt, p.EchoToken = now, 0; r.tunnel.IsRequestDue(now) {
+		p.EchoToken = s.takeEchoToken(now, r, 0)
+	}
+	p.Sender, p.IsRedirected, p.IsManaged = s.Config.RouterID, p.Ingress != s.Config.RouterID, false
+	if p.IsRedirected {
+		s.Counters.Redirected++
+	}
+	s.Counters.Tunneled++
+	s.SendPacket(node.DataChannel, r.Endpoint, p)
 }

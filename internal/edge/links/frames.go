@@ -1,0 +1,78 @@
+package links
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// Deliver sends a frame into the rack.
+func (s *Set) Deliver(l *Link, vni fabric.VNI, frame []byte) {
+	s.SendFrame(l, &packet.Packet{VNI: vni, Frame: frame})
+}
+
+// SendFrame is deliver for a frame with further fields. It sets the kind and the rack of p.
+func (s *Set) SendFrame(l *Link, p *packet.Packet) {
+	if !l.IsPermitted(p.VNI) {
+		s.Drops[node.DropSegmentDenied]++
+		return
+	}
+	s.CaptureFrame(l, p.VNI, p.Frame)
+	p.Kind, p.Rack = packet.KindLinkFrame, l.Rack
+	s.SendPacket(node.DataChannel, l.Address, p)
+}
+
+// ForwardToRack is deliver for a tenant's frame, which may ask for an acknowledgement.
+func (s *Set) ForwardToRack(now fabric.Instant, l *Link, p *packet.Packet) {
+	s.Counters.Delivered++
+	output := packet.Packet{VNI: p.VNI, CopyID: p.CopyID, Frame: p.Frame}
+	if l.IsPermitted(p.VNI) {
+		output.Stamp = l.monitor.TakeStamp(now)
+	}
+	s.SendFrame(l, &output)
+}
+
+// probeLink tests a link that the traffic avoids, or that has had a loss.
+func (s *Set) probeLink(now fabric.Instant, l *Link) {
+	if !l.bfd.IsUp() {
+		l.monitor.ForgetRequests()
+	} else if stamp := l.monitor.TakeProbeStamp(now); stamp != 0 {
+		s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp})
+	}
+}
+
+// QueueVerdict sends verdict to the rack at the next Signal, or with a full batch.
+func (s *Set) QueueVerdict(l *Link, verdict packet.Verdict) {
+	if l.verdicts = append(l.verdicts, verdict); len(l.verdicts) == packet.MaxVerdicts {
+		s.FlushVerdicts(l)
+	}
+}
+
+// FlushVerdicts sends the queued verdicts of l.
+func (s *Set) FlushVerdicts(l *Link) {
+	if len(l.verdicts) > 0 {
+		s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindVerdicts, Rack: l.Rack, Verdicts: l.verdicts})
+		l.verdicts = l.verdicts[:0]
+	}
+}
+
+// ReceiveControl acknowledges p if it asks for that, and reports whether it was a packet of the link itself.
+func (s *Set) ReceiveControl(now fabric.Instant, l *Link, p *packet.Packet) (isHandled bool) {
+	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.HasTable {
+		s.SendPacket(node.LivenessChannel, l.Address, &packet.Packet{Kind: packet.KindLinkAck, Rack: l.Rack, Stamp: p.Stamp})
+	}
+	switch {
+	case p.Kind == packet.KindLinkProbe:
+	case p.Kind == packet.KindLinkAck:
+		l.monitor.Acknowledge(now, p.Stamp)
+	case p.Kind == packet.KindHoldover:
+		s.receiveHoldover(now, l, p.ReceivedAt)
+	case p.Kind == packet.KindFloodLease:
+		l.floodLease.applyGrant(now, p.RequestedAt)
+	case p.Kind == packet.KindPathReply && s.HasTable:
+		l.delay.receiveReply(now, p.RequestedAt, s.Config.BFDInterval)
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,189 @@
+package links
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/steering"
+)
+
+// flappingIntervals is how long a link that has failed with carrier still carries the frames that have
+// no other path. A rise in its delay fails BFD too, which then needs a round trip to come up.
+const flappingIntervals = 5
+
+// Link is this switch's end of the cable to one rack.
+type Link struct {
+	config.Link
+	bfd           bfd.Session
+	delay         delayMonitor
+	monitor       steering.LinkMonitor
+	holdover      holdover
+	floodLease    floodLease
+	flappingSince fabric.Instant
+	hasCarrier    bool
+	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
+	attachment fabric.Attachment
+	isUnsent   bool
+	damping    damping
+	// isAnnounced is false while the link has never been up and no record says otherwise.
+	isAnnounced bool
+	// disabledAt is the last instant at which BFD was held in AdminDown.
+	disabledAt fabric.Instant
+	verdicts   []packet.Verdict
+	// echoRequestedAt is when the rack was last sent a token.
+	echoRequestedAt fabric.Instant
+	// Usage is shared with the address table, which charges it.
+	Usage     Usage
+	isDrained bool
+	// isPending keeps a link that was added at run time out of use until ConfirmPending.
+	isPending bool
+	// capture is nil unless an operator is capturing the link.
+	capture *capture
+}
+
+// IsWorking reports whether the attachment is up or standby.
+func (l *Link) IsWorking() bool { return l.attachment.State != fabric.LinkDown }
+
+// IsGood is false for a nil link.
+func (l *Link) IsGood() bool { return l != nil && l.IsWorking() && l.delay.isUsable() }
+
+// GetQuality returns packet.LinkUnusable for a nil link.
+func (s *Set) GetQuality(now fabric.Instant, l *Link) packet.LinkQuality {
+	switch {
+	case l == nil:
+	case l.IsGood():
+		return packet.LinkGood
+	case l.IsWorking() && l.delay.isLate:
+		return packet.LinkSlow
+	case l.IsWorking():
+		return packet.LinkUnmeasured
+	case l.hasCarrier && l.flappingSince != 0 && now.Sub(l.flappingSince) < flappingIntervals*s.Config.BFDInterval:
+		return packet.LinkFlapping
+	}
+	return packet.LinkUnusable
+}
+
+// IsDistributing reports whether the rack sends on the link.
+func (l *Link) IsDistributing() bool {
+	return l.IsWorking() && l.bfd.GetRemoteDiagnostic() == bfd.NoDiagnostic
+}
+
+// GetAttachment returns the current record of the link.
+func (l *Link) GetAttachment() fabric.Attachment { return l.attachment }
+
+// HasCarrier reports the physical state.
+func (l *Link) HasCarrier() bool { return l.hasCarrier }
+
+// GetHealth returns what the acknowledgements of the link's frames have shown.
+func (l *Link) GetHealth(now fabric.Instant) steering.Health { return l.monitor.GetHealth(now) }
+
+// SetCarrier reports the physical state of the link to rack.
+func (s *Set) SetCarrier(now fabric.Instant, rack fabric.RackID, isUp bool) {
+	if l := s.Find(rack); l != nil {
+		if l.hasCarrier = isUp; !isUp {
+			s.applyTransition(now, l, l.bfd.Reset())
+		}
+	}
+}
+
+// ListPeers returns the IP address of the far end of each link.
+func (s *Set) ListPeers() (peers []fabric.IPv4) {
+	for _, l := range s.list {
+		peers = append(peers, l.Address.IP)
+	}
+	return peers
+}
+
+// SetPeerCarriers calls SetCarrier for each link whose far end is in hasCarrier.
+func (s *Set) SetPeerCarriers(now fabric.Instant, hasCarrier map[fabric.IPv4]bool) {
+	for _, l := range s.list {
+		if isUp, isKnown := hasCarrier[l.Address.IP]; isKnown && isUp != l.hasCarrier {
+			s.SetCarrier(now, l.Rack, isUp)
+		}
+	}
+}
+
+func (s *Set) applyTransition(now fabric.Instant, l *Link, transition bfd.Transition) {
+	if transition == bfd.Failed {
+		if l.flappingSince = now; !l.delay.isUsable() {
+			// Delayed packets can bring up a link that has since been cut.
+			l.flappingSince = l.delay.firstRequestedAt
+		}
+		l.delay = delayMonitor{}
+		l.bfd.RenewDiscriminator()
+		s.Logger.Info("link down", "rack", l.Rack, "carrier", l.hasCarrier)
+		s.Observer.ObserveDetection(now, node.Detection{Kind: node.LinkFailure, Peer: s.Config.RouterID, Rack: l.Rack})
+	}
+	s.updateLinkState(now, l)
+}
+
+// Expire runs link failure detection, and reports whether the links' periodic packets are due.
+func (s *Set) Expire(now fabric.Instant, allowance bfd.Allowance) (isInPhase bool) {
+	for _, l := range s.list {
+		l.bfd.Allow(now, s.GetPeerAllowance(now, allowance, l.Address))
+		s.applyTransition(now, l, l.bfd.Expire(now))
+	}
+	return len(s.list) == 0 || s.list[0].bfd.ShouldSend(now)
+}
+
+// enableLink lets BFD come up once the switch can forward. If it does not, the link is advertised as
+// down: other switches may hold a record from before a restart, which the reflectors have lost.
+func (s *Set) enableLink(now fabric.Instant, l *Link, allowance bfd.Allowance) {
+	isDisabled := !s.HasTable || l.isPending
+	if l.bfd.SetAdminDown(isDisabled); isDisabled {
+		l.disabledAt = now
+	} else if l.attachment.IsUntested && now.Sub(l.disabledAt) > flappingIntervals*s.Config.BFDInterval+allowance.Slack {
+		l.attachment.IsUntested = false
+		s.setLinkState(now, l, fabric.LinkDown)
+	}
+}
+
+// Signal tells each rack, by BFD, the state of its link. It returns the records that the reflectors must be sent.
+func (s *Set) Signal(now fabric.Instant, allowance bfd.Allowance) (changed []fabric.Attachment, deadline fabric.Instant) {
+	deadline, diagnostic := fabric.Never, s.getDiagnostic()
+	for _, l := range s.list {
+		s.enableLink(now, l, allowance)
+		s.exchangeHoldover(now, l)
+		s.probeLink(now, l)
+		switch s.measureDelay(now, l, allowance); {
+		case !l.delay.isUsable() && !l.delay.isLate, l.delay.isLate && s.topology.GetReach().IsIsolated():
+			// The lowest rank: even an isolated sibling serves its own racks in time.
+			l.bfd.SetDiagnostic(bfd.MisconnectivityDefect)
+		case !l.delay.isUsable():
+			l.bfd.SetDiagnostic(bfd.ForwardingPlaneReset)
+		case (l.isDrained || l.delay.isLate) && diagnostic == bfd.NoDiagnostic:
+			l.bfd.SetDiagnostic(bfd.AdministrativelyDown)
+		default:
+			l.bfd.SetDiagnostic(diagnostic)
+		}
+		if s.updateLinkState(now, l); l.isUnsent && !s.isDamped(now, l) {
+			l.damping.sentState = l.attachment.State
+			changed, l.isUnsent = append(changed, l.attachment), false
+		}
+		if l.bfd.ShouldSend(now) {
+			if s.bfdOutput = l.bfd.AppendPacket(now, s.bfdOutput[:0]); l.hasCarrier {
+				s.Network.Send(node.LivenessChannel, l.Address, s.bfdOutput)
+			}
+		}
+		deadline = min(deadline, l.bfd.GetDeadline())
+		s.FlushVerdicts(l)
+	}
+	return changed, deadline
+}
+
+// ReceiveBFD handles a control packet from the rack of l.
+func (s *Set) ReceiveBFD(now fabric.Instant, l *Link, control *bfd.Packet) {
+	if l.hasCarrier {
+		s.applyTransition(now, l, l.bfd.Receive(now, control))
+	}
+}
+
+// IsStaticAddress reports whether the configuration of l keeps key alive. Otherwise it ages as usual.
+func (l *Link) IsStaticAddress(key fabric.Key) bool {
+	return key.MAC == packet.GetRackMAC(l.Rack) &&
+		slices.ContainsFunc(l.StaticSegments, func(span config.VNIRange) bool { return span.First <= key.VNI && key.VNI <= span.Last })
+}

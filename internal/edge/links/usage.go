@@ -1,0 +1,63 @@
+package links
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+// refusalLogInterval bounds the log per link and reason.
+const refusalLogInterval = 10 * time.Second
+
+// refusal is a reason to refuse a rack's input.
+type refusal uint8
+
+const (
+	refusedSegment refusal = iota
+	RefusedAddress
+	RefusedLearning
+	RefusedBroadcast
+	RefusedBinding
+	RefusedStickyAddress
+	refusalCount
+)
+
+// RateBuckets belongs to a link or a tenant segment.
+type RateBuckets struct{ Learning, Broadcast, Verification fabric.TokenBucket }
+
+// Usage is what a rack has used of its limits.
+type Usage struct {
+	RateBuckets
+	AddressCount int
+	nextLogAt    [refusalCount]fabric.Instant
+}
+
+// Refuse counts a drop, and logs it with details.
+func (s *Set) Refuse(now fabric.Instant, l *Link, vni fabric.VNI, reason refusal, details ...any) {
+	s.Drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit, node.DropStickyAddress}[reason]]++
+	if now >= l.Usage.nextLogAt[reason] {
+		l.Usage.nextLogAt[reason] = now.Add(refusalLogInterval)
+		s.Logger.Warn([...]string{
+			"refused a tenant segment that is not in the link's segments",
+			"refused an address: the rack is at limits.addresses_per_rack",
+			"refused an address: limits.learning_rate is exceeded",
+			"refused a broadcast: limits.broadcast_rate is exceeded",
+			"refused a binding: a MAC is at its limit of further IP addresses, and requests for this one are flooded",
+			"refused an address: a third-party switch advertises the MAC as sticky",
+		}[reason], append([]any{"rack", l.Rack, "vni", vni}, details...)...)
+	}
+}
+
+// AdmitSegment reports whether the rack of l may send and receive in vni.
+func (s *Set) AdmitSegment(now fabric.Instant, l *Link, vni fabric.VNI) bool {
+	if l.IsPermitted(vni) {
+		return true
+	}
+	s.Refuse(now, l, vni, refusedSegment)
+	return false
+}
+
+func (l *Link) IsPermitted(vni fabric.VNI) bool {
+	return l.Segments == nil || l.Segments.Contains(vni)
+}

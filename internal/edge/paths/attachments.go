@@ -1,0 +1,100 @@
+package paths
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// hasTimeRegressed reports whether only the held version is from the future. Fabric time goes back if
+// every connected node restarts with a wall clock in the past, and no switch then goes above held.
+func (s *Selector) hasTimeRegressed(now fabric.Instant, held, received fabric.Sequence) bool {
+	limit := fabric.Sequence(s.Clock.Read(now).Add(time.Second))
+	return s.HasTable && held > limit && received <= limit
+}
+
+// ApplyAttachment merges record by its version, and selects the next hops of its rack again.
+func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment) {
+	if record.IsRemoved {
+		s.applyRemoval(now, record)
+		return
+	}
+	rack := s.topology.getOrCreateRack(record.Rack)
+	index := 0
+	for index < len(rack.members) && rack.members[index].id < record.Switch {
+		index++
+	}
+	if index == len(rack.members) || rack.members[index].id != record.Switch {
+		if !s.topology.forgetRemoval(record) {
+			return
+		}
+		r := s.topology.getOrCreateRemote(record.Switch)
+		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r, id: r.ID}), append(r.racks, rack)
+	}
+	m := &rack.members[index]
+	if record.Sequence < m.sequence && !s.hasTimeRegressed(now, m.sequence, record.Sequence) || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
+		return
+	}
+	r := m.remote
+	s.topology.digest.Replace(rack.ID, m.id, m.sequence, record.Sequence)
+	if record.State < m.state && r != s.topology.self && s.HasTable {
+		s.WithdrawalLatency.AddReplacement(s.Clock.Read(now), m.sequence, record.Sequence)
+	}
+	if rack.Link != nil {
+		s.onLocalAttachment(now, rack.ID, r != s.topology.self && m.sequence != 0 && record.State == m.state)
+	}
+	m.sequence, m.state, m.isUntested = record.Sequence, record.State, record.IsUntested
+	if record.Sequence >= r.endpointSequence {
+		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
+	}
+	s.forgetAnswer(rack, r)
+	s.updateNextHops(now, rack)
+}
+
+// applyRemoval takes the link of record out of its rack, so that no other code has to skip it.
+func (s *Selector) applyRemoval(now fabric.Instant, record *fabric.Attachment) {
+	t, key := &s.topology, attachmentKey{record.Rack, record.Switch}
+	rack, previous := t.getOrCreateRack(record.Rack), t.removed[key]
+	index := slices.IndexFunc(rack.members, func(m member) bool { return m.id == record.Switch })
+	if index >= 0 {
+		previous = rack.members[index].sequence
+	}
+	if record.Sequence <= previous {
+		return
+	}
+	if t.removed == nil {
+		t.removed = map[attachmentKey]fabric.Sequence{}
+	}
+	t.removed[key] = record.Sequence
+	t.digest.Replace(record.Rack, record.Switch, previous, record.Sequence)
+	if index < 0 {
+		return
+	}
+	m := &rack.members[index]
+	m.state, m.remote.racks = fabric.LinkDown, slices.DeleteFunc(m.remote.racks, func(other *Rack) bool { return other == rack })
+	s.updateNextHops(now, rack)
+	rack.members = slices.Delete(rack.members, index, index+1)
+}
+
+// forgetRemoval reports whether record, of a link that is no member of its rack, supersedes any removal of that link.
+func (t *topology) forgetRemoval(record *fabric.Attachment) bool {
+	key := attachmentKey{record.Rack, record.Switch}
+	sequence, isRemoved := t.removed[key]
+	if isRemoved && record.Sequence <= sequence {
+		return false
+	}
+	t.digest.Replace(record.Rack, record.Switch, sequence, 0)
+	delete(t.removed, key)
+	return true
+}
+
+// MakeRemoval returns the record that removes the link of stale, above every version that this switch knows.
+func (s *Selector) MakeRemoval(stale fabric.Attachment) fabric.Attachment {
+	stale.Sequence = max(stale.Sequence+1, s.topology.removed[attachmentKey{stale.Rack, stale.Switch}])
+	stale.State, stale.IsRemoved = fabric.LinkDown, true
+	return stale
+}
+
+// GetDigests returns the digests of all attachment records. They are valid until the next ApplyAttachment.
+func (s *Selector) GetDigests() fabric.AttachmentDigests { return s.topology.digest }

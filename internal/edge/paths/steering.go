@@ -1,0 +1,42 @@
+package paths
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/steering"
+)
+
+// getHealth returns the state of the first hop towards rack through via, which is the local link for topology.self.
+func (s *Selector) getHealth(now fabric.Instant, rack *Rack, via *Remote) steering.Health {
+	if via == s.topology.self {
+		return rack.Link.GetHealth(now)
+	}
+	return via.tunnel.GetHealth(now, s.DefaultRoundTrip)
+}
+
+// SteerFrame returns the member of rack that takes p instead of selected: the healthiest of the next hops that the path
+// selection trusts. It returns selected if none is healthier, or if p must not be tunneled again.
+func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, selected *Remote) *Remote {
+	bestHealth := s.getHealth(now, rack, selected)
+	if bestHealth == steering.Healthy || p.IsRedirected {
+		return selected
+	}
+	best, bestWeight, flow, search := selected, uint64(0), packet.HashFlow(p.Frame), s.search.searches[rack.ID]
+	for index := range rack.members {
+		m := &rack.members[index]
+		if !m.isNextHop || m.id == p.Ingress && m.remote != s.topology.self || s.scoreMember(now, rack, m, search) < scoreNextHop {
+			continue
+		}
+		if health, weight := s.getHealth(now, rack, m.remote), ComputeFlowWeight(flow, m.id); health > bestHealth || health == bestHealth && best != selected && weight > bestWeight {
+			best, bestHealth, bestWeight = m.remote, health, weight
+		}
+	}
+	if best != selected {
+		s.Counters.Steered++
+		if selected != s.topology.self && selected.tunnel.IsRequestDue(now) {
+			selected.tunnel.usedAt = now
+			s.RequestEcho(now, selected, 0)
+		}
+	}
+	return best
+}

@@ -1,0 +1,147 @@
+package paths
+
+import (
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
+
+// topology holds every rack and switch of the fabric. An address points to a rack, and the rack to
+// its attachments, so one attachment record redirects all of a rack's addresses.
+type topology struct {
+	racks   table.Index[fabric.RackID, Rack]
+	remotes table.Index[fabric.RouterID, Remote]
+	// remoteList holds the other switches in the order in which they became known.
+	remoteList []*Remote
+	self       *Remote
+	// heard and HasView are the arguments of the last SetView.
+	heard   []fabric.RouterID
+	hasView bool
+	// reachable is the sorted list of the switches that count as reachable. It is replaced rather than modified.
+	reachable []fabric.RouterID
+	// removalsDueAt is zero unless switches that are not heard still count as reachable.
+	removalsDueAt fabric.Instant
+	// returns holds the withdrawn switches that are heard again, and do not count yet.
+	returns []heldReturn
+	digest  fabric.AttachmentDigests
+	// removed holds the version of each link whose latest record is a removal.
+	removed map[attachmentKey]fabric.Sequence
+}
+
+type attachmentKey struct {
+	rack     fabric.RackID
+	switchID fabric.RouterID
+}
+
+// Rack is one Ethernet segment. Other packages only read its fields.
+type Rack struct {
+	ID fabric.RackID
+	// Version rises with each selection of the next hops.
+	Version uint32
+	// Link is nil unless the rack is attached to this switch.
+	Link *links.Link
+	// hasSpareMember means that some attachment is neither down nor a next hop. It spares most frames a read of members.
+	hasSpareMember bool
+	// members is sorted by router ID.
+	members []member
+	// inlineMembers backs members for the usual rack, which saves a cache miss per lookup.
+	inlineMembers [4]member
+}
+
+type member struct {
+	remote   *Remote
+	sequence fabric.Sequence
+	// usedUntil is when isNextHop was last cleared, or zero.
+	usedUntil fabric.Instant
+	// id repeats remote.id, because most records are repeats that need nothing else of remote.
+	id         fabric.RouterID
+	state      fabric.LinkState
+	isNextHop  bool
+	isUntested bool
+}
+
+// Remote is a switch, which may be this one. Other packages write only its CopyIndex.
+type Remote struct {
+	ID       fabric.RouterID
+	Endpoint fabric.Endpoint
+	// endpointSequence is the version of the attachment record that endpoint is from.
+	endpointSequence fabric.Sequence
+	racks            []*Rack
+	reachability     reachability
+	// CopyIndex is scratch space for the forwarding of one broadcast, and zero otherwise.
+	CopyIndex int32
+	tunnel    tunnel
+}
+
+// reachability is what the reflectors have said about a switch.
+type reachability uint8
+
+const (
+	neverHeard reachability = iota
+	reachable
+	withdrawn
+)
+
+// IsReachable reports whether some reflector hears r.
+func (r *Remote) IsReachable() bool { return r.reachability == reachable }
+
+// HasFailed reports whether the tunnel to r has missed three echoes.
+func (r *Remote) HasFailed() bool { return r.tunnel.hasFailed() }
+
+// rank orders the attachments of a rack. Only those of the highest rank present are used.
+type rank uint8
+
+const (
+	rankUnusable rank = iota
+	// rankUnreachable is an attachment whose switch no reflector hears: dead, or only cut off.
+	rankUnreachable
+	rankStandby
+	rankUp
+)
+
+func (m *member) getRank() rank {
+	switch {
+	case m.state == fabric.LinkDown:
+		return rankUnusable
+	case !m.remote.IsReachable():
+		return rankUnreachable
+	case m.state == fabric.LinkStandby:
+		return rankStandby
+	}
+	return rankUp
+}
+
+// getUnicastRank also requires that the tunnel works, and for an unreachable switch, proof of that.
+func (m *member) getUnicastRank() rank {
+	if t := &m.remote.tunnel; t.hasFailed() || !m.remote.IsReachable() && !t.isVerified {
+		return rankUnusable
+	}
+	return m.getRank()
+}
+
+func newTopology(id fabric.RouterID, endpoint fabric.Endpoint) topology {
+	return topology{self: &Remote{ID: id, Endpoint: endpoint, reachability: reachable}}
+}
+
+func (t *topology) getOrCreateRack(id fabric.RackID) *Rack {
+	rack := t.racks.Get(id)
+	if rack == nil {
+		rack = &Rack{ID: id}
+		rack.members = rack.inlineMembers[:0]
+		t.racks.Set(id, rack)
+	}
+	return rack
+}
+
+func (t *topology) getOrCreateRemote(id fabric.RouterID) *Remote {
+	if id == t.self.ID {
+		return t.self
+	}
+	r := t.remotes.Get(id)
+	if r == nil {
+		r = &Remote{ID: id, reachability: neverHeard}
+		t.remotes.Set(id, r)
+		t.remoteList = append(t.remoteList, r)
+	}
+	return r
+}
