@@ -80,29 +80,24 @@ func (d *Database) LacksSession(id fabric.RouterID) bool {
 	return d.IsPartial && slices.ContainsFunc(d.Component, func(other fabric.RouterID) bool { return other != id && other != d.self && !d.Hears(other, id) })
 }
 
+// HearsPromptly reports whether the record of reflector lists other, and not as lagging.
+func (d *Database) HearsPromptly(reflector, other fabric.RouterID) bool {
+	return d.Hears(reflector, other) && !fabric.ContainsSorted(d.adjacencies[reflector].Lagging, other)
+}
+
 // Update recomputes the View.
 func (d *Database) Update() (changes Changes) {
-	component, edgeCount := []fabric.RouterID{d.self}, 0
-	for index := 0; index < len(component); index++ {
-		adjacency := d.adjacencies[component[index]]
-		for _, other := range adjacency.Reflectors {
-			if !d.Hears(other, adjacency.Reflector) {
-				continue
-			}
-			if edgeCount++; !slices.Contains(component, other) {
-				component = append(component, other)
-			}
-		}
-	}
-	slices.Sort(component)
-	var heard, missing []fabric.RouterID
-	d.isStale, d.IsPartial, d.HasLag = false, edgeCount < len(component)*(len(component)-1), false
-	for _, id := range component {
-		adjacency := d.adjacencies[id]
+	g := newGraph(slices.Collect(d.ListAdjacencies()))
+	members, edgeCount := g.findComponent(d.self, absent)
+	var component, heard, missing []fabric.RouterID
+	d.isStale, d.IsPartial, d.HasLag = false, edgeCount < len(members)*(len(members)-1), false
+	for _, adjacency := range members {
+		component = append(component, adjacency.Reflector)
 		heard, missing = fabric.MergeSorted(heard, adjacency.Switches), fabric.MergeSorted(missing, adjacency.Missing)
 		d.HasLag = d.HasLag || len(adjacency.Lagging) > 0
 	}
-	reachable := fabric.SubtractSorted(heard, d.subtractCurrent(missing))
+	slices.Sort(component)
+	reachable := fabric.SubtractSorted(heard, d.subtractCurrent(g, missing))
 	changes = Changes{!slices.Equal(component, d.Component), !slices.Equal(reachable, d.Reachable), !slices.Equal(missing, d.Missing)}
 	if d.Component, d.Missing = component, missing; changes.Reachable {
 		d.Reachable = reachable
@@ -114,16 +109,10 @@ func (d *Database) Update() (changes Changes) {
 // subtractCurrent returns the switches of missing that no current record lists. A record that arrives late must
 // not keep a failed switch in use. So a switch that another reflector is missing counts only if its own session,
 // and a chain of sessions from that reflector to this one, do not lag.
-func (d *Database) subtractCurrent(missing []fabric.RouterID) []fabric.RouterID {
-	current := []fabric.RouterID{d.self}
+func (d *Database) subtractCurrent(g graph, missing []fabric.RouterID) []fabric.RouterID {
+	current, _ := g.findComponent(d.self, lagging)
 	for index := 0; index < len(current) && len(missing) > 0; index++ {
-		adjacency := d.adjacencies[current[index]]
-		missing = fabric.SubtractSorted(missing, fabric.SubtractSorted(adjacency.Switches, adjacency.Lagging))
-		for _, other := range fabric.SubtractSorted(adjacency.Reflectors, adjacency.Lagging) {
-			if d.Hears(other, adjacency.Reflector) && !slices.Contains(current, other) {
-				current = append(current, other)
-			}
-		}
+		missing = fabric.SubtractSorted(missing, fabric.SubtractSorted(current[index].Switches, current[index].Lagging))
 	}
 	return missing
 }

@@ -21,6 +21,9 @@ const (
 	// urgentInterval. Beyond that rate they go with the moves.
 	urgentBurst    = 2
 	urgentInterval = 100 * time.Millisecond
+	// In a healthy mesh about relayWritesPerInterval peers are sent their relays per RelayInterval. After a disturbance all
+	// are, for relayRepairIntervals, which covers an exchange of receipts.
+	relayWritesPerInterval, relayRepairIntervals = 8, 10
 
 	// maxUnsentCount changes end a pause, long before the log passes a cursor.
 	maxUnsentCount = 4 * wire.MaxAddressCount
@@ -130,7 +133,7 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 		}
 		hasMoves, hasUrgent := unsentCount > 0 || p.neighbor != nil && p.replica.HasUrgentRelays(), isEager && q.isUrgent
 		switch {
-		case p.isClosed || !hasMoves && !hasUrgent && now < r.getLazyAt(p):
+		case p.isClosed || !hasMoves && !hasUrgent && now < r.getLazyAt(now, p):
 		case (hasUrgent && !isUrgentDue || !hasUrgent && hasMoves) && !isMoveDue && unsentCount < maxUnsentCount:
 			hasWaitingMoves, hasWaitingUrgent = true, hasWaitingUrgent || hasUrgent
 		case !r.canAcceptChanges(now, p):
@@ -159,16 +162,27 @@ func (r *Reflector) flushGroup(now fabric.Instant, peers []*peer, pace *pacing, 
 
 // getLazyAt lets a standby feed wait longer while it has only moves, whose deadline is longer. It waits longest while
 // nothing suggests that the active feed lacks any, because each batch wakes the switch.
-func (r *Reflector) getLazyAt(p *peer) fabric.Instant {
+func (r *Reflector) getLazyAt(now fabric.Instant, p *peer) fabric.Instant {
 	q := &p.queue
-	if p.isActive || p.neighbor != nil || q.isUrgent || q.lazyAt == 0 {
+	if p.isActive || q.isUrgent || q.lazyAt == 0 {
 		return q.lazyAt
+	}
+	if p.neighbor != nil {
+		return q.lazyAt.Add(r.getRelayDeferral(now))
 	}
 	interval := r.parameters.StandbyMoveInterval
 	if t := &r.topology; r.feed.isMeshComplete && !t.IsPartial && !t.HasLag && !fabric.ContainsSorted(t.Missing, p.id) && r.server.CountChanges()-q.changeCount < maxStandbyCount {
 		interval = r.parameters.HealthyStandbyInterval
 	}
 	return q.lazyAt.Add(interval - r.parameters.LazyInterval)
+}
+
+// getRelayDeferral keeps a reflector's writes of relays constant while every session works, whatever the size of the mesh.
+func (r *Reflector) getRelayDeferral(now fabric.Instant) time.Duration {
+	if t := &r.topology; t.IsPartial || t.HasLag || now.Sub(t.disturbedAt) < relayRepairIntervals*r.parameters.RelayInterval {
+		return 0
+	}
+	return time.Duration(max(0, len(r.mesh)/relayWritesPerInterval-1)) * r.parameters.RelayInterval
 }
 
 func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Every reflector relays each record to every other. While sessions flap, that is bounded per peer by
+	// A reflector relays each record to those that may lack it. While sessions flap, that is bounded per peer by
 	// adjacencyRelayRate records per second after adjacencyRelayBurst, and later versions replace waiting ones.
 	adjacencyRelayRate, adjacencyRelayBurst = 40, 64
 	// After topologyUpdateBurst updates of the topology, topologyUpdateRate per second follow.
@@ -22,6 +22,8 @@ type topology struct {
 	self fabric.RouterID
 	// isLocalStale means that the own record must be rebuilt, and isSuperseded that the mesh holds a later one.
 	isLocalStale, isSuperseded bool
+	// disturbedAt is the last update at which the component changed, was partial or had a lagging session.
+	disturbedAt fabric.Instant
 }
 
 // needsRelay reports whether target may not get from source itself what source sent here. Everything
@@ -41,6 +43,10 @@ func (t *topology) sendChanges(now fabric.Instant, p *peer) {
 	q := &p.queue
 	q.adjacencies = slices.DeleteFunc(q.adjacencies, func(id fabric.RouterID) bool {
 		if id != t.self && !p.OwesResumption() {
+			// The peer gets the record from its origin. The relay stays queued, in case that session fails or lags.
+			if !p.isLagging && t.HearsPromptly(p.id, id) {
+				return false
+			}
 			remainder, hasToken := q.adjacencyRelays.Take(now, adjacencyRelayRate, adjacencyRelayBurst)
 			if !hasToken {
 				return false
@@ -97,6 +103,9 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	changes := t.Update()
 	if t.isLocalStale = t.isLocalStale || changes.Missing; changes.Component {
 		r.announceStatus()
+	}
+	if changes.Component || t.IsPartial || t.HasLag {
+		t.disturbedAt = now
 	}
 	for _, p := range r.mesh {
 		p.replica.NeedsRelays = !p.isClosed && t.LacksSession(p.id)

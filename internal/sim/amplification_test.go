@@ -142,8 +142,7 @@ func TestPauseOfReflectorsDoesNotMultiplyProbes(t *testing.T) {
 		s := startScenarioScript(t, fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 2, switches: 12, vms: 14400, unmanaged_vms: 0.5, site_rtt: 20ms},
 			load: {duration: 20s, moves_per_second: 400, racing_moves: 0.05}}`, *scriptSeed))
 		s.underlay.datagramInterval = time.Second / 100_000
-		start := s.now.Add(loadLead)
-		s.callWorkloads(func(state *member) { state.workload.StartLoad(start, getWallClock(start)) })
+		s.startLoad()
 		s.runFor(4 * time.Second)
 		initialCount := s.countProbes()
 		s.runFor(2 * time.Second)

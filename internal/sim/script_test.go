@@ -81,6 +81,12 @@ func newVM(vni fabric.VNI, index int, isManaged bool) config.VM {
 
 func getKey(vm config.VM) fabric.Key { return fabric.Key{VNI: vm.VNI, MAC: vm.MAC} }
 
+// startLoad starts the scenario's load, without its faults.
+func (s *script) startLoad() {
+	start := s.now.Add(loadLead)
+	s.callWorkloads(func(state *member) { state.workload.StartLoad(start, getWallClock(start)) })
+}
+
 func (s *script) runFor(duration time.Duration) { s.runUntil(s.now.Add(duration)) }
 
 func (s *script) waitUntil(timeout time.Duration, description string, isDone func() bool) {
