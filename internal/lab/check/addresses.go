@@ -291,7 +291,7 @@ func (c *routerCheck) hasLaterStayTimedOut(at fabric.Instant, known int) bool {
 	for index := known + 1; index <= c.vm.findStay(at); index++ {
 		isTimeout := func(sent routeMessage) bool {
 			return sent.Flag != 0 && sent.Rack == c.vm.stays[index].rack && interval{c.vm.stays[index].start, at}.contains(sent.Time) &&
-				(c.mayReachReflector(sent) || sent.precedesDetection()) && c.mayHaveTimedOut(sent.Time, index)
+				(c.mayReachReflector(sent) || c.mayPassBeforeDetection(sent)) && c.mayHaveTimedOut(sent.Time, index)
 		}
 		if slices.ContainsFunc(c.vm.advertisements, isTimeout) && c.mayHaveTimedOut(at, index) {
 			return true

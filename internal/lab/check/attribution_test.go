@@ -15,11 +15,13 @@ func (s *script) setServing(at milliseconds, target fabric.RouterID, isServing b
 	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, isServing) })
 }
 
-// sendOnFailedLink fails switch 3's own link at 2 s, and makes it send there at 3 s. It is cut off from isolatedAt.
+// sendOnFailedLink fails switch 3's own link at 2 s, and makes it send there at 3 s. It is cut off from isolatedAt,
+// and has no tunnel to its sibling.
 func (s *script) sendOnFailedLink(action string, isolatedAt milliseconds) {
 	s.isolate(isolatedAt, 5000, switch3)
 	s.failLink(2000, 4000, rack2Link3)
 	s.run.Faults[1].Action = action
+	s.partition(1000, 4000, "data", list(switch3), list(switch4))
 	s.setNextHop(2020, allSwitches, rack2Link3, false)
 	frame := s.send(3000, 2)
 	s.addStep(3001, list(switch3), func(n *fakeNode, now fabric.Instant) { n.ObserveUnicast(now, frame, 2, switch3) })
@@ -63,6 +65,12 @@ var attributionCases = []violationCase{
 		s.withdrawInterimStay(3210, switch3)
 		s.addFault(3100, 3900, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: list(switch3), IsOneWay: true})
 		s.detectIsolation(choose[milliseconds](isBroken, 3200, 3220), switch3, reflectors)
+		s.advertise(3000, switch4, managedVM, 2, true)
+	}},
+	{"timeout of a later stay is sent into a two-way partition", report.LostAddresses, "", func(s *script, isBroken bool) {
+		s.withdrawInterimStay(3210, switch3)
+		s.addFault(3100, 3900, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: list(switch3), IsOneWay: !isBroken})
+		s.detectIsolation(3220, switch3, reflectors)
 		s.advertise(3000, switch4, managedVM, 2, true)
 	}},
 	{"removal of an old disk's location is the deletion", report.StaleOverrides, excuseOlderLocation, func(s *script, isBroken bool) {
@@ -126,11 +134,49 @@ var attributionCases = []violationCase{
 		s.setAddress(4110, holders, managedVM, 1)
 		s.setServing(4500, reflector1, true)
 	}},
-	{"cut-off switch sends on its own link without carrier", report.LateWithdrawals, "", func(s *script, isBroken bool) {
+	{"cut-off switch sends on its own link without carrier", report.LateWithdrawals, exemptSendWithoutPath, func(s *script, isBroken bool) {
 		s.sendOnFailedLink(choose(isBroken, history.ActionLinkDown, history.ActionLinkBlackhole), 1000)
 	}},
 	{"switch sends on its own link, whose deadline passed before the isolation", report.LateWithdrawals, "", func(s *script, isBroken bool) {
 		s.sendOnFailedLink(history.ActionLinkBlackhole, choose[milliseconds](isBroken, 2520, 2500))
+	}},
+	{"cut-off switch sends on its own link, although its sibling's works", report.LateWithdrawals, exemptSendWithoutPath, func(s *script, isBroken bool) {
+		s.sendOnFailedLink(history.ActionLinkBlackhole, 1000)
+		s.run.Faults[2].UndoneAt = choose[milliseconds](isBroken, 2490, 2510).toInstant()
+	}},
+	{"switch with lossy sessions sends on its own link", report.LateWithdrawals, exemptSendWithoutPath, func(s *script, isBroken bool) {
+		s.sendOnFailedLink(history.ActionLinkBlackhole, 4500)
+		s.addFault(1000, 4000, history.Fault{Action: history.ActionImpair, Loss: choose(isBroken, 0.5, 1), Nodes: reflectors})
+	}},
+	{"dropped copy's packet has not reached the entry's rack", report.IsolatedDrops, "", func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, switch1)
+		frame := s.send(2000, 2)
+		s.addStep(2010, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropNoNextHop) })
+		s.receive(2001, choose(isBroken, s.send(2000, 2), frame), rack2Link3, testVNI)
+	}},
+	{"empty disk gets the initial rack from a switch that has held a later stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.isolate(choose[milliseconds](isBroken, 1000, 50), 4000, importers[:2]...)
+		s.moveVM(700, managedVM, 2)
+		s.setAddress(710, choose(isBroken, holders, exclude(holders, switch1, switch2)), managedVM, 2)
+		s.moveVM(2000, managedVM, 1)
+		s.advertise(2010, switch1, managedVM, 1, false)
+		s.setAddress(2011, choose(isBroken, list(switch1), nil), managedVM, 1)
+		s.restart(3990, reflector1, nil)
+		s.run.Faults[1].Disk = "empty"
+		s.advertise(4400, switch2, managedVM, 1, false)
+		s.setAddress(4410, holders, managedVM, 1)
+	}},
+	{"old disk is loaded after the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+		for _, id := range exclude(holders, reflector2) {
+			s.restartWithLoss(1000, id, "empty")
+		}
+		s.restartWithLoss(1000, reflector2, "old")
+		s.steps[len(s.steps)-1].at = 2000
+		s.advertise(choose[milliseconds](isBroken, 1420, 1400), switch3, vmInRack2, 2, false)
+		s.setAddress(1410, list(reflector2), vmInRack2, 2)
+		s.setAddress(1430, holders, vmInRack2, 2)
+		s.moveVM(9000, vmInRack2, 1)
+		s.setAddress(9010, holders, vmInRack2, 1)
 	}},
 	{"drop follows a table change of the same instant", report.IsolatedDrops, "", func(s *script, isBroken bool) {
 		s.isolate(1900, 4000, switch1)

@@ -248,13 +248,13 @@ func (c *checker) hasErasedDisk(source *router, span interval) bool {
 	return slices.ContainsFunc(c.faults, func(f *fault) bool { return f.isTarget[source.index] && f.erasesDisk() && f.possible.overlaps(span) })
 }
 
-// hasLoadedAddress reports whether the given incarnation of source had the address during its startup, and
-// by at. An old disk lacks the initial addresses that were not committed when it was copied.
+// hasLoadedAddress reports whether the given incarnation of source had the address during its startup, other than
+// by a new route after at. An old disk lacks the initial addresses that were not committed when it was copied.
 func (c *routerCheck) hasLoadedAddress(source *router, incarnation int, at fabric.Instant) bool {
 	return slices.ContainsFunc(source.getTable().imports[c.vm.segment.index], func(period *importPeriod) bool {
 		changes := period.findChanges(c.vmIndex, c.vm, nil)
 		return int(period.incarnation) == incarnation && len(changes) > 0 && changes[0].isDeferred && changes[0].rack != fabric.NoRack &&
-			(changes[0].loggedAt <= at || period.loaded.contains(c.vm.position))
+			(changes[0].loggedAt <= at || period.loaded.contains(c.vm.position) || !c.vm.mayBeNewRoute(source.incarnations[incarnation], changes[0].loggedAt))
 	})
 }
 

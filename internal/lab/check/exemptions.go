@@ -35,6 +35,7 @@ const (
 	exemptWithdrawalUnreachable = "withdrawal_switch_unreachable"
 	exemptFailureUndone         = "withdrawal_fault_undone_before_deadline"
 	exemptFailureUndetected     = "withdrawal_failure_undetected"
+	exemptSendWithoutPath       = "withdrawal_cut_off_switch_without_path"
 	exemptUnicastGap            = "unicast_gap_without_path"
 	exemptBroadcastGap          = "broadcast_gap_without_path"
 	exemptCatchingUp            = "restarted_node_catching_up"

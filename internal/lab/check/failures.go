@@ -198,8 +198,12 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 		if !current.getOverdueInterval().contains(record.Time) || c.table.isNextHopUsed(target, record.Time) {
 			continue
 		}
+		if c.isOnlyPathOfCutOffSwitch(current, record) {
+			c.exempted[exemptSendWithoutPath]++
+			continue
+		}
 		isOverdue := func(networks *view, _ bool) bool {
-			return current.reaches(networks.failover.getNetwork(record.Time), c.router) && !c.isOwnLastKnownPath(networks, current, record.Time)
+			return current.reaches(networks.failover.getNetwork(record.Time), c.router)
 		}
 		if isOverdue(c.relaying, true) {
 			c.addViolation(report.LateWithdrawals, c.newLinkFinding(record.Time, target), "sent %s to the failed attachment %s",
@@ -210,13 +214,22 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 	}
 }
 
-// isOwnLastKnownPath reports whether failed is a blackhole on a link of the checked switch, which has had no reflector from the deadline
-// until at. The link may as well be slow, and promise 5, which outranks promise 2, then requires the switch to send on it.
-func (c *routerCheck) isOwnLastKnownPath(networks *view, failed *failure, at fabric.Instant) bool {
-	return failed.owner == c.router && failed.fault.Action == history.ActionLinkBlackhole &&
-		networks.failover.findFirst(interval{failed.getOverdueInterval().start, at + 1}, func(state *network, _ fabric.Instant) bool {
-			return state.hasSession(c.router)
-		}) == fabric.Never
+// isOnlyPathOfCutOffSwitch reports whether the packet of record had no path at all: failed is a blackhole on a link of the
+// checked switch, which has had no reflector since the deadline, and no other next hop of the rack can take the packet.
+// The link may as well be slow, and promise 5, which outranks promise 2, then requires the switch to send on it.
+func (c *routerCheck) isOnlyPathOfCutOffSwitch(failed *failure, record *history.Record) bool {
+	sent := c.findPacket(record.Packet)
+	if failed.owner != c.router || failed.fault.Action != history.ActionLinkBlackhole || sent < 0 {
+		return false
+	}
+	state := c.physical.failover.getNetwork(record.Time)
+	isAlternative := func(l *link) bool {
+		return l.owner.ID != c.packets[sent].ingress && c.table.isNextHopUsed(l, record.Time) &&
+			state.isLinkWorking(l, flagUnsynchronized) && state.canExchange(c.router, l.owner)
+	}
+	hasSession := func(past *network, _ fabric.Instant) bool { return past.hasSession(c.router) }
+	return !slices.ContainsFunc(c.racks[record.Rack].links, isAlternative) &&
+		c.physical.failover.findFirst(interval{failed.getOverdueInterval().start, record.Time + 1}, hasSession) == fabric.Never
 }
 
 func (c *checker) reportFailures(results *findings, output *report.Report) {

@@ -279,7 +279,7 @@ func (c *routerCheck) mayBeEarlierRoute(record *routeRecord, reflector *router, 
 		return false
 	}
 	earliest := c.findEarliestStay(reflector, at-1)
-	if c.mayBeRestoredCopy(reflector, record.Rack, at) {
+	if c.mayBeRestoredCopy(record, reflector, at) {
 		if earliest = 0; c.vm.stays[0].rack == record.Rack {
 			// The initial stay needs no advertisement during the load.
 			return true
@@ -291,13 +291,15 @@ func (c *routerCheck) mayBeEarlierRoute(record *routeRecord, reflector *router, 
 }
 
 // mayBeRestoredCopy reports whether reflector has its first table after the loss of its disk at at, and
-// some switch pointed to id when that process started. The table may then be behind the lost one.
-func (c *routerCheck) mayBeRestoredCopy(reflector *router, id fabric.RackID, at fabric.Instant) bool {
+// some switch held an earlier stay in the rack of record when that process started. The table may then be behind the lost one.
+func (c *routerCheck) mayBeRestoredCopy(record *routeRecord, reflector *router, at fabric.Instant) bool {
 	entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
 	index, incarnation := findEntry(entries, at-1), entries[findEntry(entries, at)].getIncarnation()
 	return index > 0 && entries[index].cause == causeKill && c.hasLostTable(reflector, entries[index-1].getIncarnation(), incarnation) &&
 		slices.ContainsFunc(c.switches, func(source *router) bool {
-			return c.getHeldEntry(source, c.vmIndex, reflector.incarnations[incarnation].start).rack == id
+			startedAt := reflector.incarnations[incarnation].start
+			return c.getHeldEntry(source, c.vmIndex, startedAt).rack == record.Rack &&
+				c.findEarliestStay(source, startedAt) < c.vm.findStay(record.Time)
 		})
 }
 
@@ -309,10 +311,7 @@ func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolatio
 		isPause := func(f *fault) bool {
 			return f.Action == history.ActionPause && f.isTarget[reflector.index] && f.possible.overlaps(undetected)
 		}
-		isBlocking := func(f *fault) bool {
-			return f.Action == history.ActionPartition && f.certain.contains(sentAt) && f.separates(sender, reflector) && (!f.IsOneWay || f.isTarget[sender.index] && f.isFrom[reflector.index])
-		}
-		return slices.ContainsFunc(c.faults, isPause) && !slices.ContainsFunc(c.faults, isBlocking)
+		return slices.ContainsFunc(c.faults, isPause) && !c.isPartitionBlocking(sender, reflector, sentAt)
 	})
 }
 
@@ -349,10 +348,21 @@ func (c *routerCheck) mayReachReflector(sent routeMessage) bool {
 	return !isIsolated || sent.sender != c.router && c.isBuffered(sent.sender, sent.Time, isolation)
 }
 
-// precedesDetection reports whether the sender of sent was cut off, and did not have to know that yet.
-func (sent routeMessage) precedesDetection() bool {
+// mayPassBeforeDetection reports whether the sender of sent was cut off and did not have to know that yet, and sent can
+// have reached the checked router as excuse 2 allows: through a one-way partition, or within detectionAllowance.
+func (c *routerCheck) mayPassBeforeDetection(sent routeMessage) bool {
 	span, isIsolated := sent.sender.findIsolation(sent.Time)
-	return isIsolated && sent.Time < span.detectedAt
+	isOpen := func(reflector *router) bool { return !c.isPartitionBlocking(sent.sender, reflector, sent.Time) }
+	return isIsolated && sent.Time < span.detectedAt &&
+		(sent.sender == c.router || span.end.Sub(span.start) < detectionAllowance || slices.ContainsFunc(sent.sender.reflectors, isOpen))
+}
+
+// isPartitionBlocking reports whether a partition certainly drops what sender sends to receiver at at.
+func (c *checker) isPartitionBlocking(sender, receiver *router, at fabric.Instant) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool {
+		return f.Action == history.ActionPartition && f.certain.contains(at) && f.separates(sender, receiver) &&
+			(!f.IsOneWay || f.isTarget[sender.index] && f.isFrom[receiver.index])
+	})
 }
 
 // isRemovalForbidden reports whether the switch is cut off at at and can know it. It counts a removal

@@ -191,7 +191,8 @@ func (p *tableParser) parseAddress(record *history.Record) {
 	}
 	period := p.openPeriod(segment, at)
 	if v := &p.vms[index]; len(v.stays) == 1 {
-		if !period.hasStaticChange && !period.isInitial && record.Rack == v.stays[0].rack && at <= period.completeAt && !p.needsArrivalTime(v, record.Time) {
+		needsArrivalTime := p.isDiskOld && v.mayBeNewRoute(p.process, record.Time)
+		if !period.hasStaticChange && !period.isInitial && record.Rack == v.stays[0].rack && at <= period.completeAt && !needsArrivalTime {
 			if period.loaded == nil {
 				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
 			}
@@ -206,9 +207,9 @@ func (p *tableParser) parseAddress(record *history.Record) {
 	})
 }
 
-// needsArrivalTime reports whether the record of v that is logged at loggedAt may be a new route, which an old disk lacked.
-func (p *tableParser) needsArrivalTime(v *vm, loggedAt fabric.Instant) bool {
-	return p.isDiskOld && slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool { return p.process.start <= sent.Time && sent.Time <= loggedAt })
+// mayBeNewRoute reports whether the record of v that process logs at loggedAt may be a route from after its start.
+func (v *vm) mayBeNewRoute(process *incarnation, loggedAt fabric.Instant) bool {
+	return slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool { return process.start <= sent.Time && sent.Time <= loggedAt })
 }
 
 func (p *tableParser) parseSegment(record *history.Record) {
