@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -47,6 +48,8 @@ type checker struct {
 	workers []*worker
 	// loadSwitchTables parses and keeps the table of every switch. Only a search for a copy needs that.
 	loadSwitchTables func()
+	// keepsSwitchTables is set once loadSwitchTables has been called.
+	keepsSwitchTables atomic.Bool
 }
 
 // worker is the state of one goroutine.
@@ -101,6 +104,11 @@ func Check(input *Input) (*report.Report, error) {
 }
 
 func newChecker(input *Input) (*checker, error) {
+	for index, source := range input.Truth.VMs {
+		if expected := input.Truth.VMs[0].Key.MAC + fabric.MAC(index); source.Key.MAC != expected {
+			return nil, fmt.Errorf("VM %d of the ground truth has MAC %v, expected %v", index, source.Key.MAC, expected)
+		}
+	}
 	c := &checker{model: newModel(input.Truth, input.Run.LoadStart), run: input.Run, missing: input.Missing}
 	for index := range input.Run.Faults {
 		resolved, err := c.resolveFault(index, &input.Run.Faults[index])
@@ -121,6 +129,7 @@ func newChecker(input *Input) (*checker, error) {
 		c.workers = append(c.workers, &worker{checker: c, findings: c.newFindings()})
 	}
 	c.loadSwitchTables = sync.OnceFunc(func() {
+		c.keepsSwitchTables.Store(true)
 		c.runParallel(len(c.switches), func(_ *worker, index int) { c.switches[index].getTable() })
 	})
 	c.markMissing()

@@ -16,7 +16,7 @@ const agingSlack = 2 * time.Second
 
 // checkFinalEntries compares one address with the ground truth, from SettledAt to the final checkpoint.
 func (c *routerCheck) checkFinalEntries() {
-	if c.table.final == nil || !c.table.isInEffect {
+	if c.forwarding.final == nil || !c.table.isInEffect {
 		return
 	}
 	expected := c.vm.getRackAt(c.run.SettledAt)
@@ -79,17 +79,17 @@ func (c *routerCheck) checkCheckpoints() {
 	nextHops := c.allNextHops
 	if c.router.isReflector {
 		nextHops = history.Digest{}
-		c.addressCounts = append(c.addressCounts, countAddresses(c.table.initial))
+		c.addressCounts = append(c.addressCounts, countAddresses(c.forwarding.initial))
 	}
-	c.compareCheckpoint(c.table.initial, checkpoint{segments: expected, nextHops: nextHops}, "the ground truth before the load")
+	c.compareCheckpoint(c.forwarding.initial, checkpoint{segments: expected, nextHops: nextHops}, "the ground truth before the load")
 
 	switch {
-	case c.table.final == nil:
+	case c.forwarding.final == nil:
 		c.addConvergenceViolation(c.newFinding(c.run.SettledAt), "has no final checkpoint")
 	case !c.table.isInEffect:
 		c.addConvergenceViolation(c.newFinding(c.table.end), "is not serving")
 	default:
-		c.compareCheckpoint(c.table.final, checkpoint{segments: c.deriveDigests(), nextHops: c.checkFinalNextHops(nextHops)}, "its log")
+		c.compareCheckpoint(c.forwarding.final, checkpoint{segments: c.deriveDigests(), nextHops: c.checkFinalNextHops(nextHops)}, "its log")
 	}
 }
 
@@ -155,12 +155,12 @@ func (c *routerCheck) deriveDigests() map[fabric.VNI]history.Digest {
 
 // checkFinalNextHops reports each unused attachment, and returns digest without them.
 func (c *routerCheck) checkFinalNextHops(digest history.Digest) history.Digest {
-	for l := range c.table.nextHops {
-		isUsed := c.table.isNextHopUsed(l, c.table.end)
+	for _, l := range c.links {
+		isUsed := c.forwarding.isNextHopUsed(l, c.table.end)
 		if !isUsed {
 			digest.Remove(uint64(l.owner.ID), l.rack)
 		}
-		if !isUsed || !c.table.isNextHopUsed(l, c.run.SettledAt) {
+		if !isUsed || !c.forwarding.isNextHopUsed(l, c.run.SettledAt) {
 			c.addConvergenceViolation(c.newLinkFinding(c.run.SettledAt, l), "does not use %s", formatLink(l))
 		}
 	}

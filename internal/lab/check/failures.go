@@ -140,7 +140,7 @@ func (c *routerCheck) checkWithdrawal(current *failure) {
 	// reason explains the last use beyond the deadline that is no violation, which ends at excusedUntil.
 	reason, excusedUntil := "", fabric.Instant(0)
 	for _, l := range current.links {
-		c.table.visitUsage(l, interval{current.fault.StartedAt, overdue.end}, func(used interval) {
+		c.forwarding.visitUsage(l, interval{current.fault.StartedAt, overdue.end}, func(used interval) {
 			late := interval{max(used.start, overdue.start), min(used.end, overdue.end)}
 			if used.start < overdue.start {
 				stoppedAt = max(stoppedAt, late.end)
@@ -172,30 +172,12 @@ func (c *routerCheck) checkWithdrawal(current *failure) {
 	}
 }
 
-// visitUsage calls visit for each interval that overlaps span and in which l is a next hop.
-func (t *table) visitUsage(l *link, span interval, visit func(used interval)) {
-	start := fabric.Instant(0)
-	for _, current := range t.nextHops[l] {
-		if current.isUsed {
-			start = min(start, current.at)
-			continue
-		}
-		if start < span.end && current.at > span.start {
-			visit(interval{start, current.at})
-		}
-		start = fabric.Never
-	}
-	if start < span.end {
-		visit(interval{start, fabric.Never})
-	}
-}
-
 // checkUnicast handles a packet sent to an attachment that has failed.
 func (c *routerCheck) checkUnicast(record *history.Record) {
 	target := c.findLink(record.Rack, record.Node)
 	for _, current := range target.failures {
 		// While the attachment is a next hop, checkWithdrawals has counted the violation.
-		if !current.getOverdueInterval().contains(record.Time) || c.table.isNextHopUsed(target, record.Time) {
+		if !current.getOverdueInterval().contains(record.Time) || c.forwarding.isNextHopUsed(target, record.Time) {
 			continue
 		}
 		if c.isOnlyPathOfCutOffSwitch(current, record) {
@@ -224,7 +206,7 @@ func (c *routerCheck) isOnlyPathOfCutOffSwitch(failed *failure, record *history.
 	}
 	state := c.physical.failover.getNetwork(record.Time)
 	isAlternative := func(l *link) bool {
-		return l.owner.ID != c.packets[sent].ingress && c.table.isNextHopUsed(l, record.Time) &&
+		return l.owner.ID != c.packets[sent].ingress && c.forwarding.isNextHopUsed(l, record.Time) &&
 			state.isLinkWorking(l, flagUnsynchronized) && state.canExchange(c.router, l.owner)
 	}
 	hasSession := func(past *network, _ fabric.Instant) bool { return past.hasSession(c.router) }

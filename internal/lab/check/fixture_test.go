@@ -116,7 +116,7 @@ func newScript() *script {
 			VMs: []VM{
 				{fabric.Key{VNI: testVNI, MAC: 1}, 1, true}, {fabric.Key{VNI: testVNI, MAC: 2}, 2, true},
 				{fabric.Key{VNI: testVNI, MAC: 3}, 1, true}, {fabric.Key{VNI: testVNI, MAC: 4}, 1, false},
-				{fabric.Key{VNI: otherVNI, MAC: 1}, 3, true},
+				{fabric.Key{VNI: otherVNI, MAC: 5}, 3, true},
 			},
 			AddressTimeout: 300 * time.Second, TombstoneRetention: 10 * time.Minute, RecoveryTimeout: 300 * time.Millisecond,
 		},

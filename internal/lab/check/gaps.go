@@ -29,7 +29,7 @@ func (rule gapRule) selectTimeline(networks *view) timeline {
 }
 
 func (w *worker) checkUnicastFlow(probes *flow) {
-	index, isKnown := w.vmsByKey[probes.first.destination]
+	index, isKnown := w.findVM(probes.first.destination)
 	if !isKnown {
 		return
 	}

@@ -25,7 +25,7 @@ type Truth struct {
 	Switches   []Node
 	Reflectors []Node
 	Racks      []Rack
-	// VMs has one entry per address, including those that are created during the load.
+	// VMs has one entry per address, including those that are created during the load. Their MACs are consecutive.
 	VMs []VM
 	// Events is in order of time.
 	Events []Event

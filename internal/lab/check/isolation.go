@@ -384,7 +384,7 @@ func (c *routerCheck) checkIsolatedLeave(s *segment, period *importPeriod) {
 
 // checkIsolatedDrop handles a packet that the switch dropped while it was cut off.
 func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
-	index, isKnown := c.vmsByKey[record.Key]
+	index, isKnown := c.findVM(record.Key)
 	sent := c.findPacket(record.Packet)
 	if !isKnown || sent < 0 {
 		return
@@ -406,8 +406,8 @@ func (c *routerCheck) checkIsolatedDrop(record *history.Record) {
 	for _, l := range c.racks[held].links {
 		isLocal := l.owner == c.router
 		switch {
-		case !c.table.isNextHopUsed(l, isolation.start) || !state.isLinkWorking(l, flagUnsynchronized) || !state.canExchange(c.router, l.owner):
-		case !isLocal && !c.table.isNextHopUsed(l, record.Time) && !isLastKnownPath(past, c.router, l):
+		case !c.forwarding.isNextHopUsed(l, isolation.start) || !state.isLinkWorking(l, flagUnsynchronized) || !state.canExchange(c.router, l.owner):
+		case !isLocal && !c.forwarding.isNextHopUsed(l, record.Time) && !isLastKnownPath(past, c.router, l):
 			// Only the failure of a remote link, which the switch has learned, ends a last known path.
 		case !isLocal && l.owner.ID == ingress:
 			// Promise 1 outranks: a packet never returns to its ingress.

@@ -114,11 +114,29 @@ func (c *checker) scanLog(process *incarnation) error {
 		case history.KindDetection:
 			process.detections = append(process.detections, *record)
 		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
-			if index, isKnown := c.vmsByKey[record.Key]; isKnown {
+			if index, isKnown := c.findVM(record.Key); isKnown {
 				process.routes = append(process.routes, routeRecord{record.Time, index, record.Rack, record.Kind, record.Flag})
 			}
 		case history.KindSent:
 			process.sent = append(process.sent, newPacket(record))
+		}
+	})
+}
+
+// hasFinalCheckpoint reports whether the last checkpoint of process is the final one of its router.
+func (c *checker) hasFinalCheckpoint(process *incarnation) bool {
+	return process.end == fabric.Never && process.checkpointCount > 0 && process.lastCheckpoint >= c.run.SettledAt
+}
+
+// visitCheckedRecords calls visit for each record of process up to the final checkpoint, and for each later loop.
+func (c *checker) visitCheckedRecords(process *incarnation, visit func(record *history.Record)) {
+	hasFinal, remainingCount := c.hasFinalCheckpoint(process), process.checkpointCount
+	_ = process.log.Visit(func(record *history.Record) { // scanLogs has validated the log.
+		if !hasFinal || remainingCount > 0 || record.Kind == history.KindLoop {
+			visit(record)
+		}
+		if record.Kind == history.KindCheckpoint {
+			remainingCount--
 		}
 	})
 }

@@ -21,7 +21,7 @@ type model struct {
 	segments      []*segment
 	segmentsByVNI map[fabric.VNI]*segment
 	vms           []vm
-	vmsByKey      map[fabric.Key]int32
+	summaries     []vmSummary
 	// allNextHops is the digest of every attachment.
 	allNextHops history.Digest
 }
@@ -82,6 +82,15 @@ type segment struct {
 	// broadcasts holds packet indexes in order of time.
 	broadcasts     []int32
 	broadcastFlows []*flow
+}
+
+// vmSummary is all that a table change needs of a vm. It is small because a history has 200 million such changes.
+type vmSummary struct {
+	vni fabric.VNI
+	// position is the VM's index in segment.vms.
+	position    int32
+	initialRack fabric.RackID
+	isMobile    bool
 }
 
 type vm struct {
@@ -160,7 +169,7 @@ func (m *model) indexTopology() {
 }
 
 func (m *model) indexVMs(loadStart fabric.Instant) {
-	m.vms, m.vmsByKey = make([]vm, len(m.truth.VMs)), make(map[fabric.Key]int32, len(m.truth.VMs))
+	m.vms, m.summaries = make([]vm, len(m.truth.VMs)), make([]vmSummary, len(m.truth.VMs))
 	initialStays := make([]stay, len(m.truth.VMs))
 	for index, source := range m.truth.VMs {
 		current := m.segmentsByVNI[source.Key.VNI]
@@ -175,12 +184,13 @@ func (m *model) indexVMs(loadStart fabric.Instant) {
 		}
 		initialStays[index].rack = source.Rack
 		m.vms[index] = vm{segment: current, position: int32(len(current.vms) - 1), stays: initialStays[index : index+1 : index+1]}
-		m.vmsByKey[source.Key] = int32(index)
+		m.summaries[index] = vmSummary{vni: current.vni, position: m.vms[index].position, initialRack: source.Rack}
 	}
 	for index, event := range m.truth.Events {
 		current := &m.vms[event.VM]
 		if len(current.stays) == 1 {
 			current.segment.mobileVMs = append(current.segment.mobileVMs, int32(event.VM))
+			m.summaries[event.VM].isMobile = true
 		}
 		current.segment.events = append(current.segment.events, index)
 		current.stays = append(current.stays, stay{
@@ -190,6 +200,15 @@ func (m *model) indexVMs(loadStart fabric.Instant) {
 	for _, current := range m.segments {
 		slices.Sort(current.mobileVMs)
 	}
+}
+
+// findVM returns the index of the VM with the given key.
+func (m *model) findVM(key fabric.Key) (index int32, isKnown bool) {
+	if len(m.summaries) == 0 {
+		return 0, false
+	}
+	offset := key.MAC - m.truth.VMs[0].Key.MAC
+	return int32(offset), offset < fabric.MAC(len(m.summaries)) && m.summaries[offset].vni == key.VNI
 }
 
 // rackOccupancy is the number of one tenant segment's VMs in a rack.

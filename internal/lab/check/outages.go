@@ -165,7 +165,7 @@ func (c *checker) measureBlackout(first, end int, results *findings) float64 {
 
 // addBlackoutSample describes the longest gap of the move flow that starts with sent.
 func (c *checker) addBlackoutSample(sent *packet, longest gap, results *findings) {
-	index := c.vmsByKey[sent.destination]
+	index, _ := c.findVM(sent.destination)
 	vm := &c.vms[index]
 	if before := vm.findStay(sent.sentAt); before+1 < len(vm.stays) {
 		move := vm.stays[before+1]
@@ -197,7 +197,7 @@ func (c *checker) countUnicast(first, end int, results *findings, output *report
 // attributeLoss counts sent for each fault that touches one of its racks at that time. A partition or a fault of
 // reflectors can touch any packet, except one that a move explains which met its deadline.
 func (c *checker) attributeLoss(sent *packet, results *findings, output *report.Report) {
-	index, isKnown := c.vmsByKey[sent.destination]
+	index, isKnown := c.findVM(sent.destination)
 	if !isKnown {
 		return
 	}

@@ -42,7 +42,7 @@ func (c *checker) reportPreparedMoves(output *report.Report) {
 // listPreparedRacks returns the racks of sent and of its destination, if that has prepared moves and no other event
 // from moveDeadline before the flight until its end.
 func (c *checker) listPreparedRacks(sent *packet, flight interval) []fabric.RackID {
-	index, isKnown := c.vmsByKey[sent.destination]
+	index, isKnown := c.findVM(sent.destination)
 	if !isKnown {
 		return nil
 	}

@@ -10,8 +10,9 @@ import (
 // routerCheck checks one router's table history.
 type routerCheck struct {
 	*worker
-	router *router
-	table  *table
+	router     *router
+	table      *table
+	forwarding *forwardingLog
 	// vmIndex, vm and entries describe the address being checked.
 	vmIndex int32
 	vm      *vm
@@ -24,9 +25,9 @@ func (w *worker) checkRouter(r *router) {
 	if r.isMissing {
 		return
 	}
-	c := &routerCheck{worker: w, router: r, skippable: map[recoverySource]bool{}}
-	if r.isReflector {
-		// The checks of the switches need these tables too.
+	c := &routerCheck{worker: w, router: r, forwarding: w.parseForwardingLog(r), skippable: map[recoverySource]bool{}}
+	if r.isReflector || w.keepsSwitchTables.Load() {
+		// The checks of other routers need these tables too.
 		c.table = r.getTable()
 	} else {
 		c.table = w.parseTable(r)
@@ -44,19 +45,18 @@ func (w *worker) checkRouter(r *router) {
 	}
 	c.checkCheckpoints()
 	for _, record := range c.table.unknown {
-		if record.Kind == history.KindAddress {
-			c.addViolation(report.StaleOverrides, c.newFinding(record.Time), "holds %v at rack %d, but no such VM exists", record.Key, record.Rack)
-		} else {
-			c.addViolation(report.FinalMismatches, c.newFinding(record.Time), "uses next hop %v, which is not attached to rack %d", record.Node, record.Rack)
-		}
+		c.addViolation(report.StaleOverrides, c.newFinding(record.Time), "holds %v at rack %d, but no such VM exists", record.Key, record.Rack)
+	}
+	for _, record := range c.forwarding.unknownNextHops {
+		c.addViolation(report.FinalMismatches, c.newFinding(record.Time), "uses next hop %v, which is not attached to rack %d", record.Node, record.Rack)
 	}
 	if r.isReflector {
 		return
 	}
 	c.checkWithdrawals()
 	c.checkIsolatedAdvertisements()
-	for index := range c.table.packetRecords {
-		switch record := &c.table.packetRecords[index]; record.Kind {
+	for index := range c.forwarding.packetRecords {
+		switch record := &c.forwarding.packetRecords[index]; record.Kind {
 		case history.KindLoop:
 			c.addViolation(report.Loops, c.newFinding(record.Time), "received %s a second time on one path", formatPacket(record.Packet, record.Key, record.SourceRack))
 		case history.KindDrop:

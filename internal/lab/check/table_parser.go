@@ -1,0 +1,170 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/node"
+)
+
+// tableParser is the state of the second pass over one incarnation's log.
+type tableParser struct {
+	*checker
+	table       *table
+	router      *router
+	process     *incarnation
+	incarnation int32
+	// servingCount is the number of process.servingStarts that have passed.
+	servingCount         int
+	isServing, isDiskOld bool
+	// isInitial holds until the end of the router's initial checkpoint.
+	isInitial bool
+	// segment is that of the last address, or nil.
+	segment *segment
+}
+
+func (c *checker) parseTable(r *router) *table {
+	result := &table{imports: make([][]*importPeriod, len(c.segments)), end: c.end}
+	for index, process := range r.incarnations {
+		parser := tableParser{
+			checker: c, table: result, router: r, process: process, incarnation: int32(index),
+			isInitial: index == 0, isDiskOld: r.isReflector && c.hasOldDisk(r, process),
+		}
+		if index > 0 && c.importsAll(r) {
+			parser.importAllSegments(process.getServingStart())
+		}
+		c.visitCheckedRecords(process, parser.parseRecord)
+		result.isInEffect = parser.getEffectiveTime(0) == 0
+		if process.end != fabric.Never {
+			parser.closePeriods()
+		} else if c.hasFinalCheckpoint(process) {
+			result.end = process.lastCheckpoint
+		}
+	}
+	for _, periods := range result.imports {
+		for _, period := range periods {
+			period.changes = slices.Clone(period.changes)
+			slices.SortFunc(period.changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.vm, b.vm), cmp.Compare(a.order, b.order)) })
+		}
+	}
+	return result
+}
+
+func (m *model) importsAll(r *router) bool { return r.isReflector || m.truth.IsImportAll }
+
+// getEffectiveTime returns when a change made at now takes effect. A switch keeps forwarding after
+// it has lost its reflectors, while a reflector that is catching up again answers nobody.
+func (p *tableParser) getEffectiveTime(now fabric.Instant) fabric.Instant {
+	switch {
+	case p.isServing, !p.router.isReflector && p.servingCount > 0:
+		return now
+	case p.servingCount < len(p.process.servingStarts):
+		return p.process.servingStarts[p.servingCount]
+	}
+	return fabric.Never
+}
+
+func (p *tableParser) parseRecord(record *history.Record) {
+	switch record.Kind {
+	case history.KindAddress:
+		p.parseAddress(record)
+	case history.KindSegment:
+		p.parseSegment(record)
+	case history.KindServing:
+		if record.Flag != 0 && !p.isServing {
+			p.servingCount++
+		}
+		p.isServing = record.Flag != 0
+	case history.KindSegmentDigest:
+		if known := p.segmentsByVNI[record.Key.VNI]; p.isInitial && known != nil {
+			p.openPeriod(known, 0)
+		}
+	case history.KindCheckpoint:
+		if p.isInitial && p.importsAll(p.router) {
+			p.importAllSegments(0)
+		}
+		p.isInitial = false
+	}
+}
+
+func (p *tableParser) parseAddress(record *history.Record) {
+	index, isKnown := p.findVM(record.Key)
+	if !isKnown {
+		if record.Rack != fabric.NoRack {
+			p.table.unknown = append(p.table.unknown, *record)
+		}
+		return
+	}
+	if p.segment == nil || p.segment.vni != record.Key.VNI {
+		p.segment = p.segmentsByVNI[record.Key.VNI]
+	}
+	at, segment := p.getEffectiveTime(record.Time), p.segment
+	if record.Rack == fabric.NoRack && p.table.findOpenPeriod(segment) == nil {
+		return
+	}
+	period := p.openPeriod(segment, at)
+	if v := &p.summaries[index]; !v.isMobile {
+		needsArrivalTime := p.isDiskOld && p.vms[index].mayBeNewRoute(p.process, record.Time)
+		if !period.hasStaticChange && !period.isInitial && record.Rack == v.initialRack && at <= period.completeAt && !needsArrivalTime {
+			if period.loaded == nil {
+				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
+			}
+			period.loaded.add(v.position)
+			period.loadedAt, period.loadLoggedAt = at, record.Time
+			return
+		}
+		period.hasStaticChange = true
+	}
+	period.changes = append(period.changes, change{
+		at: at, loggedAt: record.Time, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
+	})
+}
+
+// mayBeNewRoute reports whether the record of v that process logs at loggedAt may be a route from after its start.
+func (v *vm) mayBeNewRoute(process *incarnation, loggedAt fabric.Instant) bool {
+	return slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool { return process.start <= sent.Time && sent.Time <= loggedAt })
+}
+
+func (p *tableParser) parseSegment(record *history.Record) {
+	segment, at := p.segmentsByVNI[record.Key.VNI], p.getEffectiveTime(record.Time)
+	if segment == nil {
+		return
+	}
+	if state := node.SegmentState(record.Flag); state != node.SegmentLeft {
+		if period := p.openPeriod(segment, at); state == node.SegmentComplete {
+			period.completeAt = min(period.completeAt, at)
+		}
+	} else if period := p.table.findOpenPeriod(segment); period != nil {
+		// A period must end before Never to be closed.
+		period.end, period.isLeft = min(at, fabric.Never-1), true
+	}
+}
+
+func (p *tableParser) openPeriod(s *segment, at fabric.Instant) *importPeriod {
+	period := p.table.findOpenPeriod(s)
+	if period == nil {
+		period = &importPeriod{interval: interval{at, fabric.Never}, completeAt: fabric.Never, incarnation: p.incarnation}
+		if at == 0 {
+			period.completeAt, period.isInitial = 0, true
+		}
+		p.table.imports[s.index] = append(p.table.imports[s.index], period)
+	}
+	return period
+}
+
+func (p *tableParser) importAllSegments(at fabric.Instant) {
+	for _, current := range p.segments {
+		p.openPeriod(current, at).completeAt = at
+	}
+}
+
+// closePeriods applies the kill of the process.
+func (p *tableParser) closePeriods() {
+	for _, current := range p.segments {
+		if period := p.table.findOpenPeriod(current); period != nil {
+			period.end = p.process.end
+		}
+	}
+}
