@@ -33,6 +33,7 @@ type checkpoint struct {
 
 func (c *checker) parseForwardingLog(r *router) *forwardingLog {
 	result := &forwardingLog{nextHops: make([][]nextHopChange, len(c.links))}
+	clear(result.nextHops) // See parseTable.
 	for _, process := range r.incarnations {
 		digests := map[fabric.VNI]history.Digest{}
 		c.visitCheckedRecords(process, func(record *history.Record) {
