@@ -19,6 +19,8 @@ type fault struct {
 	possible, certain interval
 	routers           []*router
 	links             []*link
+	// recoveredAt is when the last delayed move arrived, or the last restarted switch forwarded. The report sets it.
+	recoveredAt fabric.Instant
 	// isTarget and isFrom are indexed by router.
 	isTarget, isFrom []bool
 }

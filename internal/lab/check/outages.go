@@ -49,10 +49,9 @@ func (c *routerCheck) findImportEnd(s *segment, at fabric.Instant) fabric.Instan
 	return end
 }
 
-// reportRecovery attributes each move that took over moveDeadline to the faults that were active meanwhile. One that
-// met no fault belongs to those that were undone last, while they are still recovering.
+// reportRecovery attributes each move that took over moveDeadline to the faults that were active meanwhile, or still recovering.
 func (c *checker) reportRecovery(results *findings, output *report.Report) {
-	recoveredAt, hasMove := make([]fabric.Instant, len(c.faults)), false
+	hasMove := false
 	for event, result := range results.moveOutcomes {
 		vm, position := c.findEventStay(event)
 		if vm.stays[position].rack == fabric.NoRack || vm.stays[position-1].rack == fabric.NoRack {
@@ -62,36 +61,54 @@ func (c *checker) reportRecovery(results *findings, output *report.Report) {
 		if hasMove = true; delay.end.Sub(delay.start) <= moveDeadline {
 			continue
 		}
-		isActive, lastUndo := false, fabric.Instant(0)
 		for _, f := range c.faults {
-			if isActive = isActive || f.possible.overlaps(delay); f.possible.end <= delay.start {
-				lastUndo = max(lastUndo, f.possible.end)
-			}
-		}
-		for _, f := range c.faults {
-			isRecovering := delay.start < recoveredAt[f.index] || f.getGapWindow().contains(delay.start)
-			if f.possible.overlaps(delay) || !isActive && f.possible.end == lastUndo && isRecovering {
-				recoveredAt[f.index] = max(recoveredAt[f.index], delay.end)
+			if f.possible.overlaps(delay) || c.isRecovering(f, delay) {
+				f.recoveredAt = max(f.recoveredAt, delay.end)
 			}
 		}
 	}
 	for _, f := range c.faults {
 		if hasMove && f.UndoneAt != 0 {
-			raiseFigure(&output.Faults[f.index].Recovery, convertToMilliseconds(max(0, recoveredAt[f.index].Sub(f.UndoneAt)))/1000)
+			raiseFigure(&output.Faults[f.index].Recovery, convertToMilliseconds(max(0, f.recoveredAt.Sub(f.UndoneAt)))/1000)
 		}
 	}
 }
 
+// getRecoveryWindow returns the interval in which f may still delay a move or lose a packet.
+func (f *fault) getRecoveryWindow() interval {
+	return interval{f.possible.start, max(f.getGapWindow().end, f.recoveredAt)}
+}
+
+// isRecovering reports whether delay starts in the recovery window of f, and no fault that began after the undo of f explains it.
+func (c *checker) isRecovering(f *fault, delay interval) bool {
+	return f.getRecoveryWindow().contains(delay.start) && !slices.ContainsFunc(c.faults, func(later *fault) bool {
+		return later.affectsForwarding() && interval{f.possible.end, delay.end}.contains(later.possible.start)
+	})
+}
+
 // forwardingStart is when a process first passed a delivered unicast packet into a rack and out of one.
-type forwardingStart struct{ inbound, outbound fabric.Instant }
+type forwardingStart struct {
+	inbound, outbound fabric.Instant
+	// probedUntil is when the restart flows of the process end. Only then does other traffic count.
+	probedUntil fabric.Instant
+}
 
 // reportForwarding times the restarted switches that have restart flows. One that passes no packet counts until its next kill or the end.
 func (c *checker) reportForwarding(output *report.Report) {
 	starts := map[*incarnation]*forwardingStart{}
 	for index := range c.packets {
-		if owner := c.routersByID[c.truth.RestartFlows[c.packets[index].id.Flow]]; owner != nil && !owner.isMissing && c.packets[index].id.Index == 0 {
-			process := owner.findLastStart(c.packets[index].sentAt)
-			starts[process] = &forwardingStart{min(process.end, c.end), min(process.end, c.end)}
+		sent := &c.packets[index]
+		owner := c.routersByID[c.truth.RestartFlows[sent.id.Flow]]
+		if owner == nil || owner.isMissing {
+			continue
+		}
+		// A flow may outlast the process that it was planned for.
+		process := owner.findLastStart(sent.sentAt)
+		if sent.id.Index == 0 && starts[process] == nil {
+			starts[process] = &forwardingStart{inbound: min(process.end, c.end), outbound: min(process.end, c.end)}
+		}
+		if start := starts[process]; start != nil {
+			start.probedUntil = max(start.probedUntil, sent.sentAt)
 		}
 	}
 	if len(starts) == 0 {
@@ -105,11 +122,12 @@ func (c *checker) reportForwarding(output *report.Report) {
 			if !arrival.isDelivered || arrival.link < 0 || sent.isBroadcast() || ingress == nil {
 				continue
 			}
+			isProbe := sent.isProbe || c.truth.RestartFlows[sent.id.Flow] != 0
 			// A process that was running when the packet was sent cannot be mistaken for its predecessor.
-			if start := starts[target.links[arrival.link].owner.findLastStart(sent.sentAt)]; start != nil {
+			if start := starts[target.links[arrival.link].owner.findLastStart(sent.sentAt)]; start != nil && (isProbe || sent.sentAt > start.probedUntil) {
 				start.inbound = min(start.inbound, arrival.at)
 			}
-			if start := starts[ingress.findLastStart(sent.sentAt)]; start != nil {
+			if start := starts[ingress.findLastStart(sent.sentAt)]; start != nil && (isProbe || sent.sentAt > start.probedUntil) {
 				start.outbound = min(start.outbound, arrival.at)
 			}
 		}
@@ -117,7 +135,9 @@ func (c *checker) reportForwarding(output *report.Report) {
 	for _, f := range c.faults {
 		for _, target := range f.routers {
 			if process := target.findLastStart(f.UndoneAt); f.Action == history.ActionKill && process.start == f.UndoneAt && f.UndoneAt != 0 && starts[process] != nil {
-				raiseFigure(&output.Faults[f.index].Forwarding, convertToMilliseconds(max(starts[process].inbound, starts[process].outbound).Sub(f.UndoneAt))/1000)
+				forwardsAt := max(starts[process].inbound, starts[process].outbound)
+				f.recoveredAt = max(f.recoveredAt, forwardsAt)
+				raiseFigure(&output.Faults[f.index].Forwarding, convertToMilliseconds(forwardsAt.Sub(f.UndoneAt))/1000)
 			}
 		}
 	}
@@ -131,10 +151,15 @@ func (c *checker) reportDeliveries(results *findings, output *report.Report) {
 		for end < len(c.packets) && c.packets[end].id.Flow == id {
 			end++
 		}
-		if c.truth.MoveFlows[id] {
+		isMoveFlow, isRestartFlow := c.truth.MoveFlows[id], c.truth.RestartFlows[id] != 0
+		if isMoveFlow {
 			blackouts = append(blackouts, c.measureBlackout(first, end, results))
-		} else if c.truth.RestartFlows[id] == 0 {
+		} else if !isRestartFlow {
 			c.countUnicast(first, end, results, output)
+		}
+		// Each background packet is a flow of its own.
+		if isMoveFlow || isRestartFlow || c.packets[first].isProbe {
+			output.Packets.UnicastReordered += c.countReordered(first, end)
 		}
 	}
 	output.MoveBlackout = report.NewDistribution(blackouts)
@@ -175,27 +200,36 @@ func (c *checker) addBlackoutSample(sent *packet, longest gap, results *findings
 	}
 }
 
-// countUnicast counts the packets first to below end, which have one flow ID. Each background packet is a flow of its own.
-func (c *checker) countUnicast(first, end int, results *findings, output *report.Report) {
-	lastDelivery := fabric.Instant(0)
+// countReordered returns how many of the packets first to below end were delivered before an earlier one.
+func (c *checker) countReordered(first, end int) (count int) {
+	lastDelivery := int64(0)
 	for index := first; index < end; index++ {
-		sent, at := &c.packets[index], fabric.Instant(c.deliveries[index].Load())
-		if sent.isBroadcast() {
-			continue
-		}
-		if output.Packets.UnicastSent++; at == 0 {
-			c.attributeLoss(sent, results, output)
-			continue
-		}
-		if output.Packets.UnicastDelivered++; sent.isProbe && at < lastDelivery {
-			output.Packets.UnicastReordered++
+		at := c.deliveries[index].Load()
+		if at != 0 && at < lastDelivery {
+			count++
 		}
 		lastDelivery = max(lastDelivery, at)
 	}
+	return count
 }
 
-// attributeLoss counts sent for each fault that touches one of its racks at that time. A partition or a fault of
-// reflectors can touch any packet, except one that a move explains which met its deadline.
+// countUnicast counts the packets first to below end.
+func (c *checker) countUnicast(first, end int, results *findings, output *report.Report) {
+	for index := first; index < end; index++ {
+		sent := &c.packets[index]
+		if sent.isBroadcast() {
+			continue
+		}
+		if output.Packets.UnicastSent++; c.deliveries[index].Load() != 0 {
+			output.Packets.UnicastDelivered++
+		} else {
+			c.attributeLoss(sent, results, output)
+		}
+	}
+}
+
+// attributeLoss counts sent for each fault that touches one of its racks at that time, or evacuates its VM. A partition or
+// a fault of reflectors can touch any packet, except one that a move explains which met its deadline.
 func (c *checker) attributeLoss(sent *packet, results *findings, output *report.Report) {
 	index, isKnown := c.findVM(sent.destination)
 	if !isKnown {
@@ -206,16 +240,24 @@ func (c *checker) attributeLoss(sent *packet, results *findings, output *report.
 	if c.isRackMissing(destination) {
 		return
 	}
+	// pending holds the moves that had not reached every switch when sent left.
+	var pending []stay
 	isTimelyMove := false
-	for _, move := range vm.stays[max(1, vm.findStay(sent.sentAt.Add(-moveDeadline))) : vm.findStay(flight.end)+1] {
-		reachedAt := results.moveOutcomes[move.event].reachedAt
-		isTimelyMove = isTimelyMove || sent.sentAt <= reachedAt && reachedAt.Sub(move.start) <= moveDeadline
+	for position := vm.findStay(flight.end); position > 0; position-- {
+		move := vm.stays[position]
+		if reachedAt := results.moveOutcomes[move.event].reachedAt; sent.sentAt <= reachedAt {
+			pending, isTimelyMove = append(pending, move), isTimelyMove || reachedAt.Sub(move.start) <= moveDeadline
+		}
+	}
+	touchesRack := func(f *fault, id fabric.RackID) bool {
+		return slices.ContainsFunc(c.racks[id].links, func(l *link) bool { return f.isTarget[l.owner.index] || slices.Contains(f.links, l) })
 	}
 	for _, f := range c.faults {
-		if !f.affectsForwarding() || !f.getGapWindow().overlaps(flight) {
-			continue
+		isEvacuation := func(move stay) bool {
+			return f.Action == history.ActionEvacuate && move.start < f.possible.end && slices.Contains(f.Racks, vm.getRackAt(move.start-1))
 		}
-		if f.isWide() && !isTimelyMove || slices.Contains(c.racks[sent.source].faults, f) || slices.Contains(c.racks[destination].faults, f) {
+		if f.getRecoveryWindow().overlaps(flight) &&
+			(f.isWide() && !isTimelyMove || touchesRack(f, sent.source) || touchesRack(f, destination) || slices.ContainsFunc(pending, isEvacuation)) {
 			output.Faults[f.index].LostPackets++
 		}
 	}

@@ -33,6 +33,28 @@ func TestRecoveryEndsWithTheLastDelayedMove(t *testing.T) {
 	}
 }
 
+func TestRecoveryIsTakenOverOnlyByALaterFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		action     string
+		start, end milliseconds
+		expected   float64
+	}{
+		"fault throughout":           {history.ActionImpair, 0, 20_000, 3},
+		"fault that is undone later": {history.ActionImpair, 1000, 1200, 3},
+		"later clock skew":           {history.ActionClockSkew, 1500, 20_000, 3},
+		"later impairment":           {history.ActionImpair, 1500, 20_000, 0},
+	} {
+		s := newScript()
+		s.restart(1000, reflector1, nil)
+		s.addFault(test.start, test.end, history.Fault{Action: test.action, Nodes: list(switch5)})
+		s.moveVM(2000, managedVM, 2)
+		s.setAddress(4100, holders, managedVM, 2)
+		if actual := *s.check(t).Faults[0].Recovery; actual != test.expected {
+			t.Errorf("%s: the kill has a recovery of %v s, expected %v s", name, actual, test.expected)
+		}
+	}
+}
+
 func TestForwardingEndsWithTheLaterDirection(t *testing.T) {
 	s := newScript()
 	s.restart(1000, switch1, nil)
@@ -53,6 +75,49 @@ func TestForwardingEndsWithTheLaterDirection(t *testing.T) {
 	result := s.check(t)
 	if entry := result.Faults[0]; entry.Forwarding == nil || *entry.Forwarding != 0.601 || entry.LostPackets != 0 || result.Packets.UnicastSent != 2 {
 		t.Errorf("fault is %+v with packets %+v, expected forwarding after 0.601 s, and no count of the restart flow", entry, result.Packets)
+	}
+}
+
+func TestBackgroundTrafficShowsForwardingOnlyAfterTheRestartFlows(t *testing.T) {
+	s := newScript()
+	s.restart(1000, switch1, nil)
+	s.truth.RestartFlows = map[uint32]fabric.RouterID{100: switch1}
+	for index, at := range []milliseconds{1150, 2000} {
+		s.sendPacket(at, history.Packet{ID: history.PacketID{Flow: 100, Index: uint32(index)}, Destination: 2})
+	}
+	for _, at := range []milliseconds{1500, 2500} {
+		s.receive(at+1, s.send(at, 1), history.Link{Rack: 1, Switch: switch1}, testVNI)
+	}
+	if actual := *s.check(t).Faults[0].Forwarding; actual != 1.401 {
+		t.Errorf("forwarding starts after %v s, expected 1.401 s", actual)
+	}
+}
+
+func TestLostPacketsAreCountedUntilTheRecovery(t *testing.T) {
+	for _, action := range []string{history.ActionPause, history.ActionFullDisk} {
+		s := newScript()
+		s.addFault(1000, 2000, history.Fault{Action: action, Nodes: reflectors})
+		s.moveVM(1500, managedVM, 2)
+		s.setAddress(5000, holders, managedVM, 2)
+		s.send(4900, 3)
+		s.send(5100, 3)
+		if actual := s.check(t).Faults[0].LostPackets; actual != 1 {
+			t.Errorf("%s lost %d packets, expected 1", action, actual)
+		}
+	}
+}
+
+func TestEvacuationLosesThePacketsOfItsMoves(t *testing.T) {
+	s := newScript()
+	s.addFault(1000, 2000, history.Fault{Action: history.ActionEvacuate, Racks: []fabric.RackID{2}})
+	s.moveVM(1500, vmInRack2, 1)
+	s.moveVM(1500, managedVM, 2)
+	s.setAddress(1510, holders, vmInRack2, 1)
+	s.setAddress(1510, holders, managedVM, 2)
+	s.send(1505, 2)
+	s.send(1505, 3)
+	if actual := s.check(t).Faults[0].LostPackets; actual != 1 {
+		t.Errorf("the evacuation lost %d packets, expected 1", actual)
 	}
 }
 
@@ -96,6 +161,19 @@ func TestReorderingAndMoveBlackout(t *testing.T) {
 	result := s.check(t)
 	if result.Packets != (report.Packets{UnicastSent: 5, UnicastDelivered: 5, UnicastReordered: 2}) || result.MoveBlackout != report.NewDistribution([]float64{9, 70}) {
 		t.Errorf("packets are %+v and blackouts %+v, expected 2 of 5 reordered, and 9 ms and 70 ms", result.Packets, result.MoveBlackout)
+	}
+}
+
+func TestReorderingCountsEveryFlowButBackgroundTraffic(t *testing.T) {
+	s := newScript()
+	s.truth.MoveFlows, s.truth.RestartFlows = map[uint32]bool{1: true}, map[uint32]fabric.RouterID{2: switch1}
+	for flow := range uint32(3) {
+		for index, at := range []milliseconds{120, 110} {
+			s.receive(at, s.sendPacket(milliseconds(100+index), history.Packet{ID: history.PacketID{Flow: flow, Index: uint32(index)}, Destination: 2}), rack2Link3, testVNI)
+		}
+	}
+	if actual, expected := s.check(t).Packets, (report.Packets{UnicastSent: 2, UnicastDelivered: 2, UnicastReordered: 2}); actual != expected {
+		t.Errorf("packets are %+v, expected %+v", actual, expected)
 	}
 }
 
