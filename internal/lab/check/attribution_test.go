@@ -11,10 +11,6 @@ import (
 
 // The cases in this file fix which stay, route or log record the checker attributes a table change to.
 
-func (s *script) setServing(at milliseconds, target fabric.RouterID, isServing bool) {
-	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, isServing) })
-}
-
 // sendOnFailedLink fails switch 3's own link at 2 s, and makes it send there at 3 s. It is cut off from isolatedAt,
 // and has no tunnel to its sibling.
 func (s *script) sendOnFailedLink(action string, isolatedAt milliseconds) {

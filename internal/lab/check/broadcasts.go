@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
@@ -103,4 +104,46 @@ func (w *worker) checkConsecutiveLosses(id fabric.RackID, losses []broadcastLoss
 			w.excusedGaps["broadcast_gap_ms"] = append(w.excusedGaps["broadcast_gap_ms"], convertToMilliseconds(duration))
 		}
 	}
+}
+
+// checkBroadcasts counts the broadcasts that a rack should get during host, and verifies the
+// designated forwarder of the final ones. It appends to losses each lost background broadcast that
+// had a physical path and met no re-election.
+func (w *worker) checkBroadcasts(id fabric.RackID, host *hosting, losses []broadcastLoss) []broadcastLoss {
+	target, broadcasts, isMismatched := &w.racks[id], host.segment.broadcasts, false
+	flightTime := flightAllowance + w.truth.SiteRTT
+	for _, index := range broadcasts[sort.Search(len(broadcasts), func(index int) bool { return w.packets[broadcasts[index]].sentAt >= host.start }):] {
+		sent := &w.packets[index]
+		if sent.sentAt >= host.end {
+			break
+		}
+		if sent.source == id {
+			continue
+		}
+		receipts := target.findReceipts(index, index)
+		w.packetCounts.BroadcastExpected++
+		w.packetCounts.BroadcastDelivered += min(1, len(receipts))
+		arrivalLimit := sent.sentAt.Add(flightTime)
+		switch {
+		case sent.sentAt >= w.run.SettledAt:
+			isMismatched = isMismatched || (len(receipts) > 0 || arrivalLimit < w.end) && !w.verifyForwarder(target, sent, receipts)
+		case len(receipts) == 0 && !sent.isProbe && arrivalLimit < host.end:
+			if reason, hasPath := w.explainBroadcastLoss(sent, id, host, arrivalLimit); hasPath {
+				losses = append(losses, broadcastLoss{sent, reason})
+			}
+		}
+	}
+	return losses
+}
+
+func (w *worker) verifyForwarder(target *rack, sent *packet, receipts []receipt) bool {
+	expected, actual := electForwarder(target.links, sent.destination.VNI), "no switch"
+	if len(receipts) > 0 {
+		actual = target.formatReceiptLink(receipts[0])
+	}
+	if actual != expected.owner.Name {
+		w.addConvergenceViolation(finding{at: sent.sentAt, vm: noVM, links: target.links}, "rack %d received %s from %s, expected its designated forwarder %s",
+			expected.rack, sent.format(), actual, expected.owner.Name)
+	}
+	return actual == expected.owner.Name
 }

@@ -13,10 +13,6 @@ import (
 
 // The cases in this file fix the limits of the closed list of excuses.
 
-func (s *script) acknowledge(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID) {
-	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[vm].Key, rack) })
-}
-
 // restartReflectorWithoutAddress makes reflector 1 start at 5.1 s with an empty disk, and serve at 5.3 s without vmInRack2.
 func (s *script) restartReflectorWithoutAddress() {
 	s.truth.RecoveryTimeout = 3 * time.Second
@@ -41,20 +37,6 @@ func (s *script) loseRecreatedVM(disks ...string) {
 		}
 	}
 	s.setAddress(1500, holders, managedVM, 2)
-}
-
-// withdrawInterimStay moves managedVM to rack 2 at 1.1 s and back at 1.2 s, while the switches of rack 1 are cut off.
-// senders withdraw it from rack 2 at withdrawnAt, and every holder removes it until the return is advertised.
-func (s *script) withdrawInterimStay(withdrawnAt milliseconds, senders ...fabric.RouterID) {
-	s.truth.AddressTimeout = 2 * time.Second
-	s.isolate(1000, 4000, switch1, switch2)
-	s.moveVM(1100, managedVM, 2)
-	s.moveVM(1200, managedVM, 1)
-	for _, sender := range senders {
-		s.advertise(withdrawnAt, sender, managedVM, 2, true)
-	}
-	s.setAddress(4010, holders, managedVM, fabric.NoRack)
-	s.setAddress(4100, holders, managedVM, 1)
 }
 
 var excuseCases = []violationCase{
@@ -256,12 +238,6 @@ var excuseCases = []violationCase{
 		s.send(2000, fabric.BroadcastMAC)
 		s.send(4000, fabric.BroadcastMAC)
 	}},
-}
-
-// dropPacket makes target drop a packet from rack 1 to rack 2 at 2 s.
-func (s *script) dropPacket(target fabric.RouterID, reason node.DropReason) {
-	frame := s.send(2000, 2)
-	s.addStep(2001, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, reason) })
 }
 
 func TestScaledTimersTurnOnlyDropsAndAgingIntoMissedDeadlines(t *testing.T) {

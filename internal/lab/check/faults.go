@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/history"
@@ -96,13 +95,4 @@ func (f *fault) separates(a, b *router) bool {
 		return false
 	}
 	return f.isTarget[a.index] && f.isFrom[b.index] || f.isTarget[b.index] && f.isFrom[a.index]
-}
-
-// extend returns span with its end postponed by duration.
-func (span interval) extend(duration time.Duration) interval {
-	return interval{span.start, addSaturating(span.end, duration)}
-}
-
-func addSaturating(at fabric.Instant, duration time.Duration) fabric.Instant {
-	return min(at, fabric.Never.Add(-duration)).Add(duration)
 }

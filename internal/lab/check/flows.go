@@ -142,96 +142,11 @@ func (c *checker) isUninformed(networks timeline, state *network, ingress *link,
 		(!isInitial || !slices.ContainsFunc(destination.links, func(egress *link) bool { return isLastKnownPath(past, ingress.owner, egress) }))
 }
 
-// listDeadEnds returns, in order of start, the intervals in which the source used a dead end or an uninformed switch.
-func (c *checker) listDeadEnds(networks timeline, route path) (deadEnds []interval) {
-	for _, current := range route.choices {
-		ingress := c.findLink(route.source, current.ingress)
-		if ingress == nil {
-			continue
-		}
-		for _, span := range networks.listIntervals(func(state *network) bool {
-			return state.overlaps(current.interval) && (c.isDeadEnd(state, ingress, route.destination) ||
-				c.isUninformed(networks, state, ingress, route, max(state.start, current.start) < route.initialUntil))
-		}) {
-			deadEnds = append(deadEnds, interval{max(span.start, current.start), min(span.end, current.end)})
-		}
-	}
-	return deadEnds
-}
-
-// isDeadEnd reports whether the rack may choose ingress although it leads to no working link of
-// destination, directly or through one other switch. A LAG knows no destinations: it can only avoid a
-// switch that is clearly worse connected than another of its switches.
-func (c *checker) isDeadEnd(state *network, ingress *link, destination fabric.RackID) bool {
-	// Loss on a link that leads nowhere does not oblige the rack to leave it: BFD may stay up.
-	state = state.removeLoss(ingress)
-	if !state.isLinkWorking(ingress, flagUnsynchronized) || slices.ContainsFunc(c.racks[destination].links, func(egress *link) bool {
-		return state.isLinkWorking(egress, flagUnsynchronized) && c.canForward(state, ingress.owner, egress.owner)
-	}) {
-		return false
-	}
-	return !slices.ContainsFunc(c.racks[ingress.rack].links, func(other *link) bool { return c.mustPreferLink(state, other, ingress) })
-}
-
-// mustPreferLink reports whether preferred works, and its switch is clearly better connected than avoided's.
-func (c *checker) mustPreferLink(state *network, preferred, avoided *link) bool {
-	higher, _ := c.measureReach(state, preferred.owner)
-	_, lower := c.measureReach(state, avoided.owner)
-	return state.isLinkWorking(preferred, flagCatchingUp) && isClearlyHigher(higher, lower)
-}
-
-// mayPreferLink is mustPreferLink if every switch that need not answer favors preferred.
-func (c *checker) mayPreferLink(state *network, preferred, avoided *link) bool {
-	_, higher := c.measureReach(state, preferred.owner)
-	lower, _ := c.measureReach(state, avoided.owner)
-	return isClearlyHigher(higher, lower)
-}
-
-func isClearlyHigher(higher, lower float64) bool {
-	return lower == 0 && higher > 0 || lower < 1.0/3 && higher >= 2.0/3
-}
-
 // canForward reports whether ingress has a tunnel to egress, or a caught-up switch has tunnels to both.
 func (c *checker) canForward(state *network, ingress, egress *router) bool {
 	return state.canExchange(ingress, egress) || slices.ContainsFunc(c.switches, func(relay *router) bool {
 		return !state.hasFlags(relay, flagCatchingUp) && state.canExchange(ingress, relay) && state.canExchange(relay, egress)
 	})
-}
-
-// needsSeveralRelays reports whether tunnels join the two racks, but only through more than one relay.
-func (c *checker) needsSeveralRelays(state *network, route path) bool {
-	isJoined := false
-	for _, ingress := range c.racks[route.source].links {
-		for _, egress := range c.racks[route.destination].links {
-			if !state.isLinkWorking(ingress, flagCatchingUp) || !state.isLinkWorking(egress, flagCatchingUp) {
-				continue
-			}
-			if c.canForward(state, ingress.owner, egress.owner) {
-				return false
-			}
-			components := state.getTunnelComponents()
-			isJoined = isJoined || components[ingress.owner.index] == components[egress.owner.index]
-		}
-	}
-	return isJoined
-}
-
-// measureReach bounds the share of the other switches with a rack that answer r. One without a table
-// may know no tunnel endpoint yet, and a heavily impaired one may answer too late.
-func (c *checker) measureReach(state *network, r *router) (minimum, maximum float64) {
-	endpointCount := 0.0
-	for _, other := range c.switches {
-		if other == r || len(other.links) == 0 {
-			continue
-		}
-		if endpointCount++; state.mayExchange(r, other) {
-			maximum++
-		}
-		if !state.hasFlags(other, flagUnsynchronized) && state.canExchange(r, other) {
-			minimum++
-		}
-	}
-	return minimum / max(1, endpointCount), maximum / max(1, endpointCount)
 }
 
 // isLastKnownPath reports whether egress has worked, and ingress has kept its table, since the two

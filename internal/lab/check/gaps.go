@@ -98,10 +98,6 @@ func (f *fault) getGapWindow() interval {
 	return f.possible.extend(moveDeadline)
 }
 
-func (span interval) overlaps(other interval) bool {
-	return span.start < other.end && other.start < span.end
-}
-
 // hasPathThroughout reports whether a gap is a sample: some path worked at every instant of it, and
 // had not only just returned.
 func (c *checker) hasPathThroughout(route path, span interval) bool {

@@ -123,11 +123,6 @@ type stay struct {
 	isJoin bool
 }
 
-// interval includes start and excludes end.
-type interval struct{ start, end fabric.Instant }
-
-func (span interval) contains(at fabric.Instant) bool { return span.start <= at && at < span.end }
-
 func newModel(truth *Truth, loadStart fabric.Instant) *model {
 	m := &model{truth: truth, routersByID: map[fabric.RouterID]*router{}, segmentsByVNI: map[fabric.VNI]*segment{}}
 	m.indexTopology()

@@ -183,3 +183,10 @@ func (m *model) getHeldEntry(r *router, index int32, at fabric.Instant) entry {
 	entries := r.getTable().appendEntries(make([]entry, 0, 8), index, &m.vms[index])
 	return entries[findEntry(entries, at)]
 }
+
+func (current entry) getIncarnation() int32 {
+	if current.period == nil {
+		return 0
+	}
+	return current.period.incarnation
+}

@@ -1,0 +1,106 @@
+package check
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// checkAbsence handles an address that is missing from a table that has just become complete. If own
+// is not NoRack, the switch imports the tenant segment only for a copy that points there.
+func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabric.RackID) {
+	// A restarted router must also have what was acknowledged while it was down.
+	restart, isRestarted := c.findStartup(at)
+	missed := -1
+	if isRestarted {
+		missed = c.vm.findAcknowledgedStay(restart.start)
+	}
+	isKnown, isMissed := c.isDurable(at, known.stay), missed > known.stay && own == fabric.NoRack && c.isDurable(at, missed)
+	if !isKnown && !isMissed {
+		return
+	}
+	if c.isTimedOut(at) {
+		c.exempted[exemptTimedOut]++
+		return
+	}
+	isCopy := func(held heldRecord) bool {
+		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findStay(held.acknowledgedAt) < c.vm.findStay(at)
+		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced)
+	}
+	// A location from before a deletion is no copy of the address that was created afterwards.
+	created := c.vm.findCreation(at)
+	isCurrentCopy := func(held heldRecord) bool {
+		return isCopy(held) && c.vm.findNextStay(created, held.rack, at) >= 0 && (own == fabric.NoRack || !c.isReplacedStay(held, known.stay, at))
+	}
+	var source *router
+	if isKnown {
+		source = c.findRequiredCopy(at, created, isCurrentCopy)
+	}
+	if source == nil && isMissed {
+		isMissedStay := c.newStayFilter(missed, at)
+		source = c.findRecoveryCopy(restart, func(held heldRecord) bool { return isCopy(held) && isMissedStay(held) })
+	}
+	if source != nil {
+		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
+		return
+	}
+	if c.exempted[c.classifyAbsence(at)]++; isKnown {
+		c.checkSlowCopy(at, isCurrentCopy)
+	}
+	c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), interval{at, c.findAbsenceEnd(at)}, isCopy, func(now fabric.Instant) bool {
+		return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
+	})
+}
+
+// isReplacedStay reports whether held is the location of a stay before the given one, and its source has another rack at at.
+func (c *routerCheck) isReplacedStay(held heldRecord, stay int, at fabric.Instant) bool {
+	if !held.source.isReflector || held.acknowledgedAt != 0 || c.findEarliestStay(held.source, held.knownAt) >= stay {
+		return false
+	}
+	logged := held.source.listLoggedEntries(c.vmIndex, c.vm)
+	current := logged[findEntry(logged, at)].rack
+	return current != fabric.NoRack && current != held.rack
+}
+
+// findAbsenceEnd returns until when the checked router lacks the address that it lacks at at. A reflector that has
+// stopped serving holds a record from when it logs it.
+func (c *routerCheck) findAbsenceEnd(at fabric.Instant) fabric.Instant {
+	end := c.table.getEntryEnd(c.entries, findEntry(c.entries, at))
+	if c.router.isReflector {
+		logged := c.router.listLoggedEntries(c.vmIndex, c.vm)
+		for index := findEntry(logged, end-1); logged[index].rack != fabric.NoRack && logged[index].start > at; index-- {
+			end = logged[index].start
+		}
+	}
+	return end
+}
+
+// findCreation returns the index of the first stay since the last deletion before at.
+func (v *vm) findCreation(at fabric.Instant) int {
+	index := v.findStay(at)
+	for index > 0 && v.stays[index-1].rack != fabric.NoRack {
+		index--
+	}
+	return index
+}
+
+// findAcknowledgedStay returns the index of the last stay that was acknowledged before at, or 0.
+func (v *vm) findAcknowledgedStay(at fabric.Instant) int {
+	index := v.findStay(at)
+	for index > 0 && v.stays[index].acknowledgedAt >= at {
+		index--
+	}
+	return index
+}
+
+// checkReimport verifies that a switch killed at killedAt imports the tenant segment of a VM in its
+// own rack again when it next serves.
+func (c *routerCheck) checkReimport(killedAt fabric.Instant, own fabric.RackID, known knowledge) {
+	for _, process := range c.router.incarnations {
+		if at := process.getServingStart(); process.start >= killedAt && at < c.table.end {
+			if c.entries[findEntry(c.entries, at)].period == nil && c.vm.findStay(at) == known.stay && c.vm.getRackAt(at) == own {
+				c.checkAbsence(at, known, own)
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+// outcome is the convergence of one move or failure over the switches checked so far.
+type outcome struct {
+	// last converged at lastAt, after every other reachable switch. It is nil without a sample.
+	last   *router
+	lastAt fabric.Instant
+	// late missed the deadline at lateAt, no later than the other lateCount-1 switches.
+	late      *router
+	lateAt    fabric.Instant
+	lateCount int
+	// excused is the switch with the longest delay that excuse 5 or 6 covers, or nil.
+	excused      *router
+	excusedDelay time.Duration
+	// reachedAt is when a move had reached every running switch, with no exemption.
+	reachedAt fabric.Instant
+}
+
+func (o *outcome) merge(other outcome) {
+	if other.last != nil && (o.last == nil || other.lastAt > o.lastAt || other.lastAt == o.lastAt && other.last.index < o.last.index) {
+		o.last, o.lastAt = other.last, other.lastAt
+	}
+	if other.late != nil && (o.late == nil || other.lateAt < o.lateAt || other.lateAt == o.lateAt && other.late.index < o.late.index) {
+		o.late, o.lateAt = other.late, other.lateAt
+	}
+	o.lateCount, o.reachedAt = o.lateCount+other.lateCount, max(o.reachedAt, other.reachedAt)
+	if other.excused != nil && (o.excused == nil || other.excusedDelay > o.excusedDelay || other.excusedDelay == o.excusedDelay && other.excused.index < o.excused.index) {
+		o.excused, o.excusedDelay = other.excused, other.excusedDelay
+	}
+}
+
+// reportMoves turns the merged outcomes into violations and distributions.
+func (c *checker) reportMoves(results *findings, output *report.Report) {
+	var resyncs []interval
+	for _, reflector := range c.reflectors {
+		for _, process := range reflector.incarnations[1:] {
+			resyncs = append(resyncs, interval{process.start, min(process.getServingStart(), process.end)})
+		}
+	}
+	var samples, excused moveSamples
+	bySecond := map[int][]float64{}
+	for index, result := range results.moveOutcomes {
+		vm, position := c.findEventStay(index)
+		move, location := &vm.stays[position], finding{vm: int32(c.truth.Events[index].VM)}
+		if result.late != nil {
+			location.at, location.router = result.lateAt, result.late
+			results.addViolation(report.LateMoves, location, "does not point to rack %d or a later location, %v after the move (late switches: %d)",
+				move.rack, result.lateAt.Sub(move.start), result.lateCount)
+		}
+		if move.rack == fabric.NoRack || vm.stays[position-1].rack == fabric.NoRack {
+			continue
+		}
+		isDuringResync := slices.ContainsFunc(resyncs, func(span interval) bool { return span.contains(move.start) })
+		if result.excused != nil {
+			location.at, location.router = move.start.Add(result.excusedDelay), result.excused
+			results.addSlowSample("excused_move_ms", result.excusedDelay, location, "did not point to rack %d for %v", move.rack, result.excusedDelay)
+			excused.add(result.excusedDelay, move.isJoin, isDuringResync)
+		}
+		if result.last == nil {
+			if result.excused == nil {
+				results.exempted[exemptMoveWithoutSample]++
+			}
+			continue
+		}
+		latency := result.lastAt.Sub(move.start)
+		location.at, location.router = result.lastAt, result.last
+		results.addSlowSample("move_ms", latency, location, "was last to point to rack %d, %v after the move (join: %t)", move.rack, latency, move.isJoin)
+		samples.add(latency, move.isJoin, isDuringResync)
+		second := int(c.convertToSeconds(move.start))
+		bySecond[second] = append(bySecond[second], convertToMilliseconds(latency))
+	}
+	output.MoveTimeline = report.NewTimeline(bySecond)
+	output.Move = report.NewFigure(samples.all, excused.all)
+	output.MoveDuringResync = report.NewFigure(samples.duringResync, excused.duringResync)
+	output.MoveWithJoin = report.NewFigure(samples.withJoin, excused.withJoin)
+}
+
+// moveSamples holds the samples of each figure of moves, in milliseconds.
+type moveSamples struct{ all, duringResync, withJoin []float64 }
+
+func (samples *moveSamples) add(latency time.Duration, isJoin, isDuringResync bool) {
+	samples.all = append(samples.all, convertToMilliseconds(latency))
+	if isJoin {
+		samples.withJoin = append(samples.withJoin, convertToMilliseconds(latency))
+	}
+	if isDuringResync {
+		samples.duringResync = append(samples.duringResync, convertToMilliseconds(latency))
+	}
+}
+
+func (c *checker) reportFailures(results *findings, output *report.Report) {
+	var samples, excused []float64
+	for index, result := range results.failureOutcomes {
+		current, subject := c.failures[index], c.failures[index].owner.Name
+		if !current.isSwitch {
+			subject = formatLink(current.links[0])
+		}
+		location, figures := finding{vm: noVM, links: current.links}, &output.Faults[current.fault.index]
+		if result.late != nil {
+			location.at, location.router = result.lateAt, result.late
+			results.addViolation(report.LateWithdrawals, location, "still uses %s, %v after its %s (late switches: %d)",
+				subject, result.lateAt.Sub(current.fault.StartedAt), current.fault.Action, result.lateCount)
+		}
+		if result.excused != nil {
+			location.at, location.router = current.getOverdueInterval().start.Add(result.excusedDelay-failoverDeadline), result.excused
+			results.addSlowSample("excused_withdrawal_ms", result.excusedDelay, location, "used %s for %v after the first detection", subject, result.excusedDelay)
+			excused = append(excused, convertToMilliseconds(result.excusedDelay))
+		}
+		if current.detectedAt == fabric.Never {
+			results.exempted[exemptFailureUndetected]++
+			continue
+		}
+		raiseFigure(&figures.Detection, convertToMilliseconds(current.detectedAt.Sub(current.fault.StartedAt)))
+		if result.last != nil {
+			latency := max(0, result.lastAt.Sub(current.detectedAt))
+			location.at, location.router = result.lastAt, result.last
+			results.addSlowSample("withdrawal_ms", latency, location, "was last to stop using %s, %v after the first detection", subject, latency)
+			samples = append(samples, convertToMilliseconds(latency))
+			raiseFigure(&figures.Withdrawal, convertToMilliseconds(latency))
+		}
+	}
+	output.Withdrawal = report.NewFigure(samples, excused)
+}
+
+func raiseFigure(figure **float64, value float64) {
+	if *figure == nil || value > **figure {
+		*figure = &value
+	}
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}

@@ -1,0 +1,76 @@
+package check
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/history"
+	"bilvane.example/evpn/internal/node"
+)
+
+// This file holds the steps that the cases of several files share.
+
+func (s *script) partition(start, end milliseconds, plane string, targets, from []fabric.RouterID) {
+	s.addFault(start, end, history.Fault{Action: history.ActionPartition, Plane: plane, Nodes: targets, From: from})
+}
+
+func (s *script) advertise(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID, isWithdrawal bool) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
+		n.ObserveAdvertisement(now, s.truth.VMs[vm].Key, rack, isWithdrawal)
+	})
+}
+
+// detectIsolation makes target declare its sessions to the given reflectors down.
+func (s *script) detectIsolation(at milliseconds, target fabric.RouterID, peers []fabric.RouterID) {
+	for _, peer := range peers {
+		s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
+			n.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: peer})
+		})
+	}
+}
+
+// restartWithOldDisk is restart for a reflector, whose table then has the initial locations.
+func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
+	s.restart(at, target, nil)
+	s.run.Faults[len(s.run.Faults)-1].Disk = "old"
+}
+
+// recoverSlowly is restart, with a process that serves only from servingAt.
+func (s *script) recoverSlowly(at, servingAt milliseconds, target fabric.RouterID) {
+	s.restart(at, target, nil)
+	s.steps[len(s.steps)-1].at = servingAt
+}
+
+// restartWithLoss is restart with the given disk, and a table that lacks vmInRack2.
+func (s *script) restartWithLoss(at milliseconds, target fabric.RouterID, disk string) {
+	s.restart(at, target, map[int]fabric.RackID{vmInRack2: fabric.NoRack})
+	s.run.Faults[len(s.run.Faults)-1].Disk = disk
+}
+
+func (s *script) acknowledge(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveAcknowledgement(now, s.truth.VMs[vm].Key, rack) })
+}
+
+// withdrawInterimStay moves managedVM to rack 2 at 1.1 s and back at 1.2 s, while the switches of rack 1 are cut off.
+// senders withdraw it from rack 2 at withdrawnAt, and every holder removes it until the return is advertised.
+func (s *script) withdrawInterimStay(withdrawnAt milliseconds, senders ...fabric.RouterID) {
+	s.truth.AddressTimeout = 2 * time.Second
+	s.isolate(1000, 4000, switch1, switch2)
+	s.moveVM(1100, managedVM, 2)
+	s.moveVM(1200, managedVM, 1)
+	for _, sender := range senders {
+		s.advertise(withdrawnAt, sender, managedVM, 2, true)
+	}
+	s.setAddress(4010, holders, managedVM, fabric.NoRack)
+	s.setAddress(4100, holders, managedVM, 1)
+}
+
+// dropPacket makes target drop a packet from rack 1 to rack 2 at 2 s.
+func (s *script) dropPacket(target fabric.RouterID, reason node.DropReason) {
+	frame := s.send(2000, 2)
+	s.addStep(2001, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, reason) })
+}
+
+func (s *script) setServing(at milliseconds, target fabric.RouterID, isServing bool) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, isServing) })
+}

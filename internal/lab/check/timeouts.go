@@ -1,0 +1,104 @@
+package check
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// This file decides when an address may be removed.
+
+// isDurable reports whether a router that knew the given stay must still have the address at at.
+func (c *routerCheck) isDurable(at fabric.Instant, known int) bool {
+	if c.vm.findNextStay(known, fabric.NoRack, at) >= 0 || c.mayHaveTimedOut(at, known) || c.hasLaterStayTimedOut(at, known) {
+		return false
+	}
+	for index := c.vm.findStay(at); index >= 0 && c.vm.stays[index].rack != fabric.NoRack; index-- {
+		if c.vm.stays[index].acknowledgedAt <= at {
+			return true
+		}
+	}
+	return false
+}
+
+// isTimedOut reports whether the VM's rack has withdrawn the address after being unattached for the
+// address timeout, and no reflector has acknowledged it again by at.
+func (c *routerCheck) isTimedOut(at fabric.Instant) bool {
+	current := c.vm.stays[c.vm.findStay(at)]
+	return slices.ContainsFunc(c.vm.advertisements, func(sent routeMessage) bool {
+		isPermitted := func(span interval) bool {
+			return span.extend(failoverDeadline).contains(sent.Time) && min(sent.Time, span.end).Sub(span.start) >= c.truth.AddressTimeout
+		}
+		return sent.Flag != 0 && sent.Rack == current.rack && interval{current.start, at}.contains(sent.Time) &&
+			slices.ContainsFunc(c.racks[sent.Rack].getDetachments(), isPermitted) &&
+			!slices.ContainsFunc(c.vm.acknowledgements, func(later routeMessage) bool { return interval{sent.Time, at}.contains(later.Time) })
+	})
+}
+
+// hasLaterStayTimedOut reports whether a switch has withdrawn a stay after the known one, and was entitled to.
+func (c *routerCheck) hasLaterStayTimedOut(at fabric.Instant, known int) bool {
+	for index := known + 1; index <= c.vm.findStay(at); index++ {
+		isTimeout := func(sent routeMessage) bool {
+			return sent.Flag != 0 && sent.Rack == c.vm.stays[index].rack && interval{c.vm.stays[index].start, at}.contains(sent.Time) &&
+				(c.mayReachReflector(sent) || c.mayPassBeforeDetection(sent)) && c.mayHaveTimedOut(sent.Time, index)
+		}
+		if slices.ContainsFunc(c.vm.advertisements, isTimeout) && c.mayHaveTimedOut(at, index) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveTimedOut reports whether, by at, the VM has been away from the rack of the known stay, or
+// that rack unattached, for the address timeout.
+func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
+	id, silentSince := c.vm.stays[known].rack, fabric.Never
+	if c.truth.AddressTimeout > at.Sub(c.run.LoadStart) {
+		return false
+	}
+	// A silence ends at once when the VM returns, but a link that returns has failoverDeadline to come up.
+	type silence struct {
+		interval
+		answeredAt fabric.Instant
+	}
+	var silences []silence
+	for index := known; index < len(c.vm.stays) && c.vm.stays[index].start <= at; index++ {
+		if current := c.vm.stays[index]; current.rack != id {
+			silentSince = min(silentSince, current.start)
+			silences = append(silences, silence{interval{silentSince, c.vm.getStayEnd(index)}, c.vm.getStayEnd(index)})
+		} else {
+			silentSince = fabric.Never
+		}
+	}
+	for _, detachment := range c.racks[id].getDetachments() {
+		span := silence{detachment, detachment.extend(failoverDeadline).end}
+		// A VM that leaves an unattached rack, or returns to one, stays silent there.
+		for _, other := range silences {
+			if other.start <= span.end && span.start <= other.end {
+				span = silence{interval{min(span.start, other.start), max(span.end, other.end)}, max(span.answeredAt, other.answeredAt)}
+			}
+		}
+		silences = append(silences, span)
+	}
+	return slices.ContainsFunc(silences, func(span silence) bool {
+		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
+		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
+			(c.truth.HasScaledTimers || c.due.move.findFirst(interval{addSaturating(span.answeredAt, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
+			}) == fabric.Never)
+	})
+}
+
+// mayExcusedLocationTimeOut reports whether the excused location of a restarted router may time out at at.
+// It stands for processStay while nothing newer is reachable, and otherwise for a later stay in that rack.
+func (c *routerCheck) mayExcusedLocationTimeOut(at fabric.Instant, known *knowledge) bool {
+	later := c.vm.findNextStay(known.stay, c.vm.stays[known.processStay].rack, at)
+	return later >= 0 && c.mayHaveTimedOut(at, later) || c.mayHaveTimedOut(at, known.processStay) && !c.canLearnStay(known.stay, at)
+}
+
+// wasWithdrawnDuringStay reports whether a switch timed the address out during the given stay, after the
+// router had got the location that it removes at at. That removal need not be the later deletion.
+func (c *routerCheck) wasWithdrawnDuringStay(index int, at fabric.Instant) bool {
+	held := c.entries[findEntry(c.entries, at-1)]
+	return c.hasAdvertisement(&routeRecord{Flag: 1}, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
+}
