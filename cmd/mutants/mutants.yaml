@@ -105,6 +105,20 @@
   new: "cmp.Compare(attachment.State, other.State), cmp.Compare(attachment.Sequence, other.Sequence),"
   violation: late_withdrawals
 
+# Durability. Excuse 1 must not cover these.
+- name: acknowledgement-precedes-the-commit
+  file: internal/durability/writer.go
+  old: "return max(position, w.rewriteEnd) <= w.stored"
+  new: "return true"
+  violation: lost_addresses
+  scenario: internal/sim/testdata/power-loss.yaml
+- name: reflector-serves-without-catching-up
+  file: internal/reflector/recovery.go
+  old: "if !v.isServing && r.server.Tracker.HasRecovered() {"
+  new: "if !v.isServing {"
+  violation: lost_addresses
+  scenario: internal/sim/testdata/empty-restart-under-loss.yaml
+
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector
   file: internal/readiness/round.go

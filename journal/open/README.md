@@ -4,7 +4,7 @@ Each file here fails `evpn lab sim FILE` under its own seed. Once it passes, mov
 
 | scenario | counters |
 |---|---|
-| `announcement-outlives-tombstone` | `late_broadcasts`, `late_moves` |
+| `adjacency-on-slow-path` | `late_withdrawals` |
 | `dial-behind-ended-delay` | `late_withdrawals` |
 | `only-copy-behind-the-floor` | `lost_addresses` |
 | `route-lost-during-join` | `late_moves` |
