@@ -3,14 +3,14 @@
 
 # Forwarding
 - name: broadcast-names-its-source-rack
-  file: internal/edge/broadcast.go
+  file: internal/edge/forwarding/broadcast.go
   old: "} else if rack.ID != p.SourceRack {"
   new: "} else {"
   violation: echoes
 - name: ingress-delivers-besides-the-forwarder
-  file: internal/edge/broadcast.go
-  old: "s.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay)"
-  new: "s.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay); if selected.Via != elected { s.nameRack(now, p, rack, elected, true) }"
+  file: internal/edge/forwarding/broadcast.go
+  old: "f.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay)"
+  new: "f.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay); if selected.Via != elected { f.nameRack(now, p, rack, elected, true) }"
   violation: duplicates
 - name: redirection-is-not-marked
   file: internal/edge/paths/echo.go
@@ -23,9 +23,9 @@
   new: "m.isNextHop && m.remote"
   violation: loops
 - name: cut-off-switch-drops-tunneled-packets
-  file: internal/edge/unicast.go
+  file: internal/edge/forwarding/unicast.go
   old: "case p.Rack == p.SourceRack:"
-  new: "case p.Rack == p.SourceRack || !s.device.IsOnline && p.Ingress != s.device.Config.RouterID:"
+  new: "case p.Rack == p.SourceRack || !f.IsOnline && p.Ingress != f.Config.RouterID:"
   violation: isolated_drops
 - name: delivery-changes-the-tenant-segment
   file: internal/edge/links/frames.go
@@ -33,7 +33,7 @@
   new: "{VNI: p.VNI + 1, CopyID: p.CopyID"
   violation: late_failovers
 - name: released-copy-returns-to-the-old-rack
-  file: internal/edge/migration.go
+  file: internal/edge/forwarding/migration.go
   old: "p.Rack, p.ExcludedRack = target, excluded"
   new: "p.ExcludedRack = excluded"
   violation: duplicates

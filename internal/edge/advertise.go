@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -46,11 +46,11 @@ type batch struct {
 	refusedBy uint64
 }
 
-func (s *Switch) advertise(now fabric.Instant, l *links.Link, tenant *segment, record *fabric.Address, isManaged bool) {
-	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || s.refuseStickyAddress(now, l, tenant, record.MAC)) {
+func (s *Switch) advertise(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, isManaged bool) {
+	if _, isFrozen := s.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || s.tenants.RefuseStickyAddress(now, l, tenant, record.MAC)) {
 		return
 	}
-	if len(s.learner.tasks) >= maxRepeatTasks && s.learner.tasks[localKey{record.Key, l.Rack}] == nil && tenant.hasRoute(record) {
+	if len(s.learner.tasks) >= maxRepeatTasks && s.learner.tasks[localKey{record.Key, l.Rack}] == nil && tenant.HasRoute(record) {
 		return
 	}
 	t := s.startTask(l, tenant, record.Key, purposeAdvertise, record.IP)
@@ -63,19 +63,13 @@ func (s *Switch) advertise(now fabric.Instant, l *links.Link, tenant *segment, r
 	s.device.Observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
 }
 
-// hasRoute reports whether a reflector has returned route, or a later record.
-func (tenant *segment) hasRoute(route *fabric.Address) bool {
-	record, isKnown := tenant.Get(route.MAC)
-	return isKnown && !route.Supersedes(&record)
-}
-
 // releaseReturnedRoutes ends the advertisements that wait only for disks. Their racks have no verdict, and announce them again.
 func (s *Switch) releaseReturnedRoutes(now fabric.Instant) {
 	a := &s.advertiser
 	a.nextReleaseAt = now.Add(s.device.Parameters.ResendDelay)
 	for _, b := range a.batches {
 		for _, t := range b.tasks {
-			if s.isCurrent(t) && t.segment.hasRoute(&t.record) {
+			if s.isCurrent(t) && t.segment.HasRoute(&t.record) {
 				s.endTask(t)
 			}
 		}
@@ -242,7 +236,7 @@ func (s *Switch) finishAdvertisements(now fabric.Instant, tasks []*task) {
 		if !s.isCurrent(t) {
 			continue
 		}
-		if t.isAcknowledged = true; t.segment.state != node.SegmentComplete {
+		if t.isAcknowledged = true; !t.segment.IsComplete() {
 			if staged, _ := t.segment.GetStaged(t.MAC); !t.record.IsWithdrawn() && staged.Sequence == t.record.Sequence && staged.Location() == t.rack {
 				s.acceptRoute(t, staged.Sequence)
 			}

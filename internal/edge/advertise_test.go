@@ -33,7 +33,7 @@ func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
 	announce(0, addressCount)
 	announce(addressCount, groupSize)
 	f.RunFor(time.Second)
-	if count, expected := f.edge.addresses.liveCount, 1+addressCount+groupSize; count != expected || f.edge.device.Counters.LearningRefused != 0 {
+	if count, expected := f.edge.tenants.CountLive(), 1+addressCount+groupSize; count != expected || f.edge.device.Counters.LearningRefused != 0 {
 		t.Errorf("the table has %d addresses, expected %d; %d were refused", count, expected, f.edge.device.Counters.LearningRefused)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
 )
@@ -114,11 +115,11 @@ func (s *Switch) advanceAging(now fabric.Instant) {
 	if !s.device.IsServing {
 		return
 	}
-	isDue := func(tenant *segment) bool {
-		return tenant.localCount > 0 && (int(tenant.VNI()%agingSteps)+agingSteps-first)%agingSteps < stepCount
+	isDue := func(tenant *tenants.Segment) bool {
+		return tenant.HasLocalAddress() && (int(tenant.VNI()%agingSteps)+agingSteps-first)%agingSteps < stepCount
 	}
 	var records []fabric.Address
-	for _, tenant := range s.addresses.listSegmentsFunc(isDue) {
+	for _, tenant := range s.tenants.List(isDue) {
 		records = tenant.AppendTracked(records[:0])
 		for index := range records {
 			s.ageAddress(now, tenant, &records[index])
@@ -136,7 +137,7 @@ func (s *Switch) shouldProbe(l *links.Link, vni fabric.VNI) bool {
 	return w.distributingSince != 0
 }
 
-func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.Address) {
+func (s *Switch) ageAddress(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
 	w := s.getWatch(record.Rack)
 	l := w.link
 	current := s.learner.tasks[localKey{record.Key, l.Rack}]
@@ -152,7 +153,7 @@ func (s *Switch) ageAddress(now fabric.Instant, tenant *segment, record *fabric.
 }
 
 // startAging probes the VM with key, if the table has it in the rack of l.
-func (s *Switch) startAging(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key) {
+func (s *Switch) startAging(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key) {
 	if record, _ := tenant.Get(key.MAC); record.Location() == l.Rack && !l.IsStaticAddress(key) {
 		if t := s.startTask(l, tenant, key, purposeAge, record.IP); t != nil {
 			s.schedule(t, now)
@@ -192,7 +193,7 @@ func (s *Switch) reportAbandonedClaim(now fabric.Instant, l *links.Link) {
 }
 
 // withdraw keeps the sequence number, so a timeout here cannot delete a later location.
-func (s *Switch) withdraw(now fabric.Instant, l *links.Link, tenant *segment, record *fabric.Address) {
+func (s *Switch) withdraw(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address) {
 	tombstone := *record
 	tombstone.Withdraw(s.device.Clock.Read(now), true)
 	s.device.Counters.Expired++
@@ -201,3 +202,6 @@ func (s *Switch) withdraw(now fabric.Instant, l *links.Link, tenant *segment, re
 		t.ip = record.IP
 	}
 }
+
+// observeClaim follows a new address in rack. That shows that the rack is attached, even while the record of its link is damped.
+func (s *Switch) observeClaim(rack fabric.RackID) { s.getWatch(rack).unattachedAt = 0 }

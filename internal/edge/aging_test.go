@@ -17,7 +17,7 @@ func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
 		"own route": func(f *fixture) {
 			route, own := localAddress, f.edge.links.List()[0].GetAttachment()
 			route.Sequence++
-			f.edge.advertise(f.Now, f.edge.links.List()[0], f.edge.addresses.segments.Get(testVNI), &route, false)
+			f.edge.advertise(f.Now, f.edge.links.List()[0], f.edge.tenants.Find(testVNI), &route, false)
 			f.edge.abandonAdvertisements(f.Now)
 			f.RunFor(settleTime)
 			if !slices.ContainsFunc(f.reflector.Attachments, func(sent fabric.Attachment) bool { return sent.Sequence > own.Sequence && sent.State == own.State }) {

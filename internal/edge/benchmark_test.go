@@ -131,7 +131,7 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 	s.paths.SetView(now, slices.Compact(heard), true)
 	for index := range benchmarkAddresses {
 		key := fabric.Key{VNI: fabric.VNI(1 + index%benchmarkSegments), MAC: fabric.MAC(0x020000000000 + index)}
-		tenant := s.join(now, key.VNI)
+		tenant := s.tenants.Join(now, key.VNI)
 		tenant.Merge(&fabric.Address{Key: key, Sequence: 1, Rack: fabric.RackID(2 + index%2999)})
 		tenant.Merge(&fabric.Address{Key: fabric.Key{VNI: key.VNI, MAC: benchmarkSource}, Sequence: 1, Rack: 1})
 	}

@@ -191,7 +191,7 @@ func TestIPv4OnlyVMsBuildNoIndex(t *testing.T) {
 			t.Errorf("the announcement of %v was flooded", mac)
 		}
 	}
-	if tenant := f.edge.addresses.segments.Get(testVNI); tenant.owners != nil || tenant.Bindings != nil || f.edge.prober.byMAC != nil {
+	if tenant := f.edge.tenants.Find(testVNI); tenant.HasOwnerIndex() || tenant.Bindings != nil || f.edge.prober.byMAC != nil {
 		t.Error("announcements allocated an index or a binding")
 	}
 }

@@ -65,21 +65,21 @@ func newLoadedSwitch(b *testing.B, records []fabric.Address) *Switch {
 	s := New(settings, node.Environment{Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler)})
 	var complete wire.SegmentsComplete
 	for rank := 1; rank <= benchmarkSegments; rank++ {
-		complete.Segments = append(complete.Segments, wire.SegmentDigest{VNI: s.join(0, fabric.VNI(9*rank)).VNI()})
+		complete.Segments = append(complete.Segments, wire.SegmentDigest{VNI: s.tenants.Join(0, fabric.VNI(9*rank)).VNI()})
 	}
 	for index, f := range s.feeds {
 		f.replica.OpenSession(0, discardingTransport{})
 		deliverMessages(b, f, peeringtest.NewIntroduction(), &wire.Readiness{IsComplete: true})
-		s.addresses.replica.Advance(0)
+		s.client.Advance(0)
 		if f.replica.Flush(); index == 0 {
 			f.replica.SetRank(replica.Active)
 			deliverMessages(b, f, &wire.Addresses{IsBulk: true, Records: records})
 		}
 		deliverMessages(b, f, &complete)
-		s.addresses.replica.Advance(0)
+		s.client.Advance(0)
 	}
-	if s.device.HasTable = true; s.addresses.liveCount != len(records) {
-		b.Fatalf("the table has %d addresses, expected %d", s.addresses.liveCount, len(records))
+	if s.device.HasTable = true; s.tenants.CountLive() != len(records) {
+		b.Fatalf("the table has %d addresses, expected %d", s.tenants.CountLive(), len(records))
 	}
 	return s
 }
@@ -131,7 +131,7 @@ func BenchmarkColdMoves(b *testing.B) {
 				elapsed += getThreadCPUTime(b) - startedAt
 			}
 			last := message.Records[batchSize-1]
-			if actual, _ := switches[0].join(0, last.VNI).Get(last.MAC); actual != last {
+			if actual, _ := switches[0].tenants.Join(0, last.VNI).Get(last.MAC); actual != last {
 				b.Fatalf("the table has %+v, expected %+v", actual, last)
 			}
 			b.ReportMetric(float64(elapsed)/float64(b.N*batchSize*len(switches)), "ns/move")

@@ -66,7 +66,7 @@ type feedSession struct {
 }
 
 func (s *Switch) newFeed(now fabric.Instant, configured config.Peer, bit uint64) *feed {
-	return &feed{Peer: configured, edge: s, bit: bit, replica: s.addresses.replica.AddFeed(now, configured.RouterID)}
+	return &feed{Peer: configured, edge: s, bit: bit, replica: s.client.AddFeed(now, configured.RouterID)}
 }
 
 func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
@@ -201,7 +201,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		s.receiveStatus(now, f, message)
 	case *wire.RackSegments:
 		for _, vni := range message.VNIs {
-			s.join(now, vni)
+			s.tenants.Join(now, vni)
 		}
 		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
 	case *wire.BarrierAck:

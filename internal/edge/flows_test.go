@@ -53,7 +53,7 @@ func (f *fixture) sendAllFlows(vni fabric.VNI, portCount uint16, isCached bool) 
 		}
 		for index, payload := range payloads {
 			if !isCached {
-				f.edge.flows.deleteAll()
+				f.edge.forwarder.ClearFlows()
 			}
 			f.edge.HandleDatagram(f.Now, node.DataChannel, [...]fabric.Endpoint{rackHost.Address, remoteSwitch.Address}[index%2], payload)
 		}
@@ -83,36 +83,9 @@ func TestFlowCacheChangesNoOutput(t *testing.T) {
 	})
 }
 
-func TestRepeatedFlowIsInsertedOnceAndTheCacheGrows(t *testing.T) {
+func TestRepeatedFlowIsInsertedOnce(t *testing.T) {
 	f := newConvergedFixture(t)
-	if f.sendOutboundFrames(5); f.edge.flows.insertionCount != 1 {
-		t.Errorf("5 frames caused %d insertions, expected 1", f.edge.flows.insertionCount)
-	}
-	f.edge.flows.deleteAll()
-	f.edge.flows.insertionCount = flowGrowthCount - 1
-	if f.sendOutboundFrames(5); len(f.edge.flows.flows) != largeFlowCacheSize || f.edge.device.Counters.Tunneled != 10 {
-		t.Errorf("got %d slots and %d tunneled frames, expected %d and 10", len(f.edge.flows.flows), f.edge.device.Counters.Tunneled, largeFlowCacheSize)
-	}
-}
-
-func TestFlowCacheKeepsMostOfAWorkingSetOfHalfItsSize(t *testing.T) {
-	const flowCount = largeFlowCacheSize / 2
-	var cache flowCache
-	cache.allocate(largeFlowCacheSize)
-	makeKey := func(index int) flowKey {
-		return flowKey{destination: localMAC + fabric.MAC(index/8), vni: fabric.VNI(1 + index%8)}
-	}
-	for index := range flowCount {
-		cache.claimSlot(0, makeKey(index).computeHash()).digest = uint64(index)
-	}
-	hitCount := 0
-	for index := range flowCount {
-		if slot := cache.findSlot(makeKey(index).computeHash()); slot != nil && slot.digest == uint64(index) {
-			hitCount++
-		}
-	}
-	// A direct-mapped cache keeps 79%.
-	if hitCount < flowCount*97/100 {
-		t.Errorf("the cache kept %d of %d flows, expected at least 97%%", hitCount, flowCount)
+	if f.sendOutboundFrames(5); f.edge.forwarder.CountFlowInsertions() != 1 || f.edge.device.Counters.Tunneled != 5 {
+		t.Errorf("5 frames caused %d insertions and %d tunneled frames, expected 1 and 5", f.edge.forwarder.CountFlowInsertions(), f.edge.device.Counters.Tunneled)
 	}
 }

@@ -35,9 +35,9 @@ type Status struct {
 func (s *Switch) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: s.device.Config.RouterID, IsServing: s.device.IsServing, IsDrained: s.links.IsDrained(), IsIsolated: s.paths.GetReach().IsIsolated(),
-		FabricTime: s.device.Clock.Read(now), AddressCount: s.addresses.liveCount, SegmentCount: s.addresses.segments.Count(),
+		FabricTime: s.device.Clock.Read(now), AddressCount: s.tenants.CountLive(), SegmentCount: s.tenants.Count(),
 		TaskCount: len(s.learner.tasks), Counters: s.device.Counters, Drops: map[string]uint64{},
-		FrozenCount: len(s.frozen), HeldCount: len(s.held.packets), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
+		FrozenCount: len(s.frozen), HeldCount: s.forwarder.CountHeld(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
 		Reasons: s.listReasons(),
 	}
 	status.IsSettled = len(status.Reasons) == 0
@@ -112,7 +112,7 @@ func (s *Switch) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
 
 // GetAddress returns the record of key, which may be a tombstone.
 func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool) {
-	if tenant := s.addresses.segments.Get(key.VNI); tenant != nil {
+	if tenant := s.tenants.Find(key.VNI); tenant != nil {
 		info.Address, isKnown = tenant.Get(key.MAC)
 	}
 	s.paths.DescribeLocation(key.VNI, &info)
@@ -121,14 +121,14 @@ func (s *Switch) GetAddress(key fabric.Key) (info node.AddressInfo, isKnown bool
 
 // VisitSegments implements node.TableReader.
 func (s *Switch) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
-	for _, tenant := range s.addresses.listSegments() {
-		visit(tenant.VNI(), tenant.state)
+	for _, tenant := range s.tenants.List(nil) {
+		visit(tenant.VNI(), tenant.GetState())
 	}
 }
 
 // VisitAddresses implements node.TableReader.
 func (s *Switch) VisitAddresses(vni fabric.VNI, visit func(fabric.MAC, fabric.RackID)) {
-	if tenant := s.addresses.segments.Get(vni); tenant != nil {
+	if tenant := s.tenants.Find(vni); tenant != nil {
 		tenant.VisitLive(visit)
 	}
 }

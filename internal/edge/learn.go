@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -52,11 +52,11 @@ func (s *Switch) countConflict(now fabric.Instant, key localKey, rival *fabric.A
 
 // learnSource claims the sender of a frame if the table lacks this stay, or probes it if the frame
 // proves too little. It returns the tenant segment.
-func (s *Switch) learnSource(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *segment {
-	tenant := s.join(now, key.VNI)
+func (s *Switch) learnSource(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *tenants.Segment {
+	tenant := s.tenants.Join(now, key.VNI)
 	record, _ := tenant.Get(key.MAC)
 	var current *task
-	if tenant.taskCount > 0 {
+	if tenant.TaskCount > 0 {
 		current = s.learner.tasks[localKey{key, l.Rack}]
 	}
 	_, isReply := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
@@ -77,8 +77,8 @@ func (s *Switch) learnSource(now fabric.Instant, l *links.Link, key fabric.Key, 
 	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		s.confirmStay(now, l, tenant, current, &record, p)
 		return tenant
-	case current == nil && (s.refuseStickyAddress(now, l, tenant, key.MAC) || !s.admitAddress(now, l, tenant, record.Location())):
-		s.reportFrameRefusal(l, p)
+	case current == nil && (s.tenants.RefuseStickyAddress(now, l, tenant, key.MAC) || !s.tenants.AdmitAddress(now, l, tenant, record.Location())):
+		s.tenants.ReportFrameRefusal(l, p)
 		return tenant
 	}
 	t, isNewStay := current, current == nil || current.purpose > purposeReclaim || p.Presence.Announcement != 0 && p.Presence.Announcement != current.announcement
@@ -121,7 +121,7 @@ func (t *task) covers(seen *presence, announcement uint32, arp *packet.ARP) bool
 // mayClaimWithoutIP is false while a record that has the VM's IP may be on its way, and while the
 // source of its IPv4 packets, which may be another host's, awaits the first answer to a probe.
 func (t *task) mayClaimWithoutIP(isReply bool) bool {
-	return isReply || t.segment.state == node.SegmentComplete && (t.ip == 0 || t.round > 1)
+	return isReply || t.segment.IsComplete() && (t.ip == 0 || t.round > 1)
 }
 
 // claimAddress advertises the VM of t under the latest time at which seen proves it here.
@@ -142,7 +142,7 @@ func (s *Switch) claimAddress(now fabric.Instant, t *task, seen *presence, recor
 
 // confirmStay handles a frame of a VM whose stay is in the table. Its rack gets the verdict on a new stay
 // only after an acknowledgement, so the record, which may be a sibling's, is advertised again.
-func (s *Switch) confirmStay(now fabric.Instant, l *links.Link, tenant *segment, current *task, record *fabric.Address, p *packet.Packet) {
+func (s *Switch) confirmStay(now fabric.Instant, l *links.Link, tenant *tenants.Segment, current *task, record *fabric.Address, p *packet.Packet) {
 	if current != nil && current.purpose != purposeAdvertise {
 		s.endTask(current)
 	}
@@ -155,7 +155,7 @@ func (s *Switch) confirmStay(now fabric.Instant, l *links.Link, tenant *segment,
 	}
 }
 
-func (s *Switch) advertiseStay(now fabric.Instant, l *links.Link, tenant *segment, record *fabric.Address, announcement uint32) {
+func (s *Switch) advertiseStay(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, announcement uint32) {
 	s.device.Observer.ObserveConfirmation(now, record.Key, l.Rack)
 	s.advertise(now, l, tenant, record, false)
 	if t := s.learner.tasks[localKey{record.Key, l.Rack}]; t != nil && t.purpose == purposeAdvertise {
@@ -174,7 +174,7 @@ func (s *Switch) acceptAnnouncement(l *links.Link, key fabric.Key, announcement 
 }
 
 // startReclaim probes a VM whose address has left the rack of l.
-func (s *Switch) startReclaim(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key, ip fabric.IPv4) {
+func (s *Switch) startReclaim(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, ip fabric.IPv4) {
 	if current := s.learner.tasks[localKey{key, l.Rack}]; !l.IsWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
 		// A rack that has lost its links announces its VMs again, and any other task ends in a probe.
 		return
@@ -219,9 +219,9 @@ func (s *Switch) receiveAnnouncements(now fabric.Instant, l *links.Link, p *pack
 	for index := range p.Announcements {
 		switch announcement := &p.Announcements[index]; {
 		case announcement.IsQuery:
-			s.answerQuery(now, l, announcement.Key)
+			s.tenants.AnswerQuery(now, l, announcement.Key)
 		case !s.links.AdmitSegment(now, l, announcement.VNI):
-			s.reportRefusal(l, announcement.Key)
+			s.tenants.ReportRefusal(l, announcement.Key)
 		case isCurrent && s.device.IsOnline:
 			s.receiveAnnouncement(now, l, announcement)
 		default:
@@ -235,7 +235,7 @@ func (s *Switch) receiveAnnouncements(now fabric.Instant, l *links.Link, p *pack
 func (s *Switch) receiveAnnouncement(now fabric.Instant, l *links.Link, announcement *packet.Announcement) {
 	local := localKey{announcement.Key, l.Rack}
 	s.device.Observer.ObserveConfirmation(now, local.Key, l.Rack)
-	tenant, current := s.join(now, local.VNI), s.learner.tasks[local]
+	tenant, current := s.tenants.Join(now, local.VNI), s.learner.tasks[local]
 	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
 	if announcement.IsDeleted {
 		claim.Withdraw(s.device.Clock.Read(now), false)
@@ -243,9 +243,9 @@ func (s *Switch) receiveAnnouncement(now fabric.Instant, l *links.Link, announce
 	record, isKnown := tenant.Get(local.MAC)
 	claim.Mobility = record.Mobility
 	switch {
-	case !claim.IsWithdrawn() && s.refuseStickyAddress(now, l, tenant, claim.MAC):
-	case current == nil && !claim.IsWithdrawn() && !s.admitAddress(now, l, tenant, record.Location()):
-		s.reportRefusal(l, claim.Key)
+	case !claim.IsWithdrawn() && s.tenants.RefuseStickyAddress(now, l, tenant, claim.MAC):
+	case current == nil && !claim.IsWithdrawn() && !s.tenants.AdmitAddress(now, l, tenant, record.Location()):
+		s.tenants.ReportRefusal(l, claim.Key)
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
 		s.repeatVerdict(now, current)
 	case isKnown && record.Supersedes(&claim):
@@ -270,8 +270,8 @@ func (s *Switch) deferAnnouncement(now fabric.Instant, l *links.Link, announceme
 	if announcement.IsDeleted || s.learner.tasks[localKey{announcement.Key, l.Rack}] != nil {
 		return
 	}
-	tenant := s.join(now, announcement.VNI)
-	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && s.admitAddress(now, l, tenant, record.Location()) {
+	tenant := s.tenants.Join(now, announcement.VNI)
+	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && s.tenants.AdmitAddress(now, l, tenant, record.Location()) {
 		if t := s.startTask(l, tenant, announcement.Key, purposeLearn, announcement.IP); t != nil {
 			s.schedule(t, now)
 		}

@@ -89,7 +89,7 @@ func TestRackUsesOnlyPermittedSegments(t *testing.T) {
 	fixture.expectState(6, node.DropSegmentDenied, 8)
 	fixture.links.Deliver(fixture.links.List()[0], 12, make([]byte, 60))
 	fixture.expectState(6, node.DropSegmentDenied, 9)
-	if count := fixture.addresses.segments.Count(); count != 3 {
+	if count := fixture.tenants.Count(); count != 3 {
 		t.Errorf("imported %d tenant segments, expected 3", count)
 	}
 	fixture.expectOneLogLine("not in the link's segments")
@@ -118,7 +118,7 @@ func TestLearningRateSparesOtherTenants(t *testing.T) {
 
 func TestFullRackRefusesOnlyNewAddresses(t *testing.T) {
 	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 2})
-	tenant := fixture.join(fixture.now, 10)
+	tenant := fixture.tenants.Join(fixture.now, 10)
 	for index := 1; index <= 2; index++ {
 		fixture.mergeRecord(fixture.now, tenant, &fabric.Address{Key: makeKey(10, index), Sequence: 1, Rack: 1, IP: 1})
 	}
@@ -144,7 +144,7 @@ func TestFullRackAdmitsSmallTenantSegmentsUpToTwiceItsLimit(t *testing.T) {
 	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 8})
 	fillRack := func(vni fabric.VNI, count int) {
 		for index := 1; index <= count; index++ {
-			fixture.mergeRecord(fixture.now, fixture.join(fixture.now, vni), &fabric.Address{Key: makeKey(vni, index), Sequence: 1, Rack: 1, IP: 1})
+			fixture.mergeRecord(fixture.now, fixture.tenants.Join(fixture.now, vni), &fabric.Address{Key: makeKey(vni, index), Sequence: 1, Rack: 1, IP: 1})
 		}
 	}
 	fillRack(10, 8)

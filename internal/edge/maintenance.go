@@ -20,7 +20,7 @@ type frozenAddress struct {
 
 // GetTable returns the records of vni for reading until the next input, or nil.
 func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
-	if tenant := s.addresses.segments.Get(vni); tenant != nil {
+	if tenant := s.tenants.Find(vni); tenant != nil {
 		return &tenant.Segment
 	}
 	return nil
@@ -48,7 +48,7 @@ func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabri
 	if keptRack != fabric.NoRack && len(s.frozen)+len(racks) > maxFrozenAddresses {
 		return fmt.Errorf("switch %v is at its limit of %d frozen addresses", s.device.Config.RouterID, maxFrozenAddresses)
 	}
-	tenant := s.addresses.segments.Get(key.VNI)
+	tenant := s.tenants.Find(key.VNI)
 	var record fabric.Address
 	if tenant != nil {
 		record, _ = tenant.Get(key.MAC)
@@ -70,7 +70,7 @@ func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabri
 			}
 			s.frozen[local] = frozenAddress{keptRack, ip}
 		} else if record.Location() != l.Rack {
-			s.startReclaim(now, l, s.join(now, key.VNI), key, ip)
+			s.startReclaim(now, l, s.tenants.Join(now, key.VNI), key, ip)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/edge/forwarding"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -60,14 +61,14 @@ func TestOnlyACurrentPathReplyOverridesARecord(t *testing.T) {
 
 func TestSearchIsBoundedAndEnds(t *testing.T) {
 	f := newLinkDownFixture(t)
-	f.sendOutboundFrames(maxHeldPackets + 1)
+	f.sendOutboundFrames(forwarding.MaxHeldPackets + 1)
 	status := f.edge.GetStatus(f.Now)
-	if status.HeldCount != maxHeldPackets || status.Counters.PathRequests != 1 || status.Drops[node.DropNoNextHop.String()] != 1 {
+	if status.HeldCount != forwarding.MaxHeldPackets || status.Counters.PathRequests != 1 || status.Drops[node.DropNoNextHop.String()] != 1 {
 		t.Errorf("after a burst, expected a full queue, one request and one drop: %+v", status)
 	}
 	f.RunFor(paths.MaxHoldTime + 2*paths.AvoidanceTime)
 	status = f.edge.GetStatus(f.Now)
-	if isSearching := f.edge.paths.IsSearching(f.edge.paths.FindRack(remoteRack)); status.HeldCount != 0 || status.Drops[node.DropNoNextHop.String()] != maxHeldPackets+1 || isSearching {
+	if isSearching := f.edge.paths.IsSearching(f.edge.paths.FindRack(remoteRack)); status.HeldCount != 0 || status.Drops[node.DropNoNextHop.String()] != forwarding.MaxHeldPackets+1 || isSearching {
 		t.Errorf("after the timeouts, expected no held packet and no search: isSearching is %t, %+v", isSearching, status)
 	}
 }

@@ -32,7 +32,7 @@ func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 		f.edge.device.Config.AddressTimeout = cmp.Or(test.addressTimeout, f.edge.device.Config.AddressTimeout)
 		rival := remoteAddress
 		rival.Sequence = fabric.Sequence(f.edge.device.Clock.Read(f.Now).Add(-test.rivalAge))
-		f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &rival)
+		f.edge.mergeRecord(f.Now, f.edge.tenants.Join(f.Now, testVNI), &rival)
 		sentAt := f.edge.device.Clock.Read(f.Now).Add(-test.age)
 		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: packet.AppendRARP(nil, remoteMAC),
@@ -49,7 +49,7 @@ func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
 	f, pinned := newConvergedFixture(t), remoteAddress
 	pinned.Sequence = fabric.MaxSequence
-	f.edge.mergeRecord(f.Now, f.edge.join(f.Now, testVNI), &pinned)
+	f.edge.mergeRecord(f.Now, f.edge.tenants.Join(f.Now, testVNI), &pinned)
 	reply := packet.AppendRARP(nil, remoteMAC)
 	for end := f.Now.Add(time.Second); f.Now < end; {
 		date := packet.Presence{Epoch: f.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: time.Minute}

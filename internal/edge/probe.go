@@ -46,7 +46,7 @@ func (s *Switch) startProbing(now fabric.Instant, t *task) {
 
 // startLookup waits for the join that may bring the IP of a VM, and reports whether it does.
 func (s *Switch) startLookup(now fabric.Instant, t *task) bool {
-	if t.ip != 0 || !s.device.IsOnline || s.hasProbeTargets(t) || t.segment.state == node.SegmentComplete {
+	if t.ip != 0 || !s.device.IsOnline || s.hasProbeTargets(t) || t.segment.IsComplete() {
 		return false
 	}
 	t.round, t.isAwaitingIP = 1, true

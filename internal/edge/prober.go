@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -41,7 +42,7 @@ type bindingTask struct {
 	localKey
 	ip      fabric.IP
 	link    *links.Link
-	segment *segment
+	segment *tenants.Segment
 	purpose bindingPurpose
 	round   int
 	nonce   uint32
@@ -79,18 +80,18 @@ func (p *prober) findTask(key localKey, ip fabric.IP) *bindingTask {
 }
 
 // startBindingTask replaces any task on the same IP and MAC. It returns nil if there are too many.
-func (s *Switch) startBindingTask(now fabric.Instant, l *links.Link, tenant *segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
+func (s *Switch) startBindingTask(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
 	p, key := &s.prober, localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
 	t := p.findTask(key, ip)
 	if t == nil {
-		if len(p.tasks)+int(tenant.bindingTaskCount) >= maxBindingTasks || len(p.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
+		if len(p.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks || len(p.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
 			s.device.Counters.LearningRefused++
 			return nil
 		}
 		if t = new(bindingTask); p.byMAC == nil {
 			p.byMAC = map[localKey][]*bindingTask{}
 		}
-		tenant.bindingTaskCount++
+		tenant.BindingTaskCount++
 		p.tasks, p.byMAC[key] = append(p.tasks, t), append(p.byMAC[key], t)
 	}
 	*t = bindingTask{localKey: key, ip: ip, link: l, segment: tenant, purpose: purpose, dueAt: now, expiresAt: now.Add(claimLifetime)}
@@ -100,10 +101,10 @@ func (s *Switch) startBindingTask(now fabric.Instant, l *links.Link, tenant *seg
 	return t
 }
 
-func (s *Switch) confirmBinding(now fabric.Instant, l *links.Link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
+func (s *Switch) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
 	t := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
-		if !ip.IsUnicast() || !s.admitLearning(now, l, tenant) {
+		if !ip.IsUnicast() || !s.tenants.AdmitLearning(now, l, tenant) {
 			return
 		}
 		if t = s.startBindingTask(now, l, tenant, mac, ip, bindingConfirm); t == nil {
@@ -116,7 +117,7 @@ func (s *Switch) confirmBinding(now fabric.Instant, l *links.Link, tenant *segme
 }
 
 // reclaimBinding probes the former owner, in case the IP came back before the record arrived.
-func (s *Switch) reclaimBinding(now fabric.Instant, l *links.Link, tenant *segment, mac fabric.MAC, ip fabric.IP) {
+func (s *Switch) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
 	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	switch {
 	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
@@ -138,7 +139,7 @@ func (s *Switch) advanceBindings(now fabric.Instant) {
 		return
 	}
 	p.scanAt = now.Add(bindingScanInterval)
-	budget, spent := taskBudget, map[*segment]int{}
+	budget, spent := taskBudget, map[*tenants.Segment]int{}
 	p.tasks = slices.DeleteFunc(p.tasks, func(t *bindingTask) bool {
 		if !t.isFinished && now >= t.dueAt && budget > spent[t.segment] && s.runBindingTask(now, t) {
 			budget--
@@ -147,7 +148,7 @@ func (s *Switch) advanceBindings(now fabric.Instant) {
 		if !t.isFinished || t.purpose == bindingReclaim && now < t.expiresAt {
 			return false
 		}
-		t.segment.bindingTaskCount--
+		t.segment.BindingTaskCount--
 		if p.byMAC[t.localKey] = slices.DeleteFunc(p.byMAC[t.localKey], func(other *bindingTask) bool { return other == t }); len(p.byMAC[t.localKey]) == 0 {
 			delete(p.byMAC, t.localKey)
 		}
@@ -290,7 +291,7 @@ func (s *Switch) receiveBindingReply(now fabric.Instant, l *links.Link, p *packe
 		if isFull {
 			s.links.Refuse(now, l, p.VNI, links.RefusedBinding)
 		}
-		indexed, _ := t.segment.findOwner(ip.ToIPv4())
+		indexed, _ := t.segment.FindOwner(ip.ToIPv4())
 		if t.isFinished = current.IsWithdrawn() || !isKnown && indexed.MAC == 0; t.isFinished {
 			return
 		}

@@ -10,7 +10,6 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -32,27 +31,13 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 	}
 	for _, configured := range settings.Links {
 		if l := s.links.Find(configured.Rack); l != nil {
-			s.reconfigureLink(l, configured)
+			s.tenants.ReconfigureLink(l, configured)
 			continue
 		}
-		s.countLocalAddresses(now, s.addLink(now, configured, true), 1)
+		s.tenants.CountLocalAddresses(now, s.addLink(now, configured, true), 1)
 	}
 	s.replaceFeeds(now)
 	return nil
-}
-
-// reconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
-func (s *Switch) reconfigureLink(l *links.Link, configured config.Link) {
-	previous := links.Link{Link: l.Link}
-	l.Link = configured
-	for _, tenant := range s.addresses.listSegmentsFunc(func(tenant *segment) bool { return l.IsPermitted(tenant.VNI()) != previous.IsPermitted(tenant.VNI()) }) {
-		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
-			if key := (fabric.Key{VNI: tenant.VNI(), MAC: mac}); rack == l.Rack {
-				s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
-			}
-		})
-	}
-	s.links.FlushVerdicts(l)
 }
 
 func (s *Switch) addLink(now fabric.Instant, configured config.Link, isPending bool) *links.Link {
@@ -66,7 +51,7 @@ func (s *Switch) removeLink(now fabric.Instant, l *links.Link) {
 	s.links.Remove(now, l)
 	s.forgetRack(l)
 	s.paths.DetachLink(l)
-	s.countLocalAddresses(now, l, -1)
+	s.tenants.CountLocalAddresses(now, l, -1)
 	s.advertiseRemoval(now, l.GetAttachment())
 }
 
@@ -81,27 +66,6 @@ func (s *Switch) forgetRack(l *links.Link) {
 	maps.DeleteFunc(s.learner.conflicts, func(key localKey, _ conflict) bool { return key.rack == l.Rack })
 	s.aging.watches = slices.DeleteFunc(s.aging.watches, func(w *rackWatch) bool { return w.link == l })
 	s.aging.watchIndex.Delete(l.Rack)
-}
-
-// countLocalAddresses adds the addresses in the rack of l to the local counts, or with a sign of -1 subtracts them.
-func (s *Switch) countLocalAddresses(now fabric.Instant, l *links.Link, sign int32) {
-	for _, tenant := range s.addresses.listSegments() {
-		tenant.TrackRacks(s.links.GetRacks())
-		previousCount := tenant.localCount
-		tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
-			if rack == l.Rack {
-				tenant.localCount += sign
-				l.Usage.AddressCount += int(sign)
-			}
-		})
-		if tenant.failedLink == l {
-			tenant.failedLink = nil
-		}
-		if previousCount > 0 && tenant.localCount == 0 {
-			tenant.usedAt = now
-			s.queueIdle(now, tenant)
-		}
-	}
 }
 
 // advertiseRemoval supersedes stale, this switch's record of a link that it no longer has.
@@ -128,7 +92,7 @@ func (s *Switch) advanceRacks() {
 		}
 	}
 	isBehind := func(f *feed) bool {
-		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized" || !s.addresses.replica.IsComplete())
+		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized" || !s.client.IsComplete())
 	}
 	if s.links.HasPending() && s.device.IsServing && !slices.ContainsFunc(s.feeds, isBehind) {
 		s.links.ConfirmPending()

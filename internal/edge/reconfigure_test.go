@@ -26,7 +26,7 @@ func TestAddedLinkWaitsForTheSegmentsOfItsRack(t *testing.T) {
 		t.Fatal(err)
 	}
 	added := f.edge.links.Find(remoteRack)
-	if added.Usage.AddressCount != 1 || f.edge.addresses.segments.Get(testVNI).localCount != 2 {
+	if added.Usage.AddressCount != 1 || f.edge.tenants.Find(testVNI).CountTracked() != 2 {
 		t.Errorf("the link counts %d addresses, expected the one that the table had in its rack", added.Usage.AddressCount)
 	}
 	getState := func() string { return f.edge.GetLinkSessions()[1].State }

@@ -28,9 +28,9 @@ func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 			older.VNI = vni
 			f.send(&readiness, &wire.RackSegments{VNIs: []fabric.VNI{vni}}, &wire.Addresses{Records: []fabric.Address{older}})
 			f.RunFor(2 * f.edge.device.Config.RecoveryTimeout)
-			tenant := f.edge.addresses.segments.Get(vni)
-			if _, isKnown := f.edge.GetAddress(older.Key); (tenant.state == node.SegmentJoining) != test.isUnreached || isKnown == test.isUnreached {
-				t.Fatalf("the state is %v and the first answer is in effect: %t; expected the join to wait: %t", tenant.state, isKnown, test.isUnreached)
+			tenant := f.edge.tenants.Find(vni)
+			if _, isKnown := f.edge.GetAddress(older.Key); (tenant.GetState() == node.SegmentJoining) != test.isUnreached || isKnown == test.isUnreached {
+				t.Fatalf("the state is %v and the first answer is in effect: %t; expected the join to wait: %t", tenant.GetState(), isKnown, test.isUnreached)
 			}
 
 			newer := older
@@ -40,8 +40,8 @@ func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 			second.Send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{newer}})
 			second.Send(newAnswerEnd(vni))
 			f.RunFor(settleTime)
-			if info, _ := f.edge.GetAddress(newer.Key); tenant.state != node.SegmentComplete || info.Address != newer {
-				t.Errorf("after both answers the state is %v with %+v, expected a complete join with %+v", tenant.state, info.Address, newer)
+			if info, _ := f.edge.GetAddress(newer.Key); !tenant.IsComplete() || info.Address != newer {
+				t.Errorf("after both answers the state is %v with %+v, expected a complete join with %+v", tenant.GetState(), info.Address, newer)
 			}
 		})
 	}
@@ -67,7 +67,7 @@ func TestReturnedRouteGetsItsVerdictDuringTheJoin(t *testing.T) {
 				acceptedCount++
 			}
 		}
-		if state := f.edge.addresses.segments.Get(route.VNI).state; acceptedCount != expectedCount || state != node.SegmentJoining {
+		if state := f.edge.tenants.Find(route.VNI).GetState(); acceptedCount != expectedCount || state != node.SegmentJoining {
 			t.Fatalf("the rack has %d verdicts and the state is %v, expected %d during the join", acceptedCount, state, expectedCount)
 		}
 	}

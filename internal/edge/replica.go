@@ -2,10 +2,9 @@ package edge
 
 import (
 	"iter"
-	"slices"
 
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/replica"
 )
 
@@ -13,7 +12,7 @@ import (
 type replicaHost struct{ *Switch }
 
 func (host replicaHost) FindImport(vni fabric.VNI) *replica.Import {
-	if tenant := host.addresses.segments.Get(vni); tenant != nil {
+	if tenant := host.tenants.Find(vni); tenant != nil {
 		return &tenant.Import
 	}
 	return nil
@@ -21,7 +20,7 @@ func (host replicaHost) FindImport(vni fabric.VNI) *replica.Import {
 
 func (host replicaHost) ListImports() iter.Seq[*replica.Import] {
 	return func(yield func(*replica.Import) bool) {
-		for tenant := range host.addresses.segments.Values() {
+		for tenant := range host.tenants.All() {
 			if !yield(&tenant.Import) {
 				return
 			}
@@ -30,53 +29,19 @@ func (host replicaHost) ListImports() iter.Seq[*replica.Import] {
 }
 
 func (host replicaHost) JoinSegment(now fabric.Instant, vni fabric.VNI) *replica.Import {
-	return &host.join(now, vni).Import
+	return &host.tenants.Join(now, vni).Import
 }
 
 func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Import) {
-	s, vni := host.Switch, imported.VNI()
-	tenant := s.addresses.segments.Get(vni)
-	tenant.TrackRacks(s.links.GetRacks())
-	tenant.owners = nil
-	tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
-		s.recordLocation(now, tenant, fabric.Key{VNI: vni, MAC: mac}, fabric.NoRack, rack, 0)
-	})
-	tenant.state, s.prober.hasBindings = node.SegmentComplete, s.prober.hasBindings || tenant.Bindings != nil
-	s.device.Observer.ObserveSegment(now, vni, tenant.state)
-	for _, t := range tenant.joinTasks {
-		s.resumeJoinTask(now, t)
-	}
-	tenant.joinTasks, s.held.hasJoinEnded = nil, true
-}
-
-func (s *Switch) addJoinTask(added *task) {
-	tenant := added.segment
-	if len(tenant.joinTasks) > 2*int(tenant.taskCount) {
-		tenant.joinTasks = slices.DeleteFunc(tenant.joinTasks, func(t *task) bool { return !s.isCurrent(t) })
-	}
-	tenant.joinTasks = append(tenant.joinTasks, added)
-}
-
-func (s *Switch) resumeJoinTask(now fabric.Instant, t *task) {
-	record, isKnown := t.segment.Get(t.MAC)
-	if isKnown && s.isCurrent(t) {
-		s.reviewTasks(now, &record)
-	}
-	switch {
-	case !s.isCurrent(t):
-	case !t.isAcknowledged:
-		s.resumeLookups(now, t.segment, t.MAC)
-	case record.Sequence < t.record.Sequence:
-		// The reflectors have lost the route during the join, and no table has a copy.
-		s.abandonRoute(now, t)
-	default:
-		s.finishAdvertisements(now, []*task{t})
-	}
+	tenant := host.tenants.Find(imported.VNI())
+	host.tenants.CompleteJoin(now, tenant, host.observeClaim)
+	host.resumeJoinTasks(now, tenant)
+	host.forwarder.NoteJoinEnd()
 }
 
 func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address, isBulk bool) bool {
 	s := host.Switch
-	isApplied := s.mergeRecord(now, s.addresses.segments.Get(record.VNI), record)
+	isApplied := s.mergeRecord(now, s.tenants.Find(record.VNI), record)
 	if isApplied && !isBulk && !record.IsWithdrawn() {
 		s.device.AddressLatency.AddSample(s.device.Clock.Read(now), record.Sequence)
 	}
@@ -86,7 +51,7 @@ func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, reco
 func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Import, record *fabric.Binding) bool {
 	previous, isApplied := imported.MergeBinding(record)
 	if host.prober.hasBindings = true; isApplied {
-		host.applyBinding(now, host.addresses.segments.Get(record.VNI), record, previous.MAC)
+		host.applyBinding(now, host.tenants.Find(record.VNI), record, previous.MAC)
 	}
 	return isApplied
 }
@@ -94,25 +59,24 @@ func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Impor
 func (host replicaHost) VerifyAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
 	s, l := host.Switch, host.links.Find(record.Rack)
 	if current := s.learner.tasks[localKey{record.Key, l.Rack}]; current == nil || current.purpose == purposeAge {
-		if t := s.startTask(l, s.addresses.segments.Get(record.VNI), record.Key, purposeLearn, record.IP); t != nil {
+		if t := s.startTask(l, s.tenants.Find(record.VNI), record.Key, purposeLearn, record.IP); t != nil {
 			s.schedule(t, now)
 		}
 	}
 }
 
 func (host replicaHost) RecordDeletion(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
-	host.recordLocation(now, host.addresses.segments.Get(record.VNI), record.Key, record.Location(), fabric.NoRack, record.IP)
+	host.changeLocation(now, host.tenants.Find(record.VNI), record.Key, record.Location(), fabric.NoRack, record.IP)
 }
 
 // advanceReplica completes the joins that are answered, and puts the first table into effect.
 func (s *Switch) advanceReplica(now fabric.Instant) {
-	t := &s.addresses
-	t.replica.Advance(now)
-	s.collectTombstones(now)
+	s.client.Advance(now)
+	s.tenants.CollectTombstones(now)
 	hasChanged := false
-	if !s.device.HasTable && s.device.Clock.IsEstablished() && s.paths.HasView() && t.replica.IsComplete() {
+	if !s.device.HasTable && s.device.Clock.IsEstablished() && s.paths.HasView() && s.client.IsComplete() {
 		s.device.HasTable, hasChanged = true, true
-		s.device.Logger.Info("table complete", "addresses", t.liveCount, "segments", t.segments.Count())
+		s.device.Logger.Info("table complete", "addresses", s.tenants.CountLive(), "segments", s.tenants.Count())
 	}
 	for _, f := range s.feeds {
 		if !f.isSynced && s.device.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
@@ -132,4 +96,32 @@ func (s *Switch) answerRequests(now fabric.Instant, f *feed) fabric.Instant {
 		}
 	}
 	return fabric.Never
+}
+
+// mergeRecord applies record to the table, and tells the learner what that means for this switch's racks.
+func (s *Switch) mergeRecord(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) (isApplied bool) {
+	ip := tenant.GetProbeIP(record)
+	if tenant.IndexAddress(record) {
+		s.announceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: record.IP.ToIP()}, MAC: record.MAC}, record.Rack)
+	}
+	previous, isApplied := tenant.Merge(record)
+	if !isApplied {
+		return false
+	}
+	s.changeLocation(now, tenant, record.Key, previous, record.Location(), ip)
+	if tenant.TaskCount > 0 && s.mayHaveTask(record.Key) {
+		s.reviewTasks(now, record)
+	}
+	return true
+}
+
+// changeLocation probes the VM in the rack that its address has left, in case it has come back or never left.
+func (s *Switch) changeLocation(now fabric.Instant, tenant *tenants.Segment, key fabric.Key, previous, current fabric.RackID, ip fabric.IPv4) {
+	entered, left := s.tenants.RecordLocation(now, tenant, key, previous, current)
+	if entered != nil {
+		s.observeClaim(current)
+	}
+	if left != nil {
+		s.startReclaim(now, left, tenant, key, ip)
+	}
 }

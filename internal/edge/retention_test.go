@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -23,11 +24,11 @@ func TestCollectionIsDelayedInProportionToTheTable(t *testing.T) {
 		f.edge.device.Phase = 0.5
 		f.reflector.Send(&wire.Progress{VerifiedAt: horizon, Floor: horizon})
 
-		startedAt, tenant := f.Now, f.edge.addresses.segments.Get(testVNI)
+		startedAt, tenant := f.Now, f.edge.tenants.Find(testVNI)
 		if tenant.CountTombstones() != 1 && step.expectedDelay > 0 {
 			t.Fatalf("%d addresses: %d tombstones before the collection, expected 1", step.addressCount, tenant.CountTombstones())
 		}
-		for tenant.CountTombstones() > 0 && f.Now.Sub(startedAt) < maxCollectionDelay {
+		for tenant.CountTombstones() > 0 && f.Now.Sub(startedAt) < tenants.MaxCollectionDelay {
 			f.RunFor(settleTime)
 		}
 		if delay := f.Now.Sub(startedAt); (delay - step.expectedDelay).Abs() > 2*settleTime {

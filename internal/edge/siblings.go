@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -23,7 +24,7 @@ const (
 
 // relayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
 // which this switch's routes do not reach. The LAG sends it on one link only.
-func (s *Switch) relayAnnouncement(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key, p *packet.Packet) {
+func (s *Switch) relayAnnouncement(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, p *packet.Packet) {
 	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
 	isOverdue := s.isLearningOverdue(now, l, tenant, key)
 	isSufficient := (s.device.IsMeshComplete() || p.IsRepeat) && !isOverdue
@@ -38,7 +39,7 @@ func (s *Switch) relayAnnouncement(now fabric.Instant, l *links.Link, tenant *se
 
 // isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
 // may then be lost or delayed, while a sibling's are not.
-func (s *Switch) isLearningOverdue(now fabric.Instant, l *links.Link, tenant *segment, key fabric.Key) bool {
+func (s *Switch) isLearningOverdue(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key) bool {
 	t := s.learner.tasks[localKey{key, l.Rack}]
 	if t == nil || s.isBacklogged(now) {
 		return false
@@ -139,9 +140,9 @@ func (s *Switch) receiveRelayedRoutes(now fabric.Instant, sender *paths.Remote, 
 		if !s.device.IsOnline || route.IsDeleted || !s.isRecentRoute(now, route.Sequence) || !s.links.AdmitSegment(now, l, route.VNI) {
 			continue
 		}
-		tenant := s.join(now, route.VNI)
+		tenant := s.tenants.Join(now, route.VNI)
 		record, _ := tenant.Get(route.MAC)
-		if record.Sequence >= route.Sequence || !s.admitAddress(now, l, tenant, record.Location()) {
+		if record.Sequence >= route.Sequence || !s.tenants.AdmitAddress(now, l, tenant, record.Location()) {
 			continue
 		}
 		for _, f := range s.feeds {

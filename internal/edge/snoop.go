@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -22,7 +23,7 @@ func isAddressResolution(frame []byte) bool {
 // snoopFrame looks for an IP address that the sender of a frame may have taken. Like learnSource it
 // claims nothing, and only starts probes. It reports whether the frame is an ARP packet for an IP that
 // another MAC may have had, so that other hosts need to see it if it is gratuitous.
-func (s *Switch) snoopFrame(now fabric.Instant, l *links.Link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+func (s *Switch) snoopFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	if arp.SenderIP != 0 {
 		return s.snoopARP(now, l, tenant, p, arp)
 	}
@@ -32,30 +33,28 @@ func (s *Switch) snoopFrame(now fabric.Instant, l *links.Link, tenant *segment, 
 	return false
 }
 
-func (s *Switch) snoopARP(now fabric.Instant, l *links.Link, tenant *segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+func (s *Switch) snoopARP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	mac, ip := packet.GetSource(p.Frame), arp.SenderIP.ToIP()
 	record, _ := tenant.Get(mac)
 	_, isBound := tenant.Bindings.Get(ip)
-	// Building the index here would cost its memory in every tenant segment in which a VM boots.
-	indexed := tenant.owners[arp.SenderIP]
 	isFurther := record.IP != arp.SenderIP && (record.IP != 0 || p.IsManaged && record.Location() == l.Rack)
-	if arp.SenderMAC != mac || !isBound && !isFurther && (indexed == 0 || indexed == ipv4Owner(mac)) {
+	if arp.SenderMAC != mac || !isBound && !isFurther && !tenant.HasOtherOwner(arp.SenderIP, mac) {
 		return false
 	}
-	if binding, _ := tenant.resolveIP(ip); binding.MAC != mac || arp.IsGratuitous() {
+	if binding, _ := tenant.ResolveIP(ip); binding.MAC != mac || arp.IsGratuitous() {
 		s.confirmBinding(now, l, tenant, mac, ip)
 	}
 	return true
 }
 
-func (s *Switch) snoopIPv6(now fabric.Instant, l *links.Link, tenant *segment, frame []byte) {
+func (s *Switch) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
 	nd, isND := packet.DecodeND(frame)
 	ip, isAnnouncement := nd.SourceIP, false
 	switch {
 	case !isND:
 		// The source may be another host's, behind a router, so it serves only a VM that cannot be probed.
-		if tenant.taskCount == 0 {
+		if tenant.TaskCount == 0 {
 			return
 		}
 		if t := s.learner.tasks[localKey{key, l.Rack}]; t == nil || t.ip != 0 || s.hasProbeTargets(t) {
@@ -108,9 +107,9 @@ func (s *Switch) sendIPProbe(l *links.Link, key fabric.Key, probe packet.Probe, 
 }
 
 // resumeLookups starts the probes of the tasks that have waited for any IP of mac.
-func (s *Switch) resumeLookups(now fabric.Instant, tenant *segment, mac fabric.MAC) {
+func (s *Switch) resumeLookups(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: mac}
-	if tenant.taskCount == 0 || *s.learner.getFilterSlot(key) == 0 {
+	if tenant.TaskCount == 0 || *s.learner.getFilterSlot(key) == 0 {
 		return
 	}
 	for _, l := range s.links.List() {

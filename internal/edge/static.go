@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -22,8 +21,8 @@ func (s *Switch) advertiseStaticSegments(now fabric.Instant) {
 	for _, l := range s.links.List() {
 		for _, span := range l.StaticSegments {
 			for vni := span.First; vni <= span.Last && l.IsWorking(); vni++ {
-				tenant, key := s.join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
-				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && tenant.state == node.SegmentComplete && s.learner.tasks[localKey{key, l.Rack}] == nil {
+				tenant, key := s.tenants.Join(now, vni), fabric.Key{VNI: vni, MAC: packet.GetRackMAC(l.Rack)}
+				if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && tenant.IsComplete() && s.learner.tasks[localKey{key, l.Rack}] == nil {
 					s.advertise(now, l, tenant, &fabric.Address{Key: key, Rack: l.Rack, Sequence: max(record.Sequence+1, fabric.Sequence(s.device.Clock.Read(now)))}, false)
 				}
 			}

@@ -9,10 +9,11 @@ import (
 	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/forwarding"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/peering"
@@ -35,28 +36,24 @@ type Switch struct {
 	// staticCheckAt is when the addresses of static tenant segments are next checked.
 	staticCheckAt fabric.Instant
 
-	links     links.Set
-	feeds     []*feed
-	addresses addressTable
-	paths     paths.Selector
+	links   links.Set
+	feeds   []*feed
+	tenants tenants.Set
+	client  *replica.Client
+	paths   paths.Selector
 	// viewMask has the bits of the feeds whose reachable sets count.
 	viewMask   uint64
 	learner    learner
 	advertiser advertiser
 	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
-	unrelayed  []fabric.Address
-	prober     prober
-	aging      aging
-	held       holdQueue
-	migrations migrationTable
-	flood      floodScratch
-	flows      flowCache
-	oversize   mtu.Reporter
-	frozen     map[localKey]frozenAddress
+	unrelayed []fabric.Address
+	prober    prober
+	aging     aging
+	forwarder forwarding.Forwarder
+	frozen    map[localKey]frozenAddress
 
 	// Reused for the packet being handled and the datagram being sent.
 	received packet.Packet
-	output   []byte
 	frame    []byte
 }
 
@@ -66,15 +63,15 @@ func New(settings config.Switch, environment node.Environment) *Switch {
 		device:        device.Make(settings, environment),
 		authenticator: environment.Authenticator,
 		seed:          environment.Seed,
-		flows:         newFlowCache(),
 		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
 	}
 	s.links = links.MakeSet(&s.device, environment.WallClock, &s.paths, s.resumeTasks)
 	s.paths = paths.MakeSelector(&s.device, &s.links, s.observeAttachment)
-	s.addresses.replica = replica.NewClient(replica.ClientConfig{
+	s.client = replica.NewClient(replica.ClientConfig{
 		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.device.Parameters,
 	}, replicaHost{s})
-	s.migrations.copies = packet.NewCopyBuffer(environment.Seed ^ uint64(environment.WallClock))
+	s.tenants = tenants.MakeSet(&s.device, &s.links, &s.paths, s.client)
+	s.forwarder = forwarding.MakeForwarder(&s.device, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.snoopThirdParty)
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured, false)
 	}
@@ -94,7 +91,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		return
 	}
 	if channel == node.VXLANChannel {
-		s.receiveVXLAN(now, from, payload)
+		s.forwarder.ReceiveVXLAN(now, from, payload)
 		return
 	}
 	p := &s.received
@@ -160,17 +157,17 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case p.Kind == packet.KindSilence:
 		s.receiveSilence(now, l, p)
 	case p.Kind == packet.KindMigration:
-		s.receiveMigration(now, l, p)
+		s.forwarder.ReceiveMigration(now, l, p)
 	case p.Kind == packet.KindNack:
-		s.routeNack(now, p.CopyID, p.Target, p.ExcludedRack)
+		s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 	case p.Kind == packet.KindAnnouncements:
 		s.receiveAnnouncements(now, l, p)
-	case s.isOversize(p.Frame):
-		s.rejectLinkFrame(now, l, p)
+	case s.forwarder.IsOversize(p.Frame):
+		s.forwarder.RejectLinkFrame(now, l, p)
 	case s.links.AdmitSegment(now, l, p.VNI):
 		s.receiveFrame(now, l, p)
 	default:
-		s.reportFrameRefusal(l, p)
+		s.tenants.ReportFrameRefusal(l, p)
 	}
 }
 
@@ -195,18 +192,20 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	if p.EchoToken != 0 {
 		s.device.SendPacket(node.LivenessChannel, from, &packet.Packet{Kind: packet.KindEchoReply, Sender: s.device.Config.RouterID, EchoToken: p.EchoToken})
 	}
-	if s.isOversize(p.Frame) {
-		s.rejectTunnelFrame(now, p)
+	if s.forwarder.IsOversize(p.Frame) {
+		s.forwarder.RejectTunnelFrame(now, p)
 		return
 	}
 	switch p.Kind {
 	case packet.KindUnicast:
-		s.receiveUnicast(now, sender, p)
+		if s.forwarder.ResolveUnicast(now, sender, p) && !s.receiveVerificationRequest(now, p) {
+			s.forwarder.ForwardUnicast(now, p, now)
+		}
 	case packet.KindBroadcast:
-		s.receiveBroadcast(now, sender, p)
+		s.forwarder.ReceiveBroadcast(now, sender, p)
 	case packet.KindNack:
 		if p.CopyID.Switch == s.device.Config.RouterID {
-			s.routeNack(now, p.CopyID, p.Target, p.ExcludedRack)
+			s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
 	case packet.KindRouteRelay:
 		s.receiveRelayedRoutes(now, sender, p)
@@ -261,9 +260,9 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.advanceRacks()
 	s.advanceReplica(now)
 	s.paths.ExpireSearches(now)
-	s.releaseHeld(now)
-	s.expireMigrations(now)
-	deadline = min(deadline, s.paths.AdvanceEchoes(now, allowance), s.continueFloods(now))
+	s.forwarder.ReleaseHeld(now)
+	s.forwarder.ExpireMigrations(now)
+	deadline = min(deadline, s.paths.AdvanceEchoes(now, allowance), s.forwarder.ContinueFloods(now))
 	changed, linkDeadline := s.links.Signal(now, allowance)
 	s.advertiseAttachments(changed)
 	deadline = min(deadline, linkDeadline, s.links.RequestFloodLeases(now))
@@ -271,14 +270,21 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	deadline = min(deadline, s.runTasks(now))
 	s.advanceBindings(now)
 	s.advertiseStaticSegments(now)
-	s.leaveIdleSegments(now)
+	if s.tenants.LeaveIdle(now) {
+		s.forwarder.ClearFlows()
+	}
 	s.flushAdvertisements(now)
 	s.relayRoutes(now)
 	// The tasks may have joined tenant segments.
-	s.addresses.replica.Advance(now)
+	s.client.Advance(now)
 	for _, f := range s.feeds {
 		s.flushFeed(now, f)
 		deadline = min(deadline, s.answerRequests(now, f))
 	}
 	return s.device.Stall.RecordDeadline(now, deadline)
+}
+
+// PrefetchDatagrams implements node.DatagramPrefetcher.
+func (s *Switch) PrefetchDatagrams(now fabric.Instant, channel node.Channel, payloads [][]byte) {
+	s.forwarder.PrefetchDatagrams(now, channel, payloads)
 }

@@ -72,7 +72,7 @@ func TestSaturatedHostJoinsBeforeItsComparisonEnds(t *testing.T) {
 	f.send(peeringtest.NewIntroduction(), newDifferingOffer(testVNI), newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
 	answerSubscriptions(f.reflector)
 	f.send(&wire.Addresses{Records: []fabric.Address{joined}})
-	if state := f.edge.addresses.segments.Get(joined.VNI).state; state != node.SegmentComplete || f.edge.device.IsServing {
+	if state := f.edge.tenants.Find(joined.VNI).GetState(); state != node.SegmentComplete || f.edge.device.IsServing {
 		t.Fatalf("the join is in state %v and isServing is %t, expected a complete join before the comparison", state, f.edge.device.IsServing)
 	}
 	if f.send(newAnswerEnd(testVNI)); !f.edge.device.IsServing {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -40,7 +41,7 @@ const (
 type task struct {
 	localKey
 	link    *links.Link
-	segment *segment
+	segment *tenants.Segment
 	purpose purpose
 	ip      fabric.IPv4
 
@@ -88,6 +89,8 @@ type learner struct {
 	// filter counts the tasks by hash of their key, so most records skip the lookups in tasks.
 	filter    [2048]uint16
 	conflicts map[localKey]conflict
+	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
+	joinTasks map[fabric.VNI][]*task
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt  fabric.Instant
 	budget    guestProbeBudget
@@ -124,7 +127,7 @@ func (h *taskHeap) Pop() any {
 }
 
 // startTask replaces any task on key. It returns nil if there are too many.
-func (s *Switch) startTask(l *links.Link, tenant *segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
+func (s *Switch) startTask(l *links.Link, tenant *tenants.Segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
 	local := localKey{key, l.Rack}
 	if previous := s.learner.tasks[local]; previous != nil {
 		s.endTask(previous)
@@ -135,7 +138,7 @@ func (s *Switch) startTask(l *links.Link, tenant *segment, key fabric.Key, purpo
 	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.takeNonce()}
 	s.learner.tasks[local] = t
 	s.learner.peakCount = max(s.learner.peakCount, len(s.learner.tasks))
-	if tenant.taskCount++; tenant.state == node.SegmentJoining {
+	if tenant.TaskCount++; tenant.GetState() == node.SegmentJoining {
 		s.addJoinTask(t)
 	}
 	*s.learner.getFilterSlot(key)++
@@ -147,7 +150,9 @@ func (s *Switch) endTask(t *task) {
 		heap.Remove(&s.learner.timers, t.position-1)
 	}
 	delete(s.learner.tasks, t.localKey)
-	t.segment.taskCount--
+	if t.segment.TaskCount--; t.segment.TaskCount == 0 {
+		s.forgetJoinTasks(t.VNI)
+	}
 	*s.learner.getFilterSlot(t.Key)--
 	if len(s.learner.tasks) == 0 && s.learner.peakCount > taskBudget {
 		// A map keeps its largest size.
@@ -197,4 +202,17 @@ func (s *Switch) runTasks(now fabric.Instant) fabric.Instant {
 		return l.timers[0].dueAt
 	}
 	return fabric.Never
+}
+
+// mayHaveTask reports whether key may have a task in some rack. It reads no map.
+func (s *Switch) mayHaveTask(key fabric.Key) bool { return *s.learner.getFilterSlot(key) > 0 }
+
+// mayAffectTask reports whether source may have a task, which a frame from it would advance.
+func (s *Switch) mayAffectTask(source fabric.Key) bool {
+	return s.mayHaveTask(source) && s.hasTaskIn(source.VNI)
+}
+
+func (s *Switch) hasTaskIn(vni fabric.VNI) bool {
+	tenant := s.tenants.Find(vni)
+	return tenant != nil && tenant.TaskCount > 0
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -14,8 +15,8 @@ import (
 // requests do leave, because the switch now awaits their replies.
 type traceNetwork struct {
 	node.Network
-	edge *Switch
-	step node.TraceStep
+	paths *paths.Selector
+	step  node.TraceStep
 }
 
 func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payload []byte) {
@@ -35,7 +36,7 @@ func (network *traceNetwork) Send(channel node.Channel, to fabric.Endpoint, payl
 		if p.Kind == packet.KindUnicast {
 			traced.Racks = []fabric.RackID{p.Rack}
 		}
-		traced.To = network.edge.paths.FindRouterID(to)
+		traced.To = network.paths.FindRouterID(to)
 		network.step.Tunneled = append(network.step.Tunneled, traced)
 		if p.EchoToken != 0 {
 			network.Network.Send(channel, to, packet.Append(nil, &packet.Packet{Kind: packet.KindEchoRequest, Sender: p.Sender, EchoToken: p.EchoToken}))
@@ -50,8 +51,8 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 	if err := packet.Decode(datagram, &p); err != nil {
 		return node.TraceStep{}, fmt.Errorf("datagram: %w", err)
 	}
-	recorder := &traceNetwork{Network: s.device.Network, edge: s}
-	observer, counters, drops, heldCount := s.device.Observer, s.device.Counters, s.device.Drops, len(s.held.packets)
+	recorder := &traceNetwork{Network: s.device.Network, paths: &s.paths}
+	observer, counters, drops, heldCount := s.device.Observer, s.device.Counters, s.device.Drops, s.forwarder.CountHeld()
 	s.device.Network, s.device.Observer, s.device.IsTracing = recorder, node.NopObserver{}, true
 	err := s.forwardTraced(now, &p)
 
@@ -65,8 +66,9 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 	if s.device.Counters.BroadcastsLost != counters.BroadcastsLost {
 		step.Drops = append(step.Drops, "no_forwarder")
 	}
-	step.IsHeld = len(s.held.packets) > heldCount
-	s.device.Network, s.device.Observer, s.device.Counters, s.device.Drops, s.held.packets = recorder.Network, observer, counters, drops, s.held.packets[:heldCount]
+	step.IsHeld = s.forwarder.CountHeld() > heldCount
+	s.device.Network, s.device.Observer, s.device.Counters, s.device.Drops = recorder.Network, observer, counters, drops
+	s.forwarder.TruncateHeld(heldCount)
 	return step, err
 }
 
@@ -85,7 +87,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 		return errors.New("datagram: expected a link frame, or a unicast or broadcast tunnel packet")
 	}
 	if rack := s.paths.FindRack(p.Rack); rack != nil && rack.IsThirdParty() {
-		s.traceFromThirdParty(now, rack, p)
+		s.forwarder.TraceFromThirdParty(now, rack, p)
 		return nil
 	}
 	l, err := s.links.Get(p.Rack)
@@ -93,7 +95,7 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 		return err
 	}
 	p.Ingress, p.SourceRack = s.device.Config.RouterID, p.Rack
-	switch tenant := s.addresses.segments.Get(p.VNI); {
+	switch tenant := s.tenants.Find(p.VNI); {
 	case !s.device.HasTable:
 		s.device.Drops[node.DropNoTable]++
 	case !l.IsPermitted(p.VNI):
@@ -101,9 +103,9 @@ func (s *Switch) forwardTraced(now fabric.Instant, p *packet.Packet) error {
 	case tenant == nil:
 		s.device.Drops[node.DropUnknownAddress]++
 	case packet.GetDestination(p.Frame).IsMulticast():
-		s.floodFrame(now, tenant, p)
+		s.forwarder.FloodFrame(now, tenant, p)
 	default:
-		s.routeUnicast(now, tenant, p, now)
+		s.forwarder.RouteUnicast(now, tenant, p, now)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -10,8 +11,6 @@ import (
 // of the owner's rack probe the IP, and broadcast the probe if the owner does not answer.
 
 const (
-	// verificationRate bounds the verifications per second that one tenant segment causes at one ingress.
-	verificationRate = 100
 	// The owner gets unicastVerificationRounds rounds of probes. The rest, up to verificationRounds, are also broadcast.
 	unicastVerificationRounds = 2
 	verificationRounds        = 5
@@ -23,19 +22,19 @@ var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
 func isSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
 // requestVerification follows a request from the rack of l that the table has resolved to owner.
-func (s *Switch) requestVerification(now fabric.Instant, l *links.Link, tenant *segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
+func (s *Switch) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
 	if s.paths.GetOrCreateRack(location).IsThirdParty() || s.device.IsTracing ||
-		!takeTokens(now, &tenant.buckets.Verification, &l.Usage.Verification, verificationRate, verificationRate) {
+		!tenant.AdmitVerification(now, l) {
 		return
 	}
 	if ownerLink := s.links.Find(location); ownerLink != nil && ownerLink.IsWorking() {
 		s.startVerification(now, ownerLink, tenant, owner, ip)
 	} else if location != l.Rack {
-		s.routeUnicast(now, tenant, s.newSearchPacket(l, tenant, owner, ip), now)
+		s.forwarder.RouteUnicast(now, tenant, s.newSearchPacket(l, tenant, owner, ip), now)
 	}
 }
 
-func (s *Switch) newSearchPacket(l *links.Link, tenant *segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
+func (s *Switch) newSearchPacket(l *links.Link, tenant *tenants.Segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
 	return &packet.Packet{VNI: tenant.VNI(), Ingress: s.device.Config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
 }
 
@@ -44,7 +43,7 @@ func (s *Switch) receiveVerificationRequest(now fabric.Instant, p *packet.Packet
 	if !isSearchMAC(packet.GetSource(p.Frame)) {
 		return false
 	}
-	l, tenant := s.links.Find(p.Rack), s.addresses.segments.Get(p.VNI)
+	l, tenant := s.links.Find(p.Rack), s.tenants.Find(p.VNI)
 	if l == nil || tenant == nil || !l.IsWorking() {
 		return false
 	}
@@ -57,7 +56,7 @@ func (s *Switch) receiveVerificationRequest(now fabric.Instant, p *packet.Packet
 	return true
 }
 
-func (s *Switch) startVerification(now fabric.Instant, l *links.Link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
+func (s *Switch) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
 	current := s.prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
 	switch {
 	case !ip.IsUnicast() || current != nil && current.purpose < bindingRefresh:
@@ -75,16 +74,16 @@ func (s *Switch) searchOwner(now fabric.Instant, t *bindingTask) {
 	if t.ip.ToIPv4() != 0 {
 		s.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	}
-	if s.admitBroadcast(now, t.link, t.segment) {
+	if s.tenants.AdmitBroadcast(now, t.link, t.segment) {
 		p := s.newSearchPacket(t.link, t.segment, fabric.BroadcastMAC, t.ip)
 		s.links.Deliver(t.link, t.VNI, p.Frame)
-		s.floodFrame(now, t.segment, p)
+		s.forwarder.FloodFrame(now, t.segment, p)
 	}
 }
 
 // withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
 // The tombstone has the lowest number that replaces the current record, so any later claim wins.
-func (s *Switch) withdrawIP(now fabric.Instant, l *links.Link, tenant *segment, owner fabric.MAC, ip fabric.IP) {
+func (s *Switch) withdrawIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
 	binding, isKnown := tenant.Bindings.Get(ip)
 	if !isKnown {
 		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
@@ -99,20 +98,20 @@ func (s *Switch) withdrawIP(now fabric.Instant, l *links.Link, tenant *segment, 
 func (s *Switch) receiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) {
 	arp, _ := packet.DecodeARP(p.Frame)
 	tenant, ip := s.learnSource(now, l, source, p, &arp), packet.GetClaimedIP(p.Frame)
-	if binding, _ := tenant.resolveIP(ip); binding.MAC != source.MAC {
+	if binding, _ := tenant.ResolveIP(ip); binding.MAC != source.MAC {
 		s.confirmBinding(now, l, tenant, source.MAC, ip)
 	}
 }
 
 // snoopThirdParty ends the answers for an IP of a local VM that a host behind a third-party switch uses.
 // No switch can probe that host, so the IP gets no new binding.
-func (s *Switch) snoopThirdParty(now fabric.Instant, tenant *segment, frame []byte) {
+func (s *Switch) snoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
 	ip := packet.GetClaimedIP(frame)
 	if !ip.IsUnicast() || s.device.IsTracing {
 		return
 	}
-	binding, location := tenant.resolveIP(ip)
-	if l := s.links.Find(location); l != nil && binding.MAC != packet.GetSource(frame) && s.admitLearning(now, l, tenant) {
+	binding, location := tenant.ResolveIP(ip)
+	if l := s.links.Find(location); l != nil && binding.MAC != packet.GetSource(frame) && s.tenants.AdmitLearning(now, l, tenant) {
 		s.withdrawIP(now, l, tenant, binding.MAC, ip)
 	}
 }

@@ -1,11 +1,11 @@
-package edge
+package forwarding
 
 import (
 	"math/bits"
 	"time"
 
-	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
@@ -144,20 +144,34 @@ func (c *flowCache) selectSlot(hash keyHash) int {
 	return c.getSet(hash)*flowSetSize + way
 }
 
-// findIngressFlow returns the current flow of a frame from l, or nil. It also returns nil if
-// the source may have a task, which the frame would affect.
-func (s *Switch) findIngressFlow(l *links.Link, key flowKey) *flow {
-	cached := s.flows.findSlot(key.computeHash())
-	if !cached.isCurrent(key) || cached.sourceRack != l.Rack || *s.learner.getFilterSlot(fabric.Key{VNI: key.vni, MAC: key.source}) > 0 && s.addresses.segments.Get(key.vni).taskCount > 0 {
-		return nil
+func getIngressKey(p *packet.Packet) flowKey {
+	return flowKey{packet.GetDestination(p.Frame), packet.GetSource(p.Frame), p.VNI}
+}
+
+// ForwardCached forwards p, a frame from the rack p.SourceRack, if its flow is cached. The table then has its source in that rack.
+func (f *Forwarder) ForwardCached(now fabric.Instant, p *packet.Packet) (isForwarded bool) {
+	key := getIngressKey(p)
+	cached := f.flows.findSlot(key.computeHash())
+	if !cached.isCurrent(key) || cached.sourceRack != p.SourceRack {
+		return false
 	}
-	return cached
+	f.forwardFlow(now, cached, p)
+	return true
+}
+
+// ForwardAndCache forwards a unicast frame from a rack, and caches its flow.
+func (f *Forwarder) ForwardAndCache(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
+	if added := f.addFlow(now, tenant, getIngressKey(p)); added != nil {
+		f.forwardFlow(now, added, p)
+	} else {
+		f.RouteUnicast(now, tenant, p, now)
+	}
 }
 
 // addFlow caches the flow of key. It returns nil unless the table has the destination in a known rack.
-func (s *Switch) addFlow(now fabric.Instant, tenant *segment, key flowKey) *flow {
+func (f *Forwarder) addFlow(now fabric.Instant, tenant *tenants.Segment, key flowKey) *flow {
 	location, sequence := tenant.GetLocation(key.destination)
-	rack := s.paths.FindRack(location)
+	rack := f.paths.FindRack(location)
 	if location == fabric.NoRack || rack == nil {
 		return nil
 	}
@@ -165,21 +179,27 @@ func (s *Switch) addFlow(now fabric.Instant, tenant *segment, key flowKey) *flow
 	if key.source != 0 {
 		sourceRack, _ = tenant.GetLocation(key.source)
 	}
-	added := s.flows.claimSlot(now, key.computeHash())
+	added := f.flows.claimSlot(now, key.computeHash())
 	added.highMACs, added.lowMACs = key.packMACs()
 	added.sourceRack, added.tenant, added.digest, added.sequence, added.route = sourceRack, &tenant.Segment, tenant.GetDigest(), sequence, route{rack: rack}
 	return added
 }
 
-func (s *Switch) forwardFlow(now fabric.Instant, cached *flow, p *packet.Packet) {
+func (f *Forwarder) forwardFlow(now fabric.Instant, cached *flow, p *packet.Packet) {
 	p.Kind, p.Rack, p.Sequence = packet.KindUnicast, cached.route.rack.ID, cached.sequence
-	s.forwardOnRoute(now, p, &cached.route, now)
+	f.forwardOnRoute(now, p, &cached.route, now)
 }
 
 // getNextHop is SelectNextHop for the rack of r. Every p that uses r has the same Ingress.
-func (s *Switch) getNextHop(r *route, p *packet.Packet) *paths.Remote {
+func (f *Forwarder) getNextHop(r *route, p *packet.Packet) *paths.Remote {
 	if hash := packet.HashFlow(p.Frame); r.nextHop == nil || r.flowHash != uint32(hash) || r.version != r.rack.Version {
-		r.nextHop, r.flowHash, r.version = s.paths.SelectNextHop(r.rack, p.Ingress, hash), uint32(hash), r.rack.Version
+		r.nextHop, r.flowHash, r.version = f.paths.SelectNextHop(r.rack, p.Ingress, hash), uint32(hash), r.rack.Version
 	}
 	return r.nextHop
 }
+
+// ClearFlows must follow the removal of a tenant segment, to which the cache may point.
+func (f *Forwarder) ClearFlows() { f.flows.deleteAll() }
+
+// CountFlowInsertions returns the number of misses of the flow cache within the current second.
+func (f *Forwarder) CountFlowInsertions() int { return f.flows.insertionCount }

@@ -1,4 +1,4 @@
-package edge
+package forwarding
 
 import (
 	"slices"
@@ -32,15 +32,16 @@ type migrationTable struct {
 	sweepAt fabric.Instant
 }
 
-func (s *Switch) receiveMigration(now fabric.Instant, l *links.Link, p *packet.Packet) {
-	t := &s.migrations
+// ReceiveMigration records that the rack of l has prepared a migration.
+func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	t := &f.migrations
 	entries := t.byKey[p.Key]
-	if entries == nil && len(t.byKey) >= maxMigrationCount || !s.links.AdmitSegment(now, l, p.Key.VNI) {
+	if entries == nil && len(t.byKey) >= maxMigrationCount || !f.links.AdmitSegment(now, l, p.Key.VNI) {
 		return
 	}
 	if p.Target == l.Rack {
 		// The table is then there when the VM arrives, however long the migration takes.
-		s.join(now, p.Key.VNI)
+		f.tenants.Join(now, p.Key.VNI)
 	}
 	if t.byKey == nil {
 		t.byKey = map[fabric.Key][]migration{}
@@ -49,8 +50,9 @@ func (s *Switch) receiveMigration(now fabric.Instant, l *links.Link, p *packet.P
 	t.byKey[p.Key] = append(entries, migration{l.Rack, p.Target, now.Add(migrationLifetime)})
 }
 
-func (s *Switch) expireMigrations(now fabric.Instant) {
-	t := &s.migrations
+// ExpireMigrations deletes the migrations and the copies whose time has passed.
+func (f *Forwarder) ExpireMigrations(now fabric.Instant) {
+	t := &f.migrations
 	if t.copies.ExpireCopies(now); len(t.byKey) == 0 || now < t.sweepAt {
 		return
 	}
@@ -64,25 +66,25 @@ func (s *Switch) expireMigrations(now fabric.Instant) {
 
 // interceptMigratingFrame precedes the forwarding of the unicast p. It retains a copy if the VM may be leaving
 // p.Rack, and reports whether it has consumed p.
-func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) bool {
+func (f *Forwarder) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) bool {
 	switch {
 	case p.ExcludedRack != fabric.NoRack:
 		return false
 	case p.CopyID.Switch != 0 && p.Rack == p.SourceRack:
-		s.routeNack(now, p.CopyID, p.Rack, p.SourceRack)
+		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
 		return true
 	case p.CopyID.Switch != 0:
 		return false
 	}
-	for _, entry := range s.migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
+	for _, entry := range f.migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
 		switch isSource := entry.rack != entry.target; {
 		case entry.target == p.Rack || isSource && entry.rack != p.Rack:
 		case p.Rack != p.SourceRack:
-			p.CopyID = packet.CopyID{Switch: s.device.Config.RouterID, Number: s.migrations.copies.RetainCopy(now, p)}
+			p.CopyID = packet.CopyID{Switch: f.Config.RouterID, Number: f.migrations.copies.RetainCopy(now, p)}
 			return false
 		case isSource:
 			// A rack sends a frame for its own VM only after the port has stopped.
-			s.forwardToTarget(now, p, entry.target, p.SourceRack)
+			f.forwardToTarget(now, p, entry.target, p.SourceRack)
 			return true
 		}
 	}
@@ -90,35 +92,35 @@ func (s *Switch) interceptMigratingFrame(now fabric.Instant, p *packet.Packet) b
 }
 
 // isOnlyPathThroughIngress reports whether p.Rack has no other switch than the ingress, to which p may not return.
-func (s *Switch) isOnlyPathThroughIngress(p *packet.Packet) bool {
-	rack := s.paths.FindRack(p.Rack)
+func (f *Forwarder) isOnlyPathThroughIngress(p *packet.Packet) bool {
+	rack := f.paths.FindRack(p.Rack)
 	return rack != nil && rack.CountMembers() == 1 && rack.GetFirstMember().ID == p.Ingress
 }
 
 // forwardToTarget lets newer records, or a last known path, replace target by any rack but excluded.
-func (s *Switch) forwardToTarget(now fabric.Instant, p *packet.Packet, target, excluded fabric.RackID) {
+func (f *Forwarder) forwardToTarget(now fabric.Instant, p *packet.Packet, target, excluded fabric.RackID) {
 	p.Rack, p.ExcludedRack = target, excluded
-	s.forwardUnicast(now, p, now)
+	f.ForwardUnicast(now, p, now)
 }
 
-// routeNack passes on that the frame of id has reached no VM, and belongs in target. excluded is packet.Packet.ExcludedRack.
-func (s *Switch) routeNack(now fabric.Instant, id packet.CopyID, target, excluded fabric.RackID) {
+// RouteNack passes on that the frame of id has reached no VM, and belongs in target. excluded is packet.Packet.ExcludedRack.
+func (f *Forwarder) RouteNack(now fabric.Instant, id packet.CopyID, target, excluded fabric.RackID) {
 	nack := packet.Packet{Kind: packet.KindNack, CopyID: id, Target: target, ExcludedRack: excluded}
 	switch {
-	case id.Switch != s.device.Config.RouterID:
-		if r := s.paths.FindRemote(id.Switch); r != nil && !r.Endpoint.IsThirdParty() {
-			nack.Sender = s.device.Config.RouterID
-			s.device.SendPacket(node.DataChannel, r.Endpoint, &nack)
+	case id.Switch != f.Config.RouterID:
+		if r := f.paths.FindRemote(id.Switch); r != nil && !r.Endpoint.IsThirdParty() {
+			nack.Sender = f.Config.RouterID
+			f.SendPacket(node.DataChannel, r.Endpoint, &nack)
 		}
 	case id.Rack != fabric.NoRack:
-		if l := s.links.Find(id.Rack); l != nil {
+		if l := f.links.Find(id.Rack); l != nil {
 			nack.Rack = l.Rack
-			s.device.SendPacket(node.DataChannel, l.Address, &nack)
+			f.SendPacket(node.DataChannel, l.Address, &nack)
 		}
 	default:
-		if retained := s.migrations.copies.ReleaseCopy(id.Number); retained != nil {
-			s.device.Counters.CopiesReleased++
-			s.forwardToTarget(now, retained, target, excluded)
+		if retained := f.migrations.copies.ReleaseCopy(id.Number); retained != nil {
+			f.Counters.CopiesReleased++
+			f.forwardToTarget(now, retained, target, excluded)
 		}
 	}
 }

@@ -1,6 +1,7 @@
-package edge
+package forwarding
 
 import (
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -15,38 +16,38 @@ type frameLookup struct {
 	key    flowKey
 	hash   keyHash
 	cached *flow
-	tenant *segment
+	tenant *tenants.Segment
 	// sender is zero for a frame from a link.
 	sender fabric.RouterID
 }
 
 // PrefetchDatagrams implements node.DatagramPrefetcher.
-func (s *Switch) PrefetchDatagrams(now fabric.Instant, channel node.Channel, payloads [][]byte) {
+func (f *Forwarder) PrefetchDatagrams(now fabric.Instant, channel node.Channel, payloads [][]byte) {
 	switch channel {
 	case node.DataChannel:
-		s.prefetchFrames(now, payloads)
+		f.prefetchFrames(now, payloads)
 	case node.LivenessChannel:
-		s.prefetchEchoReplies(payloads)
+		f.prefetchEchoReplies(payloads)
 	case node.VXLANChannel:
 	}
 }
 
 // prefetchEchoReplies covers the tunnels. A busy switch gets 100 replies a second from each of them.
-func (s *Switch) prefetchEchoReplies(payloads [][]byte) {
+func (f *Forwarder) prefetchEchoReplies(payloads [][]byte) {
 	for _, payload := range payloads {
 		if sender := packet.PeekEchoReply(payload); sender != 0 {
-			s.paths.PrefetchRemoteKey(sender)
+			f.paths.PrefetchRemoteKey(sender)
 		}
 	}
 	for _, payload := range payloads {
 		if sender := packet.PeekEchoReply(payload); sender != 0 {
-			table.Prefetch(s.paths.FindRemote(sender))
+			table.Prefetch(f.paths.FindRemote(sender))
 		}
 	}
 }
 
 // prefetchFrames covers the first table.PrefetchBatchSize payloads.
-func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
+func (f *Forwarder) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 	lookups := make([]frameLookup, 0, table.PrefetchBatchSize)
 	for _, payload := range payloads[:min(len(payloads), cap(lookups))] {
 		vni, sender, frame := packet.PeekFrame(payload)
@@ -59,14 +60,14 @@ func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 		if lookup.sender = sender; sender == 0 {
 			key.source = packet.GetSource(frame)
 		} else {
-			s.paths.PrefetchRemoteKey(sender)
+			f.paths.PrefetchRemoteKey(sender)
 		}
 		lookup.key, lookup.hash = key, key.computeHash()
-		table.Prefetch(s.flows.getTags(lookup.hash))
+		table.Prefetch(f.flows.getTags(lookup.hash))
 	}
 	for index := range lookups {
 		lookup := &lookups[index]
-		lookup.cached = s.flows.findSlot(lookup.hash)
+		lookup.cached = f.flows.findSlot(lookup.hash)
 		table.PrefetchHead(lookup.cached)
 	}
 	for index := range lookups {
@@ -79,26 +80,26 @@ func (s *Switch) prefetchFrames(now fabric.Instant, payloads [][]byte) {
 			}
 		}
 		if lookup.sender != 0 {
-			table.PrefetchHead(s.paths.FindRemote(lookup.sender))
+			table.PrefetchHead(f.paths.FindRemote(lookup.sender))
 		}
 	}
 	misses := lookups[:0]
 	for index := range lookups {
 		if lookup := &lookups[index]; !lookup.cached.isCurrent(lookup.key) {
-			if lookup.tenant = s.addresses.segments.Get(lookup.key.vni); lookup.tenant != nil {
+			if lookup.tenant = f.tenants.Find(lookup.key.vni); lookup.tenant != nil {
 				table.PrefetchHead(lookup.tenant)
-				table.PrefetchHead(&s.flows.flows[s.flows.selectSlot(lookup.hash)])
+				table.PrefetchHead(&f.flows.flows[f.flows.selectSlot(lookup.hash)])
 				misses = append(misses, *lookup)
 			}
 		}
 	}
 	if len(misses) > 0 {
-		s.addFlows(now, misses)
+		f.addFlows(now, misses)
 	}
 }
 
 // addFlows caches the flows of lookups, and prefetches what the selection of their next hops reads.
-func (s *Switch) addFlows(now fabric.Instant, lookups []frameLookup) {
+func (f *Forwarder) addFlows(now fabric.Instant, lookups []frameLookup) {
 	var sources, destinations table.Prefetcher
 	for index := range lookups {
 		lookup := &lookups[index]
@@ -110,7 +111,7 @@ func (s *Switch) addFlows(now fabric.Instant, lookups []frameLookup) {
 	sources.Flush()
 	for index := range lookups {
 		lookup := &lookups[index]
-		if lookup.cached = s.addFlow(now, lookup.tenant, lookup.key); lookup.cached != nil {
+		if lookup.cached = f.addFlow(now, lookup.tenant, lookup.key); lookup.cached != nil {
 			table.Prefetch(lookup.cached.route.rack)
 		}
 	}

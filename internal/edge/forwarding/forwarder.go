@@ -1,0 +1,41 @@
+// Package forwarding is the data plane of a switch: it takes a frame from a rack, a tunnel or a third-party switch
+// to the next one. It learns nothing from a frame.
+package forwarding
+
+import (
+	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// Forwarder holds the frames that wait, and the cache of flows.
+type Forwarder struct {
+	*device.Device
+	links             *links.Set
+	paths             *paths.Selector
+	tenants           *tenants.Set
+	onThirdPartyFrame FrameHandler
+
+	flows      flowCache
+	migrations migrationTable
+	held       holdQueue
+	flood      floodScratch
+	oversize   mtu.Reporter
+	// output is reused for each VXLAN datagram.
+	output []byte
+}
+
+// FrameHandler is called with each frame that a third-party switch may send in tenant, before it is forwarded.
+type FrameHandler func(now fabric.Instant, tenant *tenants.Segment, frame []byte)
+
+// MakeForwarder returns an idle forwarder. seed must differ from that of the switch's previous process.
+func MakeForwarder(d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, seed uint64, onThirdPartyFrame FrameHandler) Forwarder {
+	return Forwarder{
+		Device: d, links: localLinks, paths: selector, tenants: imported, onThirdPartyFrame: onThirdPartyFrame,
+		flows: newFlowCache(), migrations: migrationTable{copies: packet.NewCopyBuffer(seed)},
+	}
+}

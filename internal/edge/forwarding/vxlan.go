@@ -1,0 +1,103 @@
+package forwarding
+
+import (
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A third-party switch gets and sends plain VXLAN, which names no rack and has no echo. No frame that
+// came from one is sent to one, and a broadcast from one is never tunneled, so there is no loop.
+
+func (f *Forwarder) sendVXLAN(vtep *paths.Remote, p *packet.Packet) {
+	if !f.Config.HasVXLAN {
+		f.Drops[node.DropVXLANDisabled]++
+		return
+	}
+	f.Counters.VXLANSent++
+	f.output = packet.AppendVXLAN(f.output[:0], p.VNI, p.Frame)
+	f.Network.Send(node.VXLANChannel, fabric.Endpoint{IP: vtep.Endpoint.IP, Port: fabric.VXLANPort}, f.output)
+}
+
+func (f *Forwarder) forwardToThirdParty(now fabric.Instant, nextHop *paths.Remote, p *packet.Packet) {
+	if nextHop == nil {
+		f.dropUnicast(now, p, node.DropNoNextHop)
+		return
+	}
+	f.sendVXLAN(nextHop, p)
+}
+
+func (f *Forwarder) floodToThirdParty(tenant *tenants.Segment, rack *paths.Rack, p *packet.Packet) {
+	if vtep, isNextHop := rack.SelectVTEP(); isNextHop && tenant.IsFloodedTo(rack) {
+		f.sendVXLAN(vtep, p)
+	}
+}
+
+// ReceiveVXLAN handles a datagram from a third-party switch.
+func (f *Forwarder) ReceiveVXLAN(now fabric.Instant, from fabric.Endpoint, payload []byte) {
+	vtep := f.paths.FindRemote(fabric.RouterID(from.IP))
+	// The attachments of a VTEP outlive its entry in a gateway's configuration, but its reachability does not.
+	if vtep == nil || !vtep.Endpoint.IsThirdParty() || !vtep.IsReachable() {
+		f.Drops[node.DropUnknownSource]++
+		return
+	}
+	vni, frame, err := packet.DecodeVXLAN(payload)
+	switch {
+	case err != nil || !packet.IsValidKey(fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}):
+		f.Drops[node.DropMalformed]++
+	case f.IsOversize(frame):
+		f.rejectVXLANFrame(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
+	default:
+		f.Counters.VXLANReceived++
+		f.forwardFromThirdParty(now, vtep, &packet.Packet{VNI: vni, Frame: frame})
+	}
+}
+
+// forwardFromThirdParty delivers p into this switch's own racks. The sender may have given every switch
+// a copy, also of a unicast frame, so another rack's copy is not passed on.
+func (f *Forwarder) forwardFromThirdParty(now fabric.Instant, vtep *paths.Remote, p *packet.Packet) {
+	tenant := f.tenants.Find(p.VNI)
+	source := tenant.FindFloodedRack(vtep)
+	if source != nil {
+		f.onThirdPartyFrame(now, tenant, p.Frame)
+	}
+	switch destination := packet.GetDestination(p.Frame); {
+	case !f.HasTable:
+		f.Drops[node.DropNoTable]++
+	case source == nil:
+		f.Drops[node.DropSegmentDenied]++
+	case destination.IsMulticast():
+		f.floodFromThirdParty(now, tenant, p)
+	default:
+		if record, _ := tenant.Get(destination); !f.links.GetRacks().Contains(record.Location()) {
+			f.dropUnicast(now, p, node.DropUnknownAddress)
+			return
+		}
+		p.Ingress, p.SourceRack = vtep.ID, source.ID
+		f.RouteUnicast(now, tenant, p, now)
+	}
+}
+
+// floodFromThirdParty has no ingress to name the racks, so each rack's flood lease decides.
+func (f *Forwarder) floodFromThirdParty(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
+	if !f.IsTracing && !f.tenants.AdmitThirdPartyBroadcast(now, tenant) {
+		return
+	}
+	for _, rack := range f.tenants.ListHostingRacks(tenant) {
+		if l := rack.GetWorkingLink(); l != nil && l.HasFloodLease(now) {
+			f.nameRack(now, p, rack, f.paths.GetSelf(), false)
+		}
+	}
+}
+
+// TraceFromThirdParty handles a traced link frame of a third-party rack as VXLAN from its first switch.
+func (f *Forwarder) TraceFromThirdParty(now fabric.Instant, rack *paths.Rack, p *packet.Packet) {
+	if !f.Config.HasVXLAN {
+		f.Drops[node.DropVXLANDisabled]++
+		return
+	}
+	vtep, _ := rack.SelectVTEP()
+	f.forwardFromThirdParty(now, vtep, p)
+}

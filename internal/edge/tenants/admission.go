@@ -1,0 +1,68 @@
+package tenants
+
+import (
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// getRefusal returns the lasting reason, if any, for which the rack of l may not host key.
+func (s *Set) getRefusal(l *links.Link, key fabric.Key) packet.Refusal {
+	if !l.IsPermitted(key.VNI) {
+		return packet.RefusedSegment
+	}
+	if tenant := s.segments.Get(key.VNI); tenant != nil {
+		if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && l.Usage.AddressCount >= s.getAddressLimit(tenant) {
+			return packet.RefusedAddressLimit
+		}
+	}
+	return packet.NotRefused
+}
+
+// ReportRefusal tells the rack if a setting keeps its announcement of key from being accepted.
+func (s *Set) ReportRefusal(l *links.Link, key fabric.Key) {
+	if refusal := s.getRefusal(l, key); refusal != packet.NotRefused {
+		s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: refusal})
+	}
+}
+
+// ReportFrameRefusal is ReportRefusal for a frame that awaits a verdict.
+func (s *Set) ReportFrameRefusal(l *links.Link, p *packet.Packet) {
+	if key := (fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}); p.Presence.Announcement != 0 && packet.IsValidKey(key) {
+		s.ReportRefusal(l, key)
+	}
+}
+
+// AnswerQuery joins the tenant segment, so that its table is there when the VM arrives.
+func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
+	if s.links.AdmitSegment(now, l, key.VNI) {
+		s.Join(now, key.VNI)
+	}
+	s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+}
+
+// ReconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
+func (s *Set) ReconfigureLink(l *links.Link, configured config.Link) {
+	previous := links.Link{Link: l.Link}
+	l.Link = configured
+	for _, tenant := range s.List(func(tenant *Segment) bool { return l.IsPermitted(tenant.VNI()) != previous.IsPermitted(tenant.VNI()) }) {
+		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+			if key := (fabric.Key{VNI: tenant.VNI(), MAC: mac}); rack == l.Rack {
+				s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+			}
+		})
+	}
+	s.links.FlushVerdicts(l)
+}
+
+// RefuseStickyAddress reports whether a third-party switch has advertised mac as static. A VM in the rack of l
+// may not claim it then, and the operator is alerted (RFC 7432 section 15.2).
+func (s *Set) RefuseStickyAddress(now fabric.Instant, l *links.Link, tenant *Segment, mac fabric.MAC) bool {
+	record, _ := tenant.Get(mac)
+	if !record.IsSticky() || !s.paths.GetOrCreateRack(record.Rack).IsThirdParty() {
+		return false
+	}
+	s.links.Refuse(now, l, tenant.VNI(), links.RefusedStickyAddress, "mac", mac, "other_rack", record.Rack)
+	return true
+}

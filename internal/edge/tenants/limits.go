@@ -1,0 +1,85 @@
+package tenants
+
+import (
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const (
+	// verificationRate bounds the verifications per second that one tenant segment causes at one ingress.
+	verificationRate = 100
+	// rackShare is a rack's rate and burst as a multiple of a tenant segment's.
+	rackShare = 2
+	// A tenant segment is small while it has less than this fraction of a full rack in all of the switch's racks.
+	smallSegmentDivisor = 4
+)
+
+// takeTokens charges both buckets or neither, so that refused input of one tenant segment costs the
+// others of its rack nothing.
+func takeTokens(now fabric.Instant, tenant, rack *fabric.TokenBucket, rate, burst int) bool {
+	tenantAfter, hasTenantToken := tenant.Take(now, rate, burst)
+	rackAfter, hasRackToken := rack.Take(now, rackShare*rate, rackShare*burst)
+	if !hasTenantToken || !hasRackToken {
+		return false
+	}
+	*tenant, *rack = tenantAfter, rackAfter
+	return true
+}
+
+// AdmitAddress reports whether the switch may start work on an address that the table has at
+// location. One that is in the rack already is never refused.
+func (s *Set) AdmitAddress(now fabric.Instant, l *links.Link, tenant *Segment, location fabric.RackID) bool {
+	switch {
+	case location == l.Rack:
+		return true
+	case l.Usage.AddressCount >= s.getAddressLimit(tenant):
+		s.links.Refuse(now, l, tenant.VNI(), links.RefusedAddress)
+		return false
+	}
+	return s.AdmitLearning(now, l, tenant)
+}
+
+// getAddressLimit keeps a rack that one tenant segment has filled open for the small ones.
+func (s *Set) getAddressLimit(tenant *Segment) int {
+	limit := s.Config.Limits.AddressesPerRack
+	if int(tenant.localCount) < limit/smallSegmentDivisor {
+		return rackShare * limit
+	}
+	return limit
+}
+
+// AdmitLearning charges one address to limits.learning_rate, or counts a drop.
+func (s *Set) AdmitLearning(now fabric.Instant, l *links.Link, tenant *Segment) bool {
+	if takeTokens(now, &tenant.buckets.Learning, &l.Usage.Learning, s.Config.Limits.LearningRate, s.Config.Limits.AddressesPerRack) {
+		return true
+	}
+	s.links.Refuse(now, l, tenant.VNI(), links.RefusedLearning)
+	return false
+}
+
+// AdmitBroadcast charges one frame to limits.broadcast_rate, or counts a drop.
+func (s *Set) AdmitBroadcast(now fabric.Instant, l *links.Link, tenant *Segment) bool {
+	rate := s.Config.Limits.BroadcastRate
+	if takeTokens(now, &tenant.buckets.Broadcast, &l.Usage.Broadcast, rate, rate) {
+		return true
+	}
+	s.links.Refuse(now, l, tenant.VNI(), links.RefusedBroadcast)
+	return false
+}
+
+// AdmitVerification charges one verification of an IP address that a request from the rack of l causes.
+func (tenant *Segment) AdmitVerification(now fabric.Instant, l *links.Link) bool {
+	return takeTokens(now, &tenant.buckets.Verification, &l.Usage.Verification, verificationRate, verificationRate)
+}
+
+// AdmitThirdPartyBroadcast is AdmitBroadcast for a frame that has come from no link.
+func (s *Set) AdmitThirdPartyBroadcast(now fabric.Instant, tenant *Segment) bool {
+	bucket, hasToken := tenant.buckets.Broadcast.Take(now, s.Config.Limits.BroadcastRate, s.Config.Limits.BroadcastRate)
+	if !hasToken {
+		s.Drops[node.DropRateLimit]++
+		return false
+	}
+	tenant.buckets.Broadcast = bucket
+	return true
+}

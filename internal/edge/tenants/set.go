@@ -1,0 +1,200 @@
+// Package tenants holds the tenant segments that a switch imports: their tables, the indexes that are built from
+// them, when they are joined and left, and the limits on a rack's use of them.
+package tenants
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/replica"
+	"bilvane.example/evpn/internal/table"
+)
+
+// Set changes its tables only by what reflectors send, also for this switch's own racks.
+type Set struct {
+	*device.Device
+	links *links.Set
+	paths *paths.Selector
+
+	segments  table.Index[fabric.VNI, Segment]
+	liveCount int
+	replica   *replica.Client
+	// idle holds the tenant segments that may have no local address, in the order of checkAt.
+	idle []idleSegment
+	// seenRacks has one bit per rack ID, and is all zero between uses.
+	seenRacks []uint64
+	// collectAt is when a collection that is due starts, or zero.
+	collectAt fabric.Instant
+}
+
+// MakeSet returns a set without tenant segments, which joins and leaves them through client.
+func MakeSet(d *device.Device, localLinks *links.Set, selector *paths.Selector, client *replica.Client) Set {
+	return Set{Device: d, links: localLinks, paths: selector, replica: client}
+}
+
+type idleSegment struct {
+	segment *Segment
+	checkAt fabric.Instant
+}
+
+// List returns the tenant segments for which isMatch holds, or with a nil isMatch all, in ascending order.
+func (s *Set) List(isMatch func(*Segment) bool) (list []*Segment) {
+	for tenant := range s.segments.Values() {
+		if isMatch == nil || isMatch(tenant) {
+			list = append(list, tenant)
+		}
+	}
+	slices.SortFunc(list, func(left, right *Segment) int { return cmp.Compare(left.VNI(), right.VNI()) })
+	return list
+}
+
+// Join imports vni if it is not imported, and restarts its hold-down.
+func (s *Set) Join(now fabric.Instant, vni fabric.VNI) *Segment {
+	tenant := s.segments.Get(vni)
+	if tenant != nil {
+		tenant.usedAt = now
+		return tenant
+	}
+	tenant = &Segment{state: node.SegmentJoining, usedAt: now}
+	if s.replica.Join(&tenant.Import, vni) {
+		tenant.state = node.SegmentComplete
+	}
+	tenant.TrackRacks(s.links.GetRacks())
+	s.segments.Set(vni, tenant)
+	s.queueIdle(now, tenant)
+	s.Observer.ObserveSegment(now, vni, tenant.state)
+	return tenant
+}
+
+func (s *Set) queueIdle(now fabric.Instant, tenant *Segment) {
+	if !tenant.isQueuedIdle && s.Config.Import != config.ImportAll {
+		tenant.isQueuedIdle = true
+		s.idle = append(s.idle, idleSegment{tenant, now.Add(s.Config.SegmentHoldDown)})
+	}
+}
+
+// LeaveIdle drops the tenant segments whose hold-down has ended, and reports whether there was one.
+func (s *Set) LeaveIdle(now fabric.Instant) (hasLeft bool) {
+	for len(s.idle) > 0 && s.idle[0].checkAt <= now && s.IsMeshComplete() {
+		tenant := s.idle[0].segment
+		s.idle[0], s.idle, tenant.isQueuedIdle = idleSegment{}, s.idle[1:], false
+		if tenant.localCount > 0 {
+			continue
+		}
+		if tenant.TaskCount+tenant.BindingTaskCount > 0 || now.Sub(tenant.usedAt) < s.Config.SegmentHoldDown ||
+			tenant.failedLink != nil && !tenant.failedLink.IsWorking() || tenant.hasLocalTombstone() || !s.replica.Leave(&tenant.Import) {
+			s.queueIdle(now, tenant)
+			continue
+		}
+		s.segments.Delete(tenant.VNI())
+		hasLeft = true
+		s.liveCount -= tenant.CountLive()
+		tenant.state = node.SegmentLeft
+		s.Observer.ObserveSegment(now, tenant.VNI(), tenant.state)
+	}
+	return hasLeft
+}
+
+// RecordLocation accounts for a change of location. It returns the links to the racks that the address has entered and left, or nil.
+func (s *Set) RecordLocation(now fabric.Instant, tenant *Segment, key fabric.Key, previous, current fabric.RackID) (entered, left *links.Link) {
+	if previous == current {
+		return nil, nil
+	}
+	s.Observer.ObserveAddress(now, key, current)
+	tenant.hostingRacks = nil
+	if previous == fabric.NoRack {
+		s.liveCount++
+	} else if current == fabric.NoRack {
+		s.liveCount--
+	}
+	if entered = s.links.Find(current); entered != nil {
+		entered.Usage.AddressCount++
+		tenant.localCount++
+	}
+	if left = s.links.Find(previous); left != nil {
+		left.Usage.AddressCount--
+		if current == fabric.NoRack && !left.IsWorking() {
+			tenant.failedLink = left
+		}
+		if tenant.localCount--; tenant.localCount == 0 {
+			tenant.usedAt = now
+			s.queueIdle(now, tenant)
+		}
+	}
+	return entered, left
+}
+
+// CompleteJoin puts the table that has arrived for tenant into effect. It calls onClaim for each address in this switch's racks.
+func (s *Set) CompleteJoin(now fabric.Instant, tenant *Segment, onClaim func(fabric.RackID)) {
+	tenant.TrackRacks(s.links.GetRacks())
+	tenant.owners = nil
+	tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+		if entered, _ := s.RecordLocation(now, tenant, fabric.Key{VNI: tenant.VNI(), MAC: mac}, fabric.NoRack, rack); entered != nil {
+			onClaim(rack)
+		}
+	})
+	tenant.state = node.SegmentComplete
+	s.Observer.ObserveSegment(now, tenant.VNI(), tenant.state)
+}
+
+// Find returns the imported tenant segment vni, or nil.
+func (s *Set) Find(vni fabric.VNI) *Segment { return s.segments.Get(vni) }
+
+// All returns the imported tenant segments, in no defined order.
+func (s *Set) All() iter.Seq[*Segment] { return s.segments.Values() }
+
+// Count returns the number of imported tenant segments.
+func (s *Set) Count() int { return s.segments.Count() }
+
+// CountLive returns the number of live addresses in all of them.
+func (s *Set) CountLive() int { return s.liveCount }
+
+// ListHostingRacks returns each rack that has a live address in tenant, once.
+func (s *Set) ListHostingRacks(tenant *Segment) []*paths.Rack {
+	if tenant.hostingRacks != nil {
+		return tenant.hostingRacks
+	}
+	seen, racks := s.seenRacks, []*paths.Rack{}
+	tenant.VisitLive(func(_ fabric.MAC, id fabric.RackID) {
+		if word := int(id / 64); word >= len(seen) {
+			seen = append(seen, make([]uint64, word+1-len(seen))...)
+		}
+		if seen[id/64]>>(id%64)&1 == 0 {
+			seen[id/64] |= 1 << (id % 64)
+			racks = append(racks, s.paths.GetOrCreateRack(id))
+		}
+	})
+	for _, rack := range racks {
+		seen[rack.ID/64] = 0
+	}
+	s.seenRacks, tenant.hostingRacks = seen, racks
+	return racks
+}
+
+// CountLocalAddresses adds the addresses in the rack of l to the local counts, or with a sign of -1 subtracts them.
+func (s *Set) CountLocalAddresses(now fabric.Instant, l *links.Link, sign int32) {
+	for _, tenant := range s.List(nil) {
+		tenant.TrackRacks(s.links.GetRacks())
+		previousCount := tenant.localCount
+		tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
+			if rack == l.Rack {
+				tenant.localCount += sign
+				l.Usage.AddressCount += int(sign)
+			}
+		})
+		if tenant.failedLink == l {
+			tenant.failedLink = nil
+		}
+		if previousCount > 0 && tenant.localCount == 0 {
+			tenant.usedAt = now
+			s.queueIdle(now, tenant)
+		}
+	}
+}
