@@ -43,6 +43,9 @@ type Document struct {
 // HasKey reports whether the file gives path a value.
 func (document *Document) HasKey(path string) bool { return document.lines[path] != 0 }
 
+// IsEmpty reports whether the file has no value, not even an empty mapping.
+func (document *Document) IsEmpty() bool { return len(document.lines) == 0 }
+
 // GetLine returns the line of path, or of its closest ancestor if the file omits path.
 func (document *Document) GetLine(path string) int {
 	for path != "" && !document.HasKey(path) {

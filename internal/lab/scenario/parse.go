@@ -44,6 +44,9 @@ func Parse(file string, data []byte) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
+	if document.IsEmpty() {
+		return nil, document.Errorf("", "the file is empty: expected a scenario, or {} for the defaults")
+	}
 	scenario.applyDefaults(document.HasKey)
 	check := validator{scenario: scenario, newError: document.Errorf, hasKey: document.HasKey}
 	if err := check.checkScenario(); err != nil {

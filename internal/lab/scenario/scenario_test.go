@@ -9,6 +9,7 @@ import (
 func TestInvalidScenarioNamesFileLineAndKey(t *testing.T) {
 	const fault = "seed: 1\nfaults:\n  - "
 	for text, expected := range map[string]string{
+		"# Only a comment.":                                               "s.yaml:1: the file is empty",
 		"topology:\n  site: 2":                                            "s.yaml:2: topology.site: unknown key",
 		"topology:\n  sites: 0":                                           "s.yaml:2: topology.sites: 0 is out of range",
 		"topology:\n  sites: 4\n  switches: 3":                            "s.yaml:3: topology.switches",
