@@ -52,34 +52,34 @@
 
 # Learning and the clock wait
 - name: no-clock-wait-before-a-claim
-  file: internal/edge/learn.go
+  file: internal/edge/learning/learn.go
   old: "shortfall := t.getShortfall(&seen, &record)"
   new: "shortfall := time.Duration(0)"
   violation: stale_overrides
 - name: claim-increments-the-known-number
-  file: internal/edge/learn.go
+  file: internal/edge/learning/learn.go
   old: "sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)"
   new: "sequence := record.Sequence + 1"
   violation: stale_overrides
 - name: late-announcement-takes-the-known-number
-  file: internal/edge/learn.go
+  file: internal/edge/learning/learn.go
   old: "claim.Mobility = record.Mobility"
   new: "claim.Mobility, claim.Sequence = record.Mobility, max(claim.Sequence, record.Sequence)"
   violation: stale_overrides
 - name: managed-deletion-is-a-location
-  file: internal/edge/learn.go
-  old: "claim.Withdraw(s.device.Clock.Read(now), false)"
+  file: internal/edge/learning/learn.go
+  old: "claim.Withdraw(learner.Clock.Read(now), false)"
   new: "claim.IP = 0"
   violation: final_mismatches
 - name: aging-withdraws-at-half-the-timeout
-  file: internal/edge/silence.go
-  old: "remaining := s.device.Config.AddressTimeout - p.Silence.Duration"
-  new: "remaining := s.device.Config.AddressTimeout/2 - p.Silence.Duration"
+  file: internal/edge/learning/silence.go
+  old: "remaining := learner.Config.AddressTimeout - p.Silence.Duration"
+  new: "remaining := learner.Config.AddressTimeout/2 - p.Silence.Duration"
   focus: aging
   violation: lost_addresses
 - name: aging-never-withdraws
-  file: internal/edge/aging.go
-  old: "tombstone.Withdraw(s.device.Clock.Read(now), true)"
+  file: internal/edge/learning/aging.go
+  old: "tombstone.Withdraw(learner.Clock.Read(now), true)"
   new: "tombstone.WithdrawnAt = 0"
   violation: final_mismatches
 

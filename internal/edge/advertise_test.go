@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
 
 // A reflector whose only peer has a full disk returns each route, and acknowledges none.
 func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
-	const groupSize, addressCount = 4096, maxTasks + 4096
+	const groupSize, addressCount = 4096, learning.MaxTasks + 4096
 	f := newFixture(t)
 	f.edge.device.Config.Limits.AddressesPerRack = 2 * addressCount
 	f.reflector.OnMessage = func(message wire.Message) {
@@ -21,8 +21,7 @@ func TestLearningContinuesWithoutAcknowledgements(t *testing.T) {
 	}
 	announce := func(first, count int) {
 		for index := first; index < first+count; index++ {
-			announcement := packet.Announcement{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + fabric.MAC(index)}, Sequence: 1}
-			f.edge.receiveAnnouncement(f.Now, f.edge.links.List()[0], &announcement)
+			f.announceRoute(&fabric.Address{Key: fabric.Key{VNI: testVNI, MAC: remoteMAC + fabric.MAC(index)}, Rack: localRack, Sequence: 1})
 		}
 		f.RunFor(settleTime)
 	}

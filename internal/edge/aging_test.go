@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -17,8 +18,8 @@ func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
 		"own route": func(f *fixture) {
 			route, own := localAddress, f.edge.links.List()[0].GetAttachment()
 			route.Sequence++
-			f.edge.advertise(f.Now, f.edge.links.List()[0], f.edge.tenants.Find(testVNI), &route, false)
-			f.edge.abandonAdvertisements(f.Now)
+			f.announceRoute(&route)
+			f.edge.learner.HandleAbandonment(f.Now, &route)
 			f.RunFor(settleTime)
 			if !slices.ContainsFunc(f.reflector.Attachments, func(sent fabric.Attachment) bool { return sent.Sequence > own.Sequence && sent.State == own.State }) {
 				t.Errorf("the switch has not repeated its attachment %+v: %+v", own, f.reflector.Attachments)
@@ -31,7 +32,7 @@ func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
 		},
 	} {
 		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID, sibling.Switch}}, &wire.Attachments{Records: []fabric.Attachment{sibling}})
-		if f.RunFor(2 * meshMergeTime); abandonRoute != nil {
+		if f.RunFor(2 * learning.MeshMergeTime); abandonRoute != nil {
 			abandonRoute(f)
 		}
 		incomplete := newServingStatus(reflectorPeer)

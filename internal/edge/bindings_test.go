@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -151,7 +152,7 @@ func TestIsolatedSwitchNeitherAdvertisesNorExpiresBindings(t *testing.T) {
 	f.send(newBindingUpdate(guestIP, localMAC, localRack, 1))
 	f.announceServiceIP()
 	oldReplies := f.runGuest(100*time.Millisecond, true, false)
-	f.edge.closeFeed(f.Now, f.edge.feeds[0], errConnectionLost)
+	f.Disconnect(f.reflector)
 	f.runGuest(2*f.edge.device.Config.AddressTimeout, true, true)
 
 	f.connectReflector()
@@ -179,8 +180,8 @@ func TestDuplicateIPIsReclaimedOnce(t *testing.T) {
 		}
 	}
 	f.reflector.Send(newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
-	if f.runGuest(2*claimLifetime, true, true); len(f.reflector.Bindings) != 1 || len(f.edge.prober.tasks) != 0 {
-		t.Errorf("advertised %+v with %d tasks left, expected one reclaim", f.reflector.Bindings, len(f.edge.prober.tasks))
+	if f.runGuest(2*learning.ClaimLifetime, true, true); len(f.reflector.Bindings) != 1 || f.edge.prober.CountBindingTasks() != 0 {
+		t.Errorf("advertised %+v with %d tasks left, expected one reclaim", f.reflector.Bindings, f.edge.prober.CountBindingTasks())
 	}
 }
 
@@ -191,7 +192,7 @@ func TestIPv4OnlyVMsBuildNoIndex(t *testing.T) {
 			t.Errorf("the announcement of %v was flooded", mac)
 		}
 	}
-	if tenant := f.edge.tenants.Find(testVNI); tenant.HasOwnerIndex() || tenant.Bindings != nil || f.edge.prober.byMAC != nil {
+	if tenant := f.edge.tenants.Find(testVNI); tenant.HasOwnerIndex() || tenant.Bindings != nil || f.edge.prober.CountBindingTasks() != 0 {
 		t.Error("announcements allocated an index or a binding")
 	}
 }

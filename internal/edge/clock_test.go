@@ -14,7 +14,8 @@ import (
 
 func TestProbeDoesNotWaitOutALargeClockStep(t *testing.T) {
 	f := newConvergedFixture(t)
-	f.edge.feeds[0].HandleMessage(f.Now, &wire.ClockStep{Step: 10 * time.Minute})
+	f.reflector.Send(&wire.ClockStep{Step: 10 * time.Minute})
+	f.ExchangeBytes(f.reflector)
 	announcement := encodeLinkFrame(localRack, packet.AppendGratuitousARP(nil, remoteMAC, remoteAddress.IP))
 	if destinations := f.injectDatagram(node.DataChannel, rackHost.Address, announcement); !slices.Contains(destinations, rackHost.Address) {
 		t.Errorf("the switch sent frames to %v within %v, expected a probe to the rack", destinations, settleTime)
@@ -25,7 +26,7 @@ func TestAttachmentFromBeforeFabricTimeWentBackIsReplaced(t *testing.T) {
 	f, record := newConvergedFixture(t), remoteAttachment
 	f.edge.device.Clock.AdvanceTo(f.Now, f.GetFabricTime().Add(time.Hour))
 	record.Sequence, record.State = fabric.Sequence(f.edge.device.Clock.Read(f.Now)), fabric.LinkDown
-	f.edge.receiveAttachments(f.Now, []fabric.Attachment{record})
+	f.edge.paths.ApplyAttachment(f.Now, &record)
 	f.RunFor(3 * time.Second)
 	record.Sequence, record.State = fabric.Sequence(f.GetFabricTime()), fabric.LinkUp
 	f.send(&wire.Attachments{Records: []fabric.Attachment{record}})
@@ -38,8 +39,9 @@ func TestFirstEchoWaitsForTheMostDistantSite(t *testing.T) {
 	const waitTime = 150 * time.Millisecond
 	for farthest, expectedFailureCount := range map[time.Duration]uint64{0: 1, waitTime: 0} {
 		f := newConvergedFixture(t)
-		f.edge.feeds[0].HandleMessage(f.Now, &wire.ClockReply{SentAt: f.Now, Time: f.GetFabricTime(), IsEstablished: true, FarthestRoundTrip: farthest})
-		f.edge.receiveAttachments(f.Now, []fabric.Attachment{{Rack: otherRack, Switch: stranger.RouterID, Sequence: 1, Endpoint: stranger.Address, State: fabric.LinkUp}})
+		f.reflector.Send(&wire.ClockReply{SentAt: f.Now, Time: f.GetFabricTime(), IsEstablished: true, FarthestRoundTrip: farthest})
+		f.ExchangeBytes(f.reflector)
+		f.edge.paths.ApplyAttachment(f.Now, &fabric.Attachment{Rack: otherRack, Switch: stranger.RouterID, Sequence: 1, Endpoint: stranger.Address, State: fabric.LinkUp})
 		f.edge.paths.RequestEcho(f.Now, f.edge.paths.FindRemote(stranger.RouterID), 0)
 		for startedAt := f.Now; f.Now.Sub(startedAt) <= waitTime; f.Now = f.Now.Add(time.Millisecond) {
 			f.edge.paths.AdvanceEchoes(f.Now, bfd.Allowance{})

@@ -47,32 +47,41 @@ type discardingTransport struct{}
 
 func (discardingTransport) Send(wire.Message) {}
 
-func deliverMessages(b *testing.B, f *feed, messages ...wire.Message) {
+func deliverMessages(b *testing.B, f *replica.Feed, messages ...wire.Message) {
 	for _, message := range messages {
-		if _, err := f.replica.HandleMessage(0, message); err != nil {
+		if _, err := f.HandleMessage(0, message); err != nil {
 			b.Fatal(err)
 		}
 	}
 }
 
-// newLoadedSwitch returns a switch with records, and three feeds that are subscribed to their tenant segments.
-func newLoadedSwitch(b *testing.B, records []fabric.Address) *Switch {
+// loadedSwitch has three feeds without sessions.
+type loadedSwitch struct {
+	*Switch
+	replicaFeeds []*replica.Feed
+}
+
+// newLoadedSwitch returns a switch with records, whose feeds are subscribed to their tenant segments.
+func newLoadedSwitch(b *testing.B, records []fabric.Address) *loadedSwitch {
 	settings := config.Switch{
 		Process: config.Process{Listen: self.Address}, Router: config.Router{RouterID: self.RouterID},
-		Reflectors: []config.Peer{reflectorPeer, standbyPeer, stranger}, Links: []config.Link{{Rack: localRack, Address: rackHost.Address}},
+		Links: []config.Link{{Rack: localRack, Address: rackHost.Address}},
 	}
 	settings.ApplyDefaults()
-	s := New(settings, node.Environment{Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler)})
+	s := &loadedSwitch{Switch: New(settings, node.Environment{Observer: node.NopObserver{}, Logger: slog.New(slog.DiscardHandler)})}
+	for _, reflector := range []config.Peer{reflectorPeer, standbyPeer, stranger} {
+		s.replicaFeeds = append(s.replicaFeeds, s.client.AddFeed(0, reflector.RouterID))
+	}
 	var complete wire.SegmentsComplete
 	for rank := 1; rank <= benchmarkSegments; rank++ {
 		complete.Segments = append(complete.Segments, wire.SegmentDigest{VNI: s.tenants.Join(0, fabric.VNI(9*rank)).VNI()})
 	}
-	for index, f := range s.feeds {
-		f.replica.OpenSession(0, discardingTransport{})
+	for index, f := range s.replicaFeeds {
+		f.OpenSession(0, discardingTransport{})
 		deliverMessages(b, f, peeringtest.NewIntroduction(), &wire.Readiness{IsComplete: true})
 		s.client.Advance(0)
-		if f.replica.Flush(); index == 0 {
-			f.replica.SetRank(replica.Active)
+		if f.Flush(); index == 0 {
+			f.SetRank(replica.Active)
 			deliverMessages(b, f, &wire.Addresses{IsBulk: true, Records: records})
 		}
 		deliverMessages(b, f, &complete)
@@ -85,11 +94,11 @@ func newLoadedSwitch(b *testing.B, records []fabric.Address) *Switch {
 }
 
 // deliverBatches gives each switch batches[index], unless it is nil, from the feed with that index.
-func deliverBatches(b *testing.B, switches []*Switch, batches [3]*wire.Addresses) {
+func deliverBatches(b *testing.B, switches []*loadedSwitch, batches [3]*wire.Addresses) {
 	for _, s := range switches {
 		for index, batch := range batches {
 			if batch != nil {
-				deliverMessages(b, s.feeds[index], batch)
+				deliverMessages(b, s.replicaFeeds[index], batch)
 			}
 		}
 	}
@@ -100,7 +109,7 @@ func deliverBatches(b *testing.B, switches []*Switch, batches [3]*wire.Addresses
 // batches of about 8 at 400 moves/s, and of 64 at 4,000. Two standby feeds repeat each move.
 func BenchmarkColdMoves(b *testing.B) {
 	records, random := generateReferenceTable(), rand.New(rand.NewPCG(2, 2))
-	switches, eviction := make([]*Switch, coldSwitchCount), make([]byte, evictionSize)
+	switches, eviction := make([]*loadedSwitch, coldSwitchCount), make([]byte, evictionSize)
 	for index := range switches {
 		switches[index] = newLoadedSwitch(b, records)
 	}

@@ -199,3 +199,9 @@ func encodeUnicast(sender fabric.RouterID, sourceRack, rack fabric.RackID, isRed
 		Sequence: 1, IsRedirected: isRedirected, Frame: newFrame(remoteMAC, localMAC),
 	})
 }
+
+// announceRoute passes the rack's announcement of a managed VM to the switch, which does not advance.
+func (f *fixture) announceRoute(route *fabric.Address) {
+	p := packet.Packet{Kind: packet.KindAnnouncements, Rack: route.Rack, Announcements: []packet.Announcement{{Key: route.Key, Sequence: route.Sequence, IP: route.IP}}}
+	f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &p))
+}

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -15,30 +16,30 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 		s.device.Drops[node.DropMalformed]++
 		return
 	}
-	if isSearchMAC(destination) {
-		s.receiveSearchReply(now, l, source, p)
+	if learning.IsSearchMAC(destination) {
+		s.learner.ReceiveSearchReply(now, l, source, p)
 		return
 	}
 	if _, isProbeReply := packet.DecodeProbeMAC(destination); isProbeReply {
-		s.receiveProbeReply(now, l, p, true)
+		s.learner.ReceiveProbeReply(now, l, p, true)
 		return
 	}
 	s.device.Observer.ObserveFrame(now, p.Frame)
 	p.Ingress, p.SourceRack = s.device.Config.RouterID, l.Rack
-	if !s.mayAffectTask(source) && !isAddressResolution(p.Frame) && s.forwarder.ForwardCached(now, p) {
+	if !s.learner.MayAffectTask(source) && !learning.IsAddressResolution(p.Frame) && s.forwarder.ForwardCached(now, p) {
 		return
 	}
 	arp, isARP := packet.DecodeARP(p.Frame)
-	tenant := s.learnSource(now, l, source, p, &arp)
-	mayHaveMoved := s.snoopFrame(now, l, tenant, p, &arp)
+	tenant := s.learner.LearnSource(now, l, source, p, &arp)
+	mayHaveMoved := s.learner.SnoopFrame(now, l, tenant, p, &arp)
 	if isARP && arp.IsGratuitous() {
-		if s.relayAnnouncement(now, l, tenant, source, p); !mayHaveMoved {
+		if s.learner.RelayAnnouncement(now, l, tenant, source, p); !mayHaveMoved {
 			return
 		}
 	}
 	if !destination.IsMulticast() {
 		s.forwarder.ForwardAndCache(now, tenant, p)
-	} else if !s.answerRequest(now, l, tenant, p.Frame, &arp) && s.tenants.AdmitBroadcast(now, l, tenant) {
+	} else if !s.prober.AnswerRequest(now, l, tenant, p.Frame, &arp) && s.tenants.AdmitBroadcast(now, l, tenant) {
 		s.forwarder.FloodFrame(now, tenant, p)
 	}
 }

@@ -1,11 +1,10 @@
 package edge
 
 import (
-	"slices"
-
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 )
 
 // Status summarizes a switch.
@@ -36,78 +35,33 @@ func (s *Switch) GetStatus(now fabric.Instant) Status {
 	status := Status{
 		RouterID: s.device.Config.RouterID, IsServing: s.device.IsServing, IsDrained: s.links.IsDrained(), IsIsolated: s.paths.GetReach().IsIsolated(),
 		FabricTime: s.device.Clock.Read(now), AddressCount: s.tenants.CountLive(), SegmentCount: s.tenants.Count(),
-		TaskCount: len(s.learner.tasks), Counters: s.device.Counters, Drops: map[string]uint64{},
-		FrozenCount: len(s.frozen), HeldCount: s.forwarder.CountHeld(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
+		TaskCount: s.learner.CountTasks(), Counters: s.device.Counters, Drops: map[string]uint64{},
+		HeldCount: s.forwarder.CountHeld(), AddressLatency: s.device.AddressLatency, WithdrawalLatency: s.device.WithdrawalLatency,
 		Reasons: s.listReasons(),
 	}
 	status.IsSettled = len(status.Reasons) == 0
 	for reason, count := range s.device.Drops {
 		status.Drops[node.DropReason(reason).String()] = count
 	}
-	for _, c := range s.learner.conflicts {
-		if c.isDuplicate() {
-			status.DuplicateCount++
-		}
-	}
-	for _, f := range s.feeds {
-		if f.connection != nil {
-			status.Counters.MalformedMessages += f.connection.Counters().Malformed
-		}
-	}
+	status.DuplicateCount, status.FrozenCount = s.learner.CountDuplicates()
+	status.Counters.MalformedMessages += s.feeds.CountMalformed()
 	return status
 }
 
 // listReasons returns why the switch is not settled.
 func (s *Switch) listReasons() (reasons node.Reasons) {
-	isCatchingUp := !s.device.HasTable && slices.ContainsFunc(s.feeds, func(f *feed) bool { return f.hasStatus })
-	reasons.AddIf(isCatchingUp, node.Reason{Kind: node.ReasonCatchingUp})
-	for _, f := range s.feeds {
-		reasons.AddIf(isCatchingUp && !f.hasStatus && !f.replica.IsSkipped(), node.Reason{Kind: node.ReasonSourceAwaited, Peer: f.RouterID})
-	}
-	reasons.AddIf(!s.device.IsServing && !isCatchingUp, node.Reason{Kind: node.ReasonNoReflector})
+	s.feeds.AddServiceReasons(&reasons)
 	reasons.AddIf(s.links.IsDrained(), node.Reason{Kind: node.ReasonDrained})
 	// Other switches do not know one without links, so they never answer its survey.
 	reasons.AddIf(s.paths.GetReach().IsMinority() && len(s.links.List()) > 0, node.Reason{Kind: node.ReasonIsolated})
-	for _, f := range s.feeds {
-		reasons.AddSession(f.RouterID, f.describeState())
-	}
+	s.feeds.AddSessionReasons(&reasons)
 	for _, l := range s.links.List() {
 		kind := s.links.GetReason(l)
 		reasons.AddIf(kind != "", node.Reason{Kind: kind, Rack: l.Rack})
 	}
 	reasons = s.paths.AppendReturnReasons(reasons)
-	routeCount := len(s.advertiser.open)
-	for _, sent := range s.advertiser.batches {
-		routeCount += len(sent.tasks)
-	}
-	reasons.AddIf(len(s.advertiser.open)+len(s.advertiser.batches) > 0, node.Reason{Kind: node.ReasonRoutesUnacknowledged, Count: routeCount})
+	s.feeds.AddRouteReasons(&reasons)
 	return reasons
-}
-
-func (f *feed) describeState() string {
-	switch {
-	case f.isAbsent:
-		return "suspended"
-	case !f.hasStatus:
-		return "connecting"
-	case !f.status.IsServing:
-		return "catching-up"
-	case !f.isSynced || !f.replica.IsSynchronized():
-		return "syncing"
-	}
-	return "synchronized"
-}
-
-// GetPeers describes the configured reflectors.
-func (s *Switch) GetPeers(now fabric.Instant) (peers []node.PeerInfo) {
-	for _, f := range s.feeds {
-		info := node.PeerInfo{RouterID: f.RouterID, Address: f.Address, Role: "reflector", State: f.describeState(), IsActive: f.isActive}
-		if f.hasStatus {
-			f.connection.Describe(now, &info)
-		}
-		peers = append(peers, info)
-	}
-	return peers
 }
 
 // GetAddress returns the record of key, which may be a tombstone.
@@ -150,3 +104,17 @@ func (s *Switch) ListLastLinks() []fabric.RackID { return s.paths.ListLastLinks(
 func (s *Switch) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) {
 	s.paths.VisitNextHops(visit)
 }
+
+// GetPeers describes the configured reflectors.
+func (s *Switch) GetPeers(now fabric.Instant) []node.PeerInfo { return s.feeds.DescribePeers(now) }
+
+// GetTable returns the records of vni for reading until the next input, or nil.
+func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
+	if tenant := s.tenants.Find(vni); tenant != nil {
+		return &tenant.Segment
+	}
+	return nil
+}
+
+// GetDuplicates returns the addresses that are duplicate or frozen, in ascending order.
+func (s *Switch) GetDuplicates() []node.Duplicate { return s.learner.ListDuplicates() }

@@ -69,8 +69,8 @@ func (fixture *limitFixture) sendBroadcasts(vni fabric.VNI, count int) {
 
 func (fixture *limitFixture) expectState(taskCount int, reason node.DropReason, dropCount uint64) {
 	fixture.t.Helper()
-	if len(fixture.learner.tasks) != taskCount || fixture.device.Drops[reason] != dropCount {
-		fixture.t.Fatalf("%d tasks and %d drops for %v, expected %d and %d", len(fixture.learner.tasks), fixture.device.Drops[reason], reason, taskCount, dropCount)
+	if fixture.learner.CountTasks() != taskCount || fixture.device.Drops[reason] != dropCount {
+		fixture.t.Fatalf("%d tasks and %d drops for %v, expected %d and %d", fixture.learner.CountTasks(), fixture.device.Drops[reason], reason, taskCount, dropCount)
 	}
 }
 

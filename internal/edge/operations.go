@@ -36,3 +36,8 @@ func (s *Switch) GetLinkSessions() []node.BFDSessionInfo { return s.links.Descri
 func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
 	return s.links.ReadCapture(readClock, readerID, rack, vni)
 }
+
+// FreezeAddress is that of learning.Learner.
+func (s *Switch) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabric.RackID, keptRack fabric.RackID) error {
+	return s.learner.FreezeAddress(now, key, racks, keptRack)
+}

@@ -23,7 +23,7 @@ func TestPrefetchDatagramsNeitherSendsNorAllocates(t *testing.T) {
 			f.edge.PrefetchDatagrams(f.Now, node.LivenessChannel, payloads[start:])
 		}
 	})
-	if allocationCount != 0 || len(f.Datagrams) != 0 || len(f.edge.learner.tasks) != 0 {
-		t.Errorf("got %v allocations, %d datagrams and %d tasks, expected none", allocationCount, len(f.Datagrams), len(f.edge.learner.tasks))
+	if allocationCount != 0 || len(f.Datagrams) != 0 || f.edge.learner.CountTasks() != 0 {
+		t.Errorf("got %v allocations, %d datagrams and %d tasks, expected none", allocationCount, len(f.Datagrams), f.edge.learner.CountTasks())
 	}
 }

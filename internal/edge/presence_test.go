@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -40,8 +41,8 @@ func TestFrameClaimsOnlyNumberWithinItsStay(t *testing.T) {
 		}))
 		if count := f.edge.device.Counters.Advertised; count != test.expectedCount {
 			t.Errorf("%s: %d routes, expected %d", name, count, test.expectedCount)
-		} else if route := f.edge.learner.tasks[localKey{rival.Key, localRack}].record; count > 0 && fabric.Timestamp(route.Sequence) > sentAt {
-			t.Errorf("%s: the number %d is after the frame, at %d", name, route.Sequence, sentAt)
+		} else if count > 0 && fabric.Timestamp(f.reflector.Addresses[0].Sequence) > sentAt {
+			t.Errorf("%s: the number %d is after the frame, at %d", name, f.reflector.Addresses[0].Sequence, sentAt)
 		}
 	}
 }
@@ -63,7 +64,7 @@ func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
 			reply = packet.AppendARPReply(nil, &probe, remoteMAC)
 		}
 	}
-	if count := f.edge.device.Counters.Probes; count == 0 || count > uint64(len(roundIntervals)*probesPerRound) {
+	if count := f.edge.device.Counters.Probes; count == 0 || count > learning.MaxProbesPerTask {
 		t.Errorf("%d probes in 1 s, expected at most the rounds of one task", count)
 	}
 }

@@ -58,7 +58,7 @@ func TestReturnedRouteGetsItsVerdictDuringTheJoin(t *testing.T) {
 	}
 	// The second announcement follows a lost verdict.
 	for expectedCount := 1; expectedCount <= 2; expectedCount++ {
-		f.edge.receiveAnnouncement(f.Now, f.edge.links.Find(route.Rack), &packet.Announcement{Key: route.Key, Sequence: route.Sequence, IP: route.IP})
+		f.announceRoute(&route)
 		f.RunFor(settleTime)
 		acceptedCount := 0
 		for _, datagram := range f.output {
@@ -97,7 +97,7 @@ func TestRouteThatTheJoinLacksIsConfirmedAgain(t *testing.T) {
 			f.reflector.Send(&wire.BarrierAck{ID: barrier.ID})
 		}
 	}
-	f.edge.receiveAnnouncement(f.Now, f.edge.links.Find(route.Rack), &packet.Announcement{Key: route.Key, Sequence: route.Sequence, IP: route.IP})
+	f.announceRoute(&route)
 	f.RunFor(settleTime)
 	probeCount := f.edge.device.Counters.Probes
 	if f.send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: route.VNI}}}); f.edge.device.Counters.Probes == probeCount {

@@ -34,8 +34,8 @@ func (host replicaHost) JoinSegment(now fabric.Instant, vni fabric.VNI) *replica
 
 func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Import) {
 	tenant := host.tenants.Find(imported.VNI())
-	host.tenants.CompleteJoin(now, tenant, host.observeClaim)
-	host.resumeJoinTasks(now, tenant)
+	host.tenants.CompleteJoin(now, tenant, host.learner.ObserveClaim)
+	host.learner.ResumeJoinTasks(now, tenant)
 	host.forwarder.NoteJoinEnd()
 }
 
@@ -50,67 +50,31 @@ func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, reco
 
 func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Import, record *fabric.Binding) bool {
 	previous, isApplied := imported.MergeBinding(record)
-	if host.prober.hasBindings = true; isApplied {
-		host.applyBinding(now, host.tenants.Find(record.VNI), record, previous.MAC)
-	}
+	host.prober.ObserveBinding(now, record, previous.MAC, isApplied)
 	return isApplied
 }
 
 func (host replicaHost) VerifyAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
-	s, l := host.Switch, host.links.Find(record.Rack)
-	if current := s.learner.tasks[localKey{record.Key, l.Rack}]; current == nil || current.purpose == purposeAge {
-		if t := s.startTask(l, s.tenants.Find(record.VNI), record.Key, purposeLearn, record.IP); t != nil {
-			s.schedule(t, now)
-		}
-	}
+	host.learner.VerifyAddress(now, record)
 }
 
 func (host replicaHost) RecordDeletion(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
 	host.changeLocation(now, host.tenants.Find(record.VNI), record.Key, record.Location(), fabric.NoRack, record.IP)
 }
 
-// advanceReplica completes the joins that are answered, and puts the first table into effect.
-func (s *Switch) advanceReplica(now fabric.Instant) {
-	s.client.Advance(now)
-	s.tenants.CollectTombstones(now)
-	hasChanged := false
-	if !s.device.HasTable && s.device.Clock.IsEstablished() && s.paths.HasView() && s.client.IsComplete() {
-		s.device.HasTable, hasChanged = true, true
-		s.device.Logger.Info("table complete", "addresses", s.tenants.CountLive(), "segments", s.tenants.Count())
-	}
-	for _, f := range s.feeds {
-		if !f.isSynced && s.device.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
-			f.isSynced, hasChanged = true, true
-		}
-	}
-	if hasChanged {
-		s.selectFeeds(now)
-	}
-}
-
-// answerRequests sends one step of the records that the reflector of f has requested, and returns when the next is due.
-func (s *Switch) answerRequests(now fabric.Instant, f *feed) fabric.Instant {
-	for budget := s.device.Parameters.BulkBudget; f.replica.HasRequests() && f.connection.GetBacklog() < s.device.Parameters.BulkWindow; budget -= f.replica.SendAnswers() {
-		if budget <= 0 {
-			return now
-		}
-	}
-	return fabric.Never
-}
-
 // mergeRecord applies record to the table, and tells the learner what that means for this switch's racks.
 func (s *Switch) mergeRecord(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) (isApplied bool) {
 	ip := tenant.GetProbeIP(record)
 	if tenant.IndexAddress(record) {
-		s.announceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: record.IP.ToIP()}, MAC: record.MAC}, record.Rack)
+		s.prober.AnnounceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: record.IP.ToIP()}, MAC: record.MAC}, record.Rack)
 	}
 	previous, isApplied := tenant.Merge(record)
 	if !isApplied {
 		return false
 	}
 	s.changeLocation(now, tenant, record.Key, previous, record.Location(), ip)
-	if tenant.TaskCount > 0 && s.mayHaveTask(record.Key) {
-		s.reviewTasks(now, record)
+	if tenant.TaskCount > 0 && s.learner.MayHaveTask(record.Key) {
+		s.learner.ReviewTasks(now, record)
 	}
 	return true
 }
@@ -119,9 +83,9 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *tenants.Segment, record
 func (s *Switch) changeLocation(now fabric.Instant, tenant *tenants.Segment, key fabric.Key, previous, current fabric.RackID, ip fabric.IPv4) {
 	entered, left := s.tenants.RecordLocation(now, tenant, key, previous, current)
 	if entered != nil {
-		s.observeClaim(current)
+		s.learner.ObserveClaim(current)
 	}
 	if left != nil {
-		s.startReclaim(now, left, tenant, key, ip)
+		s.learner.StartReclaim(now, left, tenant, key, ip)
 	}
 }

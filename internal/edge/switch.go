@@ -1,15 +1,14 @@
-// Package edge is the state machine of an edge switch: it learns its racks' addresses, keeps the
-// tables that reflectors feed it, and forwards frames between rack links and tunnels.
+// Package edge is the state machine of an edge switch. Its components are in the subpackages, each of which imports
+// only those before it: device, links, paths, tenants, forwarding, feeds, learning. This package routes events to them.
 package edge
 
 import (
-	"errors"
-
 	"bilvane.example/evpn/internal/bfd"
-	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/forwarding"
+	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -18,64 +17,42 @@ import (
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/peering"
 	"bilvane.example/evpn/internal/replica"
-	"bilvane.example/evpn/internal/session"
 )
 
-var errConnectionLost = errors.New("connection lost")
-
-// Switch implements node.Machine and node.TableReader.
+// Switch implements node.Machine and node.TableReader. Its components point to each other, so it must not be copied.
 type Switch struct {
-	device        device.Device
-	authenticator node.Authenticator
-	seed          uint64
-	estimate      clock.Estimate
-	buffers       session.Buffers
-
-	// leaseEpoch counts the ends of device.Service.IsOnline.
-	leaseEpoch uint32
-	// staticCheckAt is when the addresses of static tenant segments are next checked.
-	staticCheckAt fabric.Instant
-
-	links   links.Set
-	feeds   []*feed
-	tenants tenants.Set
-	client  *replica.Client
-	paths   paths.Selector
-	// viewMask has the bits of the feeds whose reachable sets count.
-	viewMask   uint64
-	learner    learner
-	advertiser advertiser
-	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
-	unrelayed []fabric.Address
-	prober    prober
-	aging     aging
+	device    device.Device
+	links     links.Set
+	paths     paths.Selector
+	tenants   tenants.Set
 	forwarder forwarding.Forwarder
-	frozen    map[localKey]frozenAddress
-
-	// Reused for the packet being handled and the datagram being sent.
+	feeds     feeds.Set
+	learner   learning.Learner
+	prober    learning.Prober
+	// client runs the replication protocol for the feeds and the tenant segments.
+	client *replica.Client
+	// received is reused for the packet being handled.
 	received packet.Packet
-	frame    []byte
 }
 
 // New returns a switch without a table.
 func New(settings config.Switch, environment node.Environment) *Switch {
-	s := &Switch{
-		device:        device.Make(settings, environment),
-		authenticator: environment.Authenticator,
-		seed:          environment.Seed,
-		learner:       learner{tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{}},
-	}
-	s.links = links.MakeSet(&s.device, environment.WallClock, &s.paths, s.resumeTasks)
-	s.paths = paths.MakeSelector(&s.device, &s.links, s.observeAttachment)
+	s := &Switch{device: device.Make(settings, environment)}
+	d := &s.device
+	s.links = links.MakeSet(d, environment.WallClock, &s.paths, s.learner.ResumeTasks)
+	s.paths = paths.MakeSelector(d, &s.links, s.learner.ObserveAttachment)
 	s.client = replica.NewClient(replica.ClientConfig{
-		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: s.device.Parameters,
+		Racks: s.links.GetRacks(), ImportsAll: settings.Import == config.ImportAll, Seed: environment.Seed, Parameters: d.Parameters,
 	}, replicaHost{s})
-	s.tenants = tenants.MakeSet(&s.device, &s.links, &s.paths, s.client)
-	s.forwarder = forwarding.MakeForwarder(&s.device, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.snoopThirdParty)
+	s.tenants = tenants.MakeSet(d, &s.links, &s.paths, s.client)
+	s.forwarder = forwarding.MakeForwarder(d, &s.links, &s.paths, &s.tenants, environment.Seed^uint64(environment.WallClock), s.prober.SnoopThirdParty)
+	s.feeds = feeds.MakeSet(d, environment, feeds.Consumers{Links: &s.links, Paths: &s.paths, Tenants: &s.tenants, Client: s.client, Origin: &s.learner})
+	s.learner = learning.MakeLearner(d, &s.links, &s.paths, &s.tenants, &s.feeds, &s.prober)
+	s.prober = learning.MakeProber(&s.learner, &s.forwarder)
 	for _, configured := range settings.Links {
 		s.addLink(environment.Now, configured, false)
 	}
-	s.replaceFeeds(environment.Now)
+	s.feeds.Reconfigure(environment.Now)
 	return s
 }
 
@@ -87,7 +64,7 @@ func (s *Switch) HandleDatagram(now fabric.Instant, channel node.Channel, from f
 		return
 	}
 	if channel == node.LivenessChannel && peering.IsContactDatagram(payload) {
-		s.receiveContact(from, payload)
+		s.feeds.ReceiveContact(from, payload)
 		return
 	}
 	if channel == node.VXLANChannel {
@@ -116,26 +93,9 @@ func isFromLink(p *packet.Packet) bool {
 	}
 }
 
-func (s *Switch) receiveContact(from fabric.Endpoint, payload []byte) {
-	for _, f := range s.feeds {
-		if f.Address == from {
-			f.contact.Receive(s.device.Network, from, payload, f.dialer.IsRefused())
-			return
-		}
-	}
-	s.device.Drops[node.DropUnknownSource]++
-}
-
 func (s *Switch) receiveBFD(now fabric.Instant, from fabric.Endpoint, control *bfd.Packet, datagram []byte) {
-	for _, f := range s.feeds {
-		if f.Address == from {
-			if f.connection != nil && f.connection.IsStarted() {
-				s.updateOnline(now)
-				f.connection.ReceiveBFD(now, control, datagram)
-				s.updateSuspension(now, f)
-			}
-			return
-		}
+	if s.feeds.ReceiveBFD(now, from, control, datagram) {
+		return
 	}
 	if l := s.links.Find(control.MyDiscriminator.GetRack()); l == nil || l.Address != from {
 		s.device.Drops[node.DropUnknownSource]++
@@ -155,13 +115,13 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	case !s.device.HasTable:
 		s.device.Drops[node.DropNoTable]++
 	case p.Kind == packet.KindSilence:
-		s.receiveSilence(now, l, p)
+		s.learner.ReceiveSilence(now, l, p)
 	case p.Kind == packet.KindMigration:
 		s.forwarder.ReceiveMigration(now, l, p)
 	case p.Kind == packet.KindNack:
 		s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 	case p.Kind == packet.KindAnnouncements:
-		s.receiveAnnouncements(now, l, p)
+		s.learner.ReceiveAnnouncements(now, l, p)
 	case s.forwarder.IsOversize(p.Frame):
 		s.forwarder.RejectLinkFrame(now, l, p)
 	case s.links.AdmitSegment(now, l, p.VNI):
@@ -173,13 +133,8 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 
 func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *packet.Packet) {
 	sender := s.paths.FindRemote(p.Sender)
-	if sender == nil && p.Kind == packet.KindEchoReply {
-		for _, f := range s.feeds {
-			if f.Address == from {
-				f.dialer.ReceiveEchoReply(now, p.EchoToken)
-				return
-			}
-		}
+	if sender == nil && p.Kind == packet.KindEchoReply && s.feeds.ReceiveEchoReply(now, from, p.EchoToken) {
+		return
 	}
 	if sender == nil || sender.Endpoint != from || from.IsThirdParty() {
 		s.device.Drops[node.DropUnknownSource]++
@@ -198,7 +153,7 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	}
 	switch p.Kind {
 	case packet.KindUnicast:
-		if s.forwarder.ResolveUnicast(now, sender, p) && !s.receiveVerificationRequest(now, p) {
+		if s.forwarder.ResolveUnicast(now, sender, p) && !s.prober.ReceiveVerificationRequest(now, p) {
 			s.forwarder.ForwardUnicast(now, p, now)
 		}
 	case packet.KindBroadcast:
@@ -208,44 +163,13 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 			s.forwarder.RouteNack(now, p.CopyID, p.Target, p.ExcludedRack)
 		}
 	case packet.KindRouteRelay:
-		s.receiveRelayedRoutes(now, sender, p)
+		s.learner.ReceiveRelayedRoutes(now, sender, p)
 	case packet.KindProbeRelay:
 		if l := s.links.Find(p.Rack); l != nil && s.paths.FindRack(l.Rack).HasMember(sender) && s.links.AdmitSegment(now, l, p.VNI) {
-			s.receiveRelayedFrame(now, l, p)
+			s.learner.ReceiveRelayedFrame(now, l, p)
 		}
 	default:
 		s.paths.ReceiveControl(now, sender, p)
-	}
-}
-
-// HandleConnect implements node.Machine.
-func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID, _ fabric.Endpoint) {
-	for _, f := range s.feeds {
-		if f.dialer.Finish(now, connection) {
-			s.openFeed(now, f, connection)
-			return
-		}
-	}
-	s.device.Network.Close(connection)
-}
-
-// HandleStream implements node.Machine.
-func (s *Switch) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
-	for _, f := range s.feeds {
-		if f.connection != nil && f.connection.Connection == connection {
-			s.receiveStream(now, f, data)
-		}
-	}
-}
-
-// HandleDisconnect implements node.Machine.
-func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.ConnectionID) {
-	for _, f := range s.feeds {
-		if f.dialer.Finish(now, connection) {
-			f.dialer.RecordOutcome(true)
-		} else if f.connection != nil && f.connection.Connection == connection {
-			s.closeFeed(now, f, errConnectionLost)
-		}
 	}
 }
 
@@ -255,36 +179,43 @@ func (s *Switch) Advance(now fabric.Instant) fabric.Instant {
 	s.device.SampleOverload(now)
 	allowance := s.device.Stall.Measure(now, s.device.Config.BFDInterval)
 	isInPhase := s.links.Expire(now, allowance)
-	deadline := min(now.Add(s.device.Config.BFDInterval), s.runFeedTimers(now, allowance, isInPhase))
+	deadline := min(now.Add(s.device.Config.BFDInterval), s.feeds.RunTimers(now, allowance, isInPhase))
 	deadline = min(deadline, s.paths.AdvanceRemovals(now, allowance))
-	s.advanceRacks()
-	s.advanceReplica(now)
+	s.feeds.AdvanceRacks()
+	s.feeds.AdvanceReplica(now)
 	s.paths.ExpireSearches(now)
 	s.forwarder.ReleaseHeld(now)
 	s.forwarder.ExpireMigrations(now)
 	deadline = min(deadline, s.paths.AdvanceEchoes(now, allowance), s.forwarder.ContinueFloods(now))
 	changed, linkDeadline := s.links.Signal(now, allowance)
-	s.advertiseAttachments(changed)
+	s.feeds.AdvertiseAttachments(changed)
 	deadline = min(deadline, linkDeadline, s.links.RequestFloodLeases(now))
-	s.advanceAging(now)
-	deadline = min(deadline, s.runTasks(now))
-	s.advanceBindings(now)
-	s.advertiseStaticSegments(now)
+	deadline = min(deadline, s.learner.Advance(now))
 	if s.tenants.LeaveIdle(now) {
 		s.forwarder.ClearFlows()
 	}
-	s.flushAdvertisements(now)
-	s.relayRoutes(now)
-	// The tasks may have joined tenant segments.
-	s.client.Advance(now)
-	for _, f := range s.feeds {
-		s.flushFeed(now, f)
-		deadline = min(deadline, s.answerRequests(now, f))
-	}
-	return s.device.Stall.RecordDeadline(now, deadline)
+	s.feeds.FlushAdvertisements(now)
+	s.learner.ReleaseReturnedRoutes(now)
+	s.learner.RelayRoutes(now)
+	return s.device.Stall.RecordDeadline(now, min(deadline, s.feeds.Flush(now)))
 }
 
 // PrefetchDatagrams implements node.DatagramPrefetcher.
 func (s *Switch) PrefetchDatagrams(now fabric.Instant, channel node.Channel, payloads [][]byte) {
 	s.forwarder.PrefetchDatagrams(now, channel, payloads)
+}
+
+// HandleConnect implements node.Machine.
+func (s *Switch) HandleConnect(now fabric.Instant, connection node.ConnectionID, _ fabric.Endpoint) {
+	s.feeds.HandleConnect(now, connection)
+}
+
+// HandleStream implements node.Machine.
+func (s *Switch) HandleStream(now fabric.Instant, connection node.ConnectionID, data []byte) {
+	s.feeds.HandleStream(now, connection, data)
+}
+
+// HandleDisconnect implements node.Machine.
+func (s *Switch) HandleDisconnect(now fabric.Instant, connection node.ConnectionID) {
+	s.feeds.HandleDisconnect(now, connection)
 }

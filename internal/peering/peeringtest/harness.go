@@ -135,7 +135,7 @@ func (h *Harness) RunFor(duration time.Duration) {
 		h.Now = h.Now.Add(stepDuration)
 		for _, p := range h.peers {
 			if p.Session != nil && !p.IsClosed {
-				h.exchangeBytes(p)
+				h.ExchangeBytes(p)
 				h.exchangeDatagrams(p)
 			}
 		}
@@ -146,7 +146,8 @@ func (h *Harness) RunFor(duration time.Duration) {
 	}
 }
 
-func (h *Harness) exchangeBytes(p *Peer) {
+// ExchangeBytes delivers both streams of p, without advancing the time or the machine.
+func (h *Harness) ExchangeBytes(p *Peer) {
 	input, output := p.toPeer, p.toMachine
 	if p.toPeer = nil; len(output) > 0 && !p.IsStreamDelayed {
 		p.toMachine = nil

@@ -1,4 +1,4 @@
-package edge
+package feeds
 
 import (
 	"cmp"
@@ -13,13 +13,13 @@ import (
 // selectFeeds makes one feed active per component of the mesh, so that the switch hears at once from
 // every side of a partition that it can reach. A reflector that is catching up is active only if no
 // other serves.
-func (s *Switch) selectFeeds(now fabric.Instant) {
+func (s *Set) selectFeeds(now fabric.Instant) {
 	var viewMask, laggingMask uint64
 	isServing, followsCompleteMesh := false, false
-	for _, f := range s.feeds {
-		isActive := f.hasStatus
-		for _, other := range s.feeds {
-			isRival := other.hasStatus && (other.sharesComponent(f) || other.status.IsServing && !f.status.IsServing)
+	for _, f := range s.list {
+		isActive := f.isUsable()
+		for _, other := range s.list {
+			isRival := other.isUsable() && (other.sharesComponent(f) || other.status.IsServing && !f.status.IsServing)
 			isActive = isActive && (!isRival || !other.isPreferredTo(f))
 		}
 		if isActive != f.isActive {
@@ -39,11 +39,11 @@ func (s *Switch) selectFeeds(now fabric.Instant) {
 		isServing = isServing || f.isFollowed()
 		followsCompleteMesh = followsCompleteMesh || f.isFollowed() && f.status.IsMeshComplete
 	}
-	s.device.FollowsCompleteMesh = followsCompleteMesh
+	s.FollowsCompleteMesh = followsCompleteMesh
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
-	if isServing != s.device.IsServing {
-		s.device.IsServing = isServing
-		s.device.Observer.ObserveServing(now, isServing)
+	if isServing != s.IsServing {
+		s.IsServing = isServing
+		s.Observer.ObserveServing(now, isServing)
 	}
 	s.updateOnline(now)
 }
@@ -59,7 +59,7 @@ func (f *feed) getRank() replica.Rank {
 }
 
 // isFollowed reports whether the switch has the reflector's table and receives its changes.
-func (f *feed) isFollowed() bool { return f.isSynced && f.hasStatus }
+func (f *feed) isFollowed() bool { return f.stage == stageSynchronized && f.isUsable() }
 
 // sharesComponent does not compare whole lists: when a third reflector fails, they differ for as long
 // as one of the two has not heard of it.
@@ -69,7 +69,7 @@ func (f *feed) sharesComponent(other *feed) bool {
 
 func (f *feed) getProgress() int {
 	switch {
-	case f.isSynced:
+	case f.stage == stageSynchronized:
 		return 2
 	case f.status.IsServing:
 		return 1
@@ -94,7 +94,7 @@ func (f *feed) isPreferredTo(other *feed) bool {
 	return f.index < other.index
 }
 
-func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
+func (s *Set) receiveReachability(now fabric.Instant, f *feed, change *wire.Reachability) {
 	added, removed := slices.Clone(change.Added), slices.Clone(change.Removed)
 	slices.Sort(added)
 	slices.Sort(removed)
@@ -103,7 +103,7 @@ func (s *Switch) receiveReachability(now fabric.Instant, f *feed, change *wire.R
 	}
 }
 
-func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
+func (s *Set) setViewMask(now fabric.Instant, mask uint64) {
 	if mask != s.viewMask {
 		s.viewMask = mask
 		s.publishView(now)
@@ -111,12 +111,33 @@ func (s *Switch) setViewMask(now fabric.Instant, mask uint64) {
 }
 
 // publishView passes the union of the reachable sets that count to the path selection.
-func (s *Switch) publishView(now fabric.Instant) {
+func (s *Set) publishView(now fabric.Instant) {
 	var heard []fabric.RouterID
-	for _, f := range s.feeds {
+	for _, f := range s.list {
 		if s.viewMask&f.bit != 0 {
 			heard = fabric.MergeSorted(heard, f.heard)
 		}
 	}
 	s.paths.SetView(now, heard, s.viewMask != 0)
+}
+
+// IsHeardOnEverySide reports whether the routes of sibling reach every serving reflector that this switch's would.
+// Those that are catching up each count as a side, and merge their tables before they serve.
+func (s *Set) IsHeardOnEverySide(sibling fabric.RouterID) bool {
+	isHeard := false
+	for _, f := range s.list {
+		switch {
+		case !f.isActive:
+		case fabric.ContainsSorted(f.heard, sibling):
+			isHeard = true
+		case f.status.IsServing:
+			return false
+		}
+	}
+	return isHeard
+}
+
+// HasLostHistory reports whether the reflector of an active feed may lack records that were acknowledged.
+func (s *Set) HasLostHistory() bool {
+	return slices.ContainsFunc(s.list, func(f *feed) bool { return f.isActive && f.status.HasLostHistory })
 }

@@ -1,4 +1,4 @@
-package edge
+package learning
 
 import (
 	"bilvane.example/evpn/internal/edge/links"
@@ -10,24 +10,24 @@ import (
 // This file is the proxy ARP and ND of RFC 9161. Flooding a request is always correct, so a switch
 // answers only if its records agree on one owner.
 
-// announceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
+// AnnounceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
 // gave before the record arrived (RFC 9161 section 3.2).
-func (s *Switch) announceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
-	if !s.device.HasTable || !tenant.IsComplete() || !tenant.HasLocalAddress() {
+func (prober *Prober) AnnounceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
+	if !prober.HasTable || !tenant.IsComplete() || !tenant.HasLocalAddress() {
 		return
 	}
-	s.frame = packet.AppendBindingAnnouncement(s.frame[:0], binding)
-	for _, rack := range s.tenants.ListHostingRacks(tenant) {
+	prober.frame = packet.AppendBindingAnnouncement(prober.frame[:0], binding)
+	for _, rack := range prober.tenants.ListHostingRacks(tenant) {
 		if l := rack.GetWorkingLink(); l != nil && rack.ID != ownerRack {
-			s.links.Deliver(l, binding.VNI, s.frame)
+			prober.links.Deliver(l, binding.VNI, prober.frame)
 		}
 	}
 }
 
-// answerRequest answers a multicast ARP request or neighbor solicitation from the table, and reports
+// AnswerRequest answers a multicast ARP request or neighbor solicitation from the table, and reports
 // whether it needs no flooding. Duplicate address detection is always flooded: an answer for a former
 // owner would make the new one give up the address.
-func (s *Switch) answerRequest(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte, arp *packet.ARP) bool {
+func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte, arp *packet.ARP) bool {
 	target, requester := arp.TargetIP.ToIP(), arp.SenderMAC
 	nd, isND := packet.DecodeND(frame)
 	switch {
@@ -40,24 +40,24 @@ func (s *Switch) answerRequest(now fabric.Instant, l *links.Link, tenant *tenant
 	switch {
 	case location == fabric.NoRack || binding.MAC == requester:
 		return false
-	case binding.Sequence != 0 && !s.device.IsMeshComplete():
+	case binding.Sequence != 0 && !prober.IsMeshComplete():
 		// The IP may have failed over to a MAC whose switches this one does not hear.
 		return false
-	case binding.Sequence != 0 && s.paths.GetOrCreateRack(location).IsThirdParty():
+	case binding.Sequence != 0 && prober.paths.GetOrCreateRack(location).IsThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
 	}
-	s.requestVerification(now, l, tenant, binding.MAC, location, target)
+	prober.requestVerification(now, l, tenant, binding.MAC, location, target)
 	switch {
 	case location == l.Rack:
 		return true
 	case isND:
-		s.device.Counters.NDAnswered++
-		s.frame = packet.AppendNDReply(s.frame[:0], &nd, &binding)
+		prober.Counters.NDAnswered++
+		prober.frame = packet.AppendNDReply(prober.frame[:0], &nd, &binding)
 	default:
-		s.device.Counters.ARPAnswered++
-		s.frame = packet.AppendARPReply(s.frame[:0], arp, binding.MAC)
+		prober.Counters.ARPAnswered++
+		prober.frame = packet.AppendARPReply(prober.frame[:0], arp, binding.MAC)
 	}
-	s.links.Deliver(l, tenant.VNI(), s.frame)
+	prober.links.Deliver(l, tenant.VNI(), prober.frame)
 	return true
 }

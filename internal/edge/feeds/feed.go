@@ -1,4 +1,4 @@
-package edge
+package feeds
 
 import (
 	"fmt"
@@ -19,7 +19,7 @@ import (
 // active one does so at once, and a standby one in batches, so the choice affects only latency.
 type feed struct {
 	config.Peer
-	edge *Switch
+	set *Set
 	// index is the position in the order of preference. bit is constant while the feed exists.
 	index   int
 	bit     uint64
@@ -37,6 +37,20 @@ type feed struct {
 	feedSession
 }
 
+// stage only rises during a session.
+type stage uint8
+
+const (
+	stageOpening stage = iota
+	// stageIntroduced follows the first Status.
+	stageIntroduced
+	// stageSynchronized means that the table has had all of the reflector's records, at some time.
+	stageSynchronized
+)
+
+// isUsable reports whether the session carries routes.
+func (f *feed) isUsable() bool { return f.stage != stageOpening && !f.isSuspended }
+
 // feedSession is the part of a feed that ends with its connection.
 type feedSession struct {
 	connection *peering.Peering
@@ -52,28 +66,21 @@ type feedSession struct {
 	// clockLag and isClockProvisional are from the last ClockReply.
 	clockLag           time.Duration
 	isClockProvisional bool
-	// isIntroduced means that a Status has arrived, and hasStatus that the session is not suspended either.
-	isIntroduced, hasStatus bool
-	// isAbsent follows connection.IsSuspended.
-	isAbsent bool
-	isActive bool
-	lag      peering.Lag
-	// isSynced means that the table has had all of this reflector's records, at some time in this session.
-	isSynced bool
-	// standbyTasks holds the advertisements that this feed gets at its next flush, if they still stand then.
-	standbyTasks []*task
-	lazyAt       fabric.Instant
+	stage              stage
+	// isSuspended follows connection.IsSuspended.
+	isSuspended bool
+	isActive    bool
+	lag         peering.Lag
+	// standbyRoutes holds the advertisements that this feed gets at its next flush, if they still stand then.
+	standbyRoutes []*Route
+	lazyAt        fabric.Instant
 }
 
-func (s *Switch) newFeed(now fabric.Instant, configured config.Peer, bit uint64) *feed {
-	return &feed{Peer: configured, edge: s, bit: bit, replica: s.client.AddFeed(now, configured.RouterID)}
-}
-
-func (s *Switch) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
+func (s *Set) openFeed(now fabric.Instant, f *feed, connection node.ConnectionID) {
 	opened := peering.New(session.Config{
-		ASN: s.device.Config.ASN, RouterID: s.device.Config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers, Logger: s.device.Logger,
-		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.device.Config.Site, Endpoint: s.device.Config.Listen, Fabric: s.device.Config.Fabric},
-	}, s.device.Network, connection, now)
+		ASN: s.Config.ASN, RouterID: s.Config.RouterID, OpenTimeout: peering.OpenTimeout, Admit: f.admit, Buffers: &s.buffers, Logger: s.Logger,
+		Capability: wire.Capability{Role: wire.RoleSwitch, Site: s.Config.Site, Endpoint: s.Config.Listen, Fabric: s.Config.Fabric},
+	}, s.Network, connection, now)
 	f.connection, f.openedAt = &opened, now
 }
 
@@ -81,30 +88,30 @@ func (f *feed) admit(open session.Peer) error {
 	if open.RouterID != f.RouterID || open.Capability == nil || open.Capability.Role != wire.RoleReflector {
 		return fmt.Errorf("expected reflector %v at %v, found router ID %v", f.RouterID, f.Address, open.RouterID)
 	}
-	return node.CheckIdentity(f.edge.authenticator, f.connection.Connection, node.Identity{Role: node.CertifiedReflector, RouterID: f.RouterID})
+	return node.CheckIdentity(f.set.authenticator, f.connection.Connection, node.Identity{Role: node.CertifiedReflector, RouterID: f.RouterID})
 }
 
-func (s *Switch) checkError(now fabric.Instant, f *feed, err error) {
+func (s *Set) checkError(now fabric.Instant, f *feed, err error) {
 	if err != nil {
 		s.closeFeed(now, f, err)
 	}
 }
 
 // closeFeed ends a session. It removes no route.
-func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
+func (s *Set) closeFeed(now fabric.Instant, f *feed, cause error) {
 	if f.connection == nil {
 		return
 	}
 	f.connection.Close(nil)
-	s.device.Counters.MalformedMessages += f.connection.Counters().Malformed
+	s.Counters.MalformedMessages += f.connection.Counters().Malformed
 	if f.connection.IsStarted() {
-		s.device.Logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
-		if !f.isAbsent {
-			s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+		s.Logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
+		if !f.isSuspended {
+			s.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
 		}
 	} else if text := cause.Error(); text != f.lastFailure {
 		f.lastFailure = text
-		s.device.Logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
+		s.Logger.Warn("session not established", "reflector", f.RouterID, "cause", cause)
 	}
 	f.dialer.RecordOutcome(!f.connection.IsStarted() && peering.IsRefusal(cause))
 	f.replica.CloseSession()
@@ -115,16 +122,17 @@ func (s *Switch) closeFeed(now fabric.Instant, f *feed, cause error) {
 	s.selectFeeds(now)
 }
 
-func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) fabric.Instant {
+// RunTimers dials, and runs the timers of each session. isInPhase means that the links send their periodic packets now. It returns the next deadline.
+func (s *Set) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) fabric.Instant {
 	deadline := fabric.Never
-	for _, f := range s.feeds {
+	for _, f := range s.list {
 		s.probeFeed(now, f)
-		attempt := peering.Attempt{Network: s.device.Network, Self: s.device.Config.RouterID, Peer: f.Address, Connection: f.connection}
-		if s.checkError(now, f, f.dialer.WatchAttempt(now, attempt, s.device.Config.BFDInterval, allowance)); f.connection == nil {
-			f.dialer.Advance(now, s.device.Network, f.Address, allowance.Slack)
+		attempt := peering.Attempt{Network: s.Network, Self: s.Config.RouterID, Peer: f.Address, Connection: f.connection}
+		if s.checkError(now, f, f.dialer.WatchAttempt(now, attempt, s.Config.BFDInterval, allowance)); f.connection == nil {
+			f.dialer.Advance(now, s.Network, f.Address, allowance.Slack)
 			continue
 		}
-		next, err := f.connection.RunTimers(now, s.device.GetPeerAllowance(now, allowance, f.Address), isInPhase)
+		next, err := f.connection.RunTimers(now, s.GetPeerAllowance(now, allowance, f.Address), isInPhase)
 		if err != nil {
 			s.closeFeed(now, f, err)
 			continue
@@ -149,40 +157,36 @@ func (s *Switch) runFeedTimers(now fabric.Instant, allowance bfd.Allowance, isIn
 }
 
 // probeFeed tells the replica whether it may skip a reflector without a working session.
-func (s *Switch) probeFeed(now fabric.Instant, f *feed) {
+func (s *Set) probeFeed(now fabric.Instant, f *feed) {
 	isSilent := false
-	if f.hasStatus {
+	if f.isUsable() {
 		f.contact.Reset()
 	} else {
-		isSilent = f.contact.Advance(now, s.device.Network, f.Address, s.device.Config.BFDInterval, s.device.Config.RecoveryTimeout)
+		isSilent = f.contact.Advance(now, s.Network, f.Address, s.Config.BFDInterval, s.Config.RecoveryTimeout)
 	}
 	f.replica.SetSkipped(isSilent)
 }
 
 // HandleEstablished implements session.Handler.
 func (f *feed) HandleEstablished(now fabric.Instant) {
-	s := f.edge
-	f.connection.Start(now, f.Address, s.device.Config.BFDInterval, s.seed)
+	s := f.set
+	f.connection.Start(now, f.Address, s.Config.BFDInterval, s.seed)
 	f.connection.Lease.SetEpoch(s.leaseEpoch)
 	f.dialer.RecordOutcome(false)
-	s.device.Counters.Resyncs++
+	s.Counters.Resyncs++
 	f.racks = s.links.ListConfirmedRacks()
 	s.requestAttachments(f)
 	s.sendHello(f)
 	f.replica.OpenSession(now, f.connection)
 }
 
-func (s *Switch) sendHello(f *feed) {
-	f.connection.Send(&wire.Hello{Racks: f.racks, ImportsAll: s.device.Config.Import == config.ImportAll})
-}
-
-func (s *Switch) requestAttachments(f *feed) {
-	f.connection.Send(&wire.AttachmentRequest{Digests: s.paths.GetDigests()})
+func (s *Set) sendHello(f *feed) {
+	f.connection.Send(&wire.Hello{Racks: f.racks, ImportsAll: s.Config.Import == config.ImportAll})
 }
 
 // HandleMessage implements session.Handler.
 func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
-	s := f.edge
+	s := f.set
 	if f.connection.ReceiveResumption(message) {
 		s.updateSuspension(now, f)
 		return
@@ -207,7 +211,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	case *wire.BarrierAck:
 		s.receiveAcknowledgement(now, f, message)
 	case *wire.ClockRequest:
-		f.connection.AnswerClock(now, message, &s.device.Clock, 0)
+		f.connection.AnswerClock(now, message, &s.Clock, 0)
 	case *wire.ClockReply:
 		s.receiveClockReply(now, f, message)
 	case *wire.ClockStep:
@@ -215,63 +219,17 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 	}
 }
 
-func (s *Switch) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
-	isFirst := !f.isIntroduced
+func (s *Set) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
+	isFirst := f.stage == stageOpening
 	if !isFirst && status.IsServing && !f.status.IsServing {
 		// A reflector that is catching up passes on only the attachments that are news.
 		s.requestAttachments(f)
 	}
-	if f.status, f.isIntroduced, f.hasStatus = status.Clone(), true, !f.isAbsent; isFirst {
+	if f.status, f.stage = status.Clone(), max(f.stage, stageIntroduced); isFirst {
 		// The switch has received the reflector's records of its links, so its own are above them.
 		s.sendAttachments(f)
 		s.uploadThirdPartyAttachments(f)
 		f.connection.SendSignal(wire.Ready)
 	}
 	s.selectFeeds(now)
-}
-
-func (s *Switch) sendAttachments(f *feed) {
-	f.connection.Send(&wire.Attachments{Records: s.links.ListAnnounced()})
-}
-
-// flushFeed sends the queued output.
-func (s *Switch) flushFeed(now fabric.Instant, f *feed) {
-	if !f.hasStatus || !f.isActive && now < f.lazyAt && !f.replica.HasUrgentOutput() {
-		return
-	}
-	if records := s.listRecords(f.standbyTasks); len(records) > 0 {
-		f.sendRoutes(&wire.Addresses{Records: records}, true)
-	}
-	f.lazyAt, f.standbyTasks = now.Add(s.device.Parameters.LazyInterval), nil
-	f.replica.Flush()
-}
-
-// advertiseAttachments sends records of the switch's own links to every reflector.
-func (s *Switch) advertiseAttachments(records []fabric.Attachment) {
-	for _, f := range s.feeds {
-		if len(records) > 0 && f.hasStatus {
-			f.connection.Send(&wire.Attachments{Records: records})
-		}
-	}
-}
-
-// uploadThirdPartyAttachments restores what no disk holds and, once a VTEP has left the gateway's
-// configuration, no reflector writes again. Only these records show that its addresses must be withdrawn.
-func (s *Switch) uploadThirdPartyAttachments(f *feed) {
-	if records := s.paths.ListThirdPartyAttachments(); len(records) > 0 {
-		f.connection.Send(&wire.Attachments{Records: records})
-	}
-}
-
-func (s *Switch) receiveAttachments(now fabric.Instant, records []fabric.Attachment) {
-	for index := range records {
-		record := &records[index]
-		if record.Switch != s.device.Config.RouterID {
-			s.paths.ApplyAttachment(now, record)
-		} else if l := s.links.Find(record.Rack); l == nil {
-			s.advertiseRemoval(now, *record)
-		} else {
-			s.links.SupersedeAttachment(now, l, record)
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package edge
+package feeds
 
 import (
 	"cmp"
@@ -12,38 +12,38 @@ import (
 
 const (
 	// A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
-	// claims wait for the next sample instead, in steps of staleClockRetry.
+	// claims wait for the next sample instead, in steps of StaleClockRetry.
 	maxWidenedStep  = 50 * time.Millisecond
-	staleClockRetry = 5 * time.Millisecond
+	StaleClockRetry = 5 * time.Millisecond
 )
 
 // receiveClockStep samples every reflector again, because the others follow the one that stepped.
-func (s *Switch) receiveClockStep(step time.Duration) {
+func (s *Set) receiveClockStep(step time.Duration) {
 	if step > maxWidenedStep {
 		s.estimate.Restart()
-		s.device.IsClockStale = true
-	} else if s.device.Clock.IsEstablished() {
+		s.IsClockStale = true
+	} else if s.Clock.IsEstablished() {
 		s.estimate.Widen(step)
-		s.device.Clock.Follow(&s.estimate)
+		s.Clock.Follow(&s.estimate)
 	}
-	for _, f := range s.feeds {
+	for _, f := range s.list {
 		if f.connection != nil {
 			f.connection.RestartClockPolling()
 		}
 	}
 }
 
-func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockReply) {
+func (s *Set) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockReply) {
 	sample, isValid := f.connection.ConvertClockReply(now, reply)
 	if !isValid {
 		return
 	}
 	s.estimate.Add(sample)
-	s.device.Clock.Follow(&s.estimate)
-	s.device.IsClockStale = false
+	s.Clock.Follow(&s.estimate)
+	s.IsClockStale = false
 	f.clockLag, f.isClockProvisional = reply.Lag, reply.IsProvisional
-	s.device.Clock.SetProvisional(slices.ContainsFunc(s.feeds, func(other *feed) bool { return other.isClockProvisional }))
-	s.device.Clock.SetLag(slices.MaxFunc(s.feeds, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
+	s.Clock.SetProvisional(slices.ContainsFunc(s.list, func(other *feed) bool { return other.isClockProvisional }))
+	s.Clock.SetLag(slices.MaxFunc(s.list, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
 	if elapsed := now.Sub(sample.SentAt); f.roundTrip == 0 || elapsed < f.roundTrip {
 		f.roundTrip = elapsed
 	}
@@ -53,12 +53,12 @@ func (s *Switch) receiveClockReply(now fabric.Instant, f *feed, reply *wire.Cloc
 
 // updateDefaultRoundTrip estimates the round trip to the most distant site, which may have none of this
 // switch's reflectors. It takes their lowest report, because one that started on a slow path overestimates.
-func (s *Switch) updateDefaultRoundTrip() {
+func (s *Set) updateDefaultRoundTrip() {
 	var measured, reported time.Duration
-	for _, f := range s.feeds {
+	for _, f := range s.list {
 		if measured = max(measured, f.roundTrip); f.farthestRoundTrip > 0 {
 			reported = min(cmp.Or(reported, f.farthestRoundTrip), f.farthestRoundTrip)
 		}
 	}
-	s.device.DefaultRoundTrip = max(measured, min(reported, paths.MaxEchoAge))
+	s.DefaultRoundTrip = max(measured, min(reported, paths.MaxEchoAge))
 }

@@ -1,4 +1,4 @@
-package edge
+package learning
 
 import (
 	"cmp"
@@ -10,9 +10,9 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// isAddressResolution reports whether frame may be ARP or neighbor discovery. No other frame of a source
-// that is in its rack, and has no task, matters to learnSource or snoopFrame.
-func isAddressResolution(frame []byte) bool {
+// IsAddressResolution reports whether frame may be ARP or neighbor discovery. No other frame of a source
+// that is in its rack, and has no task, matters to LearnSource or SnoopFrame.
+func IsAddressResolution(frame []byte) bool {
 	if packet.GetEtherType(frame) == packet.EtherTypeIPv6 {
 		_, isND := packet.DecodeND(frame)
 		return isND
@@ -20,20 +20,20 @@ func isAddressResolution(frame []byte) bool {
 	return packet.HasARPType(frame)
 }
 
-// snoopFrame looks for an IP address that the sender of a frame may have taken. Like learnSource it
+// SnoopFrame looks for an IP address that the sender of a frame may have taken. Like LearnSource it
 // claims nothing, and only starts probes. It reports whether the frame is an ARP packet for an IP that
 // another MAC may have had, so that other hosts need to see it if it is gratuitous.
-func (s *Switch) snoopFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	if arp.SenderIP != 0 {
-		return s.snoopARP(now, l, tenant, p, arp)
+		return learner.snoopARP(now, l, tenant, p, arp)
 	}
 	if packet.GetEtherType(p.Frame) == packet.EtherTypeIPv6 {
-		s.snoopIPv6(now, l, tenant, p.Frame)
+		learner.snoopIPv6(now, l, tenant, p.Frame)
 	}
 	return false
 }
 
-func (s *Switch) snoopARP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
+func (learner *Learner) snoopARP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	mac, ip := packet.GetSource(p.Frame), arp.SenderIP.ToIP()
 	record, _ := tenant.Get(mac)
 	_, isBound := tenant.Bindings.Get(ip)
@@ -42,12 +42,12 @@ func (s *Switch) snoopARP(now fabric.Instant, l *links.Link, tenant *tenants.Seg
 		return false
 	}
 	if binding, _ := tenant.ResolveIP(ip); binding.MAC != mac || arp.IsGratuitous() {
-		s.confirmBinding(now, l, tenant, mac, ip)
+		learner.prober.confirmBinding(now, l, tenant, mac, ip)
 	}
 	return true
 }
 
-func (s *Switch) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte) {
+func (learner *Learner) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
 	nd, isND := packet.DecodeND(frame)
 	ip, isAnnouncement := nd.SourceIP, false
@@ -57,7 +57,7 @@ func (s *Switch) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Se
 		if tenant.TaskCount == 0 {
 			return
 		}
-		if t := s.learner.tasks[localKey{key, l.Rack}]; t == nil || t.ip != 0 || s.hasProbeTargets(t) {
+		if t := learner.tasks[localKey{key, l.Rack}]; t == nil || t.ip != 0 || learner.hasProbeTargets(t) {
 			return
 		}
 		ip = packet.GetSourceIPv6(frame)
@@ -68,14 +68,14 @@ func (s *Switch) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Se
 	}
 	binding, _ := tenant.Bindings.Get(ip)
 	if isAnnouncement || binding.MAC != key.MAC || binding.IsWithdrawn() || nd.IsAdvertisement && nd.IsRouter != binding.IsRouter {
-		s.confirmBinding(now, l, tenant, key.MAC, ip)
+		learner.prober.confirmBinding(now, l, tenant, key.MAC, ip)
 	}
 }
 
 // listProbeTargets returns the IPs besides t.ip at which the VM of t may answer.
-func (s *Switch) listProbeTargets(t *task) []fabric.IP {
+func (learner *Learner) listProbeTargets(t *task) []fabric.IP {
 	targets := t.segment.Bindings.ListByMAC(t.MAC)
-	for _, pending := range s.prober.byMAC[t.localKey] {
+	for _, pending := range learner.prober.byMAC[t.localKey] {
 		if !slices.Contains(targets, pending.ip) {
 			targets = append(targets, pending.ip)
 		}
@@ -83,39 +83,42 @@ func (s *Switch) listProbeTargets(t *task) []fabric.IP {
 	return slices.DeleteFunc(targets, func(ip fabric.IP) bool { return ip == t.ip.ToIP() })
 }
 
-func (s *Switch) hasProbeTargets(t *task) bool { return len(s.listProbeTargets(t)) > 0 }
+func (learner *Learner) hasProbeTargets(t *task) bool { return len(learner.listProbeTargets(t)) > 0 }
 
 // probeFurtherIPs completes a round of at least count probes for a VM that has no IPv4 address, or may
 // have lost the one in its record. Any answer shows that the MAC is here.
-func (s *Switch) probeFurtherIPs(t *task, count int, getProbe func(index int) packet.Probe) {
+func (learner *Learner) probeFurtherIPs(t *task, count int, getProbe func(index int) packet.Probe) {
 	if t.round == 0 && t.ip != 0 {
 		// An IPv4 address that is new to the record needs an answer of its own.
 		if record, _ := t.segment.Get(t.MAC); t.purpose == purposeAge || record.IP != t.ip {
 			return
 		}
 	}
-	targets := s.listProbeTargets(t)
+	targets := learner.listProbeTargets(t)
 	for index := 0; len(targets) > 0 && index < max(count, len(targets)); index++ {
-		s.sendIPProbe(t.link, t.Key, getProbe(index%probesPerRound), targets[index%len(targets)])
+		learner.prober.sendIPProbe(t.link, t.Key, getProbe(index%probesPerRound), targets[index%len(targets)])
 	}
-}
-
-func (s *Switch) sendIPProbe(l *links.Link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
-	s.device.Counters.Probes++
-	s.frame = packet.AppendIPProbe(s.frame[:0], probe, key.MAC, ip)
-	s.links.Deliver(l, key.VNI, s.frame)
 }
 
 // resumeLookups starts the probes of the tasks that have waited for any IP of mac.
-func (s *Switch) resumeLookups(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC) {
+func (learner *Learner) resumeLookups(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: mac}
-	if tenant.TaskCount == 0 || *s.learner.getFilterSlot(key) == 0 {
+	if tenant.TaskCount == 0 || *learner.getFilterSlot(key) == 0 {
 		return
 	}
-	for _, l := range s.links.List() {
-		if t := s.learner.tasks[localKey{key, l.Rack}]; t != nil && t.isAwaitingIP && t.ip == 0 {
+	for _, l := range learner.links.List() {
+		if t := learner.tasks[localKey{key, l.Rack}]; t != nil && t.isAwaitingIP && t.ip == 0 {
 			t.isAwaitingIP, t.round = false, 0
-			s.startProbing(now, t)
+			learner.startProbing(now, t)
 		}
+	}
+}
+
+// ReceiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it.
+func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) {
+	arp, _ := packet.DecodeARP(p.Frame)
+	tenant, ip := learner.LearnSource(now, l, source, p, &arp), packet.GetClaimedIP(p.Frame)
+	if binding, _ := tenant.ResolveIP(ip); binding.MAC != source.MAC {
+		learner.prober.confirmBinding(now, l, tenant, source.MAC, ip)
 	}
 }

@@ -1,4 +1,4 @@
-package edge
+package feeds
 
 import (
 	"errors"
@@ -15,19 +15,19 @@ var errDeferredInput = errors.New("a session has delivered more than 1 MiB to a 
 
 // updateOnline ends the lease epoch when no reflector exchanges packets with the switch. It precedes the
 // handling of each BFD packet, so no route of that epoch gets a token from after the interruption.
-func (s *Switch) updateOnline(now fabric.Instant) {
-	wasOnline := s.device.IsOnline
-	s.device.IsOnline = false
-	for _, f := range s.feeds {
-		if s.device.HasTable && f.hasStatus && f.connection.Lease.HasRecentExchange(now) {
-			s.device.IsOnline, s.device.ExchangedAt = true, max(s.device.ExchangedAt, f.connection.Lease.GetExchangeTime())
+func (s *Set) updateOnline(now fabric.Instant) {
+	wasOnline := s.IsOnline
+	s.IsOnline = false
+	for _, f := range s.list {
+		if s.HasTable && f.isUsable() && f.connection.Lease.HasRecentExchange(now) {
+			s.IsOnline, s.ExchangedAt = true, max(s.ExchangedAt, f.connection.Lease.GetExchangeTime())
 		}
 	}
-	if s.device.IsOnline && !wasOnline {
-		s.resumeTasks(now)
-	} else if wasOnline && !s.device.IsOnline {
+	if s.IsOnline && !wasOnline {
+		s.origin.ResumeTasks(now)
+	} else if wasOnline && !s.IsOnline {
 		s.leaseEpoch++
-		for _, f := range s.feeds {
+		for _, f := range s.list {
 			if f.connection != nil {
 				f.connection.Lease.SetEpoch(s.leaseEpoch)
 			}
@@ -49,9 +49,9 @@ func (f *feed) hasRecentExchange(now fabric.Instant) bool {
 
 // receiveStream applies the input of f, unless the switch is cut off. A stream can still deliver in one
 // direction then, and the table must stay as it is until the reflector answers.
-func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
+func (s *Set) receiveStream(now fabric.Instant, f *feed, data []byte) {
 	s.updateOnline(now)
-	isCutOff := s.device.HasTable && !s.device.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
+	isCutOff := s.HasTable && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}
@@ -66,22 +66,22 @@ func (s *Switch) receiveStream(now fabric.Instant, f *feed, data []byte) {
 	}
 }
 
-// updateSuspension follows the suspension of f's session. A suspended feed has no status, so nothing
-// is sent to it or expected of it. Its subscriptions stay.
-func (s *Switch) updateSuspension(now fabric.Instant, f *feed) {
+// updateSuspension follows the suspension of f's session. Nothing
+// is sent to a suspended feed or expected of it. Its subscriptions stay.
+func (s *Set) updateSuspension(now fabric.Instant, f *feed) {
 	if f.connection.OwesResumption() {
 		f.connection.SendResumption()
 	}
-	if f.isAbsent == f.connection.IsSuspended() {
+	if f.isSuspended == f.connection.IsSuspended() {
 		return
 	}
-	if f.isAbsent = f.connection.IsSuspended(); f.isAbsent {
-		s.device.Counters.Suspensions++
-		s.device.Logger.Info("session suspended", "reflector", f.RouterID)
-		s.device.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
+	if f.isSuspended = f.connection.IsSuspended(); f.isSuspended {
+		s.Counters.Suspensions++
+		s.Logger.Info("session suspended", "reflector", f.RouterID)
+		s.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
 	}
-	f.replica.SetSuspended(f.isAbsent)
-	if f.hasStatus = f.isIntroduced && !f.isAbsent; f.hasStatus {
+	f.replica.SetSuspended(f.isSuspended)
+	if f.isUsable() {
 		s.sendAttachments(f)
 	}
 	s.selectFeeds(now)

@@ -1,9 +1,10 @@
-package edge
+package learning
 
 import (
 	"container/heap"
 	"time"
 
+	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
@@ -11,8 +12,8 @@ import (
 )
 
 const (
-	// maxTasks bounds the addresses that a switch is probing or advertising at one time.
-	maxTasks = 1 << 17
+	// MaxTasks bounds the addresses that a switch is probing or advertising at one time.
+	MaxTasks = 1 << 17
 	// At most taskBudget tasks run per taskInterval, so that their probes fit a rack's socket buffer.
 	taskBudget   = 128
 	taskInterval = 2 * time.Millisecond
@@ -45,7 +46,7 @@ type task struct {
 	purpose purpose
 	ip      fabric.IPv4
 
-	// startedAt is when an aging task read record, or when any other task sent its last round of probes.
+	// startedAt is when an aging task read agedRecord, or when any other task sent its last round of probes.
 	startedAt fabric.Instant
 	round     int
 	nonce     uint32
@@ -73,8 +74,11 @@ type task struct {
 	// missedRoundCount counts the rounds of an aging task since the last answer that postponed it.
 	missedRoundCount int
 
-	// record is what is being advertised, and isManaged whether the rack awaits a verdict on it.
-	record    fabric.Address
+	// agedRecord is what the table had when an aging task last read it.
+	agedRecord fabric.Address
+
+	// route is what is being advertised, and isManaged whether the rack awaits a verdict on it.
+	route     feeds.Route
 	isManaged bool
 
 	dueAt fabric.Instant
@@ -82,24 +86,8 @@ type task struct {
 	position int
 }
 
-// learner holds the tasks.
-type learner struct {
-	tasks  map[localKey]*task
-	timers taskHeap
-	// filter counts the tasks by hash of their key, so most records skip the lookups in tasks.
-	filter    [2048]uint16
-	conflicts map[localKey]conflict
-	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
-	joinTasks map[fabric.VNI][]*task
-	// resumeAt paces runTasks after it used up its budget.
-	resumeAt  fabric.Instant
-	budget    guestProbeBudget
-	peakCount int
-	lastNonce uint32
-}
-
-func (l *learner) getFilterSlot(key fabric.Key) *uint16 {
-	return &l.filter[(uint64(key.MAC)^uint64(key.VNI)<<40)*0x9e3779b97f4a7c15>>53]
+func (learner *Learner) getFilterSlot(key fabric.Key) *uint16 {
+	return &learner.filter[(uint64(key.MAC)^uint64(key.VNI)<<40)*0x9e3779b97f4a7c15>>53]
 }
 
 type taskHeap []*task
@@ -127,92 +115,93 @@ func (h *taskHeap) Pop() any {
 }
 
 // startTask replaces any task on key. It returns nil if there are too many.
-func (s *Switch) startTask(l *links.Link, tenant *tenants.Segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
+func (learner *Learner) startTask(l *links.Link, tenant *tenants.Segment, key fabric.Key, purpose purpose, ip fabric.IPv4) *task {
 	local := localKey{key, l.Rack}
-	if previous := s.learner.tasks[local]; previous != nil {
-		s.endTask(previous)
-	} else if len(s.learner.tasks) >= maxTasks {
-		s.device.Counters.LearningRefused++
+	if previous := learner.tasks[local]; previous != nil {
+		learner.endTask(previous)
+	} else if len(learner.tasks) >= MaxTasks {
+		learner.Counters.LearningRefused++
 		return nil
 	}
-	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: s.takeNonce()}
-	s.learner.tasks[local] = t
-	s.learner.peakCount = max(s.learner.peakCount, len(s.learner.tasks))
+	t := &task{localKey: local, link: l, segment: tenant, purpose: purpose, ip: ip, nonce: learner.takeNonce()}
+	learner.tasks[local] = t
+	learner.peakCount = max(learner.peakCount, len(learner.tasks))
 	if tenant.TaskCount++; tenant.GetState() == node.SegmentJoining {
-		s.addJoinTask(t)
+		learner.addJoinTask(t)
 	}
-	*s.learner.getFilterSlot(key)++
+	*learner.getFilterSlot(key)++
 	return t
 }
 
-func (s *Switch) endTask(t *task) {
+func (learner *Learner) endTask(t *task) {
 	if t.position != 0 {
-		heap.Remove(&s.learner.timers, t.position-1)
+		heap.Remove(&learner.timers, t.position-1)
 	}
-	delete(s.learner.tasks, t.localKey)
+	t.route.Cancel()
+	delete(learner.tasks, t.localKey)
 	if t.segment.TaskCount--; t.segment.TaskCount == 0 {
-		s.forgetJoinTasks(t.VNI)
+		learner.forgetJoinTasks(t.VNI)
 	}
-	*s.learner.getFilterSlot(t.Key)--
-	if len(s.learner.tasks) == 0 && s.learner.peakCount > taskBudget {
+	*learner.getFilterSlot(t.Key)--
+	if len(learner.tasks) == 0 && learner.peakCount > taskBudget {
 		// A map keeps its largest size.
-		s.learner.tasks, s.learner.timers, s.learner.peakCount = map[localKey]*task{}, nil, 0
+		learner.tasks, learner.timers, learner.peakCount = map[localKey]*task{}, nil, 0
 	}
 }
 
-func (s *Switch) schedule(t *task, dueAt fabric.Instant) {
+func (learner *Learner) schedule(t *task, dueAt fabric.Instant) {
 	if t.dueAt = dueAt; t.position == 0 {
-		heap.Push(&s.learner.timers, t)
+		heap.Push(&learner.timers, t)
 	} else {
-		heap.Fix(&s.learner.timers, t.position-1)
+		heap.Fix(&learner.timers, t.position-1)
 	}
 }
 
 // isBacklogged reports whether retries would be many and would meet a saturated host. A few tasks are
 // moves, whose deadline matters more than the load of their retries.
-func (s *Switch) isBacklogged(now fabric.Instant) bool {
-	return len(s.learner.tasks) > taskBudget/4 && node.IsSaturated(s.device.Stall.Host, now)
+func (learner *Learner) isBacklogged(now fabric.Instant) bool {
+	return len(learner.tasks) > taskBudget/4 && node.IsSaturated(learner.Stall.Host, now)
 }
 
-// resumeTasks makes the tasks due that have waited for a reflector or a link.
-func (s *Switch) resumeTasks(now fabric.Instant) {
+// ResumeTasks makes the tasks due that have waited for a reflector or a link.
+func (learner *Learner) ResumeTasks(now fabric.Instant) {
 	// The moves get the budget first.
 	for _, isLearning := range [...]bool{true, false} {
-		for _, t := range s.learner.timers {
+		for _, t := range learner.timers {
 			if t.dueAt == fabric.Never && (t.purpose == purposeLearn) == isLearning {
-				t.dueAt = s.learner.budget.reserve(now)
+				t.dueAt = learner.budget.reserve(now)
 			}
 		}
 	}
-	heap.Init(&s.learner.timers)
+	heap.Init(&learner.timers)
 }
 
-func (s *Switch) runTasks(now fabric.Instant) fabric.Instant {
-	l := &s.learner
-	for budget := taskBudget; len(l.timers) > 0 && l.timers[0].dueAt <= now; budget-- {
+// runTasks runs the tasks that are due, and returns the next deadline.
+func (learner *Learner) runTasks(now fabric.Instant) fabric.Instant {
+	for budget := taskBudget; len(learner.timers) > 0 && learner.timers[0].dueAt <= now; budget-- {
 		if budget == 0 {
-			l.resumeAt = now.Add(taskInterval)
+			learner.resumeAt = now.Add(taskInterval)
 		}
-		if now < l.resumeAt {
-			return l.resumeAt
+		if now < learner.resumeAt {
+			return learner.resumeAt
 		}
-		s.runProbeTask(now, l.timers[0])
+		learner.runProbeTask(now, learner.timers[0])
 	}
-	if len(l.timers) > 0 && l.timers[0].isAwaitingClock {
-		return l.timers[0].dueAt
+	if len(learner.timers) > 0 && learner.timers[0].isAwaitingClock {
+		return learner.timers[0].dueAt
 	}
 	return fabric.Never
 }
 
-// mayHaveTask reports whether key may have a task in some rack. It reads no map.
-func (s *Switch) mayHaveTask(key fabric.Key) bool { return *s.learner.getFilterSlot(key) > 0 }
+// MayHaveTask reports whether key may have a task in some rack. It reads no map.
+func (learner *Learner) MayHaveTask(key fabric.Key) bool { return *learner.getFilterSlot(key) > 0 }
 
-// mayAffectTask reports whether source may have a task, which a frame from it would advance.
-func (s *Switch) mayAffectTask(source fabric.Key) bool {
-	return s.mayHaveTask(source) && s.hasTaskIn(source.VNI)
+// MayAffectTask reports whether source may have a task, which a frame from it would advance.
+func (learner *Learner) MayAffectTask(source fabric.Key) bool {
+	return learner.MayHaveTask(source) && learner.hasTaskIn(source.VNI)
 }
 
-func (s *Switch) hasTaskIn(vni fabric.VNI) bool {
-	tenant := s.tenants.Find(vni)
+func (learner *Learner) hasTaskIn(vni fabric.VNI) bool {
+	tenant := learner.tenants.Find(vni)
 	return tenant != nil && tenant.TaskCount > 0
 }

@@ -1,4 +1,4 @@
-package edge
+package learning
 
 import (
 	"time"
@@ -35,25 +35,25 @@ func (p *presence) isCoveredBy(sequence fabric.Sequence) bool {
 }
 
 // getPresence converts the date of p, a frame from l or from a sibling.
-func (s *Switch) getPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
-	result := s.convertPresence(now, l, p)
-	if s.device.GetAge(now, fabric.Sequence(result.seenAt)) >= s.device.Config.AddressTimeout {
+func (learner *Learner) getPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
+	result := learner.convertPresence(now, l, p)
+	if learner.GetAge(now, fabric.Sequence(result.seenAt)) >= learner.Config.AddressTimeout {
 		// The address may have timed out since, and a number from this frame would override that.
 		result.seenAt = 0
 	}
 	return result
 }
 
-func (s *Switch) convertPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
+func (learner *Learner) convertPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
 	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat}
 	if p.Kind == packet.KindProbeRelay {
-		if result.receivedAt = p.ReceivedAt; s.device.GetAge(now, fabric.Sequence(p.Presence.SeenAt)) <= links.MaxPresenceAge {
+		if result.receivedAt = p.ReceivedAt; learner.GetAge(now, fabric.Sequence(p.Presence.SeenAt)) <= links.MaxPresenceAge {
 			result.seenAt = p.Presence.SeenAt
 		}
 		return result
 	}
-	latest, passedAt := s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
-	if result.receivedAt = latest; s.links.IsDateRecent(now, l, &p.Presence) && !s.device.IsClockStale {
+	latest, passedAt := learner.Clock.ReadLatest(now, learner.DefaultRoundTrip)
+	if result.receivedAt = latest; learner.links.IsDateRecent(now, l, &p.Presence) && !learner.IsClockStale {
 		result.seenAt = latest.Add(fabric.Instant(p.Presence.SeenAt).Sub(passedAt))
 	}
 	return result
@@ -70,9 +70,9 @@ func (t *task) getShortfall(seen *presence, record *fabric.Address) time.Duratio
 }
 
 // noteRecord records since when t has known the number of record.
-func (s *Switch) noteRecord(now fabric.Instant, t *task, record *fabric.Address) {
+func (learner *Learner) noteRecord(now fabric.Instant, t *task, record *fabric.Address) {
 	if t.knownAt == 0 || record.Sequence != t.knownSequence {
 		t.knownSequence = record.Sequence
-		t.knownAt, _ = s.device.Clock.ReadLatest(now, s.device.DefaultRoundTrip)
+		t.knownAt, _ = learner.Clock.ReadLatest(now, learner.DefaultRoundTrip)
 	}
 }

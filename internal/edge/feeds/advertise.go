@@ -1,0 +1,221 @@
+package feeds
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+const (
+	// Without progress, the oldest resendWindow routes go to every reflector after ResendDelay,
+	// which then doubles. Resending all of them would overload the reflectors that are merely slow.
+	resendWindow   = 64
+	maxResendDelay = 8 * time.Second
+)
+
+// Route is an address record that this switch has originated. It is sent until it is acknowledged, abandoned or canceled.
+type Route struct {
+	Record     fabric.Address
+	isCanceled bool
+}
+
+// Cancel ends the sending of r, and the calls of the Origin about it.
+func (r *Route) Cancel() { r.isCanceled = true }
+
+// advertiser sends this switch's routes until a reflector has made them durable.
+type advertiser struct {
+	// open holds the routes that no Barrier covers yet, of which the first sentCount have been sent.
+	open          []*Route
+	sentCount     int
+	batches       []batch
+	lastBarrierID uint64
+	nextBarrierAt fabric.Instant
+	// progressAt is when the oldest batch was first sent, resent or acknowledged.
+	progressAt  fabric.Instant
+	resendDelay time.Duration
+	// retryAt is when the refused batches are sent again, or zero.
+	retryAt fabric.Instant
+}
+
+type batch struct {
+	id     uint64
+	routes []*Route
+	// refusedBy has the bit of each feed whose reflector found the lease expired.
+	refusedBy uint64
+}
+
+// listRecords returns the records of the routes that are not canceled.
+func listRecords(routes []*Route) (records []fabric.Address) {
+	for _, route := range routes {
+		if !route.isCanceled {
+			records = append(records, route.Record)
+		}
+	}
+	return records
+}
+
+// FlushAdvertisements sends new routes to the active feeds at once. The standby feeds get a copy
+// later, in case the active reflector turns out to be cut off from the mesh.
+func (s *Set) FlushAdvertisements(now fabric.Instant) {
+	a := &s.advertiser
+	if records := listRecords(a.open[a.sentCount:]); len(records) > 0 {
+		for _, f := range s.list {
+			if f.isActive {
+				f.sendRoutes(&wire.Addresses{Records: records}, false)
+			} else if f.stage != stageOpening {
+				f.standbyRoutes = append(f.standbyRoutes, a.open[a.sentCount:]...)
+			}
+		}
+	}
+	isRetryDue := a.retryAt != 0 && now >= a.retryAt
+	isResendDue := len(a.batches) > 0 && now.Sub(a.progressAt) >= max(a.resendDelay, s.Parameters.ResendDelay)
+	// The answer to a Barrier is about the routes since the previous one, so no resent batch may separate the two.
+	if a.sentCount = len(a.open); a.sentCount > 0 && (now >= a.nextBarrierAt || isRetryDue || isResendDue) {
+		a.nextBarrierAt = now.Add(s.Parameters.BarrierInterval)
+		s.closeBatch(now)
+		for _, f := range s.list {
+			if f.isActive {
+				f.connection.Send(&wire.Barrier{ID: a.lastBarrierID})
+			}
+		}
+	}
+	if isRetryDue {
+		s.resendRefused()
+	}
+	if isResendDue {
+		s.resendOldest(now)
+	}
+}
+
+// resendRefused sends the refused batches with a new token. The epoch has not ended, so they still stand.
+func (s *Set) resendRefused() {
+	a := &s.advertiser
+	for index := range a.batches {
+		b := &a.batches[index]
+		for _, f := range s.list {
+			if b.refusedBy&f.bit != 0 && f.isActive {
+				s.sendBatch(f, b)
+			}
+		}
+		b.refusedBy = 0
+	}
+	a.retryAt = 0
+}
+
+// resendOldest offers the oldest batches to every reflector, in case the active one cannot store them.
+func (s *Set) resendOldest(now fabric.Instant) {
+	a, sentCount := &s.advertiser, 0
+	a.progressAt, a.resendDelay = now, min(2*max(a.resendDelay, s.Parameters.ResendDelay), maxResendDelay)
+	for index := range a.batches {
+		b := &a.batches[index]
+		if b.routes = slices.DeleteFunc(b.routes, func(route *Route) bool { return route.isCanceled }); sentCount < resendWindow {
+			sentCount += len(b.routes)
+			for _, f := range s.list {
+				s.sendBatch(f, b)
+			}
+		}
+	}
+	a.batches = slices.DeleteFunc(a.batches, func(b batch) bool { return len(b.routes) == 0 })
+}
+
+// closeBatch turns the routes that have been sent into a batch.
+func (s *Set) closeBatch(now fabric.Instant) {
+	a := &s.advertiser
+	if a.lastBarrierID++; len(a.batches) == 0 {
+		a.progressAt, a.resendDelay = now, 0
+	}
+	a.batches = append(a.batches, batch{id: a.lastBarrierID, routes: a.open[:a.sentCount]})
+	a.open, a.sentCount = slices.Clone(a.open[a.sentCount:]), 0
+}
+
+func (s *Set) sendBatch(f *feed, b *batch) {
+	if records := listRecords(b.routes); f.isUsable() && len(records) > 0 {
+		f.sendRoutes(&wire.Addresses{Records: records}, false)
+		f.connection.Send(&wire.Barrier{ID: b.id})
+	}
+}
+
+// resendAdvertisements gives a feed that has become active everything that is unacknowledged.
+func (s *Set) resendAdvertisements(now fabric.Instant, f *feed) {
+	if s.advertiser.sentCount > 0 {
+		s.closeBatch(now)
+	}
+	for index := range s.advertiser.batches {
+		s.sendBatch(f, &s.advertiser.batches[index])
+	}
+}
+
+// abandonAdvertisements runs at the end of a lease epoch. Nothing is advertised later on the
+// strength of an old answer: a rack repeats its announcements, and an unmanaged VM is probed again.
+func (s *Set) abandonAdvertisements(now fabric.Instant) {
+	a := &s.advertiser
+	routes := a.open
+	for _, b := range a.batches {
+		routes = append(routes, b.routes...)
+	}
+	a.open, a.sentCount, a.batches = nil, 0, nil
+	for _, route := range routes {
+		if !route.isCanceled {
+			s.origin.HandleAbandonment(now, &route.Record)
+		}
+	}
+}
+
+// receiveAcknowledgement ends a batch. The reflector has sent the winning records first, so the table
+// tells which routes lost.
+func (s *Set) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.BarrierAck) {
+	a := &s.advertiser
+	index := slices.IndexFunc(a.batches, func(b batch) bool { return b.id == ack.ID })
+	if index < 0 {
+		return
+	}
+	if ack.IsRefused {
+		a.batches[index].refusedBy, a.retryAt = a.batches[index].refusedBy|f.bit, cmp.Or(a.retryAt, now.Add(s.Config.BFDInterval/2))
+		return
+	}
+	if index == 0 {
+		a.progressAt, a.resendDelay = now, 0
+	}
+	routes := a.batches[index].routes
+	a.batches = slices.Delete(a.batches, index, index+1)
+	for _, route := range routes {
+		if !route.isCanceled {
+			s.origin.HandleAcknowledgement(now, &route.Record)
+		}
+	}
+}
+
+// AdvertiseRoute queues route, whose record must not change afterwards.
+func (s *Set) AdvertiseRoute(route *Route) { s.advertiser.open = append(s.advertiser.open, route) }
+
+// IsAcknowledgementOverdue reports whether the oldest routes have had to be resent.
+func (s *Set) IsAcknowledgementOverdue() bool { return s.advertiser.resendDelay != 0 }
+
+// ListAwaited returns the records whose acknowledgement has been requested, oldest first.
+func (s *Set) ListAwaited() (records []fabric.Address) {
+	for _, b := range s.advertiser.batches {
+		records = append(records, listRecords(b.routes)...)
+	}
+	return records
+}
+
+// RelayRoute sends another switch's route to every reflector, once.
+func (s *Set) RelayRoute(record fabric.Address) {
+	s.sendUnacknowledged(&wire.Addresses{Records: []fabric.Address{record}})
+}
+
+// SendBinding sends record to every reflector, once.
+func (s *Set) SendBinding(record fabric.Binding) {
+	s.sendUnacknowledged(&wire.Bindings{Records: []fabric.Binding{record}})
+}
+
+func (s *Set) sendUnacknowledged(routes wire.Message) {
+	for _, f := range s.list {
+		if f.isUsable() {
+			f.sendRoutes(routes, true)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package feeds
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func (s *Set) receiveAttachments(now fabric.Instant, records []fabric.Attachment) {
+	for index := range records {
+		record := &records[index]
+		if record.Switch != s.Config.RouterID {
+			s.paths.ApplyAttachment(now, record)
+		} else if l := s.links.Find(record.Rack); l == nil {
+			s.AdvertiseRemoval(now, *record)
+		} else {
+			s.links.SupersedeAttachment(now, l, record)
+		}
+	}
+}
+
+// AdvertiseAttachments sends records of the switch's own links to every reflector.
+func (s *Set) AdvertiseAttachments(records []fabric.Attachment) {
+	for _, f := range s.list {
+		if len(records) > 0 && f.isUsable() {
+			f.connection.Send(&wire.Attachments{Records: records})
+		}
+	}
+}
+
+// AdvertiseRemoval supersedes stale, this switch's record of a link that it no longer has.
+func (s *Set) AdvertiseRemoval(now fabric.Instant, stale fabric.Attachment) {
+	removal := stale
+	if !stale.IsRemoved {
+		removal = s.paths.MakeRemoval(stale)
+		for _, f := range s.list {
+			if f.connection != nil && f.connection.IsStarted() {
+				f.connection.Send(&wire.Attachments{Records: []fabric.Attachment{removal}})
+			}
+		}
+	}
+	s.paths.ApplyAttachment(now, &removal)
+}
+
+func (s *Set) sendAttachments(f *feed) {
+	f.connection.Send(&wire.Attachments{Records: s.links.ListAnnounced()})
+}
+
+func (s *Set) requestAttachments(f *feed) {
+	f.connection.Send(&wire.AttachmentRequest{Digests: s.paths.GetDigests()})
+}
+
+// uploadThirdPartyAttachments restores what no disk holds and, once a VTEP has left the gateway's
+// configuration, no reflector writes again. Only these records show that its addresses must be withdrawn.
+func (s *Set) uploadThirdPartyAttachments(f *feed) {
+	if records := s.paths.ListThirdPartyAttachments(); len(records) > 0 {
+		f.connection.Send(&wire.Attachments{Records: records})
+	}
+}

@@ -1,0 +1,78 @@
+package feeds
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// AdvanceRacks tells the reflectors of changed racks. A pending link comes into use once each connected
+// reflector has permitted it, and the tenant segments of its rack are complete.
+func (s *Set) AdvanceRacks() {
+	for _, f := range s.list {
+		if f.status.IsServing && !slices.Equal(f.racks, s.links.GetRacks().List()) {
+			f.racks, f.awaitsRackSegments = slices.Clone(s.links.GetRacks().List()), true
+			s.sendHello(f)
+		}
+	}
+	isBehind := func(f *feed) bool {
+		return f.connection != nil && (f.awaitsRackSegments || f.describeState() != "synchronized" || !s.client.IsComplete())
+	}
+	if s.links.HasPending() && s.IsServing && !slices.ContainsFunc(s.list, isBehind) {
+		s.links.ConfirmPending()
+	}
+}
+
+// AdvanceReplica completes the joins that are answered, and puts the first table into effect.
+func (s *Set) AdvanceReplica(now fabric.Instant) {
+	s.client.Advance(now)
+	s.tenants.CollectTombstones(now)
+	hasChanged := false
+	if !s.HasTable && s.Clock.IsEstablished() && s.paths.HasView() && s.client.IsComplete() {
+		s.HasTable, hasChanged = true, true
+		s.Logger.Info("table complete", "addresses", s.tenants.CountLive(), "segments", s.tenants.Count())
+	}
+	for _, f := range s.list {
+		if f.stage != stageSynchronized && s.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
+			f.stage, hasChanged = stageSynchronized, true
+		}
+	}
+	if hasChanged {
+		s.selectFeeds(now)
+	}
+}
+
+// answerRequests sends one step of the records that the reflector of f has requested, and returns when the next is due.
+func (s *Set) answerRequests(now fabric.Instant, f *feed) fabric.Instant {
+	for budget := s.Parameters.BulkBudget; f.replica.HasRequests() && f.connection.GetBacklog() < s.Parameters.BulkWindow; budget -= f.replica.SendAnswers() {
+		if budget <= 0 {
+			return now
+		}
+	}
+	return fabric.Never
+}
+
+// flushFeed sends the queued output.
+func (s *Set) flushFeed(now fabric.Instant, f *feed) {
+	if !f.isUsable() || !f.isActive && now < f.lazyAt && !f.replica.HasUrgentOutput() {
+		return
+	}
+	if records := listRecords(f.standbyRoutes); len(records) > 0 {
+		f.sendRoutes(&wire.Addresses{Records: records}, true)
+	}
+	f.lazyAt, f.standbyRoutes = now.Add(s.Parameters.LazyInterval), nil
+	f.replica.Flush()
+}
+
+// Flush sends the requests, answers and standby routes that are due, and returns the next deadline.
+func (s *Set) Flush(now fabric.Instant) fabric.Instant {
+	// The learner may have joined tenant segments since AdvanceReplica.
+	s.client.Advance(now)
+	deadline := fabric.Never
+	for _, f := range s.list {
+		s.flushFeed(now, f)
+		deadline = min(deadline, s.answerRequests(now, f))
+	}
+	return deadline
+}

@@ -1,0 +1,78 @@
+package learning
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+const maxFrozenAddresses = 4096
+
+// frozenAddress is a duplicate that this switch does not advertise. ip is for the probe after a clear.
+type frozenAddress struct {
+	keptRack fabric.RackID
+	ip       fabric.IPv4
+}
+
+// ListDuplicates returns the addresses that are duplicate or frozen, in ascending order.
+func (learner *Learner) ListDuplicates() (duplicates []node.Duplicate) {
+	for key, c := range learner.conflicts {
+		if _, isFrozen := learner.frozen[key]; c.isDuplicate() && !isFrozen {
+			duplicates = append(duplicates, node.Duplicate{Key: key.Key, Rack: key.rack, OtherRack: c.otherRack, ReclaimCount: c.count})
+		}
+	}
+	for key, frozen := range learner.frozen {
+		duplicates = append(duplicates, node.Duplicate{Key: key.Key, Rack: key.rack, OtherRack: frozen.keptRack, IsFrozen: true})
+	}
+	slices.SortFunc(duplicates, func(left, right node.Duplicate) int {
+		return cmp.Or(left.Compare(right.Key), cmp.Compare(left.Rack, right.Rack))
+	})
+	return duplicates
+}
+
+// FreezeAddress stops advertising key for each rack of this switch other than keptRack. A keptRack
+// of fabric.NoRack ends that. Either way the backoff ends, and each rack that may advertise is probed.
+func (learner *Learner) FreezeAddress(now fabric.Instant, key fabric.Key, racks []fabric.RackID, keptRack fabric.RackID) error {
+	if keptRack != fabric.NoRack && len(learner.frozen)+len(racks) > maxFrozenAddresses {
+		return fmt.Errorf("switch %v is at its limit of %d frozen addresses", learner.Config.RouterID, maxFrozenAddresses)
+	}
+	tenant := learner.tenants.Find(key.VNI)
+	var record fabric.Address
+	if tenant != nil {
+		record, _ = tenant.Get(key.MAC)
+	}
+	for _, l := range learner.links.List() {
+		if !slices.Contains(racks, l.Rack) {
+			continue
+		}
+		local := localKey{key, l.Rack}
+		ip := cmp.Or(learner.frozen[local].ip, record.IP)
+		if t := learner.tasks[local]; t != nil {
+			ip = cmp.Or(t.ip, ip)
+		}
+		delete(learner.conflicts, local)
+		delete(learner.frozen, local)
+		if keptRack != fabric.NoRack && keptRack != l.Rack {
+			if learner.frozen == nil {
+				learner.frozen = map[localKey]frozenAddress{}
+			}
+			learner.frozen[local] = frozenAddress{keptRack, ip}
+		} else if record.Location() != l.Rack {
+			learner.StartReclaim(now, l, learner.tenants.Join(now, key.VNI), key, ip)
+		}
+	}
+	return nil
+}
+
+// CountDuplicates returns the number of addresses that are duplicate, and of those that are frozen.
+func (learner *Learner) CountDuplicates() (duplicateCount, frozenCount int) {
+	for _, c := range learner.conflicts {
+		if c.isDuplicate() {
+			duplicateCount++
+		}
+	}
+	return duplicateCount, len(learner.frozen)
+}

@@ -1,0 +1,53 @@
+package learning
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+func (learner *Learner) addJoinTask(added *task) {
+	tasks := learner.joinTasks[added.VNI]
+	if len(tasks) > 2*int(added.segment.TaskCount) {
+		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return !learner.isCurrent(t) })
+	}
+	if learner.joinTasks == nil {
+		learner.joinTasks = map[fabric.VNI][]*task{}
+	}
+	learner.joinTasks[added.VNI] = append(tasks, added)
+}
+
+// ResumeJoinTasks follows the arrival of the table of tenant.
+func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segment) {
+	learner.prober.hasBindings = learner.prober.hasBindings || tenant.Bindings != nil
+	tasks := learner.joinTasks[tenant.VNI()]
+	learner.forgetJoinTasks(tenant.VNI())
+	for _, t := range tasks {
+		learner.resumeJoinTask(now, t)
+	}
+}
+
+func (learner *Learner) forgetJoinTasks(vni fabric.VNI) {
+	if delete(learner.joinTasks, vni); len(learner.joinTasks) == 0 {
+		// A map keeps its largest size.
+		learner.joinTasks = nil
+	}
+}
+
+func (learner *Learner) resumeJoinTask(now fabric.Instant, t *task) {
+	record, isKnown := t.segment.Get(t.MAC)
+	if isKnown && learner.isCurrent(t) {
+		learner.ReviewTasks(now, &record)
+	}
+	switch {
+	case !learner.isCurrent(t):
+	case !t.isAcknowledged:
+		learner.resumeLookups(now, t.segment, t.MAC)
+	case record.Sequence < t.route.Record.Sequence:
+		// The reflectors have lost the route during the join, and no table has a copy.
+		learner.abandonRoute(now, t)
+	default:
+		learner.finishAdvertisement(now, t)
+	}
+}

@@ -1,0 +1,313 @@
+package learning
+
+import (
+	"cmp"
+	"time"
+
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// datingMargin covers the variation of a link's delay between a frame and the answer to its probe.
+	datingMargin = 500 * time.Microsecond
+	// After freeReclaimCount confirmed reclaims of one address, each further one waits twice as long
+	// as the last, up to maxReclaimDelay. The count ends after conflictLifetime without one.
+	freeReclaimCount  = 3
+	firstReclaimDelay = 250 * time.Millisecond
+	maxReclaimDelay   = 8 * time.Second
+	conflictLifetime  = time.Minute
+)
+
+// conflict counts how often a VM answered here although another rack had claimed its address. A
+// migration resets it, so it backs off only a MAC that is alive in two racks.
+type conflict struct {
+	count     int
+	lastAt    fabric.Instant
+	otherRack fabric.RackID
+}
+
+func (c conflict) isDuplicate() bool { return c.count >= freeReclaimCount }
+
+// getNextAt returns the earliest instant of the next reclaim.
+func (c conflict) getNextAt() fabric.Instant {
+	if !c.isDuplicate() {
+		return 0
+	}
+	return c.lastAt.Add(min(firstReclaimDelay<<min(c.count-freeReclaimCount, 16), maxReclaimDelay))
+}
+
+func (learner *Learner) countConflict(now fabric.Instant, key localKey, rival *fabric.Address) {
+	c := learner.conflicts[key]
+	if rival.Location() == fabric.NoRack || rival.Rack == key.rack || c.count == 0 && len(learner.conflicts) >= MaxTasks {
+		return
+	}
+	c.count, c.lastAt, c.otherRack = c.count+1, now, rival.Rack
+	if learner.conflicts[key] = c; c.count == freeReclaimCount {
+		learner.Logger.Warn("duplicate address", "vni", key.VNI, "mac", key.MAC, "rack", key.rack, "other_rack", rival.Rack)
+	}
+}
+
+// LearnSource claims the sender of a frame if the table lacks this stay, or probes it if the frame
+// proves too little. It returns the tenant segment.
+func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet, arp *packet.ARP) *tenants.Segment {
+	tenant := learner.tenants.Join(now, key.VNI)
+	record, _ := tenant.Get(key.MAC)
+	var current *task
+	if tenant.TaskCount > 0 {
+		current = learner.tasks[localKey{key, l.Rack}]
+	}
+	_, isReply := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
+	hasAddress := record.Location() == l.Rack && (arp.SenderIP == 0 || record.IP != 0)
+	if hasAddress && (p.IsManaged || !isReply && !arp.IsGratuitous()) {
+		if current != nil && current.purpose == purposeAge {
+			learner.endTask(current)
+		}
+		return tenant
+	}
+	seen := learner.getPresence(now, l, p)
+	switch announcement := p.Presence.Announcement; {
+	case current != nil && current.purpose == purposeAdvertise && current.covers(&seen, announcement, arp):
+		if current.announcement = cmp.Or(announcement, current.announcement); announcement != 0 {
+			learner.repeatVerdict(now, current)
+		}
+		return tenant
+	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
+		learner.confirmStay(now, l, tenant, current, &record, p)
+		return tenant
+	case current == nil && (learner.tenants.RefuseStickyAddress(now, l, tenant, key.MAC) || !learner.tenants.AdmitAddress(now, l, tenant, record.Location())):
+		learner.tenants.ReportFrameRefusal(l, p)
+		return tenant
+	}
+	t, isNewStay := current, current == nil || current.purpose > purposeReclaim || p.Presence.Announcement != 0 && p.Presence.Announcement != current.announcement
+	if isNewStay {
+		if t = learner.startTask(l, tenant, key, purposeLearn, 0); t == nil {
+			return tenant
+		}
+		if t.announcement, t.isFromFrame = p.Presence.Announcement, true; current != nil {
+			t.ip, t.hasLostReplies, t.isFromFrame = current.ip, current.hasLostReplies, current.isFromFrame || current.purpose != purposeLearn
+		}
+	}
+	hadIP := t.ip != 0
+	t.senderIP = cmp.Or(arp.SenderIP, t.senderIP)
+	t.ip = cmp.Or(t.senderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
+	learner.noteRecord(now, t, &record)
+	shortfall := t.getShortfall(&seen, &record)
+	canClaim := !p.IsManaged && learner.IsOnline && seen.seenAt != 0 && record.Sequence < fabric.MaxSequence
+	switch ip := cmp.Or(t.senderIP, record.IP); {
+	case canClaim && shortfall <= 0 && (ip != 0 || t.mayClaimWithoutIP(isReply)):
+		learner.claimAddress(now, t, &seen, &record, ip)
+	case !isNewStay && (hadIP || t.ip == 0) && (!isReply || !canClaim):
+		// The next round is scheduled.
+	case learner.startLookup(now, t):
+	case canClaim && shortfall > 0:
+		t.round, t.isAwaitingClock = 0, true
+		learner.schedule(t, now.Add(min(shortfall, links.MaxPresenceAge)+datingMargin))
+	default:
+		t.round = 0
+		learner.runProbeTask(now, t)
+	}
+	return tenant
+}
+
+// covers reports whether the route that t advertises makes another for the same frame unnecessary.
+func (t *task) covers(seen *presence, announcement uint32, arp *packet.ARP) bool {
+	isSameStay := announcement != 0 && announcement == t.announcement || seen.isCoveredBy(t.route.Record.Sequence)
+	return !t.route.Record.IsWithdrawn() && (t.isManaged || isSameStay && (arp.SenderIP == 0 || t.route.Record.IP != 0))
+}
+
+// mayClaimWithoutIP is false while a record that has the VM's IP may be on its way, and while the
+// source of its IPv4 packets, which may be another host's, awaits the first answer to a probe.
+func (t *task) mayClaimWithoutIP(isReply bool) bool {
+	return isReply || t.segment.IsComplete() && (t.ip == 0 || t.round > 1)
+}
+
+// claimAddress advertises the VM of t under the latest time at which seen proves it here.
+func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence, record *fabric.Address, ip fabric.IPv4) {
+	if fabric.Timestamp(record.Sequence) < seen.getArrival() {
+		// The other stay ended before this one began.
+		delete(learner.conflicts, t.localKey)
+	} else if resumeAt := learner.getReclaimTime(t); now < resumeAt {
+		t.round = 0
+		learner.schedule(t, resumeAt)
+		return
+	} else {
+		learner.countConflict(now, t.localKey, record)
+	}
+	sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)
+	learner.advertiseStay(now, t.link, t.segment, &fabric.Address{Key: t.Key, Sequence: sequence, Rack: t.rack, IP: ip}, t.announcement)
+}
+
+// confirmStay handles a frame of a VM whose stay is in the table. Its rack gets the verdict on a new stay
+// only after an acknowledgement, so the record, which may be a sibling's, is advertised again.
+func (learner *Learner) confirmStay(now fabric.Instant, l *links.Link, tenant *tenants.Segment, current *task, record *fabric.Address, p *packet.Packet) {
+	if current != nil && current.purpose != purposeAdvertise {
+		learner.endTask(current)
+	}
+	switch announcement := p.Presence.Announcement; {
+	case announcement == 0 || !learner.IsOnline:
+	case p.IsRepeat:
+		learner.acceptAnnouncement(l, record.Key, announcement)
+	case p.Kind == packet.KindLinkFrame && packet.GetDestination(p.Frame).IsMulticast():
+		learner.advertiseStay(now, l, tenant, record, announcement)
+	}
+}
+
+func (learner *Learner) advertiseStay(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, announcement uint32) {
+	learner.Observer.ObserveConfirmation(now, record.Key, l.Rack)
+	learner.advertise(now, l, tenant, record, false)
+	if t := learner.tasks[localKey{record.Key, l.Rack}]; t != nil && t.purpose == purposeAdvertise {
+		t.announcement = announcement
+	} else if t != nil {
+		// The address is frozen.
+		learner.endTask(t)
+	}
+}
+
+// acceptAnnouncement ends the retries of an unmanaged VM's announcement, unless its number is zero.
+func (learner *Learner) acceptAnnouncement(l *links.Link, key fabric.Key, announcement uint32) {
+	if announcement != 0 {
+		learner.links.QueueVerdict(l, packet.Verdict{Key: key, Sequence: fabric.Sequence(announcement), IsAccepted: true})
+	}
+}
+
+// StartReclaim probes a VM whose address has left the rack of l.
+func (learner *Learner) StartReclaim(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, ip fabric.IPv4) {
+	if current := learner.tasks[localKey{key, l.Rack}]; !l.IsWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
+		// A rack that has lost its links announces its VMs again, and any other task ends in a probe.
+		return
+	}
+	if t := learner.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
+		learner.schedule(t, max(learner.budget.reserve(now), learner.getReclaimTime(t)))
+	}
+}
+
+func (learner *Learner) getReclaimTime(t *task) fabric.Instant {
+	if record, _ := t.segment.Get(t.MAC); record.Location() == fabric.NoRack {
+		return 0
+	}
+	return learner.conflicts[t.localKey].getNextAt()
+}
+
+// ReviewTasks resumes the tasks that have waited for record: for its IP, or for the end of a conflict.
+// It also ends an advertisement that record has replaced.
+func (learner *Learner) ReviewTasks(now fabric.Instant, record *fabric.Address) {
+	for _, l := range learner.links.List() {
+		t := learner.tasks[localKey{record.Key, l.Rack}]
+		switch {
+		case t == nil:
+		case t.purpose == purposeAdvertise && !t.route.Record.IsWithdrawn() && record.Location() != l.Rack && record.Supersedes(&t.route.Record):
+			// The acknowledgement may wait for a disk, and the VM may have come back meanwhile.
+			learner.endTask(t)
+			learner.StartReclaim(now, l, t.segment, t.Key, t.ip)
+		case t.purpose == purposeAdvertise && record.Sequence == t.route.Record.Sequence:
+			learner.rememberRoute(t)
+		case t.purpose > purposeReclaim:
+		case t.ip == 0 && record.IP != 0:
+			t.ip, t.round = record.IP, 0
+			learner.startProbing(now, t)
+		case record.IsWithdrawn() && t.round == 0 && !t.isAwaitingClock:
+			learner.schedule(t, now)
+		}
+	}
+}
+
+// ReceiveAnnouncements handles the managed VMs that the rack of l announces or asks about.
+func (learner *Learner) ReceiveAnnouncements(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	isCurrent := learner.links.AreAnnouncementsCurrent(now, l, &p.Presence)
+	for index := range p.Announcements {
+		switch announcement := &p.Announcements[index]; {
+		case announcement.IsQuery:
+			learner.tenants.AnswerQuery(now, l, announcement.Key)
+		case !learner.links.AdmitSegment(now, l, announcement.VNI):
+			learner.tenants.ReportRefusal(l, announcement.Key)
+		case isCurrent && learner.IsOnline:
+			learner.receiveAnnouncement(now, l, announcement)
+		default:
+			learner.deferAnnouncement(now, l, announcement)
+		}
+	}
+}
+
+// receiveAnnouncement advertises a managed VM under the number that travels with it. A late
+// announcement is harmless, because that number is below every later location's.
+func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, announcement *packet.Announcement) {
+	local := localKey{announcement.Key, l.Rack}
+	learner.Observer.ObserveConfirmation(now, local.Key, l.Rack)
+	tenant, current := learner.tenants.Join(now, local.VNI), learner.tasks[local]
+	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
+	if announcement.IsDeleted {
+		claim.Withdraw(learner.Clock.Read(now), false)
+	}
+	record, isKnown := tenant.Get(local.MAC)
+	claim.Mobility = record.Mobility
+	switch {
+	case !claim.IsWithdrawn() && learner.tenants.RefuseStickyAddress(now, l, tenant, claim.MAC):
+	case current == nil && !claim.IsWithdrawn() && !learner.tenants.AdmitAddress(now, l, tenant, record.Location()):
+		learner.tenants.ReportRefusal(l, claim.Key)
+	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.route.Record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
+		learner.repeatVerdict(now, current)
+	case isKnown && record.Supersedes(&claim):
+		learner.rejectAnnouncement(now, l, current, &claim, &record)
+	case !isKnown && announcement.MayHaveExpired:
+		// This switch may have collected a tombstone of that number which other nodes still hold.
+		learner.links.QueueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: claim.Sequence})
+	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
+		// This answers the probe. If the rack does await a verdict, it announces again.
+		learner.endTask(current)
+	default:
+		if claim.Sequence > record.Sequence+1 {
+			delete(learner.conflicts, local)
+		}
+		learner.advertise(now, l, tenant, &claim, true)
+	}
+}
+
+// deferAnnouncement probes the VM once there is a reflector. The rack stops announcing at the verdict
+// of any sibling, whose reflectors may be in another component.
+func (learner *Learner) deferAnnouncement(now fabric.Instant, l *links.Link, announcement *packet.Announcement) {
+	if announcement.IsDeleted || learner.tasks[localKey{announcement.Key, l.Rack}] != nil {
+		return
+	}
+	tenant := learner.tenants.Join(now, announcement.VNI)
+	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && learner.tenants.AdmitAddress(now, l, tenant, record.Location()) {
+		if t := learner.startTask(l, tenant, announcement.Key, purposeLearn, announcement.IP); t != nil {
+			learner.schedule(t, now)
+		}
+	}
+}
+
+// rejectAnnouncement tells the rack the winning number, so that it goes above it if it has the VM.
+func (learner *Learner) rejectAnnouncement(now fabric.Instant, l *links.Link, current *task, claim, winner *fabric.Address) {
+	local := localKey{claim.Key, l.Rack}
+	if !claim.IsWithdrawn() {
+		if winner.Location() != fabric.NoRack && now < learner.conflicts[local].getNextAt() {
+			return
+		}
+		if current != nil && current.purpose <= purposeReclaim && current.round > 0 {
+			learner.countConflict(now, local, winner)
+			learner.endTask(current)
+		}
+	}
+	learner.links.QueueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: winner.Sequence})
+}
+
+// VerifyAddress probes the VM of record, which is in one of this switch's racks, and advertises it again if it answers.
+func (learner *Learner) VerifyAddress(now fabric.Instant, record *fabric.Address) {
+	if current := learner.tasks[localKey{record.Key, record.Rack}]; current == nil || current.purpose == purposeAge {
+		if t := learner.startTask(learner.links.Find(record.Rack), learner.tenants.Find(record.VNI), record.Key, purposeLearn, record.IP); t != nil {
+			learner.schedule(t, now)
+		}
+	}
+}
+
+// relearnAddress probes a VM whose IP has timed out, unless it has a task.
+func (learner *Learner) relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key) {
+	if learner.tasks[localKey{key, l.Rack}] == nil {
+		if t := learner.startTask(l, tenant, key, purposeLearn, 0); t != nil {
+			learner.startProbing(now, t)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+// Package learning finds out which VMs and IP addresses are in a switch's racks. It reads their frames and
+// announcements, probes them, originates their routes, and withdraws those that have timed out.
+package learning
+
+import (
+	"bilvane.example/evpn/internal/edge/device"
+	"bilvane.example/evpn/internal/edge/feeds"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// components are the other parts of the switch that a Learner and a Prober use.
+type components struct {
+	*device.Device
+	links   *links.Set
+	paths   *paths.Selector
+	tenants *tenants.Set
+	feeds   *feeds.Set
+}
+
+// Learner has at most one task per address and rack. It implements feeds.Origin.
+type Learner struct {
+	components
+	prober *Prober
+
+	tasks  map[localKey]*task
+	timers taskHeap
+	// filter counts the tasks by hash of their key, so most records skip the lookups in tasks.
+	filter    [2048]uint16
+	conflicts map[localKey]conflict
+	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
+	joinTasks map[fabric.VNI][]*task
+	// resumeAt paces runTasks after it used up its budget.
+	resumeAt fabric.Instant
+	budget   guestProbeBudget
+	// nextReleaseAt paces ReleaseReturnedRoutes.
+	nextReleaseAt fabric.Instant
+	peakCount     int
+	lastNonce     uint32
+
+	aging  aging
+	frozen map[localKey]frozenAddress
+	// staticCheckAt is when the addresses of static tenant segments are next checked.
+	staticCheckAt fabric.Instant
+	// unrelayed holds the latest routes of unmanaged VMs that a reflector has returned.
+	unrelayed []fabric.Address
+	// frame is reused for each probe.
+	frame []byte
+}
+
+// MakeLearner returns a learner without tasks. prober is to be made from it.
+func MakeLearner(d *device.Device, localLinks *links.Set, selector *paths.Selector, imported *tenants.Set, reflectors *feeds.Set, prober *Prober) Learner {
+	return Learner{
+		components: components{d, localLinks, selector, imported, reflectors}, prober: prober,
+		tasks: map[localKey]*task{}, conflicts: map[localKey]conflict{},
+	}
+}
+
+// Advance sends the probes that are due, and returns the next deadline.
+func (learner *Learner) Advance(now fabric.Instant) fabric.Instant {
+	learner.advanceAging(now)
+	deadline := learner.runTasks(now)
+	learner.prober.advanceBindings(now)
+	learner.advertiseStaticSegments(now)
+	return deadline
+}
+
+// CountTasks returns the number of addresses that are being probed or advertised.
+func (learner *Learner) CountTasks() int { return len(learner.tasks) }

@@ -1,0 +1,344 @@
+package learning
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/edge/feeds"
+	"bilvane.example/evpn/internal/edge/forwarding"
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// One tenant segment gets at most half of the tasks, and of each scan.
+	maxBindingTasks = 1 << 16
+	// The tasks are scanned at most every bindingScanInterval, on wake-ups that happen anyway, and at
+	// most taskBudget of them run in one scan.
+	bindingScanInterval = 10 * time.Millisecond
+	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
+	firstClaimInterval = 50 * time.Millisecond
+	maxClaimInterval   = 800 * time.Millisecond
+	ClaimLifetime      = 5 * time.Second
+	// advertisementTimeout is how long a binding may take to return from a reflector.
+	advertisementTimeout = 500 * time.Millisecond
+)
+
+type bindingPurpose uint8
+
+const (
+	// bindingConfirm follows a frame in which a MAC used an IP.
+	bindingConfirm bindingPurpose = iota
+	// bindingReclaim follows a record that takes an IP from a MAC in one of this switch's racks.
+	bindingReclaim
+	// bindingRefresh checks that a MAC still has an IP.
+	bindingRefresh
+	// bindingVerify does the same within a second, after a request for the IP was not flooded.
+	bindingVerify
+)
+
+// bindingTask is the work in progress on one IP of one localKey.
+type bindingTask struct {
+	localKey
+	ip      fabric.IP
+	link    *links.Link
+	segment *tenants.Segment
+	purpose bindingPurpose
+	round   int
+	nonce   uint32
+	// sequence is the number that an answer to the current round entitles the switch to advertise, and
+	// isNumbered means that the round waits for the clock to pass it.
+	sequence   fabric.Sequence
+	isNumbered bool
+	// claimedAt is the fabric time of the frame behind a confirmation, and ownerSequence the number that
+	// the MAC's address had then.
+	claimedAt, ownerSequence fabric.Sequence
+	// advertised is the first number that the task advertised, or zero.
+	advertised       fabric.Sequence
+	dueAt, expiresAt fabric.Instant
+	// A finished reclaim stays until expiresAt, so that two MACs with one IP do not take turns forever.
+	isFinished bool
+}
+
+// addressLearner is what a Prober needs of the Learner.
+type addressLearner interface {
+	takeNonce() uint32
+	resumeLookups(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC)
+	relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key)
+	shouldProbe(l *links.Link, vni fabric.VNI) bool
+	isDistributing(rack fabric.RackID) bool
+}
+
+// Prober confirms and ages bindings, and answers requests from them. It has no task in a fabric without bindings or requests.
+type Prober struct {
+	components
+	forwarder *forwarding.Forwarder
+	addresses addressLearner
+
+	tasks       []*bindingTask
+	byMAC       map[localKey][]*bindingTask
+	scanAt      fabric.Instant
+	hasBindings bool
+	refreshAt   fabric.Instant
+	refreshStep int
+	// frame is reused for each probe and answer.
+	frame []byte
+}
+
+// MakeProber returns a prober without tasks, which works with the components of learner.
+func MakeProber(learner *Learner, forwarder *forwarding.Forwarder) Prober {
+	return Prober{components: learner.components, forwarder: forwarder, addresses: learner}
+}
+
+func (prober *Prober) findTask(key localKey, ip fabric.IP) *bindingTask {
+	for _, t := range prober.byMAC[key] {
+		if t.ip == ip {
+			return t
+		}
+	}
+	return nil
+}
+
+// startBindingTask replaces any task on the same IP and MAC. It returns nil if there are too many.
+func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
+	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
+	t := prober.findTask(key, ip)
+	if t == nil {
+		if len(prober.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks || len(prober.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
+			prober.Counters.LearningRefused++
+			return nil
+		}
+		if t = new(bindingTask); prober.byMAC == nil {
+			prober.byMAC = map[localKey][]*bindingTask{}
+		}
+		tenant.BindingTaskCount++
+		prober.tasks, prober.byMAC[key] = append(prober.tasks, t), append(prober.byMAC[key], t)
+	}
+	*t = bindingTask{localKey: key, ip: ip, link: l, segment: tenant, purpose: purpose, dueAt: now, expiresAt: now.Add(ClaimLifetime)}
+	if purpose == bindingRefresh {
+		t.expiresAt = now.Add(prober.Config.AddressTimeout)
+	}
+	return t
+}
+
+func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+	t := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
+		if !ip.IsUnicast() || !prober.tenants.AdmitLearning(now, l, tenant) {
+			return
+		}
+		if t = prober.startBindingTask(now, l, tenant, mac, ip, bindingConfirm); t == nil {
+			return
+		}
+		prober.addresses.resumeLookups(now, tenant, mac)
+	}
+	owner, _ := tenant.Get(mac)
+	t.claimedAt, t.ownerSequence, t.advertised, t.expiresAt = fabric.Sequence(prober.Clock.Read(now)), owner.Sequence, 0, now.Add(ClaimLifetime)
+}
+
+// reclaimBinding probes the former owner, in case the IP came back before the record arrived.
+func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+	current := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+	switch {
+	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
+	case current == nil || current.purpose != bindingReclaim || current.advertised == 0:
+		prober.startBindingTask(now, l, tenant, mac, ip, bindingReclaim)
+	default:
+		current.isFinished = true
+		rival, _ := tenant.Bindings.Get(ip)
+		prober.Logger.Warn("duplicate IP address", "vni", tenant.VNI(), "ip", ip, "mac", mac, "other_mac", rival.MAC)
+	}
+}
+
+// advanceBindings runs the tasks that are due.
+func (prober *Prober) advanceBindings(now fabric.Instant) {
+	if prober.hasBindings && now >= prober.refreshAt {
+		prober.refreshBindings(now)
+	}
+	if len(prober.tasks) == 0 || now < prober.scanAt {
+		return
+	}
+	prober.scanAt = now.Add(bindingScanInterval)
+	budget, spent := taskBudget, map[*tenants.Segment]int{}
+	prober.tasks = slices.DeleteFunc(prober.tasks, func(t *bindingTask) bool {
+		if !t.isFinished && now >= t.dueAt && budget > spent[t.segment] && prober.runBindingTask(now, t) {
+			budget--
+			spent[t.segment]++
+		}
+		if !t.isFinished || t.purpose == bindingReclaim && now < t.expiresAt {
+			return false
+		}
+		t.segment.BindingTaskCount--
+		if prober.byMAC[t.localKey] = slices.DeleteFunc(prober.byMAC[t.localKey], func(other *bindingTask) bool { return other == t }); len(prober.byMAC[t.localKey]) == 0 {
+			delete(prober.byMAC, t.localKey)
+		}
+		return true
+	})
+	if len(prober.tasks) == 0 {
+		prober.tasks, prober.byMAC = nil, nil
+	}
+}
+
+// refreshBindings is one step of advanceAging for bindings. It covers Address.IP of their owners too,
+// because an answer at any IP keeps an address alive.
+func (prober *Prober) refreshBindings(now fabric.Instant) {
+	prober.refreshAt, prober.refreshStep = now.Add(prober.Config.AddressTimeout/agingPasses/agingSteps), (prober.refreshStep+1)%agingSteps
+	for _, tenant := range prober.listBindingSegments() {
+		if !prober.IsServing || int(tenant.VNI()%agingSteps) != prober.refreshStep {
+			continue
+		}
+		for _, binding := range tenant.Bindings.List() {
+			owner, _ := tenant.Get(binding.MAC)
+			l := prober.links.Find(owner.Location())
+			if l == nil || binding.IsWithdrawn() || !prober.addresses.shouldProbe(l, binding.VNI) {
+				continue
+			}
+			for _, ip := range [...]fabric.IP{binding.IP, owner.IP.ToIP()} {
+				if ip.IsUnicast() && prober.findTask(localKey{owner.Key, l.Rack}, ip) == nil {
+					prober.startBindingTask(now, l, tenant, owner.MAC, ip, bindingRefresh)
+				}
+			}
+		}
+	}
+}
+
+// runBindingTask reports whether it sent probes.
+func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
+	owner, _ := t.segment.Get(t.MAC)
+	binding, _ := t.segment.Bindings.Get(t.ip)
+	isHere, isBound := owner.Location() == t.rack, binding.MAC == t.MAC && !binding.IsWithdrawn()
+	interval, count := min(firstClaimInterval<<min(t.round, 8), maxClaimInterval), 1
+	if t.round > 0 && t.purpose >= bindingRefresh || t.round > 2 && t.purpose == bindingConfirm {
+		// The rack hashes each reply to any of its links, as in sendProbes.
+		count = probesPerRound
+	}
+	switch {
+	case t.advertised != 0 && binding.MAC == t.MAC && binding.Sequence >= t.advertised, prober.links.Find(t.rack) != t.link:
+		t.isFinished = true
+	case t.purpose == bindingRefresh:
+		interval = max(prober.Config.AddressTimeout/agingRounds, agingReplyTimeout)
+		t.isFinished = !isHere || !prober.addresses.isDistributing(t.rack) || !isBound && owner.IP.ToIP() != t.ip
+		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
+			prober.expireIP(now, t, isBound)
+		}
+	case t.purpose == bindingVerify:
+		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
+		t.isFinished = !isHere || isRebound || !prober.IsOnline || !t.link.IsWorking()
+		if t.round == verificationRounds {
+			t.purpose, t.expiresAt = bindingRefresh, now.Add(prober.Config.AddressTimeout)
+		}
+	case !prober.IsOnline || !t.link.IsWorking():
+		// An answer from before the reflectors or the link came back proves nothing afterwards.
+		t.round, t.sequence, t.isNumbered, t.expiresAt = 0, 0, false, now.Add(ClaimLifetime)
+		return false
+	default:
+		if t.isFinished = now >= t.expiresAt; !isHere && !isBound && binding.Sequence < t.claimedAt {
+			prober.handOverClaim(now, t, &owner)
+		}
+	}
+	if t.isFinished || !isHere {
+		return false
+	}
+	if !t.isNumbered && prober.IsClockStale {
+		t.dueAt = now.Add(feeds.StaleClockRetry)
+		return false
+	}
+	if !t.isNumbered {
+		latest, passedAt := prober.Clock.ReadLatest(now, prober.DefaultRoundTrip)
+		t.sequence = min(max(binding.Sequence+1, fabric.Sequence(latest)), fabric.MaxSequence)
+		t.nonce, t.dueAt, t.isNumbered = prober.addresses.takeNonce(), passedAt, true
+		return false
+	}
+	for index := range count {
+		prober.sendIPProbe(t.link, t.Key, packet.Probe{Tag: getProbeTag(prober.Config.RouterID), Nonce: t.nonce | uint32(index)}, t.ip)
+	}
+	if t.purpose == bindingVerify && t.round >= unicastVerificationRounds {
+		prober.searchOwner(now, t)
+	}
+	t.round, t.dueAt, t.isNumbered = t.round+1, now.Add(interval), false
+	return true
+}
+
+// handOverClaim follows a MAC that has migrated before it could be probed. A tombstone in its name ends
+// the answers for any earlier owner, and makes the switches of its new rack probe it.
+func (prober *Prober) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
+	if owner.Location() != fabric.NoRack && (t.isFinished || owner.Sequence > t.ownerSequence) {
+		prober.feeds.SendBinding(fabric.Binding{
+			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: prober.Clock.Read(now).Seconds(),
+		})
+		t.dueAt = now.Add(advertisementTimeout)
+	}
+}
+
+// expireIP withdraws a binding under its own number, or learns an address again without its IP.
+func (prober *Prober) expireIP(now fabric.Instant, t *bindingTask, isBound bool) {
+	if t.isFinished = true; isBound {
+		prober.Counters.Expired++
+		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
+	} else {
+		prober.addresses.relearnAddress(now, t.link, t.segment, t.Key)
+	}
+}
+
+// receiveBindingReply advertises the binding that the answer to one of this switch's probes confirms.
+func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *packet.Packet, probe packet.Probe) {
+	key := localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}
+	if len(prober.byMAC[key]) == 0 || probe.Tag != getProbeTag(prober.Config.RouterID) || !prober.IsOnline {
+		return
+	}
+	ip := packet.GetSourceIP(p.Frame).ToIP()
+	nd, isND := packet.DecodeND(p.Frame)
+	if nd.IsAdvertisement {
+		ip = nd.TargetIP
+	}
+	t := prober.findTask(key, ip)
+	if t == nil || t.isFinished || t.isNumbered || t.sequence == 0 || probe.Nonce&nonceBaseMask != t.nonce {
+		return
+	}
+	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter}
+	current, isKnown := t.segment.Bindings.Get(ip)
+	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
+	isFull := !isBound && len(t.segment.Bindings.ListByMAC(t.MAC))+prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
+	switch {
+	case t.purpose == bindingVerify, t.purpose == bindingRefresh && (!isBound || current.Rack == claim.Rack && current.IsRouter == claim.IsRouter):
+		t.isFinished = true
+		return
+	case isFull || isND && !nd.IsOverride:
+		// A tombstone makes every switch flood requests for an anycast address, or one past the limit.
+		if isFull {
+			prober.links.Refuse(now, l, p.VNI, links.RefusedBinding)
+		}
+		indexed, _ := t.segment.FindOwner(ip.ToIPv4())
+		if t.isFinished = current.IsWithdrawn() || !isKnown && indexed.MAC == 0; t.isFinished {
+			return
+		}
+		claim.WithdrawnAt = prober.Clock.Read(now).Seconds()
+	}
+	if t.advertised == 0 {
+		t.advertised = t.sequence
+	}
+	t.sequence, t.dueAt = 0, now.Add(advertisementTimeout)
+	prober.Counters.Advertised++
+	prober.feeds.SendBinding(claim)
+}
+
+// countUnmerged returns the number of other bindings of the MAC of t that are on their way to the table.
+func (prober *Prober) countUnmerged(t *bindingTask) (count int) {
+	for _, other := range prober.byMAC[t.localKey] {
+		if current, _ := t.segment.Bindings.Get(other.ip); other != t && other.advertised != 0 && !other.isFinished && current.MAC != t.MAC {
+			count++
+		}
+	}
+	return count
+}
+
+// CountBindingTasks returns the number of IP addresses that are being confirmed or aged.
+func (prober *Prober) CountBindingTasks() int { return len(prober.tasks) }
+
+func (prober *Prober) sendIPProbe(l *links.Link, key fabric.Key, probe packet.Probe, ip fabric.IP) {
+	prober.Counters.Probes++
+	prober.frame = packet.AppendIPProbe(prober.frame[:0], probe, key.MAC, ip)
+	prober.links.Deliver(l, key.VNI, prober.frame)
+}

@@ -1,0 +1,112 @@
+package learning
+
+import (
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// A route that the table has already waits only for disks, and must not keep new addresses from being learned. So it
+	// starts no task from maxRepeatTasks on, and without acknowledgements its task ends from releaseTaskCount on.
+	maxRepeatTasks, releaseTaskCount = MaxTasks / 2, MaxTasks * 3 / 4
+)
+
+func (learner *Learner) advertise(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, isManaged bool) {
+	if _, isFrozen := learner.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || learner.tenants.RefuseStickyAddress(now, l, tenant, record.MAC)) {
+		return
+	}
+	if len(learner.tasks) >= maxRepeatTasks && learner.tasks[localKey{record.Key, l.Rack}] == nil && tenant.HasRoute(record) {
+		return
+	}
+	t := learner.startTask(l, tenant, record.Key, purposeAdvertise, record.IP)
+	if t == nil {
+		return
+	}
+	t.route.Record, t.isManaged = *record, isManaged
+	learner.feeds.AdvertiseRoute(&t.route)
+	learner.Counters.Advertised++
+	learner.Observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
+}
+
+// ReleaseReturnedRoutes ends the advertisements that wait only for disks, if there are too many tasks. Their racks have
+// no verdict, and announce them again.
+func (learner *Learner) ReleaseReturnedRoutes(now fabric.Instant) {
+	if len(learner.tasks) < releaseTaskCount || !learner.feeds.IsAcknowledgementOverdue() || now < learner.nextReleaseAt {
+		return
+	}
+	learner.nextReleaseAt = now.Add(learner.Parameters.ResendDelay)
+	for _, record := range learner.feeds.ListAwaited() {
+		if t := learner.getRouteTask(&record); t.segment.HasRoute(&record) {
+			learner.endTask(t)
+		}
+	}
+}
+
+// getRouteTask returns the task of a route that is not canceled.
+func (learner *Learner) getRouteTask(record *fabric.Address) *task {
+	return learner.tasks[localKey{record.Key, record.Rack}]
+}
+
+// HandleAcknowledgement implements feeds.Origin.
+func (learner *Learner) HandleAcknowledgement(now fabric.Instant, record *fabric.Address) {
+	learner.finishAdvertisement(now, learner.getRouteTask(record))
+}
+
+// HandleAbandonment implements feeds.Origin.
+func (learner *Learner) HandleAbandonment(now fabric.Instant, record *fabric.Address) {
+	learner.abandonRoute(now, learner.getRouteTask(record))
+}
+
+func (learner *Learner) isCurrent(t *task) bool { return learner.tasks[t.localKey] == t }
+
+// abandonRoute confirms the VM of t again.
+func (learner *Learner) abandonRoute(now fabric.Instant, t *task) {
+	if t.route.Record.IsWithdrawn() {
+		learner.endTask(t)
+		learner.recheckTimeout(now, t)
+	} else {
+		learner.reportAbandonedClaim(now, t.link)
+		learner.schedule(learner.startTask(t.link, t.segment, t.Key, purposeLearn, t.ip), now)
+	}
+}
+
+// finishAdvertisement ends an acknowledged task whose tenant segment is complete, and probes the VM if its route has lost.
+// A route that the reflector has returned gets its verdict during the join already, or the rack would repeat it for as long as that takes.
+func (learner *Learner) finishAdvertisement(now fabric.Instant, t *task) {
+	if t.isAcknowledged = true; !t.segment.IsComplete() {
+		if staged, _ := t.segment.GetStaged(t.MAC); !t.route.Record.IsWithdrawn() && staged.Sequence == t.route.Record.Sequence && staged.Location() == t.rack {
+			learner.acceptRoute(t, staged.Sequence)
+		}
+		return
+	}
+	learner.endTask(t)
+	winner, _ := t.segment.Get(t.MAC)
+	hasLost := winner.Supersedes(&t.route.Record) && winner.Location() != t.route.Record.Location()
+	if hasLost == t.route.Record.IsWithdrawn() || t.isManaged && !hasLost {
+		learner.acceptRoute(t, winner.Sequence)
+	} else {
+		learner.StartReclaim(now, t.link, t.segment, t.Key, t.ip)
+	}
+}
+
+// acceptRoute sends the rack its verdict on the route of t, once.
+func (learner *Learner) acceptRoute(t *task, winningSequence fabric.Sequence) {
+	switch {
+	case t.isAccepted:
+	case t.isManaged:
+		learner.links.QueueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.route.Record.Sequence, WinningSequence: winningSequence, IsAccepted: true})
+	default:
+		learner.acceptAnnouncement(t.link, t.Key, t.announcement)
+	}
+	t.isAccepted = true
+}
+
+// repeatVerdict follows an announcement that t covers. A verdict during the join may have been lost.
+func (learner *Learner) repeatVerdict(now fabric.Instant, t *task) {
+	if t.isAccepted {
+		t.isAccepted = false
+		learner.finishAdvertisement(now, t)
+	}
+}

@@ -1,0 +1,133 @@
+package learning
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+const (
+	// routeEchoTimeout is the time in which a reflector normally sends an advertised route back.
+	routeEchoTimeout = 100 * time.Millisecond
+	// maxRelayedRouteAge discards the routes that have waited in a socket. It is below the shortest
+	// tombstone retention, so none can outlive its own withdrawal.
+	maxRelayedRouteAge = 800 * time.Millisecond
+	maxUnrelayedRoutes = 32
+)
+
+// RelayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
+// which this switch's routes do not reach. The LAG sends it on one link only.
+func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, p *packet.Packet) {
+	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
+	isOverdue := learner.isLearningOverdue(now, l, tenant, key)
+	isSufficient := (learner.IsMeshComplete() || p.IsRepeat) && !isOverdue
+	for r := range learner.paths.ListSiblings(l.Rack) {
+		if !isSufficient || !r.IsReachable() {
+			learner.relayFrame(now, r, l, p, learner.IsOnline && r.IsReachable() && !isOverdue)
+			// A missed echo starts a survey, whose result may move the announcements to that sibling's link.
+			learner.paths.RequestEcho(now, r, learner.Config.BFDInterval)
+		}
+	}
+}
+
+// isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
+// may then be lost or delayed, while a sibling's are not.
+func (learner *Learner) isLearningOverdue(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key) bool {
+	t := learner.tasks[localKey{key, l.Rack}]
+	if t == nil || learner.isBacklogged(now) {
+		return false
+	}
+	record, _ := tenant.Get(key.MAC)
+	isUnanswered := t.purpose == purposeAdvertise && t.route.Record.Supersedes(&record) && learner.Clock.Read(now) > fabric.Timestamp(t.route.Record.Sequence).Add(routeEchoTimeout)
+	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
+}
+
+func (learner *Learner) relayFrame(now fabric.Instant, sibling *paths.Remote, l *links.Link, p *packet.Packet, isOptional bool) {
+	seen, date := learner.getPresence(now, l, p), p.Presence
+	date.SeenAt = seen.seenAt
+	learner.SendPacket(node.DataChannel, sibling.Endpoint, &packet.Packet{
+		Kind: packet.KindProbeRelay, Sender: learner.Config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
+		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsOptional: isOptional, Frame: p.Frame,
+	})
+}
+
+// ReceiveRelayedFrame handles an announcement or a probe reply that the rack sent to a sibling.
+func (learner *Learner) ReceiveRelayedFrame(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	if p.IsOptional && learner.feeds.IsHeardOnEverySide(p.Sender) {
+		// Each sibling would take a number of its own, and every number goes to the whole fabric.
+		return
+	}
+	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
+	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
+		learner.ReceiveProbeReply(now, l, p, false)
+	} else if learner.HasTable && l.IsWorking() && packet.IsValidKey(source) {
+		learner.LearnSource(now, l, source, p, &arp)
+	}
+}
+
+// rememberRoute runs when a reflector has returned the route of t, so an isolated switch relays nothing.
+func (learner *Learner) rememberRoute(t *task) {
+	if !t.isManaged && !t.route.Record.IsWithdrawn() {
+		learner.unrelayed = append(learner.unrelayed[max(0, len(learner.unrelayed)+1-maxUnrelayedRoutes):], t.route.Record)
+	}
+}
+
+// RelayRoutes passes each recent route to the siblings, once they may have reflectors that it has not
+// reached. A partition is detected only after some routes have been sent into it, and a sibling's own
+// probe fails if the VM has left or the rack does not send on its link.
+func (learner *Learner) RelayRoutes(now fabric.Instant) {
+	if len(learner.unrelayed) == 0 {
+		return
+	}
+	isMeshComplete := learner.IsMeshComplete()
+	learner.unrelayed = slices.DeleteFunc(learner.unrelayed, func(route fabric.Address) bool {
+		l := learner.links.Find(route.Rack)
+		if l == nil || !learner.isRecentRoute(now, route.Sequence) {
+			return true
+		}
+		if isMeshComplete && !learner.paths.FindRack(l.Rack).HasUnreachableMember() {
+			return false
+		}
+		relay := packet.Packet{
+			Kind: packet.KindRouteRelay, Sender: learner.Config.RouterID, Rack: l.Rack,
+			Announcements: []packet.Announcement{{Key: route.Key, Sequence: route.Sequence, IP: route.IP}},
+		}
+		for r := range learner.paths.ListSiblings(l.Rack) {
+			if !learner.isBacklogged(now) {
+				learner.SendPacket(node.DataChannel, r.Endpoint, &relay)
+			}
+		}
+		return true
+	})
+}
+
+func (learner *Learner) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
+	return learner.GetAge(now, sequence).Abs() <= maxRelayedRouteAge
+}
+
+// ReceiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the
+// partition that the sibling has detected first. A switch without reflectors drops them.
+func (learner *Learner) ReceiveRelayedRoutes(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
+	l := learner.links.Find(p.Rack)
+	if l == nil || !learner.paths.FindRack(l.Rack).HasMember(sender) {
+		learner.Drops[node.DropUnknownSource]++
+		return
+	}
+	for _, route := range p.Announcements {
+		if !learner.IsOnline || route.IsDeleted || !learner.isRecentRoute(now, route.Sequence) || !learner.links.AdmitSegment(now, l, route.VNI) {
+			continue
+		}
+		tenant := learner.tenants.Join(now, route.VNI)
+		record, _ := tenant.Get(route.MAC)
+		if record.Sequence >= route.Sequence || !learner.tenants.AdmitAddress(now, l, tenant, record.Location()) {
+			continue
+		}
+		learner.feeds.RelayRoute(fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP})
+	}
+}

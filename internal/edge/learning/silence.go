@@ -1,0 +1,64 @@
+package learning
+
+import (
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// No time is long enough to show that a VM is silent: its probes may wait in a busy rack's socket, or their answers be
+// lost. So after an unanswered probe a switch asks the rack, which sees both, and acts only on its answer.
+
+func (learner *Learner) requestSilence(now fabric.Instant, t *task) {
+	learner.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindSilence, Rack: t.rack, RequestedAt: now, Silence: packet.Silence{Key: t.Key}})
+}
+
+// runAgingTask probes a VM until it answers, or its rack does. It always reschedules or ends t.
+func (learner *Learner) runAgingTask(now fabric.Instant, t *task) {
+	record, _ := t.segment.Get(t.MAC)
+	if record.Location() != t.rack || learner.links.Find(t.rack) != t.link {
+		learner.endTask(t)
+		return
+	}
+	if record != t.agedRecord {
+		t.agedRecord, t.ip, t.startedAt = record, record.IP, now
+	}
+	if !t.link.IsWorking() {
+		learner.schedule(t, fabric.Never)
+		return
+	}
+	if t.round > 0 {
+		learner.requestSilence(now, t)
+	}
+	learner.schedule(t, now.Add(agingReplyTimeout<<min(t.missedRoundCount/agingRounds, maxAgingBackoff)))
+	t.missedRoundCount++
+	learner.sendProbes(now, t)
+}
+
+// ReceiveSilence withdraws an address whose VM has been silent for the address timeout. The answer must be recent,
+// and to a request that followed the record, which may otherwise be of the VM's return.
+func (learner *Learner) ReceiveSilence(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	t := learner.tasks[localKey{p.Silence.Key, l.Rack}]
+	if t == nil || p.RequestedAt < t.startedAt || p.RequestedAt > now {
+		return
+	}
+	if t.purpose == purposeLearn {
+		t.hasRackAnswered = true
+	}
+	record, _ := t.segment.Get(t.MAC)
+	if t.purpose != purposeAge || record != t.agedRecord {
+		return
+	}
+	switch remaining := learner.Config.AddressTimeout - p.Silence.Duration; {
+	case p.Silence.Duration == 0:
+		learner.endTask(t)
+	case remaining > 0:
+		// A guest that is only slow gets at least agingRounds probes.
+		t.missedRoundCount = 0
+		learner.schedule(t, now.Add(max(agingReplyTimeout, min(remaining, learner.Config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
+	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= links.MaxPresenceAge && learner.IsServing && learner.IsOnline && learner.getWatch(l.Rack).hasSeenAllClaims:
+		learner.Observer.ObserveConfirmation(now, t.Key, t.rack)
+		learner.withdraw(now, l, t.segment, &record)
+	}
+}

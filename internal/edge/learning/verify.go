@@ -1,0 +1,108 @@
+package learning
+
+import (
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// An IP can move to a MAC that sends nothing. So each request that a switch does not flood makes a switch
+// of the owner's rack probe the IP, and broadcast the probe if the owner does not answer.
+
+const (
+	// The owner gets unicastVerificationRounds rounds of probes. The rest, up to verificationRounds, are also broadcast.
+	unicastVerificationRounds = 2
+	verificationRounds        = 5
+)
+
+// searchProbe is the source of a request for verification, and of a broadcast probe. Any switch handles its reply.
+var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
+
+func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
+
+// requestVerification follows a request from the rack of l that the table has resolved to owner.
+func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
+	if prober.paths.GetOrCreateRack(location).IsThirdParty() || prober.IsTracing ||
+		!tenant.AdmitVerification(now, l) {
+		return
+	}
+	if ownerLink := prober.links.Find(location); ownerLink != nil && ownerLink.IsWorking() {
+		prober.startVerification(now, ownerLink, tenant, owner, ip)
+	} else if location != l.Rack {
+		prober.forwarder.RouteUnicast(now, tenant, prober.newSearchPacket(l, tenant, owner, ip), now)
+	}
+}
+
+func (prober *Prober) newSearchPacket(l *links.Link, tenant *tenants.Segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
+	return &packet.Packet{VNI: tenant.VNI(), Ingress: prober.Config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
+}
+
+// ReceiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
+func (prober *Prober) ReceiveVerificationRequest(now fabric.Instant, p *packet.Packet) bool {
+	if !IsSearchMAC(packet.GetSource(p.Frame)) {
+		return false
+	}
+	l, tenant := prober.links.Find(p.Rack), prober.tenants.Find(p.VNI)
+	if l == nil || tenant == nil || !l.IsWorking() {
+		return false
+	}
+	arp, _ := packet.DecodeARP(p.Frame)
+	ip := arp.TargetIP.ToIP()
+	if nd, isND := packet.DecodeND(p.Frame); isND {
+		ip = nd.TargetIP
+	}
+	prober.startVerification(now, l, tenant, packet.GetDestination(p.Frame), ip)
+	return true
+}
+
+func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
+	current := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
+	switch {
+	case !ip.IsUnicast() || current != nil && current.purpose < bindingRefresh:
+	case current == nil || current.isFinished || current.purpose == bindingRefresh && current.round < unicastVerificationRounds:
+		prober.startBindingTask(now, l, tenant, owner, ip, bindingVerify)
+	case current.purpose == bindingRefresh:
+		// The owner has missed probes, and its address timeout keeps running.
+		prober.searchOwner(now, current)
+	}
+}
+
+// searchOwner broadcasts a probe for the IP of t. It also ends the answers for an IPv4 address.
+// An IPv6 binding stays, because a paused VM may have no other IP at which it can be probed.
+func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
+	if t.ip.ToIPv4() != 0 {
+		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
+	}
+	if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
+		p := prober.newSearchPacket(t.link, t.segment, fabric.BroadcastMAC, t.ip)
+		prober.links.Deliver(t.link, t.VNI, p.Frame)
+		prober.forwarder.FloodFrame(now, t.segment, p)
+	}
+}
+
+// withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
+// The tombstone has the lowest number that replaces the current record, so any later claim wins.
+func (prober *Prober) withdrawIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
+	binding, isKnown := tenant.Bindings.Get(ip)
+	if !isKnown {
+		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
+	}
+	if binding.MAC == owner && !binding.IsWithdrawn() {
+		binding.Rack, binding.WithdrawnAt = l.Rack, prober.Clock.Read(now).Seconds()
+		prober.feeds.SendBinding(binding)
+	}
+}
+
+// SnoopThirdParty ends the answers for an IP of a local VM that a host behind a third-party switch uses.
+// No switch can probe that host, so the IP gets no new binding.
+func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
+	ip := packet.GetClaimedIP(frame)
+	if !ip.IsUnicast() || prober.IsTracing {
+		return
+	}
+	binding, location := tenant.ResolveIP(ip)
+	if l := prober.links.Find(location); l != nil && binding.MAC != packet.GetSource(frame) && prober.tenants.AdmitLearning(now, l, tenant) {
+		prober.withdrawIP(now, l, tenant, binding.MAC, ip)
+	}
+}
