@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
 )
@@ -24,7 +26,7 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	}
 	isCopy := func(held heldRecord) bool {
 		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findStay(held.acknowledgedAt) < c.vm.findStay(at)
-		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced)
+		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced) && !c.hasStoredTimeout(held, at)
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)
@@ -46,8 +48,19 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	if c.exempted[c.classifyAbsence(at)]++; isKnown {
 		c.checkSlowCopy(at, isCurrentCopy)
 	}
-	c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), interval{at, c.findAbsenceEnd(at)}, isCopy, func(now fabric.Instant) bool {
-		return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
+	for _, absence := range c.listAbsences(at) {
+		c.checkCopyDeadline(c.selectTimedViolation(report.LostAddresses, report.LateMoves), absence, isCopy, func(now fabric.Instant) bool {
+			return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
+		})
+	}
+}
+
+// hasStoredTimeout reports whether only an acknowledgement proves held, and its source has served a withdrawal of that
+// rack since, before at. checkRemoval judges that removal.
+func (c *routerCheck) hasStoredTimeout(held heldRecord, at fabric.Instant) bool {
+	return held.acknowledgedAt != 0 && slices.ContainsFunc(held.source.getTable().appendEntries(nil, c.vmIndex, c.vm), func(current entry) bool {
+		return current.cause == causeChange && current.rack == fabric.NoRack && current.start < at && current.start > current.period.completeAt &&
+			c.hasAdvertisement(&routeRecord{Flag: 1}, held.rack, interval{held.acknowledgedAt, current.start + 1})
 	})
 }
 
@@ -61,17 +74,28 @@ func (c *routerCheck) isReplacedStay(held heldRecord, stay int, at fabric.Instan
 	return current != fabric.NoRack && current != held.rack
 }
 
-// findAbsenceEnd returns until when the checked router lacks the address that it lacks at at. A reflector that has
-// stopped serving holds a record from when it logs it.
-func (c *routerCheck) findAbsenceEnd(at fabric.Instant) fabric.Instant {
+// listAbsences returns the intervals in which the checked router goes on lacking the address that it lacks at at. A reflector
+// that has stopped serving holds a record from when it logs it. A restarted switch lacks nothing until it serves.
+func (c *routerCheck) listAbsences(at fabric.Instant) (absences []interval) {
 	end := c.table.getEntryEnd(c.entries, findEntry(c.entries, at))
-	if c.router.isReflector {
-		logged := c.router.listLoggedEntries(c.vmIndex, c.vm)
-		for index := findEntry(logged, end-1); logged[index].rack != fabric.NoRack && logged[index].start > at; index-- {
-			end = logged[index].start
+	addAbsence := func(span interval) {
+		if span = (interval{max(span.start, at), min(span.end, end)}); span.start < span.end {
+			absences = append(absences, span)
 		}
 	}
-	return end
+	if !c.router.isReflector {
+		for _, process := range c.router.incarnations {
+			addAbsence(interval{process.getServingStart(), process.end})
+		}
+		return absences
+	}
+	logged := c.router.listLoggedEntries(c.vmIndex, c.vm)
+	for index, current := range logged {
+		if current.rack == fabric.NoRack {
+			addAbsence(interval{current.start, c.table.getEntryEnd(logged, index)})
+		}
+	}
+	return absences
 }
 
 // findCreation returns the index of the first stay since the last deletion before at.

@@ -117,7 +117,15 @@ func (c *routerCheck) checkRemoval(at fabric.Instant, known *knowledge) {
 		c.addViolation(report.IsolatedDrops, c.newAddressFinding(at), "expired the address while cut off from all reflectors")
 		return
 	}
-	if deletion := c.vm.findNextStay(known.processStay, fabric.NoRack, at); known.isExcused && deletion >= 0 && deletion < known.stay && !c.canLearnStay(known.stay, at) {
+	switch deletion := c.vm.findNextStay(known.processStay, fabric.NoRack, at); {
+	case !known.isExcused:
+	case deletion == known.stay:
+		// The deletion that the router had lost explains the removal. After a stay in between, so does a timeout.
+		if deletion == known.processStay+1 {
+			known.processStay = deletion
+		}
+		return
+	case deletion >= 0 && deletion < known.stay && !c.canLearnStay(known.stay, at):
 		known.processStay = deletion
 		c.exempted[c.classifyAbsence(at)]++
 		return

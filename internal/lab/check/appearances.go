@@ -47,7 +47,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 				break
 			}
 		}
-		at, recoveringAt = min(at, c.findFirstVisit(logged, record)), min(recoveringAt, c.findUnservedChange(reflector, location, record.Time))
+		at, recoveringAt = min(at, c.findLoggedStay(logged, record)), min(recoveringAt, c.findUnservedChange(reflector, location, record.Time))
 	}
 	if at <= record.Time || at >= reloadedAt || c.hasConnectedAdvertisement(record, at) {
 		return fabric.Never
@@ -57,9 +57,11 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 	mayHavePassed := func(other routeMessage) bool {
 		span, isIsolated := other.sender.findDetectableIsolation(other.Time)
 		passage := interval{other.Time, max(span.end, span.start.Add(detectionAllowance))}
-		return other.Rack == record.Rack && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
+		// A reflector's removal names no rack.
+		return (other.Rack == record.Rack || record.Flag != 0) && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
 			isIsolated && other.Time < span.detectedAt &&
-			(passage.contains(at) || passage.contains(recoveringAt) || other.Time <= firstAt && firstAt < span.detectedAt || c.isBuffered(other.sender, other.Time, span))
+			(passage.contains(at) || passage.contains(recoveringAt) || other.Time <= firstAt && firstAt < span.detectedAt ||
+				c.isBuffered(other.sender, other.Time, span) || c.mayHaveArrivedUnlogged(other))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[excuseUndetectedRoute]++
@@ -74,16 +76,32 @@ func (v *vm) hasStayed(id fabric.RackID, span interval) bool {
 	return id != fabric.NoRack && current.rack == id && current.start < span.start
 }
 
-// findFirstVisit returns when the logged entries of a reflector first have the location of record, or Never.
-// It applies only to the VM's first stay in that rack, which no disk or copy can hold from an earlier stay.
-func (c *routerCheck) findFirstVisit(logged []entry, record *routeRecord) fabric.Instant {
-	if stay := c.vm.findStay(record.Time); record.Flag != 0 || stay == 0 || c.vm.findNextStay(0, record.Rack, record.Time) != stay {
+// findLoggedStay returns when the logged entries of a reflector get the stay that record advertises, or Never. That is certain only for
+// the VM's first stay in that rack, which no disk or copy can hold from an earlier one, and for a move that is logged before record.
+func (c *routerCheck) findLoggedStay(logged []entry, record *routeRecord) fabric.Instant {
+	stay := c.vm.findStay(record.Time)
+	if record.Flag != 0 || stay == 0 || c.vm.stays[stay].rack != record.Rack {
 		return fabric.Never
 	}
-	if index := slices.IndexFunc(logged, func(held entry) bool { return held.rack == record.Rack }); index >= 0 {
+	if c.vm.findNextStay(0, record.Rack, record.Time) == stay {
+		if index := slices.IndexFunc(logged, func(held entry) bool { return held.rack == record.Rack }); index >= 0 {
+			return logged[index].start
+		}
+	} else if index := findEntry(logged, record.Time); logged[index].rack == record.Rack && logged[index].start >= c.vm.stays[stay].start && logged[index-1].rack != fabric.NoRack {
 		return logged[index].start
 	}
 	return fabric.Never
+}
+
+// mayHaveArrivedUnlogged reports whether sent is a withdrawal that passed a one-way partition into a running reflector without the address,
+// which then logs no change.
+func (c *routerCheck) mayHaveArrivedUnlogged(sent routeMessage) bool {
+	state := c.physical.current.getNetwork(sent.Time)
+	return sent.Flag != 0 && state.routers[sent.sender.index].loss < 1 && slices.ContainsFunc(sent.sender.reflectors, func(reflector *router) bool {
+		logged := reflector.listLoggedEntries(c.vmIndex, c.vm)
+		return state.isPartitioned(sent.sender, reflector) && !c.isPartitionBlocking(sent.sender, reflector, sent.Time) &&
+			!state.hasFlags(reflector, flagStopped) && logged[findEntry(logged, sent.Time)].rack == fabric.NoRack
+	})
 }
 
 // findUnservedChange returns when reflector first logs location after sentAt while it does not serve, or Never.

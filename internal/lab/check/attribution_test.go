@@ -130,6 +130,38 @@ var attributionCases = []violationCase{
 		s.setAddress(4110, holders, managedVM, 1)
 		s.setServing(4500, reflector1, true)
 	}},
+	{"no recovering reflector has the stay before its isolated route", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
+		s.moveVM(100, managedVM, 2)
+		s.setAddress(110, holders, managedVM, 2)
+		s.moveVM(200, managedVM, 1)
+		s.setAddress(210, holders, managedVM, 1)
+		s.setServing(1000, reflector1, false)
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(2000, managedVM, 2)
+		s.setAddress(choose[milliseconds](isBroken, 4005, 2005), list(reflector1), managedVM, 2)
+		s.advertise(2010, switch3, managedVM, 2, false)
+		s.setAddress(4010, exclude(holders, reflector1), managedVM, 2)
+		s.setServing(4500, reflector1, true)
+	}},
+	{"withdrawal of another rack is sent after the detection", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+		s.isolate(1000, 4000, importers[2:]...)
+		s.moveVM(1800, managedVM, 2)
+		s.moveVM(1900, managedVM, fabric.NoRack)
+		s.advertise(2000, switch3, managedVM, 2, true)
+		s.addFault(3900, 5000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: list(switch1), IsOneWay: true})
+		s.detectIsolation(choose[milliseconds](isBroken, 3990, 4005), switch1, reflectors)
+		s.advertise(4000, switch1, managedVM, 1, true)
+		s.setAddress(4010, exclude(holders, switch1), managedVM, fabric.NoRack)
+		s.setAddress(5010, list(switch1), managedVM, fabric.NoRack)
+	}},
+	{"withdrawal cannot pass a partition into a reflector without the address", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
+		s.moveVM(900, managedVM, fabric.NoRack)
+		s.restart(500, reflector1, map[int]fabric.RackID{managedVM: fabric.NoRack})
+		s.run.Faults[0].Disk, s.steps[len(s.steps)-1].at = "empty", 4500
+		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers, IsOneWay: !isBroken})
+		s.advertise(1150, switch1, managedVM, 1, true)
+		s.setAddress(4010, exclude(holders, reflector1), managedVM, fabric.NoRack)
+	}},
 	{"cut-off switch sends on its own link without carrier", report.LateWithdrawals, exemptSendWithoutPath, func(s *script, isBroken bool) {
 		s.sendOnFailedLink(choose(isBroken, history.ActionLinkDown, history.ActionLinkBlackhole), 1000)
 	}},

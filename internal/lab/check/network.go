@@ -37,6 +37,8 @@ type condition struct {
 	fault  *fault
 	router *router
 	phase  routerFlags
+	// isExcuse marks CPU starvation, or a phase that only excuse 6 allows.
+	isExcuse bool
 }
 
 type routerFlags uint8

@@ -64,7 +64,7 @@ func (c *checker) buildTimelines(results *findings) {
 		lasting = append(lasting, entry)
 	}
 	for _, period := range c.run.Starvation {
-		starvation = append(starvation, condition{interval: interval{period.Start, period.End}})
+		starvation = append(starvation, condition{interval: interval{period.Start, period.End}, isExcuse: true})
 	}
 	c.lasting = c.buildTimeline(append(lasting, c.listConnectionConditions()...), deadlineLimits)
 	c.getChains = sync.OnceValue(func() timeline {
@@ -73,13 +73,13 @@ func (c *checker) buildTimelines(results *findings) {
 
 	// A switch's time to catch up runs only while it has a reflector that must serve it.
 	injected := slices.Concat(faults, starvation)
-	due := slices.Concat(injected, c.listRestartConditions(c.reflectors, injected, joinDeadline, results))
+	due := slices.Concat(injected, c.listRestartConditions(c.reflectors, injected, joinDeadline, results), c.listImpairedRecoveries())
 	switchRestarts := c.listRestartConditions(c.switches, due, restartDeadline, results)
 	due = append(due, switchRestarts...)
 	c.due = c.buildView(due, deadlineLimits)
 	c.dueWithCPU, c.sampling = c.due, c.due
-	if len(starvation) > 0 {
-		c.dueWithCPU = c.buildView(removeStarvation(due), deadlineLimits)
+	if unexcused := removeExcuses(due); len(unexcused) < len(due) {
+		c.dueWithCPU = c.buildView(unexcused, deadlineLimits)
 	}
 	c.relaying = c.due
 	if reflectorRestarts := c.listRestartConditions(c.reflectors, injected, relayDeadline, results); len(reflectorRestarts) > 0 {
@@ -91,9 +91,9 @@ func (c *checker) buildTimelines(results *findings) {
 	}
 	c.physical = c.sampling
 	if len(starvation) > 0 || slices.ContainsFunc(c.faults, func(f *fault) bool { return f.Action == history.ActionImpair }) {
-		c.physical = c.buildView(removeStarvation(served), physicalLimits)
+		c.physical = c.buildView(removeExcuses(served), physicalLimits)
 	}
-	c.getWorkingLinks = sync.OnceValue(func() timeline { return c.buildTimeline(removeStarvation(served), deadlineLimits) })
+	c.getWorkingLinks = sync.OnceValue(func() timeline { return c.buildTimeline(removeExcuses(served), deadlineLimits) })
 
 	certainTimeline := c.buildTimeline(certain, physicalLimits)
 	for _, current := range c.switches {
@@ -108,8 +108,9 @@ func (c *checker) buildTimelines(results *findings) {
 	}
 }
 
-func removeStarvation(conditions []condition) []condition {
-	return slices.DeleteFunc(slices.Clone(conditions), func(entry condition) bool { return entry.fault == nil && entry.router == nil })
+// removeExcuses returns conditions without CPU starvation and impaired recoveries.
+func removeExcuses(conditions []condition) []condition {
+	return slices.DeleteFunc(slices.Clone(conditions), func(entry condition) bool { return entry.isExcuse })
 }
 
 // listDetachments returns the intervals in which none of links works. A link that works for less than
@@ -153,7 +154,7 @@ func extendConditions(conditions []condition, duration time.Duration) []conditio
 // was not synchronized after allowance with a reflector.
 func (c *checker) listRestartConditions(routers []*router, faults []condition, allowance time.Duration, results *findings) (conditions []condition) {
 	getTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(faults, deadlineLimits) })
-	getPhysicalTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(removeStarvation(faults), physicalLimits) })
+	getPhysicalTimeline := sync.OnceValue(func() timeline { return c.buildTimeline(removeExcuses(faults), physicalLimits) })
 	for _, current := range routers {
 		for _, process := range current.incarnations[1:] {
 			servingAt, deadline := process.getServingStart(), process.start.Add(allowance)
@@ -173,6 +174,24 @@ func (c *checker) listRestartConditions(routers []*router, faults []condition, a
 			conditions = append(conditions,
 				condition{interval: interval{process.start, synchronizedAt}, router: current, phase: flagUnsynchronized | flagCatchingUp},
 				condition{interval: interval{process.start, caughtUpAt}, router: current, phase: flagCatchingUp})
+		}
+	}
+	return conditions
+}
+
+// listImpairedRecoveries applies excuse 6 to the recoveries of reflectors. Excuse 1 lets them skip no source behind a heavily
+// impaired hop, so joinDeadline counts from the end of that impairment. It ends by restartDeadline in any case.
+func (c *checker) listImpairedRecoveries() (conditions []condition) {
+	for _, reflector := range c.reflectors {
+		for _, process := range reflector.incarnations[1:] {
+			recovering := interval{process.start, min(process.getServingStart(), process.end, process.start.Add(restartDeadline))}
+			for _, f := range c.faults {
+				isHeavy := f.Loss < 1 && (f.Loss > maxHopLoss || f.Delay+f.Jitter > maxHopDelay)
+				if f.Action == history.ActionImpair && len(f.routers) > 0 && isHeavy && f.possible.overlaps(recovering) {
+					span := interval{recovering.start, min(recovering.end, f.possible.extend(joinDeadline).end)}
+					conditions = append(conditions, condition{interval: span, router: reflector, phase: flagUnsynchronized | flagCatchingUp, isExcuse: true})
+				}
+			}
 		}
 	}
 	return conditions
