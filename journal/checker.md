@@ -90,3 +90,22 @@ The tables that several workers share were parsed by whichever worker needed the
 
 The plan alone makes the switches' tables grow, as moves spread tenant segments: 1.078 billion entries at the
 start, 1.102 after 10 minutes and 1.134 after 30.
+
+## A real history with wide faults
+
+One full-size run paused all reflectors, restarted them twice, and restarted a site. Its logs have 1.6 GB. The limit is 8 GB for the check.
+Each row adds one change. They are single runs on a shared machine, so CPU time is the figure to compare.
+
+| change | CPU s, user + system | peak RSS, GB |
+|---|---|---|
+| before | 491 + 24 | 7.3 |
+| a map of MACs per tenant segment, instead of one map of all keys (not kept) | 241 + 25 | 7.3 |
+| no map: the lab's MACs are consecutive, so the offset is the index | 187 + 55 | 7.3 |
+| a kept table has only addresses, and its switch's own check uses it instead of parsing again | 163 + 54 | 5.0 |
+| the new slices of a table are written before they are read | 142 + 11 | 5.1 |
+
+The first two rows had 12 workers, the others 24. The lookup had been 44% of the time: every address record missed the cache in the map, in the VM and in its stays.
+The last row was a surprise. The profile blamed an `append`, but reading a fresh page maps the shared zero page, and the first write then faults again and interrupts every other thread.
+
+Alternately on 32 cores, three runs each: 28.5, 29.9 and 26.0 s with 7.2 to 7.3 GB before; 11.2, 11.1 and 9.2 s with 5.1 to 5.5 GB after. The counters were identical.
+A third of the rest is decoding and parsing the logs, and no other function has over 10%. Keeping every switch's table from the start would be simpler, but a run without a search for a copy would pay for it.

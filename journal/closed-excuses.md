@@ -99,3 +99,68 @@ That was the checker's error: input that is delayed at the end of a period stays
 | serves without catching up, under 6% loss | `empty-restart-under-loss` | 25 of 25 | 0 |
 
 `--focus recovery` alone is a weak test of the first and third: 7 of 800 seeds against 2, and none of 400.
+
+## Second review
+
+A reviewer who wrote neither the product nor the changes read the later commits to the checker against the promises and against 83e89df. Four allowances were too wide. Each now has a clean and a broken history as its test.
+
+| allowance | was | now |
+|---|---|---|
+| a switch sends on its own blackholed link | allowed, and not counted, whenever no session was within the limits of item 6 | only if the switch is really cut off, and the packet has no other path. Counted under its own key |
+| a timeout that was sent before the detection of an isolation | explained a removal, even behind a two-way partition | only if item 2 lets it arrive |
+| a switch's copy restores a location to an empty reflector | any switch that pointed there, the isolated sender included | only one that held an earlier stay |
+| an old disk that is read after the answer | was no copy | is one, unless the record may be a new route |
+
+The first hid a regression: a slow session is no isolation, so promise 2 applies. `adjacency-on-slow-path` fails 58 of 100 seeds, and none at 83e89df. The narrower rule also counts 7 of 600 `dense` seeds, and none of 3,800 default, `paths` and `recovery` seeds. The scenario has moved to `journal/open`.
+The lax rule had an argument: with a long enough delay, a slow session and a partition give the same inputs. But that would be item 6, on a deadline that 83e89df counted.
+
+The five scenarios that 83e89df excused wrongly:
+
+| scenario | result |
+|---|---|
+| `announcement-missed`, `lag-dead-end` | the report shows the hidden samples, 5,419 ms and 2,019 ms, as excused |
+| `power-loss` | a reflector that acknowledges before its commit fails 6 of 50 seeds, the real one none |
+| `empty-restart-under-loss` | one that serves without catching up fails 25 of 25, the real one none |
+| `serves-after-heal` | one that skips a source after half of `recovery_timeout` fails 4 of 25, the real one none |
+
+The first two of these mutants are now in `cmd/mutants`.
+
+### Suspected errors of the checker
+
+| claim | decision | why |
+|---|---|---|
+| an excused absence is counted during the node's next restart | corrected | a process that has not served has given no answer |
+| the removal of an old disk's location is taken for a later deletion | corrected where the lost deletion explains it | the held locations are then a subsequence of the true ones |
+| one process removes a deleted VM's rack, and gets it again under a higher number | counted | a deleted address returns. The checker reads no numbers |
+| an acknowledged record is a copy although its reflector has served its timeout since | corrected | the disk has the tombstone |
+| an isolated route appears, although a reflector had logged that move before, or the removal is of another rack | corrected | another switch's route explains it |
+| a withdrawal passes a one-way partition into a reflector without the address | corrected | item 2; nothing can be logged |
+| a lagging reflector gives an earlier stay to an empty one, which reloads it | a false alarm that stays | each rule that was considered would also pass a real leak |
+| a switch that was away beyond the retention is a copy for its own rack, even if the VM has left | counted | 83e89df counted it, so item 7 may not cover it |
+| a restarted reflector has 5 s, but may not skip a source with 50% loss | item 6, up to the 10 s of 83e89df | item 1 and that deadline contradict each other |
+| the same for a restarted switch | counted | it would be wider than 83e89df |
+
+### Removed tests
+
+Fifteen test names of 83e89df are gone, and no scenario. Each has a successor, which was read beside it.
+
+| removed | successor |
+|---|---|
+| `CrowdedHostRequestsLongerDetectionWhileUnserved`, `StorageFaultEndsWithoutInput`, `SurplusIsOnlyTheRangeOfAKeyThatThePeerLacks` | the same assertions under a new name |
+| four tests of replays | the same properties of cursors and of the floor |
+| two of a joint start, and one each of a join, a drain, a saturated host, a query's bindings and rack digests | the same properties of markers, offers, joins and root digests. The old mechanisms are gone |
+| `TimeoutInInterimRackKeepsAReturnedVM` | `VMThatReturnedDuringTimeoutInInterimRackIsLearnedAgain`, which is weaker: it allows one removal. The deferral of timeouts is gone by design, and the promises call that removal right |
+
+The two changed tests of `test/security_test.go` are stricter: one also requires the refusal of the attach, and in the other the fabric already has the forbidden host's route.
+`checkDisks` in the simulator's storage tests reads each disk directly, where the tests had read the table that was loaded from it.
+
+### Figures that left something out
+
+| key | left out | effect on one full-size history |
+|---|---|---|
+| `recovery_s` | moves after the undo, if any other fault was active or was undone later | none; 2 of 120 default seeds change, one from 0.03 to 1.78 s |
+| `forwarding_s` | background traffic ended it before the probes passed | none; 2 of 120 seeds, one from 0.09 to 0.54 s |
+| `lost_packets` | losses later than 1 s after the undo (10 s for `kill`), and all of disk faults and evacuations | 76,070 to 76,112 |
+| `unicast_reordered` | move and restart flows | 1,710 to 2,716 |
+
+`move_blackout_ms` is right, but its flow ends 1.1 s after the move, so a sample above 1 s is a lower bound. `recovery_s` waits for a switch that another fault has stopped, which can only overstate it.

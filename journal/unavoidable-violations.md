@@ -65,10 +65,10 @@ so the inputs are the same, and a drop is the violation.
 | drop once BFD has been down for 250 ms | 2 of 1,500 `paths` seeds | rare |
 | send on any link with carrier | 0 of 600 `paths` seeds, 0 of 600 `dense` | 153 of 600 `dense` seeds |
 | send while the rack has heard the switch in the last 500 ms | 0 of 1,500 `paths` seeds, 2 of 1,500 `dense`, 5 of 60 with a delay of 596 ms | rare |
-| send on a link with carrier that has been a next hop since the last exchange with a reflector (chosen) | 0 of 500 `paths` seeds, 0 of those 60 | none, by the rule below |
+| send on a link with carrier that has been a next hop since the last exchange with a reflector (chosen) | 0 of 500 `paths` seeds, 0 of those 60 | 7 of 600 `dense` seeds, by the rule below |
 
 Promise 5 outranks promise 2, and no chain of reflectors joins a cut-off switch to anything. So the send is right, and counting it was an error of the checker, which 83e89df had too.
-The checker still counts it if the link has no carrier, or if the switch has had a reflector since the deadline. The link must stop being a next hop in any case.
+The checker still counts it if the link has no carrier, if the packet has another path, or if the switch has had a reflector since the deadline, however slow or lossy. The link must stop being a next hop in any case.
 
 ## Not in this list
 
