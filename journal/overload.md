@@ -132,5 +132,7 @@ The depth that a node with a 50 ms timer reports, as minimum, median and maximum
 | `/proc/stat` replaced by 4 idle CPUs, `/proc/loadavg` by 64 threads | under 1 | 16, 16, 16 | 0, 0, 0 |
 | a quota of 0.2 CPUs, shared with a busy loop | throttled in every period | 0, 0, 0 | 6, 6, 6 |
 
+A lab of 4 switches on 4 CPUs, with those two files mounted over `/proc`, detects a silent link and a paused switch after 1,698 and 1,716 ms at 83e89df, and after 147 and 148 ms now. The outage is 35 ms.
+
 The second and third rows are blurred by the other work, which saturated further CPUs at times, the node's own among them. An estimate that reads `/proc/stat` costs about 130 µs instead of 35, so it is read
 only in a confined process, at most every 50 ms, and outside LXCFS only while the host has two runnable threads per CPU of the node.

@@ -27,3 +27,16 @@ func TestClosestQuotaIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestFileOutsideProcIsReplaced(t *testing.T) {
+	replacement := filepath.Join(t.TempDir(), "loadavg")
+	requireNoError(t, os.WriteFile(replacement, nil, 0o600))
+	for path, expected := range map[string]bool{replacement: true, "/proc/self/stat": false} {
+		file, err := os.Open(path)
+		requireNoError(t, err)
+		if isReplaced := isReplacedProcFile(int(file.Fd())); isReplaced != expected {
+			t.Errorf("%s counts as replaced: %t, expected %t", path, isReplaced, expected)
+		}
+		requireNoError(t, file.Close())
+	}
+}

@@ -85,6 +85,19 @@ func (d *Database) HearsPromptly(reflector, other fabric.RouterID) bool {
 	return d.Hears(reflector, other) && !fabric.ContainsSorted(d.adjacencies[reflector].Lagging, other)
 }
 
+// IsNearestPeer reports whether this reflector is among the count that id hears and that are nearest to it, in
+// the ring of their router IDs. It is also true if the record of id does not list this one.
+func (d *Database) IsNearestPeer(id fabric.RouterID, count int) bool {
+	if !d.Hears(id, d.self) {
+		return true
+	}
+	peers := d.adjacencies[id].Reflectors
+	own, _ := slices.BinarySearch(peers, d.self)
+	next, _ := slices.BinarySearch(peers, id)
+	distance := (own - next + len(peers)) % len(peers)
+	return distance < count/2 || distance >= len(peers)-count/2
+}
+
 // Update recomputes the View.
 func (d *Database) Update() (changes Changes) {
 	g := newGraph(slices.Collect(d.ListAdjacencies()))

@@ -37,3 +37,23 @@ func TestUpdate(t *testing.T) {
 		}
 	}
 }
+
+func TestEachReflectorHasItsCountOfNearestPeers(t *testing.T) {
+	const reflectorCount, nearestCount = 20, 4
+	for target, expected := range map[fabric.RouterID][]fabric.RouterID{1: {2, 3, 19, 20}, 10: {8, 9, 11, 12}, 20: {1, 2, 18, 19}} {
+		record := &wire.Adjacency{Reflector: target}
+		for id := fabric.RouterID(1); id <= reflectorCount; id++ {
+			if id != target {
+				record.Reflectors = append(record.Reflectors, id)
+			}
+		}
+		nearest := slices.DeleteFunc(slices.Clone(record.Reflectors), func(id fabric.RouterID) bool {
+			database := NewDatabase(id)
+			database.SetAdjacency(record)
+			return !database.IsNearestPeer(target, nearestCount)
+		})
+		if !slices.Equal(nearest, expected) {
+			t.Errorf("the nearest peers of %d are %v, expected %v", target, nearest, expected)
+		}
+	}
+}

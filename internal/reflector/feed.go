@@ -21,9 +21,8 @@ const (
 	// urgentInterval. Beyond that rate they go with the moves.
 	urgentBurst    = 2
 	urgentInterval = 100 * time.Millisecond
-	// In a healthy mesh about relayWritesPerInterval peers are sent their relays per RelayInterval. After a disturbance all
-	// are, for relayRepairIntervals, which covers an exchange of receipts.
-	relayWritesPerInterval, relayRepairIntervals = 8, 10
+	// After the loss of a reflector no relay is deferred for relayRepairIntervals, which covers an exchange of receipts.
+	relayRepairIntervals = 10
 
 	// maxUnsentCount changes end a pause, long before the log passes a cursor.
 	maxUnsentCount = 4 * wire.MaxAddressCount
@@ -36,9 +35,11 @@ const (
 
 // queue holds what a peer has not been sent yet, apart from the changes behind its cursor.
 type queue struct {
-	attachments     []fabric.Attachment
-	adjacencies     []fabric.RouterID
-	adjacencyRelays fabric.TokenBucket
+	attachments []fabric.Attachment
+	// adjacencies and withheld are sorted. By reviewedRecord, which is the peer's own, it needs none of withheld.
+	adjacencies, withheld []fabric.RouterID
+	reviewedRecord        *wire.Adjacency
+	adjacencyRelays       fabric.TokenBucket
 	// isUrgent means that attachments or adjacencies must not wait for lazyAt.
 	isUrgent bool
 	lazyAt   fabric.Instant
@@ -168,7 +169,7 @@ func (r *Reflector) getLazyAt(now fabric.Instant, p *peer) fabric.Instant {
 		return q.lazyAt
 	}
 	if p.neighbor != nil {
-		return q.lazyAt.Add(r.getRelayDeferral(now))
+		return q.lazyAt.Add(r.getRelayDeferral(now, p))
 	}
 	interval := r.parameters.StandbyMoveInterval
 	if t := &r.topology; r.feed.isMeshComplete && !t.IsPartial && !t.HasLag && !fabric.ContainsSorted(t.Missing, p.id) && r.server.CountChanges()-q.changeCount < maxStandbyCount {
@@ -177,12 +178,15 @@ func (r *Reflector) getLazyAt(now fabric.Instant, p *peer) fabric.Instant {
 	return q.lazyAt.Add(interval - r.parameters.LazyInterval)
 }
 
-// getRelayDeferral keeps a reflector's writes of relays constant while every session works, whatever the size of the mesh.
-func (r *Reflector) getRelayDeferral(now fabric.Instant) time.Duration {
-	if t := &r.topology; t.IsPartial || t.HasLag || now.Sub(t.disturbedAt) < relayRepairIntervals*r.parameters.RelayInterval {
+// getRelayDeferral keeps a reflector's writes of relays constant, whatever the size of the mesh.
+func (r *Reflector) getRelayDeferral(now fabric.Instant, p *peer) time.Duration {
+	t, interval := &r.topology, r.parameters.RelayInterval
+	slowdown := len(r.mesh) / promptRelayerCount
+	if slowdown <= 1 || now < p.queue.lazyAt || p.replica.NeedsRelays || now.Sub(t.shrunkAt) < relayRepairIntervals*interval ||
+		t.HasLag && t.IsNearestPeer(p.id, promptRelayerCount) {
 		return 0
 	}
-	return time.Duration(max(0, len(r.mesh)/relayWritesPerInterval-1)) * r.parameters.RelayInterval
+	return time.Duration(slowdown-1) * interval
 }
 
 func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {

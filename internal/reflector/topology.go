@@ -12,6 +12,8 @@ const (
 	// A reflector relays each record to those that may lack it. While sessions flap, that is bounded per peer by
 	// adjacencyRelayRate records per second after adjacencyRelayBurst, and later versions replace waiting ones.
 	adjacencyRelayRate, adjacencyRelayBurst = 40, 64
+	// Each reflector gets its relays at the full rate from promptRelayerCount others. The rest together send as many again.
+	promptRelayerCount = 8
 	// After topologyUpdateBurst updates of the topology, topologyUpdateRate per second follow.
 	topologyUpdateRate, topologyUpdateBurst = 100, 32
 )
@@ -22,8 +24,8 @@ type topology struct {
 	self fabric.RouterID
 	// isLocalStale means that the own record must be rebuilt, and isSuperseded that the mesh holds a later one.
 	isLocalStale, isSuperseded bool
-	// disturbedAt is the last update at which the component changed, was partial or had a lagging session.
-	disturbedAt fabric.Instant
+	// shrunkAt is when the component last lost a reflector, whose last changes may have reached only this one.
+	shrunkAt fabric.Instant
 }
 
 // needsRelay reports whether target may not get from source itself what source sent here. Everything
@@ -40,14 +42,35 @@ func (t *topology) sendAll(p *peer) {
 
 // sendChanges sends a reflector the changed records, or a switch the changes of the reachable set.
 func (t *topology) sendChanges(now fabric.Instant, p *peer) {
-	q := &p.queue
+	if p.neighbor != nil {
+		t.sendAdjacencies(now, p)
+		return
+	}
+	if p.reachableVersion == t.ReachableVersion {
+		return
+	}
+	p.Send(&wire.Reachability{Added: fabric.SubtractSorted(t.Reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.Reachable)})
+	p.reachable, p.reachableVersion = t.Reachable, t.ReachableVersion
+}
+
+// sendAdjacencies withholds the records that p gets from their origin, until that session fails or lags.
+func (t *topology) sendAdjacencies(now fabric.Instant, p *peer) {
+	q, isResuming := &p.queue, p.OwesResumption()
+	if record := t.GetAdjacency(p.id); record != q.reviewedRecord || p.isLagging || isResuming {
+		q.adjacencies, q.withheld, q.reviewedRecord = fabric.MergeSorted(q.adjacencies, q.withheld), nil, record
+	}
+	if len(q.adjacencies) == 0 {
+		return
+	}
+	var withheld []fabric.RouterID
+	slowdown := t.getRelaySlowdown(p)
 	q.adjacencies = slices.DeleteFunc(q.adjacencies, func(id fabric.RouterID) bool {
-		if id != t.self && !p.OwesResumption() {
-			// The peer gets the record from its origin. The relay stays queued, in case that session fails or lags.
+		if id != t.self && !isResuming {
 			if !p.isLagging && t.HearsPromptly(p.id, id) {
-				return false
+				withheld = append(withheld, id)
+				return true
 			}
-			remainder, hasToken := q.adjacencyRelays.Take(now, adjacencyRelayRate, adjacencyRelayBurst)
+			remainder, hasToken := q.adjacencyRelays.Take(now, max(1, adjacencyRelayRate/slowdown), max(1, adjacencyRelayBurst/slowdown))
 			if !hasToken {
 				return false
 			}
@@ -56,11 +79,15 @@ func (t *topology) sendChanges(now fabric.Instant, p *peer) {
 		p.Send(t.GetAdjacency(id))
 		return true
 	})
-	if p.neighbor != nil || p.reachableVersion == t.ReachableVersion {
-		return
+	q.withheld = fabric.MergeSorted(q.withheld, withheld)
+}
+
+// getRelaySlowdown returns the factor by which the relays to p are less frequent, because nearer reflectors send it the same.
+func (t *topology) getRelaySlowdown(p *peer) int {
+	if t.IsNearestPeer(p.id, promptRelayerCount) {
+		return 1
 	}
-	p.Send(&wire.Reachability{Added: fabric.SubtractSorted(t.Reachable, p.reachable), Removed: fabric.SubtractSorted(p.reachable, t.Reachable)})
-	p.reachable, p.reachableVersion = t.Reachable, t.ReachableVersion
+	return len(t.GetAdjacency(p.id).Reflectors) / promptRelayerCount
 }
 
 func (r *Reflector) receiveAdjacency(source *peer, received *wire.Adjacency) {
@@ -85,8 +112,8 @@ func (r *Reflector) floodAdjacency(source *peer, adjacency *wire.Adjacency) {
 		if p == source || p.id == adjacency.Reflector {
 			continue
 		}
-		if !slices.Contains(p.queue.adjacencies, adjacency.Reflector) {
-			p.queue.adjacencies = append(p.queue.adjacencies, adjacency.Reflector)
+		if index, isQueued := slices.BinarySearch(p.queue.adjacencies, adjacency.Reflector); !isQueued {
+			p.queue.adjacencies = slices.Insert(p.queue.adjacencies, index, adjacency.Reflector)
 		}
 		p.queue.isUrgent = p.queue.isUrgent || r.topology.needsRelay(source, p)
 	}
@@ -100,12 +127,13 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	if !t.IsStale() {
 		return
 	}
+	previous := t.Component
 	changes := t.Update()
 	if t.isLocalStale = t.isLocalStale || changes.Missing; changes.Component {
 		r.announceStatus()
 	}
-	if changes.Component || t.IsPartial || t.HasLag {
-		t.disturbedAt = now
+	if changes.Component && len(fabric.SubtractSorted(previous, t.Component)) > 0 {
+		t.shrunkAt = now
 	}
 	for _, p := range r.mesh {
 		p.replica.NeedsRelays = !p.isClosed && t.LacksSession(p.id)
