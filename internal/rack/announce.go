@@ -25,6 +25,8 @@ const (
 const (
 	firstRetryDelay = 100 * time.Millisecond
 	maxRetryDelay   = time.Second
+	// recentRetryDelay fits two resends of a recent arrival into the deadline of its move, so one may be lost.
+	recentRetryDelay = 400 * time.Millisecond
 	// lastRetryRound is the first round whose delay is maxRetryDelay.
 	lastRetryRound = 4
 	// firstBulkRetryRound starts the backoff at 400 ms, for bulk announcements and on a saturated host. Their verdicts queue
@@ -313,6 +315,8 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 		rack.scheduleRound(now.Add(roundDelays[entry.round]), index)
 	case entry.announcement == 0, int(entry.round) >= len(roundDelays) && (entry.seenAt == 0 || entry.unansweredProbeCount == maxUnansweredProbes):
 		rack.vms.setPending(entry, false)
+	case entry.isUrgent && entry.isRecent(now) && rack.bestPreference == preferenceActive:
+		rack.scheduleRound(now.Add(recentRetryDelay), index)
 	default:
 		rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), index)
 	}

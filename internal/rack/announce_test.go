@@ -187,10 +187,14 @@ func TestAnnouncementIsResentUntilItsOwnVerdict(t *testing.T) {
 	f.requireNoError(err)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm}))
 	f.acceptFrames(earlierStay...)
-	outputs := f.expectOutputs(3*time.Second, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP", "1.8s GARP", "2.8s GARP")
-	if last, resent := outputs[4].Presence, outputs[6].Presence; resent.SeenAt > last.SeenAt || resent.Stay != 2800*time.Millisecond {
+	outputs := f.expectOutputs(2100*time.Millisecond, "0s GARP", "50ms GARP", "200ms GARP", "450ms GARP", "800ms GARP", "1.2s GARP", "1.6s GARP", "2s GARP")
+	if last, resent := outputs[4].Presence, outputs[6].Presence; resent.SeenAt > last.SeenAt || resent.Stay != 1600*time.Millisecond {
 		t.Errorf("the resent frame has %+v, expected the date of the guest's last frame, %+v", resent, last)
 	}
+	// The VM is a recent arrival for 5 s.
+	f.RunFor(3 * time.Second)
+	f.TakeOutputs()
+	f.expectOutputs(2200*time.Millisecond, "100ms GARP", "1.1s GARP", "2.1s GARP")
 	f.acceptFrames(outputs[6])
 	f.expectOutputs(3 * time.Second)
 	f.expectPendingCount(0)
