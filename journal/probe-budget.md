@@ -32,4 +32,19 @@ settles a task without a probe. A probe that is sent first only adds a reply and
 The wait is at most 500 ms, and a longer backlog is spread over that time. A strict rate would postpone the reclaims of an evacuation of 20,000 VMs by 40 s, and one of them may restore an address.
 So the peak still grows with the length of the outage, as the number of moves does. The first probe of an ordinary move never waits.
 
-Not changed: aging probes a tenant segment's addresses in one step, at up to 64 per ms.
+## Aging
+
+A step of aging covers whole tenant segments. With one of 700,000 VMs on 40 switches, a lab on 8 cores had 109 false detections and a move p99 of 177 ms when that step fell into its load, against none and 35 ms when it did not.
+
+| option | verdict |
+|---|---|
+| A turn per address, by a hash | every step would scan every tenant segment, 32 times the work of today's |
+| Tasks with later deadlines | 200,000 of them exceed the limit of tasks, which would stop learning |
+| **A queue of keys** | chosen. It drains at 500 a second, or within a sixteenth of the timeout |
+
+The silence is measured by the rack, so the wait does not lengthen the timeout of a VM that has left. In `TestAgingOfLargeTenantSegmentIsPaced` all 8,000 probes had been sent within 250 ms, and now at most 1,000 are.
+
+## Resends of an announcement
+
+A change of timing made `saturation-drops-announcements.yaml` miss a deadline: the first resend after the saturation did not arrive, and the next came a second later. An interval that equals the deadline leaves no room
+for one loss. A recent arrival is now resent every 400 ms, but only while a switch serves the rack, so an outage of the reflectors causes no more frames than before.

@@ -169,3 +169,22 @@ func TestPauseOfReflectorsDoesNotMultiplyProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestAgingOfLargeTenantSegmentIsPaced(t *testing.T) {
+	t.Parallel()
+	const vmCount, pass, window = 8000, 10 * time.Second, 250 * time.Millisecond
+	s := startScript(t, fmt.Sprint(", address_timeout: ", 4*pass))
+	s.createVMs(vmCount, func(index int) config.VM { return newVM(100, index, false) })
+	initialCount, peakCount := s.countProbes(), 0
+	for range 2 * pass / window {
+		previousCount := s.countProbes()
+		s.runFor(window)
+		peakCount = max(peakCount, s.countProbes()-previousCount)
+	}
+	if limit := vmCount / 8; peakCount > limit {
+		t.Errorf("the switches sent %d probes in %v, expected at most %d", peakCount, window, limit)
+	}
+	if count := s.countProbes() - initialCount; count < 2*vmCount*9/10 {
+		t.Errorf("the switches sent %d probes in two passes, expected about %d", count, 2*vmCount)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	// covering the tenant segments of one residue, so that probes share wake-ups without bursting.
 	agingPasses = 4
 	agingSteps  = 32
+	// The probes of a step beyond taskBudget are spread over at most agingQueueSteps steps.
+	agingQueueSteps = agingSteps / 4
 	// agingRounds is the number of probes that a silent guest gets within an address timeout.
 	agingRounds = 8
 	// agingReplyTimeout is the shortest wait for the replies to a round. It doubles after each agingRounds
@@ -36,6 +38,8 @@ const (
 // its designated forwarder changes.
 type aging struct {
 	step int64
+	// queue holds the addresses whose turn has come, but not their probe.
+	queue agingQueue
 	// watches has an element per link, and watchIndex finds it by rack.
 	watches    []*rackWatch
 	watchIndex table.Index[fabric.RackID, rackWatch]
@@ -65,7 +69,7 @@ func (learner *Learner) WatchRack(l *links.Link) {
 	learner.aging.watchIndex.Set(l.Rack, w)
 }
 
-// getWatch requires that the switch has a link to rack.
+// getWatch returns nil unless the switch has a link to rack.
 func (learner *Learner) getWatch(rack fabric.RackID) *rackWatch {
 	return learner.aging.watchIndex.Get(rack)
 }
@@ -104,6 +108,7 @@ func (learner *Learner) advanceAging(now fabric.Instant) {
 	step := int64(learner.Clock.Read(now).Add(time.Duration(learner.Phase*float64(interval)))) / int64(interval)
 	// A short timeout, or a stall, makes several steps due at once.
 	first, stepCount := int(a.step%agingSteps), int(min(step-a.step, agingSteps))
+	learner.probeQueuedAddresses(now)
 	if a.step = step; stepCount <= 0 {
 		return
 	}
@@ -122,10 +127,31 @@ func (learner *Learner) advanceAging(now fabric.Instant) {
 		return tenant.HasLocalAddress() && (int(tenant.VNI()%agingSteps)+agingSteps-first)%agingSteps < stepCount
 	}
 	var records []fabric.Address
+	budget := taskBudget * stepCount
 	for _, tenant := range learner.tenants.List(isDue) {
 		records = tenant.AppendTracked(records[:0])
 		for index := range records {
-			learner.ageAddress(now, tenant, &records[index])
+			record := &records[index]
+			w := learner.getWatch(record.Rack)
+			if w.unattachedAt == 0 && (record.IsWithdrawn() || !learner.shouldProbe(w.link, record.VNI)) {
+				continue
+			}
+			if budget--; budget >= 0 || w.unattachedAt != 0 {
+				learner.ageAddress(now, tenant, record)
+			} else {
+				a.queue.push(now, record.Key, agingQueueSteps*interval)
+			}
+		}
+	}
+}
+
+// probeQueuedAddresses skips those that have left this switch's racks meanwhile.
+func (learner *Learner) probeQueuedAddresses(now fabric.Instant) {
+	for _, key := range learner.aging.queue.popDue(now) {
+		if tenant := learner.tenants.Find(key.VNI); tenant != nil && learner.IsServing {
+			if record, _ := tenant.Get(key.MAC); learner.getWatch(record.Location()) != nil {
+				learner.ageAddress(now, tenant, &record)
+			}
 		}
 	}
 }

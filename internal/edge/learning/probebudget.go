@@ -34,3 +34,33 @@ func (b *guestProbeBudget) reserve(now fabric.Instant) fabric.Instant {
 	}
 	return max(now, b.fullAt.Add(-probeBurstTime))
 }
+
+// agingQueue paces the aging probes of a large tenant segment, whose addresses all have the same turn.
+type agingQueue struct {
+	keys []fabric.Key
+	// The first key is due at nextAt, and the others follow it by interval.
+	nextAt   fabric.Instant
+	interval time.Duration
+}
+
+// push adds key, and shortens the interval so that the queue drains within maxDelay.
+func (q *agingQueue) push(now fabric.Instant, key fabric.Key, maxDelay time.Duration) {
+	if len(q.keys) == 0 {
+		q.nextAt, q.interval = now, probeInterval
+	}
+	q.keys = append(q.keys, key)
+	q.interval = max(1, min(q.interval, maxDelay/time.Duration(len(q.keys))))
+}
+
+// popDue removes and returns the keys that are due.
+func (q *agingQueue) popDue(now fabric.Instant) (due []fabric.Key) {
+	if len(q.keys) == 0 {
+		return nil
+	}
+	count := min(len(q.keys), int(now.Sub(q.nextAt)/q.interval))
+	due, q.keys, q.nextAt = q.keys[:count], q.keys[count:], q.nextAt.Add(time.Duration(count)*q.interval)
+	if len(q.keys) == 0 {
+		q.keys = nil
+	}
+	return due
+}
