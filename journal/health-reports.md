@@ -74,3 +74,18 @@ The `lab` commands keep `rack-1`, since that is what they accept.
 
 Disabling the button during the request is not enough, because the lab can answer between the two clicks. The second `link_down` then cut the rack's
 new designated forwarder too. The page also ignores a click whose count exceeds one.
+
+## What a second trial found
+
+| situation | shown | repair |
+|---|---|---|
+| `config apply` removes a tenant segment that has VMs | `durable` and settled, without traffic | a refusal only answered an announcement, and an accepted VM makes none. The switch now sends one per address, and the rack announces again until it is accepted |
+| a rack process has refused or failed VMs | nothing on the page, and `restart` waited for them | only reasons about links are left to the racks' elements |
+| a starting switch awaits a dead reflector | "no reflector is synchronized" | it names that reflector |
+| a reflector has two reasons about one lost peer | it seemed to lack a majority | peers are counted, not reasons |
+
+I expected the addresses of a removed tenant segment to age out. They stay, because a timeout needs the rack's word that its probes went unanswered, and no probe reaches it.
+The refusals are sent once, so a lost datagram leaves its VMs `durable` until their next announcement.
+
+Freeing a query's slot after 8 ms instead of 20 was tried on `BenchmarkStatusOfReferenceFabric`: 1.62 to 1.68 s against 1.59 to 1.65 s on 8 cores, three alternating runs each. It stays at 20.
+With the client and 2,314 servers on two cores, both report live nodes as silent.

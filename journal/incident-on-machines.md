@@ -9,21 +9,21 @@ the admin API, asks every switch one second later, and every node at the end. Th
 `docs/incidents.md` describes the machines and the load. They had no systemd, so each node ran under `setpriv` with the user and capabilities of its rendered unit.
 The model that wrote the page also followed it.
 
-| | first run | second run |
-|---|---|---|
-| builds | 7b1e6a5 to 2bbcc11, before the new recovery | dade799 to f9e0534, which differ only in docs and version |
-| guests | `--tap` | `--interface`, on a veth |
-| longest gap when the machine died | 182 ms | 202 ms |
-| `retire`, `config apply`, `restart --all` | 8.8, 4.4, 24.2 s | 9.5, 4.2, 23.9 s |
-| gaps during `retire`, `apply`, and restarts of reflectors and switches | 0 | 0 |
-| longest gap during restarts of rack processes | 1,115 ms | 351 ms |
-| duplicates | 0 of 2.03 million | 0 of 2.03 million |
-| moves; answers checked | 5,828; 76,803 | 5,710; 75,200 |
-| answers without the record, from the new switch before its admission | 48 | 43 |
-| the same, from a switch that had just restarted and was still drained | 61 | 16, all within 0.2 s of its start |
-| mismatches at the end | 0 | 0 |
-| VMs that their rack no longer had | 1 | 0 |
-| `config diff` with a site cut off | 4.0 s | 1.7 s |
+| | first run | second run | third run |
+|---|---|---|---|
+| builds | 7b1e6a5 to 2bbcc11, before the new recovery | dade799 to f9e0534, which differ only in docs and version | d7e8de1 to 914d3ed, an hour of changes apart |
+| guests | `--tap` | `--interface`, on a veth | `--interface` |
+| longest gap when the machine died | 182 ms | 202 ms | 101 ms |
+| `retire`, `config apply`, `restart --all` | 8.8, 4.4, 24.2 s | 9.5, 4.2, 23.9 s | 8.8, 4.7, 33.5 s |
+| gaps during `retire`, `apply`, and restarts of reflectors and switches | 0 | 0 | 0 |
+| longest gap during restarts of rack processes | 1,115 ms | 351 ms | 428 ms |
+| duplicates | 0 of 2.03 million | 0 of 2.03 million | 0 of 1.46 million |
+| moves; answers checked | 5,828; 76,803 | 5,710; 75,200 | 3,798; 53,860 |
+| answers without the record, from the new switch before its admission | 48 | 43 | 119 |
+| the same, from a switch that had just restarted and was still drained | 61 | 16, all within 0.2 s of its start | 14, all within 0.2 s of its start |
+| mismatches at the end | 0 | 0 | 0 |
+| VMs that their rack no longer had | 1 | 0 | 0 |
+| `config diff` with a site cut off | 4.0 s | 1.7 s | 1.5 s |
 
 What the first run found:
 
@@ -35,4 +35,10 @@ What the first run found:
   the carrier, so the likely cause is that the guest flushes its ARP cache, loses the first request, and repeats it after 1 s. In a rehearsal on one machine with both kinds of guest,
   all 20 gaps over 400 ms were from `--tap` senders. A guest behind `--interface`, as under QEMU, keeps its carrier. Passing the descriptors across `exec` should remove the difference; it is not built.
 
-A rack process cannot be drained, so its restart is an outage for its VMs in both runs.
+A rack process cannot be drained, so its restart is an outage for its VMs in every run.
+
+The third run was needed because the second had not changed any code in its upgrade, and the session protocol has changed since. A rehearsal from f9e0534 showed what
+`restart --all` does with incompatible builds: the first reflector did not catch up, and the command stopped there, with the other 29 nodes serving.
+
+In the third run one attach got EOF from a rack process that was restarting, and succeeded when it was repeated in another rack. The machines had no udev, so `/dev/net/tun` was for root only,
+which the deployment page now mentions.
