@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -46,5 +47,37 @@ func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
 		if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
 			t.Errorf("%s: no timeout after the reflector's return", name)
 		}
+	}
+}
+
+// A saturated host postpones suspensions, so the switch still serves.
+func TestUnattachedRackDoesNotTimeOutAfterTheLeaseHasEnded(t *testing.T) {
+	for _, isCutOff := range []bool{false, true} {
+		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}})
+		f.edge.device.Config.AddressTimeout, f.edge.device.Stall.Host = time.Second, overloadedHost{}
+		f.edge.SetCarrier(f.Now, localRack, false)
+		f.RunFor(time.Second)
+		f.reflector.IsClosed = isCutOff
+		if f.RunFor(2 * time.Second); (f.edge.device.Counters.Expired == 0) != isCutOff {
+			t.Errorf("%d timeouts with isCutOff %t", f.edge.device.Counters.Expired, isCutOff)
+		}
+	}
+}
+
+func TestRackThatIsHeardIsNotUnattached(t *testing.T) {
+	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}})
+	f.edge.device.Config.AddressTimeout = time.Second
+	f.BeforeStep = func() {
+		// The switch's packets have not reached the rack yet.
+		f.Datagrams = nil
+		f.rackBFD.Reset()
+		f.edge.HandleDatagram(f.Now, node.LivenessChannel, rackHost.Address, f.rackBFD.AppendPacket(f.Now, nil))
+	}
+	if f.RunFor(5 * time.Second); f.edge.device.Counters.Expired != 0 {
+		t.Errorf("%d timeouts while the rack is heard, expected 0", f.edge.device.Counters.Expired)
+	}
+	f.BeforeStep = nil
+	if f.RunFor(5 * time.Second); f.edge.device.Counters.Expired == 0 {
+		t.Error("no timeout although the rack is silent")
 	}
 }

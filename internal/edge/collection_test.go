@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -46,5 +48,54 @@ func TestSweepWaitsForTheReflectorThatADiscardedTableLacks(t *testing.T) {
 		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
 			t.Errorf("%s: the address stays although no reflector has it", name)
 		}
+	}
+}
+
+// serveBehindFloor makes the switch miss a collection, and answers its requests with current.
+func (f *fixture) serveBehindFloor(current ...fabric.Address) {
+	f.reflector.OnMessage = func(message wire.Message) {
+		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
+			f.reflector.Send(&wire.Addresses{IsBulk: true, Records: slices.Clone(current)})
+			f.reflector.Send(newAnswerEnd(request.Subscriptions[0].VNI))
+		}
+	}
+	floor := f.edge.device.Clock.Read(f.Now).Add(time.Minute)
+	f.send(&wire.Progress{VerifiedAt: floor.Add(time.Minute), Floor: floor})
+	f.RunFor(5 * time.Second)
+}
+
+// A reflector that has lost an address counts its mobility from zero.
+func TestSweepKeepsTheLocationOfARecordWithALowerMobility(t *testing.T) {
+	moved := localAddress
+	moved.Mobility = 3
+	f := newFixture(t, &wire.Addresses{Records: []fabric.Address{moved}})
+	probeCount := f.edge.device.Counters.Probes
+	removals := &removalCounter{Observer: f.edge.device.Observer}
+	f.edge.device.Observer = removals
+	f.serveBehindFloor(localAddress)
+	if info, _ := f.edge.GetAddress(localAddress.Key); info.Address != localAddress || removals.count != 0 || f.edge.device.Counters.Probes == probeCount {
+		t.Errorf("the switch has %+v after %d removals, expected %+v after a probe and no removal", info.Address, removals.count, localAddress)
+	}
+}
+
+type removalCounter struct {
+	node.Observer
+	count int
+}
+
+func (counter *removalCounter) ObserveAddress(_ fabric.Instant, _ fabric.Key, rack fabric.RackID) {
+	if rack == fabric.NoRack {
+		counter.count++
+	}
+}
+
+// The reflectors have collected the tombstone, and have accepted the same number again.
+func TestTombstoneBelowTheFloorDoesNotHideACurrentRecord(t *testing.T) {
+	f, tombstone := newConvergedFixture(t), remoteAddress
+	tombstone.Withdraw(f.edge.device.Clock.Read(f.Now), true)
+	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}})
+	f.serveBehindFloor(localAddress, remoteAddress)
+	if info, _ := f.edge.GetAddress(remoteAddress.Key); info.Address != remoteAddress {
+		t.Errorf("the switch has %+v, expected %+v", info.Address, remoteAddress)
 	}
 }

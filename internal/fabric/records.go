@@ -112,7 +112,7 @@ type Attachment struct {
 	State    LinkState
 	// IsRemoved marks the tombstone of a link that Switch no longer has. Its State is LinkDown.
 	IsRemoved bool
-	// IsUntested marks a link that is LinkDown only because Switch has not enabled it yet. It may work.
+	// IsUntested marks a link that is LinkDown only because Switch has not enabled it yet, or whose BFD handshake is unfinished. It may work.
 	IsUntested bool
 }
 

@@ -85,16 +85,11 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	}
 }
 
-// markExpiry runs when the rack regains its first link. It marks the VMs that were there when the rack
-// lost its last one, if a timeout of their addresses may have been collected since.
-func (rack *rack) markExpiry(now fabric.Instant) {
-	if rack.detachedAt == 0 || now.Sub(rack.detachedAt) < minExpiryTime {
-		return
-	}
+// markExpiry runs when the rack loses its last link. Its addresses may time out from now on, and a switch can
+// probe a VM before the rack's end of the link is up again.
+func (rack *rack) markExpiry() {
 	for index := range rack.vms.entries {
-		if entry := &rack.vms.entries[index]; entry.arrivalOrder <= rack.detachedArrivalOrder {
-			entry.mayHaveExpired = true
-		}
+		rack.vms.entries[index].mayHaveExpired = true
 	}
 }
 
@@ -284,7 +279,8 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 		}
 	}
 	rack.vms.setInFlight(entry, false)
-	if entry.mayHaveExpired, entry.isAccepted, entry.isRestored = false, true, false; isComplete || entry.arrivalOrder == 0 {
+	entry.mayHaveExpired = rack.bestPreference == preferenceDown
+	if entry.isAccepted, entry.isRestored = true, false; isComplete || entry.arrivalOrder == 0 {
 		rack.vms.setPending(entry, false)
 	}
 }

@@ -366,7 +366,7 @@ func TestArrivalJustBeforeAnOutageIsNotPaced(t *testing.T) {
 	f, arrived := newFixture(t, makeRacks(1, 10)...), makeVM(1<<20, false)
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: arrived, IsMigration: true}))
 	rack := f.host.racksByID[testRack]
-	rack.detachedAt, rack.detachedArrivalOrder = f.Now.Add(time.Millisecond), rack.vms.arrivalCount
+	rack.detachedAt = f.Now.Add(time.Millisecond)
 	f.RunFor(2 * time.Second)
 	if rack.restartAnnouncements(f.Now); !rack.vms.entries[rack.vms.byKey[getKey(arrived)]].isUrgent {
 		t.Error("the VM waits for the bulk announcements")
@@ -423,5 +423,24 @@ func TestBulkSlowsDownWhileLinksAreOverdue(t *testing.T) {
 	}
 	if normal, oneFailure, congested := countOutputs(0), countOutputs(1), countOutputs(10); oneFailure < normal*3/4 || congested > normal/4 {
 		t.Errorf("datagrams in 100 ms: %d normally, %d with one silent link, %d with ten", normal, oneFailure, congested)
+	}
+}
+
+// The switch's end of a link is up first, and its aging then probes at once.
+func TestAnswerWithoutLinksSaysThatTheAddressMayHaveExpired(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.deliverVerdict(vm, 10, 10, true)
+	for _, link := range f.Links {
+		link.Session.SetAdminDown(true)
+	}
+	for _, step := range []string{"the loss of the links", "an acceptance without links"} {
+		f.RunFor(2 * time.Second)
+		f.TakeOutputs()
+		f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP))
+		f.RunFor(0)
+		if outputs := f.TakeOutputs(); len(outputs) != 1 || !outputs[0].Announcements[0].MayHaveExpired {
+			t.Errorf("after %s the rack sent %+v, expected one announcement with MayHaveExpired", step, outputs)
+		}
+		f.deliverVerdict(vm, 10, 10, true)
 	}
 }

@@ -57,11 +57,10 @@ type rack struct {
 	hasNewLink bool
 	// awaitsAbsentSwitch means that a link was down when the reflectors returned. Its switch may have had the only copies.
 	awaitsAbsentSwitch bool
-	// detachedAt is when the rack last lost all links, and detachedArrivalOrder that of its latest VM then.
-	detachedAt           fabric.Instant
-	detachedArrivalOrder uint32
-	vms                  vmTable
-	holdover             clock.Holdover
+	// detachedAt is when the rack last lost all links.
+	detachedAt fabric.Instant
+	vms        vmTable
+	holdover   clock.Holdover
 	// urgent holds the announcement timers of VMs that arrived or were deleted, and bulk those
 	// that restartAnnouncements started. Only bulk yields to congestion.
 	urgent, bulk timerQueue

@@ -262,9 +262,8 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	hasLostLink := host.signalDistribution(rack)
 	rack.vms.expireDeletions(now)
 	if previous != preferenceDown && rack.bestPreference == preferenceDown {
-		rack.detachedAt, rack.detachedArrivalOrder = now, rack.vms.arrivalCount
-	} else if previous == preferenceDown && rack.bestPreference != preferenceDown && !host.isHeld {
-		rack.markExpiry(now)
+		rack.detachedAt = now
+		rack.markExpiry()
 	}
 	switch {
 	case rack.bestPreference == preferenceDown:

@@ -220,7 +220,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	}
 }
 
-// listLacking returns the old records of imported that its staged copy lacks.
+// listLacking returns the old records of imported that its staged copy lacks, and the tombstones below the floor that hide a record of that copy.
 func (c *Client) listLacking(imported *Import, staged *table.Segment) []fabric.Address {
 	var everything table.Difference
 	records, _ := everything.AppendNext(&imported.Segment, nil, math.MaxInt)
@@ -229,6 +229,9 @@ func (c *Client) listLacking(imported *Import, staged *table.Segment) []fabric.A
 
 func (c *Client) isLacking(staged *table.Segment, record *fabric.Address) bool {
 	current, isKnown := staged.Get(record.MAC)
+	if record.IsWithdrawn() {
+		return current.Location() != fabric.NoRack && record.Supersedes(&current) && record.IsCollectable(c.floor)
+	}
 	return (!isKnown || record.Supersedes(&current)) && isOldAddress(record, c.floor)
 }
 
@@ -284,8 +287,14 @@ func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segm
 		c.host.MergeBinding(now, imported, &record)
 	}
 	for index := range records {
-		c.host.RecordDeletion(now, imported, &records[index])
-		if older, isKnown := current.Get(records[index].MAC); isKnown {
+		removed := &records[index]
+		older, isKnown := current.Get(removed.MAC)
+		if older.Location() == removed.Location() && older.IP == removed.IP {
+			// Only the numbers differ. A reflector that has lost the record counts its mobility from zero.
+			imported.Merge(&older)
+			continue
+		}
+		if c.host.RecordDeletion(now, imported, removed); isKnown {
 			c.host.MergeAddress(now, imported, &older, true)
 		}
 	}

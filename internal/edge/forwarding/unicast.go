@@ -70,7 +70,7 @@ func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *rout
 	case (p.CopyID.Switch != 0 || len(f.migrations.byKey) > 0) && f.interceptMigratingFrame(now, p):
 		return
 	case p.Rack == p.SourceRack:
-		f.dropUnicast(now, p, node.DropSplitHorizon)
+		f.revertDestination(now, p, node.DropSplitHorizon)
 		return
 	case rack == nil:
 		f.revertDestination(now, p, node.DropNoNextHop)
@@ -132,7 +132,7 @@ func (f *Forwarder) revertDestination(now fabric.Instant, p *packet.Packet, reas
 			return
 		}
 	}
-	if l := f.links.Find(p.Rack); !f.IsOnline && l != nil && l.HasCarrier() {
+	if l := f.links.Find(p.Rack); !f.IsOnline && l != nil && l.HasCarrier() && p.Rack != p.SourceRack {
 		// A long delay fails BFD too, but the link still delivers.
 		if rack := f.paths.FindRack(l.Rack); f.paths.IsLinkLastKnown(rack) {
 			f.forwardToMember(now, rack, p, f.paths.GetSelf())

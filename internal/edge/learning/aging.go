@@ -100,7 +100,7 @@ func (learner *Learner) advanceAging(now fabric.Instant) {
 		learner.updateDistribution(now, w)
 		learner.updateSeenClaims(now, w)
 		// A sibling's link may have returned unseen.
-		if !learner.IsServing || learner.Stall.GetLateness(now) >= bfd.DetectMultiplier*learner.Config.BFDInterval {
+		if !learner.IsServing || !learner.IsOnline || learner.Stall.GetLateness(now) >= bfd.DetectMultiplier*learner.Config.BFDInterval {
 			w.unattachedAt = 0
 		}
 	}
@@ -114,7 +114,7 @@ func (learner *Learner) advanceAging(now fabric.Instant) {
 	}
 	maps.DeleteFunc(learner.conflicts, func(_ localKey, c conflict) bool { return now.Sub(c.lastAt) > conflictLifetime })
 	for _, w := range learner.aging.watches {
-		if !learner.IsServing || !w.rack.IsKnownUnattached() {
+		if !learner.IsServing || !learner.IsOnline || !w.rack.IsKnownUnattached() {
 			w.unattachedAt = 0
 		} else if w.unattachedAt == 0 {
 			w.unattachedAt = now

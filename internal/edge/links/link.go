@@ -31,9 +31,9 @@ type Link struct {
 	damping    damping
 	// isAnnounced is false while the link has never been up and no record says otherwise.
 	isAnnounced bool
-	// disabledAt is the last instant at which BFD was held in AdminDown.
-	disabledAt fabric.Instant
-	verdicts   []packet.Verdict
+	// disabledAt is the last instant at which BFD was held in AdminDown, and initSince the last in any state but Init.
+	disabledAt, initSince fabric.Instant
+	verdicts              []packet.Verdict
 	// echoRequestedAt is when the rack was last sent a token.
 	echoRequestedAt fabric.Instant
 	// Usage is shared with the address table, which charges it.
@@ -132,12 +132,17 @@ func (s *Set) Expire(now fabric.Instant, allowance bfd.Allowance) (isInPhase boo
 
 // enableLink lets BFD come up once the switch can forward. If it does not, the link is advertised as
 // down: other switches may hold a record from before a restart, which the reflectors have lost.
+// A link on which the rack is heard stays untested, because a long delay keeps BFD down although frames pass.
 func (s *Set) enableLink(now fabric.Instant, l *Link, allowance bfd.Allowance) {
 	isDisabled := !s.HasTable || l.isPending
-	if l.bfd.SetAdminDown(isDisabled); isDisabled {
+	if l.bfd.SetAdminDown(isDisabled); l.bfd.GetState() != bfd.Init {
+		l.initSince = now
+	}
+	handshakeTime := flappingIntervals*s.Config.BFDInterval + allowance.Slack
+	if isHeard := now.Sub(l.initSince) > handshakeTime; isDisabled {
 		l.disabledAt = now
-	} else if l.attachment.IsUntested && now.Sub(l.disabledAt) > flappingIntervals*s.Config.BFDInterval+allowance.Slack {
-		l.attachment.IsUntested = false
+	} else if (l.attachment.IsUntested != isHeard || !l.isAnnounced) && !l.IsWorking() && now.Sub(l.disabledAt) > handshakeTime {
+		l.attachment.IsUntested = isHeard
 		s.setLinkState(now, l, fabric.LinkDown)
 	}
 }
