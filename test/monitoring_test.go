@@ -63,11 +63,15 @@ func runPromtool(t *testing.T, input string, arguments ...string) {
 	}
 }
 
+func newSocketClient(socketPath string) *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socketPath)
+	}}}
+}
+
 func testMonitoring(lab operatedLab) {
 	t, url := lab.t, lab.startWeb()
-	switchClient := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "unix", lab.run.GetSocketPath(lab.run.Topology.Switches[0].ID))
-	}}}
+	switchClient := newSocketClient(lab.run.GetSocketPath(lab.run.Topology.Switches[0].ID))
 	expectStatus := func(expected int, client *http.Client, method, url string, headers ...string) {
 		t.Helper()
 		if code, body := sendRequest(t, client, method, url, headers...); code != expected {

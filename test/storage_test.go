@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -79,6 +80,10 @@ func TestStorageFaults(t *testing.T) {
 		return isBlocked(status) && status.Counters.CommitFailures > 1
 	})
 	space.expectCommand("deploy ready --timeout 1s --admin current/reflector-0.sock", 1, "cannot acknowledge")
+	client := newSocketClient(filepath.Join(space.directory, "current", "reflector-0.sock"))
+	if code, body := sendRequest(t, client, http.MethodGet, "http://localhost/readyz"); code != http.StatusServiceUnavailable {
+		t.Errorf("/readyz with a full disk: status %d, expected 503: %s", code, body)
+	}
 	dataDirectory := space.findDataDirectory("reflector-0")
 	if err := os.Rename(filepath.Join(dataDirectory, "format-2"), filepath.Join(dataDirectory, "lost")); err != nil {
 		t.Fatal(err)
