@@ -133,6 +133,7 @@ The first two of these mutants are now in `cmd/mutants`.
 | the removal of an old disk's location is taken for a later deletion | corrected where the lost deletion explains it | the held locations are then a subsequence of the true ones |
 | one process removes a deleted VM's rack, and gets it again under a higher number | counted | a deleted address returns. The checker reads no numbers |
 | an acknowledged record is a copy although its reflector has served its timeout since | corrected | the disk has the tombstone |
+| an old disk is a copy although another disk has the timeout of its record | corrected | every copy of the later route is lost, and the timeout outranks what is left |
 | an isolated route appears, although a reflector had logged that move before, or the removal is of another rack | corrected | another switch's route explains it |
 | a withdrawal passes a one-way partition into a reflector without the address | corrected | item 2; nothing can be logged |
 | a lagging reflector gives an earlier stay to an empty one, which reloads it | a false alarm that stays | each rule that was considered would also pass a real leak |

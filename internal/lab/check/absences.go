@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
 )
@@ -26,7 +24,8 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 	}
 	isCopy := func(held heldRecord) bool {
 		mayBeReplaced := held.acknowledgedAt != 0 && c.vm.findStay(held.acknowledgedAt) < c.vm.findStay(at)
-		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced) && !c.hasStoredTimeout(held, at)
+		return held.rack != fabric.NoRack && (own == fabric.NoRack || held.rack == own && !mayBeReplaced) &&
+			(held.acknowledgedAt == 0 || !c.hasStoredTimeout(held.source, held.rack, interval{held.acknowledgedAt, at}))
 	}
 	// A location from before a deletion is no copy of the address that was created afterwards.
 	created := c.vm.findCreation(at)
@@ -53,15 +52,6 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 			return isKnown && c.isDurable(now, known.stay) && (own == fabric.NoRack || c.vm.getRackAt(now) == own)
 		})
 	}
-}
-
-// hasStoredTimeout reports whether only an acknowledgement proves held, and its source has served a withdrawal of that
-// rack since, before at. checkRemoval judges that removal.
-func (c *routerCheck) hasStoredTimeout(held heldRecord, at fabric.Instant) bool {
-	return held.acknowledgedAt != 0 && slices.ContainsFunc(held.source.getTable().appendEntries(nil, c.vmIndex, c.vm), func(current entry) bool {
-		return current.cause == causeChange && current.rack == fabric.NoRack && current.start < at && current.start > current.period.completeAt &&
-			c.hasAdvertisement(&routeRecord{Flag: 1}, held.rack, interval{held.acknowledgedAt, current.start + 1})
-	})
 }
 
 // isReplacedStay reports whether held is the location of a stay before the given one, and its source has another rack at at.

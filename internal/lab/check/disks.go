@@ -18,7 +18,9 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 	if c.hasOldDisk(source, process) {
 		// By excuse 7, the disk counts as lost once a tombstone may have been collected.
 		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index, at) && c.isDurable(at, 0) &&
-			isCopy(heldRecord{source: source, rack: c.vm.stays[0].rack})
+			isCopy(heldRecord{source: source, rack: c.vm.stays[0].rack}) && !slices.ContainsFunc(c.reflectors, func(peer *router) bool {
+			return c.hasStoredTimeout(peer, c.vm.stays[0].rack, interval{c.run.LoadStart, at})
+		})
 	}
 	return c.hasKeptCopy(source, source.incarnations[index-1].end, process.start, isCopy)
 }
@@ -34,6 +36,24 @@ func (c *routerCheck) hasKeptCopy(source *router, killedAt, at fabric.Instant, i
 	// A later change may have replaced the location on the disk.
 	commit, held := interval{killedAt.Add(-c.getCommitDelay()), at}, c.getHeldEntry(source, c.vmIndex, killedAt-1)
 	return held.rack != fabric.NoRack && held.start <= commit.start && !c.mayHaveLostWrite(source, commit) && isCopy(heldRecord{source: source, rack: held.rack, knownAt: killedAt - 1})
+}
+
+// hasStoredTimeout reports whether reflector has served a withdrawal of the rack id during span, and has kept its table and
+// that tombstone until the end. checkRemoval judges the removal.
+func (c *routerCheck) hasStoredTimeout(reflector *router, id fabric.RackID, span interval) bool {
+	entries := reflector.getTable().appendEntries(nil, c.vmIndex, c.vm)
+	for _, current := range slices.Backward(entries[:findEntry(entries, span.end-1)+1]) {
+		if current.rack != fabric.NoRack {
+			break
+		}
+		if current.cause == causeChange && current.start > current.period.completeAt {
+			kept := interval{current.start, span.end}
+			isReplacement := func(sent routeMessage) bool { return sent.sender == reflector && kept.contains(sent.Time) }
+			return !c.hasErasedDisk(reflector, kept) && !slices.ContainsFunc(c.vm.acknowledgements, isReplacement) &&
+				c.hasAdvertisement(&routeRecord{Flag: 1}, id, interval{span.start, current.start + 1})
+		}
+	}
+	return false
 }
 
 // listAcknowledgements returns those of the checked address before at, since its last creation.

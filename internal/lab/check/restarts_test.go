@@ -82,6 +82,24 @@ var restartCases = []violationCase{
 		s.addFault(3000, 4990, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.setAddress(5500, holders, vmInRack2, 2)
 	}},
+	{"no stored timeout replaces the record of an old disk", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
+		s.truth.AddressTimeout = 2 * time.Second
+		for _, l := range []history.Link{rack2Link3, rack2Link4} {
+			s.failLink(100, 3000, l)
+			s.setNextHop(120, allSwitches, l, false)
+		}
+		s.advertise(2200, switch3, vmInRack2, 2, true)
+		s.setAddress(2210, holders, vmInRack2, fabric.NoRack)
+		s.addFault(3000, 4990, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+		s.setAddress(3100, exclude(holders, reflector1), vmInRack2, 2)
+		s.acknowledge(3110, reflector2, vmInRack2, 2)
+		for _, id := range exclude(holders, reflector2) {
+			s.restartWithLoss(5000, id, choose(isBroken, "empty", "keep"))
+		}
+		s.restartWithOldDisk(5000, reflector2)
+		s.setAddress(5250, list(reflector2), vmInRack2, fabric.NoRack)
+		s.setAddress(5500, holders, vmInRack2, 2)
+	}},
 	{"restarted reflectors answer a join late without a heavily impaired source", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {
 		s.joinWithImpairedSource(choose(isBroken, 0.05, 0.2), 9000, 9000)
 	}},
