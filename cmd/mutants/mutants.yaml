@@ -122,12 +122,12 @@
 # Replication, markers, the floor and the lease. The explorer must find a counterexample in the test explore.
 - name: round-awaits-no-reflector
   file: internal/readiness/round.go
-  old: "return asked.source.hasMarker(asked.markerID)"
+  old: "return !asked.marker.hasEffect"
   new: "return false"
   explore: TestSmall/forwarded-markers
 - name: round-awaits-no-switch
   file: internal/readiness/round.go
-  old: "return !s.isSkipped && s.flushedAt < t.getSwitchFlushTime(r.requestedAt)"
+  old: "return !s.isSkipped && !t.isFlushed(s, r)"
   new: "return false"
   explore: TestSmall/only-reflector
 - name: marker-is-not-forwarded
@@ -157,7 +157,7 @@
   explore: TestAfterSetup/returning-reflector
 - name: answer-outlives-its-readiness
   file: internal/replica/client_feeds.go
-  old: "if readiness.IsComplete == previous.IsComplete && slices.Equal(readiness.Unreached, previous.Unreached) {"
+  old: "if received.IsComplete == previous.IsComplete && slices.Equal(received.Unreached, previous.Unreached) {"
   new: "if c.isReviewDue = true; c.isReviewDue {"
   explore: TestAfterSetup/outdated-answer
 - name: staged-record-outlives-a-collection
@@ -172,8 +172,8 @@
   explore: TestSmall/switch-restart
 - name: join-ignores-unreached-reflectors
   file: internal/replica/client.go
-  old: " && !slices.Contains(other.readiness.Unreached, f.id)"
-  new: ""
+  old: "!slices.Contains(other.readiness.Unreached, f.id)"
+  new: "true"
   explore: TestLarge/partitioned-join
 - name: staged-records-outlive-their-feed
   file: internal/replica/client_staging.go

@@ -2,10 +2,12 @@ package edge
 
 import (
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -102,5 +104,28 @@ func TestRouteThatTheJoinLacksIsConfirmedAgain(t *testing.T) {
 	probeCount := f.edge.device.Counters.Probes
 	if f.send(&wire.SegmentsComplete{Segments: []wire.SegmentDigest{{VNI: route.VNI}}}); f.edge.device.Counters.Probes == probeCount {
 		t.Error("no probe followed a join that lacks an acknowledged route")
+	}
+}
+
+func TestJoinWaitsForASilentReflectorOnlyIfNoRecoveryHasSkippedIt(t *testing.T) {
+	const vni = testVNI + 1
+	for _, hasRestarted := range []bool{false, true} {
+		f := newFixture(t)
+		second := f.addReflector(t)
+		if hasRestarted {
+			f.Disconnect(f.reflector)
+			f.RunFor(4 * settleTime)
+			f.reflector = f.OpenSession(reflectorPeer, wire.RoleReflector)
+			answerSubscriptions(f.reflector)
+			f.send(&wire.Introduction{Incarnation: peeringtest.NewIntroduction().Incarnation + 1}, newServingStatus(reflectorPeer))
+		}
+		f.Disconnect(second)
+		f.send(&wire.Readiness{IsComplete: true, Unreached: []fabric.RouterID{standbyPeer.RouterID}}, &wire.RackSegments{VNIs: []fabric.VNI{vni}})
+		if f.RunFor(time.Second); f.edge.tenants.Find(vni).IsComplete() != hasRestarted {
+			t.Errorf("the answering reflector has restarted: %t, but the join is complete: %t", hasRestarted, !hasRestarted)
+		}
+		if f.RunFor(f.edge.device.Config.RecoveryTimeout); !f.edge.tenants.Find(vni).IsComplete() {
+			t.Error("the join waits for a skipped reflector")
+		}
 	}
 }

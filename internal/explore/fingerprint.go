@@ -16,6 +16,9 @@ import (
 // buffers, caches and rate limits. The hosts mark theirs with the tag `explore:"-"`.
 var ignoredFields = map[string][]string{
 	"Server":          {"Counters", "chunk", "output", "receipts", "sortedVNIs"},
+	"absence":         {"timing"},
+	"marker":          {"acknowledgedAt"},
+	"attempt":         {"startedAt"},
 	"Client":          {"chunk"},
 	"unloggedChanges": {"latestAt", "creations", "copies", "byRack"},
 	"RecentFilter":    {"addedCount", "periodStart"},

@@ -223,9 +223,12 @@ func (p *process) send(peer nodeIndex, message wire.Message) {
 		return
 	}
 	message = cloneMessage(message)
-	if introduction, isIntroduction := message.(*wire.Introduction); isIntroduction {
-		// Instants keep only their order, so the receiver's host computes it.
-		introduction.Uptime = 0
+	// Instants keep only their order. The receiver's host computes the uptime.
+	switch message := message.(type) {
+	case *wire.Introduction:
+		message.Uptime = 0
+	case *wire.Marker:
+		message.Age = 0
 	}
 	batch := &p.effects.batches[peer]
 	*batch = p.cache.lists.appendItems(*batch, p.cache.internMessage(message))

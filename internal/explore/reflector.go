@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
@@ -161,7 +162,7 @@ func (h *reflectorHost) advance() (hasWork bool) {
 	peers := h.cache.configuration.peers[h.self]
 	mayRecover := h.server.Tracker.HasRecovered() || slices.ContainsFunc(h.sessions[:], func(s sessionState) bool { return s.isWorking() })
 	for _, peer := range peers {
-		h.peers[peer].SetSkipped(mayRecover && h.sessions[peer].isSilent)
+		h.peers[peer].SetAbsence(h.now, readiness.Absence{IsSilent: mayRecover && h.sessions[peer].isSilent})
 	}
 	hasAnswered := h.answerLargeSegment()
 	hasWork = h.server.Advance(h.now) || hasAnswered

@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
@@ -178,7 +179,7 @@ func (h *switchHost) advance() (hasWork bool) {
 			rank = replica.Active
 		}
 		h.feeds[peer].SetRank(rank)
-		h.feeds[peer].SetSkipped(h.sessions[peer].isSilent)
+		h.feeds[peer].SetAbsence(readiness.Absence{IsSilent: h.sessions[peer].isSilent})
 	}
 	if h.client.Advance(h.now); h.client.HasTombstonesDue() {
 		h.client.CollectTombstones()

@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/readiness"
 )
 
 // A node that recovers may skip a peer only if no two-way path to it exists. A handshake shows that too late,
@@ -32,15 +33,24 @@ var (
 type Contact struct {
 	probedAt fabric.Instant
 	silence  time.Duration
+	// unproven is the part of silence during which this node may itself have been cut off.
+	unproven time.Duration
+	// hasReplied means that the peer has answered within the timeout, although no session works.
+	hasReplied bool
 }
 
 // Reset discards the evidence of absence. The owner calls it while it has a working session with the peer.
 func (c *Contact) Reset() { *c = Contact{} }
 
-// Advance probes peer, and reports whether it has answered no probe for timeout. The owner calls it at least once
+// GetSkipTimeout returns the silence after which a peer is skipped.
+func GetSkipTimeout(interval, recoveryTimeout time.Duration) time.Duration {
+	return recoveryTimeout + lateFailureIntervals*interval
+}
+
+// Advance probes peer, and returns the evidence of its absence. The owner calls it at least once
 // per interval while it has no working session with peer.
-func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, interval, timeout time.Duration) (isSilent bool) {
-	timeout += lateFailureIntervals * interval
+func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, interval, timeout time.Duration) readiness.Absence {
+	timeout = GetSkipTimeout(interval, timeout)
 	if gap := now.Sub(c.probedAt); gap >= interval*3/4 {
 		if c.probedAt != 0 && gap <= maxProbeGapIntervals*interval {
 			c.silence = min(c.silence+gap, timeout)
@@ -50,11 +60,17 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 		c.probedAt = now
 		network.Send(node.LivenessChannel, peer, contactRequest)
 	}
-	return c.silence >= timeout
+	// A peer that answers without a session has a lossy or slow path, on which a few unanswered probes prove nothing.
+	c.hasReplied = c.hasReplied && c.silence < timeout
+	isSilent := !c.hasReplied && c.silence >= c.unproven+lateFailureIntervals*interval
+	return readiness.Absence{HasReplied: c.hasReplied, IsSilent: isSilent, Wait: timeout - c.silence}
 }
 
 // LimitSilence follows a time in which this node may itself have been cut off. The peer must then miss further probes.
-func (c *Contact) LimitSilence(timeout time.Duration) { c.silence = min(c.silence, timeout) }
+func (c *Contact) LimitSilence(timeout time.Duration) {
+	c.silence = min(c.silence, timeout)
+	c.unproven = c.silence
+}
 
 // IsContactDatagram reports whether payload is for Receive.
 func IsContactDatagram(payload []byte) bool {
@@ -66,7 +82,7 @@ func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []
 	switch {
 	case isRefused:
 	case bytes.Equal(payload, contactReply):
-		c.silence = 0
+		c.silence, c.unproven, c.hasReplied = 0, 0, true
 	default:
 		network.Send(node.LivenessChannel, peer, contactReply)
 	}

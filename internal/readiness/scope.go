@@ -47,7 +47,7 @@ func (t *Tracker) HasScopes() bool {
 
 // abandonScope reports whether r is an own scoped round that cannot finish.
 func (t *Tracker) abandonScope(r *round) bool {
-	if r.scope == nil || r.requester != nil || !slices.ContainsFunc(t.reflectors, func(s *Source) bool { return s.isSkipped }) {
+	if r.scope == nil || r.kind != ownRound || !slices.ContainsFunc(t.reflectors, func(s *Source) bool { return s.isSkipped }) {
 		return false
 	}
 	t.scopeState = ScopeAbandoned

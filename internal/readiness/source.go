@@ -2,6 +2,7 @@ package readiness
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
@@ -11,8 +12,10 @@ import (
 type Channel interface {
 	// SendMarker sends marker behind everything that the peer must know to answer it.
 	SendMarker(marker *wire.Marker)
-	// AcknowledgeMarker sends or offers everything that the peer lacks within scope, and then a MarkerAck.
-	AcknowledgeMarker(id uint64, scope []fabric.VNI)
+	// AcknowledgeMarker sends or offers everything that the peer lacks within scope, and then acknowledgement.
+	AcknowledgeMarker(acknowledgement *wire.MarkerAck, scope []fabric.VNI)
+	// RevokeAnswers sends a Revocation.
+	RevokeAnswers()
 	// IsSegmentReconciled reports whether everything that the peer has offered of vni is merged.
 	IsSegmentReconciled(vni fabric.VNI) bool
 	// IsReconciledUpTo reports whether everything that the peer offered before the MarkerAck of generation is merged.
@@ -25,9 +28,17 @@ type Source struct {
 	channel     Channel
 	isReflector bool
 	// session counts the sessions, of which the last is open if hasSession.
-	session                            uint64
-	hasSession, isSuspended, isSkipped bool
-	sessionAt                          fabric.Instant
+	session                 uint64
+	hasSession, isSuspended bool
+	sessionAt               fabric.Instant
+	absence
+	// isOmitted means that an answer of this reflector has omitted the source, or some that are behind it.
+	isOmitted bool
+	// answer is a reflector's latest in the own round. isRevoked means that its omitted sources may have returned since.
+	answer    answer
+	isRevoked bool
+	// isOutwaited means that the last own round ended with a partial answer of this reflector, which has been away since.
+	isOutwaited bool
 	// flushedAt is the sending of the latest marker that has taken effect: the table has all that the source had then.
 	flushedAt fabric.Instant
 	// offeredAt is the same for a switch's marker that is acknowledged: all that it had then is merged or offered.
@@ -36,7 +47,13 @@ type Source struct {
 	// reflector it is the start of the latest own round that it has answered: a direct marker omits its sources.
 	coveredAt fabric.Instant
 	// markers holds those of this session that have not taken effect.
-	markers []marker
+	markers []*marker
+}
+
+type answer struct {
+	isValid, isPartial bool
+	// skipAt is when the omitted sources count as skipped, or zero if they did on arrival.
+	skipAt fabric.Instant
 }
 
 type marker struct {
@@ -48,6 +65,11 @@ type marker struct {
 	isScoped bool
 	// generation is the channel's number of the MarkerAck, or zero before it.
 	generation uint64
+	// isAborted, isPartial and wait are from the MarkerAck, which arrived at acknowledgedAt.
+	isAborted, isPartial bool
+	wait                 time.Duration
+	acknowledgedAt       fabric.Instant
+	hasEffect            bool
 }
 
 // GetID returns the router ID.
@@ -58,15 +80,17 @@ func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sess
 
 func (s *Source) isConnected() bool { return s.hasSession && !s.isSuspended }
 
-func (s *Source) hasMarker(id uint64) bool {
-	return slices.ContainsFunc(s.markers, func(sent marker) bool { return sent.id == id })
+// hasStandingAnswer reports whether the answer of s holds even if s fails.
+func (s *Source) hasStandingAnswer() bool {
+	return s.answer.isValid && (!s.answer.isPartial || !s.isRevoked)
 }
 
 // applyAcknowledgements puts the acknowledged markers into effect, once the offers before them are merged.
 func (s *Source) applyAcknowledgements() {
-	s.markers = slices.DeleteFunc(s.markers, func(sent marker) bool {
+	s.markers = slices.DeleteFunc(s.markers, func(sent *marker) bool {
 		if sent.generation == 0 || sent.isScoped {
-			return sent.generation != 0
+			sent.hasEffect = sent.generation != 0
+			return sent.hasEffect
 		}
 		if s.offeredAt = max(s.offeredAt, sent.sentAt); !s.channel.IsReconciledUpTo(sent.generation) {
 			return false
@@ -74,6 +98,7 @@ func (s *Source) applyAcknowledgements() {
 		if s.flushedAt = max(s.flushedAt, sent.sentAt); !s.isReflector {
 			s.coveredAt = max(s.coveredAt, sent.sentAt)
 		}
+		sent.hasEffect = true
 		return true
 	})
 }

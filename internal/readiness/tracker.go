@@ -1,9 +1,10 @@
 // Package readiness proves, by flush markers, that a reflector's table has everything that any reachable node
-// had at some instant. No elapsed time is evidence here: the owner says which sources are skipped.
+// had at some instant. No elapsed time is evidence of a flush. The owner says which sources are out of reach, and for how long.
 package readiness
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
@@ -16,10 +17,11 @@ const maxRoundCount = 4096
 type Tracker struct {
 	self                 fabric.RouterID
 	startedAt            fabric.Instant
+	skipTimeout          time.Duration
 	reflectors, switches []*Source
 	rounds               []*round
 	lastMarkerID         uint64
-	// skipCount counts the skips of switches. An earlier answer may have left the switch to this reflector.
+	// skipCount counts the skips of sources. An earlier answer may have left the source to this reflector.
 	skipCount uint64
 	// requiredAt is the latest instant that an own round must cover, and completedAt the latest that one has.
 	requiredAt, completedAt fabric.Instant
@@ -37,16 +39,16 @@ type Tracker struct {
 	isIdle bool
 }
 
-// NewTracker returns a tracker without sources, for a table that may lack anything.
-func NewTracker(self fabric.RouterID, now fabric.Instant) *Tracker {
-	return &Tracker{self: self, startedAt: now, requiredAt: now, meshChangedAt: now}
+// NewTracker returns a tracker without sources, for a table that may lack anything. skipTimeout is the largest Absence.Wait.
+func NewTracker(self fabric.RouterID, now fabric.Instant, skipTimeout time.Duration) *Tracker {
+	return &Tracker{self: self, skipTimeout: skipTimeout, startedAt: now, requiredAt: now, meshChangedAt: now}
 }
 
 // Restart follows the loss of records. No source may have a session, and each is awaited again.
 func (t *Tracker) Restart(now fabric.Instant) {
-	*t = Tracker{self: t.self, startedAt: now, requiredAt: now, meshChangedAt: now, reflectors: t.reflectors, switches: t.switches}
+	*t = Tracker{self: t.self, skipTimeout: t.skipTimeout, startedAt: now, requiredAt: now, meshChangedAt: now, reflectors: t.reflectors, switches: t.switches}
 	for _, s := range slices.Concat(t.reflectors, t.switches) {
-		s.flushedAt, s.offeredAt, s.coveredAt, s.isSkipped = 0, 0, 0, false
+		s.flushedAt, s.offeredAt, s.coveredAt, s.absence, s.isOutwaited = 0, 0, 0, absence{}, false
 	}
 }
 
@@ -59,7 +61,7 @@ func (t *Tracker) AreSwitchesDeferred() bool { return t.meshWaitUntil != 0 }
 
 func (t *Tracker) updateDeferral(now fabric.Instant) {
 	isAwaited := func(s *Source) bool {
-		return !s.IsFlushed() && (s.isConnected() || now < t.meshWaitUntil && !s.isSkipped)
+		return !s.IsFlushed() && (s.isConnected() || now < t.meshWaitUntil && !s.isSilent)
 	}
 	if t.meshWaitUntil != 0 && (t.HasScopes() || !slices.ContainsFunc(t.reflectors, isAwaited)) {
 		t.meshWaitUntil = 0
@@ -89,7 +91,8 @@ func (t *Tracker) RemoveSource(now fabric.Instant, s *Source) {
 // OpenSession follows the introduction of s.
 func (t *Tracker) OpenSession(now fabric.Instant, s *Source) {
 	s.session++
-	s.hasSession, s.isSkipped, s.sessionAt, t.isIdle = true, false, now, false
+	s.hasSession, s.sessionAt, t.isIdle = true, now, false
+	t.recordReturn(now, s)
 }
 
 // CloseSession forgets the markers in both directions.
@@ -102,15 +105,8 @@ func (t *Tracker) CloseSession(now fabric.Instant, s *Source) {
 // SetSuspended records whether the session with s is silent.
 func (t *Tracker) SetSuspended(now fabric.Instant, s *Source, isSuspended bool) {
 	t.updateMesh(now, s.isReflector && isSuspended && s.isConnected())
-	s.isSuspended, s.isSkipped, t.isIdle = isSuspended, s.isSkipped && isSuspended, false
-}
-
-// SetSkipped records whether s has had no two-way exchange for the recovery timeout.
-func (t *Tracker) SetSkipped(s *Source, isSkipped bool) {
-	if isSkipped = isSkipped && !s.isConnected(); isSkipped != s.isSkipped {
-		if s.isSkipped, t.isIdle = isSkipped, false; isSkipped && !s.isReflector {
-			t.skipCount++
-		}
+	if s.isSuspended, t.isIdle = isSuspended, false; s.isConnected() {
+		t.recordReturn(now, s)
 	}
 }
 
@@ -124,18 +120,23 @@ func (t *Tracker) updateMesh(now fabric.Instant, hasLostReflector bool) {
 // ReceiveMarker answers the marker of the reflector s, at once or after a round. It reports false past the limit.
 func (t *Tracker) ReceiveMarker(now fabric.Instant, s *Source, received *wire.Marker) bool {
 	if len(received.Asked) == 0 {
-		s.channel.AcknowledgeMarker(received.ID, nil)
+		s.channel.AcknowledgeMarker(&wire.MarkerAck{ID: received.ID}, nil)
 		return true
 	}
-	requested := &round{requestedAt: now, requester: s, markerID: received.ID, asked: slices.Clone(received.Asked), scope: append([]fabric.VNI(nil), received.Scope...)}
+	requested := &round{
+		kind: forwardedRound, requestedAt: now.Add(-min(received.Age, now.Sub(t.startedAt))), requester: s, markerID: received.ID,
+		asked: slices.Clone(received.Asked), answered: slices.Clone(received.Answered), scope: append([]fabric.VNI(nil), received.Scope...),
+	}
 	t.rounds, t.isIdle = append(t.rounds, requested), false
 	return len(t.rounds) <= maxRoundCount*len(t.reflectors)
 }
 
 // ReceiveAcknowledgement records the MarkerAck of s.
-func (t *Tracker) ReceiveAcknowledgement(s *Source, id, generation uint64) {
-	if index := slices.IndexFunc(s.markers, func(sent marker) bool { return sent.id == id }); index >= 0 {
-		s.markers[index].generation = generation
+func (t *Tracker) ReceiveAcknowledgement(now fabric.Instant, s *Source, received *wire.MarkerAck, generation uint64) {
+	if index := slices.IndexFunc(s.markers, func(sent *marker) bool { return sent.id == received.ID }); index >= 0 {
+		sent := s.markers[index]
+		sent.generation, sent.acknowledgedAt = generation, now
+		sent.isAborted, sent.isPartial, sent.wait = received.IsAborted, received.IsPartial, received.Wait
 	}
 }
 
@@ -183,7 +184,7 @@ func (t *Tracker) ListUncovered() (awaited, skipped []fabric.RouterID) {
 	for _, s := range slices.Concat(t.reflectors, t.switches) {
 		switch {
 		case s.coveredAt >= t.requiredAt || !s.isReflector && !t.NeedsCopies(s):
-		case s.isSkipped:
+		case s.isSkipped || s.isOutwaited:
 			skipped = append(skipped, s.id)
 		case !s.isConnected() || s.flushedAt < t.requiredAt:
 			awaited = append(awaited, s.id)
@@ -218,9 +219,13 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 	}
 	t.updateDeferral(now)
 	t.finishRounds(now)
-	hasReturned := func(s *Source) bool { return !s.isSkipped && s.coveredAt < t.completedAt }
-	if (t.completedAt < t.requiredAt || slices.ContainsFunc(t.reflectors, hasReturned)) && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.requester == nil && r.scope == nil }) {
-		t.rounds = append(t.rounds, &round{requestedAt: now})
+	if t.completedAt < t.requiredAt && !slices.ContainsFunc(t.rounds, (*round).isWhole) {
+		t.startOwnRound(now)
+		t.finishRounds(now)
+	}
+	hasReturned := func(s *Source) bool { return s.isConnected() && s.coveredAt < t.completedAt }
+	if slices.ContainsFunc(t.reflectors, hasReturned) && !slices.ContainsFunc(t.rounds, func(r *round) bool { return r.kind == returnRound }) {
+		t.rounds = append(t.rounds, &round{kind: returnRound, requestedAt: t.completedAt})
 		t.finishRounds(now)
 	}
 	var requestedAt fabric.Instant
@@ -248,7 +253,7 @@ func (t *Tracker) finishRounds(now fabric.Instant) {
 		}
 		isFinished := t.advanceRound(now, r)
 		if isFinished {
-			t.finishRound(r)
+			t.finishRound(now, r)
 		}
 		return isFinished
 	})
@@ -258,13 +263,13 @@ func (t *Tracker) finishRounds(now fabric.Instant) {
 func (t *Tracker) advanceSource(now fabric.Instant, s *Source, flushAt fabric.Instant) {
 	isDeferred := !s.isReflector && t.AreSwitchesDeferred()
 	// A scoped round needs a switch's offers long before the earlier ones are merged.
-	isOutstanding := func(sent marker) bool {
+	isOutstanding := func(sent *marker) bool {
 		return sent.isDirect && (s.isReflector || sent.generation == 0 || sent.sentAt >= flushAt || !t.HasScopes())
 	}
 	if s.hasSession && !isDeferred && s.flushedAt < flushAt && !slices.ContainsFunc(s.markers, isOutstanding) {
 		t.sendMarker(now, s, wire.Marker{Asked: t.listFlushed(s)})
 	}
-	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped {
+	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped && !s.isOutwaited {
 		t.completeUntil = min(t.completeUntil, s.coveredAt)
 	}
 }

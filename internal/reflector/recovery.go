@@ -50,8 +50,9 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 			m.contact.Reset()
 			continue
 		}
-		isSilent := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
-		if m.replica.SetSkipped(mayRecover && isSilent); !mayRecover {
+		absence := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
+		absence.IsSilent = absence.IsSilent && mayRecover
+		if m.replica.SetAbsence(now, absence); !mayRecover {
 			// The first session usually means that this reflector's own path is back, and the others follow.
 			m.contact.LimitSilence(r.config.RecoveryTimeout)
 		}

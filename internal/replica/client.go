@@ -144,7 +144,12 @@ func (c *Client) IsComplete() bool {
 		}
 	}
 	isComplete := c.joiningCount == 0 && c.isCovered(synchronized)
-	c.hasBeenComplete = c.hasBeenComplete || isComplete
+	if isComplete && !c.hasBeenComplete {
+		c.hasBeenComplete = true
+		for _, f := range c.feeds {
+			f.wasSkipped = f.isSkipped
+		}
+	}
 	return isComplete
 }
 
@@ -153,10 +158,13 @@ func (c *Client) isCovered(answered feedMask) bool {
 	return answered != 0 && c.findUncovered(answered) == 0
 }
 
+// findUncovered returns the reflectors that may have records which those of answered lack. After the switch's start it
+// waits no second timeout for a silent one that a recovery has skipped: its own, or the later one of a reflector of answered.
 func (c *Client) findUncovered(answered feedMask) (uncovered feedMask) {
 	for _, f := range c.feeds {
 		hasReached := func(other *Feed) bool {
-			return answered&other.bit != 0 && other.readiness.IsComplete && !slices.Contains(other.readiness.Unreached, f.id)
+			return answered&other.bit != 0 && other.readiness.IsComplete &&
+				(!slices.Contains(other.readiness.Unreached, f.id) || c.hasBeenComplete && f.isSilent && (f.wasSkipped || other.hasRestarted))
 		}
 		if answered&f.bit == 0 && !f.isSkipped && !slices.ContainsFunc(c.feeds, hasReached) {
 			uncovered |= f.bit

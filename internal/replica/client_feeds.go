@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -25,9 +26,12 @@ type Feed struct {
 	id     fabric.RouterID
 	bit    feedMask
 	// addedAt is the switch's start, or the later configuration of this reflector. It was no party to earlier leaves.
-	addedAt   fabric.Instant
-	rank      Rank
-	isSkipped bool
+	addedAt fabric.Instant
+	rank    Rank
+	// isSilent and isSkipped are from the last readiness.Absence. wasSkipped is isSkipped when the switch first became complete.
+	isSilent, isSkipped, wasSkipped bool
+	// hasRestarted means that the reflector has recovered since the switch's start.
+	hasRestarted bool
 	feedSession
 }
 
@@ -103,9 +107,11 @@ func (f *Feed) SetSuspended(isSuspended bool) {
 	f.client.isReviewDue = true
 }
 
-// SetSkipped records whether the reflector has been out of contact for the recovery timeout.
-func (f *Feed) SetSkipped(isSkipped bool) {
-	f.isSkipped, f.client.isReviewDue = isSkipped, f.client.isReviewDue || isSkipped != f.isSkipped
+// SetAbsence records what the probes show of the reflector. evidence is zero while its session works.
+func (f *Feed) SetAbsence(evidence readiness.Absence) {
+	if evidence.IsSilent != f.isSilent || evidence.IsSkipped() != f.isSkipped {
+		f.isSilent, f.isSkipped, f.client.isReviewDue = evidence.IsSilent, evidence.IsSkipped(), true
+	}
 }
 
 // IsSkipped returns the last value of SetSkipped.
@@ -203,13 +209,13 @@ func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
 	return nil
 }
 
-func (f *Feed) receiveReadiness(readiness *wire.Readiness) {
+func (f *Feed) receiveReadiness(received *wire.Readiness) {
 	c, previous := f.client, f.readiness
-	f.readiness, f.readiness.Unreached = *readiness, slices.Clone(readiness.Unreached)
-	if readiness.CopyEpoch != previous.CopyEpoch && readiness.CopyEpoch != 0 {
+	f.readiness, f.readiness.Unreached = *received, slices.Clone(received.Unreached)
+	if received.CopyEpoch != previous.CopyEpoch && received.CopyEpoch != 0 {
 		f.restartCopies()
 	}
-	if readiness.IsComplete == previous.IsComplete && slices.Equal(readiness.Unreached, previous.Unreached) {
+	if received.IsComplete == previous.IsComplete && slices.Equal(received.Unreached, previous.Unreached) {
 		return
 	}
 	// An answer covers only the sources that the reflector had flushed when it began.
@@ -228,7 +234,8 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 	if f.isIntroduced {
 		return ErrNotIntroduced
 	}
-	if f.introduce(introduction) {
+	if isKnown := f.incarnation != 0; f.introduce(introduction) {
+		f.hasRestarted = isKnown
 		f.forgetLeftTables()
 		for imported := range f.client.host.ListImports() {
 			f.client.setConfirmed(imported, f.bit, false)

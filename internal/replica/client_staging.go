@@ -137,7 +137,7 @@ func (c *Client) rankFeeds() (choice feedChoice) {
 	return choice
 }
 
-// requestCopies asks one feed for a staged import, and then each that its answer does not cover.
+// requestCopies asks one feed for a staged import, and then each that covers a reflector which those asked do not.
 func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 	st := imported.staging
 	if choice.preferred == nil {
@@ -157,7 +157,16 @@ func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 	if st.asked&choice.answering == 0 || st.asked&choice.prompt == 0 && choice.prompt != 0 {
 		c.askFeeds(imported, choice.preferred.bit)
 	}
-	c.askFeeds(imported, choice.answering&c.findUncovered(st.asked&choice.answering))
+	uncovered := c.findUncovered(st.asked & choice.answering)
+	for _, f := range c.feeds {
+		if uncovered == 0 || choice.answering&f.bit == 0 {
+			continue
+		}
+		if remaining := c.findUncovered(st.asked&choice.answering | f.bit); remaining != uncovered {
+			c.askFeeds(imported, f.bit)
+			uncovered = remaining
+		}
+	}
 }
 
 // askRecoveringFeed makes the best feed start a scoped round, unless one that is as good has been asked.

@@ -32,6 +32,8 @@ type ServerHost interface {
 type ServerConfig struct {
 	RouterID           fabric.RouterID
 	TombstoneRetention time.Duration
+	// SkipTimeout is the silence after which a peer is skipped.
+	SkipTimeout time.Duration
 	// Seed differs between the processes of one reflector.
 	Seed       uint64
 	Parameters *tuning.Parameters
@@ -91,7 +93,7 @@ type serverSegment struct {
 // NewServer returns an empty replica without peers, which has yet to recover.
 func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server {
 	s := &Server{
-		Tracker: readiness.NewTracker(config.RouterID, now), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
+		Tracker: readiness.NewTracker(config.RouterID, now, config.SkipTimeout), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
 		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
 	}
 	s.Tracker.DeferSwitches(now.Add(config.Parameters.MeshDelay))

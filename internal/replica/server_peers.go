@@ -118,8 +118,10 @@ func (p *Peer) SetSuspended(now fabric.Instant, isSuspended bool) {
 	p.server.Tracker.SetSuspended(now, p.source, isSuspended)
 }
 
-// SetSkipped records whether the peer has been out of contact for the recovery timeout.
-func (p *Peer) SetSkipped(isSkipped bool) { p.server.Tracker.SetSkipped(p.source, isSkipped) }
+// SetAbsence records what the probes show of a peer without a working session.
+func (p *Peer) SetAbsence(now fabric.Instant, evidence readiness.Absence) {
+	p.server.Tracker.SetAbsence(now, p.source, evidence)
+}
 
 // HasBeenFlushed reports whether a marker of this session has returned.
 func (p *Peer) HasBeenFlushed() bool { return p.source.IsFlushed() }
@@ -165,7 +167,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, p.receiveIntroduction(now, message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
-		*wire.Numbering, *wire.ReceiptRequest, *wire.Receipts:
+		*wire.Revocation, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts:
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -221,7 +223,9 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		}
 	case *wire.MarkerAck:
 		p.generation++
-		s.Tracker.ReceiveAcknowledgement(p.source, message.ID, p.generation)
+		s.Tracker.ReceiveAcknowledgement(now, p.source, message, p.generation)
+	case *wire.Revocation:
+		s.Tracker.ReceiveRevocation(p.source)
 	}
 	return nil
 }

@@ -276,12 +276,15 @@ func (p *Peer) SendMarker(marker *wire.Marker) {
 }
 
 // AcknowledgeMarker implements readiness.Channel.
-func (p *Peer) AcknowledgeMarker(id uint64, scope []fabric.VNI) {
+func (p *Peer) AcknowledgeMarker(acknowledgement *wire.MarkerAck, scope []fabric.VNI) {
 	if p.flush(scope == nil); scope != nil {
 		p.offerScope(scope)
 	}
-	p.transport.Send(&wire.MarkerAck{ID: id})
+	p.transport.Send(acknowledgement)
 }
+
+// RevokeAnswers implements readiness.Channel.
+func (p *Peer) RevokeAnswers() { p.transport.Send(&wire.Revocation{}) }
 
 // updateCopyEpoch tells a switch whether this reflector takes its copies.
 func (p *Peer) updateCopyEpoch() {

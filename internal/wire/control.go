@@ -42,6 +42,7 @@ const (
 	subtypeNumbering
 	subtypeReceiptRequest
 	subtypeReceipts
+	subtypeRevocation
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are

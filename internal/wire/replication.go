@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -65,6 +66,11 @@ type Marker struct {
 	// flushes its switches and every other reflector. If Asked is empty, it flushes no source. A switch is sent
 	// the reflectors that the sender has flushed.
 	Asked []fabric.RouterID
+	// Answered lists, in ascending order, the reflectors that the origin has lost after their answer. The receiver flushes
+	// only those with which it has a session.
+	Answered []fabric.RouterID
+	// Age is how long before the arrival the earliest flush of a switch may be.
+	Age time.Duration
 	// Scope lists the only tenant segments that a reflector must flush and offer. If it is empty, it means all.
 	Scope []fabric.VNI
 }
@@ -73,7 +79,17 @@ type Marker struct {
 const MaxScopeLength = 256
 
 // MarkerAck answers the Marker with this ID.
-type MarkerAck struct{ ID uint64 }
+type MarkerAck struct {
+	ID uint64
+	// IsAborted means that the reflectors which the sender had to ask have changed. The Marker must be repeated.
+	IsAborted bool
+	// IsPartial means that a reflector has omitted silent sources. All of them are skipped after Wait, unless it sends a Revocation.
+	IsPartial bool
+	Wait      time.Duration
+}
+
+// Revocation tells a reflector that a source which a MarkerAck has omitted is in reach again.
+type Revocation struct{}
 
 // Readiness tells a switch how complete the reflector is. It is sent whenever a field changes.
 type Readiness struct {
@@ -93,6 +109,7 @@ func (*Offer) isMessage()            {}
 func (*SegmentsComplete) isMessage() {}
 func (*Marker) isMessage()           {}
 func (*MarkerAck) isMessage()        {}
+func (*Revocation) isMessage()       {}
 func (*Readiness) isMessage()        {}
 
 const segmentDigestLength = 15
@@ -136,9 +153,12 @@ func appendReplication(output writer, message Message) writer {
 			putTimestamp(message.VerifiedAt).putTimestamp(message.StoredAt).putBool(message.HasHeardSwitches)
 	case *Marker:
 		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
-		output, _ = putList(output, message.Scope, MaxScopeLength)
+		output, _ = putList(output, message.Answered, MaxListLength)
+		output, _ = putList(output.putInteger(uint64(message.Age), 8), message.Scope, MaxScopeLength)
 	case *MarkerAck:
-		output = output.begin(subtypeMarkerAck).putInteger(message.ID, 8)
+		output = output.begin(subtypeMarkerAck).putInteger(message.ID, 8).putBool(message.IsAborted).putBool(message.IsPartial).putInteger(uint64(message.Wait), 8)
+	case *Revocation:
+		output = output.begin(subtypeRevocation)
 	case *Readiness:
 		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putInteger(uint64(message.CopyEpoch), 4)
 		output, _ = putList(output, message.Unreached, MaxListLength)
@@ -208,12 +228,16 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 	case subtypeMarker:
 		marker := &storage.marker
 		marker.ID, marker.Asked = input.readInteger(8), readList(input, marker.Asked, isValidRouterID)
+		marker.Answered, marker.Age = readList(input, marker.Answered, isValidRouterID), time.Duration(input.readInteger(8))
 		marker.Scope = readList(input, marker.Scope, isValidVNI)
-		input.require(slices.IsSorted(marker.Asked) && len(marker.Scope) <= MaxScopeLength)
+		input.require(slices.IsSorted(marker.Asked) && slices.IsSorted(marker.Answered) && marker.Age >= 0 && len(marker.Scope) <= MaxScopeLength)
 		return marker
 	case subtypeMarkerAck:
-		storage.markerAck.ID = input.readInteger(8)
+		storage.markerAck = MarkerAck{ID: input.readInteger(8), IsAborted: input.readBool(), IsPartial: input.readBool(), Wait: time.Duration(input.readInteger(8))}
+		input.require(storage.markerAck.Wait >= 0 && storage.markerAck.Wait <= math.MaxInt64/2)
 		return &storage.markerAck
+	case subtypeRevocation:
+		return &Revocation{}
 	case subtypeReadiness:
 		readiness := &storage.readiness
 		readiness.IsComplete, readiness.CopyEpoch = input.readBool(), uint32(input.readInteger(4))

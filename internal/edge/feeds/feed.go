@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering"
+	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
 	"bilvane.example/evpn/internal/wire"
@@ -158,13 +159,13 @@ func (s *Set) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase b
 
 // probeFeed tells the replica whether it may skip a reflector without a working session.
 func (s *Set) probeFeed(now fabric.Instant, f *feed) {
-	isSilent := false
+	var absence readiness.Absence
 	if f.isUsable() {
 		f.contact.Reset()
 	} else {
-		isSilent = f.contact.Advance(now, s.Network, f.Address, s.Config.BFDInterval, s.Config.RecoveryTimeout)
+		absence = f.contact.Advance(now, s.Network, f.Address, s.Config.BFDInterval, s.Config.RecoveryTimeout)
 	}
-	f.replica.SetSkipped(isSilent)
+	f.replica.SetAbsence(absence)
 }
 
 // HandleEstablished implements session.Handler.
