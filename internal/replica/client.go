@@ -53,8 +53,8 @@ type Client struct {
 	// staged holds the imports that wait for a whole copy. Those of changed, or all with isReviewDue, may be ready to ask or commit.
 	staged, changed []*Import
 	isReviewDue     bool
-	// hasUnaskedJoins means that some import waits for room in a JoinWindow.
-	hasUnaskedJoins bool
+	// unasked holds the imports that wait for room in a JoinWindow.
+	unasked []*Import
 	// sweepAt is the earliest staging.sweepAt, or zero.
 	sweepAt fabric.Instant
 	// verifyingUntil is zero unless the answers to markers wait for verifyWithheld.

@@ -84,12 +84,15 @@ func (c *Client) Advance(now fabric.Instant) {
 	if now >= c.verifyingUntil {
 		c.verifyingUntil = 0
 	}
-	if c.hasUnaskedJoins && c.findFeedBelow(c.config.Parameters.JoinWindow/2+1) != nil {
-		c.isReviewDue = true
+	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelow(window/2+1) != nil {
+		count := min(len(c.unasked), window*len(c.feeds))
+		if c.changed, c.unasked = append(c.changed, c.unasked[:count]...), c.unasked[count:]; len(c.unasked) == 0 {
+			c.unasked = nil
+		}
 	}
 	reviewed := c.changed
 	if c.isReviewDue || c.sweepAt != 0 && now >= c.sweepAt {
-		reviewed, c.isReviewDue, c.hasUnaskedJoins, c.sweepAt = slices.Clone(c.staged), false, false, 0
+		reviewed, c.isReviewDue, c.unasked, c.sweepAt = slices.Clone(c.staged), false, nil, 0
 	}
 	if c.changed = nil; len(reviewed) == 0 {
 		return
@@ -149,7 +152,7 @@ func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 	if choice.isStarting && st.asked == 0 {
 		f := c.findFeedBelow(c.config.Parameters.JoinWindow)
 		if f == nil {
-			c.hasUnaskedJoins = true
+			c.unasked = append(c.unasked, imported)
 			return
 		}
 		c.askFeeds(imported, f.bit)
