@@ -27,3 +27,15 @@ func TestOverloadedHostRequestsLongerDetectionWhileUnserved(t *testing.T) {
 		})
 	}
 }
+
+func TestStartingSwitchRequestsLongerDetection(t *testing.T) {
+	f := newUnconnectedFixture()
+	interval := f.edge.device.Config.BFDInterval
+	if f.RunFor(time.Second); f.control.DesiredMinTX < 5*interval {
+		t.Errorf("without a table DesiredMinTX is %v, expected at least %v", f.control.DesiredMinTX, 5*interval)
+	}
+	f.connectReflector()
+	if f.RunFor(time.Second); f.control.DesiredMinTX != interval {
+		t.Errorf("with a table DesiredMinTX is %v, expected %v", f.control.DesiredMinTX, interval)
+	}
+}

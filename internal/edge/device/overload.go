@@ -15,6 +15,8 @@ const (
 	overloadSampleInterval, overloadLifetime = time.Second, 30 * time.Second
 	OverloadGrace                            = 3 * time.Second
 	overloadExtraIntervals                   = 4
+	// A switch without a table carries no traffic, so it can always ask for more. A suspension would repeat its open joins.
+	startingExtraIntervals = 20
 )
 
 // hostOverload holds the last sample of the run queue, the last one that was long, and the last time without service.
@@ -38,7 +40,11 @@ func (d *Device) SampleOverload(now fabric.Instant) {
 
 // GetPeerAllowance adds to allowance the time that peer is asked to wait.
 func (d *Device) GetPeerAllowance(now fabric.Instant, allowance bfd.Allowance, peer fabric.Endpoint) bfd.Allowance {
-	if o := &d.hostOverload; peer.IP != d.Config.Listen.IP && o.overloadedAt != 0 && now.Sub(o.overloadedAt) < overloadLifetime && now.Sub(o.unservedAt) < OverloadGrace {
+	switch o := &d.hostOverload; {
+	case peer.IP == d.Config.Listen.IP:
+	case !d.HasTable:
+		allowance.Requested = startingExtraIntervals * d.Config.BFDInterval
+	case o.overloadedAt != 0 && now.Sub(o.overloadedAt) < overloadLifetime && now.Sub(o.unservedAt) < OverloadGrace:
 		allowance.Requested = overloadExtraIntervals * d.Config.BFDInterval
 	}
 	return allowance
