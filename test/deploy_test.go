@@ -47,7 +47,7 @@ func (d *deployment) installConfig(name string) string {
 
 func (d *deployment) startUnit(role, name string) {
 	d.processes[name] = d.newCommand(d.t.Context(), role+" --config "+d.installConfig(name))
-	startProcess(d.t, d.processes[name])
+	d.startLoggedProcess(name, d.processes[name])
 }
 
 func (d *deployment) stopUnit(name string) {

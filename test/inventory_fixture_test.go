@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -103,17 +104,25 @@ func (f *inventoryFabric) installNodes(names ...string) {
 }
 
 func (f *inventoryFabric) startMember(name string) {
-	log, err := os.OpenFile(filepath.Join(f.directory, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(f.t, err)
+	f.processes[name] = f.newCommand(context.Background(), fmt.Sprintf("%s --config etc/%s.yaml", f.getMember(name).Role, name))
+	f.startLoggedProcess(name, f.processes[name])
+}
+
+// startLoggedProcess appends the stderr of command to name.log, which a failed test prints once.
+func (space *workspace) startLoggedProcess(name string, command *exec.Cmd) {
+	path := filepath.Join(space.directory, name+".log")
+	if _, err := os.Stat(path); err != nil {
+		space.t.Cleanup(func() {
+			if space.t.Failed() {
+				space.t.Logf("%s logged:\n%s", name, space.readFile(name+".log"))
+			}
+		})
+	}
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	requireNoError(space.t, err)
 	defer log.Close()
-	command := f.newCommand(context.Background(), fmt.Sprintf("%s --config etc/%s.yaml", f.getMember(name).Role, name))
-	command.Stderr, f.processes[name] = log, command
-	startProcess(f.t, command)
-	f.t.Cleanup(func() {
-		if f.t.Failed() && f.processes[name] == command {
-			f.t.Logf("%s logged:\n%s", name, f.readFile(name+".log"))
-		}
-	})
+	command.Stderr = log
+	startProcess(space.t, command)
 }
 
 func (f *inventoryFabric) signalNodes(signal syscall.Signal, names ...string) {
