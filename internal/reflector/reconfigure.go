@@ -62,8 +62,9 @@ func (r *Reflector) replaceMembers(now fabric.Instant) {
 		}
 		n.dialer.Cancel(r.network)
 		r.topology.DeleteAdjacency(n.RouterID)
+		isRemoved := func(id fabric.RouterID) bool { return id == n.RouterID }
 		for _, p := range r.mesh {
-			p.queue.adjacencies = slices.DeleteFunc(p.queue.adjacencies, func(id fabric.RouterID) bool { return id == n.RouterID })
+			p.queue.adjacencies, p.queue.withheld = slices.DeleteFunc(p.queue.adjacencies, isRemoved), slices.DeleteFunc(p.queue.withheld, isRemoved)
 		}
 		return true
 	})

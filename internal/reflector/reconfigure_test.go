@@ -3,6 +3,7 @@ package reflector
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -51,5 +52,27 @@ func TestSwitchRemovesOnlyItsOwnKnownLinks(t *testing.T) {
 	f.send(f.first, &wire.Attachments{Records: []fabric.Attachment{unknown, removal}})
 	if refusedCount, racks := f.getCounters().RefusedRoutes, f.reflector.GetEthernetSegments(); refusedCount != 2 || len(racks) > 0 {
 		t.Errorf("%d records were refused, expected 2, and the racks are %+v", refusedCount, racks)
+	}
+}
+
+func TestWithheldAdjacencyOfRemovedReflectorIsNotSent(t *testing.T) {
+	f := newRelayFixture()
+	f.target.OnMessage = func(message wire.Message) {
+		if adjacency, isAdjacency := message.(*wire.Adjacency); isAdjacency && adjacency.Reflector == meshPeer.RouterID {
+			t.Errorf("the target got %+v, which it hears from its origin", adjacency)
+		}
+	}
+	const sequence = 1 << 62
+	f.send(f.target, &wire.Adjacency{Reflector: stranger.RouterID, Sequence: sequence, Reflectors: slices.Sorted(slices.Values([]fabric.RouterID{self.RouterID, meshPeer.RouterID}))})
+	f.send(f.origin, &wire.Adjacency{Reflector: meshPeer.RouterID, Sequence: sequence, Reflectors: []fabric.RouterID{self.RouterID}})
+	f.RunFor(time.Second)
+	settings := f.reflector.config
+	settings.Mesh = []config.Peer{stranger}
+	if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+	f.send(f.target, &wire.Adjacency{Reflector: stranger.RouterID, Sequence: sequence + 1, Reflectors: []fabric.RouterID{self.RouterID}})
+	if f.RunFor(time.Second); f.target.IsClosed {
+		t.Error("the session with the remaining reflector was closed")
 	}
 }
