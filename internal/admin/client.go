@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -115,6 +116,10 @@ func (client *Client) copyResponse(ctx context.Context, path string, request any
 	defer func() {
 		if urlError, isURLError := errors.AsType[*url.Error](err); isURLError {
 			err = urlError.Err
+		}
+		if deadline, hasDeadline := ctx.Deadline(); err != nil && hasDeadline && !time.Now().Before(deadline) {
+			// A dial can time out before the timer of ctx fires, and callers tell a timeout by ctx.Err.
+			<-ctx.Done()
 		}
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
