@@ -81,3 +81,20 @@ func TestRackThatIsHeardIsNotUnattached(t *testing.T) {
 		t.Error("no timeout although the rack is silent")
 	}
 }
+
+// Any absent switch may have a higher number of the same stay, and would bring the address back.
+func TestRecordFromBeforeALossOfHistoryDoesNotTimeOut(t *testing.T) {
+	for lostAt, isDeferred := range map[fabric.Timestamp]bool{fabric.Timestamp(localAddress.Sequence): false, fabric.Timestamp(localAddress.Sequence + 1): true} {
+		status := newServingStatus(reflectorPeer)
+		status.HistoryLostAt = lostAt
+		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}}, status)
+		f.edge.device.Config.AddressTimeout = time.Second
+		if f.RunFor(10 * time.Second); (f.edge.device.Counters.Expired == 0) != isDeferred {
+			t.Errorf("%d timeouts with HistoryLostAt %d", f.edge.device.Counters.Expired, lostAt)
+		}
+		f.send(newServingStatus(reflectorPeer))
+		if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
+			t.Errorf("no timeout after HistoryLostAt %d has ended", lostAt)
+		}
+	}
+}

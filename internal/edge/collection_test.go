@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/wire"
@@ -97,5 +98,40 @@ func TestTombstoneBelowTheFloorDoesNotHideACurrentRecord(t *testing.T) {
 	f.serveBehindFloor(localAddress, remoteAddress)
 	if info, _ := f.edge.GetAddress(remoteAddress.Key); info.Address != remoteAddress {
 		t.Errorf("the switch has %+v, expected %+v", info.Address, remoteAddress)
+	}
+}
+
+// A rack that repeats an earlier deletion creates a tombstone below the stays that a collected one has withdrawn.
+func TestStreamBehindTheFloorDoesNotReplaceATombstone(t *testing.T) {
+	f, tombstone, later := newConvergedFixture(t), remoteAddress, remoteAddress
+	floor := f.edge.device.Clock.Read(f.Now)
+	tombstone.Withdraw(floor.Add(time.Minute), false)
+	f.send(&wire.Addresses{Records: []fabric.Address{tombstone}}, &wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	later.Sequence++
+	f.addReflector(t).Send(&wire.Addresses{Records: []fabric.Address{later}})
+	f.RunFor(settleTime)
+	if info, _ := f.edge.GetAddress(later.Key); info.Location() != fabric.NoRack {
+		t.Errorf("the deleted address is in rack %d", info.Location())
+	}
+}
+
+func TestStartingSwitchAdvertisesItsRackBeforeItAnswersAMarkerThatNeedsRoutes(t *testing.T) {
+	for _, needsRoutes := range []bool{false, true} {
+		f, routeCount := newUnconnectedFixture(), -1
+		f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+		f.reflector.OnMessage = func(message wire.Message) {
+			if _, isAnswer := message.(*wire.MarkerAck); isAnswer {
+				routeCount = len(f.reflector.Addresses)
+			}
+		}
+		f.send(&wire.Status{Component: []fabric.RouterID{reflectorPeer.RouterID}}, &wire.Marker{ID: 1, NeedsRoutes: needsRoutes})
+		f.RunFor(settleTime)
+		f.announceVM()
+		if f.RunFor(time.Second); (routeCount == 1) != needsRoutes || routeCount < 0 {
+			t.Errorf("with NeedsRoutes %t, %d routes precede the MarkerAck", needsRoutes, routeCount)
+		}
+		if state := f.edge.links.List()[0].GetAttachment().State; needsRoutes && (state != fabric.LinkStandby || f.control.Diagnostic != bfd.MisconnectivityDefect) {
+			t.Errorf("without a table the link is %v with diagnostic %v, expected standby with the lowest rank", state, f.control.Diagnostic)
+		}
 	}
 }

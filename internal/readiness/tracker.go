@@ -52,6 +52,12 @@ func (t *Tracker) Restart(now fabric.Instant) {
 	}
 }
 
+// RepeatMarkers makes the open rounds ask every source again.
+func (t *Tracker) RepeatMarkers(now fabric.Instant) {
+	t.meshChangedAt, t.isIdle = now, false
+	t.skipCount++
+}
+
 // DeferSwitches keeps the first round from asking the switches until the reflectors are flushed. Those without
 // a session count only before the instant until. A scoped round ends the deferral. One reflector's table replaces the same records from every switch.
 func (t *Tracker) DeferSwitches(until fabric.Instant) { t.meshWaitUntil = until }

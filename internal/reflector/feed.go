@@ -230,7 +230,7 @@ func (r *Reflector) isMeshComplete() bool {
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.recovery.isServing, HasView: r.recovery.hasView, IsMeshComplete: r.feed.isMeshComplete,
-		HasLostHistory: !r.server.IsContinuous(), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.Component,
+		HistoryLostAt: r.getHistoryLostAt(), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.Component,
 	}
 	if !p.hasSentStatus || !status.Equal(&p.sentStatus) {
 		p.sentStatus, p.hasSentStatus = status, true

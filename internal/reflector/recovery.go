@@ -29,6 +29,8 @@ type recovery struct {
 	// isServing follows readiness.Tracker.HasRecovered. hasView is that of wire.Status.
 	isServing, hasView bool
 	startedAt          fabric.Instant
+	// servingSince is the fabric time at which isServing was set.
+	servingSince fabric.Timestamp
 }
 
 func (r *Reflector) addMember(now fabric.Instant, configured config.Peer, isReflector bool) *member {
@@ -65,9 +67,14 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 	if r.server.Advance(now) {
 		deadline = now
 	}
+	if !v.isServing && !r.clock.IsProvisional() && r.server.NeedsRoutes() {
+		// Restarted switches need fabric time for those routes.
+		r.establishClock(now)
+	}
 	if !v.isServing && r.server.Tracker.HasRecovered() {
 		v.isServing = true
 		r.establishClock(now)
+		v.servingSince = r.clock.Read(now)
 		r.updateClockError(false)
 		r.announceStatus()
 		_, skipped := r.server.Tracker.ListUncovered()
@@ -79,6 +86,14 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 		r.announceStatus()
 	}
 	return deadline
+}
+
+// getHistoryLostAt returns wire.Status.HistoryLostAt, which is zero during the recovery too.
+func (r *Reflector) getHistoryLostAt() fabric.Timestamp {
+	if r.server.IsContinuous() {
+		return 0
+	}
+	return r.recovery.servingSince
 }
 
 // CloseSessions implements replica.ServerHost.

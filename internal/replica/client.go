@@ -57,7 +57,7 @@ type Client struct {
 	unasked []*Import
 	// sweepAt is the earliest staging.sweepAt, or zero.
 	sweepAt fabric.Instant
-	// verifyingUntil is zero unless the answers to markers wait for verifyWithheld.
+	// verifyingUntil is zero unless the answers to markers wait for the routes of this switch's racks.
 	verifyingUntil fabric.Instant
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int

@@ -44,6 +44,8 @@ type feedSession struct {
 	markerIDs []uint64
 	// flushed has this feed, and those whose reflector had been flushed at its last marker.
 	flushed feedMask
+	// needsRoutes is wire.Marker.NeedsRoutes of any marker before the switch was complete.
+	needsRoutes bool
 	// unsent holds the imports that may have something that the reflector needs.
 	unsent []*Import
 }
@@ -127,6 +129,9 @@ func (f *Feed) isAnswering() bool { return f.readiness.IsComplete && !f.isSuspen
 // IsComplete reports whether the reflector answers joins.
 func (f *Feed) IsComplete() bool { return f.readiness.IsComplete }
 
+// NeedsRoutes reports whether the reflector has asked for the VMs of the racks although the switch has no table.
+func (f *Feed) NeedsRoutes() bool { return f.needsRoutes }
+
 // IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
 func (f *Feed) IsSynchronized() bool { return f.readiness.IsComplete && f.IsReconciled() }
 
@@ -196,6 +201,9 @@ func (f *Feed) receiveMessage(now fabric.Instant, message wire.Message) error {
 func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
 	if !f.readiness.IsComplete {
 		f.client.verifyWithheld(now)
+	}
+	if marker.NeedsRoutes && !f.needsRoutes && !f.client.hasBeenComplete {
+		f.needsRoutes, f.client.verifyingUntil = true, now.Add(announcementTime)
 	}
 	f.flushed = f.bit
 	for _, other := range f.client.feeds {

@@ -13,6 +13,10 @@ import (
 // sweepDelay lets the switches of a rack advertise the VMs again that the reflectors have lost, rather than withdrawn.
 const sweepDelay = 1500 * time.Millisecond
 
+// The answer to a marker waits verificationTime for the answers to probes, and announcementTime for what
+// the racks announce by themselves on a new link.
+const verificationTime, announcementTime = sweepDelay / 2, sweepDelay / 4
+
 // staging collects a whole copy of a tenant segment: for a join, or for a table that is behind the floor. A
 // single record may be older than one that the switch has held before, so none takes effect until the answers
 // cover every reflector.
@@ -256,7 +260,7 @@ func (c *Client) verifyWithheld(now fabric.Instant) {
 			for _, record := range imported.AppendAtRacks(nil, c.config.Racks) {
 				if isOldAddress(&record, c.floor) {
 					c.host.VerifyAddress(now, imported, &record)
-					c.verifyingUntil = now.Add(sweepDelay / 2)
+					c.verifyingUntil = now.Add(verificationTime)
 				}
 			}
 		}

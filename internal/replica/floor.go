@@ -24,9 +24,11 @@ func (l *link) admitAddress(s *table.Segment, record *fabric.Address, floor fabr
 	if !isSuspect && !record.IsCollectable(floor) {
 		return true
 	}
-	_, isKnown := s.Get(record.MAC)
-	if !isKnown && isSuspect {
+	// A rack can repeat an earlier deletion after the last one has been collected, so a tombstone proves no record live.
+	current, isKnown := s.Get(record.MAC)
+	if isSuspect && current.Location() == fabric.NoRack && (!isKnown || record.Supersedes(&current)) {
 		l.repeatPull(record.VNI)
+		return false
 	}
 	return isKnown
 }

@@ -49,6 +49,14 @@ func (s *Server) GetRetention() node.Retention {
 // the reflectors have lost their tables together, and some switch has not been heard since.
 func (s *Server) IsContinuous() bool { return s.retention.isContinuous }
 
+// NeedsRoutes reports whether only the racks can tell which old records are live: a floor is known, but no
+// connected reflector has been verified beyond it.
+func (s *Server) NeedsRoutes() bool {
+	r := &s.retention
+	isCurrent := func(p *Peer) bool { return p.verifiedAt > r.floor }
+	return r.floor != 0 && r.verifiedAt <= r.floor && !s.Tracker.AreSwitchesDeferred() && !slices.ContainsFunc(s.reflectors, isCurrent)
+}
+
 // RecordStored follows a commit of stored, a result of GetRetention or zero.
 func (s *Server) RecordStored(stored node.Retention) { s.retention.storedAt = stored.VerifiedAt }
 
@@ -84,6 +92,10 @@ func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
 		return segment.ContainsFunc(isOld) || slices.ContainsFunc(segment.Bindings.List(), func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
 	}
 	if !slices.ContainsFunc(s.ListVNIs(), hasOld) {
+		if !s.Tracker.HasRecovered() {
+			// The earlier markers did not ask for routes.
+			s.Tracker.RepeatMarkers(now)
+		}
 		return
 	}
 	s.host.CloseSessions(now)

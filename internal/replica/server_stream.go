@@ -271,6 +271,7 @@ func (p *Peer) SendMarker(marker *wire.Marker) {
 		// The switch need not return what it is sent first.
 		p.flush(false)
 		p.updateCopyEpoch()
+		marker.NeedsRoutes = p.server.NeedsRoutes()
 	}
 	p.transport.Send(marker)
 }

@@ -86,7 +86,7 @@ func listMessages(count int) []Message {
 		&Follow{VNIs: makeIDs[fabric.VNI](count)},
 		&Introduction{Incarnation: 1 << 63, Uptime: 2, Floor: 3, Cursor: Cursor{Incarnation: 1<<63 + 4, Index: 1<<63 + 5, OfferedCount: 1<<63 + 6}},
 		&Progress{Cursor: Cursor{Incarnation: 1, Index: 2, OfferedCount: 3}, Floor: 1 << 62, VerifiedAt: 1<<62 + 1, StoredAt: 1<<62 + 2, HasHeardSwitches: true},
-		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3), Answered: makeIDs[fabric.RouterID](2), Age: 1 << 62}, &Marker{ID: 1},
+		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3), Answered: makeIDs[fabric.RouterID](2), Age: 1 << 62}, &Marker{ID: 1, NeedsRoutes: true},
 		&MarkerAck{ID: 1 << 63, IsPartial: true, Wait: 1 << 61}, &MarkerAck{IsAborted: true}, &Revocation{},
 		&Numbering{First: 1 << 63, Count: 1 << 31}, &ReceiptRequest{}, &Receipts{Ranges: []Receipt{{Reflector: 1 << 31, Incarnation: 1 << 63, First: 1, End: 1 << 63}}},
 		&Readiness{IsComplete: true, CopyEpoch: 1 << 31, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},

@@ -87,8 +87,8 @@ type Status struct {
 	IsServing, HasView bool
 	// IsMeshComplete means that the sender has reconciled with every configured reflector.
 	IsMeshComplete bool
-	// HasLostHistory means that an absent switch may hold records that every reflector has lost.
-	HasLostHistory bool
+	// HistoryLostAt is zero, unless an absent switch may hold records from before that time which every reflector has lost.
+	HistoryLostAt fabric.Timestamp
 	// IsDrained and IsDiskFailing ask a switch to prefer any other reflector that is as far synchronized.
 	IsDrained, IsDiskFailing bool
 	// Component lists, in ascending order, the sender and the reflectors that it exchanges changes
@@ -106,7 +106,7 @@ func (status *Status) Clone() Status {
 // Equal reports whether every field is equal.
 func (status *Status) Equal(other *Status) bool {
 	return status.IsServing == other.IsServing && status.HasView == other.HasView && status.IsMeshComplete == other.IsMeshComplete &&
-		status.HasLostHistory == other.HasLostHistory &&
+		status.HistoryLostAt == other.HistoryLostAt &&
 		status.IsDrained == other.IsDrained && status.IsDiskFailing == other.IsDiskFailing && slices.Equal(status.Component, other.Component)
 }
 

@@ -73,6 +73,9 @@ type Marker struct {
 	Age time.Duration
 	// Scope lists the only tenant segments that a reflector must flush and offer. If it is empty, it means all.
 	Scope []fabric.VNI
+	// NeedsRoutes tells a switch that the reflectors may have lost live records below the floor. One without a
+	// table advertises the VMs of its racks before it answers.
+	NeedsRoutes bool
 }
 
 // MaxScopeLength bounds Marker.Scope.
@@ -155,6 +158,7 @@ func appendReplication(output writer, message Message) writer {
 		output, _ = putList(output.begin(subtypeMarker).putInteger(message.ID, 8), message.Asked, MaxListLength)
 		output, _ = putList(output, message.Answered, MaxListLength)
 		output, _ = putList(output.putInteger(uint64(message.Age), 8), message.Scope, MaxScopeLength)
+		output = output.putBool(message.NeedsRoutes)
 	case *MarkerAck:
 		output = output.begin(subtypeMarkerAck).putInteger(message.ID, 8).putBool(message.IsAborted).putBool(message.IsPartial).putInteger(uint64(message.Wait), 8)
 	case *Revocation:
@@ -229,7 +233,7 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		marker := &storage.marker
 		marker.ID, marker.Asked = input.readInteger(8), readList(input, marker.Asked, isValidRouterID)
 		marker.Answered, marker.Age = readList(input, marker.Answered, isValidRouterID), time.Duration(input.readInteger(8))
-		marker.Scope = readList(input, marker.Scope, isValidVNI)
+		marker.Scope, marker.NeedsRoutes = readList(input, marker.Scope, isValidVNI), input.readBool()
 		input.require(slices.IsSorted(marker.Asked) && slices.IsSorted(marker.Answered) && marker.Age >= 0 && len(marker.Scope) <= MaxScopeLength)
 		return marker
 	case subtypeMarkerAck:

@@ -43,11 +43,13 @@ type Device struct {
 
 // Service is what the switch has from its reflectors. Only the feeds change it.
 type Service struct {
-	// HasTable is set by the first complete synchronization. Until then the links are out.
+	// HasTable is set by the first complete synchronization.
 	HasTable bool
+	// AreLinksEnabled is set with HasTable, or earlier for reflectors that can recover only from the racks.
+	AreLinksEnabled bool
 	// IsServing means that some feed is synchronized.
 	IsServing bool
-	// IsOnline means that there is a table, and a lease for new routes.
+	// IsOnline means that the links are enabled, and that there is a lease for new routes.
 	IsOnline bool
 	// FollowsCompleteMesh means that the reflector of some synchronized feed reaches every other.
 	FollowsCompleteMesh bool

@@ -138,7 +138,7 @@ func (s *Set) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase b
 			s.closeFeed(now, f, err)
 			continue
 		}
-		if deadline = min(deadline, next); f.status.IsServing {
+		if deadline = min(deadline, next); f.status.IsServing || f.replica.NeedsRoutes() {
 			f.connection.PollClock(now)
 		}
 		lag := f.connection.GetLag()

@@ -19,7 +19,7 @@ func (s *Set) updateOnline(now fabric.Instant) {
 	wasOnline := s.IsOnline
 	s.IsOnline = false
 	for _, f := range s.list {
-		if s.HasTable && f.isUsable() && f.connection.Lease.HasRecentExchange(now) {
+		if s.AreLinksEnabled && f.isUsable() && f.connection.Lease.HasRecentExchange(now) {
 			s.IsOnline, s.ExchangedAt = true, max(s.ExchangedAt, f.connection.Lease.GetExchangeTime())
 		}
 	}
@@ -51,7 +51,7 @@ func (f *feed) hasRecentExchange(now fabric.Instant) bool {
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Set) receiveStream(now fabric.Instant, f *feed, data []byte) {
 	s.updateOnline(now)
-	isCutOff := s.HasTable && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
+	isCutOff := s.AreLinksEnabled && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}

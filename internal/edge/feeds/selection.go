@@ -137,7 +137,12 @@ func (s *Set) IsHeardOnEverySide(sibling fabric.RouterID) bool {
 	return isHeard
 }
 
-// HasLostHistory reports whether the reflector of an active feed may lack records that were acknowledged.
-func (s *Set) HasLostHistory() bool {
-	return slices.ContainsFunc(s.list, func(f *feed) bool { return f.isActive && f.status.HasLostHistory })
+// GetHistoryLostAt returns the latest wire.Status.HistoryLostAt of an active feed.
+func (s *Set) GetHistoryLostAt() (lostAt fabric.Timestamp) {
+	for _, f := range s.list {
+		if f.isActive {
+			lostAt = max(lostAt, f.status.HistoryLostAt)
+		}
+	}
+	return lostAt
 }

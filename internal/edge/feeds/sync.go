@@ -30,10 +30,14 @@ func (s *Set) AdvanceReplica(now fabric.Instant) {
 	s.tenants.CollectTombstones(now)
 	hasChanged := false
 	if !s.HasTable && s.Clock.IsEstablished() && s.paths.HasView() && s.client.IsComplete() {
-		s.HasTable, hasChanged = true, true
+		s.HasTable, s.AreLinksEnabled, hasChanged = true, true, true
 		s.Logger.Info("table complete", "addresses", s.tenants.CountLive(), "segments", s.tenants.Count())
 	}
 	for _, f := range s.list {
+		if !s.AreLinksEnabled && s.Clock.IsEstablished() && f.replica.NeedsRoutes() {
+			s.AreLinksEnabled, hasChanged = true, true
+			s.Logger.Info("learning before the table is complete", "reflector", f.RouterID)
+		}
 		if f.stage != stageSynchronized && s.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
 			f.stage, hasChanged = stageSynchronized, true
 		}

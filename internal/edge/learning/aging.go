@@ -45,6 +45,10 @@ type aging struct {
 	watchIndex table.Index[fabric.RackID, rackWatch]
 	// meshIncompleteAt is the last time that this switch had a table and did not reach every reflector, or zero.
 	meshIncompleteAt fabric.Instant
+	// historyLostAt is the last nonzero wire.Status.HistoryLostAt. It applies until historyLostUntil, by when
+	// the switch that has returned last has passed on its records.
+	historyLostAt    fabric.Timestamp
+	historyLostUntil fabric.Instant
 }
 
 // rackWatch is what the aging of one rack's addresses depends on.
@@ -95,6 +99,9 @@ func (learner *Learner) updateDistribution(now fabric.Instant, w *rackWatch) {
 func (learner *Learner) advanceAging(now fabric.Instant) {
 	if learner.HasTable && !learner.IsMeshComplete() {
 		learner.aging.meshIncompleteAt = now
+	}
+	if lostAt := learner.feeds.GetHistoryLostAt(); lostAt != 0 {
+		learner.aging.historyLostAt, learner.aging.historyLostUntil = lostAt, now.Add(MeshMergeTime)
 	}
 	for _, w := range learner.aging.watches {
 		learner.updateDistribution(now, w)
@@ -174,7 +181,7 @@ func (learner *Learner) ageAddress(now fabric.Instant, tenant *tenants.Segment, 
 	isAdvertising := current != nil && current.purpose == purposeAdvertise && (current.isManaged || current.route.Record.Supersedes(record))
 	switch {
 	case record.IsWithdrawn() || l.IsStaticAddress(record.Key) || isAdvertising:
-	case w.unattachedAt != 0 && w.hasSeenAllClaims && now.Sub(w.unattachedAt) >= max(learner.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && w.rack.GetFirstMember() == learner.paths.GetSelf():
+	case w.unattachedAt != 0 && learner.hasLatestNumber(now, record) && now.Sub(w.unattachedAt) >= max(learner.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && w.rack.GetFirstMember() == learner.paths.GetSelf():
 		learner.withdraw(now, l, tenant, record)
 	case (current == nil || current.purpose == purposeAdvertise) && learner.shouldProbe(l, record.VNI):
 		learner.startAging(now, l, tenant, record.Key)
@@ -199,19 +206,24 @@ func (learner *Learner) recheckTimeout(now fabric.Instant, abandoned *task) {
 
 // updateSeenClaims tracks whether a reflector that is away may have the only copy of a claim of the rack:
 // one from before this switch started, or of a switch that lost its reflectors before they returned it.
-// So may that switch, after the reflectors have lost their tables. Its number would bring back a withdrawn address.
+// Its number would bring back a withdrawn address.
 func (learner *Learner) updateSeenClaims(now fabric.Instant, w *rackWatch) {
 	if learner.HasTable && (!learner.IsServing || w.rack.HasUnreachableMember()) {
 		w.memberUnheardAt = now
 	}
 	isMemberUnheard := w.memberUnheardAt != 0 && now.Sub(w.memberUnheardAt) < MeshMergeTime
-	if isMemberUnheard && learner.feeds.HasLostHistory() {
-		w.hasSeenAllClaims = false
-	} else if since := learner.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= MeshMergeTime {
+	if since := learner.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= MeshMergeTime {
 		w.hasSeenAllClaims = learner.HasTable
 	} else if since == now && isMemberUnheard {
 		w.hasSeenAllClaims = false
 	}
+}
+
+// hasLatestNumber reports whether no absent node can hold a higher number for the stay of record. After the
+// reflectors have lost their tables, any switch may have one for a record from before that.
+func (learner *Learner) hasLatestNumber(now fabric.Instant, record *fabric.Address) bool {
+	a := &learner.aging
+	return learner.getWatch(record.Rack).hasSeenAllClaims && (now >= a.historyLostUntil || record.Sequence >= fabric.Sequence(a.historyLostAt))
 }
 
 // reportAbandonedClaim follows the end of a lease with a route of l unacknowledged. One reflector may have its number,

@@ -57,7 +57,7 @@ func (learner *Learner) ReceiveSilence(now fabric.Instant, l *links.Link, p *pac
 		// A guest that is only slow gets at least agingRounds probes.
 		t.missedRoundCount = 0
 		learner.schedule(t, now.Add(max(agingReplyTimeout, min(remaining, learner.Config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
-	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= links.MaxPresenceAge && learner.IsServing && learner.IsOnline && learner.getWatch(l.Rack).hasSeenAllClaims:
+	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= links.MaxPresenceAge && learner.IsServing && learner.IsOnline && learner.hasLatestNumber(now, &record):
 		learner.Observer.ObserveConfirmation(now, t.Key, t.rack)
 		learner.withdraw(now, l, t.segment, &record)
 	}

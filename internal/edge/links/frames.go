@@ -58,7 +58,7 @@ func (s *Set) FlushVerdicts(l *Link) {
 
 // ReceiveControl acknowledges p if it asks for that, and reports whether it was a packet of the link itself.
 func (s *Set) ReceiveControl(now fabric.Instant, l *Link, p *packet.Packet) (isHandled bool) {
-	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.HasTable {
+	if p.Stamp != 0 && p.Kind != packet.KindLinkAck && s.AreLinksEnabled {
 		s.SendPacket(node.LivenessChannel, l.Address, &packet.Packet{Kind: packet.KindLinkAck, Rack: l.Rack, Stamp: p.Stamp})
 	}
 	switch {
@@ -69,7 +69,7 @@ func (s *Set) ReceiveControl(now fabric.Instant, l *Link, p *packet.Packet) (isH
 		s.receiveHoldover(now, l, p.ReceivedAt)
 	case p.Kind == packet.KindFloodLease:
 		l.floodLease.applyGrant(now, p.RequestedAt)
-	case p.Kind == packet.KindPathReply && s.HasTable:
+	case p.Kind == packet.KindPathReply && s.AreLinksEnabled:
 		l.delay.receiveReply(now, p.RequestedAt, s.Config.BFDInterval)
 	default:
 		return false

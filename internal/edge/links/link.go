@@ -134,7 +134,7 @@ func (s *Set) Expire(now fabric.Instant, allowance bfd.Allowance) (isInPhase boo
 // down: other switches may hold a record from before a restart, which the reflectors have lost.
 // A link on which the rack is heard stays untested, because a long delay keeps BFD down although frames pass.
 func (s *Set) enableLink(now fabric.Instant, l *Link, allowance bfd.Allowance) {
-	isDisabled := !s.HasTable || l.isPending
+	isDisabled := !s.AreLinksEnabled || l.isPending
 	if l.bfd.SetAdminDown(isDisabled); l.bfd.GetState() != bfd.Init {
 		l.initSince = now
 	}
@@ -155,7 +155,7 @@ func (s *Set) Signal(now fabric.Instant, allowance bfd.Allowance) (changed []fab
 		s.exchangeHoldover(now, l)
 		s.probeLink(now, l)
 		switch s.measureDelay(now, l, allowance); {
-		case !l.delay.isUsable() && !l.delay.isLate, l.delay.isLate && s.topology.GetReach().IsIsolated():
+		case !s.HasTable, !l.delay.isUsable() && !l.delay.isLate, l.delay.isLate && s.topology.GetReach().IsIsolated():
 			// The lowest rank: even an isolated sibling serves its own racks in time.
 			l.bfd.SetDiagnostic(bfd.MisconnectivityDefect)
 		case !l.delay.isUsable():
