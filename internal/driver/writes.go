@@ -42,6 +42,16 @@ func (driver *Driver) GetBacklog(id node.ConnectionID) int {
 	return 0
 }
 
+// IsAcknowledged implements node.Network.
+func (driver *Driver) IsAcknowledged(id node.ConnectionID) bool {
+	stream := driver.streams.connections[id]
+	if stream == nil || stream.output.size > 0 {
+		return false
+	}
+	size, err := unix.IoctlGetInt(stream.socket, unix.SIOCOUTQ)
+	return err == nil && size == 0
+}
+
 func (driver *Driver) markDirty(stream *connection) {
 	if stream.output.size > 0 && !stream.isDirty && !stream.isBlocked && !stream.isWriting {
 		stream.isDirty = true

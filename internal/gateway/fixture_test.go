@@ -214,6 +214,7 @@ func (r *testReflector) SetHeardVTEPs(addresses []fabric.RouterID) {
 
 func (r *testReflector) Write(node.ConnectionID, []byte)       {}
 func (r *testReflector) WriteShared(node.ConnectionID, []byte) {}
+func (r *testReflector) IsAcknowledged(node.ConnectionID) bool { return true }
 func (r *testReflector) GetBacklog(node.ConnectionID) int      { return 0 }
 
 // connect opens the session of a speaker, which with hasRestart asks for graceful restart.

@@ -124,6 +124,11 @@ func (layer *Layer) GetBacklog(id node.ConnectionID) int {
 	return len(connection.output) + layer.Network.GetBacklog(id)
 }
 
+// IsAcknowledged implements node.Network.
+func (layer *Layer) IsAcknowledged(id node.ConnectionID) bool {
+	return layer.GetBacklog(id) == 0 && layer.Network.IsAcknowledged(id)
+}
+
 // Close implements node.Network. It sends no close_notify: BGP messages delimit themselves, and the
 // end of a session means the same however it comes about.
 func (layer *Layer) Close(id node.ConnectionID) {

@@ -74,6 +74,8 @@ type Network interface {
 	WriteShared(connection ConnectionID, data []byte)
 	// GetBacklog returns the number of queued bytes that the transport has not taken yet.
 	GetBacklog(connection ConnectionID) int
+	// IsAcknowledged reports whether the peer's kernel has acknowledged every byte. It costs a system call.
+	IsAcknowledged(connection ConnectionID) bool
 	// Close makes one attempt to write queued bytes, then closes the connection or aborts the Dial.
 	// A dialed connection is reset, so that nothing is retransmitted after a partition has healed.
 	Close(connection ConnectionID)

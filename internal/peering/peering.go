@@ -166,8 +166,8 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	}
 	p.bfd.Allow(now, allowance)
 	p.applyTransition(now, p.bfd.Expire(now))
-	if p.IsSuspended() && !p.bfd.IsUp() && allowance.HasExpired(now, p.suspension.startedAt.Add(maxSuspensionIntervals*p.interval)) {
-		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v", now.Sub(p.suspension.startedAt))
+	if p.IsSuspended() && !p.bfd.IsUp() && !p.testTransport(now, allowance) {
+		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v, and the peer's TCP acknowledges nothing", now.Sub(p.suspension.startedAt))
 	}
 	if !p.hasBeenUp && allowance.HasExpired(now, min(p.heardAt.Add(p.GetDetectionTime()), cmp.Or(p.firstBFDAt, now).Add(oneWayIntervals*p.interval))) {
 		p.applyTransition(now, bfd.Failed)

@@ -1,11 +1,12 @@
 package peering
 
 import (
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
 
-// maxSuspensionIntervals bounds a suspension, in BFD intervals.
+// maxSuspensionIntervals is the time, in BFD intervals, between two tests of a suspended session's transport.
 const maxSuspensionIntervals = 40
 
 // suspension is the state of a session from BFD Down until BFD is up and the peer has answered on the
@@ -15,12 +16,31 @@ type suspension struct {
 	// startedAt is zero while the session is not suspended.
 	startedAt    fabric.Instant
 	hasRequested bool
+	// testedAt is when the peer's kernel last acknowledged a KEEPALIVE. hasProbed means that the next has been sent.
+	testedAt  fabric.Instant
+	hasProbed bool
 	// owesAnswer is independent of the rest, because the peer may have seen a failure that this end has not.
 	owesAnswer bool
 }
 
 // IsSuspended reports whether BFD has failed and the session has not resumed since.
 func (p *Peering) IsSuspended() bool { return p.suspension.startedAt != 0 }
+
+// testTransport reports whether a session with BFD down is worth keeping. The kernel of a paused process
+// acknowledges, so TCP has no backoff that would outlast the pause. After a broken path a new connection is faster.
+func (p *Peering) testTransport(now fabric.Instant, allowance bfd.Allowance) bool {
+	s := &p.suspension
+	dueAt := max(s.startedAt, s.testedAt).Add(maxSuspensionIntervals * p.interval)
+	switch {
+	case !s.hasProbed && now >= dueAt.Add(-oneWayIntervals*p.interval):
+		s.hasProbed = true
+		p.SendKeepalive(now)
+	case s.hasProbed && allowance.HasExpired(now, dueAt):
+		s.testedAt, s.hasProbed = now, false
+		return p.network.IsAcknowledged(p.Connection)
+	}
+	return true
+}
 
 // IsSilent reports whether the session is suspended and its resumption has not begun.
 func (p *Peering) IsSilent() bool {
@@ -53,7 +73,7 @@ func (p *Peering) ReceiveResumption(message wire.Message) bool {
 	case signal.Kind == wire.ResumeRequest:
 		s.owesAnswer = true
 	case s.hasRequested:
-		s.startedAt, s.hasRequested = 0, false
+		s.startedAt, s.hasRequested, s.hasProbed = 0, false, false
 	}
 	return true
 }

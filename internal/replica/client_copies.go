@@ -85,8 +85,13 @@ func (f *Feed) restartCopies() {
 
 func (f *Feed) queueAllImports() {
 	for imported := range f.client.host.ListImports() {
-		if (imported.confirmed|imported.offered)&f.bit == 0 || f.client.pending.getOwed(imported.VNI())&f.bit != 0 {
+		if (imported.confirmed|imported.offered)&f.bit == 0 {
 			f.client.queueImport(imported, f.bit)
+		}
+	}
+	for index := range f.client.pending.changes {
+		if change := &f.client.pending.changes[index]; change.owed&^change.sent&f.bit != 0 {
+			f.client.queueImport(f.client.host.FindImport(change.record.VNI), f.bit)
 		}
 	}
 }

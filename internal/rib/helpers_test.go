@@ -65,6 +65,8 @@ func (setup *harness) WriteShared(connection node.ConnectionID, data []byte) {
 }
 
 // GetBacklog reports a full window for a paused client that has anything queued.
+func (setup *harness) IsAcknowledged(node.ConnectionID) bool { return true }
+
 func (setup *harness) GetBacklog(connection node.ConnectionID) int {
 	target := setup.clients[connection-1]
 	if target.isPaused && len(target.queue) > 0 {

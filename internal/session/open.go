@@ -59,7 +59,7 @@ func (session *Session) handleOpen(now fabric.Instant, body []byte, handler Hand
 	}
 	session.state = OpenConfirm
 	session.holdTime = min(session.config.HoldTime.Truncate(time.Second), time.Duration(open.HoldSeconds)*time.Second)
-	session.sendKeepalive(now)
+	session.SendKeepalive(now)
 	return nil
 }
 

@@ -189,12 +189,13 @@ func (session *Session) Advance(now fabric.Instant) (fabric.Instant, error) {
 	case now >= session.holdDeadline:
 		return fabric.Never, session.fail(bgp.NewNotification(bgp.ErrorHoldTimerExpired, "no message arrived in state %s", session.state))
 	case now >= session.keepaliveDeadline:
-		session.sendKeepalive(now)
+		session.SendKeepalive(now)
 	}
 	return min(session.holdDeadline, session.keepaliveDeadline), nil
 }
 
-func (session *Session) sendKeepalive(now fabric.Instant) {
+// SendKeepalive sends a KEEPALIVE, and restarts its timer.
+func (session *Session) SendKeepalive(now fabric.Instant) {
 	session.write(bgp.AppendKeepalive(session.config.Buffers.output[:0]))
 	if session.holdTime != 0 {
 		session.keepaliveDeadline = now.Add(session.holdTime / 3)

@@ -92,6 +92,12 @@ func (p *process) GetBacklog(id node.ConnectionID) int {
 	return len(c.output)
 }
 
+// IsAcknowledged implements node.Network. The kernel of a paused process acknowledges.
+func (p *process) IsAcknowledged(id node.ConnectionID) bool {
+	c := p.findConnection(id)
+	return c != nil && len(c.output) == 0 && c.peer != nil && !c.peer.isClosed
+}
+
 // Close implements node.Network.
 func (p *process) Close(id node.ConnectionID) {
 	if c := p.findConnection(id); c != nil {

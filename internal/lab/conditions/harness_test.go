@@ -69,6 +69,7 @@ func (log *recorder) Dial(fabric.Endpoint) node.ConnectionID {
 func (log *recorder) SetPeer(node.ConnectionID, fabric.Endpoint)   {}
 func (log *recorder) Write(_ node.ConnectionID, data []byte)       { log.addEvent("write %s", data) }
 func (log *recorder) WriteShared(_ node.ConnectionID, data []byte) { log.addEvent("share %s", data) }
+func (log *recorder) IsAcknowledged(node.ConnectionID) bool        { return true }
 func (log *recorder) GetBacklog(node.ConnectionID) int             { return 0 }
 func (log *recorder) Close(node.ConnectionID)                      { log.addEvent("close") }
 

@@ -136,6 +136,12 @@ func (emulator *Emulator) GetBacklog(id node.ConnectionID) int {
 	return backlog
 }
 
+// IsAcknowledged implements node.Network. An acknowledgement needs both directions, as a handshake does.
+func (emulator *Emulator) IsAcknowledged(id node.ConnectionID) bool {
+	connection := emulator.streams.byID[id]
+	return connection != nil && len(connection.outbound) == 0 && !emulator.isHeld(connection, openEvent) && emulator.options.Network.IsAcknowledged(connection.transportID)
+}
+
 func (emulator *Emulator) getHeldSize(connection *stream) int {
 	if connection.outboundSize > 0 && emulator.isHeld(connection, copiedDataEvent) {
 		return connection.outboundSize

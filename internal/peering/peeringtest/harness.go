@@ -268,6 +268,9 @@ func (h *Harness) WriteShared(id node.ConnectionID, data []byte) { h.Write(id, d
 // GetBacklog implements node.Network.
 func (h *Harness) GetBacklog(node.ConnectionID) int { return 0 }
 
+// IsAcknowledged implements node.Network. A silent peer stands for a broken path.
+func (h *Harness) IsAcknowledged(node.ConnectionID) bool { return false }
+
 // Close implements node.Network.
 func (h *Harness) Close(id node.ConnectionID) { h.peers[id-1].IsClosed = true }
 
