@@ -7,7 +7,6 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/reflector"
@@ -28,7 +27,7 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 		return err
 	}
 
-	disk, contents, err := process.openStore(&settings)
+	disk, err := process.openStore(&settings)
 	if err != nil {
 		return err
 	}
@@ -39,9 +38,11 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	}()
 	machine := reflector.New(settings, process.getEnvironment(), disk)
 	disk.handleResult = machine.HandleCommit
-	machine.Restore(driver.Now(), contents.Tables)
-	machine.RestoreBindings(contents.Bindings)
-	machine.RestoreMetadata(contents.Metadata)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if !disk.startLoad(process.driver, machine, stop) {
+		return nil
+	}
 
 	process.handleStatus(func(now fabric.Instant) (admin.Status, any) {
 		detail := machine.GetStatus(now)

@@ -1,11 +1,15 @@
 package daemon
 
 import (
+	"errors"
 	"slices"
+	"sync"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/store"
 )
 
@@ -15,9 +19,12 @@ type loopStore struct {
 	// handleResult must be set before the loop runs.
 	handleResult func(now fabric.Instant, result error)
 	isCommitting bool
+	// loaded is closed once Load has returned, with loadErr.
+	loaded  chan struct{}
+	loadErr error
 }
 
-func (process *process) openStore(settings *config.Reflector) (disk *loopStore, contents store.Contents, err error) {
+func (process *process) openStore(settings *config.Reflector) (disk *loopStore, err error) {
 	disk, process.dataDirectory = &loopStore{}, settings.DataDir
 	// Do fails only during shutdown, when nothing is acknowledged any more.
 	options := store.Options{
@@ -40,8 +47,47 @@ func (process *process) openStore(settings *config.Reflector) (disk *loopStore, 
 	if process.lab != nil {
 		options.BeforeSync = process.lab.BeforeSync
 	}
-	disk.Store, contents, err = store.Open(settings.DataDir, options)
-	return disk, contents, err
+	disk.Store, err = store.Lock(settings.DataDir, options)
+	return disk, err
+}
+
+// startLoad returns once machine has the store's metadata, and gives it the records while the loop runs. If the
+// store cannot be read, it returns false or later calls stop, and Close returns the error.
+func (disk *loopStore) startLoad(loop *driver.Driver, machine *reflector.Reflector, stop func()) (isReadable bool) {
+	metadata := make(chan node.StoreMetadata, 1)
+	disk.loaded = make(chan struct{})
+	go func() {
+		defer close(disk.loaded)
+		var once sync.Once
+		isIntact, err := disk.Load(func(part store.Contents) {
+			once.Do(func() { metadata <- part.Metadata })
+			_ = loop.Do(func(fabric.Instant) { machine.Restore(part.Tables, part.Bindings) })
+		})
+		if disk.loadErr = err; err != nil {
+			close(metadata)
+			stop()
+			return
+		}
+		once.Do(func() { metadata <- node.StoreMetadata{} })
+		_ = loop.Do(func(fabric.Instant) { machine.FinishRestore(isIntact) })
+	}()
+	stored, isOpen := <-metadata
+	machine.BeginRestore(stored)
+	return isOpen
+}
+
+// Snapshot waits for the load.
+func (disk *loopStore) Snapshot(directory string) error {
+	if <-disk.loaded; disk.loadErr != nil {
+		return disk.loadErr
+	}
+	return disk.Store.Snapshot(directory)
+}
+
+// Close waits for the load, and includes its error.
+func (disk *loopStore) Close() error {
+	<-disk.loaded
+	return errors.Join(disk.loadErr, disk.Store.Close())
 }
 
 // Commit implements node.Store.

@@ -39,12 +39,13 @@ func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
 	for _, peer := range p.cache.configuration.peers[p.self] {
 		h.peers[peer], h.switchStartedAt[peer] = h.server.AddPeer(p.now, peer.getRouterID(), peer.isReflector()), 1
 	}
+	h.server.BeginRestore(stored.retention)
 	if getVersion(&stored.record) != 0 {
 		loaded := table.NewSegment(addressKey.VNI)
 		loaded.Merge(&stored.record)
-		h.server.Restore(loaded)
+		h.server.RestoreTable(loaded)
 	}
-	h.server.RestoreRetention(stored.retention)
+	h.server.FinishRestore(p.now, true)
 	return h
 }
 

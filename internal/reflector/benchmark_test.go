@@ -52,8 +52,9 @@ func openStoredFixture(b *testing.B, directory string) *storedFixture {
 	settings.ApplyDefaults()
 	harness, environment := peeringtest.NewHarness()
 	f.store, f.fixture = opened, &fixture{Harness: harness, reflector: New(settings, environment, opened)}
-	f.reflector.Restore(f.Now, contents.Tables)
-	f.reflector.RestoreMetadata(node.StoreMetadata{})
+	f.reflector.BeginRestore(node.StoreMetadata{})
+	f.reflector.Restore(contents.Tables, nil)
+	f.reflector.FinishRestore(true)
 	f.Machine, f.BeforeStep = f.reflector, func() {
 		if f.Datagrams = nil; f.reflector.disk.IsCommitting() {
 			f.reflector.HandleCommit(f.Now, <-f.results)

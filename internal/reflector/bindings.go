@@ -32,14 +32,6 @@ func (r *Reflector) countBinding(record *fabric.Binding, delta int) {
 	r.bindingCounts[record.Rack] += delta
 }
 
-// RestoreBindings loads records from the disk.
-func (r *Reflector) RestoreBindings(records []fabric.Binding) {
-	for index := range records {
-		r.server.RestoreBinding(&records[index])
-		r.countBinding(&records[index], 1)
-	}
-}
-
 // AdmitBinding implements replica.Session. It keeps the session of a switch past the limit, because an IP
 // without a binding is still resolved, by flooding.
 func (p *peer) AdmitBinding(record *fabric.Binding, isRoute bool) bool {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/replica"
 )
 
@@ -13,9 +12,7 @@ const (
 	// A switch that has not read for slotTimeout gives up its slot among the maxSynchronizations.
 	maxSynchronizations = 3
 	slotTimeout         = 50 * time.Millisecond
-	// On a saturated host one budget is spent per maxBulkPause.
-	maxBulkPause      = 50 * time.Millisecond
-	bulkRetryInterval = 3 * time.Millisecond
+	bulkRetryInterval   = 3 * time.Millisecond
 )
 
 // bulk schedules the answers to the peers' requests.
@@ -24,8 +21,6 @@ type bulk struct {
 	// index that was last offered a chunk.
 	requesters []*peer
 	turn       int
-	// spentAt is when a whole budget was last spent.
-	spentAt fabric.Instant
 }
 
 // addRequester follows each request of p.
@@ -61,7 +56,7 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 		}
 	}
 	for _, p := range b.requesters {
-		for p.neighbor != nil && !p.isAbsent && budget > reserve && p.replica.HasRequests() && p.GetBacklog() < window {
+		for p.neighbor != nil && !p.isAbsent && budget > reserve && p.replica.CountRequests(now) > 0 && p.GetBacklog() < window {
 			budget -= p.replica.SendAnswers()
 		}
 	}
@@ -81,13 +76,12 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 			if p.neighbor != nil || p.isActive != isActive || !isLong {
 				continue
 			}
-			if freeSlots == 0 || now.Sub(r.bulk.spentAt) < maxBulkPause && node.IsSaturated(r.stall.Host, now) {
+			if freeSlots == 0 {
 				return now.Add(bulkRetryInterval)
 			}
 			for ; isLong && p.GetBacklog() < r.parameters.BulkWindow; _, isLong = p.classifyRequests(now) {
 				p.servedAt = now
 				if budget -= p.replica.SendAnswers(); budget <= 0 {
-					r.bulk.spentAt = now
 					return now
 				}
 			}

@@ -27,6 +27,9 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 }
 
 func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
+	if r.server.IsRestoring() {
+		return fabric.Never
+	}
 	if dueAt := r.disk.GetDeadline(); now < dueAt {
 		return dueAt
 	}

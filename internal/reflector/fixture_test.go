@@ -51,7 +51,6 @@ func newFixtureWithMesh(mesh []config.Peer) *fixture {
 	harness, environment := peeringtest.NewHarness()
 	f := &fixture{Harness: harness}
 	f.reflector = New(settings, environment, f)
-	f.reflector.RestoreMetadata(node.StoreMetadata{})
 	f.Machine, f.BeforeStep = f.reflector, func() {
 		if f.pending != nil && !f.isDiskHeld {
 			f.finishCommit(nil)

@@ -69,6 +69,7 @@ type Reflector struct {
 	bulk           bulk
 	disk           *durability.Writer
 	barriers       barriers
+	restoration    restoration
 	recovery       recovery
 	stalls         stalls
 	topology       topology
@@ -85,8 +86,7 @@ type Reflector struct {
 	orphans  orphanState
 }
 
-// New returns a reflector that is catching up. The driver restores the disk's contents before the
-// first Advance.
+// New returns a reflector that is catching up, with an empty disk unless BeginRestore follows.
 func New(settings config.Reflector, environment node.Environment, store node.Store) *Reflector {
 	r := &Reflector{
 		config:       settings,
@@ -160,7 +160,7 @@ func (r *Reflector) HandleDisconnect(now fabric.Instant, connection node.Connect
 // Advance implements node.Machine. Output is produced in the order of its priority.
 func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	deadline := r.runPeerTimers(now)
-	deadline = min(deadline, r.advanceRecovery(now))
+	deadline = min(deadline, r.advanceRestoration(now), r.advanceRecovery(now))
 	r.compactPeers()
 	r.withdrawOrphans(now)
 	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))

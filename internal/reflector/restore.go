@@ -13,18 +13,89 @@ type restoredLocation struct {
 	rack fabric.RackID
 }
 
-// Restore takes over the tables from the disk. The reflector has no records yet.
-func (r *Reflector) Restore(now fabric.Instant, tables []table.Segment) {
-	var locations []restoredLocation
-	for _, s := range tables {
-		r.server.Restore(s)
-		locations = locations[:0]
-		s.VisitLive(func(mac fabric.MAC, rack fabric.RackID) { locations = append(locations, restoredLocation{mac, rack}) })
-		for batch := range slices.Chunk(locations, table.PrefetchBatchSize) {
-			r.addresses.prefetchRacks(batch)
-			for _, location := range batch {
-				r.recordLocation(now, fabric.Key{VNI: s.VNI(), MAC: location.mac}, fabric.NoRack, location.rack)
+// restoreBudget is the number of records after which one Advance restores no further tenant segment.
+const restoreBudget = 1 << 16
+
+// restoration holds what the store has read, and the table has not taken over yet.
+type restoration struct {
+	tables   []table.Segment
+	bindings []fabric.Binding
+	// isRead follows FinishRestore, and isIntact is its argument.
+	isRead, isIntact bool
+	locations        []restoredLocation
+}
+
+// BeginRestore precedes the first Advance. The reflector relays changes from then on, and recovers after FinishRestore.
+func (r *Reflector) BeginRestore(metadata node.StoreMetadata) {
+	r.disk.RestoreMetadata(metadata)
+	r.server.BeginRestore(metadata.Retention)
+	r.clock.AdvanceTo(r.recovery.startedAt, metadata.SavedAt)
+}
+
+// Restore takes over whole tenant segments from the disk, and bindings once it has had every tenant segment.
+func (r *Reflector) Restore(tables []table.Segment, bindings []fabric.Binding) {
+	r.restoration.tables, r.restoration.bindings = append(r.restoration.tables, tables...), append(r.restoration.bindings, bindings...)
+}
+
+// FinishRestore follows the last Restore. Without isIntact the store was corrupt, and is empty now.
+func (r *Reflector) FinishRestore(isIntact bool) {
+	r.restoration.isRead, r.restoration.isIntact = true, isIntact
+}
+
+// advanceRestoration returns now if work remains.
+func (r *Reflector) advanceRestoration(now fabric.Instant) fabric.Instant {
+	pending, budget := &r.restoration, restoreBudget
+	for ; len(pending.tables) > 0 && budget > 0; pending.tables = pending.tables[1:] {
+		budget -= pending.tables[0].CountRecords()
+		r.restoreTable(now, pending.tables[0])
+	}
+	for ; len(pending.bindings) > 0 && budget > 0; pending.bindings, budget = pending.bindings[1:], budget-1 {
+		if previous, isApplied := r.server.RestoreBinding(&pending.bindings[0]); isApplied {
+			if r.countBinding(&pending.bindings[0], 1); previous.Rack != fabric.NoRack {
+				r.countBinding(&previous, -1)
 			}
+		}
+	}
+	if len(pending.tables)+len(pending.bindings) > 0 {
+		return now
+	}
+	if pending.isRead {
+		if r.server.FinishRestore(now, pending.isIntact); !pending.isIntact {
+			r.disk.StartRewrite()
+		}
+		*pending = restoration{}
+	}
+	return fabric.Never
+}
+
+func (r *Reflector) restoreTable(now fabric.Instant, loaded table.Segment) {
+	conflicts, discarded := r.server.RestoreTable(loaded)
+	for _, key := range discarded {
+		r.disk.RecordDeletion(key, false)
+	}
+	// The index counts the whole restored table in place of the received records.
+	restored := r.server.GetTable(loaded.VNI())
+	for _, conflict := range conflicts {
+		if rack, _ := restored.GetLocation(conflict.Received.MAC); rack == fabric.NoRack {
+			r.recordLocation(now, conflict.Received.Key, conflict.Received.Location(), fabric.NoRack)
+		} else {
+			r.addresses.addToCount(conflict.Received.Location(), restored.VNI(), -1)
+		}
+	}
+	locations := r.restoration.locations[:0]
+	restored.VisitLive(func(mac fabric.MAC, rack fabric.RackID) { locations = append(locations, restoredLocation{mac, rack}) })
+	for batch := range slices.Chunk(locations, table.PrefetchBatchSize) {
+		r.addresses.prefetchRacks(batch)
+		for _, location := range batch {
+			r.recordLocation(now, fabric.Key{VNI: restored.VNI(), MAC: location.mac}, fabric.NoRack, location.rack)
+		}
+	}
+	r.restoration.locations = locations
+	for _, conflict := range conflicts {
+		// A route that was accepted without the stored record has a number from which a standard speaker sees no move.
+		stored, record := &conflict.Stored, conflict.Received
+		if record.Mobility = stored.GetMobilityAt(record.Rack); r.gateway != nil && stored.Rack != fabric.NoRack && record.Sequence > stored.Sequence {
+			r.server.MergeAddress(now, &record)
 		}
 	}
 }
@@ -42,11 +113,4 @@ func (t *addressIndex) prefetchRacks(locations []restoredLocation) {
 			table.Prefetch(&index.counts[count-1])
 		}
 	}
-}
-
-// RestoreMetadata loads the rest of the disk's contents.
-func (r *Reflector) RestoreMetadata(metadata node.StoreMetadata) {
-	r.disk.RestoreMetadata(metadata)
-	r.server.RestoreRetention(metadata.Retention)
-	r.clock.AdvanceTo(r.recovery.startedAt, metadata.SavedAt)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"iter"
+	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/table"
@@ -66,6 +67,19 @@ func (l *changeLog) listChanges(s *serverSegment) iter.Seq[table.Change] {
 				return
 			}
 		}
+	}
+}
+
+// replayChanges merges the logged addresses of s into loaded, its table from the disk, so that they can be rewound from that.
+func (l *changeLog) replayChanges(s *serverSegment, loaded *table.Segment) {
+	var entries []*change
+	for count := s.changeCount; count > l.first; count = l.get(count - 1).previousCount {
+		entries = append(entries, l.get(count-1))
+	}
+	for _, entry := range slices.Backward(entries) {
+		digest := loaded.GetDigest()
+		loaded.Merge(&entry.address)
+		entry.digestDelta = loaded.GetDigest() - digest
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/tuning"
@@ -68,6 +67,7 @@ type Server struct {
 	unlogged  unloggedChanges
 	applied   table.RecentFilter
 	retention retention
+	restore   restoreState
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
 	// isReadinessDue means that some switch may have an outdated Readiness.
@@ -98,20 +98,6 @@ func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server
 	}
 	s.Tracker.DeferSwitches(now.Add(config.Parameters.MeshDelay))
 	return s
-}
-
-// Restore takes over a table from the disk, before any session.
-func (s *Server) Restore(loaded table.Segment) { s.getOrCreate(loaded.VNI()).Segment = loaded }
-
-// RestoreBinding takes over a binding from the disk, before any session.
-func (s *Server) RestoreBinding(record *fabric.Binding) {
-	s.getOrCreate(record.VNI).MergeBinding(record)
-}
-
-// RestoreRetention takes over the disk's collection state, before any session.
-func (s *Server) RestoreRetention(stored node.Retention) {
-	r := &s.retention
-	r.floor, r.verifiedAt, r.storedAt = stored.Horizon, max(stored.VerifiedAt, stored.Horizon), stored.VerifiedAt
 }
 
 func (s *Server) getOrCreate(vni fabric.VNI) *serverSegment {
@@ -193,6 +179,9 @@ func (s *Server) PrefetchBatch(index, keyCount int, getKey func(index int) fabri
 // Advance sends the requests, markers and answers to markers that are due, and collects tombstones. It reports
 // whether work remains. Changes and answers to requests wait for the owner's calls of each Peer.
 func (s *Server) Advance(now fabric.Instant) (hasWork bool) {
+	if s.IsRestoring() {
+		return false
+	}
 	s.sendRequests(now)
 	s.advanceVerification(now)
 	s.isReadinessDue = s.Tracker.Advance(now) || s.isReadinessDue

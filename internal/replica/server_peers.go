@@ -54,6 +54,8 @@ type peerSession struct {
 	copyEpochCount uint32
 	// burstAt is when the switch last sent a route of a rack whose new addresses are not logged.
 	burstAt fabric.Instant
+	// heldMarkers holds those that a reflector has sent while this one restores its table.
+	heldMarkers []wire.Marker
 	// hasDropped means that a record since the last call of TakeDropped was not merged.
 	hasDropped bool
 }
@@ -215,11 +217,8 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		p.storedAt, p.hasHeardSwitches = message.StoredAt, message.HasHeardSwitches
 		s.mergeFloor(now, message.Floor)
 	case *wire.Marker:
-		if p.isReflector && !s.Tracker.ReceiveMarker(now, p.source, message) {
+		if p.isReflector && !p.receiveMarker(now, message) {
 			return ErrOutstanding
-		}
-		if p.isReflector {
-			s.prioritizeScope(message.Scope)
 		}
 	case *wire.MarkerAck:
 		p.generation++
@@ -228,6 +227,15 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 		s.Tracker.ReceiveRevocation(p.source)
 	}
 	return nil
+}
+
+// receiveMarker reports false past the limit.
+func (p *Peer) receiveMarker(now fabric.Instant, marker *wire.Marker) bool {
+	if p.server.IsRestoring() {
+		return p.holdMarker(marker)
+	}
+	p.server.prioritizeScope(marker.Scope)
+	return p.server.Tracker.ReceiveMarker(now, p.source, marker)
 }
 
 // completeSegment follows an answer. Unless it describes an empty table, a switch's has all of its last offer.

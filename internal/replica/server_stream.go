@@ -99,22 +99,22 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	}
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay
 	if p.isOfferPremature() {
-		p.flush(isDue && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
+		p.flush(isDue && !s.IsRestoring() && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
 	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
 		p.offerQuietSegments()
 	}
 }
 
-// isOfferPremature reports whether the peer is a switch that would compare its tables with partial ones.
+// isOfferPremature reports whether the peer would compare its tables with partial ones.
 func (p *Peer) isOfferPremature() bool {
-	return !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && p.stream.offeredCount != p.server.unlogged.count
+	return p.server.IsRestoring() || !p.isReflector && !p.readiness.IsComplete && (!p.server.Tracker.HasRecovered() || p.server.isReadinessDue) && p.stream.offeredCount != p.server.unlogged.count
 }
 
 // getProgress returns what the stream may state behind every change and offer, with the cursor that it has last stated.
 func (p *Peer) getProgress() wire.Progress {
 	r := &p.server.retention
 	progress := wire.Progress{Cursor: p.stream.stated.Cursor, Floor: r.floor, VerifiedAt: r.verifiedAt}
-	if p.isReflector {
+	if p.isReflector && !p.server.IsRestoring() {
 		progress.StoredAt, progress.HasHeardSwitches = r.storedAt, r.hasHeardSwitches
 	}
 	return progress
@@ -343,7 +343,7 @@ func (p *Peer) selectRequests() *[]transfer {
 
 // CountRequests returns the number of requests of the highest priority that can be answered now.
 func (p *Peer) CountRequests(now fabric.Instant) int {
-	if p.burstAt != 0 && p.isBursting(now) {
+	if p.server.IsRestoring() || p.burstAt != 0 && p.isBursting(now) {
 		return 0
 	}
 	return len(*p.selectRequests())

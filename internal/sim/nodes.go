@@ -87,10 +87,7 @@ func (s *simulation) attachReflector(id topology.NodeID, environment node.Enviro
 	settings.ApplyDefaults()
 	opened := &store{world: s.world, disk: &state.disk, getFault: emulator.GetStorageFault, finishesAt: fabric.Never}
 	machine := reflector.New(settings, environment, opened)
-	opened.handleCommit = machine.HandleCommit
-	machine.Restore(environment.Now, state.disk.loadTables())
-	machine.RestoreBindings(state.disk.listBindings())
-	machine.RestoreMetadata(state.disk.metadata)
+	opened.beginLoad(machine)
 	emulator.Attach(machine, conditions.Callbacks{})
 	state.table = machine
 	state.getStatus = func(now fabric.Instant) memberStatus {

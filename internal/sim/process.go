@@ -117,7 +117,7 @@ func (p *process) runIteration() {
 	p.readDatagrams(now, node.DataChannel, min(maxDatagramBatch, w.getInputLimit()))
 	p.readStreams(now)
 	if p.store != nil {
-		p.store.finishCommit(now)
+		p.store.finishOperation(now)
 	}
 	if now >= p.deadline || w.now.Sub(p.livenessReadAt) > maxLivenessAge {
 		p.readLiveness(now)

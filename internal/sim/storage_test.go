@@ -27,8 +27,19 @@ func (s *script) checkDurability(vm config.VM, id fabric.RackID) {
 	s.tb.Helper()
 	s.waitUntil(20*time.Second, "the address is acknowledged", func() bool { return s.isAcknowledged(vm, id) })
 	s.killNodes(s.listRouters()...)
+	s.checkDisks(vm, id)
 	s.startNodes(s.layout.Reflectors...)
-	s.waitForLocation(0, vm, id, s.layout.Reflectors...)
+	s.waitForLocation(restartDeadline, vm, id, s.layout.Reflectors...)
+}
+
+// checkDisks requires that every reflector's disk has vm in rack id.
+func (s *script) checkDisks(vm config.VM, id fabric.RackID) {
+	s.tb.Helper()
+	for _, target := range s.layout.Reflectors {
+		if record := s.members[target.ID].disk.addresses[getKey(vm)]; record.Location() != id {
+			s.tb.Fatalf("the disk of %s has %v in rack %d, expected %d", target.Name, getKey(vm), record.Location(), id)
+		}
+	}
 }
 
 func TestDiskFaultDelaysAcknowledgementButNoMove(t *testing.T) {
@@ -60,8 +71,8 @@ func TestUncommittedAddressSurvivesPowerLossOfReflectors(t *testing.T) {
 		s.runFor(time.Second)
 		s.killNodes(s.layout.Reflectors...)
 		undo()
+		s.checkDisks(vm, fabric.NoRack)
 		s.startNodes(s.layout.Reflectors...)
-		s.waitForLocation(0, vm, fabric.NoRack, s.layout.Reflectors...)
 		s.waitUntil(restartDeadline, "both disks hold the address", func() bool {
 			return s.members[0].disk.addresses[getKey(vm)].Rack == rackA && s.members[1].disk.addresses[getKey(vm)].Rack == rackA
 		})
@@ -83,5 +94,6 @@ func TestStoreLostWhileRunningIsRewritten(t *testing.T) {
 	}
 	undo()
 	s.checkDurability(later, rackB)
-	s.waitForLocation(0, earlier, rackA, s.layout.Reflectors...)
+	s.checkDisks(earlier, rackA)
+	s.waitForLocation(restartDeadline, earlier, rackA, s.layout.Reflectors...)
 }

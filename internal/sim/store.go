@@ -8,8 +8,12 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/reflector"
 	"bilvane.example/evpn/internal/table"
 )
+
+// maxLoadDelayRatio is the time to read one part of a disk over that of a commit.
+const maxLoadDelayRatio = 4
 
 // disk holds what a reflector has committed. The zero value is an empty disk.
 type disk struct {
@@ -55,10 +59,13 @@ func (d *disk) loadTables() []table.Segment {
 
 // store is the node.Store of one reflector process.
 type store struct {
-	world        *world
-	disk         *disk
-	getFault     func() conditions.StorageFault
-	handleCommit func(now fabric.Instant, err error)
+	world    *world
+	disk     *disk
+	getFault func() conditions.StorageFault
+	machine  *reflector.Reflector
+	// unread holds the tenant segments of the disk while isLoading. The next part is read at finishesAt.
+	unread    []table.Segment
+	isLoading bool
 
 	// pending is the commit in progress, and err its result. Without one, finishesAt is Never.
 	pending    *node.StoreBatch
@@ -79,15 +86,39 @@ func (s *store) Commit(batch *node.StoreBatch) {
 	}
 }
 
-func (s *store) finishCommit(now fabric.Instant) {
+func (s *store) beginLoad(machine *reflector.Reflector) {
+	s.machine, s.unread, s.isLoading = machine, s.disk.loadTables(), true
+	machine.BeginRestore(s.disk.metadata)
+	s.loadPart()
+}
+
+// loadPart reads about half of the remaining tenant segments.
+func (s *store) loadPart() {
+	count := s.world.noise.IntN(len(s.unread) + 1)
+	s.machine.Restore(s.unread[:count], nil)
+	if s.unread = s.unread[count:]; len(s.unread) > 0 {
+		s.finishesAt = s.world.now.Add(s.world.noise.drawDelay(maxLoadDelayRatio * s.world.noise.maxCommitDelay))
+		return
+	}
+	s.machine.Restore(nil, s.disk.listBindings())
+	s.machine.FinishRestore(true)
+	s.isLoading, s.finishesAt = false, fabric.Never
+}
+
+// finishOperation ends the read or the commit in progress, if it is due.
+func (s *store) finishOperation(now fabric.Instant) {
 	if s.world.now < s.finishesAt {
+		return
+	}
+	if s.isLoading {
+		s.loadPart()
 		return
 	}
 	if s.err == nil {
 		s.disk.applyBatch(s.pending)
 	}
 	s.pending, s.finishesAt = nil, fabric.Never
-	s.handleCommit(now, s.err)
+	s.machine.HandleCommit(now, s.err)
 }
 
 // losePower either keeps or drops the commit in progress.

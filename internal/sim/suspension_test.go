@@ -30,3 +30,24 @@ func TestOnlyLongOutageCausesResynchronization(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseOfEveryReflectorClosesNoSession(t *testing.T) {
+	t.Parallel()
+	s, vm := startScript(t, ""), newVM(100, 0, true)
+	s.createVM(vm, rackA)
+	s.runFor(time.Second)
+	target := s.layout.Switches[3]
+	before := s.getSwitchStatus(target).Counters
+	for _, paused := range s.layout.Reflectors {
+		s.hosts[paused.ID].process.pause()
+	}
+	s.moveVM(vm, rackA, rackC)
+	s.runFor(7 * time.Second)
+	for _, paused := range s.layout.Reflectors {
+		s.hosts[paused.ID].process.resume()
+	}
+	s.waitForLocation(moveDeadline, vm, rackC)
+	if after := s.getSwitchStatus(target).Counters; after.Resyncs != before.Resyncs {
+		t.Errorf("%s has opened %d sessions after the pause, expected 0", target.Name, after.Resyncs-before.Resyncs)
+	}
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // defaultPartLength is the number of addresses after which a scan delivers its whole tenant segments.
-const defaultPartLength = 1 << 14
+const defaultPartLength = 1 << 17
 
 // versionCounts is the compactor's state.
 type versionCounts struct {
