@@ -21,13 +21,25 @@ const (
 // Position counts the changes of addresses, in the order in which they are committed.
 type Position uint64
 
+// dirtyRange is one key, or count new records of a copy from first to last in the order of the table, which have no marks.
+type dirtyRange struct {
+	first, last fabric.MAC
+	vni         fabric.VNI
+	count       int32
+}
+
+// maxRangeCount bounds dirtyRange.count.
+const maxRangeCount = 1 << 12
+
 // Writer owns the marks of the table's records: a mark means that the key is in dirty.
 type Writer struct {
 	store      node.Store
 	server     *replica.Server
 	parameters *tuning.Parameters
 	// dirty holds each key that differs from the disk once, so the table's size bounds it.
-	dirty []fabric.Key
+	dirty []dirtyRange
+	// isRangeOpen means that the last of dirty is from RecordCopy.
+	isRangeOpen bool
 	// dirtyBindings is the same for bindings, and isBindingDirty is its set.
 	dirtyBindings  []fabric.BindingKey
 	isBindingDirty map[fabric.BindingKey]bool
@@ -78,8 +90,20 @@ func (w *Writer) RecordDeletion(key fabric.Key, isMarked bool) {
 }
 
 func (w *Writer) enqueue(key fabric.Key) {
-	w.dirty = append(w.dirty, key)
+	w.dirty, w.isRangeOpen = append(w.dirty, dirtyRange{key.MAC, key.MAC, key.VNI, 1}), false
 	w.enqueued++
+}
+
+// RecordCopy follows the creation of key by a copy that is most of its tenant segment.
+func (w *Writer) RecordCopy(key fabric.Key) {
+	if w.isRangeOpen {
+		if open := &w.dirty[len(w.dirty)-1]; open.vni == key.VNI && open.count < maxRangeCount && table.IsAscending(open.last, key.MAC) {
+			open.last, open.count, w.enqueued = key.MAC, open.count+1, w.enqueued+1
+			return
+		}
+	}
+	w.enqueue(key)
+	w.isRangeOpen = true
 }
 
 // RecordBinding follows a change or the removal of key.
@@ -113,7 +137,7 @@ func (w *Writer) CountUnsaved() int {
 // StartRewrite replaces the pending changes by the whole table. Until the last batch the metadata is
 // that of an empty disk, so a restart treats a partial rewrite as an unfinished catch-up.
 func (w *Writer) StartRewrite() {
-	w.dirty, w.stored, w.metadata = nil, w.enqueued, node.StoreMetadata{}
+	w.dirty, w.isRangeOpen, w.stored, w.metadata = nil, false, w.enqueued, node.StoreMetadata{}
 	for _, vni := range w.server.ListVNIs() {
 		s := w.server.GetTable(vni)
 		s.MarkAll()
@@ -149,7 +173,7 @@ func (w *Writer) GetDeadline() fabric.Instant {
 		interval = retryCommitInterval
 	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention():
 		return fabric.Never
-	case max(len(w.dirty), len(w.dirtyBindings)) >= MaxBatchRecords:
+	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords:
 		interval = 0
 	case w.awaited > w.stored:
 		interval = w.parameters.AwaitedCommitInterval

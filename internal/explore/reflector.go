@@ -51,9 +51,11 @@ func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
 
 func (h *reflectorHost) ReadClock(fabric.Instant) fabric.Timestamp { return getFabricTime(h.tick) }
 
-func (*reflectorHost) RecordAddress(fabric.Instant, *table.Segment, *fabric.Address, fabric.RackID) {}
-func (*reflectorHost) RecordDeletion(fabric.Instant, *fabric.Address, bool)                         {}
-func (*reflectorHost) RecordBinding(_, _ *fabric.Binding)                                           {}
+func (*reflectorHost) RecordAddress(fabric.Instant, *table.Segment, *fabric.Address, fabric.RackID, bool) {
+}
+func (*reflectorHost) PrefetchRacks([]fabric.Address)                       {}
+func (*reflectorHost) RecordDeletion(fabric.Instant, *fabric.Address, bool) {}
+func (*reflectorHost) RecordBinding(_, _ *fabric.Binding)                   {}
 
 func (h *reflectorHost) CloseSessions(fabric.Instant) {
 	for peer := range nodeCount {

@@ -19,9 +19,28 @@ type replicaHost struct{ *Reflector }
 func (host replicaHost) ReadClock(now fabric.Instant) fabric.Timestamp { return host.clock.Read(now) }
 
 // RecordAddress implements replica.ServerHost.
-func (host replicaHost) RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID) {
-	host.recordLocation(now, record.Key, previous, record.Location())
-	host.disk.RecordChange(s, record.Key)
+func (host replicaHost) RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID, isLoaded bool) {
+	if host.recordLocation(now, record.Key, previous, record.Location()); isLoaded {
+		host.disk.RecordCopy(record.Key)
+	} else {
+		host.disk.RecordChange(s, record.Key)
+	}
+}
+
+// PrefetchRacks implements replica.ServerHost. It loads the end of each rack's index, where the next count goes.
+func (host replicaHost) PrefetchRacks(records []fabric.Address) {
+	indexes := make([]*rackIndex, 0, table.PrefetchBatchSize)
+	for position := range records {
+		if index := host.addresses.byRack.Get(records[position].Rack); index != nil {
+			table.Prefetch(index)
+			indexes = append(indexes, index)
+		}
+	}
+	for _, index := range indexes {
+		if count := len(index.counts); count > 0 {
+			table.Prefetch(&index.counts[count-1])
+		}
+	}
 }
 
 // RecordDeletion implements replica.ServerHost.

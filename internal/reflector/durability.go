@@ -27,7 +27,7 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 }
 
 func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
-	if r.server.IsRestoring() {
+	if r.server.IsLoading() {
 		return fabric.Never
 	}
 	if dueAt := r.disk.GetDeadline(); now < dueAt {

@@ -8,11 +8,6 @@ import (
 	"bilvane.example/evpn/internal/table"
 )
 
-type restoredLocation struct {
-	mac  fabric.MAC
-	rack fabric.RackID
-}
-
 // restoreBudget is the number of records after which one Advance restores no further tenant segment.
 const restoreBudget = 1 << 16
 
@@ -22,7 +17,7 @@ type restoration struct {
 	bindings []fabric.Binding
 	// isRead follows FinishRestore, and isIntact is its argument.
 	isRead, isIntact bool
-	locations        []restoredLocation
+	batch            []fabric.Address
 }
 
 // BeginRestore precedes the first Advance. The reflector relays changes from then on, and recovers after FinishRestore.
@@ -82,35 +77,21 @@ func (r *Reflector) restoreTable(now fabric.Instant, loaded table.Segment) {
 			r.addresses.addToCount(conflict.Received.Location(), restored.VNI(), -1)
 		}
 	}
-	locations := r.restoration.locations[:0]
-	restored.VisitLive(func(mac fabric.MAC, rack fabric.RackID) { locations = append(locations, restoredLocation{mac, rack}) })
-	for batch := range slices.Chunk(locations, table.PrefetchBatchSize) {
-		r.addresses.prefetchRacks(batch)
-		for _, location := range batch {
-			r.recordLocation(now, fabric.Key{VNI: restored.VNI(), MAC: location.mac}, fabric.NoRack, location.rack)
+	var everything table.Difference
+	for isDone := false; !isDone; {
+		r.restoration.batch, isDone = everything.AppendNext(restored, r.restoration.batch[:0], 1)
+		for batch := range slices.Chunk(r.restoration.batch, table.PrefetchBatchSize) {
+			replicaHost{r}.PrefetchRacks(batch)
+			for index := range batch {
+				r.recordLocation(now, batch[index].Key, fabric.NoRack, batch[index].Location())
+			}
 		}
 	}
-	r.restoration.locations = locations
 	for _, conflict := range conflicts {
 		// A route that was accepted without the stored record has a number from which a standard speaker sees no move.
 		stored, record := &conflict.Stored, conflict.Received
 		if record.Mobility = stored.GetMobilityAt(record.Rack); r.gateway != nil && stored.Rack != fabric.NoRack && record.Sequence > stored.Sequence {
 			r.server.MergeAddress(now, &record)
-		}
-	}
-}
-
-// prefetchRacks loads the end of each rack's index, where a tenant segment in ascending order goes.
-func (t *addressIndex) prefetchRacks(locations []restoredLocation) {
-	indexes := make([]*rackIndex, 0, table.PrefetchBatchSize)
-	for _, location := range locations {
-		index := t.getRack(location.rack)
-		table.Prefetch(index)
-		indexes = append(indexes, index)
-	}
-	for _, index := range indexes {
-		if count := len(index.counts); count > 0 {
-			table.Prefetch(&index.counts[count-1])
 		}
 	}
 }

@@ -21,6 +21,8 @@ type pull struct {
 	sentDigest uint64
 	// cost estimates the outstanding request and its answer, in records.
 	cost int
+	// isLoad means that the answer will be most of the table.
+	isLoad bool
 }
 
 const (
@@ -137,7 +139,7 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
 	}
 	cost = minPullCost + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
-	l.pulls[vni] = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest, cost: cost}
+	l.pulls[vni] = pull{sent: max(p.next, repairRequest), generation: p.generation, sentDigest: p.offer.Digest, cost: cost, isLoad: int(p.offer.RecordCount) > 2*s.CountRecords()}
 	batch.subscriptions = append(batch.subscriptions, subscription)
 	return cost
 }

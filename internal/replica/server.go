@@ -17,8 +17,11 @@ const maxPullerCount = 16
 // ServerHost is the reflector around a Server.
 type ServerHost interface {
 	ReadClock(now fabric.Instant) fabric.Timestamp
-	// RecordAddress follows the merge of record into s. previous is the former location.
-	RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID)
+	// RecordAddress follows the merge of record into s. previous is the former location. With isLoaded the
+	// record is new, and from a copy that is most of s.
+	RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID, isLoaded bool)
+	// PrefetchRacks precedes the merge of records from such a copy.
+	PrefetchRacks(records []fabric.Address)
 	// RecordDeletion precedes the removal of record from its table. isMarked is its table mark.
 	RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool)
 	// RecordBinding follows a change. previous or current is nil if the key was or is absent.
@@ -70,6 +73,8 @@ type Server struct {
 	restore   restoreState
 	// hasRequests means that some peer's queue of pulls may not be empty.
 	hasRequests bool
+	// pullCount is the number of pulls from working sessions, as of the last requests.
+	pullCount int
 	// isReadinessDue means that some switch may have an outdated Readiness.
 	isReadinessDue bool
 	// hasWaitingJoins means that some join may need a scoped round. urgent holds the tables of the open ones.
@@ -203,6 +208,11 @@ func (s *Server) updateReadiness() {
 	}
 }
 
+// IsLoading reports whether the table is too incomplete to be worth an offer to a switch, or a commit.
+func (s *Server) IsLoading() bool {
+	return s.IsRestoring() || s.pullCount > s.config.Parameters.JoinWindow && !s.Tracker.HasRecovered()
+}
+
 // sendRequests keeps about PullWindow records in flight. More would only fill the queues that liveness and changes share.
 func (s *Server) sendRequests(now fabric.Instant) {
 	if !s.hasRequests {
@@ -223,10 +233,14 @@ func (s *Server) sendRequests(now fabric.Instant) {
 	}
 	// The mesh gets a burst of routes by the log, so its offers can wait, unless a switch waits for a round.
 	s.hasRequests = s.isInBurst(now) && s.unlogged.routedAt >= s.unlogged.startedAt && !s.Tracker.HasRounds()
+	s.pullCount = 0
 	for _, p := range s.peers {
 		if p.hasRequests() && (!p.isReflector || !s.hasRequests) {
 			p.stateFloor()
 			credit -= min(share, p.sendRequests(min(credit, share-p.outstandingCost)))
+		}
+		if p.isIntroduced && !p.isSuspended {
+			s.pullCount += len(p.pulls)
 		}
 	}
 }

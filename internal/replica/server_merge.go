@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -27,10 +28,11 @@ func (s *Server) recordChange(now fabric.Instant, segment *serverSegment, added 
 
 // MergeAddress applies a record that this reflector originates.
 func (s *Server) MergeAddress(now fabric.Instant, record *fabric.Address) {
-	s.mergeAddress(now, s.getOrCreate(record.VNI), record, nil, serial{}, false)
+	s.mergeAddress(now, s.getOrCreate(record.VNI), record, nil, serial{}, &pull{})
 }
 
-func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record *fabric.Address, origin *Peer, number serial, isBulk bool) {
+func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record *fabric.Address, origin *Peer, number serial, answered *pull) {
+	isBulk := answered.sent != noRequest
 	if record.IsCollectable(s.retention.floor) {
 		// It may withdraw a record that other replicas hold too, so it must outlive the next collection.
 		if current, _ := segment.Get(record.MAC); current.Location() != fabric.NoRack {
@@ -42,7 +44,7 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 	if !isApplied {
 		return
 	}
-	s.host.RecordAddress(now, &segment.Segment, record, previous)
+	s.host.RecordAddress(now, &segment.Segment, record, previous, answered.isLoad && previous == fabric.NoRack)
 	isNew := previous == fabric.NoRack && (isBulk || !record.IsWithdrawn())
 	if s.recordChange(now, segment, change{address: *record, origin: origin, serial: number, digestDelta: segment.GetDigest() - digest}, record.Rack, isNew, isBulk) {
 		s.applied.Add(now, record)
@@ -63,11 +65,13 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		records = s.applied.DeleteRepeats(records)
 	}
 	var segment *serverSegment
-	isAnswer := false
+	var answered pull
 	for index := 0; index < len(records) && p.session != nil; index++ {
 		if !message.IsBulk {
 			// A copy is in hash order, and needs none.
 			s.PrefetchBatch(index, len(records), func(index int) fabric.Key { return records[index].Key })
+		} else if answered.isLoad && index%table.PrefetchBatchSize == 0 {
+			s.host.PrefetchRacks(records[index:min(len(records), index+table.PrefetchBatchSize)])
 		}
 		record := &records[index]
 		if !p.isReflector && !p.session.AdmitAddress(now, record, isRoute) {
@@ -77,14 +81,16 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			if segment = s.getOrCreate(record.VNI); message.IsBulk {
 				segment.Reserve(records[index:])
 				// A copy that no request has caused is a change that crosses a partition.
-				isAnswer = p.pulls[record.VNI].sent != noRequest
+				answered = p.pulls[record.VNI]
+				// A short message may hold just the wide rows of the next.
+				answered.isLoad = answered.isLoad && len(records) > wire.MaxAddressCount/minRowsPerWideRow
 			}
 		}
 		if isRoute {
 			s.recordRoute(now, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
-			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, isAnswer); isRoute {
+			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, &answered); isRoute {
 				p.recordRouteSource(now, record.Rack)
 			}
 		} else if p.merged.First = p.merged.End; !record.IsWithdrawn() {

@@ -59,7 +59,8 @@ func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, disca
 		loaded.SetMark(received[index].MAC, segment.SetMark(received[index].MAC, false))
 	}
 	loaded.Bindings = segment.Bindings
-	segment.Segment = loaded
+	s.unlogged.count++
+	segment.Segment, segment.unloggedCount = loaded, s.unlogged.count
 	return conflicts, discarded
 }
 

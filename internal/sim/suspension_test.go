@@ -39,12 +39,12 @@ func TestPauseOfEveryReflectorClosesNoSession(t *testing.T) {
 	target := s.layout.Switches[3]
 	before := s.getSwitchStatus(target).Counters
 	for _, paused := range s.layout.Reflectors {
-		s.hosts[paused.ID].process.pause()
+		s.pauseNode(paused.ID)
 	}
 	s.moveVM(vm, rackA, rackC)
 	s.runFor(7 * time.Second)
 	for _, paused := range s.layout.Reflectors {
-		s.hosts[paused.ID].process.resume()
+		s.resumeNode(paused.ID)
 	}
 	s.waitForLocation(moveDeadline, vm, rackC)
 	if after := s.getSwitchStatus(target).Counters; after.Resyncs != before.Resyncs {

@@ -84,6 +84,17 @@ func (d *Difference) AppendNext(s *Segment, records []fabric.Address, limit int)
 	return records, d.position == hashLimit
 }
 
+// IsAscending reports whether second follows first in the order of a table.
+func IsAscending(first, second fabric.MAC) bool { return hashMAC(first) < hashMAC(second) }
+
+// AppendRange appends the records from first to last, in the order of the table.
+func (s *Segment) AppendRange(records []fabric.Address, first, last fabric.MAC) []fabric.Address {
+	for position, end := hashMAC(first), hashMAC(last)+1; position < end; position = s.getBucketEnd(position) {
+		records = s.appendEntries(records, s.getEntries(position, min(end, s.getBucketEnd(position))))
+	}
+	return records
+}
+
 // getRangeShift returns the log2 of the width of rangeCount equal hash ranges, or of one if there are none.
 func getRangeShift(rangeCount int) int {
 	return hashBits - bits.TrailingZeros(uint(max(rangeCount, 1)))

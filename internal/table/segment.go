@@ -182,6 +182,7 @@ func (s *Segment) split() {
 // Reserve sizes the buckets that the leading records of this tenant segment will at least double, and
 // returns how many records that is. It saves the reallocations of a copy that arrives in hash order.
 func (s *Segment) Reserve(records []fabric.Address) (count int) {
+	s.reserveDirectory(records)
 	for count < len(records) && records[count].VNI == s.vni {
 		index := s.getBucketIndex(hashMAC(records[count].MAC))
 		end := count + 1
@@ -200,6 +201,22 @@ func (s *Segment) Reserve(records []fabric.Address) (count int) {
 		count = end
 	}
 	return count
+}
+
+// reserveDirectory sizes a nearly empty table for a whole copy, by the share of the hashes that its first records
+// span. A later split would copy every entry.
+func (s *Segment) reserveDirectory(records []fabric.Address) {
+	count := 0
+	for count < len(records) && records[count].VNI == s.vni {
+		count++
+	}
+	if count <= maxMeanBucketSize/2 || count < int(s.count) {
+		return
+	}
+	span := (hashMAC(records[count-1].MAC)-hashMAC(records[0].MAC))&hashMask + 1
+	for estimate := uint64(count) * (hashLimit >> maxEagerBits) / (span>>maxEagerBits + 1); estimate > (maxMeanBucketSize-2)<<s.bits && s.bits < maxEagerBits; {
+		s.split()
+	}
 }
 
 // SetMark sets or clears the one bit that the owner of the table keeps per record, and returns its
