@@ -66,6 +66,9 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 	return readiness.Absence{HasReplied: c.hasReplied, IsSilent: isSilent, Wait: timeout - c.silence}
 }
 
+// GetSilence returns the time for which the peer has answered no probe.
+func (c *Contact) GetSilence() time.Duration { return c.silence }
+
 // LimitSilence follows a time in which this node may itself have been cut off. The peer must then miss further probes.
 func (c *Contact) LimitSilence(timeout time.Duration) {
 	c.silence = min(c.silence, timeout)

@@ -201,13 +201,13 @@ func (r *Reflector) canAcceptChanges(now fabric.Instant, p *peer) bool {
 // they do not multiply the work of the mesh at the rate of the eager ones.
 func (r *Reflector) flushPeer(now fabric.Instant, p *peer) {
 	q := &p.queue
-	if p.neighbor == nil && (!p.hasSentHello || p.heldUntil != 0 || p.IsSilent()) {
+	if p.neighbor == nil && (!p.hasSentHello || p.IsSilent()) {
 		return
 	}
 	if len(q.attachments) > 0 {
 		p.Send(&wire.Attachments{Records: q.attachments})
 	}
-	if p.neighbor != nil || r.recovery.hasView {
+	if p.neighbor != nil || r.view.isValid {
 		r.topology.sendChanges(now, p)
 	}
 	q.attachments, q.isUrgent, q.changeCount = nil, false, r.server.CountChanges()
@@ -229,7 +229,7 @@ func (r *Reflector) isMeshComplete() bool {
 // sendStatus sends the status if it has changed.
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
-		IsServing: r.recovery.isServing, HasView: r.recovery.hasView, IsMeshComplete: r.feed.isMeshComplete,
+		IsServing: r.recovery.isServing, HasView: r.view.isValid, IsMeshComplete: r.feed.isMeshComplete,
 		HistoryLostAt: r.getHistoryLostAt(), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.Component,
 	}
 	if !p.hasSentStatus || !status.Equal(&p.sentStatus) {

@@ -36,9 +36,7 @@ type peer struct {
 	id        fabric.RouterID
 	isClosed  bool
 	// isAbsent follows IsSuspended.
-	isAbsent bool
-	// heldUntil is set while a session that began after a stall must not learn the reachable switches.
-	heldUntil fabric.Instant
+	isAbsent  bool
 	isLagging bool
 	// isOverdue keeps a silent switch out of the adjacency until its session is suspended.
 	isOverdue bool
@@ -187,7 +185,7 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	}
 	p.Start(now, open.Capability.Endpoint, r.config.BFDInterval, r.seed)
 	r.byEndpoint[p.Endpoint] = p
-	r.holdAfterStall(now, p)
+	r.recordStall(now, r.stall.GetLateness(now)-r.feed.slack)
 	p.member = r.byAddress[p.Endpoint]
 	p.member.session, p.replica = p, p.member.replica
 	p.member.dialer.RecordOutcome(false)

@@ -10,7 +10,7 @@ import (
 )
 
 // probationIntervals is the time, in BFD intervals, for which a new session with a reflector counts as
-// lagging. After a stall that reflector starts with its old record, and replaces it after holdAfterStall.
+// lagging. After a stall that reflector starts with its old record, and replaces it once BFD has tested its sessions.
 const probationIntervals = 10
 
 // updateLag follows the lag monitor of the session with p.

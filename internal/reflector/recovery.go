@@ -26,9 +26,9 @@ type member struct {
 // recovery follows the replica's completeness. A recovering reflector relays changes and attachments, but
 // answers no join and acknowledges nothing.
 type recovery struct {
-	// isServing follows readiness.Tracker.HasRecovered. hasView is that of wire.Status.
-	isServing, hasView bool
-	startedAt          fabric.Instant
+	// isServing follows readiness.Tracker.HasRecovered.
+	isServing bool
+	startedAt fabric.Instant
 	// servingSince is the fabric time at which isServing was set.
 	servingSince fabric.Timestamp
 }
@@ -81,10 +81,7 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(v.startedAt), "skipped", len(skipped))
 		r.observer.ObserveServing(now, true)
 	}
-	if !v.hasView && (v.isServing && r.isMeshComplete() || r.stall.HasElapsed(now, v.startedAt.Add(r.parameters.ViewDelay))) {
-		v.hasView = true
-		r.announceStatus()
-	}
+	r.advanceView(now)
 	return deadline
 }
 
@@ -111,5 +108,5 @@ func (host replicaHost) CloseSessions(now fabric.Instant) {
 	for _, m := range r.members {
 		m.contact.Reset()
 	}
-	r.recovery = recovery{startedAt: now}
+	r.recovery, r.view = recovery{startedAt: now}, view{}
 }

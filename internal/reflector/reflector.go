@@ -71,7 +71,7 @@ type Reflector struct {
 	barriers       barriers
 	restoration    restoration
 	recovery       recovery
-	stalls         stalls
+	view           view
 	topology       topology
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
 	timersDueAt fabric.Instant
@@ -172,8 +172,7 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	// The timers without a deadline of their own run at least this often.
 	deadline := now.Add(r.config.BFDInterval)
 	allowance := r.stall.Measure(now, r.config.BFDInterval)
-	r.stalls.recordLateness(now, r.stall.GetLateness(now)-allowance.Slack, r.config.BFDInterval)
-	r.holdStalledSessions(now)
+	r.recordStall(now, r.stall.GetLateness(now)-allowance.Slack)
 	if r.feed.slack = allowance.Slack; now < r.timersDueAt && allowance.Until == 0 {
 		r.pollClocks(now, r.mesh)
 		return r.timersDueAt
@@ -181,9 +180,6 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	for _, p := range r.connections {
 		if p.isClosed {
 			continue
-		}
-		if p.heldUntil != 0 && now >= p.heldUntil {
-			p.heldUntil, r.topology.isLocalStale = 0, true
 		}
 		next, err := p.RunTimers(now, allowance, true)
 		if err != nil {

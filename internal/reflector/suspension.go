@@ -8,7 +8,6 @@ import (
 // updateSuspension follows the suspension of p's session.
 func (r *Reflector) updateSuspension(now fabric.Instant, p *peer) {
 	if p.OwesResumption() {
-		r.holdAfterStall(now, p)
 		r.feed.isResumptionDue = true
 	}
 	if p.isAbsent == p.IsSuspended() {
@@ -29,7 +28,7 @@ func (r *Reflector) answerResumptions(now fabric.Instant) {
 	}
 	r.feed.isResumptionDue = false
 	for _, p := range r.connections {
-		if !p.isClosed && p.OwesResumption() && p.heldUntil == 0 {
+		if !p.isClosed && p.OwesResumption() {
 			r.flushPeer(now, p)
 			p.SendResumption()
 		}

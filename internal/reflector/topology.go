@@ -156,7 +156,7 @@ func (r *Reflector) updateLocalAdjacency(now fabric.Instant) {
 	}
 	for _, p := range r.connections {
 		switch {
-		case p.isClosed || p.isAbsent || p.isOverdue || p.heldUntil != 0:
+		case p.isClosed || p.isAbsent && !r.isReturning(now, p) || p.isOverdue:
 			continue
 		case p.neighbor != nil && p.IsStarted() && p.replica.IsIntroduced():
 			local.Reflectors = append(local.Reflectors, p.id)
