@@ -53,7 +53,6 @@ func (h *reflectorHost) ReadClock(fabric.Instant) fabric.Timestamp { return getF
 
 func (*reflectorHost) RecordAddress(fabric.Instant, *table.Segment, *fabric.Address, fabric.RackID, bool) {
 }
-func (*reflectorHost) PrefetchRacks([]fabric.Address)                       {}
 func (*reflectorHost) RecordDeletion(fabric.Instant, *fabric.Address, bool) {}
 func (*reflectorHost) RecordBinding(_, _ *fabric.Binding)                   {}
 

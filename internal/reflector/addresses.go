@@ -6,12 +6,6 @@ import (
 	"bilvane.example/evpn/internal/wire"
 )
 
-// addressIndex counts the live addresses of the replica.
-type addressIndex struct {
-	byRack    table.Index[fabric.RackID, rackIndex]
-	liveCount int
-}
-
 // replicaHost implements replica.ServerHost.
 type replicaHost struct{ *Reflector }
 
@@ -27,54 +21,10 @@ func (host replicaHost) RecordAddress(now fabric.Instant, s *table.Segment, reco
 	}
 }
 
-// PrefetchRacks implements replica.ServerHost. It loads the end of each rack's index, where the next count goes.
-func (host replicaHost) PrefetchRacks(records []fabric.Address) {
-	indexes := make([]*rackIndex, 0, table.PrefetchBatchSize)
-	for position := range records {
-		if index := host.addresses.byRack.Get(records[position].Rack); index != nil {
-			table.Prefetch(index)
-			indexes = append(indexes, index)
-		}
-	}
-	for _, index := range indexes {
-		if count := len(index.counts); count > 0 {
-			table.Prefetch(&index.counts[count-1])
-		}
-	}
-}
-
 // RecordDeletion implements replica.ServerHost.
 func (host replicaHost) RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool) {
 	host.recordLocation(now, record.Key, record.Location(), fabric.NoRack)
 	host.disk.RecordDeletion(record.Key, isMarked)
-}
-
-func (t *addressIndex) listRackSegments(racks []fabric.RackID) (vnis []fabric.VNI) {
-	for _, rack := range racks {
-		totals := t.getRack(rack).listCounts()
-		hosted := make([]fabric.VNI, len(totals))
-		for index := range totals {
-			hosted[index] = totals[index].vni
-		}
-		vnis = fabric.MergeSorted(vnis, hosted)
-	}
-	return vnis
-}
-
-func (t *addressIndex) getRack(rack fabric.RackID) *rackIndex {
-	index := t.byRack.Get(rack)
-	if index == nil {
-		index = &rackIndex{}
-		t.byRack.Set(rack, index)
-	}
-	return index
-}
-
-func (t *addressIndex) addToCount(rack fabric.RackID, vni fabric.VNI, delta int32) {
-	if rack != fabric.NoRack {
-		t.liveCount += int(delta)
-		t.getRack(rack).add(vni, delta)
-	}
 }
 
 func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous, current fabric.RackID) {
@@ -138,5 +88,5 @@ func (r *Reflector) completeClaim(now fabric.Instant, claim *fabric.Address) boo
 
 // SendRackSegments implements replica.Session.
 func (p *peer) SendRackSegments() {
-	p.Send(&wire.RackSegments{VNIs: p.reflector.addresses.listRackSegments(p.replica.Racks.List()), IsFinal: !p.isOwedRackSegments})
+	p.Send(&wire.RackSegments{VNIs: p.reflector.addresses.listRackSegments(p.replica.Racks.List()...), IsFinal: !p.isOwedRackSegments})
 }

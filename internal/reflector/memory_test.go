@@ -32,7 +32,7 @@ func TestRackIndexFollowsItsTenantSegments(t *testing.T) {
 		for _, total := range index.listCounts() {
 			listed = append(listed, slices.Repeat([]fabric.VNI{total.vni}, int(total.count))...)
 		}
-		if !slices.Equal(listed, slices.Sorted(slices.Values(hosted))) || index.addressCount != len(hosted) {
+		if !slices.Equal(listed, slices.Sorted(slices.Values(hosted))) {
 			t.Fatalf("after step %d the index lists %d addresses, expected the %d hosted ones", step, len(listed), len(hosted))
 		}
 		if limit := min(2*len(hosted)+2*minSpareCounts, addressCount*3/2); cap(index.counts) > limit {

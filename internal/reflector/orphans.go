@@ -95,11 +95,11 @@ func (r *Reflector) withdrawOrphans(now fabric.Instant) {
 func (r *Reflector) withdrawRack(now fabric.Instant, rack fabric.RackID, budget int) int {
 	var selected table.RackSet
 	selected.Add(rack)
-	for _, hosted := range slices.Clone(r.addresses.getRack(rack).listCounts()) {
+	for _, vni := range r.addresses.listRackSegments(rack) {
 		if budget <= 0 {
 			break
 		}
-		s := r.server.GetTable(hosted.vni)
+		s := r.server.GetTable(vni)
 		for _, record := range s.AppendAtRacks(nil, &selected) {
 			if !record.IsWithdrawn() {
 				record.Withdraw(r.server.GetWithdrawalTime(now), false)

@@ -16,6 +16,7 @@ type rackIndex struct {
 	counts       []segmentCount
 	sortedCount  int
 	addressCount int
+	ordinal      int32
 }
 
 type segmentCount struct {
@@ -24,14 +25,18 @@ type segmentCount struct {
 }
 
 func (index *rackIndex) add(vni fabric.VNI, delta int32) {
-	index.addressCount += int(delta)
-	if last := len(index.counts) - 1; last >= index.sortedCount && index.counts[last].vni == vni {
+	last := len(index.counts) - 1
+	if last >= 0 && index.counts[last].vni == vni && (last >= index.sortedCount || delta > 0) {
 		index.counts[last].count += delta
 		return
 	}
 	if len(index.counts) == cap(index.counts) {
 		index.listCounts()
 		index.reallocate()
+	}
+	// A table from the disk is in ascending order.
+	if count := len(index.counts); index.sortedCount == count && delta > 0 && (count == 0 || index.counts[count-1].vni < vni) {
+		index.sortedCount++
 	}
 	index.counts = append(index.counts, segmentCount{vni, delta})
 }

@@ -1,8 +1,6 @@
 package reflector
 
 import (
-	"slices"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
@@ -17,7 +15,6 @@ type restoration struct {
 	bindings []fabric.Binding
 	// isRead follows FinishRestore, and isIntact is its argument.
 	isRead, isIntact bool
-	batch            []fabric.Address
 }
 
 // BeginRestore precedes the first Advance. The reflector relays changes from then on, and recovers after FinishRestore.
@@ -77,16 +74,9 @@ func (r *Reflector) restoreTable(now fabric.Instant, loaded table.Segment) {
 			r.addresses.addToCount(conflict.Received.Location(), restored.VNI(), -1)
 		}
 	}
-	var everything table.Difference
-	for isDone := false; !isDone; {
-		r.restoration.batch, isDone = everything.AppendNext(restored, r.restoration.batch[:0], 1)
-		for batch := range slices.Chunk(r.restoration.batch, table.PrefetchBatchSize) {
-			replicaHost{r}.PrefetchRacks(batch)
-			for index := range batch {
-				r.recordLocation(now, batch[index].Key, fabric.NoRack, batch[index].Location())
-			}
-		}
-	}
+	restored.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
+		r.recordLocation(now, fabric.Key{VNI: restored.VNI(), MAC: mac}, fabric.NoRack, rack)
+	})
 	for _, conflict := range conflicts {
 		// A route that was accepted without the stored record has a number from which a standard speaker sees no move.
 		stored, record := &conflict.Stored, conflict.Received

@@ -20,8 +20,6 @@ type ServerHost interface {
 	// RecordAddress follows the merge of record into s. previous is the former location. With isLoaded the
 	// record is new, and from a copy that is most of s.
 	RecordAddress(now fabric.Instant, s *table.Segment, record *fabric.Address, previous fabric.RackID, isLoaded bool)
-	// PrefetchRacks precedes the merge of records from such a copy.
-	PrefetchRacks(records []fabric.Address)
 	// RecordDeletion precedes the removal of record from its table. isMarked is its table mark.
 	RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool)
 	// RecordBinding follows a change. previous or current is nil if the key was or is absent.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -70,8 +69,6 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		if !message.IsBulk {
 			// A copy is in hash order, and needs none.
 			s.PrefetchBatch(index, len(records), func(index int) fabric.Key { return records[index].Key })
-		} else if answered.isLoad && index%table.PrefetchBatchSize == 0 {
-			s.host.PrefetchRacks(records[index:min(len(records), index+table.PrefetchBatchSize)])
 		}
 		record := &records[index]
 		if !p.isReflector && !p.session.AdmitAddress(now, record, isRoute) {

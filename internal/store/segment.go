@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,16 +22,21 @@ func newSegmentMerger(obsoleteCount *atomic.Int64) *pebble.Merger {
 		// Pebble opens a database only under the name that created it. Format 1 has no merge operand.
 		Name: pebble.DefaultMerger.Name,
 		Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-			merger := &segmentMerger{obsoleteCount: obsoleteCount}
+			merger, _ := mergerPool.Get().(*segmentMerger)
+			merger.changes, merger.obsoleteCount = merger.changes[:0], obsoleteCount
 			return merger, merger.MergeOlder(value)
 		},
 	}
 }
 
+// mergerPool saves a load the allocation of twice its table.
+var mergerPool = sync.Pool{New: func() any { return new(segmentMerger) }}
+
 // segmentMerger implements pebble.ValueMerger.
 type segmentMerger struct {
 	// changes has the newest first.
 	changes       []byte
+	seen          macSet
 	obsoleteCount *atomic.Int64
 }
 
@@ -53,20 +59,30 @@ func (merger *segmentMerger) MergeOlder(value []byte) error {
 
 // Finish keeps the newest change of each MAC. With includesBase no older operand exists, so it also drops the deletions.
 func (merger *segmentMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
-	seen, kept := newMACSet(len(merger.changes)/changeSize), merger.changes[:0]
+	merger.seen = merger.seen.reset(len(merger.changes) / changeSize)
+	kept := merger.changes[:0]
 	for change := range slices.Chunk(merger.changes, changeSize) {
-		if seen.add(getChangedMAC(change)) && (!includesBase || !isDeletion(change)) {
+		if merger.seen.add(getChangedMAC(change)) && (!includesBase || !isDeletion(change)) {
 			kept = append(kept, change...)
 		}
 	}
 	merger.obsoleteCount.Add(int64(len(merger.changes)-len(kept)) / changeSize)
-	return kept, nil, nil
+	return kept, merger, nil
+}
+
+// Close follows Pebble's last use of the result of Finish.
+func (merger *segmentMerger) Close() error {
+	mergerPool.Put(merger)
+	return nil
 }
 
 // macSet is a hash set of fixed capacity with linear probing. A slot holds its MAC plus 1, or 0.
 type macSet []fabric.MAC
 
-func newMACSet(capacity int) macSet { return make(macSet, 2<<bits.Len(uint(capacity))) }
+// reset returns an empty set for capacity MACs, in the memory of set if that suffices.
+func (set macSet) reset(capacity int) macSet {
+	return append(set[:0], make(macSet, 2<<bits.Len(uint(capacity)))...)
+}
 
 // add reports whether mac is new.
 func (set macSet) add(mac fabric.MAC) bool {

@@ -67,6 +67,19 @@ func (coder *deltaCoder) encodeBody(output []byte, record *Record) int {
 	return size
 }
 
+// encodeLocation is encodeBody for a KindAddress, in a third of the time. A node that loads a table writes one per address.
+func (coder *deltaCoder) encodeLocation(output []byte, now fabric.Instant, key fabric.Key, rack fabric.RackID) int {
+	previous, size := &coder.previous[KindAddress], 1
+	previous[fieldTime], coder.time, output[0] = uint64(coder.time), now, 0
+	for field, value := range [...]uint64{fieldTime: uint64(now), fieldMAC: uint64(key.MAC), fieldVNI: uint64(key.VNI), fieldRack: uint64(rack)} {
+		if value != previous[field] {
+			size += binary.PutVarint(output[size:], int64(value-previous[field]))
+			previous[field], output[0] = value, output[0]|1<<field
+		}
+	}
+	return size
+}
+
 // decodeBody is the inverse of encodeBody, for a record whose Kind is set. It returns 0 if input is
 // malformed, or if the time decreases.
 func (coder *deltaCoder) decodeBody(input []byte, record *Record) int {

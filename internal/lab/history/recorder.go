@@ -98,7 +98,9 @@ func (r *Recorder) writeTableRecord(now fabric.Instant, kind Kind, flag uint8, k
 
 // ObserveAddress implements node.Observer.
 func (r *Recorder) ObserveAddress(now fabric.Instant, key fabric.Key, rack fabric.RackID) {
-	r.writeTableRecord(now, KindAddress, 0, key, rack)
+	if r.isLoggingTable && r.reserveRecord() {
+		r.finishRecord(KindAddress, r.coder.encodeLocation(r.window[r.offset+1:], now, key, rack))
+	}
 }
 
 // ObserveSegment implements node.Observer.

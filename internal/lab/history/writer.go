@@ -41,13 +41,19 @@ func (w *writer) writeHeader(header Header) {
 
 // Append adds a record. Its time must not precede that of the previous one.
 func (w *writer) Append(record *Record) {
-	// The end of the log needs two more bytes: a marker, and the zero after it.
-	if w.isStopped || len(w.window)-w.offset < maxRecordSize+2 && !w.grow() {
-		return
+	if w.reserveRecord() {
+		w.finishRecord(record.Kind, w.coder.encodeBody(w.window[w.offset+1:], record))
 	}
-	size := w.coder.encodeBody(w.window[w.offset+1:], record)
-	w.storeKind(record.Kind)
-	w.offset += size
+}
+
+// reserveRecord reports whether the window has room. The end of the log needs two more bytes: a marker, and the zero after it.
+func (w *writer) reserveRecord() bool {
+	return !w.isStopped && (len(w.window)-w.offset >= maxRecordSize+2 || w.grow())
+}
+
+func (w *writer) finishRecord(kind Kind, bodySize int) {
+	w.storeKind(kind)
+	w.offset += bodySize
 }
 
 func (w *writer) storeKind(kind Kind) {

@@ -1,0 +1,83 @@
+package reflector
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
+
+// maxBufferedCount changes fit the processor's second-level cache.
+const maxBufferedCount = 1 << 15
+
+// addressIndex counts the live addresses of the replica, by rack and tenant segment.
+type addressIndex struct {
+	byRack table.Index[fabric.RackID, rackIndex]
+	// racks holds the values of byRack by their ordinals.
+	racks []*rackIndex
+	// buffered holds the changes that the racks' counts lack. A table arrives by tenant segment, so applying each at once would touch another page.
+	buffered  []rackChange
+	liveCount int
+}
+
+type rackChange struct {
+	ordinal int32
+	segmentCount
+}
+
+// getRack returns an index whose addressCount is current.
+func (t *addressIndex) getRack(rack fabric.RackID) *rackIndex {
+	index := t.byRack.Get(rack)
+	if index == nil {
+		index = &rackIndex{ordinal: int32(len(t.racks))}
+		t.byRack.Set(rack, index)
+		t.racks = append(t.racks, index)
+	}
+	return index
+}
+
+func (t *addressIndex) addToCount(rack fabric.RackID, vni fabric.VNI, delta int32) {
+	if rack == fabric.NoRack {
+		return
+	}
+	index := t.getRack(rack)
+	index.addressCount, t.liveCount = index.addressCount+int(delta), t.liveCount+int(delta)
+	if t.buffered = append(t.buffered, rackChange{index.ordinal, segmentCount{vni, delta}}); len(t.buffered) == maxBufferedCount {
+		t.applyBuffered()
+	}
+}
+
+// applyBuffered sorts the changes by rack first, if there are enough of them.
+func (t *addressIndex) applyBuffered() {
+	changes := t.buffered
+	if t.buffered = changes[:0]; len(changes) > len(t.racks) {
+		positions := make([]int32, len(t.racks)+1)
+		for _, change := range changes {
+			positions[change.ordinal+1]++
+		}
+		for ordinal := range t.racks {
+			positions[ordinal+1] += positions[ordinal]
+		}
+		sorted := make([]rackChange, len(changes))
+		for _, change := range changes {
+			sorted[positions[change.ordinal]] = change
+			positions[change.ordinal]++
+		}
+		changes = sorted
+	}
+	for _, change := range changes {
+		t.racks[change.ordinal].add(change.vni, change.count)
+	}
+}
+
+// listRackSegments returns the tenant segments with a live address in any of racks, in ascending order.
+func (t *addressIndex) listRackSegments(racks ...fabric.RackID) (vnis []fabric.VNI) {
+	t.applyBuffered()
+	for _, rack := range racks {
+		totals := t.getRack(rack).listCounts()
+		hosted := make([]fabric.VNI, len(totals))
+		for index := range totals {
+			hosted[index] = totals[index].vni
+		}
+		vnis = fabric.MergeSorted(vnis, hosted)
+	}
+	return vnis
+}
