@@ -17,10 +17,13 @@ func (s *Set) selectFeeds(now fabric.Instant) {
 	var viewMask, laggingMask uint64
 	isServing, followsCompleteMesh := false, false
 	for _, f := range s.list {
-		isActive := f.isUsable()
+		// A restarted reflector can be the best feed before it has a view.
+		isActive, isViewed := f.isUsable(), f.isUsable() && f.status.HasView
 		for _, other := range s.list {
 			isRival := other.isUsable() && (other.sharesComponent(f) || other.status.IsServing && !f.status.IsServing)
-			isActive = isActive && (!isRival || !other.isPreferredTo(f))
+			if isRival && other.isPreferredTo(f) {
+				isActive, isViewed = false, isViewed && !other.status.HasView
+			}
 		}
 		if isActive != f.isActive {
 			f.isActive = isActive
@@ -29,7 +32,7 @@ func (s *Set) selectFeeds(now fabric.Instant) {
 				s.resendAdvertisements(now, f)
 			}
 		}
-		if isActive && f.status.HasView {
+		if isViewed {
 			viewMask |= f.bit
 		}
 		if f.lag != peering.NoLag {
