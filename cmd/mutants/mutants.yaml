@@ -157,7 +157,7 @@
   explore: TestAfterSetup/returning-reflector
 - name: answer-outlives-its-readiness
   file: internal/replica/client_feeds.go
-  old: "if received.IsComplete == previous.IsComplete && slices.Equal(received.Unreached, previous.Unreached) {"
+  old: "if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {"
   new: "if c.isReviewDue = true; c.isReviewDue {"
   explore: TestAfterSetup/outdated-answer
 - name: staged-record-outlives-a-collection

@@ -129,3 +129,31 @@ func TestJoinWaitsForASilentReflectorOnlyIfNoRecoveryHasSkippedIt(t *testing.T) 
 		}
 	}
 }
+
+func TestProvisionalReadinessAnswersJoinsButCompletesNoStart(t *testing.T) {
+	const vni = testVNI + 1
+	f := newUnconnectedFixture()
+	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+	answerSubscriptions(f.reflector)
+	provisional := &wire.Readiness{IsComplete: true, IsProvisional: true}
+	f.send(newServingStatus(reflectorPeer), provisional)
+	if f.RunFor(time.Second); f.edge.GetStatus(f.Now).IsServing {
+		t.Fatal("the switch serves after a provisional Readiness")
+	}
+	f.send(&wire.Readiness{IsComplete: true}, provisional, &wire.RackSegments{VNIs: []fabric.VNI{vni}})
+	if f.RunFor(settleTime); !f.edge.GetStatus(f.Now).IsServing || !f.edge.tenants.Find(vni).IsComplete() {
+		t.Error("the serving switch has not completed its join")
+	}
+}
+
+func TestStandbyViewCountsWhileTheActiveFeedHasNone(t *testing.T) {
+	f := newConvergedFixture(t)
+	second, status := f.addReflector(t), newServingStatus(reflectorPeer, standbyPeer)
+	second.Send(status)
+	second.Send(&wire.Reachability{Added: []fabric.RouterID{remoteSwitch.RouterID}})
+	withoutView := *status
+	withoutView.HasView = false
+	if f.send(&withoutView); !f.edge.paths.HasView() {
+		t.Error("the switch has no view, although its standby feed has one")
+	}
+}

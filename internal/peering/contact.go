@@ -35,7 +35,7 @@ type Contact struct {
 	silence  time.Duration
 	// unproven is the part of silence during which this node may itself have been cut off.
 	unproven time.Duration
-	// hasReplied means that the peer has answered within the timeout, although no session works.
+	// hasReplied means that the peer has answered since it was last silent, although no session works.
 	hasReplied bool
 }
 
@@ -60,9 +60,8 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 		c.probedAt = now
 		network.Send(node.LivenessChannel, peer, contactRequest)
 	}
-	// A peer that answers without a session has a lossy or slow path, on which a few unanswered probes prove nothing.
-	c.hasReplied = c.hasReplied && c.silence < timeout
-	isSilent := !c.hasReplied && c.silence >= c.unproven+lateFailureIntervals*interval
+	isSilent := c.silence >= c.unproven+lateFailureIntervals*interval
+	c.hasReplied = c.hasReplied && !isSilent
 	return readiness.Absence{HasReplied: c.hasReplied, IsSilent: isSilent, Wait: timeout - c.silence}
 }
 

@@ -31,7 +31,8 @@ type Tracker struct {
 	isMeshComplete bool
 	meshChangedAt  fabric.Instant
 	// completeUntil is completedAt, unless a source that was skipped has returned and is not flushed yet.
-	completeUntil fabric.Instant
+	// provisionalUntil ignores those that are silent again.
+	completeUntil, provisionalUntil fabric.Instant
 	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
 	meshWaitUntil fabric.Instant
 	scopeState    ScopeState
@@ -175,6 +176,11 @@ func (t *Tracker) IsComplete(since fabric.Instant) bool {
 	return t.completeUntil >= max(since, t.startedAt)
 }
 
+// IsProvisionallyComplete is IsComplete, apart from the skipped sources that have returned and are silent again.
+func (t *Tracker) IsProvisionallyComplete(since fabric.Instant) bool {
+	return t.provisionalUntil >= max(since, t.startedAt)
+}
+
 // ListUnreached returns the reflectors that IsComplete(since) does not cover.
 func (t *Tracker) ListUnreached(since fabric.Instant) (ids []fabric.RouterID) {
 	for _, s := range t.reflectors {
@@ -238,7 +244,7 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 	for _, r := range t.rounds {
 		requestedAt = max(requestedAt, r.requestedAt)
 	}
-	t.completeUntil, t.isIdle = t.completedAt, len(t.rounds) == 0
+	t.completeUntil, t.provisionalUntil, t.isIdle = t.completedAt, t.completedAt, len(t.rounds) == 0
 	for _, s := range t.reflectors {
 		t.advanceSource(now, s, max(s.sessionAt, t.meshFlushAt, t.completedAt))
 	}
@@ -276,7 +282,9 @@ func (t *Tracker) advanceSource(now fabric.Instant, s *Source, flushAt fabric.In
 		t.sendMarker(now, s, wire.Marker{Asked: t.listFlushed(s)})
 	}
 	if t.isIdle = t.isIdle && len(s.markers) == 0; !s.isSkipped && !s.isOutwaited {
-		t.completeUntil = min(t.completeUntil, s.coveredAt)
+		if t.completeUntil = min(t.completeUntil, s.coveredAt); !s.isSilent {
+			t.provisionalUntil = min(t.provisionalUntil, s.coveredAt)
+		}
 	}
 }
 

@@ -250,3 +250,21 @@ func TestAbortedAnswerStartsAnotherAttempt(t *testing.T) {
 	f.first.isBlocked = false
 	f.expectCompletion(t, 2*time.Second+stepDuration)
 }
+
+func TestSourceThatReturnsBrieflyLeavesTheTableProvisional(t *testing.T) {
+	f := newFixture()
+	f.connect(f.first, f.second, f.edge)
+	f.expectCompletion(t, skipTimeout)
+	f.third.isBlocked = true
+	f.connect(f.third)
+	if f.runUntil(4 * time.Second); f.IsProvisionallyComplete(startedAt) {
+		t.Fatal("the table is provisionally complete without a connected reflector")
+	}
+	f.disconnect(f.third)
+	if f.runUntil(4*time.Second + silentAfter); !f.IsProvisionallyComplete(startedAt) || f.IsComplete(startedAt) {
+		t.Fatal("the table is not provisional once the reflector is silent")
+	}
+	if f.runUntil(4*time.Second + skipTimeout); !f.IsComplete(startedAt) {
+		t.Error("the table is not complete after the skip")
+	}
+}

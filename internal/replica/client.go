@@ -145,7 +145,7 @@ func (c *Client) IsComplete() bool {
 	}
 	isComplete := c.joiningCount == 0 && c.isCovered(synchronized)
 	if isComplete && !c.hasBeenComplete {
-		c.hasBeenComplete = true
+		c.hasBeenComplete, c.isReviewDue = true, true
 		for _, f := range c.feeds {
 			f.wasSkipped = f.isSkipped
 		}
@@ -155,6 +155,11 @@ func (c *Client) IsComplete() bool {
 
 // isCovered reports whether the reflectors of answered stand for every reflector of this switch that is not skipped.
 func (c *Client) isCovered(answered feedMask) bool {
+	for _, f := range c.feeds {
+		if f.isProvisional() {
+			answered &^= f.bit
+		}
+	}
 	return answered != 0 && c.findUncovered(answered) == 0
 }
 

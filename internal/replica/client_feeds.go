@@ -124,7 +124,12 @@ func (f *Feed) SetRank(rank Rank) {
 	f.rank, f.client.isReviewDue = rank, f.client.isReviewDue || rank != f.rank
 }
 
-func (f *Feed) isAnswering() bool { return f.readiness.IsComplete && !f.isSuspended }
+func (f *Feed) isAnswering() bool {
+	return f.readiness.IsComplete && !f.isSuspended && !f.isProvisional()
+}
+
+// isProvisional reports whether the reflector is complete only for a switch that has started.
+func (f *Feed) isProvisional() bool { return f.readiness.IsProvisional && !f.client.hasBeenComplete }
 
 // IsComplete reports whether the reflector answers joins.
 func (f *Feed) IsComplete() bool { return f.readiness.IsComplete }
@@ -223,7 +228,7 @@ func (f *Feed) receiveReadiness(received *wire.Readiness) {
 	if received.CopyEpoch != previous.CopyEpoch && received.CopyEpoch != 0 {
 		f.restartCopies()
 	}
-	if received.IsComplete == previous.IsComplete && slices.Equal(received.Unreached, previous.Unreached) {
+	if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {
 		return
 	}
 	// An answer covers only the sources that the reflector had flushed when it began.

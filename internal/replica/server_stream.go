@@ -308,7 +308,8 @@ func (p *Peer) updateReadiness(budget *int) {
 	p.updateCopyEpoch()
 	tracker := p.server.Tracker
 	var unreached []fabric.RouterID
-	isComplete := tracker.IsComplete(p.startedAt)
+	isComplete := tracker.IsProvisionallyComplete(p.startedAt)
+	isProvisional := isComplete && !tracker.IsComplete(p.startedAt)
 	if isComplete {
 		unreached = tracker.ListUnreached(p.startedAt)
 	}
@@ -318,14 +319,14 @@ func (p *Peer) updateReadiness(budget *int) {
 			return
 		}
 	}
-	if isComplete == p.readiness.IsComplete && slices.Equal(unreached, p.readiness.Unreached) {
+	if isComplete == p.readiness.IsComplete && isProvisional == p.readiness.IsProvisional && slices.Equal(unreached, p.readiness.Unreached) {
 		return
 	}
 	if p.readiness.IsComplete = false; isComplete {
 		p.flush(true)
 		p.session.SendRackSegments()
 	}
-	p.readiness.IsComplete, p.readiness.Unreached = isComplete, unreached
+	p.readiness.IsComplete, p.readiness.IsProvisional, p.readiness.Unreached = isComplete, isProvisional, unreached
 	p.server.hasWaitingJoins = true
 	p.transport.Send(&p.readiness)
 }

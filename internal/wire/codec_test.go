@@ -89,7 +89,7 @@ func listMessages(count int) []Message {
 		&Marker{ID: 1 << 63, Asked: makeIDs[fabric.RouterID](3), Answered: makeIDs[fabric.RouterID](2), Age: 1 << 62}, &Marker{ID: 1, NeedsRoutes: true},
 		&MarkerAck{ID: 1 << 63, IsPartial: true, Wait: 1 << 61}, &MarkerAck{IsAborted: true}, &Revocation{},
 		&Numbering{First: 1 << 63, Count: 1 << 31}, &ReceiptRequest{}, &Receipts{Ranges: []Receipt{{Reflector: 1 << 31, Incarnation: 1 << 63, First: 1, End: 1 << 63}}},
-		&Readiness{IsComplete: true, CopyEpoch: 1 << 31, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},
+		&Readiness{IsComplete: true, IsProvisional: true, CopyEpoch: 1 << 31, Unreached: makeIDs[fabric.RouterID](2)}, &Lease{Epoch: 1 << 31, Token: 1<<31 + 1, IsStandby: true},
 		&Signal{Kind: Resumed}, &Barrier{ID: 1 << 63}, &BarrierAck{ID: 2, IsRefused: true},
 		&ClockRequest{SentAt: 1}, &ClockReply{SentAt: 1, Time: 2, IsEstablished: true, Lag: 3, FarthestRoundTrip: 4}, &ClockStep{Step: 3},
 		&Adjacency{Reflector: 1, Sequence: 2, Reflectors: makeIDs[fabric.RouterID](2), Switches: makeIDs[fabric.RouterID](1500), Lagging: makeIDs[fabric.RouterID](1), Missing: makeIDs[fabric.RouterID](3)},

@@ -98,6 +98,9 @@ type Revocation struct{}
 type Readiness struct {
 	// IsComplete means that the reflector has flushed or skipped every source since it and the switch started.
 	IsComplete bool
+	// IsProvisional means that a skipped source has been in reach since, and has not been silent for the timeout again.
+	// That completes no starting switch.
+	IsProvisional bool
 	// CopyEpoch is zero unless the reflector takes the switch's copies of other racks' records. It changes
 	// whenever some may have been ignored.
 	CopyEpoch uint32
@@ -164,7 +167,7 @@ func appendReplication(output writer, message Message) writer {
 	case *Revocation:
 		output = output.begin(subtypeRevocation)
 	case *Readiness:
-		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putInteger(uint64(message.CopyEpoch), 4)
+		output = output.begin(subtypeReadiness).putBool(message.IsComplete).putBool(message.IsProvisional).putInteger(uint64(message.CopyEpoch), 4)
 		output, _ = putList(output, message.Unreached, MaxListLength)
 	case *Numbering:
 		output = output.begin(subtypeNumbering).putInteger(message.First, 8).putInteger(uint64(message.Count), 4)
@@ -244,7 +247,7 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		return &Revocation{}
 	case subtypeReadiness:
 		readiness := &storage.readiness
-		readiness.IsComplete, readiness.CopyEpoch = input.readBool(), uint32(input.readInteger(4))
+		readiness.IsComplete, readiness.IsProvisional, readiness.CopyEpoch = input.readBool(), input.readBool(), uint32(input.readInteger(4))
 		readiness.Unreached = readList(input, readiness.Unreached, isValidRouterID)
 		return readiness
 	case subtypeNumbering:
