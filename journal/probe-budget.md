@@ -40,7 +40,7 @@ A step of aging covers whole tenant segments. With one of 700,000 VMs on 40 swit
 |---|---|
 | A turn per address, by a hash | every step would scan every tenant segment, 32 times the work of today's |
 | Tasks with later deadlines | 200,000 of them exceed the limit of tasks, which would stop learning |
-| **A queue of keys** | chosen. It drains at 500 a second, or within a sixteenth of the timeout |
+| **A queue of keys** | chosen. It drains at 500 a second, or within three quarters of a pass. The order is the same in each pass, so the interval of an address is too |
 
 The silence is measured by the rack, so the wait does not lengthen the timeout of a VM that has left. In `TestAgingOfLargeTenantSegmentIsPaced` all 8,000 probes had been sent within 250 ms, and now at most 1,000 are.
 

@@ -175,6 +175,7 @@ func TestAgingOfLargeTenantSegmentIsPaced(t *testing.T) {
 	const vmCount, pass, window = 8000, 10 * time.Second, 250 * time.Millisecond
 	s := startScript(t, fmt.Sprint(", address_timeout: ", 4*pass))
 	s.createVMs(vmCount, func(index int) config.VM { return newVM(100, index, false) })
+	s.runFor(pass)
 	initialCount, peakCount := s.countProbes(), 0
 	for range 2 * pass / window {
 		previousCount := s.countProbes()

@@ -19,7 +19,7 @@ const (
 	agingPasses = 4
 	agingSteps  = 32
 	// The probes of a step beyond taskBudget are spread over at most agingQueueSteps steps.
-	agingQueueSteps = agingSteps / 4
+	agingQueueSteps = agingSteps * 3 / 4
 	// agingRounds is the number of probes that a silent guest gets within an address timeout.
 	agingRounds = 8
 	// agingReplyTimeout is the shortest wait for the replies to a round. It doubles after each agingRounds
