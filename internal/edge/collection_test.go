@@ -135,3 +135,33 @@ func TestStartingSwitchAdvertisesItsRackBeforeItAnswersAMarkerThatNeedsRoutes(t 
 		}
 	}
 }
+
+// The switches of the address's rack may be among those that the reflector has not heard.
+func TestSweepWaitsForTheSwitchesAfterALossOfHistory(t *testing.T) {
+	f, status := newConvergedFixture(t), newServingStatus(reflectorPeer)
+	floor := f.edge.device.Clock.Read(f.Now)
+	status.HistoryLostAt = floor
+	f.send(status, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	f.RunFor(5 * time.Second)
+	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); !isKnown {
+		t.Error("the address was swept although a switch is unheard")
+	}
+	f.send(newServingStatus(reflectorPeer))
+	f.RunFor(5 * time.Second)
+	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
+		t.Error("the address stays although every switch has been heard")
+	}
+}
+
+func TestUnacknowledgedRouteIsNotResentBehindTheFloor(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.announceVM()
+	f.RunFor(time.Second)
+	floor := f.edge.device.Clock.Read(f.Now)
+	f.send(&wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
+	route := f.reflector.Addresses[0]
+	f.reflector.Addresses = nil
+	if f.RunFor(20 * time.Second); slices.Contains(f.reflector.Addresses, route) {
+		t.Errorf("the route %+v was sent again after the floor had passed it", route)
+	}
+}

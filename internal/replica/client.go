@@ -198,6 +198,9 @@ func (c *Client) listSortedImports() []*Import {
 	return slices.SortedFunc(c.host.ListImports(), func(left, right *Import) int { return cmp.Compare(left.VNI(), right.VNI()) })
 }
 
+// GetFloor returns the highest collection floor that any reflector has stated.
+func (c *Client) GetFloor() fabric.Timestamp { return c.floor }
+
 func (c *Client) isBehind(imported *Import) bool { return imported.verifiedAt < c.floor }
 
 // mergeFloor starts to replace the old records of each import that has missed a collection.

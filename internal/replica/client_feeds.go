@@ -46,6 +46,8 @@ type feedSession struct {
 	flushed feedMask
 	// needsRoutes is wire.Marker.NeedsRoutes of any marker before the switch was complete.
 	needsRoutes bool
+	// hasLostHistory means that the reflector has not heard every switch since it lost its table.
+	hasLostHistory bool
 	// unsent holds the imports that may have something that the reflector needs.
 	unsent []*Import
 }
@@ -118,6 +120,16 @@ func (f *Feed) SetAbsence(evidence readiness.Absence) {
 
 // IsSkipped returns the last value of SetSkipped.
 func (f *Feed) IsSkipped() bool { return f.isSkipped }
+
+// SetHistoryLost follows a Status. A table that is behind is staged again once the last switch has returned.
+func (f *Feed) SetHistoryLost(hasLostHistory bool) {
+	for _, imported := range f.client.staged {
+		if f.hasLostHistory && !hasLostHistory && imported.isComplete && imported.staging.answered&f.bit != 0 {
+			f.client.restartStaging(imported)
+		}
+	}
+	f.hasLostHistory = hasLostHistory
+}
 
 // SetRank sets the preference for joins.
 func (f *Feed) SetRank(rank Rank) {

@@ -283,11 +283,11 @@ func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
 	return now >= st.sweepAt
 }
 
-// mayRestoreLacking reports whether a reflector that no answer has reached may hold an old record that the answers lack.
-// One that is verified only up to the floor may have discarded it.
+// mayRestoreLacking reports whether a node that no answer has reached may restore an old record that the answers lack.
+// A reflector that is verified only up to the floor may have discarded it.
 func (c *Client) mayRestoreLacking(imported *Import) bool {
 	st := imported.staging
-	hasReachedAll := func(f *Feed) bool { return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 }
+	hasReachedAll := func(f *Feed) bool { return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 && !f.hasLostHistory }
 	return st.verifiedAt <= c.floor && !slices.ContainsFunc(c.feeds, hasReachedAll) && len(c.listLacking(imported, &st.table)) > 0
 }
 

@@ -6,7 +6,6 @@ Each file here fails `evpn lab sim FILE` under its own seed. Once it passes, mov
 |---|---|
 | `adjacency-on-slow-path` | `late_withdrawals` |
 | `dial-behind-ended-delay` | `late_withdrawals` |
-| `only-copy-behind-the-floor` | `lost_addresses` |
 | `route-lost-during-join` | `late_moves` |
 | `siblings-restart-in-control-partition` | `late_moves` |
 | `sparse-broadcasts-in-partial-partition` | `late_broadcasts` |

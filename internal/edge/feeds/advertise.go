@@ -43,6 +43,8 @@ type advertiser struct {
 type batch struct {
 	id     uint64
 	routes []*Route
+	// closedAt is the fabric time of the Barrier.
+	closedAt fabric.Timestamp
 	// refusedBy has the bit of each feed whose reflector found the lease expired.
 	refusedBy uint64
 }
@@ -61,6 +63,7 @@ func listRecords(routes []*Route) (records []fabric.Address) {
 // later, in case the active reflector turns out to be cut off from the mesh.
 func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	a := &s.advertiser
+	s.abandonExpiredBatches(now)
 	if records := listRecords(a.open[a.sentCount:]); len(records) > 0 {
 		for _, f := range s.list {
 			if f.isActive {
@@ -127,7 +130,7 @@ func (s *Set) closeBatch(now fabric.Instant) {
 	if a.lastBarrierID++; len(a.batches) == 0 {
 		a.progressAt, a.resendDelay = now, 0
 	}
-	a.batches = append(a.batches, batch{id: a.lastBarrierID, routes: a.open[:a.sentCount]})
+	a.batches = append(a.batches, batch{id: a.lastBarrierID, routes: a.open[:a.sentCount], closedAt: s.Clock.Read(now)})
 	a.open, a.sentCount = slices.Clone(a.open[a.sentCount:]), 0
 }
 
@@ -140,7 +143,7 @@ func (s *Set) sendBatch(f *feed, b *batch) {
 
 // resendAdvertisements gives a feed that has become active everything that is unacknowledged.
 func (s *Set) resendAdvertisements(now fabric.Instant, f *feed) {
-	if s.advertiser.sentCount > 0 {
+	if s.abandonExpiredBatches(now); s.advertiser.sentCount > 0 {
 		s.closeBatch(now)
 	}
 	for index := range s.advertiser.batches {
@@ -157,6 +160,19 @@ func (s *Set) abandonAdvertisements(now fabric.Instant) {
 		routes = append(routes, b.routes...)
 	}
 	a.open, a.sentCount, a.batches = nil, 0, nil
+	s.abandonRoutes(now, routes)
+}
+
+// abandonExpiredBatches gives up the routes from before the floor. The VM may have been deleted since, and its tombstone collected.
+func (s *Set) abandonExpiredBatches(now fabric.Instant) {
+	for a := &s.advertiser; len(a.batches) > 0 && a.batches[0].closedAt < s.client.GetFloor(); {
+		routes := a.batches[0].routes
+		a.batches = slices.Delete(a.batches, 0, 1)
+		s.abandonRoutes(now, routes)
+	}
+}
+
+func (s *Set) abandonRoutes(now fabric.Instant, routes []*Route) {
 	for _, route := range routes {
 		if !route.isCanceled {
 			s.origin.HandleAbandonment(now, &route.Record)

@@ -177,8 +177,9 @@ func (learner *Learner) ageAddress(now fabric.Instant, tenant *tenants.Segment, 
 	w := learner.getWatch(record.Rack)
 	l := w.link
 	current := learner.tasks[localKey{record.Key, l.Rack}]
-	// An unmanaged route that is in the table waits only for a disk, which must not postpone aging.
-	isAdvertising := current != nil && current.purpose == purposeAdvertise && (current.isManaged || current.route.Record.Supersedes(record))
+	// An unmanaged route that is in the table waits only for a disk, and a slow one must not postpone aging.
+	isAdvertising := current != nil && current.purpose == purposeAdvertise &&
+		(current.isManaged || current.route.Record.Supersedes(record) || !learner.feeds.IsAcknowledgementOverdue())
 	switch {
 	case record.IsWithdrawn() || l.IsStaticAddress(record.Key) || isAdvertising:
 	case w.unattachedAt != 0 && learner.hasLatestNumber(now, record) && now.Sub(w.unattachedAt) >= max(learner.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && w.rack.GetFirstMember() == learner.paths.GetSelf():
