@@ -280,3 +280,20 @@
   old: " && now.Sub(startedAt) < l.duration"
   new: ""
   explore: TestLease/renewal
+- name: tombstone-admits-a-stream-behind-the-floor
+  file: internal/replica/floor.go
+  old: "(!isKnown || record.Supersedes(&current))"
+  new: "!isKnown"
+  explore: TestAfterSetup/repeated-deletion
+- name: timeout-ignores-lost-history
+  file: internal/edge/learning/aging.go
+  old: "now >= a.historyLostUntil ||"
+  new: "true ||"
+  scenario: internal/sim/testdata/timeout-after-lost-history.yaml
+  violation: stale_overrides
+- name: restarted-switch-answers-without-routes
+  file: internal/replica/server_stream.go
+  old: "marker.NeedsRoutes = p.server.NeedsRoutes()"
+  new: "marker.NeedsRoutes = false"
+  scenario: internal/sim/testdata/routes-before-first-table.yaml
+  violation: lost_addresses

@@ -17,6 +17,8 @@ type Bounds struct {
 	ReflectorCrashes, SwitchCrashes uint8
 	// Pauses defer a node's output to one peer, or its Advance. Expirations end the lease of the routes in one stream.
 	Pauses, Expirations uint8
+	// Repeats announce the first deletion again, as a rack does after one of its links has come up.
+	Repeats uint8
 	// Preemptions bounds the deviations from a fixed schedule, which delivers every message before the next
 	// event. One delays a stream for any time, at any message, or lets an event occur while messages are in flight.
 	Preemptions uint8
@@ -90,6 +92,8 @@ func (b *Bounds) getCounter(kind stepKind) *uint8 {
 		return &b.Pauses
 	case stepExpire:
 		return &b.Expirations
+	case stepRepeat:
+		return &b.Repeats
 	default:
 		return nil
 	}

@@ -134,6 +134,10 @@ func TestAfterSetup(t *testing.T) {
 			Sessions: oneReflector, Bounds: Bounds{Moves: 2, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
 			Setup: []Step{{kind: stepMove, node: S2}, crashS1, restartS1},
 		},
+		"repeated-deletion": {
+			Sessions: oneSwitch, Bounds: Bounds{Moves: 1, Deletions: 1, Ticks: 2, Repeats: 1, Preemptions: 1},
+			Setup: []Step{{kind: stepDelete}},
+		},
 		"slow-join": {
 			Sessions: oneReflector, Bounds: Bounds{Moves: 1, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
 			Setup: []Step{{kind: stepJoin, node: S2}, crashS1, crashReflector(R1, emptyDisk), restartS1},

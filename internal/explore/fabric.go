@@ -31,6 +31,8 @@ type State struct {
 	startCounts   [nodeCount]uint8
 	tick          uint8
 	vm            stay
+	// firstDeletion is kept only while Bounds.Repeats allows its repetition.
+	firstDeletion stay
 	// isAnnouncing means that the rack repeats vm, because no switch has reported an acknowledgement.
 	isAnnouncing bool
 	// setupCount is the number of steps of Configuration.Setup that remain.
@@ -160,7 +162,11 @@ func (f *Fabric) applyEvent(s *State, step Step) {
 		}
 	case stepDelete:
 		s.vm.version, s.isAnnouncing = s.vm.version+1, true
-		s.truth.deleted = s.vm.version
+		if s.truth.deleted = s.vm.version; s.bounds.Repeats > 0 && s.firstDeletion.version == 0 {
+			s.firstDeletion = s.vm
+		}
+	case stepRepeat:
+		f.applyInput(s, node, input{kind: inputAnnounce, stay: s.firstDeletion})
 	case stepJoin:
 		f.applyInput(s, node, input{kind: inputJoin})
 	case stepLeave:

@@ -35,6 +35,7 @@ const (
 	stepCrashSwitch
 	stepPause
 	stepExpire
+	stepRepeat
 )
 
 // Step is one choice. It occurs at node, and may concern the session with peer.
@@ -182,6 +183,7 @@ func (f *Fabric) appendEvents(steps []Step, s *State, isBusy bool) []Step {
 		} else {
 			add(node != s.vm.host || !s.vm.version.isLive(), Step{kind: stepMove, node: node})
 			add(s.isRunning(node), Step{kind: stepCrashSwitch, node: node})
+			add(s.firstDeletion.version != 0 && node == s.firstDeletion.host && v.isOnline && v.route == 0 && v.table.record.Sequence == 0, Step{kind: stepRepeat, node: node})
 			add(s.isRunning(node) && !v.isImporting, Step{kind: stepJoin, node: node})
 			add(v.hasTable && !f.importsAll(node) && v.isOnline && v.route == 0 && v.table.record.Rack != node.getRack(), Step{kind: stepLeave, node: node})
 		}

@@ -29,6 +29,7 @@ var stepFormats = [...]string{
 	stepLeave: "LEAVE attempt of %[1]v", stepTick: "TICK to time %[3]v", stepReset: "RESET between %[1]v and %[2]v",
 	stepPartition: "PARTITION between %[1]v and %[2]v", stepIsolate: "ISOLATION of %[1]v", stepCrashReflector: "CRASH of %[1]v, with the disk {%[3]v}",
 	stepTimer: "TIMER of %[1]v", stepCrashSwitch: "CRASH of %[1]v", stepPause: "PAUSE from %[1]v to %[2]v: %[3]v", stepExpire: "LEASE EXPIRY of the routes from %[2]v to %[1]v",
+	stepRepeat: "REPEAT of the first deletion at %[1]v",
 }
 
 // DescribeStep implements Model. It also lists the tables that the step has changed.

@@ -65,7 +65,7 @@ func (f *Fabric) replayChoices(choices []choice) *run {
 func (f *Fabric) Walk(seed uint64) error {
 	random, r := rand.New(rand.NewPCG(seed, 0)), f.startRun()
 	// Each walk has its own weights, so that some repeat one kind of event and omit others.
-	var weights [stepExpire + 1]float64
+	var weights [stepRepeat + 1]float64
 	for kind := range weights {
 		weights[kind] = math.Pow(random.Float64(), 2)
 	}
