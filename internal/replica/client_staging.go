@@ -287,7 +287,9 @@ func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
 // A reflector that is verified only up to the floor may have discarded it.
 func (c *Client) mayRestoreLacking(imported *Import) bool {
 	st := imported.staging
-	hasReachedAll := func(f *Feed) bool { return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 && !f.hasLostHistory }
+	hasReachedAll := func(f *Feed) bool {
+		return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 && !f.hasLostHistory
+	}
 	return st.verifiedAt <= c.floor && !slices.ContainsFunc(c.feeds, hasReachedAll) && len(c.listLacking(imported, &st.table)) > 0
 }
 
