@@ -68,6 +68,11 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 // GetSilence returns the time for which the peer has answered no probe.
 func (c *Contact) GetSilence() time.Duration { return c.silence }
 
+// IsAnswered reports whether a reply has arrived since the last but one probe.
+func (c *Contact) IsAnswered(interval time.Duration) bool {
+	return c.hasReplied && c.silence <= 2*interval
+}
+
 // LimitSilence follows a time in which this node may itself have been cut off. The peer must then miss further probes.
 func (c *Contact) LimitSilence(timeout time.Duration) {
 	c.silence = min(c.silence, timeout)

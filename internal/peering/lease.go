@@ -3,6 +3,7 @@ package peering
 import (
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -57,6 +58,8 @@ type Lease struct {
 	token Stamp
 	// renewal is from the peer's latest BFD packet, and stream from its latest wire.Lease.
 	renewal, stream grant
+	// renewedAt is the arrival of the packet that last advanced renewal.
+	renewedAt fabric.Instant
 }
 
 // grant is an instant of this end, and the epoch in which the peer held its stamp.
@@ -87,6 +90,9 @@ func (l *Lease) ReceiveFields(now fabric.Instant, fields LeaseFields) {
 		l.token = fields.Stamp
 	}
 	if at := fields.Echo.getInstant(now); at >= l.renewal.at {
+		if at.Sub(l.renewal.at) > stampError {
+			l.renewedAt = now
+		}
 		l.renewal = grant{fields.Epoch, at}
 	}
 }
@@ -108,6 +114,11 @@ func (l *Lease) GetExchangeTime() fabric.Instant { return l.renewal.at }
 
 // HasRecentExchange reports whether a packet of this end has reached the peer, and its answer this end, within the lease.
 func (l *Lease) HasRecentExchange(now fabric.Instant) bool { return l.IsRecent(now, l.renewal.at) }
+
+// IsAnswered reports whether the peer still answers this end's packets, however late. It ends before BFD detects a failure.
+func (l *Lease) IsAnswered(now fabric.Instant) bool {
+	return l.renewedAt != 0 && now.Sub(l.renewedAt) < l.maxSilence*bfd.DetectMultiplier/leaseIntervals
+}
 
 // GetMessage returns what a switch sends ahead of its routes.
 func (l *Lease) GetMessage(isStandby bool) *wire.Lease {

@@ -55,6 +55,8 @@ type Service struct {
 	FollowsCompleteMesh bool
 	// IsClockStale means that a reflector's clock has taken a large step since the last sample.
 	IsClockStale bool
+	// IsAnswered means that some reflector answers the switch, though possibly too late for IsOnline.
+	IsAnswered bool
 	// ExchangedAt precedes the current isolation, if there is one: a reflector answered a packet that was sent then.
 	ExchangedAt fabric.Instant
 	// DefaultRoundTrip is that of the most distant site. It is assumed for a switch that has not answered yet.

@@ -17,8 +17,9 @@ var errDeferredInput = errors.New("a session has delivered more than 1 MiB to a 
 // handling of each BFD packet, so no route of that epoch gets a token from after the interruption.
 func (s *Set) updateOnline(now fabric.Instant) {
 	wasOnline := s.IsOnline
-	s.IsOnline = false
+	s.IsOnline, s.IsAnswered = false, false
 	for _, f := range s.list {
+		s.IsAnswered = s.IsAnswered || f.contact.IsAnswered(s.Config.BFDInterval) || f.connection != nil && f.connection.Lease.IsAnswered(now)
 		if s.AreLinksEnabled && f.isUsable() && f.connection.Lease.HasRecentExchange(now) {
 			s.IsOnline, s.ExchangedAt = true, max(s.ExchangedAt, f.connection.Lease.GetExchangeTime())
 		}

@@ -93,6 +93,11 @@ const (
 	scoreAnsweredNextHop
 )
 
+// isAnswered reports whether the score follows from a PathReply, or from the switch's own link.
+func (score pathScore) isAnswered() bool {
+	return score != scoreOverdue && score != scoreStandby && score != scoreNextHop
+}
+
 // scoreQuality returns goodScore for a good link.
 func scoreQuality(quality packet.LinkQuality, goodScore pathScore) pathScore {
 	return [...]pathScore{
@@ -136,7 +141,8 @@ type Path struct {
 // isRetry marks a held packet, which starts no search for relays.
 func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, preferred *Remote, isRetry bool) Path {
 	search := s.search.searches[rack.ID]
-	if search == nil && s.isTrusted(rack, preferred) {
+	needsAnswer := !s.IsOnline && s.hasChoiceOfRedirection(rack, p)
+	if search == nil && !needsAnswer && s.isTrusted(rack, preferred) {
 		return Path{Via: preferred}
 	}
 	var best Path
@@ -161,8 +167,11 @@ func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	}
 	// If a partition has caused a missed echo, failing over one switch at a time would take too long.
 	hasNewMiss := preferred != nil && preferred.tunnel.hasMissed() && !preferred.tunnel.hasFailed()
-	if !hasNextHop || hasNewMiss {
+	if !hasNextHop || hasNewMiss || needsAnswer {
 		search = s.probePaths(now, rack, p, isIngress && !isRetry && (hasNewMiss || bestScore < scoreAnswered && s.needsRelay(now, rack, search)))
+	}
+	if needsAnswer && !bestScore.isAnswered() && !s.HasSearchFailed(now, rack) {
+		return Path{}
 	}
 	if search != nil && best.Via != nil {
 		search.pathlessSince = 0
@@ -178,6 +187,18 @@ func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, 
 		}
 	}
 	return best
+}
+
+// hasChoiceOfRedirection reports whether p would take its only redirection to one of several members. Without reflectors the
+// records are stale, so that choice waits for an answer.
+func (s *Selector) hasChoiceOfRedirection(rack *Rack, p *packet.Packet) bool {
+	candidateCount := 0
+	for index := range rack.members {
+		if m := &rack.members[index]; m.id != p.Ingress && m.remote != s.topology.self {
+			candidateCount++
+		}
+	}
+	return p.Ingress != s.Config.RouterID && candidateCount > 1
 }
 
 // isTrusted reports whether r, which the records select for rack, gives no reason for doubt.
