@@ -28,12 +28,14 @@ func (s *Set) getDiagnostic() bfd.Diagnostic {
 		// The table is from a reflector that is cut off too, and there is no witness to ask.
 		reach = ReachNone
 	}
+	// A reflector that still recovers takes the rack's routes.
+	isCutOff := !s.IsServing && !s.IsOnline
 	switch {
-	case !s.IsServing && reach == ReachNone:
+	case isCutOff && reach == ReachNone:
 		return bfd.EchoFunctionFailed
 	case reach == ReachNone:
 		return bfd.DetectionTimeExpired
-	case !s.IsServing && reach != ReachTwoThirds:
+	case isCutOff && reach != ReachTwoThirds:
 		return bfd.PathDown
 	case reach == ReachSome:
 		return bfd.ReverseConcatenatedPathDown
