@@ -141,7 +141,7 @@ type Path struct {
 // isRetry marks a held packet, which starts no search for relays.
 func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, preferred *Remote, isRetry bool) Path {
 	search := s.search.searches[rack.ID]
-	needsAnswer := !s.IsOnline && s.hasChoiceOfRedirection(rack, p)
+	needsAnswer := s.needsAnswer(rack, p)
 	if search == nil && !needsAnswer && s.isTrusted(rack, preferred) {
 		return Path{Via: preferred}
 	}
@@ -189,16 +189,19 @@ func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	return best
 }
 
-// hasChoiceOfRedirection reports whether p would take its only redirection to one of several members. Without reflectors the
-// records are stale, so that choice waits for an answer.
-func (s *Selector) hasChoiceOfRedirection(rack *Rack, p *packet.Packet) bool {
+// needsAnswer reports whether p may take its only redirection just to a member that has answered. Without reflectors the
+// records are stale, so that holds whenever there is a choice. The own link is one while it has carrier.
+func (s *Selector) needsAnswer(rack *Rack, p *packet.Packet) bool {
+	if s.IsOnline || p.Ingress == s.Config.RouterID {
+		return false
+	}
 	candidateCount := 0
 	for index := range rack.members {
-		if m := &rack.members[index]; m.id != p.Ingress && m.remote != s.topology.self {
+		if m := &rack.members[index]; m.id != p.Ingress && (m.remote != s.topology.self || rack.Link != nil && rack.Link.HasCarrier()) {
 			candidateCount++
 		}
 	}
-	return p.Ingress != s.Config.RouterID && candidateCount > 1
+	return candidateCount > 1
 }
 
 // isTrusted reports whether r, which the records select for rack, gives no reason for doubt.

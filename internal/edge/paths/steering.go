@@ -21,10 +21,15 @@ func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	if bestHealth == steering.Healthy || p.IsRedirected {
 		return selected
 	}
+	minScore := scoreNextHop
+	if s.needsAnswer(rack, p) {
+		minScore = scoreAnswered
+		s.probePaths(now, rack, p, false)
+	}
 	best, bestWeight, flow, search := selected, uint64(0), packet.HashFlow(p.Frame), s.search.searches[rack.ID]
 	for index := range rack.members {
 		m := &rack.members[index]
-		if !m.isNextHop || m.id == p.Ingress && m.remote != s.topology.self || s.scoreMember(now, rack, m, search) < scoreNextHop {
+		if !m.isNextHop || m.id == p.Ingress && m.remote != s.topology.self || s.scoreMember(now, rack, m, search) < minScore {
 			continue
 		}
 		if health, weight := s.getHealth(now, rack, m.remote), ComputeFlowWeight(flow, m.id); health > bestHealth || health == bestHealth && best != selected && weight > bestWeight {
