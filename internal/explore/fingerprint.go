@@ -18,6 +18,7 @@ var ignoredFields = map[string][]string{
 	"Server":          {"Counters", "chunk", "output", "receipts", "sortedVNIs"},
 	"absence":         {"timing"},
 	"marker":          {"acknowledgedAt"},
+	"round":           {"openedAt"},
 	"attempt":         {"startedAt"},
 	"Client":          {"chunk"},
 	"unloggedChanges": {"latestAt", "creations", "copies", "byRack"},

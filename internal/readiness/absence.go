@@ -86,7 +86,7 @@ func (t *Tracker) getSkipTime(r *round, s *Source, answered *marker) fabric.Inst
 	// The probes of s, and its answer, show the last contact later than it was.
 	if slack := t.skipTimeout / 32; skipAt <= s.timing.returnedAt.Add(t.skipTimeout+slack) {
 		// Before r, a chain may have led to s through others, and nobody has flushed its sources for that.
-		priorSkipAt := max(s.timing.priorSkipAt, r.requestedAt.Add(t.skipTimeout))
+		priorSkipAt := max(s.timing.priorSkipAt, r.openedAt.Add(t.skipTimeout))
 		skipAt = max(min(skipAt, priorSkipAt), skipAt.Add(-t.skipTimeout*2/3))
 	}
 	if skipAt <= answered.acknowledgedAt {

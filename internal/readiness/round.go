@@ -13,8 +13,8 @@ import (
 // so a source that fails after it was flushed delays no round.
 type round struct {
 	kind roundKind
-	// The round covers what the sources had at requestedAt.
-	requestedAt fabric.Instant
+	// The round covers what the sources had at requestedAt. openedAt is the start of an own round over the whole table.
+	requestedAt, openedAt fabric.Instant
 	// requester, markerID, asked and answered are from the marker of a forwardedRound.
 	requester       *Source
 	markerID        uint64
@@ -71,7 +71,7 @@ func (t *Tracker) startOwnRound(now fabric.Instant) {
 	for _, s := range t.reflectors {
 		s.answer, s.timing.priorSkipAt = answer{}, s.timing.skipAt
 	}
-	t.rounds = append(t.rounds, &round{requestedAt: now})
+	t.rounds = append(t.rounds, &round{requestedAt: t.requiredAt, openedAt: now})
 }
 
 // advanceRound reports whether r is finished.
