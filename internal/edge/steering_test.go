@@ -49,3 +49,26 @@ func TestFrameLeavesSilentLinkForSibling(t *testing.T) {
 		}
 	}
 }
+
+func TestCutOffEgressSteersOnlyToASiblingThatHasAnswered(t *testing.T) {
+	sibling, sender := remoteAttachment, remoteAttachment
+	sibling.Rack, sender.Switch, sender.Endpoint = localRack, stranger.RouterID, stranger.Address
+	f := newFixture(t, &wire.Attachments{Records: []fabric.Attachment{sibling, sender}},
+		&wire.Reachability{Added: []fabric.RouterID{remoteSwitch.RouterID, stranger.RouterID}})
+	f.reflector.IsClosed = true
+	f.RunFor(time.Second)
+	f.isRackSilent = true
+	frame := packet.Append(nil, &packet.Packet{
+		Kind: packet.KindUnicast, VNI: testVNI, Sender: stranger.RouterID, Ingress: stranger.RouterID, SourceRack: remoteRack, Rack: localRack,
+		Sequence: 1, Frame: newFrame(remoteMAC, localMAC),
+	})
+	f.injectDatagram(node.DataChannel, stranger.Address, slices.Clone(frame))
+	if destinations := f.injectDatagram(node.DataChannel, stranger.Address, slices.Clone(frame)); !slices.Contains(destinations, rackHost.Address) {
+		t.Errorf("before an answer the frame went to %v, expected the own link", destinations)
+	}
+	reply := packet.Packet{Kind: packet.KindPathReply, Sender: remoteSwitch.RouterID, Ingress: self.RouterID, Rack: localRack, Quality: packet.LinkGood, RequestedAt: f.Now}
+	f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &reply))
+	if destinations := f.injectDatagram(node.DataChannel, stranger.Address, frame); slices.Contains(destinations, rackHost.Address) || len(destinations) == 0 {
+		t.Errorf("after the answer the frame went to %v, expected the sibling", destinations)
+	}
+}
