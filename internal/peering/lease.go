@@ -58,7 +58,7 @@ type Lease struct {
 	token Stamp
 	// renewal is from the peer's latest BFD packet, and stream from its latest wire.Lease.
 	renewal, stream grant
-	// renewedAt is the arrival of the packet that last advanced renewal.
+	// renewedAt is the arrival of the packet that last advanced renewal, or of the OPEN.
 	renewedAt fabric.Instant
 }
 

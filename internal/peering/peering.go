@@ -64,6 +64,7 @@ func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval t
 	p.Endpoint, p.EstablishedAt, p.interval = endpoint, now, interval
 	p.bfd = bfd.NewSession(bfd.Discriminator(seed+uint64(p.Connection))|1<<31, interval)
 	p.Lease, p.heardAt = NewLease(interval), now
+	p.Lease.renewedAt = now
 	p.lag.expiresAt = now.Add(handshakeIntervals * interval)
 }
 
