@@ -4,7 +4,6 @@ Each file here fails `evpn lab sim FILE` under its own seed. Once it passes, mov
 
 | scenario | counters |
 |---|---|
-| `adjacency-on-slow-path` | `late_withdrawals` |
 | `dial-behind-ended-delay` | `late_withdrawals` |
 | `route-lost-during-join` | `late_moves` |
 | `siblings-restart-in-control-partition` | `late_moves` |
