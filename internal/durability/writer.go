@@ -3,8 +3,6 @@
 package durability
 
 import (
-	"time"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/replica"
@@ -14,8 +12,7 @@ import (
 
 const (
 	// MaxBatchRecords bounds the addresses, and the bindings, of one commit.
-	MaxBatchRecords     = 1 << 15
-	retryCommitInterval = 500 * time.Millisecond
+	MaxBatchRecords = 1 << 15
 )
 
 // Position counts the changes of addresses, in the order in which they are committed.
@@ -170,7 +167,6 @@ func (w *Writer) GetDeadline() fabric.Instant {
 	case w.isCommitting:
 		return fabric.Never
 	case w.hasFailed:
-		interval = retryCommitInterval
 	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention():
 		return fabric.Never
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords:

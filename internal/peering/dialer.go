@@ -8,14 +8,10 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/tuning"
 )
 
-const (
-	// dialTimeout is below TCP's first SYN retransmission (1 s), which would use up the whole
-	// deadline of a move after a partition heals. It bounds the supported round trip.
-	dialTimeout    = 450 * time.Millisecond
-	redialInterval = 100 * time.Millisecond
-)
+const redialInterval = 100 * time.Millisecond
 
 // Dialer keeps trying to connect to one peer. The zero value dials at once.
 type Dialer struct {
@@ -32,7 +28,7 @@ type Dialer struct {
 func (d *Dialer) Advance(now fabric.Instant, network node.Network, peer fabric.Endpoint, slack time.Duration) fabric.Instant {
 	if now >= d.deadline.Add(slack) {
 		d.Cancel(network)
-		d.pending, d.deadline, d.monitor.steppedAt = network.Dial(peer), now.Add(dialTimeout), now
+		d.pending, d.deadline, d.monitor.steppedAt = network.Dial(peer), now.Add(tuning.MaxRoundTrip), now
 	}
 	return d.deadline.Add(slack)
 }

@@ -6,11 +6,10 @@ import (
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
-	// LagHoldDown is how long a session counts as lagging after its last missed deadline.
-	LagHoldDown = 2 * time.Second
 	// maxRoundTripIntervals is the longest round trip, in BFD intervals, of a session that does not lag.
 	maxRoundTripIntervals = 4
 	// stallIntervals is the time without progress, in BFD intervals, after which TCP's first retransmission
@@ -31,7 +30,7 @@ const (
 type Lag uint8
 
 const (
-	// NoLag is a session that has been current for LagHoldDown.
+	// NoLag is a session that has been current for tuning.PathHoldDown.
 	NoLag Lag = iota
 	// RecentLag is a session that is current again.
 	RecentLag
@@ -130,7 +129,7 @@ func (m *lagMonitor) advance(now fabric.Instant, interval time.Duration, allowan
 	}
 	switch {
 	case isBehind:
-		m.level, m.heldUntil = CurrentLag, now.Add(LagHoldDown)
+		m.level, m.heldUntil = CurrentLag, now.Add(tuning.PathHoldDown)
 	case now < m.heldUntil:
 		m.level = RecentLag
 	default:

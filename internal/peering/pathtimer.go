@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
@@ -34,7 +35,7 @@ func (t *pathTimer) finishExchange(now fabric.Instant, interval time.Duration) {
 		return
 	}
 	if now.Sub(t.polledAt) >= slowPathIntervals*interval {
-		t.nextPollAt, t.slowUntil = now, now.Add(lossWindow)
+		t.nextPollAt, t.slowUntil = now, now.Add(tuning.PathHoldDown)
 	} else {
 		t.slowUntil = 0
 	}

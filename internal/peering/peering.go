@@ -200,7 +200,7 @@ func (p *Peering) sendBFD(now fabric.Instant) {
 	p.network.Send(node.LivenessChannel, p.Endpoint, datagram)
 }
 
-// IsLagging reports whether the peer's messages arrive late, or did so within LagHoldDown. Only
+// IsLagging reports whether the peer's messages arrive late, or did so within tuning.PathHoldDown. Only
 // RunTimers changes it.
 func (p *Peering) IsLagging() bool { return p.lag.level != NoLag }
 

@@ -3,16 +3,14 @@ package peering
 import (
 	"encoding/binary"
 	"math/bits"
-	"time"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
 	trailerSize = 17
-	// lossWindow is the longest time between two gaps that show loss, and how long that verdict lasts.
-	lossWindow = 2 * time.Second
 	// minHeavyLossCount missing datagrams among the last 32 are rare at a loss of 5%, and usual at 20%.
 	minHeavyLossCount = 5
 )
@@ -64,14 +62,14 @@ type lossDetector struct {
 // recordDatagram returns how many later datagrams have overtaken this one.
 func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber) (overtakenCount int) {
 	step := int8(number - d.last)
-	if d.lastAt != 0 && step <= 0 && now.Sub(d.lastAt) < lossWindow {
+	if d.lastAt != 0 && step <= 0 && now.Sub(d.lastAt) < tuning.PathHoldDown {
 		// After a longer silence the numbers may have wrapped.
 		d.missing &^= 1 << -int(step)
 		return -int(step)
 	}
 	if d.lastAt != 0 && step > 1 {
-		if d.gapAt != 0 && now.Sub(d.gapAt) < lossWindow {
-			d.lossyUntil = now.Add(lossWindow)
+		if d.gapAt != 0 && now.Sub(d.gapAt) < tuning.PathHoldDown {
+			d.lossyUntil = now.Add(tuning.PathHoldDown)
 		}
 		d.gapAt = now
 	}

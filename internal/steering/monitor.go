@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
@@ -19,9 +20,8 @@ const (
 	margin = 25 * time.Millisecond
 	// A request is lost once one that is reorderingSlots later has been acknowledged.
 	reorderingSlots = 3
-	// A path is lossy from minLossCount losses within its last 32 acknowledgements, until lossMemory after its last loss.
+	// A path is lossy from minLossCount losses within its last 32 acknowledgements, until tuning.PathHoldDown after its last loss.
 	minLossCount = 3
-	lossMemory   = 2 * time.Second
 )
 
 // Health orders the paths to one destination. A sender uses the best, so if all are equally bad it avoids none.
@@ -97,7 +97,7 @@ func (m *Monitor) countLoss(now fabric.Instant, isLoss bool) {
 	}
 	// Consecutive losses count once, so an outage of any length makes no path lossy.
 	if m.losses |= 1; now < m.lossyUntil || bits.OnesCount32(m.losses&^(m.losses<<1)) >= minLossCount {
-		m.lossyUntil = now.Add(lossMemory)
+		m.lossyUntil = now.Add(tuning.PathHoldDown)
 	}
 }
 

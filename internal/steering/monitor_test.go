@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 // testPath is a link with a round trip, whose far end answers unless isLost says otherwise.
@@ -94,7 +95,7 @@ func TestLossyPathIsAvoidedUntilItsLossEnds(t *testing.T) {
 			t.Errorf("seed %d: the times are %v after 1 s of 20%% loss each way, expected no use", seed, times)
 		}
 		p.isLost = func() bool { return false }
-		p.runTraffic(lossMemory+time.Second, time.Hour)
+		p.runTraffic(tuning.PathHoldDown+time.Second, time.Hour)
 		p.requestCount = 0
 		if times := p.runTraffic(time.Second, time.Hour); times[Healthy] != 1000 || p.requestCount > 1 {
 			t.Errorf("seed %d: the times are %v with %d requests after the loss, expected an idle healthy path", seed, times, p.requestCount)

@@ -4,6 +4,16 @@ package tuning
 
 import "time"
 
+const (
+	// PathHoldDown is how long one end remembers that a path was bad after the last sign of it: a session that
+	// lagged or lost packets, a lossy or failed tunnel, a next hop with a bad link. It outlasts the gaps between the
+	// signs of a lasting fault, so that traffic does not return to the path in each of them.
+	PathHoldDown = 2 * time.Second
+	// MaxRoundTrip is the longest supported round trip. A later answer to an echo or a dial is not awaited. It is
+	// below the failover deadline, and below TCP's first SYN retransmission (1 s).
+	MaxRoundTrip = 450 * time.Millisecond
+)
+
 // Parameters is shared by pointer, and may change between two calls of a state machine.
 type Parameters struct {
 	// LogSize is the number of changes that a reflector keeps for its peers' cursors.
@@ -54,9 +64,9 @@ type Parameters struct {
 	BarrierInterval time.Duration
 	// ReplicaTimeout is how long a barrier waits for one reflector's disk before it asks the next.
 	ReplicaTimeout time.Duration
-	// Without an acknowledgement the oldest routes go to every reflector after ResendDelay, which then doubles.
+	// A route that has not returned after ResendDelay is sent again. For unacknowledged addresses that time then doubles.
 	ResendDelay time.Duration
-	// A reflector commits every AwaitedCommitInterval while a barrier waits, and else every IdleCommitInterval.
+	// A reflector commits every AwaitedCommitInterval while a barrier waits, and else, or after a failure, every IdleCommitInterval.
 	AwaitedCommitInterval, IdleCommitInterval time.Duration
 	// ViewDelay is how long a starting reflector waits for sessions before its reachable set counts.
 	ViewDelay time.Duration

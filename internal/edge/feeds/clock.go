@@ -5,17 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
 )
 
-const (
-	// A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
-	// claims wait for the next sample instead, in steps of StaleClockRetry.
-	maxWidenedStep  = 50 * time.Millisecond
-	StaleClockRetry = 5 * time.Millisecond
-)
+// A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
+// claims wait for the next sample instead.
+const maxWidenedStep = 50 * time.Millisecond
 
 // receiveClockStep samples every reflector again, because the others follow the one that stepped.
 func (s *Set) receiveClockStep(step time.Duration) {
@@ -60,5 +57,5 @@ func (s *Set) updateDefaultRoundTrip() {
 			reported = min(cmp.Or(reported, f.farthestRoundTrip), f.farthestRoundTrip)
 		}
 	}
-	s.DefaultRoundTrip = max(measured, min(reported, paths.MaxEchoAge))
+	s.DefaultRoundTrip = max(measured, min(reported, tuning.MaxRoundTrip))
 }

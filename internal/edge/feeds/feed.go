@@ -13,6 +13,7 @@ import (
 	"bilvane.example/evpn/internal/readiness"
 	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/session"
+	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -117,7 +118,7 @@ func (s *Set) closeFeed(now fabric.Instant, f *feed, cause error) {
 	f.dialer.RecordOutcome(!f.connection.IsStarted() && peering.IsRefusal(cause))
 	f.replica.CloseSession()
 	if f.connection.IsLagging() {
-		f.laggedUntil = now.Add(peering.LagHoldDown)
+		f.laggedUntil = now.Add(tuning.PathHoldDown)
 	}
 	f.feedSession = feedSession{}
 	s.selectFeeds(now)

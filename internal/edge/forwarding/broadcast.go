@@ -86,7 +86,7 @@ func (f *Forwarder) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *p
 	elected := rack.Elect(p.VNI, excluded)
 	selected := f.paths.SelectPath(now, rack, p, elected, arrivedAt != now)
 	if selected.Via != elected {
-		f.paths.RetestTunnels(now, rack, p, selected.Via == nil, paths.BroadcastEchoIntervals*f.Config.BFDInterval)
+		f.paths.RetestTunnels(now, rack, p, selected.Via == nil, paths.BackgroundIntervals*f.Config.BFDInterval)
 	}
 	switch {
 	case selected.Via != nil:

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"bilvane.example/evpn/internal/edge/feeds"
 	"bilvane.example/evpn/internal/edge/forwarding"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -22,8 +21,6 @@ const (
 	firstClaimInterval = 50 * time.Millisecond
 	maxClaimInterval   = 800 * time.Millisecond
 	ClaimLifetime      = 5 * time.Second
-	// advertisementTimeout is how long a binding may take to return from a reflector.
-	advertisementTimeout = 500 * time.Millisecond
 )
 
 type bindingPurpose uint8
@@ -242,7 +239,6 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 		return false
 	}
 	if !t.isNumbered && prober.IsClockStale {
-		t.dueAt = now.Add(feeds.StaleClockRetry)
 		return false
 	}
 	if !t.isNumbered {
@@ -268,7 +264,7 @@ func (prober *Prober) handOverClaim(now fabric.Instant, t *bindingTask, owner *f
 		prober.feeds.SendBinding(fabric.Binding{
 			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: prober.Clock.Read(now).Seconds(),
 		})
-		t.dueAt = now.Add(advertisementTimeout)
+		t.dueAt = now.Add(prober.Parameters.ResendDelay)
 	}
 }
 
@@ -319,7 +315,7 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 	if t.advertised == 0 {
 		t.advertised = t.sequence
 	}
-	t.sequence, t.dueAt = 0, now.Add(advertisementTimeout)
+	t.sequence, t.dueAt = 0, now.Add(prober.Parameters.ResendDelay)
 	prober.Counters.Advertised++
 	prober.feeds.SendBinding(claim)
 }

@@ -1,8 +1,6 @@
 package learning
 
 import (
-	"time"
-
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -11,13 +9,11 @@ import (
 // tenant segment its switches advertise an address of the rack's own, so that a host that has never
 // sent a frame gets the request that makes it answer.
 
-const staticCheckInterval = 500 * time.Millisecond
-
 func (learner *Learner) advertiseStaticSegments(now fabric.Instant) {
 	if now < learner.staticCheckAt || !learner.IsServing {
 		return
 	}
-	learner.staticCheckAt = now.Add(staticCheckInterval)
+	learner.staticCheckAt = now.Add(learner.Parameters.ResendDelay)
 	for _, l := range learner.links.List() {
 		for _, span := range l.StaticSegments {
 			for vni := span.First; vni <= span.Last && l.IsWorking(); vni++ {

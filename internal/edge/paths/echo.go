@@ -10,20 +10,15 @@ import (
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/steering"
 	"bilvane.example/evpn/internal/table"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
-	// A broadcast reaches up to every switch, so it retests failed tunnels less often than unicast does.
-	BroadcastEchoIntervals = 5
-	// MaxEchoAge discards the replies that a pause of either end has delayed.
-	MaxEchoAge = 450 * time.Millisecond
 	// A tunnel that is toleratedDelayIntervals BFD intervals slower than the most distant site misses its echoes
 	// without failing. Its estimate may be out of date, and waiting for it would take most of the failover deadline.
 	toleratedDelayIntervals = 2
-	// proofLifetime and failureLifetime are how long after its last use a tunnel stays verified,
-	// and stays failed.
-	proofLifetime   = 250 * time.Millisecond
-	failureLifetime = 2 * time.Second
+	// proofLifetime is how long after its last use a tunnel stays verified.
+	proofLifetime = 250 * time.Millisecond
 	// A busy switch advances every 100 µs. It pauses for scanPause per scanBatchSize tunnels that it has scanned.
 	scanBatchSize, scanPause = 128, 500 * time.Microsecond
 	scanPrefetchDistance     = 16
@@ -120,7 +115,8 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 		s.Drops[node.DropMalformed]++
 		return
 	}
-	if now.Sub(sentAt) > MaxEchoAge {
+	if now.Sub(sentAt) > tuning.MaxRoundTrip {
+		// A pause of either end has delayed the reply.
 		return
 	}
 	s.survey.countAnswer(r, sentAt)
@@ -168,7 +164,7 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 	if t.hasFailed() || t.GetUnansweredTime() == 0 {
 		lifetime := proofLifetime
 		if t.hasFailed() {
-			lifetime = failureLifetime
+			lifetime = tuning.PathHoldDown
 		}
 		if now.Sub(max(t.usedAt, t.GetRequestTime())) > lifetime {
 			matters := t.hasFailed() || !r.IsReachable()

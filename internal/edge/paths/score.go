@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -15,9 +16,8 @@ import (
 
 const (
 	// AnswerLifetime counts from the request. It is below the 500 ms after which a failed attachment
-	// must be out of use, as is the sum of flappingAnswerIntervals and flappingIntervals.
-	AnswerLifetime          = 400 * time.Millisecond
-	flappingAnswerIntervals = 3
+	// must be out of use. A flapping link may have failed already, so its answer counts for only one BFD detection time.
+	AnswerLifetime = 400 * time.Millisecond
 	// MaxHoldTime is how long a packet may wait for a path. A search that has found none by then has failed.
 	MaxHoldTime = 500 * time.Millisecond
 	// AvoidanceTime is how long a next hop is not trusted after it has reported a bad link.
@@ -69,7 +69,7 @@ func (search *pathSearch) selectCandidate(fallback Path) Path {
 // getQuality returns packet.LinkUnusable for a nil or expired answer.
 func (s *Selector) getQuality(now fabric.Instant, answer *pathAnswer) packet.LinkQuality {
 	if answer == nil || now.Sub(answer.requestedAt) >= AnswerLifetime ||
-		answer.quality == packet.LinkFlapping && now.Sub(answer.requestedAt) >= flappingAnswerIntervals*s.Config.BFDInterval {
+		answer.quality == packet.LinkFlapping && now.Sub(answer.requestedAt) >= bfd.DetectMultiplier*s.Config.BFDInterval {
 		return packet.LinkUnusable
 	}
 	return answer.quality

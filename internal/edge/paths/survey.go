@@ -2,22 +2,21 @@ package paths
 
 import (
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
 	// sampleSize is the number of witnesses of a survey, and of relays in one round of a path search.
 	sampleSize = 8
-	// surveyIntervals spaces the background echoes, and the surveys that no failed tunnel has caused.
-	surveyIntervals = 5
-	// alertSpacing is the minimum time between two alerts to the siblings.
-	alertSpacing = 2 * time.Second
+	// BackgroundIntervals spaces, in BFD intervals, the tests that no unicast frame waits for: background echoes, surveys
+	// that no failed tunnel has caused, and those for broadcasts, each of which can reach every switch.
+	BackgroundIntervals = 5
 )
 
 // survey decides whether a missed echo is this switch's own fault. It asks a random sample of all
@@ -105,7 +104,7 @@ func (s *Selector) startSurvey(now fabric.Instant) {
 func (s *Selector) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fabric.Instant {
 	v, interval := &s.survey, s.Config.BFDInterval
 	if now >= v.backgroundAt {
-		v.backgroundAt = now.Add(surveyIntervals * interval)
+		v.backgroundAt = now.Add(BackgroundIntervals * interval)
 		if witness := s.drawWitness(true); witness != nil && !s.topology.hasView {
 			s.RequestEcho(now, witness, interval)
 		} else if witness != nil {
@@ -115,7 +114,7 @@ func (s *Selector) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fa
 		}
 	}
 	isDemoted := v.reach.IsMinority() || v.reach != links.ReachTwoThirds && !s.IsServing
-	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !allowance.ShouldDefer(now, v.backgroundDeadline) || isDemoted && now.Sub(v.startedAt) >= surveyIntervals*interval {
+	if v.backgroundDeadline != 0 && now >= v.backgroundDeadline && !allowance.ShouldDefer(now, v.backgroundDeadline) || isDemoted && now.Sub(v.startedAt) >= BackgroundIntervals*interval {
 		v.backgroundDeadline = 0
 		s.startSurvey(now)
 	}
@@ -146,7 +145,7 @@ func (s *Selector) advanceSurvey(now fabric.Instant, allowance bfd.Allowance) fa
 
 // requestSurvey starts a survey unless the last one is recent.
 func (s *Selector) requestSurvey(now fabric.Instant) {
-	if now.Sub(s.survey.startedAt) >= surveyIntervals*s.Config.BFDInterval {
+	if now.Sub(s.survey.startedAt) >= BackgroundIntervals*s.Config.BFDInterval {
 		s.startSurvey(now)
 	}
 }
@@ -158,7 +157,7 @@ func (s *Selector) alertSiblings(now fabric.Instant, allowance bfd.Allowance) {
 	v := &s.survey
 	dueAt := v.startedAt.Add(s.DefaultRoundTrip + s.Config.BFDInterval/4 + allowance.Slack)
 	if !v.isRunning || now < dueAt || v.missedAt < v.startedAt || v.reach.IsMinority() || v.measureReach() <= links.ReachHalf ||
-		v.alertedAt != 0 && now.Sub(v.alertedAt) < alertSpacing || allowance.ShouldDefer(now, dueAt) {
+		v.alertedAt != 0 && now.Sub(v.alertedAt) < tuning.PathHoldDown || allowance.ShouldDefer(now, dueAt) {
 		return
 	}
 	v.alertedAt = now
