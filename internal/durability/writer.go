@@ -10,10 +10,8 @@ import (
 	"bilvane.example/evpn/internal/tuning"
 )
 
-const (
-	// MaxBatchRecords bounds the addresses, and the bindings, of one commit.
-	MaxBatchRecords = 1 << 15
-)
+// MaxBatchRecords bounds the addresses, and the bindings, of one commit.
+const MaxBatchRecords = 1 << 15
 
 // Position counts the changes of addresses, in the order in which they are committed.
 type Position uint64
@@ -167,6 +165,7 @@ func (w *Writer) GetDeadline() fabric.Instant {
 	case w.isCommitting:
 		return fabric.Never
 	case w.hasFailed:
+		// A failed commit is retried after the idle interval.
 	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention():
 		return fabric.Never
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords:

@@ -33,7 +33,7 @@ func TestTimeoutWaitsForTheReflectorsAfterAnAbandonedRoute(t *testing.T) {
 		},
 	} {
 		f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID, sibling.Switch}}, &wire.Attachments{Records: []fabric.Attachment{sibling}})
-		if f.RunFor(2 * learning.MeshMergeTime); abandonRoute != nil {
+		if f.RunFor(2 * learning.PropagationTime); abandonRoute != nil {
 			abandonRoute(f)
 		}
 		incomplete := newServingStatus(reflectorPeer)

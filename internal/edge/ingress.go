@@ -33,7 +33,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	tenant := s.learner.LearnSource(now, l, source, p, &arp)
 	mayHaveMoved := s.learner.SnoopFrame(now, l, tenant, p, &arp)
 	if isARP && arp.IsGratuitous() {
-		if s.learner.RelayAnnouncement(now, l, tenant, source, p); !mayHaveMoved {
+		if s.learner.RelayAnnouncement(now, l, source, p); !mayHaveMoved {
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -66,7 +67,7 @@ func TestSearchIsBoundedAndEnds(t *testing.T) {
 	if status.HeldCount != forwarding.MaxHeldPackets || status.Counters.PathRequests != 1 || status.Drops[node.DropNoNextHop.String()] != 1 {
 		t.Errorf("after a burst, expected a full queue, one request and one drop: %+v", status)
 	}
-	f.RunFor(paths.MaxHoldTime + 2*paths.AvoidanceTime)
+	f.RunFor(paths.MaxHoldTime + 2*tuning.PathHoldDown)
 	status = f.edge.GetStatus(f.Now)
 	if isSearching := f.edge.paths.IsSearching(f.edge.paths.FindRack(remoteRack)); status.HeldCount != 0 || status.Drops[node.DropNoNextHop.String()] != forwarding.MaxHeldPackets+1 || isSearching {
 		t.Errorf("after the timeouts, expected no held packet and no search: isSearching is %t, %+v", isSearching, status)

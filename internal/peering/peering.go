@@ -3,7 +3,6 @@
 package peering
 
 import (
-	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -21,9 +20,6 @@ const (
 	// handshakeIntervals is the silence after which a session is suspended while its BFD is not up yet.
 	// It covers a round trip of 200 ms at the default interval.
 	handshakeIntervals = 6
-	// oneWayIntervals is the time from the peer's first BFD packet after which a session is suspended
-	// unless BFD has come up. The peer does not hear this end then.
-	oneWayIntervals = 8
 )
 
 // Peering is one connection to a switch or reflector.
@@ -39,9 +35,7 @@ type Peering struct {
 	bfd      bfd.Session
 	interval time.Duration
 	// heardAt is the last input of any kind.
-	heardAt fabric.Instant
-	// firstBFDAt is the arrival of the peer's first BFD packet, or zero.
-	firstBFDAt  fabric.Instant
+	heardAt     fabric.Instant
 	isBFDActive bool
 	hasBeenUp   bool
 	suspension  suspension
@@ -102,7 +96,7 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 		// The packet is from an earlier connection.
 		return
 	}
-	p.heardAt, p.firstBFDAt = now, cmp.Or(p.firstBFDAt, now)
+	p.heardAt = now
 	// An overtaken packet shows that the peer is alive, but not its state.
 	expiresAt := now.Add(bfd.DetectMultiplier * max(p.interval, packet.DesiredMinTX))
 	sent, hasTrailer := decodeTrailer(datagram)
@@ -170,7 +164,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if p.IsSuspended() && !p.bfd.IsUp() && !p.testTransport(now, allowance) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v, and the peer's TCP acknowledges nothing", now.Sub(p.suspension.startedAt))
 	}
-	if !p.hasBeenUp && allowance.HasExpired(now, min(p.heardAt.Add(p.GetDetectionTime()), cmp.Or(p.firstBFDAt, now).Add(oneWayIntervals*p.interval))) {
+	if !p.hasBeenUp && allowance.HasExpired(now, p.heardAt.Add(p.GetDetectionTime())) {
 		p.applyTransition(now, bfd.Failed)
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {

@@ -3,6 +3,7 @@ package peering
 import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (p *Peering) testTransport(now fabric.Instant, allowance bfd.Allowance) boo
 	s := &p.suspension
 	dueAt := max(s.startedAt, s.testedAt).Add(maxSuspensionIntervals * p.interval)
 	switch {
-	case !s.hasProbed && now >= dueAt.Add(-oneWayIntervals*p.interval):
+	case !s.hasProbed && now >= dueAt.Add(-tuning.MaxRoundTrip):
 		s.hasProbed = true
 		p.SendKeepalive(now)
 	case s.hasProbed && allowance.HasExpired(now, dueAt):

@@ -51,7 +51,7 @@ func (r *Reflector) advanceView(now fabric.Instant) {
 		v.isValid = r.stall.HasElapsed(now, v.stallEndedAt.Add(stallTestIntervals*interval)) && !r.isMeshReturning()
 	default:
 		v.isValid = hasReturned || r.recovery.isServing && r.isMeshComplete() ||
-			r.stall.HasElapsed(now, startedAt.Add(r.parameters.ViewDelay)) && (!r.isMeshReturning() || r.stall.HasElapsed(now, startedAt.Add(r.config.RecoveryTimeout)))
+			r.stall.HasElapsed(now, startedAt.Add(r.parameters.SessionDelay)) && (!r.isMeshReturning() || r.stall.HasElapsed(now, startedAt.Add(r.config.RecoveryTimeout)))
 	}
 	if v.isValid {
 		r.announceStatus()

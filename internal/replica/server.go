@@ -99,7 +99,7 @@ func NewServer(now fabric.Instant, config ServerConfig, host ServerHost) *Server
 		Tracker: readiness.NewTracker(config.RouterID, now, config.SkipTimeout), config: config, host: host, incarnation: wire.Incarnation(config.Seed<<16 | 1),
 		unlogged: unloggedChanges{count: 1}, retention: retention{startedAt: now},
 	}
-	s.Tracker.DeferSwitches(now.Add(config.Parameters.MeshDelay))
+	s.Tracker.DeferSwitches(now.Add(config.Parameters.SessionDelay))
 	return s
 }
 

@@ -9,8 +9,8 @@ const (
 	// lagged or lost packets, a lossy or failed tunnel, a next hop with a bad link. It outlasts the gaps between the
 	// signs of a lasting fault, so that traffic does not return to the path in each of them.
 	PathHoldDown = 2 * time.Second
-	// MaxRoundTrip is the longest supported round trip. A later answer to an echo or a dial is not awaited. It is
-	// below the failover deadline, and below TCP's first SYN retransmission (1 s).
+	// MaxRoundTrip is the longest supported round trip. A later answer to an echo, a dial or a KEEPALIVE is not awaited.
+	// It is below the failover deadline, and below TCP's first SYN retransmission (1 s).
 	MaxRoundTrip = 450 * time.Millisecond
 )
 
@@ -68,10 +68,9 @@ type Parameters struct {
 	ResendDelay time.Duration
 	// A reflector commits every AwaitedCommitInterval while a barrier waits, and else, or after a failure, every IdleCommitInterval.
 	AwaitedCommitInterval, IdleCommitInterval time.Duration
-	// ViewDelay is how long a starting reflector waits for sessions before its reachable set counts.
-	ViewDelay time.Duration
-	// MeshDelay is how long it waits for its sessions with the other reflectors before it compares tables with the switches.
-	MeshDelay time.Duration
+	// SessionDelay is how long a starting reflector waits for its sessions. Its reachable set then counts, and it
+	// compares tables with the switches although its mesh is incomplete.
+	SessionDelay time.Duration
 }
 
 // GetDefaults returns the values of a real fabric.
@@ -88,6 +87,6 @@ func GetDefaults() *Parameters {
 
 		BarrierInterval: 20 * time.Millisecond, ReplicaTimeout: time.Second, ResendDelay: 500 * time.Millisecond,
 		AwaitedCommitInterval: 50 * time.Millisecond, IdleCommitInterval: 500 * time.Millisecond,
-		ViewDelay: 1400 * time.Millisecond, MeshDelay: 1500 * time.Millisecond,
+		SessionDelay: 1400 * time.Millisecond,
 	}
 }

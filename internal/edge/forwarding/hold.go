@@ -12,8 +12,6 @@ import (
 
 const (
 	MaxHeldPackets = 1024
-	// heldRetryIntervals spaces the attempts that no new path has caused.
-	heldRetryIntervals = 2
 )
 
 // holdQueue has the packets that wait for a path. A detection can be false, and a search takes a
@@ -59,9 +57,10 @@ func (f *Forwarder) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabri
 }
 
 // ReleaseHeld forwards each held packet again, which holds it again if it still has no path.
+// Without a new path or table it does so once per BFD interval.
 func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 	queue := &f.held
-	if !f.paths.TakeNewPath() && !queue.hasJoinEnded && now.Sub(queue.triedAt) < heldRetryIntervals*f.Config.BFDInterval {
+	if !f.paths.TakeNewPath() && !queue.hasJoinEnded && now.Sub(queue.triedAt) < f.Config.BFDInterval {
 		return
 	}
 	packets := queue.packets

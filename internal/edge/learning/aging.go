@@ -22,16 +22,9 @@ const (
 	agingQueueSteps = agingSteps * 3 / 4
 	// agingRounds is the number of probes that a silent guest gets within an address timeout.
 	agingRounds = 8
-	// agingReplyTimeout is the shortest wait for the replies to a round. It doubles after each agingRounds
-	// rounds without a result, maxAgingBackoff times.
-	agingReplyTimeout = 250 * time.Millisecond
-	maxAgingBackoff   = 2
-	// minUnattachedTime exceeds the 1 s without links after which a rack announces all its VMs again.
-	minUnattachedTime = 1500 * time.Millisecond
-	// reattachmentTime is how long a link may work before its switch's siblings know: BFD, damping and the feeds.
-	reattachmentTime = 750 * time.Millisecond
-	// MeshMergeTime is the time in which a reflector that has returned passes on its records.
-	MeshMergeTime = 1500 * time.Millisecond
+	// PropagationTime is the time in which a rack's switches learn what has returned: a sibling's link, through BFD, damping
+	// and the feeds, or a reflector's records. It also exceeds the 1 s without links after which a rack announces all its VMs again.
+	PropagationTime = 1500 * time.Millisecond
 )
 
 // aging is the position in the passes. Steps follow fabric time, so an address keeps its turn when
@@ -101,7 +94,7 @@ func (learner *Learner) advanceAging(now fabric.Instant) {
 		learner.aging.meshIncompleteAt = now
 	}
 	if lostAt := learner.feeds.GetHistoryLostAt(); lostAt != 0 {
-		learner.aging.historyLostAt, learner.aging.historyLostUntil = lostAt, now.Add(MeshMergeTime)
+		learner.aging.historyLostAt, learner.aging.historyLostUntil = lostAt, now.Add(PropagationTime)
 	}
 	for _, w := range learner.aging.watches {
 		learner.updateDistribution(now, w)
@@ -182,7 +175,7 @@ func (learner *Learner) ageAddress(now fabric.Instant, tenant *tenants.Segment, 
 		(current.isManaged || current.route.Record.Supersedes(record) || !learner.feeds.IsAcknowledgementOverdue())
 	switch {
 	case record.IsWithdrawn() || l.IsStaticAddress(record.Key) || isAdvertising:
-	case w.unattachedAt != 0 && learner.hasLatestNumber(now, record) && now.Sub(w.unattachedAt) >= max(learner.Config.AddressTimeout+reattachmentTime, minUnattachedTime) && w.rack.GetFirstMember() == learner.paths.GetSelf():
+	case w.unattachedAt != 0 && learner.hasLatestNumber(now, record) && now.Sub(w.unattachedAt) >= learner.Config.AddressTimeout+PropagationTime && w.rack.GetFirstMember() == learner.paths.GetSelf():
 		learner.withdraw(now, l, tenant, record)
 	case (current == nil || current.purpose == purposeAdvertise) && learner.shouldProbe(l, record.VNI):
 		learner.startAging(now, l, tenant, record.Key)
@@ -212,8 +205,8 @@ func (learner *Learner) updateSeenClaims(now fabric.Instant, w *rackWatch) {
 	if learner.HasTable && (!learner.IsServing || w.rack.HasUnreachableMember()) {
 		w.memberUnheardAt = now
 	}
-	isMemberUnheard := w.memberUnheardAt != 0 && now.Sub(w.memberUnheardAt) < MeshMergeTime
-	if since := learner.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= MeshMergeTime {
+	isMemberUnheard := w.memberUnheardAt != 0 && now.Sub(w.memberUnheardAt) < PropagationTime
+	if since := learner.aging.meshIncompleteAt; since == 0 || now.Sub(since) >= PropagationTime {
 		w.hasSeenAllClaims = learner.HasTable
 	} else if since == now && isMemberUnheard {
 		w.hasSeenAllClaims = false

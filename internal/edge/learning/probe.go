@@ -15,19 +15,27 @@ const (
 	probesPerRound = 8
 	nonceBaseMask  = packet.MaxProbeNonce &^ (nonceRounds*probesPerRound - 1)
 
-	// lookupTimeout is how long a VM without a known IP waits for its record or for a frame with one.
-	lookupTimeout = 2 * time.Second
-
 	// A retry waits for a saturated host as long as a detection would, or probeDeferralPerTask for each task, up to maxProbeDeferral.
 	probeDeferralPerTask = 5 * time.Millisecond
 	maxProbeDeferral     = 3 * time.Second
 )
 
-// roundIntervals holds the wait after each round of a learning or reclaiming task.
-var roundIntervals = [...]time.Duration{80 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond, 700 * time.Millisecond}
+// A learning or reclaiming task has roundCount rounds, of which the last is within the deadline of a move.
+const roundCount = 4
+
+// The wait for the answer to a probe doubles from minProbeTimeout to maxProbeTimeout. Bindings start at step 0.
+// An address starts at learningStep, because its answer may take a sibling's relay, or at agingStep if nothing waits for it.
+const (
+	minProbeTimeout, maxProbeTimeout = 50 * time.Millisecond, 800 * time.Millisecond
+	learningStep, agingStep          = 1, 2
+)
+
+func getProbeTimeout(step int) time.Duration {
+	return min(minProbeTimeout<<min(step, 8), maxProbeTimeout)
+}
 
 // MaxProbesPerTask bounds the probes of a learning task whose rack answers.
-const MaxProbesPerTask = uint64(len(roundIntervals) * probesPerRound)
+const MaxProbesPerTask = roundCount * probesPerRound
 
 // takeNonce counts up from a random start. A random base would now and then equal that of the task
 // before, whose late answers would then count for this one.
@@ -48,12 +56,13 @@ func (learner *Learner) startProbing(now fabric.Instant, t *task) {
 }
 
 // startLookup waits for the join that may bring the IP of a VM, and reports whether it does.
+// It waits as long as the join waits for a silent reflector.
 func (learner *Learner) startLookup(now fabric.Instant, t *task) bool {
 	if t.ip != 0 || !learner.IsOnline || learner.hasProbeTargets(t) || t.segment.IsComplete() {
 		return false
 	}
 	t.round, t.isAwaitingIP = 1, true
-	learner.schedule(t, now.Add(lookupTimeout))
+	learner.schedule(t, now.Add(learner.Config.RecoveryTimeout))
 	return true
 }
 
@@ -71,11 +80,11 @@ func (learner *Learner) runProbeTask(now fabric.Instant, t *task) {
 	case t.round == 0 && now < learner.getReclaimTime(t):
 		learner.schedule(t, learner.getReclaimTime(t))
 	case t.round > 0 && t.purpose == purposeLearn && learner.shouldDeferRetry(now, t.startedAt):
-		learner.schedule(t, now.Add(roundIntervals[1]))
-	case t.round == len(roundIntervals) && t.purpose == purposeLearn && !t.hasRackAnswered:
+		learner.schedule(t, now.Add(getProbeTimeout(agingStep)))
+	case t.round == roundCount && t.purpose == purposeLearn && !t.hasRackAnswered:
 		t.round--
 		learner.runLearningRound(now, t)
-	case t.round == len(roundIntervals):
+	case t.round == roundCount:
 		learner.endTask(t)
 		learner.startAging(now, t.link, t.segment, t.Key)
 	default:
@@ -95,11 +104,11 @@ func (learner *Learner) runLearningRound(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
 	learner.noteRecord(now, t, &record)
 	t.startedAt, t.isAwaitingIP = now, t.ip == 0 && !learner.hasProbeTargets(t)
-	learner.schedule(t, now.Add(roundIntervals[t.round]))
+	learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
 	if learner.sendProbes(now, t); t.purpose == purposeReclaim && t.round == 1 && record.Location() != fabric.NoRack {
 		// Every switch of the old rack probes after every move, and a VM that returns announces itself. One retry will do.
-		t.round = len(roundIntervals) - 1
-		learner.schedule(t, now.Add(roundIntervals[t.round]))
+		t.round = roundCount - 1
+		learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
 	}
 }
 
@@ -123,7 +132,7 @@ func (learner *Learner) sendProbes(now fabric.Instant, t *task) {
 		learner.links.SendFrame(t.link, &packet.Packet{VNI: t.VNI, IsSuperseded: isSuperseded, Frame: learner.frame})
 	}
 	learner.probeFurtherIPs(t, count, getProbe)
-	if learner.Counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == len(roundIntervals)-1 {
+	if learner.Counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == roundCount-1 {
 		learner.requestSilence(now, t)
 	}
 	t.round++

@@ -18,9 +18,7 @@ const (
 	// most taskBudget of them run in one scan.
 	bindingScanInterval = 10 * time.Millisecond
 	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
-	firstClaimInterval = 50 * time.Millisecond
-	maxClaimInterval   = 800 * time.Millisecond
-	ClaimLifetime      = 5 * time.Second
+	ClaimLifetime = 5 * time.Second
 )
 
 type bindingPurpose uint8
@@ -206,7 +204,7 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	owner, _ := t.segment.Get(t.MAC)
 	binding, _ := t.segment.Bindings.Get(t.ip)
 	isHere, isBound := owner.Location() == t.rack, binding.MAC == t.MAC && !binding.IsWithdrawn()
-	interval, count := min(firstClaimInterval<<min(t.round, 8), maxClaimInterval), 1
+	interval, count := getProbeTimeout(t.round), 1
 	if t.round > 0 && t.purpose >= bindingRefresh || t.round > 2 && t.purpose == bindingConfirm {
 		// The rack hashes each reply to any of its links, as in sendProbes.
 		count = probesPerRound
@@ -215,7 +213,7 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	case t.advertised != 0 && binding.MAC == t.MAC && binding.Sequence >= t.advertised, prober.links.Find(t.rack) != t.link:
 		t.isFinished = true
 	case t.purpose == bindingRefresh:
-		interval = max(prober.Config.AddressTimeout/agingRounds, agingReplyTimeout)
+		interval = max(prober.Config.AddressTimeout/agingRounds, getProbeTimeout(agingStep))
 		t.isFinished = !isHere || !prober.addresses.isDistributing(t.rack) || !isBound && owner.IP.ToIP() != t.ip
 		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
 			prober.expireIP(now, t, isBound)

@@ -2,30 +2,21 @@ package learning
 
 import (
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
-	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
-const (
-	// routeEchoTimeout is the time in which a reflector normally sends an advertised route back.
-	routeEchoTimeout = 100 * time.Millisecond
-	// maxRelayedRouteAge discards the routes that have waited in a socket. It is below the shortest
-	// tombstone retention, so none can outlive its own withdrawal.
-	maxRelayedRouteAge = 800 * time.Millisecond
-	maxUnrelayedRoutes = 32
-)
+const maxUnrelayedRoutes = 32
 
 // RelayAnnouncement passes an unmanaged VM's announcement to each sibling that may have reflectors
 // which this switch's routes do not reach. The LAG sends it on one link only.
-func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, p *packet.Packet) {
+func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, key fabric.Key, p *packet.Packet) {
 	// For a repeat, a reachable sibling has the record already, and has uploaded it to its other components.
-	isOverdue := learner.isLearningOverdue(now, l, tenant, key)
+	isOverdue := learner.isLearningOverdue(now, l, key)
 	isSufficient := (learner.IsMeshComplete() || p.IsRepeat) && !isOverdue
 	for r := range learner.paths.ListSiblings(l.Rack) {
 		if !isSufficient || !r.IsReachable() {
@@ -36,16 +27,10 @@ func (learner *Learner) RelayAnnouncement(now fabric.Instant, l *links.Link, ten
 	}
 }
 
-// isLearningOverdue reports whether key should be in the table by now. This switch's probes or routes
-// may then be lost or delayed, while a sibling's are not.
-func (learner *Learner) isLearningOverdue(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key) bool {
+// isLearningOverdue reports whether the probes of key have had no answer. They may be lost or delayed, while a sibling's are not.
+func (learner *Learner) isLearningOverdue(now fabric.Instant, l *links.Link, key fabric.Key) bool {
 	t := learner.tasks[localKey{key, l.Rack}]
-	if t == nil || learner.isBacklogged(now) {
-		return false
-	}
-	record, _ := tenant.Get(key.MAC)
-	isUnanswered := t.purpose == purposeAdvertise && t.route.Record.Supersedes(&record) && learner.Clock.Read(now) > fabric.Timestamp(t.route.Record.Sequence).Add(routeEchoTimeout)
-	return t.purpose == purposeLearn && t.hasLostReplies || isUnanswered
+	return t != nil && t.purpose == purposeLearn && t.hasLostReplies && !learner.isBacklogged(now)
 }
 
 func (learner *Learner) relayFrame(now fabric.Instant, sibling *paths.Remote, l *links.Link, p *packet.Packet, isOptional bool) {
@@ -107,8 +92,9 @@ func (learner *Learner) RelayRoutes(now fabric.Instant) {
 	})
 }
 
+// isRecentRoute is false for a route that has waited in a socket for so long that it could outlive its withdrawal.
 func (learner *Learner) isRecentRoute(now fabric.Instant, sequence fabric.Sequence) bool {
-	return learner.GetAge(now, sequence).Abs() <= maxRelayedRouteAge
+	return learner.GetAge(now, sequence).Abs() <= links.MaxPresenceAge
 }
 
 // ReceiveRelayedRoutes passes a sibling's routes to every feed, because the active one may be beyond the

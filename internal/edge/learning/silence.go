@@ -31,7 +31,7 @@ func (learner *Learner) runAgingTask(now fabric.Instant, t *task) {
 	if t.round > 0 {
 		learner.requestSilence(now, t)
 	}
-	learner.schedule(t, now.Add(agingReplyTimeout<<min(t.missedRoundCount/agingRounds, maxAgingBackoff)))
+	learner.schedule(t, now.Add(getProbeTimeout(agingStep+t.missedRoundCount/agingRounds)))
 	t.missedRoundCount++
 	learner.sendProbes(now, t)
 }
@@ -56,7 +56,7 @@ func (learner *Learner) ReceiveSilence(now fabric.Instant, l *links.Link, p *pac
 	case remaining > 0:
 		// A guest that is only slow gets at least agingRounds probes.
 		t.missedRoundCount = 0
-		learner.schedule(t, now.Add(max(agingReplyTimeout, min(remaining, learner.Config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
+		learner.schedule(t, now.Add(max(getProbeTimeout(agingStep), min(remaining, learner.Config.AddressTimeout/agingRounds, packet.MaxSilenceInterval))))
 	case p.Silence.IsConfirmed && now.Sub(p.RequestedAt) <= links.MaxPresenceAge && learner.IsServing && learner.IsOnline && learner.hasLatestNumber(now, &record):
 		learner.Observer.ObserveConfirmation(now, t.Key, t.rack)
 		learner.withdraw(now, l, t.segment, &record)

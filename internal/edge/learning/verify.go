@@ -19,6 +19,7 @@ const (
 // searchProbe is the source of a request for verification, and of a broadcast probe. Any switch handles its reply.
 var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
 
+// IsSearchMAC reports whether mac is the source of a request for verification, and of a broadcast probe.
 func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
 // requestVerification follows a request from the rack of l that the table has resolved to owner.

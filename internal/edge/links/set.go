@@ -123,6 +123,7 @@ func (s *Set) HasPending() bool {
 	return slices.ContainsFunc(s.list, func(l *Link) bool { return l.isPending })
 }
 
+// Get is Find for an operator's request, with an error instead of nil.
 func (s *Set) Get(rack fabric.RackID) (*Link, error) {
 	if l := s.Find(rack); l != nil {
 		return l, nil

@@ -10,11 +10,11 @@ import (
 // refusalLogInterval bounds the log per link and reason.
 const refusalLogInterval = 10 * time.Second
 
-// refusal is a reason to refuse a rack's input.
-type refusal uint8
+// Refusal is a reason to refuse a rack's input.
+type Refusal uint8
 
 const (
-	refusedSegment refusal = iota
+	RefusedSegment Refusal = iota
 	RefusedAddress
 	RefusedLearning
 	RefusedBroadcast
@@ -34,7 +34,7 @@ type Usage struct {
 }
 
 // Refuse counts a drop, and logs it with details.
-func (s *Set) Refuse(now fabric.Instant, l *Link, vni fabric.VNI, reason refusal, details ...any) {
+func (s *Set) Refuse(now fabric.Instant, l *Link, vni fabric.VNI, reason Refusal, details ...any) {
 	s.Drops[[...]node.DropReason{node.DropSegmentDenied, node.DropAddressLimit, node.DropRateLimit, node.DropRateLimit, node.DropAddressLimit, node.DropStickyAddress}[reason]]++
 	if now >= l.Usage.nextLogAt[reason] {
 		l.Usage.nextLogAt[reason] = now.Add(refusalLogInterval)
@@ -54,10 +54,11 @@ func (s *Set) AdmitSegment(now fabric.Instant, l *Link, vni fabric.VNI) bool {
 	if l.IsPermitted(vni) {
 		return true
 	}
-	s.Refuse(now, l, vni, refusedSegment)
+	s.Refuse(now, l, vni, RefusedSegment)
 	return false
 }
 
+// IsPermitted reports whether the configuration lets the rack of l use vni.
 func (l *Link) IsPermitted(vni fabric.VNI) bool {
 	return l.Segments == nil || l.Segments.Contains(vni)
 }

@@ -17,8 +17,6 @@ const (
 	// A tunnel that is toleratedDelayIntervals BFD intervals slower than the most distant site misses its echoes
 	// without failing. Its estimate may be out of date, and waiting for it would take most of the failover deadline.
 	toleratedDelayIntervals = 2
-	// proofLifetime is how long after its last use a tunnel stays verified.
-	proofLifetime = 250 * time.Millisecond
 	// A busy switch advances every 100 µs. It pauses for scanPause per scanBatchSize tunnels that it has scanned.
 	scanBatchSize, scanPause = 128, 500 * time.Microsecond
 	scanPrefetchDistance     = 16
@@ -34,8 +32,10 @@ type tunnel struct {
 	// requestCount counts the requests since the last reply.
 	requestCount uint8
 	state        tunnelState
-	// isWatched means that echoState.watched has the switch, and isVerified that it has answered recently.
-	isWatched, isVerified bool
+	// isWatched means that echoState.watched has the switch.
+	isWatched bool
+	// isVerified means that no reflector hears the switch, but verifiedAt is within AnswerLifetime.
+	isVerified bool
 }
 
 // tunnelState rises with the misses since the last reply.
@@ -123,8 +123,8 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 	if !t.Acknowledge(now, sentAt) && !t.hasFailed() {
 		return
 	}
-	wasUsable := t.isVerified && !t.hasFailed()
-	t.state, t.isVerified, t.verifiedAt, t.requestCount = tunnelAnswering, true, sentAt, 0
+	wasUsable := !t.hasFailed() && (r.IsReachable() || t.isVerified)
+	t.state, t.isVerified, t.verifiedAt, t.requestCount = tunnelAnswering, !r.IsReachable(), sentAt, 0
 	if t.GetUnansweredTime() != 0 {
 		t.requestCount = 1
 	}
@@ -156,23 +156,17 @@ func (s *Selector) AdvanceEchoes(now fabric.Instant, allowance bfd.Allowance) fa
 // watchTunnel repeats an unanswered request, and fails the tunnel after three misses.
 func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *Remote) fabric.Instant {
 	t, interval := &r.tunnel, s.Config.BFDInterval
-	if t.isVerified && !r.IsReachable() && now.Sub(t.verifiedAt) >= AnswerLifetime+allowance.Slack {
+	if t.isVerified && now.Sub(t.verifiedAt) >= AnswerLifetime+allowance.Slack {
 		// No reflector will report this switch's failure, and sparse traffic detects it too late.
 		t.isVerified = false
 		s.updateRacksOf(now, r)
 	}
+	if t.hasFailed() && now.Sub(max(t.usedAt, t.GetRequestTime())) > tuning.PathHoldDown {
+		t.forgetFailure()
+		s.updateRacksOf(now, r)
+	}
 	if t.hasFailed() || t.GetUnansweredTime() == 0 {
-		lifetime := proofLifetime
-		if t.hasFailed() {
-			lifetime = tuning.PathHoldDown
-		}
-		if now.Sub(max(t.usedAt, t.GetRequestTime())) > lifetime {
-			matters := t.hasFailed() || !r.IsReachable()
-			t.forgetFailure()
-			if t.isWatched, t.isVerified = false, false; matters {
-				s.updateRacksOf(now, r)
-			}
-		}
+		t.isWatched = t.hasFailed() || t.isVerified
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)

@@ -106,14 +106,14 @@ func (s *Selector) setReachable(now fabric.Instant, r *Remote, isReachable bool)
 	if r == s.topology.self {
 		return
 	}
-	r.reachability = withdrawn
+	t := &r.tunnel
+	r.reachability, t.isVerified = withdrawn, false
 	if isReachable {
 		r.reachability = reachable
-		r.tunnel.forgetFailure()
-	} else if r.tunnel.isVerified || r.tunnel.GetUnansweredTime() != 0 && !r.tunnel.hasFailed() {
+		t.forgetFailure()
+	} else if isInUse := t.GetUnansweredTime() != 0 || t.verifiedAt != 0 && now.Sub(t.verifiedAt) < AnswerLifetime; isInUse && !t.hasFailed() {
 		// The switch may have just died, so it must answer a new request.
-		r.tunnel.isVerified = false
-		r.tunnel.forgetFailure()
+		t.forgetFailure()
 		s.RequestEcho(now, r, 0)
 	}
 	s.updateRacksOf(now, r)

@@ -20,8 +20,6 @@ const (
 	AnswerLifetime = 400 * time.Millisecond
 	// MaxHoldTime is how long a packet may wait for a path. A search that has found none by then has failed.
 	MaxHoldTime = 500 * time.Millisecond
-	// AvoidanceTime is how long a next hop is not trusted after it has reported a bad link.
-	AvoidanceTime = time.Second
 )
 
 // pathAnswer is what one switch last reported about its way into a rack.

@@ -7,14 +7,13 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
 	// probeBudget bounds the path requests that a switch originates per BFD interval. A broadcast can
 	// lack a path to hundreds of racks, so broadcasts may use only half of it.
 	probeBudget = 128
-	// broadcastProbeIntervals spaces the rounds of a rack that gets only broadcasts.
-	broadcastProbeIntervals = 3
 )
 
 // pathState holds the searches of all racks.
@@ -36,7 +35,7 @@ func (state *pathState) getOrCreateSearch(now fabric.Instant, id fabric.RackID) 
 		search = &pathSearch{}
 		state.searches[id] = search
 	}
-	search.expiresAt = now.Add(AvoidanceTime)
+	search.expiresAt = now.Add(tuning.PathHoldDown)
 	return search
 }
 
@@ -54,7 +53,7 @@ func (s *Selector) probePaths(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	interval, search := s.Config.BFDInterval, s.search.searches[rack.ID]
 	spacing, budget := interval*3/4, probeBudget
 	if p.Kind == packet.KindBroadcast {
-		spacing, budget = broadcastProbeIntervals*interval, probeBudget/2
+		spacing, budget = BackgroundIntervals*interval, probeBudget/2
 	} else if search != nil && search.hasFailed(now) {
 		spacing = 2 * interval
 	}
@@ -192,7 +191,7 @@ func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packe
 // lower the quality.
 func (search *pathSearch) mergeDirect(answer pathAnswer) {
 	if answer.quality != packet.LinkGood {
-		answer.avoidedUntil = answer.receivedAt.Add(AvoidanceTime)
+		answer.avoidedUntil = answer.receivedAt.Add(tuning.PathHoldDown)
 	}
 	switch previous := search.findAnswer(answer.from); {
 	case previous == nil:
