@@ -80,3 +80,20 @@ One run each. The VMs' speed differs between runs.
 - **Wrong guess: the restarted host is limited by its link.** I had written that, and shortened the rows of a copy for it. A plain TCP transfer of 241 MB to that host took 2.0 s and 3.2 core-seconds.
   During the restart the host had no idle time: switches used 1.0 core, the tunnel 0.3, and 0.3 was stolen. About half of all time was in the kernel. It received about 300 MB, or 17 bytes a record, where I expected 13.
   Not tried: a profile of those switches, and keeping a standby feed from sending the table too while the active one is suspended.
+
+## The six faults with the protocol of markers
+
+One run each. The hosts of reflectors and racks had 3 cores.
+
+| commit | late moves | late broadcasts | false detections | restarted host's last table | all reflectors serve again after |
+|---|---|---|---|---|---|
+| f5ededd | 5 | 1 | 1,717 | 10.2 s | 4.8 s |
+| 91dfaaa | 0 | 1 | 1,674 | 7.1 s | 3.4 s |
+
+- **The restarted host** used 10.2 core-seconds in the first run, 550 ns a record, of the one core that the tunnel left. A profile of 25 switches that restart on one core has no dominant part: receiving and staging 35%,
+  installing 17% with the lab's history, and within those, page faults 10%.
+- **Most of its new sessions were suspended in the first second.** A process waited for its core longer than the 350 ms that it had asked for, and a suspension repeats the open joins. A switch without a table now asks for 1 s.
+  On one core of a busy machine the suspensions fell from 35 to 0 and 2. The last table took 8.7 s before, and 7.9 and 9.8 s after, so **the gain in time is within the noise.**
+  A faster load of tables and the queue of joins (`scaling-dimensions.md`) landed between the two runs too, and the VMs differed.
+- **The late broadcast** of each run is exactly two lost packets under 1% loss, 1.1 and 1.2 s apart, in a rack that was due no other. `closed-excuses.md` explains why it stays counted.
+- The false detections were not attributed.
