@@ -57,17 +57,18 @@ finds itself behind. What remains wrong is the case in which every reflector has
 
 ## The table of the design, counted again
 
-One script counted both commits, over `edge`, `reflector`, `peering`, `replica`, `readiness`, `pressure` and `tuning`, without tests. It finds 137 time constants at 83e89df, where the design review counted 134.
+`ablations/count.py` counted 83e89df and 85d4f27, over `edge`, `reflector`, `peering`, `replica`, `readiness`, `pressure`, `tuning`, `durability` and `linkstate`, without tests. It finds 137 time constants at 83e89df, where the design review counted 134.
 
 | | 83e89df | now | target |
 |---|---|---|---|
-| literal durations, and counts of BFD intervals | 113 + 24 | 95 + 22 | under 67: **missed** |
-| of those, in the code that replicates and recovers (`reflector`, `replica`, `readiness`, `tuning`) | 35 | 30, of which 14 are scaled at random | |
-| times that a safety promise rests on | at least 17 | 6, listed in `docs/protocol.md` | 3: **missed** |
+| literal durations, and counts of BFD intervals | 113 + 24 | 79 + 18 | under 67: **missed** (`time-constants.md`) |
+| of the durations, in the code that replicates and recovers (`reflector`, `replica`, `readiness`, `tuning`) | 35 | 33, of which 15 are scaled at random | |
+| times that a safety promise rests on | at least 17 | 7, in the 6 assumptions of `docs/protocol.md` | 3: **missed** |
 | mechanisms that repair addresses | 18 | 6: cursor, offer, copy, left table, sweep, and the rack's announcement | |
-| lines that test for saturation or read the run queue; of those, safety rules | 17; 6 | 9; 0 | |
-| methods of `Switch`; of `Reflector` | 313; 175 | 307; 118 | |
-| lines | 13,366 | 15,420 | fewer: **missed** |
+| mechanisms that decide liveness | 18 | not counted again. One was deleted and steering was added, so about as many | |
+| lines that test for saturation or read the run queue; of those, safety rules | 17; 6 | 8; 0 | |
+| methods of `Switch`; of `Reflector` | 313; 175 | 38; 119 | |
+| lines | 13,366 | 18,235 | fewer: **missed** |
 
-The mechanisms that decide liveness were not reduced, and hold most of the remaining constants. Steering, prepared migration and dated frames were added meanwhile. `replica`, `readiness` and `pressure` own their state. The rest of `Switch` and `Reflector`
-was not split: replacing recovery in place came first, and the data plane was then changing on three branches at once.
+The mechanisms that decide liveness hold most of the remaining constants. Steering, prepared migration, dated frames and the probe budget were added meanwhile. The methods of `Switch` have moved, and not gone:
+the largest types are now `learning.Learner` with 91 and `paths.Selector` with 77 (`switch-components.md`). `replica`, `readiness`, `pressure`, `durability` and `linkstate` own their state, and the rest of `Reflector` is still one type.
