@@ -135,7 +135,7 @@ func newBenchmarkSwitch(network node.Network, local, peer fabric.Endpoint) *Swit
 		tenant.Merge(&fabric.Address{Key: key, Sequence: 1, Rack: fabric.RackID(2 + index%2999)})
 		tenant.Merge(&fabric.Address{Key: fabric.Key{VNI: key.VNI, MAC: benchmarkSource}, Sequence: 1, Rack: 1})
 	}
-	s.device.HasTable, s.device.AreLinksEnabled = true, true
+	s.device.HasTable, s.device.IsLearning, s.device.AreLinksEnabled = true, true, true
 	// The link comes up, and its delay is measured. No reflector serves the switch, which does not change the link's state.
 	l := s.links.List()[0]
 	s.device.Network = discardNetwork{}

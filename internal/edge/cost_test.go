@@ -87,7 +87,7 @@ func newLoadedSwitch(b *testing.B, records []fabric.Address) *loadedSwitch {
 		deliverMessages(b, f, &complete)
 		s.client.Advance(0)
 	}
-	if s.device.HasTable, s.device.AreLinksEnabled = true, true; s.tenants.CountLive() != len(records) {
+	if s.device.HasTable, s.device.IsLearning, s.device.AreLinksEnabled = true, true, true; s.tenants.CountLive() != len(records) {
 		b.Fatalf("the table has %d addresses, expected %d", s.tenants.CountLive(), len(records))
 	}
 	return s

@@ -16,6 +16,10 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 		s.device.Drops[node.DropMalformed]++
 		return
 	}
+	if !s.device.IsLearning {
+		s.forwardWithoutLearning(now, l, p)
+		return
+	}
 	if learning.IsSearchMAC(destination) {
 		s.learner.ReceiveSearchReply(now, l, source, p)
 		return
@@ -40,6 +44,24 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	if !destination.IsMulticast() {
 		s.forwarder.ForwardAndCache(now, tenant, p)
 	} else if !s.prober.AnswerRequest(now, l, tenant, p.Frame, &arp) && s.tenants.AdmitBroadcast(now, l, tenant) {
+		s.forwarder.FloodFrame(now, tenant, p)
+	}
+}
+
+// forwardWithoutLearning handles a frame of a rack that cannot wait for the whole table. Each of its VMs would look new.
+func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *packet.Packet) {
+	tenant, destination := s.tenants.Join(now, p.VNI), packet.GetDestination(p.Frame)
+	s.tenants.PrioritizeJoin(tenant)
+	_, isProbeReply := packet.DecodeProbeMAC(destination)
+	arp, isARP := packet.DecodeARP(p.Frame)
+	if isProbeReply || learning.IsSearchMAC(destination) || isARP && arp.IsGratuitous() {
+		s.device.Drops[node.DropNoTable]++
+		return
+	}
+	s.device.Observer.ObserveFrame(now, p.Frame)
+	if p.Ingress, p.SourceRack = s.device.Config.RouterID, l.Rack; !destination.IsMulticast() {
+		s.forwarder.RouteUnicast(now, tenant, p, now)
+	} else if s.tenants.AdmitBroadcast(now, l, tenant) {
 		s.forwarder.FloodFrame(now, tenant, p)
 	}
 }

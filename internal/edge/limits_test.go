@@ -36,7 +36,7 @@ func newLimitFixture(t *testing.T, limits config.SwitchLimits, segments ...confi
 	fixture.Switch = New(settings, node.Environment{
 		Network: discardNetwork{}, Observer: node.NopObserver{}, Logger: slog.New(slog.NewTextHandler(&fixture.log, nil)), Now: fixture.now,
 	})
-	fixture.device.HasTable, fixture.device.AreLinksEnabled, fixture.device.IsOnline = true, true, true
+	fixture.device.HasTable, fixture.device.IsLearning, fixture.device.AreLinksEnabled, fixture.device.IsOnline = true, true, true, true
 	return fixture
 }
 

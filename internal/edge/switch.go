@@ -112,7 +112,7 @@ func (s *Switch) receiveFromLink(now fabric.Instant, from fabric.Endpoint, p *pa
 	}
 	switch {
 	case s.links.ReceiveControl(now, l, p):
-	case !s.device.AreLinksEnabled:
+	case !s.device.AreLinksEnabled, !s.device.IsLearning && p.Kind != packet.KindLinkFrame:
 		s.device.Drops[node.DropNoTable]++
 	case p.Kind == packet.KindSilence:
 		s.learner.ReceiveSilence(now, l, p)

@@ -39,6 +39,26 @@ func (p *peer) classifyRequests(now fabric.Instant) (isShort, isLong bool) {
 	return count > 0 && count <= replica.MaxShortCount, count > replica.MaxShortCount
 }
 
+// synchronizationClass orders the switches' long requests.
+type synchronizationClass uint8
+
+const (
+	joinClass synchronizationClass = iota
+	activeRepairClass
+	standbyRepairClass
+	synchronizationClassCount
+)
+
+func (p *peer) getSynchronizationClass() synchronizationClass {
+	switch {
+	case p.replica.HasJoins():
+		return joinClass
+	case p.isActive:
+		return activeRepairClass
+	}
+	return standbyRepairClass
+}
+
 // sendBulk serves the short requests in turn, then reflectors, then a few switches' synchronizations. It
 // returns now if the budget ended before the work did.
 func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
@@ -67,13 +87,13 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 }
 
 // sendSynchronizations finishes a few switches before it starts on the next. A switch merges three
-// times faster with warm caches, and each one being served is a runnable process. Active feeds go first.
+// times faster with warm caches, and each one being served is a runnable process. Joins go first, then active feeds.
 func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.Instant {
 	freeSlots, deadline := maxSynchronizations, fabric.Never
-	for _, isActive := range [...]bool{true, false} {
+	for class := range synchronizationClassCount {
 		for _, p := range r.bulk.requesters {
 			_, isLong := p.classifyRequests(now)
-			if p.neighbor != nil || p.isActive != isActive || !isLong {
+			if p.neighbor != nil || !isLong || p.getSynchronizationClass() != class {
 				continue
 			}
 			if freeSlots == 0 {

@@ -98,7 +98,7 @@ func (f *Feed) queueAllImports() {
 
 // HasUrgentOutput reports whether a reflector or a join waits for Flush.
 func (f *Feed) HasUrgentOutput() bool {
-	return f.isMarkerDue() || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
+	return f.isMarkerDue() || len(f.urgentQueue) > 0 || len(f.queue) > 0 && f.pulls[f.queue[len(f.queue)-1]].next == joinRequest
 }
 
 // Flush sends the requests, the copies and the answers to markers that are due.

@@ -32,6 +32,8 @@ type Feed struct {
 	isSilent, isSkipped, wasSkipped bool
 	// hasRestarted means that the reflector has recovered since the switch's start.
 	hasRestarted bool
+	// deferredRepairs holds the tenant segments to compare once a starting switch has joined all.
+	deferredRepairs []fabric.VNI
 	feedSession
 }
 
@@ -48,6 +50,8 @@ type feedSession struct {
 	needsRoutes bool
 	// hasLostHistory means that the reflector has not heard every switch since it lost its table.
 	hasLostHistory bool
+	// joinCount counts the answers to joins.
+	joinCount int
 	// unsent holds the imports that may have something that the reflector needs.
 	unsent []*Import
 }
@@ -310,6 +314,7 @@ func (f *Feed) completeSegment(answered wire.SegmentDigest) {
 	imported.subscribed |= f.bit
 	if st := imported.staging; st != nil && kind == joinRequest && st.asked&f.bit != 0 {
 		st.answered, st.verifiedAt, f.client.changed = st.answered|f.bit, max(st.verifiedAt, f.verifiedAt), append(f.client.changed, imported)
+		f.joinCount++
 		if st.proven &^= f.bit; !f.readiness.IsComplete {
 			st.proven |= f.bit
 		}

@@ -26,6 +26,8 @@ type staging struct {
 	asked, answered, contributors feedMask
 	// proven has the feeds whose last answer followed a scoped round, which covers every reflector.
 	proven feedMask
+	// urgent has the feeds that were asked since PrioritizeJoin.
+	urgent feedMask
 	// equal has the feeds whose answer described this very table, and whose stream has offered nothing since.
 	equal      feedMask
 	verifiedAt fabric.Timestamp
@@ -88,7 +90,7 @@ func (c *Client) Advance(now fabric.Instant) {
 	if now >= c.verifyingUntil {
 		c.verifyingUntil = 0
 	}
-	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelow(window/2+1) != nil {
+	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelowWindow(2) != nil {
 		count := min(len(c.unasked), window*len(c.feeds))
 		if c.changed, c.unasked = append(c.changed, c.unasked[:count]...), c.unasked[count:]; len(c.unasked) == 0 {
 			c.unasked = nil
@@ -153,8 +155,11 @@ func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 		}
 		return
 	}
+	if imported.isUrgent {
+		c.requestUrgentCopy(imported, choice)
+	}
 	if choice.isStarting && st.asked == 0 {
-		f := c.findFeedBelow(c.config.Parameters.JoinWindow)
+		f := c.findFeedBelowWindow(1)
 		if f == nil {
 			c.unasked = append(c.unasked, imported)
 			return
@@ -189,17 +194,6 @@ func (c *Client) askRecoveringFeed(imported *Import) {
 	}
 }
 
-// findFeedBelow returns the best prompt feed with fewer than pullCount pulls, or nil. A starting switch spreads its
-// joins so. When a whole site starts, its own reflectors are late, and one of another site would serve half of it.
-func (c *Client) findFeedBelow(pullCount int) (best *Feed) {
-	for _, f := range c.feeds {
-		if f.isAnswering() && f.rank != Lagging && len(f.pulls) < pullCount && (best == nil || f.rank > best.rank) {
-			best = f
-		}
-	}
-	return best
-}
-
 func (c *Client) askFeeds(imported *Import, mask feedMask) {
 	for _, f := range c.feeds {
 		if st := imported.staging; mask&^st.asked&f.bit != 0 {
@@ -213,7 +207,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	st, isJoin, last := imported.staging, !imported.isComplete, c.staged[len(c.staged)-1]
 	last.stagedIndex, c.staged[imported.stagedIndex] = imported.stagedIndex, last
 	c.staged = slices.Delete(c.staged, len(c.staged)-1, len(c.staged))
-	imported.staging, imported.verifiedAt, imported.isComplete = nil, st.verifiedAt, true
+	imported.staging, imported.verifiedAt, imported.isComplete, imported.isUrgent = nil, st.verifiedAt, true, false
 	if isJoin {
 		imported.Segment, imported.confirmed = st.table, st.equal
 		c.joiningCount--
@@ -228,10 +222,10 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 			p.next = repairRequest
 			f.pulls[imported.VNI()] = p
 		} else if st.equal&f.bit == 0 && p.sent == noRequest || st.answered&f.bit == 0 && imported.subscribed&f.bit != 0 {
-			f.addRequest(imported.VNI(), repairRequest)
+			c.requestRepair(f, imported.VNI())
 		}
 	}
-	if c.isBehind(imported) {
+	if c.releaseRepairs(); c.isBehind(imported) {
 		c.startStaging(imported)
 	}
 }

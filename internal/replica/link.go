@@ -38,7 +38,7 @@ type Table struct {
 	merged []uint64
 	// hasBeenPulled means that some link has been the puller.
 	hasBeenPulled bool
-	// isUrgent means that a scoped round waits for the table.
+	// isUrgent means that a scoped round or a frame waits for the table.
 	isUrgent bool
 }
 

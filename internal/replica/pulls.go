@@ -102,16 +102,23 @@ func (l *link) sendRequests(credit int) (cost int) {
 	for _, vni := range l.urgentQueue {
 		cost += l.appendRequest(&batch, vni)
 	}
+	// A short Subscribe overtakes the peer's other work.
+	l.sendBatch(&batch)
 	for l.urgentQueue = nil; len(l.queue) > 0 && cost < credit; l.queue = l.queue[1:] {
 		cost += l.appendRequest(&batch, l.queue[0])
 	}
-	if len(l.queue) == 0 {
+	if l.sendBatch(&batch); len(l.queue) == 0 {
 		l.queue = nil
 	}
-	if l.outstandingCost += cost; len(batch.subscriptions) > 0 {
-		l.transport.Send(&wire.Subscribe{Subscriptions: batch.subscriptions})
-	}
+	l.outstandingCost += cost
 	return cost
+}
+
+func (l *link) sendBatch(batch *requestBatch) {
+	if len(batch.subscriptions) > 0 {
+		l.transport.Send(&wire.Subscribe{Subscriptions: batch.subscriptions})
+		*batch = requestBatch{}
+	}
 }
 
 // requestBatch holds the requests of one Subscribe, and the storage of their digests.

@@ -350,6 +350,9 @@ func (p *Peer) CountRequests(now fabric.Instant) int {
 	return len(*p.selectRequests())
 }
 
+// HasJoins reports whether the next answer is one that a switch waits for, and no comparison.
+func (p *Peer) HasJoins() bool { return p.selectRequests() != &p.transfers[repairPriority] }
+
 // HasRequests reports whether any request is unanswered.
 func (p *Peer) HasRequests() bool { return p.countTransfers() > 0 }
 

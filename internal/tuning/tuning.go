@@ -35,7 +35,7 @@ type Parameters struct {
 	RecoveryOfferDelay time.Duration
 	// A tenant segment that lacks more than ExclusivePullCount records is requested from one peer at a time.
 	ExclusivePullCount int
-	// JoinWindow is the number of requests that a starting switch has outstanding with each reflector.
+	// JoinWindow bounds the requests that a starting switch has outstanding with each reflector.
 	JoinWindow int
 	// PullWindow bounds the records that a reflector has requested and not received.
 	PullWindow int

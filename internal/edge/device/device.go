@@ -45,11 +45,13 @@ type Device struct {
 type Service struct {
 	// HasTable is set by the first complete synchronization.
 	HasTable bool
-	// AreLinksEnabled is set with HasTable, or earlier for reflectors that can recover only from the racks.
+	// IsLearning is set with HasTable, or earlier for reflectors that can recover only from the racks.
+	IsLearning bool
+	// AreLinksEnabled is set with IsLearning, or earlier for a rack that has no other switch.
 	AreLinksEnabled bool
 	// IsServing means that some feed is synchronized.
 	IsServing bool
-	// IsOnline means that the links are enabled, and that there is a lease for new routes.
+	// IsOnline means IsLearning, and that there is a lease for new routes.
 	IsOnline bool
 	// FollowsCompleteMesh means that the reflector of some synchronized feed reaches every other.
 	FollowsCompleteMesh bool

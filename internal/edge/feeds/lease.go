@@ -20,7 +20,7 @@ func (s *Set) updateOnline(now fabric.Instant) {
 	s.IsOnline, s.IsAnswered = false, false
 	for _, f := range s.list {
 		s.IsAnswered = s.IsAnswered || f.contact.IsAnswered(s.Config.BFDInterval) || f.connection != nil && f.connection.Lease.IsAnswered(now)
-		if s.AreLinksEnabled && f.isUsable() && f.connection.Lease.HasRecentExchange(now) {
+		if s.IsLearning && f.isUsable() && f.connection.Lease.HasRecentExchange(now) {
 			s.IsOnline, s.ExchangedAt = true, max(s.ExchangedAt, f.connection.Lease.GetExchangeTime())
 		}
 	}
@@ -52,7 +52,7 @@ func (f *feed) hasRecentExchange(now fabric.Instant) bool {
 // direction then, and the table must stay as it is until the reflector answers.
 func (s *Set) receiveStream(now fabric.Instant, f *feed, data []byte) {
 	s.updateOnline(now)
-	isCutOff := s.AreLinksEnabled && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
+	isCutOff := s.IsLearning && !s.IsOnline && f.connection.IsStarted() && !f.hasRecentExchange(now)
 	if isCutOff || len(f.deferredInput) > 0 {
 		data = append(f.deferredInput, data...)
 	}

@@ -30,21 +30,27 @@ func (s *Set) AdvanceReplica(now fabric.Instant) {
 	s.tenants.CollectTombstones(now)
 	hasChanged := false
 	if !s.HasTable && s.Clock.IsEstablished() && s.paths.HasView() && s.client.IsComplete() {
-		s.HasTable, s.AreLinksEnabled, hasChanged = true, true, true
+		s.HasTable, s.IsLearning, hasChanged = true, true, true
 		s.Logger.Info("table complete", "addresses", s.tenants.CountLive(), "segments", s.tenants.Count())
 	}
 	for _, f := range s.list {
-		if !s.AreLinksEnabled && s.Clock.IsEstablished() && f.replica.NeedsRoutes() {
-			s.AreLinksEnabled, hasChanged = true, true
+		if !s.IsLearning && s.Clock.IsEstablished() && f.replica.NeedsRoutes() {
+			s.IsLearning, hasChanged = true, true
 			s.Logger.Info("learning before the table is complete", "reflector", f.RouterID)
 		}
 		if f.stage != stageSynchronized && s.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
 			f.stage, hasChanged = stageSynchronized, true
 		}
 	}
+	s.AreLinksEnabled = s.AreLinksEnabled || s.IsLearning || s.Clock.IsEstablished() && s.paths.HasView() && s.isLastSwitchOfRack()
 	if hasChanged {
 		s.selectFeeds(now)
 	}
+}
+
+// isLastSwitchOfRack reports whether some rack has no working link to another switch, as when a whole site starts.
+func (s *Set) isLastSwitchOfRack() bool {
+	return slices.ContainsFunc(s.links.ListConfirmedRacks(), func(rack fabric.RackID) bool { return !s.paths.HasSibling(rack, fabric.LinkUp) })
 }
 
 // answerRequests sends one step of the records that the reflector of f has requested, and returns when the next is due.

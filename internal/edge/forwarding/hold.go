@@ -38,7 +38,7 @@ func (f *Forwarder) holdPacket(now fabric.Instant, p *packet.Packet, rack *paths
 // holdForJoin queues a copy of p while the table of tenant is on its way, and reports whether it did. A VM that
 // has just arrived sends before that. Half of the queue stays free for the packets that wait for a path.
 func (f *Forwarder) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	return tenant.GetState() == node.SegmentJoining && f.IsOnline && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt, MaxHeldPackets/2)
+	return tenant.GetState() == node.SegmentJoining && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt, MaxHeldPackets/2)
 }
 
 func (f *Forwarder) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant, limit int) bool {

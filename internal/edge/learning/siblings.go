@@ -51,7 +51,7 @@ func (learner *Learner) ReceiveRelayedFrame(now fabric.Instant, l *links.Link, p
 	source := fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}
 	if arp, isARP := packet.DecodeARP(p.Frame); !isARP || !arp.IsGratuitous() {
 		learner.ReceiveProbeReply(now, l, p, false)
-	} else if learner.AreLinksEnabled && l.IsWorking() && packet.IsValidKey(source) {
+	} else if learner.IsLearning && l.IsWorking() && packet.IsValidKey(source) {
 		learner.LearnSource(now, l, source, p, &arp)
 	}
 }

@@ -73,6 +73,9 @@ func (s *Set) Join(now fabric.Instant, vni fabric.VNI) *Segment {
 	return tenant
 }
 
+// PrioritizeJoin requests the table of tenant ahead of those that no frame waits for.
+func (s *Set) PrioritizeJoin(tenant *Segment) { s.replica.PrioritizeJoin(&tenant.Import) }
+
 func (s *Set) queueIdle(now fabric.Instant, tenant *Segment) {
 	if !tenant.isQueuedIdle && s.Config.Import != config.ImportAll {
 		tenant.isQueuedIdle = true
