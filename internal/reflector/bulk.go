@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/replica"
 )
 
 const (
 	// A switch that has not read for slotTimeout gives up its slot among the maxSynchronizations.
-	maxSynchronizations = 3
-	slotTimeout         = 50 * time.Millisecond
-	bulkRetryInterval   = 3 * time.Millisecond
+	// On a saturated host there are fewer.
+	maxSynchronizations, maxSaturatedSynchronizations = 12, 3
+	slotTimeout                                       = 50 * time.Millisecond
+	bulkRetryInterval                                 = 3 * time.Millisecond
 )
 
 // bulk schedules the answers to the peers' requests.
@@ -89,14 +91,14 @@ func (r *Reflector) sendBulk(now fabric.Instant) fabric.Instant {
 // sendSynchronizations finishes a few switches before it starts on the next. A switch merges three
 // times faster with warm caches, and each one being served is a runnable process. Joins go first, then active feeds.
 func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.Instant {
-	freeSlots, deadline := maxSynchronizations, fabric.Never
+	usedSlots, deadline := 0, fabric.Never
 	for class := range synchronizationClassCount {
 		for _, p := range r.bulk.requesters {
 			_, isLong := p.classifyRequests(now)
 			if p.neighbor != nil || !isLong || p.getSynchronizationClass() != class {
 				continue
 			}
-			if freeSlots == 0 {
+			if usedSlots == maxSynchronizations || usedSlots >= maxSaturatedSynchronizations && node.IsSaturated(r.stall.Host, now) {
 				return now.Add(bulkRetryInterval)
 			}
 			for ; isLong && p.GetBacklog() < r.parameters.BulkWindow; _, isLong = p.classifyRequests(now) {
@@ -108,7 +110,7 @@ func (r *Reflector) sendSynchronizations(now fabric.Instant, budget int) fabric.
 			if !isLong {
 				deadline = now
 			} else if now.Sub(p.servedAt) < slotTimeout {
-				freeSlots--
+				usedSlots++
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package reflector
 import (
 	"errors"
 
+	"bilvane.example/evpn/internal/durability"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
@@ -27,7 +28,9 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 }
 
 func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
-	if r.server.IsLoading() {
+	// Writing a whole table takes as much CPU time as pulling it, and nothing is acknowledged before the recovery ends.
+	isBacklogDeferred := !r.recovery.isServing && r.disk.CountUnsaved() > durability.MaxBatchRecords && len(r.topology.Component) > len(r.neighbors)
+	if r.server.IsRestoring() || isBacklogDeferred {
 		return fabric.Never
 	}
 	if dueAt := r.disk.GetDeadline(); now < dueAt {

@@ -206,8 +206,8 @@ func (s *Server) updateReadiness() {
 	}
 }
 
-// IsLoading reports whether the table is too incomplete to be worth an offer to a switch, or a commit.
-func (s *Server) IsLoading() bool {
+// isLoading reports whether the table is too incomplete to be worth an offer to a switch.
+func (s *Server) isLoading() bool {
 	return s.IsRestoring() || s.pullCount > s.config.Parameters.JoinWindow && !s.Tracker.HasRecovered()
 }
 

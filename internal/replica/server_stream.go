@@ -99,7 +99,7 @@ func (p *Peer) SendChanges(now fabric.Instant, isLazyDue, isStandby bool) {
 	}
 	isDue := now.Sub(s.unlogged.latestAt) >= quietTime || now.Sub(st.owedSince) >= maxDelay
 	if p.isOfferPremature() {
-		p.flush(isDue && !s.IsLoading() && (s.unlogged.count > 1 || s.log.first > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
+		p.flush(isDue && !s.isLoading() && (s.unlogged.count > 1 || s.log.first > 0) && now.Sub(s.retention.startedAt) >= p.parameters.RecoveryOfferDelay)
 	} else if p.flush(isDue || st.offeredCount == 0); !isStandby && !p.isReflector {
 		p.offerQuietSegments()
 	}
