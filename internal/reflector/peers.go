@@ -42,7 +42,9 @@ type peer struct {
 	isOverdue bool
 	// isSuspected lists a silent switch of another site as lagging, shortly before isOverdue.
 	isSuspected bool
-	refusal     error
+	// wasMissing means that some reflector was missing the switch when this one last heard it.
+	wasMissing bool
+	refusal    error
 	// isActive belongs to a switch. It shares a cache line with queue.
 	isActive bool
 	queue    queue

@@ -35,13 +35,19 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.A
 	if p.isSuspected && !isSilent {
 		p.isSuspected, r.topology.isLocalStale = false, true
 	}
+	isMissing := p.neighbor == nil && fabric.ContainsSorted(r.topology.Missing, p.id)
+	if !isSilent {
+		p.wasMissing = isMissing
+	}
 	switch {
-	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent || r.isLocal(p):
+	case p.neighbor != nil || !p.isReady || p.isSuspected || p.isOverdue || p.isAbsent:
+		return fabric.Never
+	case isSilent && isMissing && !p.wasMissing:
+		return r.confirmSilence(now, p, allowance)
+	case r.isLocal(p) || isSilent && isMissing:
 		return fabric.Never
 	case !isSilent:
 		return expiresAt.Add(-maxLead)
-	case fabric.ContainsSorted(r.topology.Missing, p.id):
-		return fabric.Never
 	}
 	dueAt := expiresAt.Add(-min(maxLead, r.getSiteRoundTrip(p.Peer().Capability.Site)/2))
 	switch {
@@ -51,6 +57,18 @@ func (r *Reflector) updateSuspicion(now fabric.Instant, p *peer, allowance bfd.A
 		return allowance.GetReviewAt(now, dueAt)
 	}
 	p.isSuspected, r.topology.isLocalStale = true, true
+	return fabric.Never
+}
+
+// confirmSilence follows another reflector's detection of the same silence. That one has waited for the host's run
+// queue, which the withdrawals of a wide failure lengthen, so this one does not. It returns the next deadline.
+func (r *Reflector) confirmSilence(now fabric.Instant, p *peer, allowance bfd.Allowance) fabric.Instant {
+	if dueAt := max(p.GetSilenceDeadline().Add(allowance.Slack), allowance.Until); now < dueAt {
+		return dueAt
+	}
+	if r.view.isValid {
+		p.isSuspected, r.topology.isLocalStale = true, true
+	}
 	return fabric.Never
 }
 

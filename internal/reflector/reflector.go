@@ -165,7 +165,7 @@ func (r *Reflector) Advance(now fabric.Instant) fabric.Instant {
 	r.withdrawOrphans(now)
 	deadline = min(deadline, r.answerBarriers(now), r.advanceGateway(now), r.flushFeeds(now), r.advanceDisk(now), r.sendBulk(now), r.standard.Advance(now))
 	deadline = min(deadline, r.getGatewayDeadline(now))
-	return r.stall.RecordDeadline(now, deadline)
+	return r.stall.RecordDeadline(now, min(deadline, max(now, r.timersDueAt)))
 }
 
 func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {

@@ -135,6 +135,9 @@ func (r *Reflector) updateTopology(now fabric.Instant) {
 	if changes.Component && len(fabric.SubtractSorted(previous, t.Component)) > 0 {
 		t.shrunkAt = now
 	}
+	if changes.Missing {
+		r.timersDueAt = 0
+	}
 	for _, p := range r.mesh {
 		p.replica.NeedsRelays = !p.isClosed && t.LacksSession(p.id)
 	}
