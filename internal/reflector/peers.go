@@ -67,8 +67,6 @@ type peer struct {
 	hasStatus bool
 	// confirmedAt is the reflector's last BarrierAck.
 	confirmedAt fabric.Instant
-	// nextClockPollAt paces the clock requests to a reflector that is not among the nearest.
-	nextClockPollAt fabric.Instant
 
 	// The remaining fields belong to a switch.
 	// requestedRacks is the sorted list of the last Hello. isOwedRackSegments means that a change of it is unconfirmed.

@@ -213,12 +213,8 @@ const maxQuietClients = 32
 
 func (r *Reflector) pollClocks(now fabric.Instant, peers []*peer) {
 	for _, p := range peers {
-		if p.isClosed || now < p.nextClockPollAt {
-			continue
-		}
-		if p.PollClock(now); p.neighbor != nil {
-			// A starting reflector polls every peer at each BFD interval, which a large mesh cannot afford.
-			p.nextClockPollAt = now.Add(time.Duration(r.topology.getSlowdown(p)-1) * r.config.BFDInterval)
+		if !p.isClosed {
+			p.PollClock(now)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (t *topology) sendAdjacencies(now fabric.Instant, p *peer) {
 		return
 	}
 	var withheld []fabric.RouterID
-	slowdown := t.getSlowdown(p)
+	slowdown := t.getRelaySlowdown(p)
 	q.adjacencies = slices.DeleteFunc(q.adjacencies, func(id fabric.RouterID) bool {
 		if id != t.self && !isResuming {
 			if !p.isLagging && t.HearsPromptly(p.id, id) {
@@ -82,8 +82,8 @@ func (t *topology) sendAdjacencies(now fabric.Instant, p *peer) {
 	q.withheld = fabric.MergeSorted(q.withheld, withheld)
 }
 
-// getSlowdown returns the factor by which relays and clock requests to p are less frequent, because nearer reflectors exchange the same with it.
-func (t *topology) getSlowdown(p *peer) int {
+// getRelaySlowdown returns the factor by which the relays to p are less frequent, because nearer reflectors send it the same.
+func (t *topology) getRelaySlowdown(p *peer) int {
 	if t.IsNearestPeer(p.id, promptRelayerCount) {
 		return 1
 	}
