@@ -47,6 +47,8 @@ type Configuration struct {
 	AsksForReceipts bool
 	// HasLargeTable makes a starting reflector load another tenant segment until its timer, so that joins need a scoped round.
 	HasLargeTable bool
+	// RestoresOnTimers makes a starting reflector read its disk at one timer, and finish that at the next.
+	RestoresOnTimers bool
 	// AreCreationsUnlogged exceeds the rates of logged creations.
 	AreCreationsUnlogged bool
 

@@ -82,6 +82,7 @@ func TestSmall(t *testing.T) {
 		"collection":        {Sessions: oneReflector, Bounds: Bounds{Deletions: 1, Ticks: 2, Isolations: 1, ReflectorCrashes: 1}},
 		"leave":             {Sessions: twoInPart, Bounds: Bounds{Events: 4, Moves: 2, Joins: 1, Leaves: 1, Partitions: 1, Pauses: 1}, ImportsOnDemand: true},
 		"receipts":          {Sessions: threeInLine, Bounds: Bounds{Events: 3, Moves: 2, Partitions: 1, ReflectorCrashes: 1}, AsksForReceipts: true},
+		"restore":           {Sessions: oneSwitch, Bounds: Bounds{Events: 3, Deletions: 1, Ticks: 2, ReflectorCrashes: 1, SwitchCrashes: 1}, RestoresOnTimers: true},
 		"overflow": {
 			Sessions: twoInLine, Bounds: Bounds{Events: 3, Moves: 2, Deletions: 1, Pauses: 1, Resets: 1, ReflectorCrashes: 1},
 			HasMinimalBounds: true, AreCreationsUnlogged: true,
@@ -205,6 +206,7 @@ func TestWalks(t *testing.T) {
 		"collection":   {Sessions: twoInPart, Bounds: withTime, ImportsAll: true},
 		"scoped":       {Sessions: twoBridged, Bounds: withoutTime, ImportsOnDemand: true, HasLargeTable: true},
 		"scoped-chain": {Sessions: threeInPart, Bounds: withTime, ImportsOnDemand: true, HasLargeTable: true},
+		"restore":      {Sessions: twoInPart, Bounds: withTime, RestoresOnTimers: true},
 		"one-switch":   {Sessions: oneSwitch, Bounds: withTime, AreCreationsUnlogged: true},
 	} {
 		t.Run(name, func(t *testing.T) {

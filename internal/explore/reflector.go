@@ -23,8 +23,9 @@ type reflectorHost struct {
 	hasRefusedRoutes [nodeCount]bool
 	// barriers holds the unanswered ones of switches. The ID of a Barrier is the version of its route.
 	barriers []barrier
-	stored   disk
-	loading  loading
+	// unread is the disk of the start, until its record is restored.
+	stored, unread disk
+	loading        loading
 }
 
 type barrier struct {
@@ -40,13 +41,22 @@ func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
 		h.peers[peer], h.switchStartedAt[peer] = h.server.AddPeer(p.now, peer.getRouterID(), peer.isReflector()), 1
 	}
 	h.server.BeginRestore(stored.retention)
-	if getVersion(&stored.record) != 0 {
+	for h.unread = stored; h.server.IsRestoring() && !p.cache.configuration.RestoresOnTimers; {
+		h.advanceRestore()
+	}
+	return h
+}
+
+// advanceRestore reads the disk's record, or else finishes the restore.
+func (h *reflectorHost) advanceRestore() {
+	if getVersion(&h.unread.record) == 0 {
+		h.server.FinishRestore(h.now, true)
+	} else {
 		loaded := table.NewSegment(addressKey.VNI)
-		loaded.Merge(&stored.record)
+		loaded.Merge(&h.unread.record)
 		h.server.RestoreTable(loaded)
 	}
-	h.server.FinishRestore(p.now, true)
-	return h
+	h.unread = disk{}
 }
 
 func (h *reflectorHost) ReadClock(fabric.Instant) fabric.Timestamp { return getFabricTime(h.tick) }
@@ -92,7 +102,11 @@ func (h *reflectorHost) handleInput(in input) {
 	if in.kind == inputPeerStart {
 		h.switchStartedAt[in.peer] = h.now
 	}
-	h.loading.isActive = h.loading.isActive && in.kind != inputTimer
+	if in.kind == inputTimer && h.server.IsRestoring() {
+		h.advanceRestore()
+	} else if in.kind == inputTimer {
+		h.loading.isActive = false
+	}
 }
 
 func (h *reflectorHost) handleMessage(peer nodeIndex, message wire.Message) error {
@@ -174,13 +188,21 @@ func (h *reflectorHost) advance() (hasWork bool) {
 	}
 	current := h.getTable()
 	hasWork, h.stored = hasWork || current != h.stored, current
-	h.server.RecordStored(current.retention)
+	if !h.server.IsRestoring() {
+		h.server.RecordStored(current.retention)
+	}
 	return hasWork
 }
 
 func (h *reflectorHost) getTable() disk {
 	record, _ := h.server.GetAddress(addressKey)
-	return disk{record, h.server.GetRetention()}
+	retention, unread := h.server.GetRetention(), &h.unread
+	isBehind := retention.Horizon > max(unread.retention.VerifiedAt, unread.retention.Horizon)
+	isDiscarded := isBehind && !unread.record.IsWithdrawn() && unread.record.Sequence < fabric.Sequence(retention.Horizon)
+	if !isDiscarded && unread.record.Supersedes(&record) {
+		record = unread.record
+	}
+	return disk{record, retention}
 }
 
 func (h *reflectorHost) flushPeer(peer nodeIndex) {
@@ -202,7 +224,7 @@ func (h *reflectorHost) flushPeer(peer nodeIndex) {
 func (h *reflectorHost) fillView(v *view) {
 	awaited, _ := h.server.Tracker.ListUncovered()
 	v.table, v.hasTable = h.getTable(), h.server.Tracker.HasRecovered()
-	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive
+	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring()
 }
 
 // reflectorSession implements replica.Session.
