@@ -43,8 +43,9 @@ type Peering struct {
 	lag         lagMonitor
 	lastNumber  datagramNumber
 	// peerDiscriminator is from the last BFD packet that named this session, or zero.
-	peerDiscriminator bfd.Discriminator
-	packet            [bfd.PacketSize + trailerSize]byte
+	peerDiscriminator    bfd.Discriminator
+	discriminatorHeardAt fabric.Instant
+	packet               [bfd.PacketSize + trailerSize]byte
 }
 
 // New starts the BGP session on a connected transport.
@@ -92,7 +93,12 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 		p.peerDiscriminator, p.lag.loss = packet.MyDiscriminator, lossDetector{}
 	}
 	isCurrent := packet.MyDiscriminator == p.peerDiscriminator
-	if !isCurrent && p.peerDiscriminator != 0 {
+	if isCurrent {
+		p.discriminatorHeardAt = now
+	}
+	// Late packets of an earlier connection can set a wrong peerDiscriminator, and the stream then keeps BFD up.
+	isHandshake := packet.State == bfd.Down && now.Sub(p.discriminatorHeardAt) >= bfd.DetectMultiplier*p.interval
+	if !isCurrent && p.peerDiscriminator != 0 && !isHandshake {
 		// The packet is from an earlier connection.
 		return
 	}

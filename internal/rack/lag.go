@@ -21,6 +21,8 @@ type link struct {
 	hasCarrier bool
 	heardAt    fabric.Instant
 	failedAt   fabric.Instant
+	// renewedAt is when the link last came up after a restart of its switch or a long failure.
+	renewedAt fabric.Instant
 	// hasRestarted means that since the link last came up, the switch has had no table or has changed
 	// peerDiscriminator. The latter shows a restart during which the link was down.
 	hasRestarted      bool
@@ -257,6 +259,9 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
 	isNewLink := transition == bfd.CameUp && (changed.hasRestarted || now.Sub(changed.failedAt) >= minExpiryTime)
+	if isNewLink {
+		changed.renewedAt = now
+	}
 	changed.hasRestarted = changed.hasRestarted && transition != bfd.CameUp || changed.session.GetRemoteState() == bfd.AdminDown
 	rack.hasNewLink = rack.hasNewLink && previous < preferenceActive || isNewLink
 	hasLostLink := host.signalDistribution(rack)
@@ -276,11 +281,17 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 			rack.repeatUnheard(now)
 			rack.awaitsAbsentSwitch = rack.awaitsAbsentSwitch || !previous.hasReflector() && slices.ContainsFunc(rack.links, func(l link) bool { return !l.session.IsUp() })
 		}
-	case isNewLink && rack.awaitsAbsentSwitch && !host.isHeld:
+	case (isNewLink && rack.awaitsAbsentSwitch || transition == bfd.Failed && !rack.hasLinkFromBefore(changed.heardAt)) && !host.isHeld:
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)
 	case hasLostLink && !host.isHeld:
 		rack.repeatUnmanaged(now)
 	}
+}
+
+// hasLinkFromBefore reports whether a link that is up has not been renewed since heardAt. Otherwise all of the rack's
+// switches may have lost its VMs together, while a link that had failed unnoticed still seemed to have them.
+func (rack *rack) hasLinkFromBefore(heardAt fabric.Instant) bool {
+	return slices.ContainsFunc(rack.links, func(l link) bool { return l.session.IsUp() && l.renewedAt <= heardAt })
 }

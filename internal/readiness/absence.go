@@ -43,7 +43,10 @@ func (t *Tracker) SetAbsence(now fabric.Instant, s *Source, evidence Absence) {
 	}
 	isSkipped := evidence.IsSkipped()
 	if isSkipped && !s.isSkipped {
-		t.skipCount++
+		if t.skipCount++; s.isReflector && !t.HasRecovered() {
+			// The switches that reach s may have got its records since their last flush.
+			t.meshChangedAt = now
+		}
 	}
 	t.isIdle = t.isIdle && isSkipped == s.isSkipped && evidence.IsSilent == s.isSilent
 	s.isSilent, s.isSkipped, s.timing.wait = evidence.IsSilent, isSkipped, evidence.Wait
