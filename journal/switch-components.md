@@ -32,7 +32,10 @@ Random seeds have no third-party switch and no IPv6, so those rest on the tests.
 | `uniform` | 0.92 to 1.07 | 0.87 to 0.99 |
 | `egress` | 1.70 to 1.82 | 1.69 to 2.18 |
 
-The ranges overlap, so this excludes a large loss but not one of a few percent. The components are values inside `Switch`, and the path of a frame calls no interface between them.
+On the final commit, five more runs had means of 2.30 against 2.15 for `small`, and 1.39 against 1.30 for `uniform`, while one binary varied by up to 60%. Three others were 13% and 21% lower.
+The same datagrams without sockets or timers took, at best in six runs, 153 against 131 ns (`small`), 319 against 321 (`uniform`) and 133 against 136 (`egress`).
+So the path of a frame shows no loss, but one of several percent in the whole process is not excluded. That needs an idle machine.
+The components are values inside `Switch`, and the path of a frame calls no interface between them.
 
 ## Cycles, and what broke them
 
