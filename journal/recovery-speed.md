@@ -48,12 +48,8 @@ That last loop remains: on a host too slow to announce 5,000 addresses a second,
   Its first version kept those digests when the table was discarded behind a floor, and counted a withheld answer. It lost addresses in 2 of 1,000 seeds of the focus `recovery`, and never reached main.
 - One guest lost more than half of its cores to its host, and its run was discarded.
 
-## Not built, in the order of the expected gain
+## Not built at that point
 
-1. Completeness per tenant segment. The late moves that were examined after an empty restart all waited for a join, and so for the whole table.
-2. Lookups for a starting switch, or a checkpoint. `forwarding_s` is now the time of the whole table.
-3. Offers at a cut that excludes the changes in flight. An empty reflector receives about 130 MB for a table of 25 MB, probably as buckets that differ by a move.
-4. Keeping sessions through a pause. The switches close all 4,500 after 2 s. That limit exists for TCP's backoff, and a paused process's kernel acknowledges.
-5. Starting the machine before the store has loaded.
+Completeness per tenant segment, forwarding before the whole table, sessions that outlast a pause, and a start before the store has loaded. `scoped-rounds.md` and `wide-faults.md` continue with those.
 
 One empty reflector takes 4.3 s, where 83e89df took 2.0 s, and the fabric takes 1.5 to 2.4 more cores. Neither has been attributed; the data plane's steering changed between the same commits.
