@@ -113,8 +113,9 @@ func TestAfterSetup(t *testing.T) {
 			Sessions: twoInPart, Bounds: Bounds{Partitions: 1},
 			Setup: []Step{crashS2, blockOutput(S1, S1), crashReflector(R1, emptyDisk), crashReflector(R2, emptyDisk), restartR1, restartR2},
 		},
+		// The preemption delays the Revocation, which would also repeat the round.
 		"switch-skipped-in-turn": {
-			Sessions: twoInPart, Bounds: Bounds{Partitions: 1},
+			Sessions: twoInPart, Bounds: Bounds{Partitions: 1, Preemptions: 1},
 			Setup: []Step{
 				crashS1, blockOutput(S2, S2), {kind: stepPartition, node: R2, peer: S2}, crashReflector(R1, emptyDisk), crashReflector(R2, emptyDisk),
 				restartR1, restartR2, restartS1,
