@@ -65,7 +65,7 @@ type lagMonitor struct {
 
 // recordPacket applies a BFD packet whose detection time ends at expiresAt. It reports whether the packet is the latest.
 func (m *lagMonitor) recordPacket(now fabric.Instant, sent trailer, received streamOffset, expiresAt fabric.Instant) (isLatest bool) {
-	if overtakenCount := m.loss.recordDatagram(now, sent.number); overtakenCount > 0 {
+	if overtakenCount := m.loss.recordDatagram(now, sent); overtakenCount > 0 {
 		m.isOnSlowerPath = m.isOnSlowerPath || overtakenCount >= minOvertakenCount && m.stalledAt != 0
 		return false
 	}

@@ -166,3 +166,18 @@ func FuzzDecodeTrailer(f *testing.F) {
 		}
 	})
 }
+
+// A paused process reads its full socket, and then datagrams whose numbers have wrapped.
+func TestDatagramWithALaterStampIsNotOvertaken(t *testing.T) {
+	var monitor lagMonitor
+	now := fabric.Instant(time.Minute)
+	isLatest := func(number datagramNumber, stamp Stamp) bool {
+		return monitor.recordPacket(now, trailer{number: number, lease: LeaseFields{Stamp: stamp}}, 0, now.Add(time.Second))
+	}
+	if !isLatest(10, 1000) || !isLatest(160, 8500) {
+		t.Error("the datagram after a gap of 150 counts as overtaken")
+	}
+	if isLatest(159, 8450) {
+		t.Error("an earlier datagram counts as the latest")
+	}
+}

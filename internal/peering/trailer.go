@@ -52,7 +52,8 @@ func decodeTrailer(datagram []byte) (value trailer, isPresent bool) {
 // lossDetector tells a lossy path from a busy peer, which sends its datagrams late but skips no number.
 // A single gap of any length is not loss: a partition causes one, and so does a full socket.
 type lossDetector struct {
-	last datagramNumber
+	last      datagramNumber
+	lastStamp Stamp
 	// lastAt is the arrival of the datagram last, or zero.
 	lastAt, gapAt, lossyUntil fabric.Instant
 	// missing has bit i set if the datagram last-i has not arrived.
@@ -60,10 +61,10 @@ type lossDetector struct {
 }
 
 // recordDatagram returns how many later datagrams have overtaken this one.
-func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber) (overtakenCount int) {
-	step := int8(number - d.last)
-	if d.lastAt != 0 && step <= 0 && now.Sub(d.lastAt) < tuning.PathHoldDown {
-		// After a longer silence the numbers may have wrapped.
+func (d *lossDetector) recordDatagram(now fabric.Instant, sent trailer) (overtakenCount int) {
+	// The numbers may have wrapped after a long silence, or behind a full socket, which only the stamp shows.
+	step, isLater := int8(sent.number-d.last), int32(sent.lease.Stamp-d.lastStamp) > 0
+	if d.lastAt != 0 && step <= 0 && !isLater && now.Sub(d.lastAt) < tuning.PathHoldDown {
 		d.missing &^= 1 << -int(step)
 		return -int(step)
 	}
@@ -76,7 +77,7 @@ func (d *lossDetector) recordDatagram(now fabric.Instant, number datagramNumber)
 	if d.lastAt != 0 && step > 0 {
 		d.missing = d.missing<<step | (1<<step - 2)
 	}
-	d.last, d.lastAt = number, now
+	d.last, d.lastStamp, d.lastAt = sent.number, sent.lease.Stamp, now
 	return 0
 }
 
