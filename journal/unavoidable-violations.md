@@ -16,6 +16,15 @@ but then one dead switch keeps every restarted reflector from serving.
 
 One frequent form was avoidable. A reflector that had been cut off served at its first session, about 1 ms before the others. It now counts the last 250 ms of each silence from that session.
 
+Later campaigns had heals of 2 ms (`dense` 5011429 and 7003091), of 12 ms with a round trip of 20 ms (5100150), and of 44 ms with one of 80 ms (6004543).
+
+## Heavy loss that ends in a partition
+
+`dense` seed 7007558: a path loses half of its packets in each direction, and is then cut. The reflector skips the far side 2.9 s after the cut, because its last probes before it were lost too.
+
+Take run B, in which the cut comes at the first of those lost probes. The inputs are the same, and the node may answer at that instant. In run A that is early. Each added interval
+makes the case rarer by the probability that one probe fails, and delays every recovery that skips a source. No finite margin excludes it.
+
 ## A new copy behind a lagging stream
 
 `saturation` seed 447: every node restarts with an empty disk, so every copy is lost. Reflector 1 serves, and takes a new route for an address. Reflector 0 serves 170 ms later without it,
@@ -44,11 +53,10 @@ the switch's former process saw that, and the tombstone was collected. All reach
 
 So no design keeps every promise in both. The removal ends soonest: the rack advertises the VM as soon as it is reachable.
 
-The proof needs a rack that is cut off. In seeds 21130, 30389 and 41108 the rack is reachable, but all its switches have restarted. They raise their links only once they have a table, so they advertise
-3 to 50 ms after the first answer. A switch that took announcements before it has a table would avoid that. It would need a clock and a lease without a serving reflector, and was not built. These seeds stay counted as defects.
+The proof needs a rack that is cut off or has no working link. If it is reachable, its switches advertise before they answer the marker, also after their restart (`lost-history.md`).
 
-Seed 4001571 is of the same family. A switch returns after more than a retention with the only copy of a stay in its own rack, and the reflectors have an earlier stay. It withholds and sweeps its record,
-because the lower number may also be that of a VM which was deleted and created again. Item 7 calls that copy lost, but 83e89df counted it, and so does this checker.
+The same proof covers a switch that is behind the floor and has the only copy: `dense` seeds 6011381 and 7002386, and `extreme` seed 7005927. Item 7 calls that copy lost, but 83e89df counted one that points to the switch's own rack.
+In run A the VM is alive, behind a dead link or in another rack whose switches are down. In run B it was deleted, and the tombstone was collected. The switch gets no answer to a probe in either, and a reachable node knows the floor.
 
 The discard also takes a managed VM that has been advertised again under a number older than the retention, and acknowledged by reflectors with old disks. Each exempts that route from the floor, but not after its restart, and not if it
 came by the mesh. A new number for each such route would avoid that. But a reflector cannot tell the loss of every disk from a fabric's first start, so it would replace numbers that an orchestrator has chosen.
