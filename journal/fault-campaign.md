@@ -133,3 +133,44 @@ I stopped a fourth, from 21000001 at 484dac3, when that commit proved wrong. Eac
 | seeds 7001 to 7100, d55737c with `crowding.go` | 100 | 7024 (one `late_failovers`), 7083 (199 late moves), 7018 (no result) |
 
 Seed 7018 was a defect of the lab. A reflector that restarted on a slow disk read the faults only at its first input, so the fault outlasted its end until the store was open. A second reader confirmed that, and the scenario now passes. The other four were not traced by me.
+
+## Four campaigns against wrong answers
+
+Each range was new. A cell has the seeds with a wrong answer, the seeds with any violation, and the seeds run. The checker and the recovery changed between the columns too.
+
+| distribution | 6121bdd, from 5000000 and 5100000 | before 71034d5, from 6000000 | 3b0a7e9, from 7000000 | 764aad7, from 8100000 |
+|---|---|---|---|---|
+| default | 1, 6, 60,000 | 0, 16, 20,000 | 1, 34, 100,000 | 0, 19, 100,000 |
+| `aging` | 0, 1, 4,000 | 0, 8, 6,000 | 0, 9, 10,016 | 0, 2, 10,016 |
+| `dense` | 69, 2,392, 24,000 | 14, 1,851, 20,000 | 8, 298, 10,016 | 7, 199, 10,016 |
+| `extreme` | 0, 2, 4,000 | | 2, 12, 10,016 | 0, 3, 10,016 |
+| `large` | 0, 0, 160 | | 0, 1, 1,024 | 0, 1, 1,024 |
+| `loss` | 0, 1, 4,000 | | 0, 21, 10,016 | 1, 12, 10,016 |
+| `paths` | 0, 3, 4,000 | | 0, 28, 10,016 | 0, 9, 10,016 |
+| `recovery` | 0, 2, 10,000 | 1, 5, 10,000 | 0, 0, 10,016 | 0, 1, 10,016 |
+| `saturation` | 5, 39, 30,000 | 1, 13, 16,000 | 3, 11, 10,016 | 0, 8, 10,016 |
+| `split` | 0, 20, 20,000 | 0, 7, 6,000 | 0, 9, 10,016 | 0, 11, 10,016 |
+| `timers` | 0, 67, 10,000 | 0, 80, 10,000 | 0, 70, 10,016 | 0, 62, 10,016 |
+| saved scenarios | 16, 370, 21,658 | 1, 498, 22,300 | 0, 389, 23,100 | 1, 234, 23,597 |
+| an evacuation of 20,000 VMs | | | 0, 0, 128 | 0, 0, 128 |
+
+`lost-history.md` has the repairs of the floor. The others:
+
+| defect | effect | fix |
+|---|---|---|
+| 452 ms of delay kept BFD down on every link of a rack, and that time counted as detached | addresses timed out early | a link on which the rack is heard is untested, not down |
+| The timeout of an unattached rack needed no lease, and a saturated host postpones suspensions | an isolated advertisement | it needs one |
+| A Nack directed a retained copy to its source rack | `isolated_drops` in 6 of 24,000 `dense` seeds | a cut-off switch uses its own record |
+| Aging replaced an advertisement at each of the rack's resends, in the same phase | a start never settled with an `address_timeout` of 500 ms | only while acknowledgements are overdue |
+| BFD took the discriminator of an earlier connection, and stream data kept that end up. Closing after 2 s of suspension had hidden this | a mesh session stayed suspended for ever in 3 of 10,016 `saturation` seeds | accept a handshake once that discriminator is silent |
+| All switches of a rack restarted within 69 ms, while one link had failed unnoticed | the rack never announced again | that link's failure restarts the announcements |
+| A switch got a record from a partitioned reflector after its flush | an incomplete table was served | the skip of a reflector flushes the switches again |
+
+What remains at 764aad7:
+
+| seeds | kind |
+|---|---|
+| `loss` 8105776, `dense` 8103705 | errors of the checker: by their numbers, the reflector merged an earlier stay in that rack, and never the route |
+| `dense` 8101055 | a new copy behind a lagging stream (`unavoidable-violations.md`) |
+| `dense` 8104385, 8110015; 8103918, 8104815, 8106297 | not traced. By their timelines, the first two skip a source that had a chain briefly, and the others have their only copy on a switch behind the floor |
+| `restored-route-in-paused-reflector.yaml`, seed 8100065 | **open defect.** 140 ms after every node has restarted, a claim in one site 0.3 ms before a move gets a higher number than the claim in the other site 2 ms after it |
