@@ -100,3 +100,9 @@ Two more survived, and are not listed. A round that starts without every reflect
 
 `RestoresOnTimers` makes the reading of a reflector's record and the end of its restore two free choices. A search of 579,000 states found nothing. Random walks stopped at seed 2062 of `restore`, which I read as a false alarm and did not repair:
 a switch that is behind collects the last copy of a deletion while no node has any record of the address. The later seeds of that configuration have not run.
+
+Two more results are open:
+
+- `scoped-chain` fails at walk seed 860. A switch keeps an old record while a stopped reflector may have the only live copy. That is the intended rule of the sweep, which the check of convergence during a fault does not know.
+- Since answers to markers can be revoked, the mutant `round-survives-the-skip-of-a-switch` survives its test and `TestLarge/chain`. A mutant that ignores revocations survives `TestAfterSetup` too.
+  The two rules probably cover each other in those orders. No order that separates them has been found, so `go run ./cmd/mutants` catches 55 of 56.
