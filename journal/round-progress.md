@@ -37,6 +37,16 @@ The rates are from fresh seeds. The checker was narrowed and other work landed b
 | no frame on a failed own link while a reflector still answers | | | | `adjacency-on-slow-path` from 58 of 100 seeds to 0 |
 | a link whose reflector recovers ranks above a cut-off one | | | | 5 of 5 late moves of unmanaged VMs |
 | a round covers the switch's start, not its own | | | | not measured by itself |
+| all of these | 23 | 41 of 816 | 100 of 4,080 | real processes: 2 of 102, from 20 of 204 |
+| a later stamp shows that datagram numbers have wrapped | 19 | 28 of 816 | 78 of 4,080 | 3 of 3. Sessions now outlast a pause, and after one of 7 s a full socket hid 128 numbers. Real processes: 1 of 102 |
+
+The goals were 6 in 100,000 and no failing seed of 100 on real processes. Neither is met. On real processes, at most two labs ran at a time on 8 cores:
+
+| seeds | missed deadlines | passed with excuse 5 or 6 |
+|---|---|---|
+| 93000 to 93059, after provisional Readiness | 93002, 93014, 93050, 93054: late moves | 7 seeds |
+| 94000 to 94101, before the last row | 94058, 94063: late withdrawals | 19 seeds |
+| 95000 to 95101 | 95005: a late failover, not examined | 95013, 95025, 95030, 95035, 95043, 95049, 95052, 95059, 95060, 95081, 95092 |
 
 ## What failed
 
