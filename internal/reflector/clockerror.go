@@ -14,9 +14,8 @@ const maxIdleStartLag = 20 * time.Millisecond
 // updateClockError sets what switches add to the number of an unmanaged move, and wait out. The clock is
 // provisional until it has followed one that is not, or has met every reflector's.
 func (r *Reflector) updateClockError(hasFollowedConfirmedClock bool) {
-	isUnmet := func(n *neighbor) bool {
-		return n.connection == nil || !n.connection.hasStatus || n.connection.status.IsServing && !n.connection.HasClockSamples()
-	}
+	// One that does not serve yet may end its recovery, with a clock of its own, before it samples this one.
+	isUnmet := func(n *neighbor) bool { return n.connection == nil || !n.connection.HasClockSamples() }
 	// A steady path to another site shows what the bounds of the start have left open. This site's other
 	// reflectors may be behind as well, which matters only if there is another site.
 	isSteady := func(n *neighbor) bool {
