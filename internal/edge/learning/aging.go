@@ -191,10 +191,15 @@ func (learner *Learner) startAging(now fabric.Instant, l *links.Link, tenant *te
 	}
 }
 
-// recheckTimeout follows a withdrawal that was abandoned with the last session.
-func (learner *Learner) recheckTimeout(now fabric.Instant, abandoned *task) {
-	if !abandoned.isManaged {
-		learner.startAging(now, abandoned.link, abandoned.segment, abandoned.Key)
+// recheckTimeout probes the VM of a withdrawal whose task has ended without an acknowledgement. If the
+// tombstone is in the table already, StartReclaim has left its probe to that task.
+func (learner *Learner) recheckTimeout(now fabric.Instant, ended *task) {
+	switch record, _ := ended.segment.Get(ended.MAC); {
+	case ended.isManaged:
+	case record.Location() == ended.rack:
+		learner.startAging(now, ended.link, ended.segment, ended.Key)
+	default:
+		learner.StartReclaim(now, ended.link, ended.segment, ended.Key, ended.ip)
 	}
 }
 

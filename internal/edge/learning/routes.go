@@ -39,7 +39,9 @@ func (learner *Learner) ReleaseReturnedRoutes(now fabric.Instant) {
 	learner.nextReleaseAt = now.Add(learner.Parameters.ResendDelay)
 	for _, record := range learner.feeds.ListAwaited() {
 		if t := learner.getRouteTask(&record); t.segment.HasRoute(&record) {
-			learner.endTask(t)
+			if learner.endTask(t); record.IsWithdrawn() {
+				learner.recheckTimeout(now, t)
+			}
 		}
 	}
 }
