@@ -52,6 +52,8 @@ type link struct {
 	parameters *tuning.Parameters
 	// isCopySource means that the peer is a switch. The first of them to be pulled stands for most others.
 	isCopySource bool
+	// isFeed means that this replica is a switch's.
+	isFeed bool
 	// incarnation is the peer's, from its last Introduction. cursor is this replica's position in its log.
 	incarnation wire.Incarnation
 	cursor      wire.Cursor

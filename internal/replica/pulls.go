@@ -143,6 +143,10 @@ func (l *link) appendRequest(batch *requestBatch, vni fabric.VNI) (cost int) {
 	subscription := wire.Subscription{VNI: vni}
 	if start := len(batch.digests); p.next != joinRequest {
 		batch.digests = s.AppendDigests(batch.digests, wire.MaxDigestCount)
+		if len(batch.digests) == start && l.isFeed {
+			// Without a digest the request is a join, which a recovering reflector does not answer.
+			batch.digests = append(batch.digests, 0)
+		}
 		subscription.Digests, subscription.BindingDigests = batch.digests[start:], s.Bindings.GetDigests()
 	}
 	cost = minPullCost + len(subscription.Digests) + max(0, int(p.offer.RecordCount)-s.CountRecords())
