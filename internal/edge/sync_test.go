@@ -39,6 +39,24 @@ func TestJoinThatOvertakesDoesNotEndTheSynchronization(t *testing.T) {
 	}
 }
 
+// A recovering reflector answers comparisons, but no request without digests.
+func TestComparisonOfAnEmptyImportIsNoJoin(t *testing.T) {
+	const emptyVNI = testVNI + 1
+	f := newFixture(t, &wire.RackSegments{VNIs: []fabric.VNI{emptyVNI}})
+	if state := f.edge.tenants.Find(emptyVNI).GetState(); state != node.SegmentComplete {
+		t.Fatalf("VNI %d is in state %v, expected complete", emptyVNI, state)
+	}
+	var digests []uint64
+	f.reflector.OnMessage = func(message wire.Message) {
+		if request, isSubscribe := message.(*wire.Subscribe); isSubscribe {
+			digests = append(digests, request.Subscriptions[0].Digests...)
+		}
+	}
+	if f.send(&wire.Readiness{}, newDifferingOffer(emptyVNI)); !slices.Equal(digests, []uint64{0}) {
+		t.Errorf("the request for VNI %d has the digests %v, expected [0]", emptyVNI, digests)
+	}
+}
+
 func TestCursorIsSentOnceAndBeforeTheStatus(t *testing.T) {
 	cursor := wire.Cursor{Incarnation: peeringtest.NewIntroduction().Incarnation, Index: 7, OfferedCount: 1}
 	f := newFixture(t, &wire.Progress{Cursor: cursor})
