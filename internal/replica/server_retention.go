@@ -29,6 +29,9 @@ type retention struct {
 	// An old disk or switch may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
 	// too recent for that (isContinuous), or once every reflector has heard every switch.
 	isContinuous, hasHeardSwitches bool
+	// continuity is the last verifiedAt that was within the retention at its instant. A clock that steps forward
+	// shows that it was older.
+	continuity timedValue
 	// routed holds the routes accepted meanwhile under an old number. They are new, whatever floor turns up.
 	routed     map[fabric.Key]fabric.Sequence
 	startedAt  fabric.Instant
@@ -153,8 +156,9 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 	}
 	clock, step := s.host.ReadClock(now), fabric.Timestamp(s.config.TombstoneRetention/retentionSteps)
 	if r.verifiedAt.Add(s.config.TombstoneRetention) >= clock {
-		r.isContinuous, r.routed = true, nil
+		r.continuity, r.routed = timedValue{r.verifiedAt, now}, nil
 	}
+	r.isContinuous = r.continuity.value != 0 && r.continuity.value.Add(s.config.TombstoneRetention) >= s.host.ReadClock(r.continuity.at)
 	if r.proposal.value <= r.verifiedAt && clock/step*step > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches) {
 		r.proposal = timedValue{clock / step * step, now}
 		s.Tracker.FlushMesh(now)

@@ -35,6 +35,11 @@ func (s *Set) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockRe
 	if !isValid {
 		return
 	}
+	if !f.isClockSampled && !slices.ContainsFunc(s.list, func(other *feed) bool { return other.isClockSampled && other.isUsable() }) {
+		// Every reflector may have restarted from a lower bound of fabric time. A sample over a slow path cannot show that step back.
+		s.estimate.Restart()
+	}
+	f.isClockSampled = true
 	s.estimate.Add(sample)
 	s.Clock.Follow(&s.estimate)
 	s.IsClockStale = false

@@ -68,6 +68,7 @@ type feedSession struct {
 	// clockLag and isClockProvisional are from the last ClockReply.
 	clockLag           time.Duration
 	isClockProvisional bool
+	isClockSampled     bool
 	stage              stage
 	// isSuspended follows connection.IsSuspended.
 	isSuspended bool
