@@ -173,4 +173,18 @@ What remains at 764aad7:
 | `loss` 8105776, `dense` 8103705 | errors of the checker: by their numbers, the reflector merged an earlier stay in that rack, and never the route |
 | `dense` 8101055 | a new copy behind a lagging stream (`unavoidable-violations.md`) |
 | `dense` 8104385, 8110015; 8103918, 8104815, 8106297 | not traced. By their timelines, the first two skip a source that had a chain briefly, and the others have their only copy on a switch behind the floor |
-| `restored-route-in-paused-reflector.yaml`, seed 8100065 | **open defect.** 140 ms after every node has restarted, a claim in one site 0.3 ms before a move gets a higher number than the claim in the other site 2 ms after it |
+| `restored-route-in-paused-reflector.yaml`, seed 8100065 | since repaired: two reflectors confirmed their own clocks at once. 140 ms after every node has restarted, a claim in one site 0.3 ms before a move gets a higher number than the claim in the other site 2 ms after it |
+
+## A fifth campaign
+
+`docs/guarantees.md` has the counts of 4485a41, from seed 9000000. Each of its 13 wrong answers was traced. Timelines alone had suggested that nearly all of the previous campaign's were unavoidable; traced, only three of these were.
+
+| seeds | cause | state |
+|---|---|---|
+| default 9020973 | a timeout was abandoned with the lease, and nothing probed the VM, which had returned | repaired |
+| `dense` 9004843 | fabric time stepped back, and running switches kept their bounds | repaired |
+| `dense` 9003059 | a clock 15 s behind took an old disk as recently verified | repaired |
+| `dense` 9001639 | the comparison of an empty import had no digest, so it waited like a join | repaired |
+| `dense` 9001324, 9003531, 9006208; `saturation` 9000963, 9005799 | see `open/` | open. Shrinking exposed two more |
+| `dense` 9003014, 9005793, 9009730 | see `open/` | unavoidable |
+| `dense` 9001419 | an earlier stay in the same rack was taken for the route | error of the checker |

@@ -56,3 +56,6 @@ A checkpoint on the switch's disk was not built. It could not be used before the
 - The first 2 s of a restart of all reflectors go to 4,800 handshakes. A mesh session waits behind the 188 switches at each of its four steps.
 - A scoped round needs every switch's answer and the slowest reflector. At full size the first one ends only with the whole recovery, so it helps on slow networks and not here.
 - A cold start takes 35 to 55 s: 8 to start, 20 to 25 for the reflectors to learn, and 13 to 25 for 26 GB of new pages in the switches.
+- **Overload can outlast its cause.** On a guest that lost 8 of its 32 cores to its host, the reference scenario collapsed at the restart of one reflector: the median move took 19 s, and the reflectors had not converged at the end.
+  83e89df, in the run before, missed 10,000 deadlines and converged. No logs were kept. The removed pause between bulk steps is a suspect, and so are the copies that every switch sends while the mesh is incomplete.
+  An attempt to reproduce it on 14 cores did not get past the cold start: the racks announced too slowly to count as a burst, so each address was streamed, and each reflector also sent up to 240,000 attachment records in half a second.

@@ -1,5 +1,5 @@
 # Reflectors fail in turn, and joins wait for their recoveries. An address that was acknowledged during a join used to stay lost.
-seed: 4000268
+seed: 1
 topology:
     sites: 2
     reflectors_per_site: 2

@@ -1,5 +1,5 @@
 # A restarted switch completes 379 ms after a control partition has healed, without a record of the far side, whose running reflector has 287 ms of delay and 20% loss. The cause is not traced.
-seed: 9001639
+seed: 27
 topology:
     sites: 3
     reflectors_per_site: 2
