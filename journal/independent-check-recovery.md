@@ -73,3 +73,47 @@ A seed with a star also misses deadlines in `evpn lab sim chaos-N.yaml` at 42a7d
 
 The first violation of nearly every run with `late_moves` is a join that completes late, or a restarted switch without a table, and those that were read coincide with restarts of reflectors.
 The worst move took 21.8 s. In 92011, cut-off switches dropped frames for a switch with 550 ms of delay and 20% loss. That seed was not repeated on real processes, and the simulator never showed it.
+
+## Second check: loading stores, long pauses and starting switches
+
+Another reviewer, who wrote none of the product, extended the same client and checked the same promises. The whole fabric and the client shared 8 cores.
+
+- **Stores:** most runs start with 1.8 or 4.5 million more addresses, written through the store package, in racks without switches. The larger store takes about 0.9 s to load.
+  Each read of a node that must hold them also samples two. Some runs have `import: all`.
+- **Kills during the load:** one or all reflectors restart with a kept, old, empty or corrupt store, and are killed three more times, 0.1 to 1 s after each start. In the final series, 23 of 27 such kills came before the reflector served.
+- **Pauses** of 5 to 15 s, with a `tombstone_retention` of 6 s: one, three or all reflectors, a switch, a rack's switches, or a site.
+- **Restarts** of a rack's switches, a site, and all switches. Flows between the other racks keep their deadlines.
+- **The only current copy** is cut off for 1.5 s while every other router restarts.
+- Five VMs with a single stay are deleted in each episode, so no later stay can explain their return. A starting node is read every 10 ms.
+
+| commit | episodes | VM changes | wrong answers | missed deadlines | longest unicast gap with a path | worst move |
+|---|---|---|---|---|---|---|
+| 644b317 | 48 | 54,101 | 0 | 0 | 0.19 s | 0.12 s |
+| ef3fe6a | 48 | 46,525 | 0 | 0 | 0.19 s | 0.12 s |
+| 4485a41 | 43 | over 35,678 | 0 | 0 | 0.18 s | 0.24 s |
+| **39708ba**, the final series | 41 | 41,082 | 0 | 0 | 0.17 s | 0.07 s |
+| 5ebc748, after one more fix | 6 | 5,371 | 0 | 0 | 0.04 s | 0.01 s |
+
+One run at 4485a41 reached the client's limit of 88 s during its convergence check. A reflector with a corrupt large store took up to 5 s to serve, against about 1 s with an empty one; the cause was not examined.
+The migrating guest again got some broadcasts twice. From ef3fe6a on the client requires a migration between the two copies, and there always was one.
+
+Limits:
+
+- With a `recovery_timeout` of 300 ms, shorter than the cut, the client reported 71,238 `stale_overrides` and 11,396 `lost_addresses`, so it sees an answer without the only copy.
+  It **missed** two mutants: `IsComplete` always true, and a restore that drops the changes received during the load. Other mechanisms may hide both; that was not examined.
+- It has no delay, loss or clock step, and only 12 switches. So it says nothing about the open scenarios in `journal/open`.
+- The deadline of moves is not checked while every node is affected. A restarted rack's own flows must only resume by the end of the episode.
+
+### Changed tests, from 6121bdd to 5ebc748
+
+No existing scenario or seed changed. Apart from renames, moves and stricter cases:
+
+| test | change | verdict |
+|---|---|---|
+| `rack.TestAnnouncementIsResentUntilItsOwnVerdict` | a faster schedule | still exact in both phases; the outputs from 2.1 to 5.1 s are not checked |
+| `reflector.TestRackIndexFollowsItsTenantSegments` | no `addressCount` assertion | `TestAddressIndexAppliesBufferedChanges` catches two mutants of that count, but has one removal instead of 24,000 random steps |
+| `sim/storage_test.go` | 10 s instead of 0 s for a restarted reflector's table | `checkDisks` reads every disk instead |
+| the reflector's burst test | limit of 40 instead of 31, for 10 racks | `TestBurstOfOneTenantOrRackDelaysNoOther` keeps 31 |
+| the held frames in `edge/paths_test.go` | waits 4.5 s instead of 2.5 s for the search to end | **looser**: it follows a timer that went from 1 to 2 s |
+| `edge.TestIPv4OnlyVMsBuildNoIndex` | no binding task, instead of an unallocated map | **slightly looser** |
+| `test.TestGuestWithoutIPIsLearnedFromAnyFrame` | waits for the location before it reads the record | one more wait, and one more case |
