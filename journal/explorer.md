@@ -98,11 +98,29 @@ Two more survived, and are not listed. A round that starts without every reflect
 
 `Bounds.Repeats` lets a rack announce its first deletion again. The simulator found that hole first. The search needs 14,769 states for it (`lost-history.md`).
 
-`RestoresOnTimers` makes the reading of a reflector's record and the end of its restore two free choices. A search of 579,000 states found nothing. Random walks stopped at seed 2062 of `restore`, which I read as a false alarm and did not repair:
-a switch that is behind collects the last copy of a deletion while no node has any record of the address. The later seeds of that configuration have not run.
+`RestoresOnTimers` makes the reading of a reflector's record and the end of its restore two free choices. A search of 579,000 states found nothing.
 
-Two more results are open:
+## Three failing walks
 
-- `scoped-chain` fails at walk seed 860. A switch keeps an old record while a stopped reflector may have the only live copy. That is the intended rule of the sweep, which the check of convergence during a fault does not know.
-- Since answers to markers can be revoked, the mutant `round-survives-the-skip-of-a-switch` survives its test and `TestLarge/chain`. A mutant that ignores revocations survives `TestAfterSetup` too.
-  The two rules probably cover each other in those orders. No order that separates them has been found, so `go run ./cmd/mutants` catches 55 of 56.
+Two of these were first read as false alarms. By the promises, only one is.
+
+| walk | cause | repair |
+|---|---|---|
+| `restore`, seed 2062 | The check. A switch collected a tombstone that no reflector had, while no node had a live record. No promise needs that tombstone, but the oracle knew only of collections by reflectors | Such a collection counts too, so the floor must stand for that deletion from then on. With a live record on any node or stopped reflector's disk, it is still a violation |
+| `scoped-chain`, seeds 860 and 1170 | The product. A switch kept a deleted address for as long as a reflector was absent, although its own reflector had collected the tombstone. Excuse 7 ends once such a node is reachable. The sweep takes `verifiedAt` equal to the floor for a discarded table, but the floor of an intact one also reached that value, after one retention without a reflector | The floor stays 1 ns below the stored time. A flag would have changed the store and the wire format. The check is unchanged. `TestAfterSetup/sweep-without-a-reflector` |
+| `chain`, seed 5724 | The product. A switch had deferred its request for an offer, and then got the record otherwise. After the reflector's restart that offer equaled the table and confirmed it, so the switch offered nothing. The reflector served without an acknowledged address | A pull that outlives the reflector's incarnation needs an answer. `TestAfterSetup/offer-before-restart` |
+
+Each repair of the product has a mutant.
+
+**Open.** If the reachable reflectors really have lost their tables, the switch still keeps the address until the absent one returns. Its answer is the same for a live record, whose removal would be a wrong answer.
+Another switch may know of the deletion, but no message asks for that. `sweep-without-a-reflector` shows it in 56 steps with `Bounds{ReflectorCrashes: 1}` instead of its last step, and a walk may find it too.
+
+## The skip of a switch, and revocations
+
+A Revocation repeats the round in most orders in which the skip of a switch does, so the mutant `round-survives-the-skip-of-a-switch` survived a search without preemptions. One preemption separates the two rules:
+
+1. R2 has no path to a slow switch, and gives R1 a partial answer.
+2. That path returns, but their session is delayed, so R2 revokes nothing yet.
+3. R1 loses its own path and skips the switch, to which a chain has always existed.
+
+Without `skipCount`, R1 then serves an empty table. `TestAfterSetup/switch-skipped-in-turn` finds that in 41 steps. A mutant that ignores revocations survived `TestAfterSetup`, and is not listed.

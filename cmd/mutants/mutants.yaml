@@ -297,3 +297,13 @@
   new: "marker.NeedsRoutes = false"
   scenario: internal/sim/testdata/routes-before-first-table.yaml
   violation: lost_addresses
+- name: offer-outlives-its-incarnation
+  file: internal/replica/client_feeds.go
+  old: "f.addRequest(vni, repairRequest)"
+  new: "_ = vni"
+  explore: TestAfterSetup/offer-before-restart
+- name: floor-reaches-the-verified-time
+  file: internal/replica/server_retention.go
+  old: "maxFloor := storedByAll - 1"
+  new: "maxFloor := storedByAll"
+  explore: TestAfterSetup/sweep-without-a-reflector

@@ -101,9 +101,10 @@ func blockOutput(node, peer nodeIndex) Step {
 // Each setup leads close to a counterexample that needs more events than a search from the start can afford.
 func TestAfterSetup(t *testing.T) {
 	t.Parallel()
-	const emptyDisk, firstDisk = 0, 1
+	const emptyDisk, firstDisk, collectedDisk = 0, 1, 5
 	crashS1, crashS2 := Step{kind: stepCrashSwitch, node: S1}, Step{kind: stepCrashSwitch, node: S2}
 	restartR1, restartR2, restartS1 := Step{kind: stepRestart, node: R1}, Step{kind: stepRestart, node: R2}, Step{kind: stepRestart, node: S1}
+	tick := Step{kind: stepTick}
 	searchFabrics(t, map[string]Configuration{
 		"interrupted-round": {
 			Sessions: twoInLine, Bounds: Bounds{Resets: 1},
@@ -130,6 +131,18 @@ func TestAfterSetup(t *testing.T) {
 			Setup: []Step{
 				{kind: stepMove, node: S2}, {kind: stepLeave, node: S1}, crashS2, {kind: stepPartition, node: R1, peer: R2},
 				crashReflector(R1, firstDisk), blockOutput(R2, S1),
+			},
+		},
+		// S1 defers its request for an offer of R1, and then gets the offered record with its acknowledgement.
+		"offer-before-restart": {
+			Sessions: twoInLine, Bounds: Bounds{Moves: 1, ReflectorCrashes: 2}, HasMinimalBounds: true, AreCreationsUnlogged: true,
+			Setup: []Step{{kind: stepMove, node: S2}, {kind: stepDelete}, {kind: stepPause, node: S1, peer: R1, argument: uint16(pacingLazy)}},
+		},
+		// While R2 is stopped, the floor of R1 rises as far as its verified time allows. R1 then restarts with the disk of that collection.
+		"sweep-without-a-reflector": {
+			Sessions: twoInPart,
+			Setup: []Step{
+				{kind: stepIsolate, node: S2}, {kind: stepDelete}, tick, crashReflector(R2, emptyDisk), tick, crashReflector(R1, collectedDisk),
 			},
 		},
 		"slow-subscription": {

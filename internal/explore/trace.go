@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
@@ -90,7 +91,7 @@ func describeValue(value reflect.Value) string {
 	case fabric.Address:
 		return getVersion(&typed).String()
 	case fabric.Timestamp:
-		return fmt.Sprint(int64(typed-startTime) / int64(tickDuration))
+		return fmt.Sprint(int64(time.Duration(typed-startTime).Round(tickDuration) / tickDuration))
 	case fabric.RouterID:
 		return nodeIndex(typed - 1).String()
 	case wire.SegmentDigest:

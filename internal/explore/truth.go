@@ -61,6 +61,12 @@ func (f *Fabric) getLatestCopy(s *State, excluded nodeSet) (latest version) {
 	return latest
 }
 
+// isUnneededDeletion reports whether no node knows of deletion, and none has a live record that it must withdraw.
+// A switch may then collect it, although no reflector has.
+func (f *Fabric) isUnneededDeletion(s *State, deletion version) bool {
+	return deletion > f.getLatestCopy(s, 0) && !slices.ContainsFunc(f.nodes, func(node nodeIndex) bool { return f.getKnowledge(s, node).isLive() })
+}
+
 // findReachable returns the running nodes to which node has a path through any chain of running reflectors.
 func (f *Fabric) findReachable(s *State, node nodeIndex, reached nodeSet) nodeSet {
 	reached |= 1 << node
@@ -144,8 +150,8 @@ func (f *Fabric) recordAbsences(s *State) {
 func (f *Fabric) checkEffects(s *State, node nodeIndex, in input, previous *view, result *effects) {
 	t, current := &s.truth, f.getView(s, node)
 	before, after := getVersion(&previous.table.record), getVersion(&current.table.record)
-	if floor := current.table.retention.Horizon; node.isReflector() && after == 0 && previous.table.record.IsCollectable(floor) &&
-		(before > t.collected || before == t.collected && floor < t.collectedAt) {
+	if floor := current.table.retention.Horizon; after == 0 && previous.table.record.IsCollectable(floor) &&
+		(before > t.collected || before == t.collected && floor < t.collectedAt) && (node.isReflector() || f.isUnneededDeletion(s, before)) {
 		t.collected, t.collectedAt = before, floor
 	}
 	if in.kind == inputReceive && t.expired.contains(in.peer) && (after > before || !node.isReflector() && !previous.hasTable) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -266,6 +267,10 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 	if isKnown := f.incarnation != 0; f.introduce(introduction) {
 		f.hasRestarted = isKnown
 		f.forgetLeftTables()
+		// An offer of the previous incarnation must not confirm a table, so only an answer ends these pulls.
+		for _, vni := range slices.Sorted(maps.Keys(f.pulls)) {
+			f.addRequest(vni, repairRequest)
+		}
 		for imported := range f.client.host.ListImports() {
 			f.client.setConfirmed(imported, f.bit, false)
 		}

@@ -168,22 +168,24 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 	}
 }
 
-// advanceFloor raises the floor to what every reflector has stored for a whole retention period. Each switch
-// that was connected in that period has been told.
+// advanceFloor raises the floor to 1 ns below what every reflector has stored for a whole retention period. Each switch
+// that was connected in that period has been told. So verifiedAt equals the floor only after mergeFloor has raised it,
+// which tells a table that may have discarded live records from one that an absent reflector keeps from being verified.
 func (s *Server) advanceFloor(now fabric.Instant) {
 	r := &s.retention
 	storedByAll := min(r.storedAt, r.verifiedAt)
 	for _, p := range s.reflectors {
 		storedByAll = min(storedByAll, p.storedAt)
 	}
+	maxFloor := storedByAll - 1
 	r.candidates = slices.DeleteFunc(r.candidates, func(candidate timedValue) bool {
-		if candidate.value <= storedByAll && now >= candidate.at {
+		if candidate.value <= maxFloor && now >= candidate.at {
 			r.floor = max(r.floor, candidate.value)
 		}
-		return candidate.value > storedByAll || candidate.value <= r.floor
+		return candidate.value > maxFloor || candidate.value <= r.floor
 	})
-	if last := len(r.candidates) - 1; storedByAll > r.floor && (last < 0 || storedByAll > r.candidates[last].value) {
-		r.candidates = append(r.candidates, timedValue{storedByAll, now.Add(s.config.TombstoneRetention)})
+	if last := len(r.candidates) - 1; maxFloor > r.floor && (last < 0 || maxFloor > r.candidates[last].value) {
+		r.candidates = append(r.candidates, timedValue{maxFloor, now.Add(s.config.TombstoneRetention)})
 	}
 }
 
