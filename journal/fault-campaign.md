@@ -188,3 +188,6 @@ What remains at 764aad7:
 | `dense` 9001324, 9003531, 9006208; `saturation` 9000963, 9005799 | see `open/` | open. Shrinking exposed two more |
 | `dense` 9003014, 9005793, 9009730 | see `open/` | unavoidable |
 | `dense` 9001419 | an earlier stay in the same rack was taken for the route | error of the checker |
+
+A shorter campaign followed these repairs, at c46a6ad from seed 9500000. It had no wrong answer in 48,000 default seeds (5 missed deadlines), 9,600 of `recovery`, and 4,800 each of `aging`, `saturation` and `timers`.
+Of 4,800 `dense` seeds, 8 had one, and none of them is traced: `lost_addresses` in 9502356, 9502626, 9502915, 9503806 and 9504778, and `stale_overrides` in 9500565, 9502784 and 9503940.

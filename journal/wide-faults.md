@@ -59,3 +59,4 @@ A checkpoint on the switch's disk was not built. It could not be used before the
 - **Overload can outlast its cause.** On a guest that lost 8 of its 32 cores to its host, the reference scenario collapsed at the restart of one reflector: the median move took 19 s, and the reflectors had not converged at the end.
   83e89df, in the run before, missed 10,000 deadlines and converged. No logs were kept. The removed pause between bulk steps is a suspect, and so are the copies that every switch sends while the mesh is incomplete.
   An attempt to reproduce it on 14 cores did not get past the cold start: the racks announced too slowly to count as a burst, so each address was streamed, and each reflector also sent up to 240,000 attachment records in half a second.
+  With the pause restored, and confined to 12 cores after its start, the fabric missed 1,060 deadlines and converged. The run without the pause lost so much time to its host that it did not finish its start, so the pair proves nothing.
