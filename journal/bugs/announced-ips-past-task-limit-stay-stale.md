@@ -1,0 +1,15 @@
+# Announcements after a MAC's first 128 do not end the answers for the former owner
+
+- **Promise:** H16 ("more work by flooding"), H17. Related to K22, but the new owner announces, and no binding is lost in transit.
+- **Trigger:** A guest sends five rounds of gratuitous ARP for 200 IPs. The last 20 have just moved from another guest.
+- **Expected:** Requests for those are flooded, or answered with the new owner.
+- **Got:** 6 s later, 20 of 20 are answered with only the former owner. Verification corrects later requests, unless the former owner's rack is dead (dead_rack_keeps_moved_ip).
+- **Runs:** 4 of 4.
+- **Control:** Only the 20 IPs are announced. Passes 3 of 3.
+- **Cause:** `startBindingTask` (internal/edge/learning/prober.go:104) refuses a MAC's 129th task. The tombstone for an IP past the limit (prober.go:302) needs a task, so the old binding stays.
+- **Suggested fix:** If a refused claim contradicts a live binding, request verification of that binding's owner. Do not start tasks for unbound IPs of a MAC that is full.
+- **Other places:** By reading: the `AdmitLearning` refusal (prober.go:124) and `maxBindingTasks`.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/reports/announced_ips_past_task_limit_stay_stale.py` shows it. Open.

@@ -1,0 +1,17 @@
+# K12: a deleted address stays while a reflector is absent
+
+Promise: H13, C21.
+
+Trigger: switch-3 missed a collection. reflector-1 restarts empty; reflector-2 and the rack stay down.
+
+Expected: no address 10 s after reflector-1 serves, or no answer; convergence within 15 s.
+
+Got: rack 1 until the absent nodes return.
+
+Runs: 2 of 2 exit 1. The control keeps the disks: 1 of 1 exits 0.
+
+cause not traced; see the row in KNOWN_BUGS.md.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/known/k12_deleted_address_stays_without_reflector.py` shows it. Open.

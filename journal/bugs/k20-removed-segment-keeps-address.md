@@ -1,0 +1,19 @@
+# K20: a detached VM keeps its address
+
+Promise: H13, C32.
+
+Trigger: `config apply` removes a tenant segment from a link; its managed VM is then detached.
+
+Expected: a refused configuration, or no address after 12 s; convergence within 15 s.
+
+Got: rack 1, even 15 s after the configuration is restored.
+
+Runs: 2 of 2 exit 1. The control keeps the configuration: 1 of 1 exits 0.
+
+cause not traced; see the row in KNOWN_BUGS.md.
+
+The row's lost refusal is not tested.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/known/k20_removed_segment_keeps_address.py` shows it. Open.

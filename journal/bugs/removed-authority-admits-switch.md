@@ -1,0 +1,21 @@
+# A removed authority admits one more switch
+
+**Promise:** S9, S8. docs/security.md: a node reads changed files at its next TLS connection.
+
+**Trigger:** remove an authority from the `ca` file of a reflector. 3 s later, with no status request in between, start a listed switch with a certificate of that authority.
+
+**Expected:** no session.
+
+**Got:** the switch serves, and its new route becomes durable.
+
+**Runs:** 3 of 3. **Control** (a status request after the replacement): 2 of 2 pass.
+
+**Cause:** `enableTLS` (internal/daemon/security.go:24) uses `ReloadInBackground` (internal/pki/credentials.go:106), which returns the settings from before the reload.
+
+**Fix:** complete the reload off the event loop before the handshake continues, or verify the peer again after it.
+
+**Elsewhere (from the code, not run):** the first handshake after a renewal presents the earlier certificate, on dialed connections too.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/guards/removed_authority_admits_switch.py` shows it. Open.

@@ -1,0 +1,15 @@
+# restore_accepts_format_1_directory
+
+- **Promise:** O4.
+- **Trigger:** `restore` into a data directory that has `format-1/`, as one of 83e89df has. The script renames a current store.
+- **Expected:** A refusal, because the directory has a store.
+- **Got:** Exit 0. The reflector then refuses to start, because both `format-1` and `format-2` exist.
+- **Runs:** 3 of 3.
+- **Control:** passes 2 of 2. The store is in `format-2/`.
+- **Cause:** internal/backup/backup.go:64 tests only for `format-2`.
+- **Suggested fix:** Refuse any `format-*` entry, and take the directory's lock.
+- **Same mistake:** The store of a later release.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/operator/restore_accepts_format_1_directory.py` shows it. Open.

@@ -1,0 +1,15 @@
+# SIGHUP during `evpn restart` leaves a switch drained
+
+- **Promise:** O13, O14; neither names signals.
+- **Trigger:** `evpn restart leaf-1` gets SIGHUP, as from a closed terminal, during the drain.
+- **Expected:** The drain is undone, as after SIGTERM.
+- **Got:** leaf-1 is no next hop of its rack, even after a second `restart`, which exits 0 without a warning.
+- **Runs:** 3 of 3 at 0e3c786.
+- **Control:** SIGTERM. Passes 2 of 2.
+- **Cause:** internal/cli/root.go:22 handles only SIGINT and SIGTERM. The second run treats the drain as an operator's.
+- **Suggested fix:** Cancel operator commands on SIGHUP. Report drains that `restart` keeps.
+- **Other places:** By reading: every command that cleans up on cancellation.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/leads/sighup_leaves_node_drained.py` shows it. Open.

@@ -1,0 +1,21 @@
+# A truncated ca file replaces a valid one
+
+**Promise:** S9: an invalid file leaves the earlier one in use, and shows in the status.
+
+**Trigger:** a `ca` file with two authorities, as during their replacement, is overwritten by a copy without its last 200 bytes. A switch of the second authority restarts.
+
+**Expected:** `reload_error`, and the switch reconnects.
+
+**Got:** no error in the status. The reflector refuses the switch: "unknown authority".
+
+**Runs:** 3 of 3. **Control** (a complete copy): 2 of 2 pass.
+
+**Cause:** `loadRoots` (internal/pki/load.go:51) uses `AppendCertsFromPEM`, which succeeds if any block parses.
+
+**Fix:** parse each block, and refuse an incomplete or invalid one.
+
+**Elsewhere (from the code, not run):** `loadUserConfig` uses the same function.
+
+## Status
+
+Found by an independent tester (a model). `test/bugs/guards/truncated_authority_file_is_loaded.py` shows it. Open.
