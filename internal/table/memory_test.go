@@ -61,3 +61,12 @@ func TestCopyOverAPartOfItselfReservesNoSurplus(t *testing.T) {
 		t.Errorf("a record takes %.1f bytes, expected at most %d", size, maxBytesPerRecord)
 	}
 }
+
+func TestUnorderedRecordsDoNotEnlargeTheDirectory(t *testing.T) {
+	records := listDifferences(buildSegment(generateDistinctRecords(1000)), nil)
+	// The first and the last record are then adjacent in hash order.
+	records[1], records[len(records)-1] = records[len(records)-1], records[1]
+	if count, limit := len(buildSegment(records).buckets), len(records)/minMeanBucketSize; count > limit {
+		t.Errorf("%d records have %d buckets, expected at most %d", len(records), count, limit)
+	}
+}

@@ -213,7 +213,13 @@ func (s *Segment) reserveDirectory(records []fabric.Address) {
 	if count <= maxMeanBucketSize/2 || count < int(s.count) {
 		return
 	}
-	span := (hashMAC(records[count-1].MAC)-hashMAC(records[0].MAC))&hashMask + 1
+	span := uint64(1)
+	for index := 1; index < count; index++ {
+		// Records that are not in hash order wrap around, and say nothing about the size of the table.
+		if span += (hashMAC(records[index].MAC) - hashMAC(records[index-1].MAC)) & hashMask; span > hashLimit {
+			return
+		}
+	}
 	for estimate := uint64(count) * (hashLimit >> maxEagerBits) / (span>>maxEagerBits + 1); estimate > (maxMeanBucketSize-2)<<s.bits && s.bits < maxEagerBits; {
 		s.split()
 	}
