@@ -41,6 +41,13 @@ func newNoise(seed uint64) *noise {
 	}
 }
 
+// selectStream replaces the later draws, and keeps the parameters of the host. Stream 0 is that of the seed.
+func (n *noise) selectStream(seed uint64, stream TimingStream) {
+	if stream != 0 {
+		n.Rand = rand.New(rand.NewPCG(seed, noiseStream+1000*uint64(stream)))
+	}
+}
+
 func drawChoice[Value any](random *rand.Rand, values ...Value) Value {
 	return values[random.IntN(len(values))]
 }

@@ -65,8 +65,17 @@ func newSimulation(source *scenario.Scenario, logOutput io.Writer) *simulation {
 }
 
 // Run simulates the valid scenario source. The nodes log to logOutput unless it is nil.
-func Run(source *scenario.Scenario, logOutput io.Writer) (result *Result) {
+func Run(source *scenario.Scenario, logOutput io.Writer) *Result {
+	return RunWithTiming(source, 0, logOutput)
+}
+
+// TimingStream selects the random delays of a run, under the same topology, load and faults.
+type TimingStream uint64
+
+// RunWithTiming is Run with the delays of stream.
+func RunWithTiming(source *scenario.Scenario, stream TimingStream, logOutput io.Writer) (result *Result) {
 	s := newSimulation(source, logOutput)
+	s.noise.selectStream(source.Seed, stream)
 	result = &Result{Scenario: source}
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -1,0 +1,107 @@
+// Package bugs runs the script or scenario of each bug, and compares its result with EXPECTED_FAILURES.tsv.
+package bugs
+
+import (
+	"encoding/csv"
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"bilvane.example/evpn/internal/lab/report"
+)
+
+const repositoryRoot = "../.."
+
+var isEnabled = flag.Bool("bugs", false, "run the scripts and scenarios, which need idle cores")
+
+// expectedFailure is a row of EXPECTED_FAILURES.tsv.
+type expectedFailure struct {
+	// isIntermittent permits a pass.
+	isIntermittent bool
+	// violations lists the counters of a scenario that may be above zero.
+	violations []report.Violation
+}
+
+func requireEnabled(t *testing.T) {
+	t.Helper()
+	if !*isEnabled {
+		t.Skip("needs the flag -bugs")
+	}
+}
+
+// readRows returns the rows of a tab-separated file, without the header.
+func readRows(t *testing.T, path string) [][]string {
+	t.Helper()
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader := csv.NewReader(strings.NewReader(string(content)))
+	reader.Comma, reader.LazyQuotes = '\t', true
+	rows, err := reader.ReadAll()
+	if err != nil || len(rows) == 0 {
+		t.Fatalf("%s has %d rows: %v", path, len(rows), err)
+	}
+	return rows[1:]
+}
+
+// readExpectedFailures returns the rows by their path, which is relative to repositoryRoot.
+func readExpectedFailures(t *testing.T) map[string]expectedFailure {
+	t.Helper()
+	failures := map[string]expectedFailure{}
+	for _, row := range readRows(t, "EXPECTED_FAILURES.tsv") {
+		path, frequency, counters := row[0], row[1], row[2]
+		if frequency != "always" && frequency != "intermittent" {
+			t.Fatalf("%s has the frequency %q, expected always or intermittent", path, frequency)
+		}
+		failure := expectedFailure{isIntermittent: frequency == "intermittent"}
+		for counter := range strings.FieldsSeq(strings.TrimPrefix(counters, "-")) {
+			failure.violations = append(failure.violations, report.Violation(counter))
+		}
+		failures[path] = failure
+	}
+	return failures
+}
+
+// checkOutcome fails t unless hasFailed agrees with the row of path in failures.
+func checkOutcome(t *testing.T, failures map[string]expectedFailure, path string, hasFailed bool, output string) {
+	t.Helper()
+	switch failure, isListed := failures[path]; {
+	case hasFailed && !isListed:
+		t.Errorf("%s fails:\n%s", path, output)
+	case hasFailed:
+		t.Logf("expected failure of %s:\n%s", path, output)
+	case isListed && !failure.isIntermittent:
+		t.Errorf("%s passes: remove it from EXPECTED_FAILURES.tsv, and from the known issues in README.md", path)
+	}
+}
+
+func TestEveryExpectedFailureIsRun(t *testing.T) {
+	paths := slices.Concat(listScripts(t), listScenarios(t))
+	for path := range readExpectedFailures(t) {
+		if !slices.Contains(paths, path) {
+			t.Errorf("EXPECTED_FAILURES.tsv lists %s, which no test runs", path)
+		}
+	}
+}
+
+func TestEveryScriptIsIndexed(t *testing.T) {
+	paths, err := filepath.Glob("*/*.py")
+	if err != nil {
+		t.Fatal(err)
+	}
+	indexed := listScripts(t)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		// A harness is not executable.
+		if isScript := info.Mode()&0o100 != 0; isScript != slices.Contains(indexed, scriptDirectory+path) {
+			t.Errorf("%s has the mode %v, expected that it is executable if and only if INDEX.tsv lists it", path, info.Mode())
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package bugs
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const (
+	scriptDirectory = "test/bugs/"
+	scriptTimeout   = 15 * time.Minute
+)
+
+// listScripts returns the paths of the scripts in INDEX.tsv, relative to repositoryRoot.
+func listScripts(t *testing.T) (paths []string) {
+	t.Helper()
+	const scriptColumn = 3
+	for _, row := range readRows(t, "INDEX.tsv") {
+		paths = append(paths, scriptDirectory+row[scriptColumn]+".py")
+	}
+	return paths
+}
+
+// runScript returns the exit code: 0 if the product is right, 1 if the bug shows, and any other after a setup error.
+func runScript(ctx context.Context, path, binaryPath string) (output string, exitCode int) {
+	ctx, cancel := context.WithTimeout(ctx, scriptTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "python3", "-B", filepath.Join(repositoryRoot, path), binaryPath)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	command.WaitDelay = time.Second
+	combined, err := command.CombinedOutput()
+	if command.ProcessState == nil {
+		return err.Error(), -1
+	}
+	return string(combined), command.ProcessState.ExitCode()
+}
+
+func TestScripts(t *testing.T) {
+	requireEnabled(t)
+	if os.Geteuid() != 0 {
+		if os.Getenv("CI") != "" {
+			t.Fatal("network namespaces need root")
+		}
+		t.Skip("network namespaces need root")
+	}
+	binaryPath := filepath.Join(t.TempDir(), "evpn")
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, repositoryRoot+"/cmd/evpn").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	failures := readExpectedFailures(t)
+	for _, path := range listScripts(t) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
+			t.Parallel()
+			output, exitCode := runScript(t.Context(), path, binaryPath)
+			if exitCode != 0 && exitCode != 1 {
+				t.Fatalf("%s has a setup error, exit code %d:\n%s", path, exitCode, output)
+			}
+			checkOutcome(t, failures, path, exitCode == 1, output)
+		})
+	}
+}
