@@ -12,3 +12,8 @@ const (
 	VMRefused    VMState = "refused"
 	VMFailed     VMState = "failed"
 )
+
+// IsActive reports whether a VM in state sends, receives and is announced.
+func (state VMState) IsActive() bool {
+	return state == VMPending || state == VMDurable || state == VMRefused
+}

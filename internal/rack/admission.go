@@ -18,11 +18,44 @@ func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabri
 	if err != nil {
 		return
 	}
-	answers := rack.getAdmission(key)
+	host.sendQueries(now, rack, key, rack.getAdmission(key))
+}
+
+func (host *Host) sendQueries(now fabric.Instant, rack *rack, key fabric.Key, answers admission) {
 	for index := range rack.links {
 		if link := &rack.links[index]; link.isAwaited(answers) {
 			host.queueEntry(now, rack, link, packet.Announcement{Key: key, IsQuery: true})
 		}
+	}
+}
+
+// QueryCandidate is QueryAdmission for a VM that rack id is about to host. It returns why a switch refuses it, or "",
+// and whether every switch that is up has answered. The rack keeps the answers until ForgetCandidate.
+func (host *Host) QueryCandidate(now fabric.Instant, id fabric.RackID, key fabric.Key) (refusal string, isComplete bool) {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return "", true
+	}
+	if rack.migrations.candidates == nil {
+		rack.migrations.candidates = map[fabric.Key]admission{}
+	}
+	if rack.migrations.candidates[key] == nil {
+		rack.migrations.candidates[key] = admission{}
+	}
+	host.sendQueries(now, rack, key, rack.migrations.candidates[key])
+	return rack.describeAnswers(key, rack.migrations.candidates[key])
+}
+
+// ForgetCandidate ends QueryCandidate.
+func (host *Host) ForgetCandidate(id fabric.RackID, key fabric.Key) {
+	if rack := host.racksByID[id]; rack != nil {
+		delete(rack.migrations.candidates, key)
+	}
+}
+
+func (rack *rack) recordCandidateAnswer(source *link, verdict *packet.Verdict) {
+	if answers := rack.migrations.candidates[verdict.Key]; answers != nil {
+		answers[source.peer.RouterID] = verdict.Refusal
 	}
 }
 
@@ -63,7 +96,10 @@ func (rack *rack) isRefusedByAll(key fabric.Key) bool {
 
 // describeRefusal returns why a switch refuses key, or "", and whether every switch that is up has answered.
 func (rack *rack) describeRefusal(key fabric.Key) (cause string, isComplete bool) {
-	answers := rack.vms.admissions[key]
+	return rack.describeAnswers(key, rack.vms.admissions[key])
+}
+
+func (rack *rack) describeAnswers(key fabric.Key, answers admission) (cause string, isComplete bool) {
 	isComplete = true
 	for index := range rack.links {
 		link := &rack.links[index]

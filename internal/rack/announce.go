@@ -349,6 +349,7 @@ func (host *Host) flushAnnouncements(now fabric.Instant, rack *rack, link *link)
 }
 
 func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, verdict packet.Verdict) {
+	rack.recordCandidateAnswer(source, &verdict)
 	index, isFound := rack.vms.byKey[verdict.Key]
 	if !isFound {
 		return

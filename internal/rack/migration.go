@@ -15,17 +15,23 @@ import (
 // maxQueuedFrames is the default queue length of a TAP device, which gets all of them at once.
 const maxQueuedFrames = 1000
 
+// minPreparationTime exceeds the round trip between any two racks. By then each frame has arrived that was sent
+// before the switches and the destination rack retained copies.
+const minPreparationTime = packet.MigrationInterval
+
 // The errors of PrepareDeparture and PauseVM, besides ErrUnknownRack and ErrUnknownVM.
 var (
 	ErrTargetRack  = fmt.Errorf("to_rack must be another rack, from 1 to %d", fabric.MaxRackID)
 	ErrNoDeparture = errors.New("no migration of the VM from this rack is prepared")
+	ErrInactiveVM  = errors.New("the VM is inactive, so it cannot leave this rack")
 )
 
 // migration is one rack's end of a prepared migration. At the destination, target is that rack.
 type migration struct {
 	key    fabric.Key
 	target fabric.RackID
-	dueAt  fabric.Instant
+	// preparedAt is the time of the first announcement, and dueAt that of the next.
+	preparedAt, dueAt fabric.Instant
 	// stoppedAt is zero while the source's port takes frames.
 	stoppedAt fabric.Instant
 	// queue holds the frames that wait at the destination, oldest first.
@@ -40,6 +46,8 @@ type queuedFrame struct {
 type migrationTable struct {
 	// A departure outlasts its VM by packet.MaxDowntime, so an address can be in both.
 	departures, arrivals map[fabric.Key]*migration
+	// candidates holds the answers to QueryCandidate.
+	candidates map[fabric.Key]admission
 	// timers is in the order of dueAt. It also holds migrations that have ended.
 	timers []*migration
 }
@@ -52,11 +60,31 @@ func (host *Host) PrepareDeparture(now fabric.Instant, id fabric.RackID, key fab
 		return err
 	case target == id || target == fabric.NoRack || target > fabric.MaxRackID:
 		return wrapVMError(id, key, ErrTargetRack)
+	case rack.isPrepared(key):
+		return wrapVMError(id, key, ErrInactiveVM)
 	}
 	if current := rack.migrations.departures[key]; current == nil || current.target != target {
 		host.startMigration(now, rack, &rack.migrations.departures, key, target)
+		host.observeChange(id, key)
 	}
 	return nil
+}
+
+// GetDeparture returns the target of the VM's prepared departure, and from when PauseVM loses no frame. Both are zero
+// without a departure.
+func (host *Host) GetDeparture(id fabric.RackID, key fabric.Key) (target fabric.RackID, pausableAt fabric.Instant) {
+	if rack := host.racksByID[id]; rack != nil && rack.migrations.departures[key] != nil {
+		departure := rack.migrations.departures[key]
+		return departure.target, departure.preparedAt.Add(minPreparationTime)
+	}
+	return fabric.NoRack, 0
+}
+
+func (host *Host) cancelDeparture(rack *rack, key fabric.Key) {
+	if rack.migrations.departures[key] != nil {
+		delete(rack.migrations.departures, key)
+		host.observeChange(rack.id, key)
+	}
 }
 
 // PauseVM stops the delivery of unicast to a VM whose departure is prepared, so that its frames wait at the
@@ -80,7 +108,7 @@ func (host *Host) startMigration(now fabric.Instant, rack *rack, table *map[fabr
 	if *table == nil {
 		*table = map[fabric.Key]*migration{}
 	}
-	(*table)[key] = &migration{key: key, target: target}
+	(*table)[key] = &migration{key: key, target: target, preparedAt: now}
 	host.announceMigration(now, rack, (*table)[key])
 }
 
@@ -105,7 +133,7 @@ func (host *Host) advanceMigrations(now fabric.Instant, rack *rack) {
 		switch {
 		case due != table.departures[due.key] && due != table.arrivals[due.key]:
 		case due.stoppedAt != 0 && now.Sub(due.stoppedAt) >= packet.MaxDowntime:
-			delete(table.departures, due.key)
+			host.cancelDeparture(rack, due.key)
 		case due.target == rack.id && !rack.isPrepared(due.key):
 			host.finishArrival(now, rack, due.key)
 		default:
@@ -131,7 +159,7 @@ func (rack *rack) findReceiver(key fabric.Key) *vm {
 // resetMigrations follows the start of a stay of the VM with key, or its preparation.
 func (host *Host) resetMigrations(now fabric.Instant, rack *rack, key fabric.Key) {
 	if rack.vms.findActive(key) != nil {
-		delete(rack.migrations.departures, key)
+		host.cancelDeparture(rack, key)
 	}
 	if host.finishArrival(now, rack, key); rack.isPrepared(key) {
 		host.startMigration(now, rack, &rack.migrations.arrivals, key, rack.id)

@@ -1,0 +1,39 @@
+package rack
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A rack process saves a change before it takes effect. These methods tell it what the change will be.
+
+// GetDefaultSequence returns the number that a managed VM without one would take.
+func (host *Host) GetDefaultSequence(now fabric.Instant) fabric.Sequence {
+	return host.readWallClock(now)
+}
+
+// FixSequence gives an inactive VM the number that it will take at its activation, unless it has one.
+func (host *Host) FixSequence(now fabric.Instant, id fabric.RackID, key fabric.Key) {
+	if rack, index, err := host.findVM(id, key); err == nil && rack.isPrepared(key) && rack.vms.entries[index].sequence == 0 {
+		rack.vms.entries[index].sequence = host.readWallClock(now)
+	}
+}
+
+// IsActivatingFrame reports whether HandlePortFrame would activate the inactive VM with key for frame.
+func (host *Host) IsActivatingFrame(id fabric.RackID, key fabric.Key, frame []byte) bool {
+	if len(frame) < packet.EthernetHeaderSize || packet.GetEtherType(frame) != packet.EtherTypeRARP || packet.GetSource(frame) != key.MAC {
+		return false
+	}
+	rack := host.racksByID[id]
+	return rack != nil && rack.isPrepared(key)
+}
+
+// IsDeletionPending reports whether rack id announces the deletion of the VM with key, and no switch has answered.
+func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return false
+	}
+	index, isFound := rack.vms.byKey[key]
+	return isFound && rack.vms.entries[index].state == vmDeleted && !rack.vms.entries[index].isRetained
+}
