@@ -29,7 +29,10 @@ func (key Key) Compare(other Key) int {
 type Address struct {
 	Key
 	Sequence Sequence `json:"sequence"`
-	Rack     RackID   `json:"rack"`
+	// Revision orders the records of one Sequence, so that a rack never takes the number of a VM's next stay. It is
+	// the fabric time of the claim, or zero if Sequence is that time.
+	Revision Timestamp `json:"revision,omitempty"`
+	Rack     RackID    `json:"rack"`
 	// IP is zero if unknown, and in a tombstone.
 	IP IPv4 `json:"ip"`
 	// Mobility is the MAC Mobility sequence number that standard speakers see (RFC 7432 section 15), or StickyMobility.
@@ -53,10 +56,24 @@ func (address *Address) Withdraw(at Timestamp, isTimeout bool) {
 // IsTimeout reports whether address is the tombstone of a VM that stopped answering in its rack.
 func (address *Address) IsTimeout() bool { return address.IsWithdrawn() && address.WithdrawnAt%2 == 0 }
 
-// IsCollectable reports whether address is a tombstone from before horizon. Its sequence number must be
+// GetClaimTime returns the fabric time at which the location of address was claimed.
+func (address *Address) GetClaimTime() Timestamp {
+	return cmp.Or(address.Revision, Timestamp(address.Sequence))
+}
+
+// GetSuccessorRevision returns the Revision of a claim at the fabric time at, whose Sequence is the higher of at and
+// that of address plus 1. It is zero unless an orchestrator's number makes that Sequence exceed at.
+func (address *Address) GetSuccessorRevision(at Timestamp) Timestamp {
+	if address.Revision == 0 || address.Sequence < Sequence(at) {
+		return 0
+	}
+	return at
+}
+
+// IsCollectable reports whether address is a tombstone from before horizon. Its claim time must be
 // below horizon too, because a node that missed the collection discards only such records.
 func (address *Address) IsCollectable(horizon Timestamp) bool {
-	return address.IsWithdrawn() && address.WithdrawnAt < horizon.Seconds() && address.Sequence < Sequence(horizon)
+	return address.IsWithdrawn() && address.WithdrawnAt < horizon.Seconds() && address.GetClaimTime() < horizon
 }
 
 // Location returns the rack that traffic is forwarded to, or NoRack for a tombstone.
@@ -67,13 +84,20 @@ func (address *Address) Location() RackID {
 	return address.Rack
 }
 
+// CompareVersion orders address and other by Sequence, then Revision.
+func (address *Address) CompareVersion(other *Address) int {
+	return cmp.Or(cmp.Compare(address.Sequence, other.Sequence), cmp.Compare(address.Revision, other.Revision))
+}
+
 // Supersedes reports whether address replaces other, a record with the same key. The order is
-// (sequence, withdrawn, rack, IP, mobility), so merging is commutative, associative and idempotent.
-// A withdrawal keeps the sequence number of the location that it withdraws.
+// (sequence, revision, withdrawn, rack, IP, mobility), so merging is commutative, associative and idempotent.
+// A withdrawal keeps the sequence number and the revision of the location that it withdraws.
 func (address *Address) Supersedes(other *Address) bool {
 	switch {
 	case address.Sequence != other.Sequence:
 		return address.Sequence > other.Sequence
+	case address.Revision != other.Revision:
+		return address.Revision > other.Revision
 	case address.IsWithdrawn() != other.IsWithdrawn():
 		return address.IsWithdrawn()
 	case address.Rack != other.Rack:

@@ -226,7 +226,7 @@ func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 		if expected == *record {
 			return
 		}
-		expected.Sequence = g.getNextSequence(record.Sequence)
+		expected.Sequence, expected.Revision = g.getNextSequence(record.Sequence), record.GetSuccessorRevision(g.table.GetFabricTime(g.now))
 	}
 	if err := g.table.WriteAddress(g.now, &expected); err != nil {
 		g.refuseRoute(err)

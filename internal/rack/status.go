@@ -17,6 +17,8 @@ type VMStatus struct {
 	// Sequence is zero for an unmanaged VM, and for a prepared one that will take the wall clock.
 	// For a superseded VM it is the number of the other rack.
 	Sequence fabric.Sequence
+	// Revision is what a later process needs in Arrival.Revision, besides Sequence.
+	Revision fabric.Timestamp
 	// MACs is Arrival.MACs for the VM's next rack.
 	MACs  []fabric.MAC
 	State node.VMState

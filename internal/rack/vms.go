@@ -205,6 +205,8 @@ type Arrival struct {
 	// Sequence is the number of a managed VM. It must exceed that of the VM's previous location.
 	// Zero takes the wall clock at the VM's activation.
 	Sequence fabric.Sequence
+	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
+	Revision fabric.Timestamp
 	// Port is nil for a VM that the rack emulates.
 	Port Port
 	// MACs holds the further source addresses that Port may use. The rack announces them when the guest arrives.

@@ -10,7 +10,7 @@ import (
 
 // isOldAddress reports whether a tombstone below floor may have withdrawn record.
 func isOldAddress(record *fabric.Address, floor fabric.Timestamp) bool {
-	return !record.IsWithdrawn() && record.Sequence < fabric.Sequence(floor)
+	return !record.IsWithdrawn() && record.GetClaimTime() < floor
 }
 
 func isOldBinding(record *fabric.Binding, floor fabric.Timestamp) bool {

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -13,6 +14,7 @@ import (
 const (
 	// segmentPrefix: VNI (4) -> a list of changes, newest first. A change is a deletion flag (1), MAC (6),
 	// and an address value: sequence (8), rack (4), IP (4), mobility (4), withdrawn at (4).
+	// An address with a revision continues with as many bytes again: revisionFlag (1), MAC (6), revision (8), zeros (16).
 	segmentPrefix = 'S'
 	// format1AddressPrefix: VNI (4), MAC (6) -> an address value.
 	format1AddressPrefix = 'a'
@@ -25,6 +27,8 @@ const (
 	// originPrefix is the whole key of an empty value that only commit 1 writes. It exposes the
 	// loss of commits from the start of the history.
 	originPrefix = 'o'
+
+	revisionFlag = 2
 
 	segmentKeySize    = 5
 	changeHeaderSize  = 7
@@ -62,7 +66,35 @@ func appendChange(data []byte, address *fabric.Address) []byte {
 	data = binary.BigEndian.AppendUint32(data, uint32(address.Rack))
 	data = binary.BigEndian.AppendUint32(data, uint32(address.IP))
 	data = binary.BigEndian.AppendUint32(data, address.Mobility)
-	return binary.BigEndian.AppendUint32(data, address.WithdrawnAt)
+	data = binary.BigEndian.AppendUint32(data, address.WithdrawnAt)
+	if address.Revision != 0 {
+		data = binary.BigEndian.AppendUint64(address.MAC.AppendTo(append(data, revisionFlag)), uint64(address.Revision))
+		data = append(data, make([]byte, addressValueSize-8)...)
+	}
+	return data
+}
+
+// splitChanges yields each change of a list that checkChangeList accepts, together with its revision.
+func splitChanges(changes []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for size := 0; len(changes) > 0; changes = changes[size:] {
+			if size = changeSize; len(changes) > size && changes[size] == revisionFlag {
+				size += changeSize
+			}
+			if !yield(changes[:size]) {
+				return
+			}
+		}
+	}
+}
+
+// decodeChange returns the address of an element of splitChanges that is no deletion.
+func decodeChange(vni fabric.VNI, change []byte) fabric.Address {
+	address := decodeAddress(fabric.Key{VNI: vni, MAC: getChangedMAC(change)}, change[changeHeaderSize:])
+	if len(change) > changeSize {
+		address.Revision = fabric.Timestamp(binary.BigEndian.Uint64(change[changeSize+changeHeaderSize:]))
+	}
+	return address
 }
 
 func decodeFormat1Address(key, value []byte) (fabric.Address, error) {

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -97,9 +96,9 @@ func (db *database) scanRecords(deliver func(part Contents)) (summary scanSummar
 			return err
 		}
 		summary.segments[vni] = struct{}{}
-		for change := range slices.Chunk(value, changeSize) {
+		for change := range splitChanges(value) {
 			if !isDeletion(change) {
-				address = decodeAddress(fabric.Key{VNI: vni, MAC: getChangedMAC(change)}, change[changeHeaderSize:])
+				address = decodeChange(vni, change)
 				addAddress(&address)
 			}
 		}

@@ -61,7 +61,7 @@ func (merger *segmentMerger) MergeOlder(value []byte) error {
 func (merger *segmentMerger) Finish(includesBase bool) ([]byte, io.Closer, error) {
 	merger.seen = merger.seen.reset(len(merger.changes) / changeSize)
 	kept := merger.changes[:0]
-	for change := range slices.Chunk(merger.changes, changeSize) {
+	for change := range splitChanges(merger.changes) {
 		if merger.seen.add(getChangedMAC(change)) && (!includesBase || !isDeletion(change)) {
 			kept = append(kept, change...)
 		}

@@ -107,6 +107,10 @@ func (expected *model) generateBatch() *node.StoreBatch {
 			Key: key, Sequence: fabric.Sequence(random.Int64()), Rack: fabric.RackID(random.IntN(3000) + 1),
 			IP: fabric.IPv4(random.Uint32()), Mobility: random.Uint32N(100), WithdrawnAt: random.Uint32N(2),
 		}
+		if record := table[key]; record.Sequence%2 == 0 {
+			record.Revision = fabric.Timestamp(record.Sequence / 2)
+			table[key] = record
+		}
 		batch.Addresses = append(batch.Addresses, table[key])
 		if record := table[key]; record.IsWithdrawn() {
 			// A tombstone is restored without its IP.
@@ -340,9 +344,9 @@ func FuzzDecodeRecord(f *testing.F) {
 		if merger, err := newSegmentMerger(new(atomic.Int64)).Merge(key, value); err == nil {
 			merged, _, err := merger.Finish(true)
 			requireNoError(t, err)
-			for change := range slices.Chunk(merged, changeSize) {
-				address := decodeAddress(fabric.Key{MAC: getChangedMAC(change)}, change[changeHeaderSize:])
-				if !bytes.Contains(value, appendChange(nil, &address)) {
+			for change := range splitChanges(merged) {
+				address := decodeChange(0, change)
+				if !bytes.Contains(value, appendChange(nil, &address)[:changeSize]) {
 					t.Errorf("address %+v does not encode to its input", address)
 				}
 			}

@@ -32,7 +32,7 @@ func (s *Segment) computeRangeDigest(start, end uint64) (digest uint64) {
 	}
 	entries := s.getEntries(start, end)
 	for index := range entries {
-		digest += entries[index].computeDigest()
+		digest += s.computeDigest(&entries[index])
 	}
 	return digest
 }
@@ -108,7 +108,7 @@ func (s *Segment) appendEntries(records []fabric.Address, entries []entry) []fab
 	offset := len(records)
 	records = slices.Grow(records, len(entries))[:offset+len(entries)]
 	for index := range entries {
-		entries[index].unpack(s.vni, &records[offset+index])
+		s.unpack(&entries[index], &records[offset+index])
 	}
 	return records
 }

@@ -19,6 +19,8 @@ const (
 	markFlag      = 1 << 25
 	// mobilityShift is the position in entry.location of the 6 high bits of the mobility number.
 	mobilityShift = 26
+	// revisedFlag in entry.sequence means that Segment.revisions has the record's revision.
+	revisedFlag = fabric.MaxSequence + 1
 )
 
 // entry is a fabric.Address in 24 bytes without pointers.
@@ -40,6 +42,9 @@ func packEntry(hash uint64, address *fabric.Address) entry {
 		location: uint32(address.Rack) | address.Mobility>>16<<mobilityShift,
 		value:    uint32(address.IP),
 	}
+	if address.Revision != 0 {
+		packed.sequence |= revisedFlag
+	}
 	if address.IsWithdrawn() {
 		packed.location |= withdrawnFlag
 		packed.value = address.WithdrawnAt
@@ -47,9 +52,32 @@ func packEntry(hash uint64, address *fabric.Address) entry {
 	return packed
 }
 
-func (e *entry) unpack(vni fabric.VNI, address *fabric.Address) {
-	address.VNI, address.MAC = vni, e.getMAC()
-	address.Sequence = e.sequence
+// revisionTable holds the nonzero revisions of a tenant segment, by the hash of the MAC. Most records have none.
+type revisionTable map[uint64]fabric.Timestamp
+
+func (revisions revisionTable) get(e *entry) fabric.Timestamp {
+	if e.sequence&revisedFlag == 0 {
+		return 0
+	}
+	return revisions[e.getHash()]
+}
+
+func (revisions *revisionTable) set(hash uint64, revision fabric.Timestamp) {
+	switch {
+	case revision != 0 && *revisions == nil:
+		*revisions = revisionTable{hash: revision}
+	case revision != 0:
+		(*revisions)[hash] = revision
+	case *revisions != nil:
+		if delete(*revisions, hash); len(*revisions) == 0 {
+			*revisions = nil
+		}
+	}
+}
+
+func (s *Segment) unpack(e *entry, address *fabric.Address) {
+	address.VNI, address.MAC = s.vni, e.getMAC()
+	address.Sequence, address.Revision = e.sequence&^revisedFlag, s.revisions.get(e)
 	address.Rack = fabric.RackID(e.location & rackMask)
 	address.Mobility = e.location>>mobilityShift<<16 | uint32(uint16(e.key))
 	address.IP, address.WithdrawnAt = fabric.IPv4(e.value), 0
@@ -70,12 +98,16 @@ func (e *entry) getLocation() fabric.RackID {
 }
 
 // computeDigest covers every field that fabric.Address.Supersedes compares.
-func (e *entry) computeDigest() uint64 {
+func (s *Segment) computeDigest(e *entry) uint64 {
 	tail := uint64(e.location &^ markFlag)
 	if !e.isWithdrawn() {
 		tail |= uint64(e.value) << 32
 	}
-	return mix(mix(e.key^0xa0761d6478bd642f, uint64(e.sequence)^0xe7037ed1a0b428db), tail^0x8ebc6af09c88c6e3)
+	digest := mix(mix(e.key^0xa0761d6478bd642f, uint64(e.sequence&^revisedFlag)^0xe7037ed1a0b428db), tail^0x8ebc6af09c88c6e3)
+	if revision := s.revisions.get(e); revision != 0 {
+		return mix(digest^0xa0761d6478bd642f, uint64(revision)^0xe7037ed1a0b428db)
+	}
+	return digest
 }
 
 func mix(left, right uint64) uint64 {

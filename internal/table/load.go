@@ -12,9 +12,10 @@ import (
 // once, where Merge would shift and reallocate. The zero value is empty.
 type Loader struct {
 	segments []Segment
-	// pending holds the records of vni. sorted and slotEnds are scratch space.
+	// pending and revisions hold the records of vni. sorted and slotEnds are scratch space.
 	vni             fabric.VNI
 	pending, sorted []entry
+	revisions       revisionTable
 	slotEnds        []int32
 }
 
@@ -24,7 +25,9 @@ func (l *Loader) Add(address *fabric.Address) {
 		l.buildSegment()
 		l.vni = address.VNI
 	}
-	l.pending = append(l.pending, packEntry(hashMAC(address.MAC), address))
+	hash := hashMAC(address.MAC)
+	l.pending = append(l.pending, packEntry(hash, address))
+	l.revisions.set(hash, address.Revision)
 }
 
 // Finish returns the tables in the order of their records, and empties l.
@@ -37,9 +40,9 @@ func (l *Loader) Finish() []Segment {
 
 func (l *Loader) buildSegment() {
 	if len(l.pending) > 0 {
-		s := Segment{vni: l.vni}
+		s := Segment{vni: l.vni, revisions: l.revisions}
 		s.fillBuckets(l.sortPending())
-		l.segments, l.pending = append(l.segments, s), l.pending[:0]
+		l.segments, l.pending, l.revisions = append(l.segments, s), l.pending[:0], nil
 	}
 }
 

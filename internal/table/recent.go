@@ -36,6 +36,9 @@ func (f *RecentFilter) getSlot(keyHash uint64) *uint64 {
 
 func computeFingerprint(keyHash uint64, record *fabric.Address) uint64 {
 	fingerprint := mix(keyHash^uint64(record.Sequence), (uint64(record.Rack)<<32|uint64(record.IP))^0x8ebc6af09c88c6e3)
+	if record.Revision != 0 {
+		fingerprint = mix(fingerprint, uint64(record.Revision)^0xe7037ed1a0b428db)
+	}
 	return mix(fingerprint, (uint64(record.Mobility)<<32|uint64(record.WithdrawnAt))^0x589965cc75374cc3) | 1
 }
 

@@ -11,6 +11,7 @@ func TestRecentFilterHoldsOnlyTheLastAddedVersion(t *testing.T) {
 	original := fabric.Address{Key: fabric.Key{VNI: 1, MAC: 2}, Sequence: 3, Rack: 4, IP: 5, Mobility: 6}
 	for field, change := range map[string]func(*fabric.Address){
 		"Sequence":    func(record *fabric.Address) { record.Sequence++ },
+		"Revision":    func(record *fabric.Address) { record.Revision++ },
 		"Rack":        func(record *fabric.Address) { record.Rack++ },
 		"IP":          func(record *fabric.Address) { record.IP++ },
 		"Mobility":    func(record *fabric.Address) { record.Mobility++ },

@@ -40,6 +40,7 @@ type Segment struct {
 	bits           uint8
 	count          int32
 	tombstoneCount int32
+	revisions      revisionTable
 }
 
 // NewSegment returns an empty table.
@@ -93,7 +94,7 @@ func (s *Segment) search(hash uint64) (b *bucket, index int, isFound bool) {
 func (s *Segment) Get(mac fabric.MAC) (address fabric.Address, isFound bool) {
 	b, index, isFound := s.search(hashMAC(mac))
 	if isFound {
-		b.entries[index].unpack(s.vni, &address)
+		s.unpack(&b.entries[index], &address)
 	}
 	return address, isFound
 }
@@ -101,7 +102,7 @@ func (s *Segment) Get(mac fabric.MAC) (address fabric.Address, isFound bool) {
 // GetLocation returns the rack and the sequence number of the live record of mac, or fabric.NoRack and zero.
 func (s *Segment) GetLocation(mac fabric.MAC) (fabric.RackID, fabric.Sequence) {
 	if b, index, isFound := s.search(hashMAC(mac)); isFound && !b.entries[index].isWithdrawn() {
-		return b.entries[index].getLocation(), b.entries[index].sequence
+		return b.entries[index].getLocation(), b.entries[index].sequence &^ revisedFlag
 	}
 	return fabric.NoRack, 0
 }
@@ -113,18 +114,20 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 	packed := packEntry(hash, address)
 	b, index, isFound := s.search(hash)
 	if !isFound {
+		s.revisions.set(hash, address.Revision)
 		s.insert(b, index, packed)
 		return fabric.NoRack, true
 	}
 	current := &b.entries[index]
 	var existing fabric.Address
-	current.unpack(s.vni, &existing)
+	s.unpack(current, &existing)
 	if !address.Supersedes(&existing) {
 		return existing.Location(), false
 	}
 	s.account(b, current, -1)
 	packed.location |= current.location & markFlag
 	*current = packed
+	s.revisions.set(hash, address.Revision)
 	s.account(b, current, 1)
 	s.limitTracked()
 	return existing.Location(), true
@@ -132,7 +135,7 @@ func (s *Segment) Merge(address *fabric.Address) (previous fabric.RackID, isAppl
 
 // account adds (sign 1) or subtracts (sign -1) an entry's share of the digest and the counts.
 func (s *Segment) account(b *bucket, e *entry, sign int32) {
-	delta := uint64(int64(sign)) * e.computeDigest()
+	delta := uint64(int64(sign)) * s.computeDigest(e)
 	b.digest, s.digest = b.digest+delta, s.digest+delta
 	s.count += sign
 	if s.tracked != nil {
@@ -171,7 +174,7 @@ func (s *Segment) split() {
 	for index, b := range previous {
 		boundary, lowDigest := 0, uint64(0)
 		for ; boundary < len(b.entries) && s.getBucketIndex(b.entries[boundary].getHash()) == 2*index; boundary++ {
-			lowDigest += b.entries[boundary].computeDigest()
+			lowDigest += s.computeDigest(&b.entries[boundary])
 		}
 		low, high := b.entries[:boundary], b.entries[boundary:]
 		s.buckets[2*index] = bucket{copyEntries(low, len(low)), lowDigest}
@@ -261,11 +264,12 @@ func (s *Segment) DeleteFunc(shouldDelete func(address *fabric.Address, isMarked
 func (s *Segment) deleteEntries(b *bucket, shouldDelete func(address *fabric.Address, isMarked bool) bool) {
 	var address fabric.Address
 	b.entries = slices.DeleteFunc(b.entries, func(e entry) bool {
-		e.unpack(s.vni, &address)
+		s.unpack(&e, &address)
 		if !shouldDelete(&address, e.location&markFlag != 0) {
 			return false
 		}
 		s.account(b, &e, -1)
+		s.revisions.set(e.getHash(), 0)
 		return true
 	})
 	if size := len(b.entries); cap(b.entries)-size > size/8+2 {
@@ -324,7 +328,7 @@ func (s *Segment) AppendAtRacks(records []fabric.Address, racks *RackSet) []fabr
 		for index := range b.entries {
 			if e := &b.entries[index]; racks.Contains(fabric.RackID(e.location & rackMask)) {
 				records = append(records, fabric.Address{})
-				e.unpack(s.vni, &records[len(records)-1])
+				s.unpack(e, &records[len(records)-1])
 			}
 		}
 	}
@@ -347,7 +351,7 @@ func (s *Segment) ContainsFunc(isMatch func(address *fabric.Address) bool) bool 
 	var address fabric.Address
 	for _, b := range s.buckets {
 		for index := range b.entries {
-			if b.entries[index].unpack(s.vni, &address); isMatch(&address) {
+			if s.unpack(&b.entries[index], &address); isMatch(&address) {
 				return true
 			}
 		}

@@ -20,6 +20,7 @@ func generateRecords(random *rand.Rand, count, macCount int) []fabric.Address {
 		record := fabric.Address{
 			Key:      fabric.Key{VNI: testVNI, MAC: 0x020000000000 + fabric.MAC(random.IntN(macCount))*0x10001},
 			Sequence: fabric.Sequence(random.IntN(4)),
+			Revision: fabric.Timestamp(random.IntN(3)),
 			Rack:     fabric.MaxRackID - fabric.RackID(random.IntN(3)),
 			Mobility: uint32(random.IntN(2) * fabric.MaxMobility),
 			IP:       fabric.IPv4(random.IntN(3)),

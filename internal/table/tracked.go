@@ -62,7 +62,7 @@ func (s *Segment) AppendTracked(records []fabric.Address) []fabric.Address {
 	for _, hash := range s.tracked.hashes {
 		b, index, _ := s.search(hash)
 		records = append(records, fabric.Address{})
-		b.entries[index].unpack(s.vni, &records[len(records)-1])
+		s.unpack(&b.entries[index], &records[len(records)-1])
 	}
 	return records
 }

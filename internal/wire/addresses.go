@@ -43,6 +43,10 @@ func (encoder *Encoder) appendAddresses(buffer []byte, message *Addresses) []byt
 	}
 	rdPrefix := uint64(bgp.NewASRD(bgp.ConvertToTwoOctetAS(encoder.asn), 0))
 	for records := range slices.Chunk(message.Records, MaxAddressCount) {
+		if slices.ContainsFunc(records, func(record fabric.Address) bool { return record.Revision != 0 }) {
+			buffer = appendRevisedAddresses(buffer, records, message.IsBulk)
+			continue
+		}
 		if len(records) >= minPackedAddressCount {
 			buffer = appendPackedAddresses(buffer, records, message.IsBulk)
 			continue
@@ -138,7 +142,7 @@ func readAddresses(records []fabric.Address, nlri, entries []byte) bool {
 		invalid |= tagWord<<32 | ((vni-1)|(rack-1))>>63 | sequence&^uint64(fabric.MaxSequence) | tail>>32&^fabric.MaxMobility
 		record.VNI, record.MAC = fabric.VNI(vni), fabric.MAC(macWord>>8)&fabric.BroadcastMAC
 		record.Sequence, record.Rack = fabric.Sequence(sequence), fabric.RackID(rack)
-		record.Mobility, record.WithdrawnAt = uint32(tail>>32), uint32(tail)
+		record.Mobility, record.WithdrawnAt, record.Revision = uint32(tail>>32), uint32(tail), 0
 	}
 	return invalid == 0 && offset == len(nlri)
 }

@@ -39,6 +39,12 @@ func makeAddress(index int) fabric.Address {
 	return address
 }
 
+func makeRevisedAddress(index int) fabric.Address {
+	address := makeAddress(index)
+	address.Revision = fabric.Timestamp((index+1)%3) << 60
+	return address
+}
+
 func makeBinding(index int) fabric.Binding {
 	address := makeAddress(index)
 	binding := fabric.Binding{
@@ -59,6 +65,7 @@ func makeSegmentDigest(index int) SegmentDigest {
 func listMessages(count int) []Message {
 	return []Message{
 		&Addresses{IsBulk: true, Records: makeList(count, makeAddress)},
+		&Addresses{Records: makeList(count, makeRevisedAddress)},
 		&Attachments{Records: makeList(count, func(index int) fabric.Attachment {
 			return fabric.Attachment{
 				Rack: fabric.RackID(index + 1), Switch: 0x0a000002, Sequence: 5, Endpoint: fabric.Endpoint{IP: 6, Port: 7}, State: fabric.LinkState(index % 3),

@@ -43,6 +43,7 @@ const (
 	subtypeReceiptRequest
 	subtypeReceipts
 	subtypeRevocation
+	subtypeRevisedAddresses
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are
@@ -278,6 +279,9 @@ func (storage *controlStorage) readLists(input *reader, kind subtype) Message {
 	switch kind {
 	case subtypePackedAddresses:
 		readPackedAddresses(input, &storage.addresses)
+		return &storage.addresses
+	case subtypeRevisedAddresses:
+		readRevisedAddresses(input, &storage.addresses)
 		return &storage.addresses
 	case subtypePackedAttachments:
 		readPackedAttachments(input, &storage.attachments)

@@ -113,8 +113,32 @@ func (rows *packedRows) getField(index, column int) uint64 {
 }
 
 func appendPackedAddresses(buffer []byte, records []fabric.Address, isBulk bool) []byte {
-	output := writer{buffer: buffer}.begin(subtypePackedAddresses).putBool(isBulk)
-	return putRows(output, len(records), func(index int) (_, _, _, _, _, _, _ uint64) {
+	return putPackedAddresses(writer{buffer: buffer}.begin(subtypePackedAddresses), records, isBulk)
+}
+
+// appendRevisedAddresses puts a list of the records' revisions ahead of their packed rows.
+func appendRevisedAddresses(buffer []byte, records []fabric.Address, isBulk bool) []byte {
+	output := writer{buffer: buffer}.begin(subtypeRevisedAddresses).putInteger(uint64(len(records)), 2)
+	for index := range records {
+		output = output.putInteger(uint64(records[index].Revision), 8)
+	}
+	return putPackedAddresses(output, records, isBulk)
+}
+
+func readRevisedAddresses(input *reader, message *Addresses) {
+	count, revisions := int(input.readInteger(2)), *input
+	input.data = input.data[min(8*count, len(input.data)):]
+	readPackedAddresses(input, message)
+	input.require(len(message.Records) == count)
+	for index := range message.Records {
+		message.Records[index].Revision = revisions.readTimestamp()
+		input.require(message.Records[index].Revision >= 0)
+	}
+}
+
+// putPackedAddresses ends the message of output.
+func putPackedAddresses(output writer, records []fabric.Address, isBulk bool) []byte {
+	return putRows(output.putBool(isBulk), len(records), func(index int) (_, _, _, _, _, _, _ uint64) {
 		record := &records[index]
 		return uint64(record.VNI), uint64(record.MAC), uint64(record.Sequence), uint64(record.Rack),
 			uint64(record.IP), uint64(record.Mobility), uint64(record.WithdrawnAt)
@@ -128,7 +152,7 @@ func readPackedAddresses(input *reader, message *Addresses) {
 	for index := range message.Records {
 		record := &message.Records[index]
 		record.VNI, record.MAC = fabric.VNI(rows.getField(index, 0)), fabric.MAC(rows.getField(index, 1))
-		record.Sequence, record.Rack = fabric.Sequence(rows.getField(index, 2)), fabric.RackID(rows.getField(index, 3))
+		record.Sequence, record.Revision, record.Rack = fabric.Sequence(rows.getField(index, 2)), 0, fabric.RackID(rows.getField(index, 3))
 		record.IP, record.Mobility, record.WithdrawnAt = fabric.IPv4(rows.getField(index, 4)), uint32(rows.getField(index, 5)), uint32(rows.getField(index, 6))
 		if record.VNI == 0 || record.Rack == 0 {
 			input.isInvalid = true
