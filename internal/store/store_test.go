@@ -107,10 +107,6 @@ func (expected *model) generateBatch() *node.StoreBatch {
 			Key: key, Sequence: fabric.Sequence(random.Int64()), Rack: fabric.RackID(random.IntN(3000) + 1),
 			IP: fabric.IPv4(random.Uint32()), Mobility: random.Uint32N(100), WithdrawnAt: random.Uint32N(2),
 		}
-		if record := table[key]; record.Sequence%2 == 0 {
-			record.Revision = fabric.Timestamp(record.Sequence / 2)
-			table[key] = record
-		}
 		batch.Addresses = append(batch.Addresses, table[key])
 		if record := table[key]; record.IsWithdrawn() {
 			// A tombstone is restored without its IP.

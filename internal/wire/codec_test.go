@@ -65,7 +65,6 @@ func makeSegmentDigest(index int) SegmentDigest {
 func listMessages(count int) []Message {
 	return []Message{
 		&Addresses{IsBulk: true, Records: makeList(count, makeAddress)},
-		&Addresses{Records: makeList(count, makeRevisedAddress)},
 		&Attachments{Records: makeList(count, func(index int) fabric.Attachment {
 			return fabric.Attachment{
 				Rack: fabric.RackID(index + 1), Switch: 0x0a000002, Sequence: 5, Endpoint: fabric.Endpoint{IP: 6, Port: 7}, State: fabric.LinkState(index % 3),
@@ -174,6 +173,12 @@ func TestPackedAddressesRoundTrip(t *testing.T) {
 		records := rapid.SliceOfN(rapid.SampledFrom(distinct), minPackedAddressCount, 2*minPackedAddressCount).Draw(property, "records")
 		requireRoundTrip(t, &Addresses{IsBulk: rapid.Bool().Draw(property, "is_bulk"), Records: records})
 	})
+}
+
+func TestRevisedAddressesRoundTrip(t *testing.T) {
+	for _, count := range []int{1, 2, minPackedAddressCount, MaxAddressCount} {
+		requireRoundTrip(t, &Addresses{IsBulk: count%2 == 0, Records: makeList(count, makeRevisedAddress)})
+	}
 }
 
 func TestAddressesMatchStandardCodec(t *testing.T) {
