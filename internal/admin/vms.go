@@ -85,13 +85,16 @@ type DepartureRequest struct {
 
 // The operations of a rack process outside a lab.
 const (
-	AttachVM         Operation[VM, VM]                = "/v1/vm/attach"
-	ActivateVM       Operation[VMName, VM]            = "/v1/vm/activate"
-	PrepareDeparture Operation[DepartureRequest, VM]  = "/v1/vm/prepare"
-	PauseVM          Operation[VMName, VM]            = "/v1/vm/pause"
-	DetachVM         Operation[DetachRequest, VM]     = "/v1/vm/detach"
-	ListVMs          Operation[VMFilter, []VMStatus]  = "/v1/vm/list"
-	WaitForVM        Operation[WaitRequest, VMStatus] = "/v1/vm/wait"
+	AttachVM         Operation[VM, VM]                  = "/v1/vm/attach"
+	ActivateVM       Operation[VMName, VM]              = "/v1/vm/activate"
+	PrepareDeparture Operation[DepartureRequest, VM]    = "/v1/vm/prepare"
+	PauseVM          Operation[VMName, VM]              = "/v1/vm/pause"
+	BeginMigration   Operation[DepartureRequest, VM]    = "/v1/vm/migration/begin"
+	CommitMigration  Operation[DepartureRequest, Empty] = "/v1/vm/migration/commit"
+	AbortMigration   Operation[DepartureRequest, VM]    = "/v1/vm/migration/abort"
+	DetachVM         Operation[DetachRequest, VM]       = "/v1/vm/detach"
+	ListVMs          Operation[VMFilter, []VMStatus]    = "/v1/vm/list"
+	WaitForVM        Operation[WaitRequest, VMStatus]   = "/v1/vm/wait"
 )
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.

@@ -26,8 +26,7 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	if process.lab == nil {
 		host := rack.New(settings, process.getEnvironment())
 		process.handleRackQueries(host)
-		handleReload(process, settings, config.LoadRackHost, host.Reconfigure)
-		stopVMService, err := process.startVMService(host)
+		stopVMService, err := process.startVMService(host, settings)
 		if err != nil {
 			return err
 		}

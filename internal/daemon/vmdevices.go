@@ -10,108 +10,230 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/tap"
 )
 
-// interfaceCheckInterval is how soon the deletion of a hypervisor's interface is noticed.
-const interfaceCheckInterval = time.Second
+const (
+	// interfaceCheckInterval is how soon the deletion of a hypervisor's interface, or of a namespace, is noticed.
+	interfaceCheckInterval = time.Second
+	// maxHeldFrames is the default queue length of a TAP device.
+	maxHeldFrames = 1000
+)
 
 // attachment is a VM that the API has attached.
 type attachment struct {
-	request admin.VM
-	// device is nil for an emulated VM, and for one whose device could not be opened after a restart.
+	// origin is the VM as the rack has received it. It does not change after that.
+	origin savedVM
+	// isRestored is rack.Arrival.IsRestored.
+	isRestored bool
+	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
 	device *tap.Device
-	// failure is why the device has failed, or "". The loop owns it.
-	failure string
+	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
+	abandonedOffer *admin.VM
+
+	// The loop owns the remaining fields. watched is the device whose frames it reads.
+	watched *tap.Device
+	// failure is why the device has failed, or "".
+	failure            string
+	stateBeforeFailure node.VMState
+	// heldFrames starts with the frame that will activate the port, once that is saved.
+	heldFrames []heldFrame
 }
 
-func (attached *attachment) getDeviceName() string {
-	return cmp.Or(attached.request.TAP, attached.request.Interface)
+type heldFrame struct {
+	sentAfter fabric.Instant
+	frame     []byte
 }
 
-// openDevice also completes the request with the device's MAC.
-func (attached *attachment) openDevice() (err error) {
-	switch vm := &attached.request; {
-	case vm.Interface != "":
-		attached.device, err = tap.OpenInterface(vm.Interface, vm.Namespace)
-	case vm.TAP != "":
-		if attached.device, err = tap.Open(vm.TAP, vm.Namespace); err == nil {
-			vm.MAC = cmp.Or(vm.MAC, attached.device.MAC)
+func hasDevice(vm *admin.VM) bool { return vm.TAP != "" || vm.Interface != "" }
+
+func getLocation(vm *admin.VM) tap.Location {
+	return tap.Location{Name: cmp.Or(vm.TAP, vm.Interface), NamespacePath: vm.Namespace, IsInterface: vm.Interface != ""}
+}
+
+// takeDevice needs the VM's lock, and an attachment whose device the loop no longer uses.
+func (attached *attachment) takeDevice() (device *tap.Device) {
+	if attached != nil {
+		device, attached.device = attached.device, nil
+	}
+	return device
+}
+
+// addVM needs the VM's lock. It saves and hosts added, in the place of previous unless that is nil. After an error
+// nothing has changed, and a device that added does not share with previous is as before its opening.
+func (service *vmService) addVM(added, previous *attachment) error {
+	sharesDevice := previous != nil && previous.device == added.device
+	err := service.saveAndApply(added.origin.GetName(), &added.origin, func(now fabric.Instant) error { return service.hostVM(now, added) })
+	switch {
+	case err != nil && !sharesDevice && added.device != nil:
+		added.takeDevice().Revert()
+	case err == nil:
+		if device := previous.takeDevice(); device != nil && !sharesDevice {
+			device.Release(false)
 		}
 	}
 	return err
 }
 
-// releaseDevice needs an attachment that the loop does not use.
-func (attached *attachment) releaseDevice() {
-	if attached.device != nil {
-		attached.device.RemoveRedirection()
-		attached.device.Close()
-		attached.device = nil
-	}
-}
-
-// handOverDevice is releaseDevice for a VM that migrates.
-func (attached *attachment) handOverDevice() {
-	if attached.device != nil && attached.request.TAP != "" {
-		attached.device.HandOver(attached.request.TAP, attached.request.Namespace)
-		attached.device = nil
-	}
-	attached.releaseDevice()
-}
-
-// hostVM runs on the loop, or before it.
-func (service *vmService) hostVM(now fabric.Instant, added *attachment, arrival rack.Arrival) error {
-	name, sockets := added.request.GetName(), service.process.driver
-	if added.getDeviceName() != "" {
+// hostVM runs on the loop, or before it. It replaces what the rack has of the VM.
+func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
+	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
+	arrival.State, arrival.IsRestored = added.origin.State, added.isRestored
+	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
 		arrival.Port = added.device
 	}
-	if added.device != nil {
-		if err := service.host.CheckPortMTU(added.getDeviceName(), added.device.MTU); err != nil {
-			return err
-		}
-		if err := sockets.WatchDevice(added.device.Descriptor, driver.DeviceReader{
-			HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) {
-				service.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
-			},
-			HandleError: func(err error) { service.failVM(added, err) },
-		}); err != nil {
-			return err
-		}
+	if err := service.host.ValidateArrival(now, &arrival); err != nil {
+		return wrapVMError(name, err)
+	}
+	if service.attachments[name] != nil || service.configured[name] {
+		service.forgetAttachment(name)
+		// A configured VM may have left already.
+		_, _ = service.host.RemoveVM(name.Rack, name.GetKey())
 	}
 	if err := service.host.AddVM(now, name.Rack, arrival); err != nil {
-		if added.device != nil {
-			sockets.UnwatchDevice(added.device.Descriptor)
-		}
 		return err
 	}
 	service.attachments[name] = added
+	delete(service.detachments, name)
+	if added.device != nil {
+		added.watched = added.device
+		if err := service.process.driver.WatchDevice(added.device.Descriptor, driver.DeviceReader{
+			HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { service.handleFrame(now, sentAfter, added, frame) },
+			HandleError: func(err error) { service.failVM(added, err.Error()) },
+		}); err != nil {
+			service.failVM(added, err.Error())
+		}
+	}
+	if added.origin.TargetRack != fabric.NoRack {
+		// The target was valid when it was saved.
+		_ = service.host.PrepareDeparture(now, name.Rack, name.GetKey(), added.origin.TargetRack)
+	}
+	if service.takeSnapshot(name).saved.Sequence != added.origin.Sequence {
+		service.markChanged(name)
+	}
 	return nil
+}
+
+// removeVM needs the VM's lock. It ends the hosting of the VM of snapshot, and returns its device for the caller to release.
+func (service *vmService) removeVM(snapshot *vmSnapshot, detached *detachment) (*tap.Device, error) {
+	name := snapshot.saved.GetName()
+	if err := service.saveAndApply(name, newDetachedFile(detached, snapshot.isConfigured), func(now fabric.Instant) error {
+		return service.applyDetachment(now, detached)
+	}); err != nil {
+		return nil, err
+	}
+	return snapshot.attached.takeDevice(), nil
+}
+
+// applyDetachment runs on the loop, or before it.
+func (service *vmService) applyDetachment(now fabric.Instant, detached *detachment) (err error) {
+	name := detached.Last.GetName()
+	if detached.IsDeleting {
+		err = service.host.DeleteVM(now, name.Rack, name.GetKey())
+	} else {
+		_, err = service.host.RemoveVM(name.Rack, name.GetKey())
+	}
+	if err == nil {
+		service.forgetAttachment(name)
+		service.setDetachment(*detached)
+	}
+	return err
+}
+
+// setDetachment runs on the loop, or before it. It keeps only what a restart needs.
+func (service *vmService) setDetachment(detached detachment) {
+	name := detached.Last.GetName()
+	if delete(service.detachments, name); newDetachedFile(&detached, service.configured[name]) != nil {
+		service.detachments[name] = &detached
+	}
 }
 
 // forgetAttachment runs on the loop.
 func (service *vmService) forgetAttachment(name admin.VMName) {
-	if removed := service.attachments[name]; removed != nil && removed.device != nil {
-		service.process.driver.UnwatchDevice(removed.device.Descriptor)
+	if removed := service.attachments[name]; removed != nil {
+		service.unwatchDevice(removed)
 	}
 	delete(service.attachments, name)
 }
 
+func (service *vmService) unwatchDevice(attached *attachment) {
+	if attached.watched != nil {
+		service.process.driver.UnwatchDevice(attached.watched.Descriptor)
+	}
+	attached.watched, attached.heldFrames = nil, nil
+}
+
+// handleFrame runs on the loop. An activation by RARP is saved before it takes effect, because the guest sends no
+// further RARP after a restart. The loop does not wait for the file, so the port's frames do.
+func (service *vmService) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) {
+	name := attached.origin.GetName()
+	if attached.heldFrames == nil {
+		if attached.origin.State != node.VMInactive || !service.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
+			service.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
+			return
+		}
+		go service.activateByFrame(attached)
+	}
+	if len(attached.heldFrames) < maxHeldFrames {
+		attached.heldFrames = append(attached.heldFrames, heldFrame{sentAfter, slices.Clone(frame)})
+	}
+}
+
+func (service *vmService) activateByFrame(attached *attachment) {
+	name := attached.origin.GetName()
+	defer service.locks.lockVM(name)()
+	// The frames are dropped if the attachment has ended meanwhile.
+	if isHeld, _ := callOnLoop(service.process, func(fabric.Instant) (bool, error) { return attached.heldFrames != nil, nil }); !isHeld {
+		return
+	}
+	// The guest has arrived, so it gets its network even if the file cannot be written.
+	service.logSaveError(name, service.saveActivation(name))
+	// It fails only while the process stops.
+	_ = service.process.driver.Do(func(now fabric.Instant) {
+		for _, held := range attached.heldFrames {
+			service.host.HandlePortFrame(now, held.sentAfter, name.Rack, name.GetKey(), held.frame)
+		}
+		attached.heldFrames = nil
+	})
+}
+
 // failVM runs on the loop, or before it.
-func (service *vmService) failVM(failed *attachment, cause error) {
-	name := failed.request.GetName()
+func (service *vmService) failVM(failed *attachment, cause string) {
+	name := failed.origin.GetName()
 	if failed.failure != "" || service.attachments[name] != failed {
 		return
 	}
-	failed.failure = cause.Error()
+	failed.stateBeforeFailure, failed.failure = service.takeSnapshot(name).state, cause
+	service.unwatchDevice(failed)
 	service.host.FailVM(name.Rack, name.GetKey())
+	service.markChanged(name)
 	service.process.environment.Logger.Warn("TAP device failed; detach its VM, or attach it again",
-		"tap", failed.getDeviceName(), "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", cause)
+		"tap", getLocation(&failed.origin.VM).Name, "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", cause)
 }
 
-func (service *vmService) watchInterfaces(ctx context.Context) {
+// verifyDevice needs the VM's lock. It fails the VM, and returns false, if its device is gone.
+func (service *vmService) verifyDevice(attached *attachment) (isIntact bool) {
+	if attached.device == nil {
+		return true
+	}
+	cause := attached.device.Verify()
+	if hasFailed, _ := callOnLoop(service.process, func(fabric.Instant) (bool, error) {
+		if cause != nil {
+			service.failVM(attached, cause.Error())
+		}
+		return attached.failure != "", nil
+	}); !hasFailed {
+		return true
+	}
+	// The descriptor would keep a deleted network namespace in existence.
+	attached.takeDevice().Release(false)
+	return false
+}
+
+// watchVMs checks the devices, ends the deletions that a switch has answered, and repeats the saves that have failed.
+func (service *vmService) watchVMs(ctx context.Context) {
 	ticker := time.NewTicker(interfaceCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -120,25 +242,31 @@ func (service *vmService) watchInterfaces(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		service.mutex.Lock()
-		watched := slices.DeleteFunc(slices.Collect(maps.Values(service.attachments)), func(attached *attachment) bool {
-			return attached.device == nil || attached.request.Interface == ""
+		// It fails only while the process stops.
+		attachments, _ := callOnLoop(service.process, func(fabric.Instant) ([]*attachment, error) {
+			service.endAnsweredDeletions()
+			return slices.Collect(maps.Values(service.attachments)), nil
 		})
-		service.mutex.Unlock()
-		for _, attached := range watched {
-			service.checkInterface(attached)
+		for _, attached := range attachments {
+			if hasDevice(&attached.origin.VM) && ctx.Err() == nil {
+				unlock := service.locks.lockVM(attached.origin.GetName())
+				service.verifyDevice(attached)
+				unlock()
+			}
+		}
+		for _, name := range service.files.listChanged() {
+			// The first failure has been logged.
+			_ = service.flushVM(name)
 		}
 	}
 }
 
-func (service *vmService) checkInterface(attached *attachment) {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	if service.attachments[attached.request.GetName()] != attached {
-		return
-	}
-	if cause := attached.device.CheckInterface(); cause != nil {
-		// It fails only while the process stops.
-		_ = service.process.driver.Do(func(fabric.Instant) { service.failVM(attached, cause) })
+// endAnsweredDeletions runs on the loop, or after it.
+func (service *vmService) endAnsweredDeletions() {
+	for name, detached := range service.detachments {
+		if detached.IsDeleting && !service.host.IsDeletionPending(name.Rack, name.GetKey()) {
+			service.setDetachment(detachment{Last: detached.Last})
+			service.markChanged(name)
+		}
 	}
 }

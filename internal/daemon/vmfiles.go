@@ -1,37 +1,85 @@
 package daemon
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"sync"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/tap"
 )
 
 const vmFileSuffix = ".json"
 
-// vmFiles keeps one admin.VMStatus per attached VM beside the admin socket, for the next process. Nothing is
+// savedVM is the file of an attached VM.
+type savedVM struct {
+	// VMStatus has the state from before Failure, which decides whether a detach withdraws the address.
+	admin.VMStatus
+	// Failure is why the device has failed, or "".
+	Failure string `json:"failure,omitempty"`
+	// Identity is zero without a device, and in the files of older builds.
+	Identity            tap.Identity `json:"identity,omitzero"`
+	WasAttachedInactive bool         `json:"attached_inactive,omitempty"`
+	// TargetRack is the destination of a prepared migration.
+	TargetRack fabric.RackID `json:"to_rack,omitempty"`
+}
+
+// detachment is a VM that has left its rack. It does not change, so it may be read off the loop.
+type detachment struct {
+	Last savedVM `json:"last"`
+	// IsDeleting means that no switch has answered the withdrawal of the address.
+	IsDeleting bool `json:"deleting,omitempty"`
+	// Offer is the response of admin.BeginMigration, until that migration is committed or aborted.
+	Offer *admin.VM `json:"offer,omitempty"`
+}
+
+// detachedFile is the file of a detachment.
+type detachedFile struct {
+	Detached *detachment `json:"detached"`
+}
+
+// vmFile is a *savedVM or a *detachedFile. nil stands for no file.
+type vmFile interface{ isVMFile() }
+
+func (*savedVM) isVMFile()      {}
+func (*detachedFile) isVMFile() {}
+
+// newDetachedFile returns nil if a restart needs to know nothing of detached, which may be nil.
+func newDetachedFile(detached *detachment, isConfigured bool) vmFile {
+	if detached == nil || !detached.IsDeleting && detached.Offer == nil && !isConfigured {
+		return nil
+	}
+	return &detachedFile{detached}
+}
+
+func (snapshot *vmSnapshot) getFile() vmFile {
+	if snapshot.attached != nil {
+		return &snapshot.saved
+	}
+	return newDetachedFile(snapshot.detached, snapshot.isConfigured)
+}
+
+// vmFiles keeps one file per VM beside the admin socket, for the next process. Nothing is
 // synced, because the VMs and their devices do not outlive the host either.
 type vmFiles struct {
 	// directory is "" for a process without an admin socket.
 	directory string
-	// mutex guards changed, the VMs whose file is out of date. hasChanges signals an addition.
-	mutex      sync.Mutex
-	changed    map[admin.VMName]bool
-	hasChanges chan struct{}
+	// mutex guards changeCounts, which has the number of changes of each VM whose file is out of date.
+	mutex        sync.Mutex
+	changeCounts map[admin.VMName]int
 }
 
 func newVMFiles(socketPath string) *vmFiles {
-	files := &vmFiles{changed: map[admin.VMName]bool{}, hasChanges: make(chan struct{}, 1)}
+	files := &vmFiles{changeCounts: map[admin.VMName]int{}}
 	if socketPath != "" {
 		files.directory = socketPath + ".vms"
 	}
@@ -42,12 +90,16 @@ func (files *vmFiles) getPath(name admin.VMName) string {
 	return filepath.Join(files.directory, fmt.Sprintf("%d-%d-%012x%s", name.Rack, name.VNI, uint64(name.MAC), vmFileSuffix))
 }
 
-func (files *vmFiles) write(status *admin.VMStatus) error {
+// write needs the VM's lock.
+func (files *vmFiles) write(name admin.VMName, file vmFile) error {
+	if file == nil {
+		return files.remove(name)
+	}
 	if files.directory == "" {
 		return errors.New("a rack process keeps its VMs beside its admin socket: set admin")
 	}
-	path := files.getPath(status.GetName())
-	content, err := json.Marshal(status)
+	path := files.getPath(name)
+	content, err := json.Marshal(file)
 	if err == nil {
 		err = os.MkdirAll(files.directory, 0o700)
 	}
@@ -64,135 +116,133 @@ func (files *vmFiles) write(status *admin.VMStatus) error {
 }
 
 func (files *vmFiles) remove(name admin.VMName) error {
+	if files.directory == "" {
+		return nil
+	}
 	if err := os.Remove(files.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("a restart would attach the VM again: %w", err)
 	}
 	return nil
 }
 
-func (files *vmFiles) markChanged(name admin.VMName) {
+// countChange returns the number of unsaved changes, this one included.
+func (files *vmFiles) countChange(name admin.VMName) int {
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
-	files.changed[name] = true
-	select {
-	case files.hasChanges <- struct{}{}:
-	default:
+	files.changeCounts[name]++
+	return files.changeCounts[name]
+}
+
+func (files *vmFiles) getChangeCount(name admin.VMName) int {
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	return files.changeCounts[name]
+}
+
+// clearChanges needs the VM's lock.
+func (files *vmFiles) clearChanges(name admin.VMName, savedCount int) {
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	if files.changeCounts[name] -= savedCount; files.changeCounts[name] == 0 {
+		delete(files.changeCounts, name)
 	}
 }
 
-func (files *vmFiles) takeChanged() (changed map[admin.VMName]bool) {
+func (files *vmFiles) listChanged() []admin.VMName {
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
-	changed, files.changed = files.changed, map[admin.VMName]bool{}
-	return changed
+	return slices.Collect(maps.Keys(files.changeCounts))
 }
 
-// saveVM runs under the service's mutex. It ignores a VM that the API has not attached.
-func (service *vmService) saveVM(name admin.VMName) error {
-	if service.attachments[name] == nil {
+// markChanged saves the VM in the background. It does not block.
+func (service *vmService) markChanged(name admin.VMName) {
+	if service.files.countChange(name) > 1 {
+		return
+	}
+	go func() {
+		var err error
+		for err == nil && service.files.getChangeCount(name) > 0 {
+			err = service.flushVM(name)
+		}
+		service.logSaveError(name, err)
+	}()
+}
+
+// flushVM is saveChange for a caller without the VM's lock.
+func (service *vmService) flushVM(name admin.VMName) error {
+	if service.files.getChangeCount(name) == 0 {
 		return nil
 	}
-	status, err := callOnLoop(service.process, func(fabric.Instant) (admin.VMStatus, error) { return service.getSavedState(name) })
-	if err != nil {
+	defer service.locks.lockVM(name)()
+	return service.saveChange(name)
+}
+
+// saveChange needs the VM's lock. It writes the changes that have been marked so far.
+func (service *vmService) saveChange(name admin.VMName) error {
+	changeCount := service.files.getChangeCount(name)
+	if changeCount == 0 {
+		return nil
+	}
+	snapshot, err := callOnLoop(service.process, func(fabric.Instant) (vmSnapshot, error) { return service.takeSnapshot(name), nil })
+	if err == nil {
+		err = service.files.write(name, snapshot.getFile())
+	}
+	if err == nil {
+		service.files.clearChanges(name, changeCount)
+	}
+	return err
+}
+
+// saveAndApply needs the VM's lock. It writes file, and then calls apply on the loop, which must produce that state.
+func (service *vmService) saveAndApply(name admin.VMName, file vmFile, apply func(fabric.Instant) error) error {
+	if err := service.files.write(name, file); err != nil {
 		return err
 	}
-	return service.files.write(&status)
-}
-
-func (service *vmService) getSavedState(name admin.VMName) (admin.VMStatus, error) {
-	status, err := service.host.GetVM(name.Rack, name.GetKey())
-	return service.describeVM(&status), err
-}
-
-// saveChanges writes what the loop has changed, such as an activation by RARP.
-func (service *vmService) saveChanges(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-service.files.hasChanges:
-		}
-		for name := range service.files.takeChanged() {
-			service.mutex.Lock()
-			err := service.saveVM(name)
-			service.mutex.Unlock()
-			if errors.Is(err, driver.ErrStopped) {
-				service.files.markChanged(name)
-			} else {
-				service.logSaveError(name, err)
-			}
-		}
-	}
-}
-
-func (service *vmService) logSaveError(name admin.VMName, err error) {
+	_, err := callOnLoop(service.process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, apply(now) })
 	if err != nil {
+		service.markChanged(name)
+	}
+	return err
+}
+
+// saveActivation needs the VM's lock. It saves an inactive VM as the active one that it is about to be.
+func (service *vmService) saveActivation(name admin.VMName) error {
+	snapshot, err := callOnLoop(service.process, func(now fabric.Instant) (vmSnapshot, error) {
+		service.host.FixSequence(now, name.Rack, name.GetKey())
+		return service.takeSnapshot(name), nil
+	})
+	if err != nil || snapshot.attached == nil || snapshot.state != node.VMInactive {
+		return err
+	}
+	snapshot.saved.State, snapshot.saved.IsInactive = node.VMPending, false
+	return service.files.write(name, &snapshot.saved)
+}
+
+// logSaveError ignores the end of the loop, after which close saves the VM.
+func (service *vmService) logSaveError(name admin.VMName, err error) {
+	if err != nil && !errors.Is(err, driver.ErrStopped) {
 		service.process.environment.Logger.Error("cannot save a VM", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
 	}
 }
 
 // close runs after the loop has stopped.
 func (service *vmService) close() {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	for name := range service.files.takeChanged() {
-		if status, err := service.getSavedState(name); err == nil && service.attachments[name] != nil {
-			service.logSaveError(name, service.files.write(&status))
+	service.locks.all.Lock()
+	defer service.locks.all.Unlock()
+	service.endAnsweredDeletions()
+	for name, attached := range service.attachments {
+		if attached.heldFrames != nil {
+			// The port's RARP has been read, so the next process would not get it.
+			service.logSaveError(name, service.host.ActivateVM(driver.Now(), name.Rack, name.GetKey()))
 		}
+	}
+	for _, name := range service.files.listChanged() {
+		snapshot := service.takeSnapshot(name)
+		service.logSaveError(name, service.files.write(name, snapshot.getFile()))
 	}
 	for _, attached := range service.attachments {
-		if attached.device != nil {
-			attached.device.Close()
+		if device := attached.takeDevice(); device != nil {
+			device.Close()
 		}
 	}
-	clear(service.attachments)
-}
-
-// restoreVMs runs before the loop. One VM that cannot be restored does not keep the others from working.
-func (service *vmService) restoreVMs() error {
-	entries, err := os.ReadDir(service.files.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("restore the attached VMs: %w", err)
-	}
-	for _, entry := range entries {
-		if !strings.HasSuffix(entry.Name(), vmFileSuffix) {
-			continue
-		}
-		path := filepath.Join(service.files.directory, entry.Name())
-		if err := service.restoreVM(path); err != nil {
-			service.process.environment.Logger.Error("cannot restore a VM; attach it again, or delete its file", "file", path, "error", err)
-		}
-	}
-	return nil
-}
-
-func (service *vmService) restoreVM(path string) error {
-	var saved admin.VMStatus
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.Unmarshal(content, &saved), validateVM(&saved.VM)); err != nil {
-		return err
-	}
-	restored, arrival := &attachment{request: saved.VM}, newArrival(&saved.VM)
-	arrival.State, arrival.IsRestored = saved.State, true
-	cause := restored.openDevice()
-	if restored.device != nil {
-		if cause = service.host.CheckPortMTU(restored.getDeviceName(), restored.device.MTU); cause != nil {
-			restored.device.Close()
-			restored.device = nil
-		}
-	}
-	if err := service.hostVM(driver.Now(), restored, arrival); err != nil {
-		if restored.releaseDevice(); errors.Is(err, rack.ErrUnknownRack) {
-			// The rack has left this process, and a later return must not bring the VM back.
-			return errors.Join(err, os.Remove(path))
-		}
-		return err
-	}
-	if cause != nil {
-		service.failVM(restored, cause)
-	}
-	return nil
 }

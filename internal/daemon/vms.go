@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,258 +12,202 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
 )
 
-const (
-	// admissionTimeout bounds the wait of an attach for a switch that does not answer.
-	admissionTimeout = 500 * time.Millisecond
-	// A wait polls at doubling intervals.
-	firstPollInterval, maxPollInterval = 500 * time.Microsecond, 20 * time.Millisecond
-)
+// Each operation takes its VM's lock, validates, saves the state that it will produce, and only then changes the
+// rack. docs/hosts.md has the table of states and operations.
 
-// vmService attaches VMs and their devices to the racks of a process.
+// A wait polls at doubling intervals.
+const firstPollInterval, maxPollInterval = 500 * time.Microsecond, 20 * time.Millisecond
+
+// vmService attaches VMs and their devices to the racks of a process. The loop owns its maps.
 type vmService struct {
 	process *process
 	host    *rack.Host
 	files   *vmFiles
-	// mutex orders the changes of attachments and their files. The loop never takes it.
-	mutex sync.Mutex
-	// attachments holds the VMs that the API has attached. Changes need mutex and the loop, and reads either.
+	locks   vmLocks
+	// attachments holds the VMs that the API has attached, and detachments those of which a restart must know that
+	// they have left. No VM is in both.
 	attachments map[admin.VMName]*attachment
+	detachments map[admin.VMName]*detachment
+	// configured holds the VMs of the configuration, which each start of the process hosts.
+	configured map[admin.VMName]bool
 }
 
 // startVMService restores the VMs of the previous process. It precedes the loop, and stop follows it.
-func (process *process) startVMService(host *rack.Host) (stop func(), err error) {
-	service := &vmService{process: process, host: host, files: newVMFiles(process.settings.Admin), attachments: map[admin.VMName]*attachment{}}
+func (process *process) startVMService(host *rack.Host, settings config.RackHost) (stop func(), err error) {
+	service := &vmService{
+		process: process, host: host, files: newVMFiles(process.settings.Admin), configured: listConfiguredVMs(settings),
+		attachments: map[admin.VMName]*attachment{}, detachments: map[admin.VMName]*detachment{},
+	}
+	host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
+		service.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
+	})
 	if err := service.restoreVMs(); err != nil {
 		return nil, err
 	}
+	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost)
 	admin.AttachVM.Handle(process.admin, service.attachVM)
-	admin.DetachVM.Handle(process.admin, func(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
-		service.mutex.Lock()
-		defer service.mutex.Unlock()
-		return service.detachVM(request)
-	})
+	admin.DetachVM.Handle(process.admin, service.detachVM)
 	admin.ActivateVM.Handle(process.admin, service.activateVM)
-	admin.PrepareDeparture.Handle(process.admin, func(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
-		return service.changeVM(request.VMName, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
-			return host.PrepareDeparture(now, id, key, request.TargetRack)
-		})
-	})
-	admin.PauseVM.Handle(process.admin, func(_ context.Context, name admin.VMName) (admin.VM, error) {
-		return service.changeVM(name, host.PauseVM)
-	})
+	admin.PrepareDeparture.Handle(process.admin, service.prepareDeparture)
+	admin.PauseVM.Handle(process.admin, service.pauseVM)
+	admin.BeginMigration.Handle(process.admin, service.beginMigration)
+	admin.CommitMigration.Handle(process.admin, service.commitMigration)
+	admin.AbortMigration.Handle(process.admin, service.abortMigration)
 	admin.WaitForVM.Handle(process.admin, service.waitForVM)
-	handleQuery(process, admin.ListVMs, service.listVMs)
+	admin.ListVMs.Handle(process.admin, service.listVMs)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
-	host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
-		service.files.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
-	})
-	workers.Go(func() { service.saveChanges(ctx) })
-	workers.Go(func() { service.watchInterfaces(ctx) })
+	workers.Go(func() { service.watchVMs(ctx) })
 	return func() {
+		// If the loop has not started, this ends the calls that wait for it.
+		process.driver.Release()
 		cancel()
 		workers.Wait()
 		service.close()
 	}, nil
 }
 
-func validateVM(vm *admin.VM) error {
-	hasDevice := vm.TAP != "" || vm.Interface != ""
-	switch {
-	case vm.Sequence != 0 && !vm.IsManaged:
-		return errors.New("sequence applies only to a managed VM")
-	case vm.TAP != "" && vm.Interface != "":
-		return errors.New("expected either tap or interface, not both")
-	case vm.Interface != "" && vm.MAC == 0:
-		return errors.New("interface needs mac, the address of the guest")
-	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
-		return errors.New("netns and macs apply only with tap or interface")
-	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
-		return errors.New("expected tap, or both mac and ip, or interface and mac")
+func listConfiguredVMs(settings config.RackHost) map[admin.VMName]bool {
+	names := map[admin.VMName]bool{}
+	for _, configured := range settings.Racks {
+		for _, vm := range configured.VMs {
+			names[admin.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = true
+		}
+	}
+	return names
+}
+
+// reconfigureHost runs on the loop. It forgets the VMs of each rack that leaves the process.
+func (service *vmService) reconfigureHost(now fabric.Instant, settings config.RackHost) error {
+	if err := service.host.Reconfigure(now, settings); err != nil {
+		return err
+	}
+	service.configured = listConfiguredVMs(settings)
+	forgetIfRemoved := func(name admin.VMName) {
+		if _, err := service.host.GetVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
+			delete(service.attachments, name)
+			delete(service.detachments, name)
+			service.markChanged(name)
+		}
+	}
+	for name := range service.attachments {
+		forgetIfRemoved(name)
+	}
+	for name := range service.detachments {
+		forgetIfRemoved(name)
 	}
 	return nil
 }
 
-func newArrival(vm *admin.VM) rack.Arrival {
-	arrival := rack.Arrival{
-		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: vm.MACs,
-	}
-	if vm.IsInactive {
-		arrival.State = node.VMInactive
-	}
-	return arrival
+// vmSnapshot is what the loop has of one VM.
+type vmSnapshot struct {
+	// hostErr is why the rack does not host the VM. If it is nil, state and saved are valid.
+	hostErr      error
+	state        node.VMState
+	saved        savedVM
+	attached     *attachment
+	detached     *detachment
+	isConfigured bool
 }
 
-// attachVM announces the VM without waiting for the switches' answers, so a migration is not delayed.
-func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
-	if err := validateVM(&vm); err != nil {
-		return vm, err
+// takeSnapshot runs on the loop, or while that does not run.
+func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
+	snapshot := vmSnapshot{attached: service.attachments[name], detached: service.detachments[name], isConfigured: service.configured[name]}
+	status, err := service.host.GetVM(name.Rack, name.GetKey())
+	if snapshot.hostErr = err; err != nil {
+		return snapshot
 	}
-	added, isNew, err := service.addOrRepeat(vm)
+	snapshot.state, snapshot.saved.VMStatus = status.State, service.describeVM(&status)
+	if attached := snapshot.attached; attached != nil {
+		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
+		if attached.failure != "" {
+			snapshot.saved.State, snapshot.saved.Failure = attached.stateBeforeFailure, attached.failure
+		}
+	}
+	if status.State.IsActive() {
+		snapshot.saved.TargetRack, _ = service.host.GetDeparture(name.Rack, name.GetKey())
+	}
+	return snapshot
+}
+
+// inspectVM needs the VM's lock. It checks the device first, so that the state does not lag behind it.
+func (service *vmService) inspectVM(name admin.VMName) (vmSnapshot, error) {
+	takeSnapshot := func(fabric.Instant) (vmSnapshot, error) { return service.takeSnapshot(name), nil }
+	snapshot, err := callOnLoop(service.process, takeSnapshot)
+	if err != nil || snapshot.attached == nil || service.verifyDevice(snapshot.attached) {
+		return snapshot, err
+	}
+	return callOnLoop(service.process, takeSnapshot)
+}
+
+// inspectHostedVM is inspectVM for a VM that the rack must host.
+func (service *vmService) inspectHostedVM(name admin.VMName) (vmSnapshot, error) {
+	snapshot, err := service.inspectVM(name)
+	return snapshot, cmp.Or(err, snapshot.hostErr)
+}
+
+func wrapVMError(name admin.VMName, err error) error {
+	return fmt.Errorf("VM %v of VNI %d in rack %d: %w", name.MAC, name.VNI, name.Rack, err)
+}
+
+// getNextSequence returns the number for the stay after the one with sequence, which is zero for an unmanaged VM.
+func getNextSequence(sequence fabric.Sequence) fabric.Sequence {
+	if sequence == 0 {
+		return 0
+	}
+	// A number below the collection floor would count as an old record on a reflector that has missed a collection.
+	return min(max(sequence+1, fabric.Sequence(time.Now().UnixNano())), fabric.MaxSequence)
+}
+
+func (service *vmService) detachVM(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
+	defer service.locks.lockVM(request.VMName)()
+	snapshot, err := service.inspectHostedVM(request.VMName)
 	if err != nil {
-		return vm, err
+		return admin.VM{}, err
 	}
-	name := added.request.GetName()
-	vm.MAC = name.MAC
-	status, err := service.pollVM(ctx, name, admissionTimeout, func(now fabric.Instant, status *rack.VMStatus) bool {
-		service.host.QueryAdmission(now, name.Rack, name.GetKey())
-		return status.IsAnswered || status.Refusal != ""
-	})
-	if err != nil || status.Refusal == "" {
-		return vm, err
+	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
+	switch vm.IsMigration, vm.IsInactive = request.IsMigration, request.IsMigration && !snapshot.saved.State.IsActive(); {
+	case !request.IsMigration:
+		vm.Sequence, detached.IsDeleting = 0, vm.IsManaged && snapshot.saved.State.IsActive()
+	case snapshot.saved.State != node.VMInactive:
+		vm.Sequence = getNextSequence(vm.Sequence)
 	}
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	if isNew && service.attachments[name] == added {
-		_, err = service.detachVM(admin.DetachRequest{VMName: name, IsMigration: vm.IsMigration})
-	}
-	return vm, errors.Join(fmt.Errorf("VM %v is refused: %s", vm.MAC, status.Refusal), err)
-}
-
-// addOrRepeat changes nothing if vm repeats an earlier request, so a late retry cannot take back an address.
-// Opening and closing a device take a kernel-wide lock, so neither runs on the loop.
-func (service *vmService) addOrRepeat(vm admin.VM) (_ *attachment, isNew bool, err error) {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	added := &attachment{request: vm}
-	defer func() {
-		if !isNew {
-			added.releaseDevice()
-		}
-	}()
-	if added.request.MAC = service.findMAC(&vm); added.request.MAC == 0 {
-		if err := added.openDevice(); err != nil {
-			return nil, false, err
-		}
-	}
-	name := added.request.GetName()
-	if previous := service.attachments[name]; previous != nil {
-		if isRepeat, err := service.compareRequest(previous, &added.request); isRepeat || err != nil {
-			return previous, false, err
-		}
-		if _, err := service.detachVM(admin.DetachRequest{VMName: name, IsMigration: true}); service.attachments[name] != nil {
-			return nil, false, err
-		}
-	}
-	err = service.addVM(added)
-	return added, err == nil, err
-}
-
-// compareRequest returns false and no error if vm may replace previous: its device has failed, its rack has been
-// removed, or vm has the same settings and a higher sequence number.
-func (service *vmService) compareRequest(previous *attachment, vm *admin.VM) (isRepeat bool, err error) {
-	return callOnLoop(service.process, func(now fabric.Instant) (bool, error) {
-		arrival, name := newArrival(vm), vm.GetName()
-		if err := service.host.ValidateArrival(now, &arrival); err != nil {
-			return false, err
-		}
-		status, err := service.host.GetVM(name.Rack, name.GetKey())
-		isServed := err == nil && status.State != node.VMFailed
-		if isServed && !hasSameSettings(&previous.request, vm) {
-			return false, fmt.Errorf("VM %v of VNI %d in rack %d: %w, with other settings", name.MAC, name.VNI, name.Rack, rack.ErrDuplicateVM)
-		}
-		return isServed && vm.Sequence <= status.Sequence, nil
-	})
-}
-
-// findMAC returns the MAC of vm, or else of the VM that has its TAP device, or zero.
-func (service *vmService) findMAC(vm *admin.VM) fabric.MAC {
-	if vm.MAC != 0 {
-		return vm.MAC
-	}
-	for name, candidate := range service.attachments {
-		if name.Rack == vm.Rack && name.VNI == vm.VNI && candidate.request.TAP == vm.TAP && candidate.request.Namespace == vm.Namespace {
-			return name.MAC
-		}
-	}
-	return 0
-}
-
-func hasSameSettings(left, right *admin.VM) bool {
-	listAllowed := func(vm *admin.VM) []fabric.MAC {
-		return slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(vm.MACs)), packet.IsVRRPMAC))
-	}
-	return left.IP == right.IP && left.IsManaged == right.IsManaged && slices.Equal(listAllowed(left), listAllowed(right)) &&
-		left.TAP == right.TAP && left.Interface == right.Interface && left.Namespace == right.Namespace
-}
-
-// addVM runs under mutex. After an error the caller releases the device.
-func (service *vmService) addVM(added *attachment) error {
-	if added.device == nil {
-		if err := added.openDevice(); err != nil {
-			return err
-		}
-	}
-	if _, err := callOnLoop(service.process, func(now fabric.Instant) (admin.Empty, error) {
-		return admin.Empty{}, service.hostVM(now, added, newArrival(&added.request))
-	}); err != nil {
-		return err
-	}
-	name := added.request.GetName()
-	err := service.saveVM(name)
-	if err != nil {
-		// Its error would be about the same file.
-		_, _ = service.detachVM(admin.DetachRequest{VMName: name, IsMigration: added.request.IsMigration})
-	}
-	return err
-}
-
-// detachVM runs under mutex.
-func (service *vmService) detachVM(request admin.DetachRequest) (admin.VM, error) {
-	name := request.VMName
-	removed := service.attachments[name]
-	vm, err := callOnLoop(service.process, func(now fabric.Instant) (admin.VM, error) {
-		status, err := service.host.GetVM(name.Rack, name.GetKey())
-		vm := service.describeVM(&status).VM
-		if service.forgetAttachment(name); err != nil {
-			return admin.VM{}, err
-		}
-		if vm.IsMigration, vm.IsInactive = request.IsMigration, false; !request.IsMigration {
-			vm.Sequence = 0
-			return vm, service.host.DeleteVM(now, name.Rack, name.GetKey())
-		}
-		if vm.Sequence != 0 {
-			// A number below the collection floor would count as an old record on a reflector that has missed a collection.
-			vm.Sequence = min(max(vm.Sequence+1, fabric.Sequence(time.Now().UnixNano())), fabric.MaxSequence)
-		}
-		_, err = service.host.RemoveVM(name.Rack, name.GetKey())
-		return vm, err
-	})
-	if removed != nil && service.attachments[name] == nil {
-		if request.IsMigration {
-			removed.handOverDevice()
-		} else {
-			removed.releaseDevice()
-		}
-		err = errors.Join(err, service.files.remove(name))
+	device, err := service.removeVM(&snapshot, detached)
+	switch {
+	case device == nil:
+	case request.IsMigration:
+		device.HandOver()
+	default:
+		device.Release(true)
 	}
 	return vm, err
 }
 
 func (service *vmService) activateVM(_ context.Context, name admin.VMName) (admin.VM, error) {
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	vm, err := service.changeVM(name, service.host.ActivateVM)
-	if err != nil {
-		return vm, err
+	defer service.locks.lockVM(name)()
+	if _, err := service.inspectHostedVM(name); err != nil {
+		return admin.VM{}, err
 	}
-	return vm, service.saveVM(name)
+	if err := service.saveActivation(name); err != nil {
+		return admin.VM{}, err
+	}
+	return service.changeVM(name, service.host.ActivateVM)
 }
 
-// changeVM calls change on the loop, and returns the VM as it is then.
+// changeVM needs the VM's lock. It calls change on the loop, saves the result, and returns the VM as it is then.
 func (service *vmService) changeVM(name admin.VMName, change func(fabric.Instant, fabric.RackID, fabric.Key) error) (admin.VM, error) {
-	return callOnLoop(service.process, func(now fabric.Instant) (admin.VM, error) {
+	vm, err := callOnLoop(service.process, func(now fabric.Instant) (admin.VM, error) {
 		if err := change(now, name.Rack, name.GetKey()); err != nil {
 			return admin.VM{}, err
 		}
-		status, err := service.host.GetVM(name.Rack, name.GetKey())
-		return service.describeVM(&status).VM, err
+		snapshot := service.takeSnapshot(name)
+		return snapshot.saved.VM, snapshot.hostErr
 	})
+	return vm, cmp.Or(err, service.saveChange(name))
 }
 
 // describeVM runs on the loop.
@@ -274,20 +217,27 @@ func (service *vmService) describeVM(status *rack.VMStatus) admin.VMStatus {
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
 	}}
 	if attached := service.attachments[result.GetName()]; attached != nil {
-		result.TAP, result.Interface, result.Namespace = attached.request.TAP, attached.request.Interface, attached.request.Namespace
+		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
 		result.Cause = cmp.Or(attached.failure, result.Cause)
 	}
 	return result
 }
 
-func (service *vmService) listVMs(_ fabric.Instant, filter admin.VMFilter) []admin.VMStatus {
-	list := []admin.VMStatus{}
-	for _, status := range service.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
-		return cmp.Or(filter.Rack, id) == id && cmp.Or(filter.VNI, key.VNI) == key.VNI && cmp.Or(filter.MAC, key.MAC) == key.MAC
-	}) {
-		list = append(list, service.describeVM(&status))
+// listVMs saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
+func (service *vmService) listVMs(_ context.Context, filter admin.VMFilter) ([]admin.VMStatus, error) {
+	list, err := callOnLoop(service.process, func(fabric.Instant) ([]admin.VMStatus, error) {
+		list := []admin.VMStatus{}
+		for _, status := range service.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
+			return cmp.Or(filter.Rack, id) == id && cmp.Or(filter.VNI, key.VNI) == key.VNI && cmp.Or(filter.MAC, key.MAC) == key.MAC
+		}) {
+			list = append(list, service.describeVM(&status))
+		}
+		return list, nil
+	})
+	for _, status := range list {
+		_ = service.flushVM(status.GetName())
 	}
-	return list
+	return list, err
 }
 
 // waitForVM returns the VM's last state, also after the timeout.
@@ -297,29 +247,26 @@ func (service *vmService) waitForVM(ctx context.Context, request admin.WaitReque
 	}
 	var result admin.VMStatus
 	timeout := time.Duration(cmp.Or(request.TimeoutSeconds, admin.DefaultWaitSeconds) * float64(time.Second))
-	_, err := service.pollVM(ctx, request.VMName, timeout, func(_ fabric.Instant, status *rack.VMStatus) bool {
-		result = service.describeVM(status)
-		return status.State == node.VMDurable || status.State == node.VMRefused || status.State == node.VMFailed
-	})
-	return result, err
+	if err := service.pollLoop(ctx, time.Now().Add(timeout), func(fabric.Instant) (bool, error) {
+		status, err := service.host.GetVM(request.Rack, request.GetKey())
+		result = service.describeVM(&status)
+		return status.State == node.VMDurable || status.State == node.VMRefused || status.State == node.VMFailed, err
+	}); err != nil {
+		return result, err
+	}
+	return result, service.flushVM(request.VMName)
 }
 
-// pollVM calls isDone on the loop until it returns true or timeout has passed, and returns the last status.
-func (service *vmService) pollVM(ctx context.Context, name admin.VMName, timeout time.Duration, isDone func(fabric.Instant, *rack.VMStatus) bool) (rack.VMStatus, error) {
-	deadline := time.Now().Add(timeout)
+// pollLoop calls isDone on the loop until it returns true or an error, or until it has run once after deadline.
+func (service *vmService) pollLoop(ctx context.Context, deadline time.Time, isDone func(fabric.Instant) (bool, error)) error {
 	for interval := firstPollInterval; ; interval = min(2*interval, maxPollInterval) {
-		isFinal := time.Now().After(deadline)
-		status, err := callOnLoop(service.process, func(now fabric.Instant) (rack.VMStatus, error) {
-			status, err := service.host.GetVM(name.Rack, name.GetKey())
-			isFinal = err != nil || isDone(now, &status) || isFinal
-			return status, err
-		})
-		if isFinal || err != nil {
-			return status, err
+		isLate := time.Now().After(deadline)
+		if isFinal, err := callOnLoop(service.process, isDone); isFinal || isLate || err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
-			return status, ctx.Err()
+			return ctx.Err()
 		case <-time.After(interval):
 		}
 	}

@@ -14,23 +14,29 @@ import (
 // the source of a migration passes its descriptor to the destination. They meet at an abstract Unix socket in the
 // device's network namespace, which is the only one that both enter (journal/tap-devices.md).
 
-// handoverTimeout is how long a device waits for the destination's Open.
-const handoverTimeout = 2 * time.Second
+// HandoverTimeout is how long a device waits for the destination's Open.
+const HandoverTimeout = 2 * time.Second
 
 func getHandoverAddress(name string) *net.UnixAddr {
 	return &net.UnixAddr{Net: "unix", Name: "@evpn-tap-" + name}
 }
 
-// HandOver is Close for a device of Open, whose arguments it repeats. It keeps the carrier up for the next Open in
-// any process, for at most handoverTimeout.
-func (device *Device) HandOver(name, namespacePath string) {
-	listener, err := openInNamespace(namespacePath, func() (*net.UnixListener, error) { return net.ListenUnix("unix", getHandoverAddress(name)) })
+// HandOver is Release for a guest that migrates. It keeps the carrier up, and the guest's frames queued, for the
+// next Open in any process, for at most HandoverTimeout.
+func (device *Device) HandOver() {
+	device.clearPersistence()
+	listener, err := openInNamespace(device.location.NamespacePath, func() (*net.UnixListener, error) {
+		if err := device.checkIdentity(); err != nil {
+			return nil, err
+		}
+		return net.ListenUnix("unix", getHandoverAddress(device.name))
+	})
 	if err != nil {
 		device.Close()
 		return
 	}
 	// After any error the destination opens the device anew, which must find it closed.
-	_ = listener.SetDeadline(time.Now().Add(handoverTimeout))
+	_ = listener.SetDeadline(time.Now().Add(HandoverTimeout))
 	go func() {
 		connection, err := listener.AcceptUnix()
 		if err != nil {
@@ -53,7 +59,7 @@ func receiveDescriptor(name string) (descriptor int, err error) {
 		return 0, err
 	}
 	defer connection.Close()
-	if err := errors.Join(checkPeerUser(connection), connection.SetDeadline(time.Now().Add(handoverTimeout))); err != nil {
+	if err := errors.Join(checkPeerUser(connection), connection.SetDeadline(time.Now().Add(HandoverTimeout))); err != nil {
 		return 0, err
 	}
 	control := make([]byte, unix.CmsgLen(4))
@@ -69,9 +75,10 @@ func receiveDescriptor(name string) (descriptor int, err error) {
 	if err != nil || len(descriptors) != 1 {
 		return 0, errors.New("the handover has no descriptor")
 	}
-	// This fails if the device has been deleted meanwhile.
-	if err := unix.IoctlIfreq(descriptors[0], unix.TUNGETIFF, new(unix.Ifreq)); err != nil {
-		return 0, errors.Join(err, unix.Close(descriptors[0]))
+	// This fails if the device has been deleted or renamed meanwhile.
+	var request unix.Ifreq
+	if err := unix.IoctlIfreq(descriptors[0], unix.TUNGETIFF, &request); err != nil || request.Name() != name {
+		return 0, errors.Join(ErrOtherDevice, err, unix.Close(descriptors[0]))
 	}
 	return descriptors[0], nil
 }

@@ -3,6 +3,9 @@ package tap
 import (
 	"errors"
 	"fmt"
+	"net"
+	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,7 +15,8 @@ import (
 
 // Only one process can have a TAP device open. So a hypervisor's device is reached through a second one, and tc
 // redirects the input of each to the other. The kernel then undoes the guest's offloads, and the host's own
-// network stack gets none of the guest's frames (journal/tap-devices.md).
+// network stack gets none of the guest's frames (journal/tap-devices.md). The second device is persistent, because
+// the kernel takes about 50 ms to delete one, and a process that exits would delete its devices one by one.
 
 const (
 	// filterPriority is after the ones that libvirt uses to police a guest's traffic.
@@ -23,54 +27,50 @@ const (
 	ownNamePrefix = "evpn"
 )
 
-// redirection is the state of a Device that OpenInterface has returned.
+// redirection is the state of a Device with Location.IsInterface.
 type redirection struct {
-	// handle is bound to the network namespace of guestIndex, the hypervisor's interface.
-	handle     *netlink.Handle
-	guestIndex int
+	// handle is bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
+	handle               *netlink.Handle
+	guestIndex, ownIndex int
+	// wasRedirected means that the interface had a filter before Open.
+	wasRedirected bool
 }
 
-// OpenInterface returns a device that exchanges frames with the guest behind the interface name: a TAP device
-// that another process has open or will open, or one end of a veth pair. namespacePath is as for Open.
-func OpenInterface(name, namespacePath string) (*Device, error) {
-	device, err := openInNamespace(namespacePath, func() (*Device, error) { return openInterface(name) })
-	if err != nil {
-		return nil, fmt.Errorf("open interface %q: %w", name, err)
-	}
-	return device, nil
-}
+func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestIndex) }
 
-func openInterface(name string) (_ *Device, err error) {
+func (device *Device) openInterface() (err error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() {
 		if err != nil {
 			handle.Close()
 		}
 	}()
-	guest, err := handle.LinkByName(name)
+	guest, err := handle.LinkByIndex(device.Identity.Index)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := checkGuestLink(handle, guest); err != nil {
-		return nil, err
+		return err
+	}
+	filters, err := listFilters(handle, device.Identity.Index)
+	if err != nil {
+		return err
 	}
 	// The name makes a second use of the interface fail, also in another process.
-	ownName := fmt.Sprint(ownNamePrefix, guest.Attrs().Index)
-	device, err := attachDescriptor(ownName)
-	if errors.Is(err, unix.EBUSY) {
-		return nil, errors.New("another VM is attached to it")
+	device.name = getOwnName(device.Identity.Index)
+	if err := device.openDescriptor(); errors.Is(err, unix.EBUSY) {
+		return errors.New("another VM is attached to it")
 	} else if err != nil {
-		return nil, fmt.Errorf("create TAP device %s: %w", ownName, err)
+		return fmt.Errorf("create TAP device %s: %w", device.name, err)
 	}
-	if err = connectLinks(handle, guest, ownName); err != nil {
-		device.Close()
-		return nil, err
+	device.redirection = &redirection{handle: handle, guestIndex: device.Identity.Index, wasRedirected: len(filters) > 0}
+	if err = device.connectLinks(guest); err != nil {
+		device.Release(!device.redirection.wasRedirected)
 	}
-	device.MAC, device.MTU, device.redirection = 0, guest.Attrs().MTU, &redirection{handle, guest.Attrs().Index}
-	return device, nil
+	return err
 }
 
 // checkGuestLink refuses an interface that the host uses itself. The redirection would take all of its input.
@@ -98,55 +98,119 @@ func checkGuestLink(handle *netlink.Handle, guest netlink.Link) error {
 	return nil
 }
 
-func connectLinks(handle *netlink.Handle, guest netlink.Link, ownName string) error {
-	own, err := handle.LinkByName(ownName)
+func (device *Device) connectLinks(guest netlink.Link) error {
+	handle := device.redirection.handle
+	own, err := handle.LinkByName(device.name)
 	if err != nil {
 		return err
 	}
+	device.redirection.ownIndex = own.Attrs().Index
 	// This keeps the host's IPv6 silent on the device. It fails only on a host without IPv6.
 	_ = handle.LinkSetIP6AddrGenMode(own, addressGenerationNone)
-	if err := errors.Join(handle.LinkSetMTU(own, guest.Attrs().MTU), handle.LinkSetUp(own)); err != nil {
-		return fmt.Errorf("set up %s: %w", ownName, err)
+	// Any user could open a persistent device that has no owner.
+	if err := errors.Join(unix.IoctlSetInt(device.Descriptor, unix.TUNSETOWNER, os.Geteuid()), unix.IoctlSetInt(device.Descriptor, unix.TUNSETPERSIST, 1),
+		handle.LinkSetMTU(own, guest.Attrs().MTU)); err != nil {
+		return fmt.Errorf("set up %s: %w", device.name, err)
 	}
-	guestIndex, ownIndex := guest.Attrs().Index, own.Attrs().Index
-	if err := errors.Join(redirectInput(handle, ownIndex, guestIndex), redirectInput(handle, guestIndex, ownIndex)); err != nil {
-		return fmt.Errorf("redirect frames with tc, which needs sch_ingress, cls_u32 and act_mirred: %w", err)
+	if err := device.redirection.repair(); err != nil {
+		return err
 	}
 	return handle.LinkSetUp(guest)
+}
+
+// clearPersistence makes the kernel delete the second device of an interface with its last descriptor.
+func (device *Device) clearPersistence() {
+	if device.redirection != nil {
+		// It fails if the device is gone.
+		_ = unix.IoctlSetInt(device.Descriptor, unix.TUNSETPERSIST, 0)
+	}
+}
+
+// repair adds what is missing of the redirection. It returns an error if either interface has been deleted.
+func (redirection *redirection) repair() error {
+	handle := redirection.handle
+	err := errors.Join(redirectInput(handle, redirection.ownIndex, redirection.guestIndex), redirectInput(handle, redirection.guestIndex, redirection.ownIndex))
+	if _, guestErr := handle.LinkByIndex(redirection.guestIndex); errors.As(guestErr, &netlink.LinkNotFoundError{}) {
+		return errors.New("the interface has been deleted")
+	}
+	if err != nil {
+		return fmt.Errorf("redirect frames with tc, which needs sch_ingress, cls_u32 and act_mirred: %w", err)
+	}
+	own, err := handle.LinkByIndex(redirection.ownIndex)
+	if err == nil && own.Attrs().Flags&net.FlagUp == 0 {
+		err = handle.LinkSetUp(own)
+	}
+	if err != nil {
+		return fmt.Errorf("set up %s: %w", getOwnName(redirection.guestIndex), err)
+	}
+	return nil
 }
 
 func newFilter(index int) *netlink.U32 {
 	return &netlink.U32{FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_INGRESS, Priority: filterPriority, Protocol: unix.ETH_P_ALL}}
 }
 
+// listFilters returns the filters that any rack process has added to the interface with index.
+func listFilters(handle *netlink.Handle, index int) (own []*netlink.U32, err error) {
+	filters, err := handle.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index}}, netlink.HANDLE_MIN_INGRESS)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return nil, err
+	}
+	for _, filter := range filters {
+		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.Priority == filterPriority {
+			own = append(own, u32)
+		}
+	}
+	return own, nil
+}
+
+// redirectInput adds its filter before it deletes an earlier one, so that no frame reaches the host in between.
 func redirectInput(handle *netlink.Handle, fromIndex, toIndex int) error {
+	previous, err := listFilters(handle, fromIndex)
+	if err != nil || len(previous) == 1 && slices.ContainsFunc(previous[0].Actions, func(action netlink.Action) bool {
+		mirred, isMirred := action.(*netlink.MirredAction)
+		return isMirred && mirred.Ifindex == toIndex
+	}) {
+		return err
+	}
 	ingress := &netlink.Ingress{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: fromIndex, Parent: netlink.HANDLE_INGRESS}}
 	if err := handle.QdiscAdd(ingress); err != nil && !errors.Is(err, unix.EEXIST) {
 		return err
 	}
 	filter := newFilter(fromIndex)
-	// It exists only if an earlier process has left it.
-	_ = handle.FilterDel(filter)
 	filter.Actions = []netlink.Action{netlink.NewMirredAction(toIndex)}
-	return handle.FilterAdd(filter)
+	if err := handle.FilterAdd(filter); err != nil {
+		return err
+	}
+	for _, outdated := range previous {
+		filter = newFilter(fromIndex)
+		filter.Handle = outdated.Handle
+		err = errors.Join(err, handle.FilterDel(filter))
+	}
+	return err
 }
 
-// CheckInterface returns an error once the interface of OpenInterface has been deleted. For a device
-// of Open, a read reports that.
-func (device *Device) CheckInterface() error {
-	if device.redirection == nil {
-		return nil
-	}
-	if _, err := device.redirection.handle.LinkByIndex(device.redirection.guestIndex); errors.As(err, &netlink.LinkNotFoundError{}) {
-		return errors.New("the interface has been deleted")
-	}
-	return nil
+// removeFilters returns the interface to the host.
+func (redirection *redirection) removeFilters() {
+	// It fails if the interface is gone.
+	_ = redirection.handle.FilterDel(newFilter(redirection.guestIndex))
 }
 
-// RemoveRedirection returns the interface of OpenInterface to the host. Close alone leaves it dropping the guest's frames.
-func (device *Device) RemoveRedirection() {
-	if device.redirection != nil {
-		// It fails if the interface is gone.
-		_ = device.redirection.handle.FilterDel(newFilter(device.redirection.guestIndex))
+// RemoveOrphan deletes the second device that an earlier process has left for the interface with identity, if that
+// is still in the network namespace of location and no process has it open.
+func RemoveOrphan(location Location, identity Identity) {
+	if !location.IsInterface {
+		return
+	}
+	// Each error means that there is nothing to delete.
+	descriptor, err := openInNamespace(location.NamespacePath, func() (int, error) {
+		if current, err := readIdentity(identity.Index); err != nil || current != identity {
+			return 0, ErrOtherDevice
+		}
+		return attachDescriptor(getOwnName(identity.Index))
+	})
+	if err == nil {
+		_ = unix.IoctlSetInt(descriptor, unix.TUNSETPERSIST, 0)
+		_ = unix.Close(descriptor)
 	}
 }

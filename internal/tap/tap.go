@@ -4,8 +4,6 @@ package tap
 import (
 	"errors"
 	"fmt"
-	"os"
-	"runtime"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,118 +11,92 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// Device is an open TAP device. Its interface has carrier until Close.
+// Device is an open TAP device. Its interface has carrier until Close, Release, Revert or HandOver, which each end
+// its use. Only WriteFrame may run concurrently with another method.
 type Device struct {
 	// Descriptor is non-blocking. Each read or write is one Ethernet frame.
 	Descriptor int
-	// MAC is zero for a device of OpenInterface.
-	MAC fabric.MAC
-	MTU int
-	// redirection is nil for a device of Open.
+	Identity   Identity
+	location   Location
+	// name is that of the device of Descriptor, which for Location.IsInterface is the second one.
+	name string
+	// namespaceReference is the last path that has named the network namespace.
+	namespaceReference string
+	// wasHandedOver means that Descriptor is from a HandOver.
+	wasHandedOver bool
+	// redirection is nil without Location.IsInterface.
 	redirection *redirection
 }
 
-// Open attaches to the existing TAP device name in the network namespace at namespacePath, or in the
-// process's own if that is empty.
-func Open(name, namespacePath string) (*Device, error) {
-	device, err := openInNamespace(namespacePath, func() (*Device, error) { return openDevice(name) })
+// Open attaches to the existing device at location. It changes nothing unless that has the Identity expected.
+func Open(location Location, expected Identity) (*Device, error) {
+	device := &Device{Identity: expected, location: location, name: location.Name, namespaceReference: location.NamespacePath}
+	_, err := openInNamespace(location.NamespacePath, func() (*Device, error) {
+		if err := device.checkIdentity(); err != nil {
+			return nil, err
+		}
+		if location.IsInterface {
+			return device, device.openInterface()
+		}
+		return device, device.openTAP()
+	})
 	if err != nil {
-		return nil, fmt.Errorf("open TAP device %q: %w", name, err)
+		return nil, fmt.Errorf("open %v: %w", location, err)
 	}
 	return device, nil
 }
 
-func openInNamespace[T any](namespacePath string, open func() (T, error)) (opened T, err error) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if namespacePath != "" {
-			// The thread stays locked, so it ends with this goroutine and nothing else runs in the namespace.
-			runtime.LockOSThread()
-			if err = enterNamespace(namespacePath); err != nil {
-				return
-			}
-		}
-		opened, err = open()
-	}()
-	<-done
-	return opened, err
+// checkIdentity runs in the device's namespace.
+func (device *Device) checkIdentity() error {
+	description, err := inspectDevice(device.location)
+	if err == nil && description.Identity != device.Identity {
+		return ErrOtherDevice
+	}
+	return err
 }
 
-func enterNamespace(path string) error {
-	namespace, err := os.Open(path)
+func (device *Device) openTAP() error {
+	if err := device.openDescriptor(); err != nil {
+		return fmt.Errorf("%w; expected a single-queue TAP device that is not in use. Attach one that a hypervisor opens as 'interface'", err)
+	}
+	// The descriptor was attached by name, which may have changed its device since the first check.
+	err := device.checkIdentity()
 	if err != nil {
-		return err
+		device.Close()
 	}
-	defer namespace.Close()
-	if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
-		return fmt.Errorf("enter network namespace %s: %w", path, err)
-	}
-	return nil
+	return err
 }
 
-// readMTU fails if the interface does not exist. TUNSETIFF would create it, and Close delete it.
-func readMTU(request *unix.Ifreq) (int, error) {
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+func (device *Device) openDescriptor() (err error) {
+	if device.Descriptor, err = receiveDescriptor(device.name); err == nil {
+		device.wasHandedOver = true
+		return nil
+	}
+	device.Descriptor, err = attachDescriptor(device.name)
+	return err
+}
+
+// attachDescriptor opens the TAP device name. If that does not exist, it does so until the descriptor is closed.
+func attachDescriptor(name string) (int, error) {
+	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return 0, err
 	}
-	defer unix.Close(socket)
-	if err := unix.IoctlIfreq(socket, unix.SIOCGIFMTU, request); err != nil {
-		return 0, fmt.Errorf("%w; create it with 'ip tuntap add %s mode tap'", err, request.Name())
-	}
-	return int(request.Uint32()), nil
-}
-
-func openDevice(name string) (*Device, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, err
-	}
-	mtu, err := readMTU(request)
-	if err != nil {
-		return nil, err
-	}
-	var device *Device
-	if descriptor, handoverErr := receiveDescriptor(name); handoverErr == nil {
-		device, err = newDevice(descriptor, request)
-	} else {
-		device, err = attachDescriptor(name)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w; expected a single-queue TAP device that is not in use. Attach one that a hypervisor opens as 'interface'", err)
-	}
-	device.MTU = mtu
-	return device, nil
-}
-
-// attachDescriptor opens the TAP device name. If that does not exist, it does so until Close.
-func attachDescriptor(name string) (*Device, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, err
-	}
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
+		return 0, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI)
 	if err := unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err != nil {
-		return nil, errors.Join(err, unix.Close(descriptor))
+		return 0, errors.Join(err, unix.Close(descriptor))
 	}
-	return newDevice(descriptor, request)
+	return descriptor, nil
 }
 
-// newDevice takes ownership of descriptor, which is attached to the device that request names.
-func newDevice(descriptor int, request *unix.Ifreq) (*Device, error) {
-	device := &Device{Descriptor: descriptor}
-	if err := unix.IoctlIfreq(descriptor, unix.SIOCGIFHWADDR, request); err != nil {
-		device.Close()
-		return nil, err
-	}
+// getHardwareAddress returns the result of SIOCGIFHWADDR.
+func getHardwareAddress(request *unix.Ifreq) fabric.MAC {
 	// Ifreq has no accessor for the address, which follows the name and the address family.
-	device.MAC = fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
-	return device, nil
+	return fabric.DecodeMAC(unsafe.Slice((*byte)(unsafe.Pointer(request)), unsafe.Sizeof(*request))[unix.IFNAMSIZ+2:])
 }
 
 // WriteFrame passes frame to the interface. It fails while that is down.
@@ -136,10 +108,44 @@ func (device *Device) WriteFrame(frame []byte) error {
 	return nil
 }
 
-// Close releases the device, and leaves its interface in place.
+// Verify returns an error once the device or its network namespace has been deleted. It repairs a redirection that
+// another program has removed, and returns an error if it cannot.
+func (device *Device) Verify() error {
+	if err := device.checkNamespace(); err != nil {
+		return err
+	}
+	if device.redirection != nil {
+		if device.redirection.repair() == nil {
+			return nil
+		}
+		// The first attempt may have timed out while the process was paused, or raced another program's change.
+		return device.redirection.repair()
+	}
+	return unix.IoctlIfreq(device.Descriptor, unix.TUNGETIFF, new(unix.Ifreq))
+}
+
+// Close leaves the device, and the redirection of an interface, in place for the next process's Open.
 func (device *Device) Close() {
 	_ = unix.Close(device.Descriptor) // Linux releases the descriptor in every case.
 	if device.redirection != nil {
 		device.redirection.handle.Close()
+	}
+}
+
+// Release is Close for good. An interface goes on dropping the guest's frames, unless shouldReturnToHost is set.
+func (device *Device) Release(shouldReturnToHost bool) {
+	if device.redirection != nil && shouldReturnToHost {
+		device.redirection.removeFilters()
+	}
+	device.clearPersistence()
+	device.Close()
+}
+
+// Revert undoes Open, for a request that has failed.
+func (device *Device) Revert() {
+	if device.wasHandedOver {
+		device.HandOver()
+	} else {
+		device.Release(device.redirection != nil && !device.redirection.wasRedirected)
 	}
 }

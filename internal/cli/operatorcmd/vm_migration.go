@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/spf13/cobra"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.
@@ -33,8 +35,74 @@ func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOpt
 	}
 }
 
-func (destination *vmDestination) attachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
-	vm.Rack = destination.rack
+// callUninterrupted ignores the end of ctx, such as by a signal: once a VM has left its rack, it must reach another or return.
+func callUninterrupted[Request, Response any](ctx context.Context, operation admin.Operation[Request, Response], client *admin.Client, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vmCallTimeout)
+	defer cancel()
+	return operation.Call(ctx, client, request)
+}
+
+func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.Client, name admin.VMName) (admin.VM, error) {
+	if err := ctx.Err(); err != nil {
+		return admin.VM{}, err
+	}
+	request := admin.DepartureRequest{VMName: name, TargetRack: destination.rack}
+	offer, err := callUninterrupted(ctx, admin.BeginMigration, source, request)
+	if admin.IsRefusal(err) || errors.Is(err, admin.ErrUnsupported) || isDialError(err) {
+		return offer, err
+	} else if err != nil {
+		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
+	}
+	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	if err == nil {
+		if _, err := callUninterrupted(ctx, admin.CommitMigration, source, request); err != nil {
+			return vm, fmt.Errorf("the VM is in rack %d, but rack %d did not confirm its departure, so repeat the command: %w", vm.Rack, name.Rack, err)
+		}
+		return vm, nil
+	}
+	// Without an answer, the destination may have the VM. A device cannot be open in both racks, and a destination
+	// that restarts yields to a higher sequence number. One that was only slow does not.
+	isExcluded := offer.TAP != "" || offer.Interface != "" || offer.IsManaged && !errors.Is(err, context.DeadlineExceeded)
+	if !admin.IsRefusal(err) && !isDialError(err) && !isExcluded {
+		return vm, fmt.Errorf("rack %d did not confirm the VM, so repeat the command: %w", destination.rack, err)
+	}
+	if _, abortErr := callUninterrupted(ctx, admin.AbortMigration, source, request); abortErr != nil {
+		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so repeat the command: %w", destination.rack, name.Rack, errors.Join(err, abortErr))
+	}
+	return vm, fmt.Errorf("the VM stays in rack %d: %w", name.Rack, err)
+}
+
+// isDialError reports whether a call has failed before its request was sent.
+func isDialError(err error) bool {
+	networkErr, isNetworkErr := errors.AsType[*net.OpError](err)
+	return isNetworkErr && networkErr.Op == "dial"
+}
+
+// findVM returns nil if the rack does not host the VM.
+func findVM(ctx context.Context, client *admin.Client, name admin.VMName) (*admin.VMStatus, error) {
+	list, err := admin.ListVMs.Call(ctx, client, admin.VMFilter(name))
+	// A zero in name selects more.
+	if err != nil || len(list) != 1 || list[0].GetName() != name {
+		return nil, err
+	}
+	return &list[0], nil
+}
+
+// attachInactiveVM makes vm an inactive port of the destination. It changes none that is active.
+func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
+	vm.Rack, vm.IsInactive = destination.rack, true
+	switch previous, err := findVM(ctx, destination.client, vm.GetName()); {
+	case err != nil:
+		return vm, err
+	case previous == nil:
+	case previous.State.IsActive():
+		return vm, fmt.Errorf("the VM is already %s in rack %d", previous.State, vm.Rack)
+	case previous.State == node.VMSuperseded:
+		// An attach could count as a repetition of the one that has made this port.
+		if _, err := destination.client.DetachVM(ctx, admin.DetachRequest{VMName: vm.GetName(), IsMigration: true}); err != nil {
+			return vm, err
+		}
+	}
 	return destination.client.AttachVM(ctx, vm)
 }
 
@@ -42,23 +110,10 @@ func newMigrateCommand() *cobra.Command {
 	var options vmOptions
 	var destination vmDestination
 	command := options.newCommand("migrate", "Move a VM and its device to another rack", "migrated to", func(ctx context.Context) (admin.VM, error) {
-		departed, err := options.detachVM(ctx, true)
-		if err != nil {
-			return departed, err
-		}
-		vm, err := destination.attachVM(ctx, departed)
-		if err == nil {
-			return vm, nil
-		}
-		if ctx.Err() != nil {
-			// The destination may still attach the VM, so a rollback could leave it in both racks.
-			return vm, fmt.Errorf("the VM left rack %d, and rack %d did not confirm it: %w", departed.Rack, destination.rack, err)
-		}
-		if _, rollbackErr := options.client.AttachVM(ctx, departed); rollbackErr != nil {
-			return vm, fmt.Errorf("the VM is in no rack: %w", errors.Join(err, rollbackErr))
-		}
-		return vm, fmt.Errorf("the VM stays in rack %d: %w", departed.Rack, err)
+		return destination.migrateVM(ctx, options.client, options.vm.GetName())
 	})
+	command.Long = `Move a running VM and its device to another rack. If that refuses, the VM stays in its rack. An interrupted
+command can be repeated.`
 	command.Example = "  evpn vm migrate --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --to-rack 2"
 	destination.addFlags(command, &options)
 	return command
@@ -70,15 +125,17 @@ func newPrepareCommand() *cobra.Command {
 	var device admin.VM
 	command := options.newCommand("prepare", "Attach the destination of a live migration, inactive", "prepared in", func(ctx context.Context) (admin.VM, error) {
 		name := options.vm.GetName()
-		list, err := admin.ListVMs.Call(ctx, options.client, admin.VMFilter(name))
-		if err != nil {
+		source, err := findVM(ctx, options.client, name)
+		switch {
+		case err != nil:
 			return admin.VM{}, err
-		}
-		if len(list) != 1 {
+		case source == nil:
 			return admin.VM{}, fmt.Errorf("rack %d does not host the VM %v of VNI %d", name.Rack, name.MAC, name.VNI)
+		case !source.State.IsActive():
+			return admin.VM{}, fmt.Errorf("the VM is %s in rack %d, expected one that runs there", source.State, name.Rack)
 		}
-		vm := list[0].VM
-		if vm.IsInactive = true; vm.Sequence != 0 {
+		vm := source.VM
+		if vm.Sequence != 0 {
 			// The source's deletion would take the next number.
 			vm.Sequence += 2
 		}
@@ -86,7 +143,7 @@ func newPrepareCommand() *cobra.Command {
 			vm.TAP, vm.Interface = device.TAP, device.Interface
 		}
 		vm.Namespace = cmp.Or(getNamespacePath(device.Namespace), vm.Namespace)
-		if vm, err = destination.attachVM(ctx, vm); err != nil {
+		if vm, err = destination.attachInactiveVM(ctx, vm); err != nil {
 			return vm, err
 		}
 		if _, err := admin.PrepareDeparture.Call(ctx, options.client, admin.DepartureRequest{VMName: name, TargetRack: vm.Rack}); err != nil {

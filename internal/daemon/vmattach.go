@@ -1,0 +1,254 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/tap"
+)
+
+// admissionTimeout bounds the wait of an attach for a switch that does not answer.
+const admissionTimeout = 500 * time.Millisecond
+
+// attachRequest is one call of admin.AttachVM.
+type attachRequest struct {
+	admin.VM
+	// device describes the VM's device, unless deviceErr is set. A repeated request does not need it.
+	device            tap.Description
+	deviceErr         error
+	admissionDeadline time.Time
+}
+
+func validateVM(vm *admin.VM) error {
+	hasDevice := hasDevice(vm)
+	switch {
+	case vm.Sequence != 0 && !vm.IsManaged:
+		return errors.New("sequence applies only to a managed VM")
+	case vm.TAP != "" && vm.Interface != "":
+		return errors.New("expected either tap or interface, not both")
+	case vm.Interface != "" && vm.MAC == 0:
+		return errors.New("interface needs mac, the address of the guest")
+	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
+		return errors.New("netns and macs apply only with tap or interface")
+	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
+		return errors.New("expected tap, or both mac and ip, or interface and mac")
+	}
+	return nil
+}
+
+func newArrival(vm *admin.VM) rack.Arrival {
+	return rack.Arrival{
+		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: vm.MACs,
+	}
+}
+
+func newRefusalError(vm *admin.VM, refusal string) error {
+	return fmt.Errorf("VM %v is refused: %s", vm.MAC, refusal)
+}
+
+func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
+	if err := validateVM(&vm); err != nil {
+		return vm, err
+	}
+	request := attachRequest{VM: vm}
+	if hasDevice(&vm) {
+		request.device, request.deviceErr = tap.Inspect(getLocation(&vm))
+	}
+	if err := service.completeMAC(&request); err != nil {
+		return vm, err
+	}
+	vm.MAC = request.MAC
+	removable, err := service.addOrRepeat(ctx, &request)
+	if err != nil {
+		return vm, err
+	}
+	name, refusal := vm.GetName(), ""
+	// The rack hosts the VM by now. After an error, such as a concurrent detach, the caller must not attach it elsewhere.
+	_ = service.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (bool, error) {
+		service.host.QueryAdmission(now, name.Rack, name.GetKey())
+		status, err := service.host.GetVM(name.Rack, name.GetKey())
+		refusal = status.Refusal
+		return status.IsAnswered || refusal != "", err
+	})
+	if refusal == "" {
+		return vm, nil
+	}
+	return vm, errors.Join(newRefusalError(&vm, refusal), service.removeRefusedVM(removable))
+}
+
+// completeMAC sets a missing MAC to that of the VM that has the request's device, or else to the device's address.
+func (service *vmService) completeMAC(request *attachRequest) error {
+	if request.MAC != 0 {
+		return nil
+	}
+	if request.deviceErr != nil {
+		return request.deviceErr
+	}
+	return service.process.driver.Do(func(fabric.Instant) {
+		request.MAC = request.device.MAC
+		for name, candidate := range service.attachments {
+			if name.Rack == request.Rack && name.VNI == request.VNI && candidate.origin.Identity == request.device.Identity && candidate.failure == "" {
+				request.MAC = name.MAC
+			}
+		}
+	})
+}
+
+// addOrRepeat changes nothing if request repeats an earlier one, so a late retry cannot take back an address. It
+// returns the attachment that a refusal by a switch must remove: none that was there before, or replaces a running one.
+func (service *vmService) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
+	name := request.GetName()
+	defer service.locks.lockVM(name)()
+	request.admissionDeadline = time.Now().Add(admissionTimeout)
+	previous, err := service.inspectVM(name)
+	if err != nil {
+		return nil, err
+	}
+	// A replacement keeps the open device, whatever its guest has done to the MTU.
+	keepsDevice := previous.attached != nil && previous.state != node.VMFailed
+	if err := service.validateRequest(request, &previous, keepsDevice); err != nil {
+		return nil, err
+	}
+	if keepsDevice {
+		if isRepeat, err := compareRequest(&previous, request); isRepeat || err != nil {
+			return nil, err
+		}
+	}
+	// A migration does not wait for the switches, because its guest is in no rack meanwhile.
+	if !request.IsInactive && !request.IsMigration {
+		if err := service.checkAdmission(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	added, err := service.newAttachment(request, &previous)
+	switch {
+	case err != nil:
+		return nil, err
+	case keepsDevice:
+		added.origin.Identity, added.device = previous.saved.Identity, previous.attached.device
+	case hasDevice(&request.VM):
+		if added.device, err = tap.Open(getLocation(&request.VM), request.device.Identity); err != nil {
+			return nil, err
+		}
+	}
+	if err := service.addVM(added, previous.attached); err != nil || previous.state.IsActive() {
+		return nil, err
+	}
+	return added, nil
+}
+
+// validateRequest returns the errors that depend neither on an earlier attachment nor on a switch.
+func (service *vmService) validateRequest(request *attachRequest, previous *vmSnapshot, keepsDevice bool) error {
+	switch {
+	case errors.Is(previous.hostErr, rack.ErrUnknownRack):
+		return fmt.Errorf("rack %d: %w", request.Rack, rack.ErrUnknownRack)
+	case previous.isConfigured && previous.attached == nil && previous.detached == nil:
+		return wrapVMError(request.GetName(), rack.ErrDuplicateVM)
+	case !keepsDevice && request.deviceErr != nil:
+		return request.deviceErr
+	}
+	_, err := callOnLoop(service.process, func(now fabric.Instant) (admin.Empty, error) {
+		arrival := newArrival(&request.VM)
+		if err := service.host.ValidateArrival(now, &arrival); err != nil {
+			return admin.Empty{}, wrapVMError(request.GetName(), err)
+		}
+		if keepsDevice {
+			return admin.Empty{}, nil
+		}
+		return admin.Empty{}, service.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
+	})
+	return err
+}
+
+// compareRequest returns false and no error if request may replace previous, whose device has not failed.
+func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool, err error) {
+	name, current := request.GetName(), &previous.saved
+	switch {
+	case !hasSameSettings(&current.VM, &request.VM):
+		return false, wrapVMError(name, fmt.Errorf("%w, with other settings", rack.ErrDuplicateVM))
+	case request.deviceErr == nil && request.device.Identity != current.Identity:
+		return false, wrapVMError(name, fmt.Errorf("%w, on another device that had this name", rack.ErrDuplicateVM))
+	case request.Sequence > current.Sequence:
+		return false, nil
+	case previous.state == node.VMInactive && !request.IsInactive:
+		// The number of a port from 'vm prepare' can be one above that of the detach from the same stay.
+		if request.IsMigration && (request.Sequence == 0 || request.Sequence+1 >= current.Sequence) {
+			return false, nil
+		}
+		return false, wrapVMError(name, fmt.Errorf("%w, inactive: activate it", rack.ErrDuplicateVM))
+	case previous.state == node.VMSuperseded && request.IsInactive:
+		return current.WasAttachedInactive || request.Sequence != 0, nil
+	}
+	return true, nil
+}
+
+func hasSameSettings(left, right *admin.VM) bool {
+	listAllowed := func(vm *admin.VM) []fabric.MAC {
+		return slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(vm.MACs)), packet.IsVRRPMAC))
+	}
+	return left.IP == right.IP && left.IsManaged == right.IsManaged && slices.Equal(listAllowed(left), listAllowed(right)) && getLocation(left) == getLocation(right)
+}
+
+// checkAdmission asks the switches before anything is announced. One that accepted an announcement which another
+// refuses would take the address from the rack in which the VM runs.
+func (service *vmService) checkAdmission(ctx context.Context, request *attachRequest) error {
+	name, refusal := request.GetName(), ""
+	err := service.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (isAnswered bool, _ error) {
+		refusal, isAnswered = service.host.QueryCandidate(now, name.Rack, name.GetKey())
+		return isAnswered || refusal != "", nil
+	})
+	err = cmp.Or(err, service.process.driver.Do(func(fabric.Instant) { service.host.ForgetCandidate(name.Rack, name.GetKey()) }))
+	if err == nil && refusal != "" {
+		return newRefusalError(&request.VM, refusal)
+	}
+	return err
+}
+
+// newAttachment fixes the sequence number, so that a restart uses the same. The attachment has no device yet.
+func (service *vmService) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
+	added := &attachment{origin: savedVM{
+		VMStatus: admin.VMStatus{VM: request.VM, State: node.VMPending}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
+	}}
+	origin := &added.origin
+	if request.IsInactive {
+		origin.State = node.VMInactive
+		return added, nil
+	}
+	err := service.process.driver.Do(func(now fabric.Instant) {
+		if origin.IsManaged {
+			origin.Sequence = cmp.Or(origin.Sequence, service.host.GetDefaultSequence(now))
+		}
+	})
+	if previous.state == node.VMInactive {
+		origin.Sequence = max(origin.Sequence, previous.saved.Sequence)
+	}
+	return added, err
+}
+
+// removeRefusedVM withdraws nothing, because the address may belong to a VM that runs in another rack.
+func (service *vmService) removeRefusedVM(refused *attachment) error {
+	if refused == nil {
+		return nil
+	}
+	name := refused.origin.GetName()
+	defer service.locks.lockVM(name)()
+	snapshot, err := service.inspectVM(name)
+	if err != nil || snapshot.attached != refused {
+		return err
+	}
+	device, err := service.removeVM(&snapshot, &detachment{Last: snapshot.saved})
+	if device != nil {
+		device.Revert()
+	}
+	return err
+}

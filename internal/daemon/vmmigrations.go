@@ -1,0 +1,179 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/tap"
+)
+
+// The source of a migration keeps the VM's settings from admin.BeginMigration until the caller commits or aborts.
+// Only one process can have the VM's device open, so that decides in which rack the VM runs if the caller is gone.
+
+// offerTimeout is how long a VM waits for its destination. It returns before its device would lose its carrier.
+const offerTimeout = tap.HandoverTimeout * 3 / 4
+
+func (service *vmService) prepareDeparture(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+	defer service.locks.lockVM(request.VMName)()
+	return service.changeVM(request.VMName, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+		return service.host.PrepareDeparture(now, id, key, request.TargetRack)
+	})
+}
+
+// pauseVM waits until no frame is in flight that was sent before its sender's rack knew of the migration. Only the
+// source's switch has a copy of such a frame, and may not send it back into the rack that it came from.
+func (service *vmService) pauseVM(ctx context.Context, name admin.VMName) (vm admin.VM, _ error) {
+	// The request's context bounds the wait.
+	err := service.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
+		if _, pausableAt := service.host.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
+			return false, nil
+		}
+		vm = service.takeSnapshot(name).saved.VM
+		return true, service.host.PauseVM(now, name.Rack, name.GetKey())
+	})
+	return vm, err
+}
+
+func (service *vmService) beginMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+	name := request.VMName
+	defer service.locks.lockVM(name)()
+	snapshot, err := service.inspectVM(name)
+	switch {
+	case err != nil:
+		return admin.VM{}, err
+	case snapshot.detached != nil && snapshot.detached.Offer != nil:
+		offer := *snapshot.detached.Offer
+		if offer.Rack != request.TargetRack {
+			return offer, wrapVMError(name, fmt.Errorf("its migration to rack %d has not ended: repeat that, or attach the VM here", offer.Rack))
+		}
+		return offer, checkLocation(&snapshot.detached.Last)
+	case snapshot.hostErr != nil:
+		return admin.VM{}, snapshot.hostErr
+	case snapshot.attached == nil && !snapshot.isConfigured:
+		// It is a further MAC of a port.
+		return admin.VM{}, wrapVMError(name, rack.ErrUnknownVM)
+	case !snapshot.state.IsActive():
+		return admin.VM{}, wrapVMError(name, fmt.Errorf("its state is %s, expected a VM that runs in this rack", snapshot.state))
+	}
+	if err := checkLocation(&snapshot.saved); err != nil {
+		return admin.VM{}, err
+	}
+	offer := snapshot.saved.VM
+	offer.Rack, offer.IsMigration, offer.Sequence = request.TargetRack, true, getNextSequence(offer.Sequence)
+	device, err := service.removeVM(&snapshot, &detachment{Last: snapshot.saved, Offer: &offer})
+	if err != nil {
+		return admin.VM{}, err
+	}
+	if device != nil {
+		device.HandOver()
+	}
+	// Without a device or a sequence number, nothing would show that the destination has the VM.
+	if hasDevice(&offer) || offer.IsManaged {
+		time.AfterFunc(offerTimeout, func() { service.expireOffer(name, &offer) })
+	}
+	return offer, nil
+}
+
+// checkLocation returns an error unless the names in saved still lead to the VM's device, as the next attach needs.
+func checkLocation(saved *savedVM) error {
+	if !hasDevice(&saved.VM) {
+		return nil
+	}
+	location := getLocation(&saved.VM)
+	description, err := tap.Inspect(location)
+	if err == nil && description.Identity != saved.Identity {
+		return fmt.Errorf("%v: %w", location, tap.ErrOtherDevice)
+	}
+	return err
+}
+
+// expireOffer hosts the VM again unless the destination has its device. It keeps its old number, so a destination
+// that has announced it wins.
+func (service *vmService) expireOffer(name admin.VMName, offer *admin.VM) {
+	defer service.locks.lockVM(name)()
+	snapshot, err := service.inspectVM(name)
+	if err != nil || snapshot.detached == nil || snapshot.detached.Offer != offer {
+		return
+	}
+	if service.resumeVM(&attachment{origin: snapshot.detached.Last, isRestored: true, abandonedOffer: offer}) == nil {
+		service.process.environment.Logger.Warn("a migration was neither committed nor aborted; its VM has returned",
+			"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "to_rack", offer.Rack)
+	}
+}
+
+// resumeVM needs the VM's lock. The VM has run here, so neither its MTU nor its admission is checked.
+func (service *vmService) resumeVM(resumed *attachment) error {
+	if hasDevice(&resumed.origin.VM) {
+		if err := resumed.reopenDevice(); err != nil {
+			return err
+		}
+	}
+	return service.addVM(resumed, nil)
+}
+
+// findOffer returns the offer of the VM's open migration to target, or nil.
+func (snapshot *vmSnapshot) findOffer(target fabric.RackID) (offer *admin.VM) {
+	if snapshot.detached != nil {
+		offer = snapshot.detached.Offer
+	} else if snapshot.attached != nil {
+		offer = snapshot.attached.abandonedOffer
+	}
+	if offer == nil || offer.Rack != target {
+		return nil
+	}
+	return offer
+}
+
+func (service *vmService) commitMigration(_ context.Context, request admin.DepartureRequest) (admin.Empty, error) {
+	name := request.VMName
+	defer service.locks.lockVM(name)()
+	snapshot, err := service.inspectVM(name)
+	switch {
+	case err != nil || snapshot.findOffer(request.TargetRack) == nil:
+	case snapshot.attached != nil:
+		var device *tap.Device
+		if device, err = service.removeVM(&snapshot, &detachment{Last: snapshot.saved}); device != nil {
+			device.HandOver()
+		}
+	default:
+		committed := detachment{Last: snapshot.detached.Last}
+		err = service.saveAndApply(name, newDetachedFile(&committed, snapshot.isConfigured), func(fabric.Instant) error {
+			service.setDetachment(committed)
+			return nil
+		})
+	}
+	return admin.Empty{}, err
+}
+
+// abortMigration returns the VM under a number above the offer's, which the destination may have announced or saved.
+func (service *vmService) abortMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+	name := request.VMName
+	defer service.locks.lockVM(name)()
+	snapshot, err := service.inspectVM(name)
+	offer := snapshot.findOffer(request.TargetRack)
+	switch {
+	case err != nil:
+		return admin.VM{}, err
+	case snapshot.hostErr == nil && !snapshot.state.IsActive():
+		return admin.VM{}, wrapVMError(name, errors.New("its state is "+string(snapshot.state)))
+	case offer == nil:
+		return snapshot.saved.VM, snapshot.hostErr
+	}
+	resumed := &attachment{origin: snapshot.saved}
+	if snapshot.detached != nil {
+		resumed.origin = snapshot.detached.Last
+	}
+	origin := &resumed.origin
+	origin.State, origin.IsMigration, origin.Sequence = node.VMPending, true, getNextSequence(max(offer.Sequence, origin.Sequence))
+	if snapshot.attached == nil {
+		return origin.VM, service.resumeVM(resumed)
+	}
+	resumed.device = snapshot.attached.device
+	return origin.VM, service.addVM(resumed, snapshot.attached)
+}

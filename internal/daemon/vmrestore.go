@@ -1,0 +1,143 @@
+package daemon
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/tap"
+)
+
+// restoreVMs runs before the loop. One VM that cannot be restored does not keep the others from working.
+func (service *vmService) restoreVMs() error {
+	paths, err := service.files.listPaths()
+	if err != nil {
+		return fmt.Errorf("restore the attached VMs: %w", err)
+	}
+	for _, path := range paths {
+		err := service.restoreVM(path)
+		if errors.Is(err, rack.ErrUnknownRack) {
+			// The rack has left this process, and a later return must not bring the VM back.
+			err = errors.Join(err, os.Remove(path))
+		}
+		if err != nil {
+			service.process.environment.Logger.Error("cannot restore a VM; attach it again, or delete its file", "file", path, "error", err)
+		}
+	}
+	for _, attached := range service.attachments {
+		if attached.failure != "" && attached.origin.Failure == "" {
+			go tap.RemoveOrphan(getLocation(&attached.origin.VM), attached.origin.Identity)
+		}
+	}
+	return nil
+}
+
+// listPaths returns the newest file first. Of two files without an identity that name one device, the older is
+// that of a VM whose device had failed.
+func (files *vmFiles) listPaths() (paths []string, _ error) {
+	entries, err := os.ReadDir(files.directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	modificationTimes := map[string]time.Time{}
+	for _, entry := range entries {
+		if path := filepath.Join(files.directory, entry.Name()); strings.HasSuffix(path, vmFileSuffix) {
+			paths = append(paths, path)
+			if info, err := entry.Info(); err == nil {
+				modificationTimes[path] = info.ModTime()
+			}
+		}
+	}
+	slices.SortStableFunc(paths, func(left, right string) int { return modificationTimes[right].Compare(modificationTimes[left]) })
+	return paths, nil
+}
+
+func (service *vmService) restoreVM(path string) error {
+	var file struct {
+		savedVM
+		detachedFile
+	}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &file)
+	}
+	switch {
+	case err != nil:
+		return err
+	case file.Detached != nil:
+		return service.restoreDetachment(file.Detached)
+	}
+	if err := validateVM(&file.VM); err != nil {
+		return err
+	}
+	return service.restoreAttachment(file.savedVM)
+}
+
+// restoreAttachment opens no device that it cannot prove to be the VM's own. It accepts any MTU, as the running
+// process did.
+func (service *vmService) restoreAttachment(saved savedVM) error {
+	if saved.State == node.VMFailed {
+		// An older build has saved this, without the state from before. A superseded VM withdraws nothing.
+		saved.State, saved.Failure = node.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
+	}
+	restored, failure := &attachment{origin: saved, isRestored: true}, saved.Failure
+	if hasDevice(&saved.VM) && failure == "" {
+		if err := restored.reopenDevice(); err != nil {
+			failure = err.Error()
+		}
+	}
+	if err := service.hostVM(driver.Now(), restored); err != nil {
+		if device := restored.takeDevice(); device != nil {
+			device.Release(false)
+		}
+		return err
+	}
+	if failure != "" {
+		service.failVM(restored, failure)
+	} else if restored.origin.Identity != saved.Identity {
+		service.markChanged(saved.GetName())
+	}
+	return nil
+}
+
+// reopenDevice opens the device that the VM has had before.
+func (attached *attachment) reopenDevice() (err error) {
+	origin := &attached.origin
+	if origin.Identity == (tap.Identity{}) {
+		if origin.Identity, err = tap.RecoverIdentity(getLocation(&origin.VM), origin.MAC); err != nil {
+			return err
+		}
+	}
+	attached.device, err = tap.Open(getLocation(&origin.VM), origin.Identity)
+	return err
+}
+
+// restoreDetachment removes a configured VM that has left, and announces an unanswered deletion again.
+func (service *vmService) restoreDetachment(detached *detachment) error {
+	name, now := detached.Last.GetName(), driver.Now()
+	if _, err := service.host.RemoveVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
+		return err
+	}
+	if detached.IsDeleting {
+		arrival := newArrival(&detached.Last.VM)
+		arrival.IsRestored = true
+		if err := service.host.AddVM(now, name.Rack, arrival); err != nil {
+			return err
+		}
+		return service.applyDetachment(now, detached)
+	}
+	if service.setDetachment(*detached); service.detachments[name] == nil {
+		service.markChanged(name)
+	}
+	return nil
+}
