@@ -85,6 +85,8 @@ type retainedCopy struct {
 	// packet is nil after its release.
 	packet     *Packet
 	retainedAt fabric.Instant
+	// firstID names the copy that another node had retained before, or is zero.
+	firstID CopyID
 }
 
 // NewCopyBuffer returns an empty buffer. seed must differ from that of an earlier process of the node,
@@ -100,7 +102,7 @@ func (buffer *CopyBuffer) RetainCopy(now fabric.Instant, packet *Packet) uint64 
 		Kind: packet.Kind, VNI: packet.VNI, Rack: packet.Rack, SourceRack: packet.SourceRack, Ingress: packet.Ingress, Sequence: packet.Sequence,
 		IsRedirected: packet.IsRedirected, Frame: slices.Clone(packet.Frame),
 	}
-	buffer.copies = append(buffer.copies, retainedCopy{&retained, now})
+	buffer.copies = append(buffer.copies, retainedCopy{&retained, now, packet.CopyID})
 	return buffer.firstNumber + uint64(len(buffer.copies)-1)
 }
 
@@ -110,6 +112,15 @@ func (buffer *CopyBuffer) ReleaseCopy(number uint64) (released *Packet) {
 		released, buffer.copies[index].packet = buffer.copies[index].packet, nil
 	}
 	return released
+}
+
+// ReleaseSecondCopy is ReleaseCopy for a frame that already had the CopyID id when it was retained.
+func (buffer *CopyBuffer) ReleaseSecondCopy(id CopyID) *Packet {
+	index := slices.IndexFunc(buffer.copies, func(candidate retainedCopy) bool { return candidate.firstID == id })
+	if index < 0 {
+		return nil
+	}
+	return buffer.ReleaseCopy(buffer.firstNumber + uint64(index))
 }
 
 // ExpireCopies deletes the copies that are older than maxCopyAge.

@@ -41,7 +41,7 @@ func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packe
 	}
 	if p.Target == l.Rack {
 		// The table is then there when the VM arrives, however long the migration takes.
-		f.tenants.Join(now, p.Key.VNI)
+		f.tenants.ReserveAddress(l, f.tenants.Join(now, p.Key.VNI), p.Key.MAC)
 	}
 	if t.byKey == nil {
 		t.byKey = map[fabric.Key][]migration{}
@@ -58,6 +58,11 @@ func (f *Forwarder) ExpireMigrations(now fabric.Instant) {
 	}
 	t.sweepAt = now.Add(packet.MigrationInterval)
 	for key, entries := range t.byKey {
+		for _, entry := range entries {
+			if now >= entry.expiresAt {
+				f.tenants.ReleaseAddress(entry.rack, key)
+			}
+		}
 		if t.byKey[key] = slices.DeleteFunc(entries, func(entry migration) bool { return now >= entry.expiresAt }); len(t.byKey[key]) == 0 {
 			delete(t.byKey, key)
 		}
@@ -74,6 +79,10 @@ func (f *Forwarder) interceptMigratingFrame(now fabric.Instant, p *packet.Packet
 		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
 		return true
 	case p.CopyID.Switch != 0:
+		if p.CopyID.Switch == f.Config.RouterID && p.CopyID.Rack != fabric.NoRack {
+			// The rack's own copy serves only that rack, and the VM's destination may have changed.
+			f.migrations.copies.RetainCopy(now, p)
+		}
 		return false
 	}
 	for _, entry := range f.migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
@@ -89,6 +98,13 @@ func (f *Forwarder) interceptMigratingFrame(now fabric.Instant, p *packet.Packet
 		}
 	}
 	return false
+}
+
+func (t *migrationTable) releaseCopy(id packet.CopyID) *packet.Packet {
+	if id.Rack != fabric.NoRack {
+		return t.copies.ReleaseSecondCopy(id)
+	}
+	return t.copies.ReleaseCopy(id.Number)
 }
 
 // isOnlyPathThroughIngress reports whether p.Rack has no other switch than the ingress, to which p may not return.
@@ -112,13 +128,13 @@ func (f *Forwarder) RouteNack(now fabric.Instant, id packet.CopyID, target, excl
 			nack.Sender = f.Config.RouterID
 			f.SendPacket(node.DataChannel, r.Endpoint, &nack)
 		}
-	case id.Rack != fabric.NoRack:
+	case id.Rack != fabric.NoRack && id.Rack == target:
 		if l := f.links.Find(id.Rack); l != nil {
 			nack.Rack = l.Rack
 			f.SendPacket(node.DataChannel, l.Address, &nack)
 		}
 	default:
-		if retained := f.migrations.copies.ReleaseCopy(id.Number); retained != nil {
+		if retained := f.migrations.releaseCopy(id); retained != nil {
 			f.Counters.CopiesReleased++
 			f.forwardToTarget(now, retained, target, excluded)
 		}

@@ -77,7 +77,7 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		learner.confirmStay(now, l, tenant, current, &record, p)
 		return tenant
-	case current == nil && (learner.tenants.RefuseStickyAddress(now, l, tenant, key.MAC) || !learner.tenants.AdmitAddress(now, l, tenant, record.Location())):
+	case current == nil && (learner.tenants.RefuseStickyAddress(now, l, tenant, key.MAC) || !learner.tenants.AdmitAddress(now, l, tenant, key.MAC, record.Location())):
 		learner.tenants.ReportFrameRefusal(l, p)
 		return tenant
 	}
@@ -245,7 +245,7 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 	claim.Mobility = record.Mobility
 	switch {
 	case !claim.IsWithdrawn() && learner.tenants.RefuseStickyAddress(now, l, tenant, claim.MAC):
-	case current == nil && !claim.IsWithdrawn() && !learner.tenants.AdmitAddress(now, l, tenant, record.Location()):
+	case current == nil && !claim.IsWithdrawn() && !learner.tenants.AdmitAddress(now, l, tenant, claim.MAC, record.Location()):
 		learner.tenants.ReportRefusal(l, claim.Key)
 	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.route.Record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
 		learner.repeatVerdict(now, current)
@@ -272,7 +272,7 @@ func (learner *Learner) deferAnnouncement(now fabric.Instant, l *links.Link, ann
 		return
 	}
 	tenant := learner.tenants.Join(now, announcement.VNI)
-	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && learner.tenants.AdmitAddress(now, l, tenant, record.Location()) {
+	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && learner.tenants.AdmitAddress(now, l, tenant, announcement.MAC, record.Location()) {
 		if t := learner.startTask(l, tenant, announcement.Key, purposeLearn, announcement.IP); t != nil {
 			learner.schedule(t, now)
 		}

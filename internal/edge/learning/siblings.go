@@ -111,7 +111,7 @@ func (learner *Learner) ReceiveRelayedRoutes(now fabric.Instant, sender *paths.R
 		}
 		tenant := learner.tenants.Join(now, route.VNI)
 		record, _ := tenant.Get(route.MAC)
-		if record.Sequence >= route.Sequence || !learner.tenants.AdmitAddress(now, l, tenant, record.Location()) {
+		if record.Sequence >= route.Sequence || !learner.tenants.AdmitAddress(now, l, tenant, route.MAC, record.Location()) {
 			continue
 		}
 		learner.feeds.RelayRoute(fabric.Address{Key: route.Key, Sequence: route.Sequence, Rack: l.Rack, IP: route.IP})

@@ -29,8 +29,9 @@ type RateBuckets struct{ Learning, Broadcast, Verification fabric.TokenBucket }
 // Usage is what a rack has used of its limits.
 type Usage struct {
 	RateBuckets
-	AddressCount int
-	nextLogAt    [refusalCount]fabric.Instant
+	// ReservationCount counts the addresses of prepared migrations into the rack.
+	AddressCount, ReservationCount int
+	nextLogAt                      [refusalCount]fabric.Instant
 }
 
 // Refuse counts a drop, and logs it with details.

@@ -13,7 +13,7 @@ func (s *Set) getRefusal(l *links.Link, key fabric.Key) packet.Refusal {
 		return packet.RefusedSegment
 	}
 	if tenant := s.segments.Get(key.VNI); tenant != nil {
-		if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && l.Usage.AddressCount >= s.getAddressLimit(tenant) {
+		if record, _ := tenant.Get(key.MAC); record.Location() != l.Rack && !s.hasRoom(l, tenant, key.MAC) {
 			return packet.RefusedAddressLimit
 		}
 	}

@@ -27,13 +27,13 @@ func takeTokens(now fabric.Instant, tenant, rack *fabric.TokenBucket, rate, burs
 	return true
 }
 
-// AdmitAddress reports whether the switch may start work on an address that the table has at
+// AdmitAddress reports whether the switch may start work on the address mac, which the table has at
 // location. One that is in the rack already is never refused.
-func (s *Set) AdmitAddress(now fabric.Instant, l *links.Link, tenant *Segment, location fabric.RackID) bool {
+func (s *Set) AdmitAddress(now fabric.Instant, l *links.Link, tenant *Segment, mac fabric.MAC, location fabric.RackID) bool {
 	switch {
 	case location == l.Rack:
 		return true
-	case l.Usage.AddressCount >= s.getAddressLimit(tenant):
+	case !s.hasRoom(l, tenant, mac):
 		s.links.Refuse(now, l, tenant.VNI(), links.RefusedAddress)
 		return false
 	}
@@ -43,7 +43,7 @@ func (s *Set) AdmitAddress(now fabric.Instant, l *links.Link, tenant *Segment, l
 // getAddressLimit keeps a rack that one tenant segment has filled open for the small ones.
 func (s *Set) getAddressLimit(tenant *Segment) int {
 	limit := s.Config.Limits.AddressesPerRack
-	if int(tenant.localCount) < limit/smallSegmentDivisor {
+	if int(tenant.localCount+tenant.reservationCount) < limit/smallSegmentDivisor {
 		return rackShare * limit
 	}
 	return limit

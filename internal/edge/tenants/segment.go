@@ -12,8 +12,8 @@ import (
 // Segment is an imported tenant segment.
 type Segment struct {
 	replica.Import
-	// localCount counts the live addresses in this switch's racks.
-	localCount int32
+	// localCount counts the live addresses in this switch's racks, and reservationCount those that are about to arrive.
+	localCount, reservationCount int32
 	// The learner counts its tasks in TaskCount and BindingTaskCount. The switch leaves no tenant segment that has one.
 	TaskCount, BindingTaskCount int32
 	state                       node.SegmentState

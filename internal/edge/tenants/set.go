@@ -31,7 +31,8 @@ type Set struct {
 	// seenRacks has one bit per rack ID, and is all zero between uses.
 	seenRacks []uint64
 	// collectAt is when a collection that is due starts, or zero.
-	collectAt fabric.Instant
+	collectAt    fabric.Instant
+	reservations map[reservationKey]reservation
 }
 
 // MakeSet returns a set without tenant segments, which joins and leaves them through client.
@@ -118,6 +119,7 @@ func (s *Set) RecordLocation(now fabric.Instant, tenant *Segment, key fabric.Key
 		s.liveCount--
 	}
 	if entered = s.links.Find(current); entered != nil {
+		s.ReleaseAddress(current, key)
 		entered.Usage.AddressCount++
 		tenant.localCount++
 	}
