@@ -262,7 +262,7 @@
   explore: TestScopedRounds/only-reflector
 - name: any-answer-counts-as-scoped
   file: internal/replica/client_feeds.go
-  old: "st.proven &^= f.bit; !f.readiness.IsComplete {"
+  old: "st.proven &^= f.bit; !f.readiness.IsComplete && !f.readiness.IsProvisional {"
   new: "st.proven &^= f.bit; true {"
   explore: TestScopedRounds/skipped
 - name: lease-never-expires

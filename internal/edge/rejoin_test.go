@@ -13,15 +13,20 @@ import (
 
 func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 	const vni = testVNI + 1
-	for name, test := range map[string]struct{ isComplete, isUnreached bool }{
-		"reached and catching up":   {false, false},
-		"reached and complete":      {true, false},
-		"unreached and catching up": {false, true},
-		"unreached and complete":    {true, true},
+	for name, test := range map[string]struct{ isComplete, isUnreached, isPartitioned bool }{
+		"reached and catching up":     {false, false, false},
+		"reached and complete":        {true, false, false},
+		"unreached and catching up":   {false, true, false},
+		"unreached and complete":      {true, true, false},
+		"partitioned and catching up": {false, false, true},
+		"partitioned and complete":    {true, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, readiness := newFixture(t), wire.Readiness{IsComplete: true}
 			second := f.addReflector(t)
+			if !test.isPartitioned {
+				f.send(newServingStatus(reflectorPeer, standbyPeer))
+			}
 			second.Send(&wire.Status{IsServing: test.isComplete, Component: []fabric.RouterID{standbyPeer.RouterID}})
 			if second.Send(&wire.Readiness{IsComplete: test.isComplete}); test.isUnreached {
 				readiness.Unreached = []fabric.RouterID{standbyPeer.RouterID}
@@ -30,9 +35,9 @@ func TestJoinAwaitsOnlyAReflectorThatTheAnswerDoesNotCover(t *testing.T) {
 			older.VNI = vni
 			f.send(&readiness, &wire.RackSegments{VNIs: []fabric.VNI{vni}}, &wire.Addresses{Records: []fabric.Address{older}})
 			f.RunFor(2 * f.edge.device.Config.RecoveryTimeout)
-			tenant := f.edge.tenants.Find(vni)
-			if _, isKnown := f.edge.GetAddress(older.Key); (tenant.GetState() == node.SegmentJoining) != test.isUnreached || isKnown == test.isUnreached {
-				t.Fatalf("the state is %v and the first answer is in effect: %t; expected the join to wait: %t", tenant.GetState(), isKnown, test.isUnreached)
+			tenant, shouldWait := f.edge.tenants.Find(vni), test.isUnreached || test.isPartitioned
+			if _, isKnown := f.edge.GetAddress(older.Key); (tenant.GetState() == node.SegmentJoining) != shouldWait || isKnown == shouldWait {
+				t.Fatalf("the state is %v and the first answer is in effect: %t; expected the join to wait: %t", tenant.GetState(), isKnown, shouldWait)
 			}
 
 			newer := older

@@ -2,6 +2,7 @@ package peering
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -17,17 +18,35 @@ import (
 
 const (
 	// The tokens of the echoes are no instants. They differ, so the answer of a node that only echoes is no reply.
-	requestToken, replyToken = math.MaxUint64, math.MaxUint64 - 1
+	// A numbered probe and its reply have these tokens less twice the number.
+	requestToken, replyToken uint64 = math.MaxUint64, math.MaxUint64 - 1
+	// variableTokenSize is the number of bytes at the end of a datagram in which those tokens differ.
+	variableTokenSize = 4
 	// A gap of more than maxProbeGapIntervals between two probes is a stall of this process, and no evidence.
 	maxProbeGapIntervals = 4
 	// The path may have failed only after the first unanswered probe: up to a round trip and two intervals later.
 	lateFailureIntervals = 5
 )
 
-var (
-	contactRequest = packet.Append(nil, &packet.Packet{Kind: packet.KindEchoRequest, EchoToken: requestToken})
-	contactReply   = packet.Append(nil, &packet.Packet{Kind: packet.KindEchoReply, EchoToken: replyToken})
-)
+var contactRequest, contactReply = encodeContactRequest(0), encodeContactReply(0)
+
+func encodeContactRequest(number uint16) []byte {
+	return packet.Append(nil, &packet.Packet{Kind: packet.KindEchoRequest, EchoToken: requestToken - 2*uint64(number)})
+}
+
+func encodeContactReply(number uint16) []byte {
+	return packet.Append(nil, &packet.Packet{Kind: packet.KindEchoReply, EchoToken: replyToken - 2*uint64(number)})
+}
+
+// matchContactDatagram returns the number of payload, if it differs from template only by that.
+func matchContactDatagram(payload, template []byte) (number uint16, isMatch bool) {
+	offset := len(template) - variableTokenSize
+	if len(payload) != len(template) || !bytes.Equal(payload[:offset], template[:offset]) {
+		return 0, false
+	}
+	difference := binary.BigEndian.Uint32(template[offset:]) - binary.BigEndian.Uint32(payload[offset:])
+	return uint16(difference / 2), difference%2 == 0 && difference/2 <= math.MaxUint16
+}
 
 // Contact measures for how long a peer has been out of reach. The zero value has no evidence.
 type Contact struct {
@@ -37,9 +56,10 @@ type Contact struct {
 	unproven time.Duration
 	// hasReplied means that the peer has answered since it was last silent, although no session works.
 	hasReplied bool
+	exclusion  exclusionTimer
 }
 
-// Reset discards the evidence of absence. The owner calls it while it has a working session with the peer.
+// Reset discards all evidence.
 func (c *Contact) Reset() { *c = Contact{} }
 
 // GetSkipTimeout returns the silence after which a peer is skipped.
@@ -59,9 +79,16 @@ func (c *Contact) Advance(now fabric.Instant, network node.Network, peer fabric.
 		}
 		c.probedAt = now
 		network.Send(node.LivenessChannel, peer, contactRequest)
+		if c.hasReplied && c.exclusion.level == NotExcluded {
+			c.exclusion.probePath(now, network, peer)
+		}
 	}
 	isSilent := c.silence >= c.unproven+lateFailureIntervals*interval
-	c.hasReplied = c.hasReplied && !isSilent
+	c.hasReplied, c.exclusion.isPrompt = c.hasReplied && !isSilent, c.exclusion.isPrompt && !isSilent
+	if c.exclusion.addElapsed(c.exclusion.takeElapsed(now, interval), timeout); c.silence == timeout {
+		// A peer that returns after its skip is awaited again.
+		c.ResetExclusion()
+	}
 	return readiness.Absence{HasReplied: c.hasReplied, IsSilent: isSilent, Wait: timeout - c.silence}
 }
 
@@ -81,16 +108,20 @@ func (c *Contact) LimitSilence(timeout time.Duration) {
 
 // IsContactDatagram reports whether payload is for Receive.
 func IsContactDatagram(payload []byte) bool {
-	return bytes.Equal(payload, contactRequest) || bytes.Equal(payload, contactReply)
+	_, isRequest := matchContactDatagram(payload, contactRequest)
+	_, isReply := matchContactDatagram(payload, contactReply)
+	return isRequest || isReply
 }
 
-// Receive applies a datagram of peer. While peer refuses this node's connections, neither counts as in reach of the other.
+// Receive applies a datagram of peer. While either node refuses the other's sessions, neither counts as in reach of the other.
 func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []byte, isRefused bool) {
-	switch {
-	case isRefused:
-	case bytes.Equal(payload, contactReply):
+	if isRefused {
+		return
+	}
+	if number, isReply := matchContactDatagram(payload, contactReply); isReply {
 		c.silence, c.unproven, c.hasReplied = 0, 0, true
-	default:
-		network.Send(node.LivenessChannel, peer, contactReply)
+		c.exclusion.isAnswered = c.exclusion.isAnswered || number != 0 && number == c.exclusion.probeNumber
+	} else if number, isRequest := matchContactDatagram(payload, contactRequest); isRequest {
+		network.Send(node.LivenessChannel, peer, encodeContactReply(number))
 	}
 }

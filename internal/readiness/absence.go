@@ -19,12 +19,38 @@ type Absence struct {
 // IsSkipped reports whether the source has been silent for the whole timeout.
 func (evidence Absence) IsSkipped() bool { return evidence.IsSilent && evidence.Wait == 0 }
 
+// Progress is what a working session has contributed to a recovery. The owner bounds the wait for one that contributes nothing.
+type Progress uint8
+
+// The values.
+const (
+	// Transferring means that the peer's records are on their way, or have not been requested yet.
+	Transferring Progress = iota
+	// Unanswered means that the peer has not begun to answer.
+	Unanswered
+	// Delivered means that the session has delivered what the peer had, or that nothing is needed of it.
+	Delivered
+)
+
+// GetProgress returns the progress of the session with s.
+func (t *Tracker) GetProgress(s *Source) Progress {
+	switch {
+	case s.IsFlushed() || !s.isReflector && !t.NeedsCopies(s):
+		return Delivered
+	case slices.ContainsFunc(s.markers, func(sent *marker) bool { return sent.isDirect && sent.generation == 0 }):
+		return Unanswered
+	}
+	return Transferring
+}
+
 // absence is the state of a source's contact with this reflector.
 type absence struct {
 	isSilent, isSkipped bool
 	// isAway means that nothing has been heard since the session stopped working.
 	isAway bool
-	timing absenceTiming
+	// isExcluded means that the source counts as skipped whatever its probes and its session show.
+	isExcluded bool
+	timing     absenceTiming
 }
 
 type absenceTiming struct {
@@ -40,6 +66,9 @@ type absenceTiming struct {
 func (t *Tracker) SetAbsence(now fabric.Instant, s *Source, evidence Absence) {
 	if s.isConnected() {
 		return
+	}
+	if s.isExcluded {
+		evidence = Absence{IsSilent: true}
 	}
 	isSkipped := evidence.IsSkipped()
 	if isSkipped && !s.isSkipped {
@@ -57,8 +86,25 @@ func (t *Tracker) SetAbsence(now fabric.Instant, s *Source, evidence Absence) {
 	}
 }
 
+// SetExcluded records whether the bound on the wait for s has passed. An excluded source still gets direct
+// markers, so its records are merged if it delivers them.
+func (t *Tracker) SetExcluded(now fabric.Instant, s *Source, isExcluded bool) {
+	if isExcluded == s.isExcluded {
+		return
+	}
+	t.updateMesh(now, s.isReflector && s.isConnected())
+	if s.isExcluded, t.isIdle = isExcluded, false; isExcluded {
+		t.SetAbsence(now, s, Absence{})
+	} else if s.isConnected() {
+		t.recordReturn(now, s)
+	}
+}
+
 // recordReturn follows any sign of a path to s.
 func (t *Tracker) recordReturn(now fabric.Instant, s *Source) {
+	if s.isExcluded {
+		return
+	}
 	if s.isSilent, s.isSkipped = false, false; !s.isAway {
 		return
 	}

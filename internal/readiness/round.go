@@ -145,6 +145,12 @@ func (t *Tracker) advanceOwnRound(r *round) bool {
 	return !slices.ContainsFunc(t.reflectors, isReflectorAwaited) && !slices.ContainsFunc(t.switches, isSwitchAwaited)
 }
 
+// awaitsOnlySilentSources reports whether the own round r has an answer of every other source.
+func (t *Tracker) awaitsOnlySilentSources(r *round) bool {
+	return r.isRecorded && !slices.ContainsFunc(t.reflectors, func(s *Source) bool { return !s.isSilent && !s.hasStandingAnswer() }) &&
+		!slices.ContainsFunc(t.switches, func(s *Source) bool { return !s.isSilent && !t.isFlushed(s, r) })
+}
+
 // isOutdated reports whether the recorded answers of the own round r must be asked for again: one is revoked, or every
 // source that they omit should be skipped by now.
 func (t *Tracker) isOutdated(now fabric.Instant, r *round) bool {

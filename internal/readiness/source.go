@@ -78,7 +78,10 @@ func (s *Source) GetID() fabric.RouterID { return s.id }
 // IsFlushed reports whether a marker of the open session has taken effect.
 func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sessionAt }
 
-func (s *Source) isConnected() bool { return s.hasSession && !s.isSuspended }
+func (s *Source) isConnected() bool { return s.hasSession && !s.isSuspended && !s.isExcluded }
+
+// IsSkipped reports whether s has been silent for the whole timeout, or is excluded.
+func (s *Source) IsSkipped() bool { return s.isSkipped }
 
 // hasStandingAnswer reports whether the answer of s holds even if s fails.
 func (s *Source) hasStandingAnswer() bool {

@@ -33,6 +33,8 @@ type Tracker struct {
 	// completeUntil is completedAt, unless a source that was skipped has returned and is not flushed yet.
 	// provisionalUntil ignores those that are silent again.
 	completeUntil, provisionalUntil fabric.Instant
+	// partialUntil is the instant that the open own round covers apart from the silent sources, or zero.
+	partialUntil fabric.Instant
 	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
 	meshWaitUntil fabric.Instant
 	scopeState    ScopeState
@@ -104,7 +106,7 @@ func (t *Tracker) OpenSession(now fabric.Instant, s *Source) {
 
 // CloseSession forgets the markers in both directions.
 func (t *Tracker) CloseSession(now fabric.Instant, s *Source) {
-	t.updateMesh(now, s.isReflector && s.hasSession)
+	t.updateMesh(now, s.isReflector && s.hasSession && !s.isExcluded)
 	s.hasSession, s.isSuspended, s.markers, s.offeredAt, t.isIdle = false, false, nil, s.flushedAt, false
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return r.requester == s })
 }
@@ -181,6 +183,11 @@ func (t *Tracker) IsProvisionallyComplete(since fabric.Instant) bool {
 	return t.provisionalUntil >= max(since, t.startedAt)
 }
 
+// IsPartiallyComplete reports whether the round that IsComplete(since) waits for has flushed every source that is not silent.
+func (t *Tracker) IsPartiallyComplete(since fabric.Instant) bool {
+	return t.partialUntil >= max(since, t.startedAt)
+}
+
 // ListUnreached returns the reflectors that IsComplete(since) does not cover.
 func (t *Tracker) ListUnreached(since fabric.Instant) (ids []fabric.RouterID) {
 	for _, s := range t.reflectors {
@@ -241,8 +248,11 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 		t.finishRounds(now)
 	}
 	var requestedAt fabric.Instant
+	t.partialUntil = 0
 	for _, r := range t.rounds {
-		requestedAt = max(requestedAt, r.requestedAt)
+		if requestedAt = max(requestedAt, r.requestedAt); r.isWhole() && t.awaitsOnlySilentSources(r) {
+			t.partialUntil = r.requestedAt
+		}
 	}
 	t.completeUntil, t.provisionalUntil, t.isIdle = t.completedAt, t.completedAt, len(t.rounds) == 0
 	for _, s := range t.reflectors {

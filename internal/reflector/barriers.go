@@ -81,7 +81,7 @@ func (b *barriers) confirmReplica(now fabric.Instant, p *peer, ack *wire.Barrier
 }
 
 // answerBarriers acknowledges a switch's routes once this disk and another reflector's hold them,
-// or this disk alone if no reflector is connected. It returns now if work remains.
+// or this disk alone if no reflector is connected, or each connected one is skipped. It returns now if work remains.
 func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 	b := &r.barriers
 	for ; len(b.fromMesh) > 0 && r.disk.IsStored(b.fromMesh[0].position); b.fromMesh = b.fromMesh[1:] {
@@ -92,10 +92,12 @@ func (r *Reflector) answerBarriers(now fabric.Instant) fabric.Instant {
 		b.nextGroupAt = now.Add(r.parameters.BarrierInterval)
 	}
 	deadline, replicatingCount, acknowledgedCount := fabric.Never, 0, 0
+	// The session with a paused process stays open.
+	hasReplica := slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.replica.IsSkipped() })
 	for index := range b.groups {
 		g := &b.groups[index]
 		switch {
-		case !g.isReplicated && len(r.mesh) > 0:
+		case !g.isReplicated && hasReplica:
 			if replicatingCount < claimWindow {
 				replicatingCount += g.claimCount
 				r.replicate(now, g)
@@ -145,7 +147,7 @@ func (r *Reflector) acknowledge(now fabric.Instant, w waiter) {
 // replicate asks a reflector to store g's routes, unless one has been asked recently or is working
 // through earlier groups. It tries the other sites first, and last a reflector that is silent or cannot commit.
 func (r *Reflector) replicate(now fabric.Instant, g *group) {
-	isUsable := func(p *peer) bool { return !p.isAbsent && !p.status.IsDiskFailing }
+	isUsable := func(p *peer) bool { return !p.isAbsent && !p.status.IsDiskFailing && !p.replica.IsSkipped() }
 	var remote, local, unusable []*peer
 	isAwaited := g.replica != nil && !g.replica.isClosed && now.Sub(max(g.askedAt, g.replica.confirmedAt)) < r.parameters.ReplicaTimeout<<min(g.attemptCount-1, 4)
 	if isAwaited && (isUsable(g.replica) || !slices.ContainsFunc(r.mesh, isUsable)) {

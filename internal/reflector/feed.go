@@ -63,6 +63,8 @@ type feed struct {
 	isResumptionDue bool
 	// isMeshComplete is the result of Reflector.isMeshComplete that the peers are told.
 	isMeshComplete bool
+	// unmerged is the result of Reflector.listUnmerged that the switches are told.
+	unmerged []fabric.RouterID
 }
 
 // pacing limits the flushes to one group of peers.
@@ -94,6 +96,10 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 	}
 	if isComplete := r.isMeshComplete(); isComplete != f.isMeshComplete {
 		f.isMeshComplete = isComplete
+		r.announceStatus()
+	}
+	if unmerged := r.listUnmerged(); !slices.Equal(unmerged, f.unmerged) {
+		f.unmerged = unmerged
 		r.announceStatus()
 	}
 	if isTopologyCurrent {
@@ -226,11 +232,26 @@ func (r *Reflector) isMeshComplete() bool {
 	return len(r.topology.Component) > len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.replica.HasBeenFlushed() })
 }
 
+// listUnmerged returns the connected reflectors that may have served without this one, and are not flushed yet.
+func (r *Reflector) listUnmerged() (ids []fabric.RouterID) {
+	for _, p := range r.mesh {
+		if !p.isClosed && (!p.hasStatus || p.status.IsServing) && !p.replica.HasBeenFlushed() {
+			ids = append(ids, p.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // sendStatus sends the status if it has changed.
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.recovery.isServing, HasView: r.view.isValid, IsMeshComplete: r.feed.isMeshComplete,
 		HistoryLostAt: r.getHistoryLostAt(), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.Component,
+	}
+	if p.neighbor == nil && len(r.feed.unmerged) > 0 {
+		// A switch takes this reflector's answer for that of each listed one.
+		status.Component = fabric.SubtractSorted(status.Component, r.feed.unmerged)
 	}
 	if !p.hasSentStatus || !status.Equal(&p.sentStatus) {
 		p.sentStatus, p.hasSentStatus = status, true

@@ -288,6 +288,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	p.replica.ImportsAll = hello.ImportsAll
 	if racks := slices.Compact(slices.Sorted(slices.Values(hello.Racks))); !slices.Equal(racks, p.requestedRacks) {
 		if rack := r.findForbiddenRack(p, racks); rack != fabric.NoRack && !p.hasSentHello {
+			p.member.isRefused = true
 			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
 			return
 		}
@@ -297,7 +298,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 	if p.hasSentHello {
 		return
 	}
-	p.hasSentHello = true
+	p.hasSentHello, p.member.isRefused = true, false
 	r.sendOwnAttachments(p)
 	r.flushPeer(now, p)
 }
@@ -403,5 +404,6 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	delete(r.byEndpoint, p.Endpoint)
 	r.topology.isLocalStale = true
 	p.member.session = nil
+	p.member.contact.RecordClosure(r.config.BFDInterval, r.config.RecoveryTimeout)
 	p.replica.CloseSession(now)
 }

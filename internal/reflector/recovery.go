@@ -21,6 +21,8 @@ type member struct {
 	session *peer
 	// dialer is used only for a reflector with a higher router ID.
 	dialer peering.Dialer
+	// isRefused means that the switch's last first Hello had a rack that it may not have.
+	isRefused bool
 }
 
 // recovery follows the replica's completeness. A recovering reflector relays changes and attachments, but
@@ -28,7 +30,9 @@ type member struct {
 type recovery struct {
 	// isServing follows readiness.Tracker.HasRecovered.
 	isServing bool
-	startedAt fabric.Instant
+	// hasIntactTable means that the table descends from one that has recovered, by the disk or by another reflector.
+	hasIntactTable bool
+	startedAt      fabric.Instant
 	// servingSince is the fabric time at which isServing was set.
 	servingSince fabric.Timestamp
 }
@@ -43,22 +47,44 @@ func (m *member) hasWorkingSession() bool {
 	return m.session != nil && !m.session.isAbsent && m.replica.IsIntroduced()
 }
 
-// probeMembers tells the replica which of the members without a working session it may skip.
+// probeMembers tells the replica which of the members it may skip.
 func (r *Reflector) probeMembers(now fabric.Instant) {
 	// A reflector that reaches no other node has nobody to serve, and may have no fabric time.
-	mayRecover := r.recovery.isServing || slices.ContainsFunc(r.members, (*member).hasWorkingSession)
+	hasSession := slices.ContainsFunc(r.members, (*member).hasWorkingSession)
+	mayRecover := r.recovery.isServing || hasSession
+	r.updateIntactness()
 	for _, m := range r.members {
 		if m.hasWorkingSession() {
-			m.contact.Reset()
+			m.contact.RecordSession(now, m.replica.GetProgress(), r.config.BFDInterval, r.config.RecoveryTimeout)
+			m.replica.SetExcluded(now, r.isExcluded(m))
 			continue
 		}
+		if !hasSession {
+			m.contact.ResetExclusion()
+		}
 		absence := m.contact.Advance(now, r.network, m.Address, r.config.BFDInterval, r.config.RecoveryTimeout)
+		m.replica.SetExcluded(now, r.isExcluded(m))
 		absence.IsSilent = absence.IsSilent && mayRecover
 		if m.replica.SetAbsence(now, absence); !mayRecover {
 			// The first session usually means that this reflector's own path is back, and the others follow.
 			m.contact.LimitSilence(r.config.RecoveryTimeout)
 		}
 	}
+}
+
+func (r *Reflector) updateIntactness() {
+	isIntactSource := func(p *peer) bool { return !p.isClosed && p.status.IsServing && p.replica.HasBeenFlushed() }
+	v := &r.recovery
+	v.hasIntactTable = v.hasIntactTable || v.isServing || slices.ContainsFunc(r.mesh, isIntactSource)
+}
+
+// isExcluded reports whether the bound on the wait for m has passed. Without an intact table m may have the only
+// copy of a record, so a switch gets the longer bound, and a reflector none.
+func (r *Reflector) isExcluded(m *member) bool {
+	if r.recovery.hasIntactTable {
+		return m.contact.GetExclusion() != peering.NotExcluded
+	}
+	return m.contact.GetExclusion() == peering.ExcludedOnAnyPath && r.findNeighbor(m.RouterID) == nil
 }
 
 // advanceRecovery runs the replica, and returns the next deadline.

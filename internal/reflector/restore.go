@@ -55,6 +55,7 @@ func (r *Reflector) advanceRestoration(now fabric.Instant) fabric.Instant {
 		if r.server.FinishRestore(now, pending.isIntact); !pending.isIntact {
 			r.disk.StartRewrite()
 		}
+		r.recovery.hasIntactTable = r.recovery.hasIntactTable || r.disk.GetSavedAt() != 0
 		*pending = restoration{}
 	}
 	return fabric.Never

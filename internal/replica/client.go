@@ -154,13 +154,16 @@ func (c *Client) IsComplete() bool {
 }
 
 // isCovered reports whether the reflectors of answered stand for every reflector of this switch that is not skipped.
+// One of them must be complete, because a partial answer stands only for its own reflector.
 func (c *Client) isCovered(answered feedMask) bool {
+	hasCompleteAnswer := false
 	for _, f := range c.feeds {
 		if f.isProvisional() {
 			answered &^= f.bit
 		}
+		hasCompleteAnswer = hasCompleteAnswer || answered&f.bit != 0 && f.readiness.IsComplete
 	}
-	return answered != 0 && c.findUncovered(answered) == 0
+	return hasCompleteAnswer && c.findUncovered(answered) == 0
 }
 
 // findUncovered returns the reflectors that may have records which those of answered lack. After the switch's start it
@@ -168,7 +171,7 @@ func (c *Client) isCovered(answered feedMask) bool {
 func (c *Client) findUncovered(answered feedMask) (uncovered feedMask) {
 	for _, f := range c.feeds {
 		hasReached := func(other *Feed) bool {
-			return answered&other.bit != 0 && other.readiness.IsComplete &&
+			return answered&other.bit != 0 && other.readiness.IsComplete && other.findSeparated()&f.bit == 0 &&
 				(!slices.Contains(other.readiness.Unreached, f.id) || c.hasBeenComplete && f.isSilent && (f.wasSkipped || other.hasRestarted))
 		}
 		if answered&f.bit == 0 && !f.isSkipped && !slices.ContainsFunc(c.feeds, hasReached) {

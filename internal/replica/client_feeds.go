@@ -33,6 +33,8 @@ type Feed struct {
 	isSilent, isSkipped, wasSkipped bool
 	// hasRestarted means that the reflector has recovered since the switch's start.
 	hasRestarted bool
+	// diverged has the reflectors that have served in another component than this one, which has not merged their tables since.
+	diverged feedMask
 	// deferredRepairs holds the tenant segments to compare once a starting switch has joined all.
 	deferredRepairs []fabric.VNI
 	feedSession
@@ -51,6 +53,11 @@ type feedSession struct {
 	needsRoutes bool
 	// hasLostHistory means that the reflector has not heard every switch since it lost its table.
 	hasLostHistory bool
+	// isServing and component are from the last SetComponent, if hasComponent.
+	hasComponent, isServing bool
+	component               []fabric.RouterID
+	// acceptsPartialAnswers means that the reflector has been told so.
+	acceptsPartialAnswers bool
 	// joinCount counts the answers to joins.
 	joinCount int
 	// unsent holds the imports that may have something that the reflector needs.
@@ -62,6 +69,9 @@ func (f *Feed) Remove() {
 	c := f.client
 	c.feeds, c.isReviewDue = slices.DeleteFunc(c.feeds, func(other *Feed) bool { return other == f }), true
 	f.forgetLeftTables()
+	for _, other := range c.feeds {
+		other.diverged &^= f.bit
+	}
 	for imported := range c.host.ListImports() {
 		c.setConfirmed(imported, f.bit, false)
 		imported.subscribed &^= f.bit
@@ -116,14 +126,25 @@ func (f *Feed) SetSuspended(isSuspended bool) {
 	f.client.isReviewDue = true
 }
 
-// SetAbsence records what the probes show of the reflector. evidence is zero while its session works.
+// SetAbsence records what the probes show of the reflector. evidence is zero while its session works, unless it is excluded.
 func (f *Feed) SetAbsence(evidence readiness.Absence) {
 	if evidence.IsSilent != f.isSilent || evidence.IsSkipped() != f.isSkipped {
 		f.isSilent, f.isSkipped, f.client.isReviewDue = evidence.IsSilent, evidence.IsSkipped(), true
 	}
 }
 
-// IsSkipped returns the last value of SetSkipped.
+// GetProgress returns what the working session has contributed to the switch's table.
+func (f *Feed) GetProgress() readiness.Progress {
+	switch {
+	case f.IsSynchronized():
+		return readiness.Delivered
+	case !f.readiness.IsComplete && slices.ContainsFunc(f.client.feeds, (*Feed).isAnswering):
+		return readiness.Unanswered
+	}
+	return readiness.Transferring
+}
+
+// IsSkipped reports whether the last evidence of SetAbsence skips the reflector.
 func (f *Feed) IsSkipped() bool { return f.isSkipped }
 
 // SetHistoryLost follows a Status. A table that is behind is staged again once the last switch has returned.
@@ -240,7 +261,7 @@ func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
 }
 
 func (f *Feed) receiveReadiness(received *wire.Readiness) {
-	c, previous := f.client, f.readiness
+	previous := f.readiness
 	f.readiness, f.readiness.Unreached = *received, slices.Clone(received.Unreached)
 	if received.CopyEpoch != previous.CopyEpoch && received.CopyEpoch != 0 {
 		f.restartCopies()
@@ -248,7 +269,12 @@ func (f *Feed) receiveReadiness(received *wire.Readiness) {
 	if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {
 		return
 	}
-	// An answer covers only the sources that the reflector had flushed when it began.
+	f.repeatJoins()
+}
+
+// repeatJoins follows a change of what the reflector's answers cover. Each covers only the sources that it had when it began.
+func (f *Feed) repeatJoins() {
+	c := f.client
 	for _, imported := range c.staged {
 		st := imported.staging
 		if st.answered&f.bit != 0 {
@@ -265,7 +291,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		return ErrNotIntroduced
 	}
 	if isKnown := f.incarnation != 0; f.introduce(introduction) {
-		f.hasRestarted = isKnown
+		f.hasRestarted, f.diverged = isKnown, 0
 		f.forgetLeftTables()
 		// An offer of the previous incarnation must not confirm a table, so only an answer ends these pulls.
 		for _, vni := range slices.Sorted(maps.Keys(f.pulls)) {
@@ -320,7 +346,7 @@ func (f *Feed) completeSegment(answered wire.SegmentDigest) {
 	if st := imported.staging; st != nil && kind == joinRequest && st.asked&f.bit != 0 {
 		st.answered, st.verifiedAt, f.client.changed = st.answered|f.bit, max(st.verifiedAt, f.verifiedAt), append(f.client.changed, imported)
 		f.joinCount++
-		if st.proven &^= f.bit; !f.readiness.IsComplete {
+		if st.proven &^= f.bit; !f.readiness.IsComplete && !f.readiness.IsProvisional {
 			st.proven |= f.bit
 		}
 		if answered.Digest == st.table.GetRootDigest() {

@@ -179,6 +179,7 @@ func (c *Client) requestCopies(imported *Import, choice feedChoice) {
 			uncovered = remaining
 		}
 	}
+	c.askForPartialAnswers(imported, uncovered)
 }
 
 // askRecoveringFeed makes the best feed start a scoped round, unless one that is as good has been asked.

@@ -50,6 +50,8 @@ type peerSession struct {
 	relays        relays
 	// readiness is the last one sent to a switch.
 	readiness wire.Readiness
+	// acceptsPartialAnswers means that the switch has sent a Readiness that asks for them.
+	acceptsPartialAnswers bool
 	// copyEpochCount counts the values of readiness.CopyEpoch.
 	copyEpochCount uint32
 	// burstAt is when the switch last sent a route of a rack whose new addresses are not logged.
@@ -125,6 +127,17 @@ func (p *Peer) SetAbsence(now fabric.Instant, evidence readiness.Absence) {
 	p.server.Tracker.SetAbsence(now, p.source, evidence)
 }
 
+// SetExcluded records whether the bound on the wait for the peer has passed.
+func (p *Peer) SetExcluded(now fabric.Instant, isExcluded bool) {
+	p.server.Tracker.SetExcluded(now, p.source, isExcluded)
+}
+
+// GetProgress returns what the working session has contributed to a recovery.
+func (p *Peer) GetProgress() readiness.Progress { return p.server.Tracker.GetProgress(p.source) }
+
+// IsSkipped reports whether the peer counts as out of reach.
+func (p *Peer) IsSkipped() bool { return p.source.IsSkipped() }
+
 // HasBeenFlushed reports whether a marker of this session has returned.
 func (p *Peer) HasBeenFlushed() bool { return p.source.IsFlushed() }
 
@@ -169,7 +182,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, p.receiveIntroduction(now, message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
-		*wire.Revocation, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts:
+		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts:
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -223,6 +236,8 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	case *wire.MarkerAck:
 		p.generation++
 		s.Tracker.ReceiveAcknowledgement(now, p.source, message, p.generation)
+	case *wire.Readiness:
+		p.acceptsPartialAnswers, s.isReadinessDue = message.IsProvisional, true
 	case *wire.Revocation:
 		s.Tracker.ReceiveRevocation(p.source)
 	}

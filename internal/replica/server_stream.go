@@ -309,7 +309,7 @@ func (p *Peer) updateReadiness(budget *int) {
 	tracker := p.server.Tracker
 	var unreached []fabric.RouterID
 	isComplete := tracker.IsProvisionallyComplete(p.startedAt)
-	isProvisional := isComplete && !tracker.IsComplete(p.startedAt)
+	isProvisional := isComplete && !tracker.IsComplete(p.startedAt) || !isComplete && p.acceptsPartialAnswers && tracker.IsPartiallyComplete(p.startedAt)
 	if isComplete {
 		unreached = tracker.ListUnreached(p.startedAt)
 	}
@@ -334,9 +334,9 @@ func (p *Peer) updateReadiness(budget *int) {
 // IsServed reports whether the switch has been told that its joins are answered.
 func (p *Peer) IsServed() bool { return p.readiness.IsComplete }
 
-// selectRequests makes a switch's joins wait for a complete table, or for a scoped round.
+// selectRequests makes a switch's joins wait for a complete table, a scoped round, or a partial answer that it accepts.
 func (p *Peer) selectRequests() *[]transfer {
-	if p.isReflector || p.readiness.IsComplete || len(p.transfers[provenJoinPriority]) > 0 {
+	if p.isReflector || p.readiness.IsComplete || p.readiness.IsProvisional || len(p.transfers[provenJoinPriority]) > 0 {
 		return p.selectQueue(provenJoinPriority)
 	}
 	return p.selectQueue(repairPriority)

@@ -99,7 +99,8 @@ type Readiness struct {
 	// IsComplete means that the reflector has flushed or skipped every source since it and the switch started.
 	IsComplete bool
 	// IsProvisional means that a skipped source has been in reach since, and has not been silent for the timeout again.
-	// That completes no starting switch.
+	// That completes no starting switch. Without IsComplete, the reflector has flushed every source that is not silent,
+	// and gives partial answers to joins. A switch sends a Readiness with only this field to accept those.
 	IsProvisional bool
 	// CopyEpoch is zero unless the reflector takes the switch's copies of other racks' records. It changes
 	// whenever some may have been ignored.

@@ -14,6 +14,8 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 The control also fails if packets between switch-4 and reflector-2 are dropped for the join's first 100 ms (1 run).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k04_join_omits_restarted_reflector.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/known/k04_join_omits_restarted_reflector.py` shows it.
+
+The answer of reflector-1 covered reflector-2 by a round from before the partition: see [join-in-mesh-partition-uses-old-location](join-in-mesh-partition-uses-old-location.md).

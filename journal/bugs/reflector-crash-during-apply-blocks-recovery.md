@@ -10,6 +10,8 @@
 - **Suggested fix:** That find's fix. Also save the add phase's configuration.
 - **Same mistake:** Any apply that stops at a failure, followed later by a reflector restart. By the code, a switch that restarts then also loses a link that it has gained.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/reflector_crash_during_apply_blocks_recovery.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/operator/reflector_crash_during_apply_blocks_recovery.py` shows it.
+
+The wait for a refused switch had no bound: see [refused-switch-blocks-recovery](refused-switch-blocks-recovery.md).

@@ -16,6 +16,12 @@
 
 **Same mistake:** `enforceRackLimit` (internal/reflector/security.go) also closes established sessions repeatedly; not run. See tcp-blocked-switch-blocks-recovery.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/refused-switch-blocks-recovery.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/durability/refused-switch-blocks-recovery.py` shows it.
+
+A reflector that rejects a first Hello neither answers nor counts that switch's contact probes until it accepts one. Each is then silent for the other, and is skipped after `recovery_timeout`.
+Any other repeated closure, such as at `addresses_per_rack`, ends by [exclusion](tcp-blocked-switch-blocks-recovery.md).
+
+Accepting the session with the permitted racks was rejected. The switch cannot tell which rack is withheld, so it would raise that link, and one
+refused route would keep its whole batch from being acknowledged. Cost: a switch that every reflector refuses keeps all its links down until `config apply`, as before.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Accept the session and withhold only that rack, as `grantRacks` does later; or count the rejection as a refusal. Let apply add without a serving reflector.
 - **Same mistake:** skipped_switch_blocks_reflector_recovery, reflector_crash_during_apply_blocks_recovery, apply_needs_serving_reflector. Untested: any repeated Cease after OPEN, such as `addresses_per_rack`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/skipped_reflector_blocks_every_recovery.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/operator/skipped_reflector_blocks_every_recovery.py` shows it.
+
+The wait for a refused switch had no bound: see [refused-switch-blocks-recovery](refused-switch-blocks-recovery.md).

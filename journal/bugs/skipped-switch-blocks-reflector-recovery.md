@@ -10,6 +10,8 @@
 - **Suggested fix:** As in skipped_reflector_blocks_every_recovery. A starting switch must also raise its other links while one rack is withheld.
 - **Same mistake:** Any link removal by `config apply --skip-unreachable`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/skipped_switch_blocks_reflector_recovery.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/operator/skipped_switch_blocks_reflector_recovery.py` shows it.
+
+The wait for a refused switch had no bound: see [refused-switch-blocks-recovery](refused-switch-blocks-recovery.md).

@@ -16,6 +16,20 @@
 
 **Same mistake:** a reflector without TCP, and a path MTU black hole; not run. The switch's own wait, `probeFeed` in internal/edge/feeds/feed.go.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/tcp-blocked-switch-blocks-recovery.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/durability/tcp-blocked-switch-blocks-recovery.py` shows it.
+
+**Rule.** A wait ended only at a flush or at silence, and a peer can avoid both. [waits.md](../waits.md) lists every wait and what ends it now.
+
+**Change.** `peering/exclusion.go` measures the time for which a peer in reach has delivered nothing, across its sessions. After 2 skip timeouts on a path with
+prompt probes, or 10 on any path, the peer is excluded: it counts as skipped until it is flushed. A new session does not end that, because
+a session that closes at each large segment would otherwise suspend Readiness ten times a second. Reflectors and switches use the same timer.
+
+**Rejected.** One bound for all paths: 6.5 s would skip the only copy behind a few seconds of heavy loss or delay, and 32.5 s misses the 10 s of a restarted switch.
+The plain probes cannot tell a slow path from a prompt one, so a peer that replies without a session also gets numbered ones.
+
+**Cost.** A source that delivers nothing for the bound is skipped although a path exists. One more probe per interval and such peer.
+A peer of 0e3c786 does not answer numbered probes, and so gets the longer bound. No format or version changes.
+
+**Tests.** The script, `TestPeerThatDeliversNothingIsExcluded`, `TestLongTransferIsNotExcluded`, `TestSessionsOfAnExcludedSourceDelayNoRound`.

@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -118,6 +119,7 @@ func (s *Set) closeFeed(now fabric.Instant, f *feed, cause error) {
 	}
 	f.dialer.RecordOutcome(!f.connection.IsStarted() && peering.IsRefusal(cause))
 	f.replica.CloseSession()
+	f.contact.RecordClosure(s.Config.BFDInterval, s.Config.RecoveryTimeout)
 	if f.connection.IsLagging() {
 		f.laggedUntil = now.Add(tuning.PathHoldDown)
 	}
@@ -159,13 +161,18 @@ func (s *Set) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase b
 	return deadline
 }
 
-// probeFeed tells the replica whether it may skip a reflector without a working session.
+// probeFeed tells the replica whether it may skip a reflector that is silent or excluded.
 func (s *Set) probeFeed(now fabric.Instant, f *feed) {
 	var absence readiness.Absence
 	if f.isUsable() {
-		f.contact.Reset()
+		f.contact.RecordSession(now, f.replica.GetProgress(), s.Config.BFDInterval, s.Config.RecoveryTimeout)
 	} else {
 		absence = f.contact.Advance(now, s.Network, f.Address, s.Config.BFDInterval, s.Config.RecoveryTimeout)
+	}
+	if !slices.ContainsFunc(s.list, func(other *feed) bool { return other != f && other.isUsable() }) {
+		f.contact.ResetExclusion()
+	} else if f.contact.GetExclusion() != peering.NotExcluded {
+		absence = readiness.Absence{IsSilent: true}
 	}
 	f.replica.SetAbsence(absence)
 }
@@ -224,6 +231,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 
 func (s *Set) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 	f.replica.SetHistoryLost(status.HistoryLostAt != 0)
+	f.replica.SetComponent(status.IsServing, status.Component)
 	isFirst := f.stage == stageOpening
 	if !isFirst && status.IsServing && !f.status.IsServing {
 		// A reflector that is catching up passes on only the attachments that are news.
