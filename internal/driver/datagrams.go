@@ -82,10 +82,11 @@ func (batch *receiveBatch) release() {
 	_ = unix.Munmap(batch.memory) // It fails only for an invalid mapping.
 }
 
-// receiveDatagrams reports whether it emptied socket within maxBatches.
-func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatches int) bool {
+// receiveDatagrams reports whether it emptied socket within maxBatches. A message can hold maxSegmentCount datagrams,
+// so it also starts no further batch after deadline.
+func (driver *Driver) receiveDatagrams(socket int, channel node.Channel, maxBatches int, deadline fabric.Instant) bool {
 	batch := driver.receiver
-	for range maxBatches {
+	for index := 0; index < maxBatches && (index == 0 || Now() < deadline); index++ {
 		count, errno := transferMessages(unix.SYS_RECVMMSG, socket, batch.messages[:])
 		if errno == unix.EAGAIN {
 			return true

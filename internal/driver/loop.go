@@ -16,7 +16,7 @@ import (
 // level-triggered descriptors, so none starves another.
 const (
 	maxEventsPerPoll = 64
-	// maxDataBatches bounds the data socket to 256 datagrams per iteration.
+	// maxDataBatches bounds the data socket to 256 messages per iteration.
 	maxDataBatches = 256 / receiveBatchSize
 	// maxLivenessBatches exceeds what the socket buffer can hold. It only bounds a flood.
 	maxLivenessBatches = 32768 / receiveBatchSize
@@ -167,12 +167,12 @@ func (driver *Driver) pollInput(polledAt fabric.Instant) error {
 			driver.runTasks()
 		case dataToken:
 			driver.drainLiveness()
-			if !driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches) {
+			if !driver.receiveDatagrams(driver.dataFD, node.DataChannel, maxDataBatches, Now().Add(inputTime)) {
 				driver.loop.hasPendingWork = true
 			}
 		case vxlanToken:
 			driver.drainLiveness()
-			if !driver.receiveDatagrams(driver.vxlanFD, node.VXLANChannel, maxDataBatches) {
+			if !driver.receiveDatagrams(driver.vxlanFD, node.VXLANChannel, maxDataBatches, Now().Add(inputTime)) {
 				driver.loop.hasPendingWork = true
 			}
 		case listenerToken:
@@ -211,7 +211,7 @@ func (driver *Driver) drainLiveness() fabric.Instant {
 		}
 		isDue = false
 		loop.livenessReadAt = now
-		driver.receiveDatagrams(driver.livenessFD, node.LivenessChannel, maxLivenessBatches)
+		driver.receiveDatagrams(driver.livenessFD, node.LivenessChannel, maxLivenessBatches, fabric.Never)
 		now = Now()
 	}
 	return now

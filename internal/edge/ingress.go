@@ -37,7 +37,7 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	tenant := s.learner.LearnSource(now, l, source, p, &arp)
 	mayHaveMoved := s.learner.SnoopFrame(now, l, tenant, p, &arp)
 	if isARP && arp.IsGratuitous() {
-		if s.learner.RelayAnnouncement(now, l, source, p); !mayHaveMoved {
+		if s.learner.RelayAnnouncement(now, l, source, p); !mayHaveMoved && !isGuestARP(p, &arp) {
 			return
 		}
 	}
@@ -48,13 +48,19 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	}
 }
 
+// isGuestARP reports whether arp, the frame of p, is ARP that a guest has sent itself. Other guests need it even if it is
+// gratuitous: their caches may hold an owner of its IP that no table has any more.
+func isGuestARP(p *packet.Packet, arp *packet.ARP) bool {
+	return p.IsFromPort && arp.Operation != packet.RARPRequest
+}
+
 // forwardWithoutLearning handles a frame of a rack that cannot wait for the whole table. Each of its VMs would look new.
 func (s *Switch) forwardWithoutLearning(now fabric.Instant, l *links.Link, p *packet.Packet) {
 	tenant, destination := s.tenants.Join(now, p.VNI), packet.GetDestination(p.Frame)
 	s.tenants.PrioritizeJoin(tenant)
 	_, isProbeReply := packet.DecodeProbeMAC(destination)
 	arp, isARP := packet.DecodeARP(p.Frame)
-	if isProbeReply || learning.IsSearchMAC(destination) || isARP && arp.IsGratuitous() {
+	if isProbeReply || learning.IsSearchMAC(destination) || isARP && arp.IsGratuitous() && !isGuestARP(p, &arp) {
 		s.device.Drops[node.DropNoTable]++
 		return
 	}

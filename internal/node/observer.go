@@ -87,13 +87,14 @@ const (
 	DropAddressLimit
 	DropVXLANDisabled
 	DropStickyAddress
+	DropFloodQueue
 	DropReasonCount
 )
 
 func (reason DropReason) String() string {
 	return [...]string{
 		"malformed", "unknown_source", "segment_denied", "rate_limit", "no_table",
-		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit", "vxlan_disabled", "sticky_address",
+		"unknown_address", "split_horizon", "no_next_hop", "already_redirected", "oversize", "address_limit", "vxlan_disabled", "sticky_address", "flood_queue",
 	}[reason]
 }
 

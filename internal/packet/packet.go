@@ -44,7 +44,7 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, Presence, Stamp, CopyID, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, Presence, Stamp, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, CopyID or ExcludedRack, Frame.
@@ -141,6 +141,8 @@ const (
 	flagRepeat     = 0x20
 	flagSuperseded = 0x40
 	flagOptional   = 0x80
+	// flagFromPort reuses a bit that KindLinkFrame does not otherwise define.
+	flagFromPort = flagForced
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -198,6 +200,8 @@ type Packet struct {
 	IsRepeat bool
 	// IsSuperseded marks a probe of a VM that the switch has in another rack.
 	IsSuperseded bool
+	// IsFromPort marks a frame that a real guest has sent itself, unlike an announcement that its rack sends for it.
+	IsFromPort bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
@@ -317,6 +321,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRepeat, flagRepeat) | selectFlag(packet.IsRedirected, flagRedirected) |
 		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert) |
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
+	if packet.Kind == KindLinkFrame {
+		flags = flags&^flagFromPort | selectFlag(packet.IsFromPort, flagFromPort)
+	}
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
 	if packet.Kind.hasStamp() {
@@ -327,7 +334,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 
 // flagMasks holds the flags that each kind defines.
 var flagMasks = [len(headerSizes)]byte{
-	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
+	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded | flagFromPort, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
 	KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
 }
@@ -481,7 +488,8 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	if packet.Kind, packet.Stamp = kind, 0; kind.hasStamp() {
 		packet.Stamp = Stamp(binary.BigEndian.Uint16(payload[14:]))
 	}
-	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, flags&flagForced != 0
+	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
+	packet.IsFromPort = kind == KindLinkFrame && flags&flagFromPort != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0

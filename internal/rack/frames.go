@@ -65,6 +65,11 @@ func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI
 
 // sendFrame returns the link that it used, or nil if it dropped frame.
 func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []byte) *link {
+	return host.sendLinkFrame(now, rack, source, frame, false)
+}
+
+// sendLinkFrame is sendFrame with packet.Packet.IsFromPort.
+func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, frame []byte, isFromPort bool) *link {
 	link, isSteered := rack.selectLink(now, frame)
 	if link == nil {
 		host.counters.NoLink++
@@ -77,7 +82,7 @@ func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []
 	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
-		Presence: presence, Stamp: link.monitor.TakeStamp(now), Frame: frame,
+		IsFromPort: isFromPort, Presence: presence, Stamp: link.monitor.TakeStamp(now), Frame: frame,
 	}
 	host.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)
@@ -96,7 +101,11 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 		return
 	}
 	_, delivery.IsTaken = rack.findTarget(vni, frame)
-	host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
+	if packet.GetDestination(frame).IsMulticast() {
+		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, arrivedAt: now, frame: frame})
+	} else {
+		host.handleProbe(now, rack, link, vni, frame, input.IsSuperseded)
+	}
 	host.receive(now, delivery)
 }
 
@@ -111,16 +120,20 @@ func (rack *rack) findTarget(vni fabric.VNI, frame []byte) (target *vm, isTaken 
 func (host *Host) deliverFrame(now fabric.Instant, rack *rack, delivery Delivery, id packet.CopyID) {
 	var target *vm
 	if target, delivery.IsTaken = rack.findTarget(delivery.VNI, delivery.Frame); delivery.IsTaken {
-		host.deliverLocally(now, rack, delivery.VNI, target, delivery.Frame)
+		host.deliverLocally(now, rack, delivery.VNI, nil, target, delivery.Frame)
 	} else if host.deferFrame(now, rack, delivery, id) {
 		return
 	}
 	host.receive(now, delivery)
 }
 
-// deliverLocally passes frame to target, or to every VM of vni if target is nil.
-func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI, target *vm, frame []byte) {
-	host.writeToPorts(rack, vni, frame)
+// deliverLocally passes frame to target, or to every VM of vni if target is nil. ingress is nil for a frame from a link.
+func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI, ingress *attachedPort, target *vm, frame []byte) {
+	if target == nil {
+		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, ingress: ingress, arrivedAt: now, frame: frame})
+	} else {
+		host.writeToDestination(rack, vni, frame)
+	}
 	request, isARP := packet.DecodeARP(frame)
 	if !isARP || request.Operation != packet.ARPRequest || request.IsGratuitous() {
 		return
@@ -141,7 +154,7 @@ func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request 
 		return false
 	}
 	target.seenAt, host.frame = now, packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
-	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToPorts(rack, target.key.VNI, host.frame) {
+	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToDestination(rack, target.key.VNI, host.frame) {
 		host.sendFrame(now, rack, target, host.frame)
 	}
 	return true

@@ -29,6 +29,7 @@ type Host struct {
 	counters      Counters
 	underlayMTU   int
 	oversize      mtu.Reporter
+	fanOuts       fanOutQueue
 	copies        packet.CopyBuffer
 
 	// linksDueAt is the earliest deadline of any BFD session.
@@ -185,7 +186,7 @@ func (host *Host) Advance(now fabric.Instant) fabric.Instant {
 		}
 	}
 	host.copies.ExpireCopies(now)
-	deadline := host.linksDueAt
+	deadline := min(host.linksDueAt, host.continueFanOuts(now))
 	host.runBulkStep(now)
 	for index := range host.racks {
 		rack := &host.racks[index]

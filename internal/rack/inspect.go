@@ -31,6 +31,8 @@ type Counters struct {
 	// PortInactive counts the frames from a port that is not active.
 	PortInactive uint64 `json:"dropped_port_inactive"`
 	PortWrite    uint64 `json:"dropped_port_write"`
+	// FanOutQueue counts the multicast frames that exceeded their tenant segment's share of the queue for the ports.
+	FanOutQueue uint64 `json:"dropped_fan_out_queue"`
 	// FramesQueued counts the frames that have waited for the activation of a VM, and MigrationQueue those that were too many, too old or never taken.
 	FramesQueued   uint64 `json:"frames_queued"`
 	MigrationQueue uint64 `json:"dropped_migration_queue"`

@@ -23,9 +23,9 @@ func (host *Host) CheckPortMTU(name string, portMTU int) error {
 
 // rejectOversize drops a port's frame, whose source address has been verified. The limit applies inside the
 // rack too, so that a migration does not change the path MTU.
-func (host *Host) rejectOversize(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+func (host *Host) rejectOversize(now fabric.Instant, port *attachedPort, frame []byte) {
 	host.counters.PortFrameSize++
-	if reply := host.oversize.ReportOversize(now, host.environment.Logger, host.underlayMTU, vni, frame); len(reply) > 0 {
-		host.writeToPorts(rack, vni, reply)
+	if reply := host.oversize.ReportWithinLimits(now, host.environment.Logger, host.underlayMTU, port.key.VNI, frame, &port.oversize); len(reply) > 0 {
+		host.writeToPort(port, reply)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -25,6 +26,7 @@ type attachedPort struct {
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant
 	prober       guestProber
+	oversize     mtu.SenderLimits
 }
 
 // portTable holds the ports of one rack.
@@ -81,48 +83,34 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		return
 	}
 	if host.isOversize(frame) {
-		host.rejectOversize(now, rack, key.VNI, frame)
+		host.rejectOversize(now, port, frame)
 		return
 	}
 	destination := packet.GetDestination(frame)
 	target := rack.findReceiver(fabric.Key{VNI: key.VNI, MAC: destination})
 	// A port whose guest has sent nothing may be attached ahead of a migration.
 	if target == nil || target.hasPort && target.seenAt == 0 && rack.migrations.departures[target.key] == nil {
-		host.sendFrame(now, rack, source, frame)
+		host.sendLinkFrame(now, rack, source, frame, true)
 	}
 	if target != nil || destination.IsMulticast() {
-		host.deliverLocally(now, rack, key.VNI, target, frame)
+		host.deliverLocally(now, rack, key.VNI, port, target, frame)
 	}
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
 		host.suggestFloatingMAC(now, rack, port, mac)
 	}
 }
 
-// writeToPorts passes frame to its destination's port, or to every active port but its source's if it is
-// multicast, and reports whether there was any.
-func (host *Host) writeToPorts(rack *rack, vni fabric.VNI, frame []byte) (hasPort bool) {
-	if len(rack.ports.byKey) == 0 {
-		return false
+// writeToDestination passes a unicast frame to the port of its destination, and reports whether there is one.
+func (host *Host) writeToDestination(rack *rack, vni fabric.VNI, frame []byte) (hasPort bool) {
+	port := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetDestination(frame)}]
+	if port != nil {
+		host.writeToPort(port, frame)
 	}
-	if destination := (fabric.Key{VNI: vni, MAC: packet.GetDestination(frame)}); !destination.MAC.IsMulticast() {
-		port := rack.ports.byKey[destination]
-		if port != nil {
-			host.writeToPort(port, frame)
-		}
-		return port != nil
-	}
-	source := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
-	for _, port := range rack.ports.byVNI[vni] {
-		if owner := rack.vms.findActive(port.key); port != source && owner != nil {
-			hasPort = true
-			host.writeToPort(port, frame)
-		}
-	}
-	return hasPort
+	return port != nil
 }
 
 func (host *Host) writeToPort(port *attachedPort, frame []byte) {
-	if port.device == nil || port.device.WriteFrame(frame) != nil {
+	if host.fanOuts.writeCount++; port.device == nil || port.device.WriteFrame(frame) != nil {
 		host.counters.PortWrite++
 	}
 }

@@ -42,15 +42,11 @@ func isProbeReply(frame []byte) bool {
 	return isProbe || destination == packet.GetSource(frame)
 }
 
-// handleProbe serves a frame from a probe MAC, which has arrived on ingress. isSuperseded means that the
+// handleProbe serves a unicast frame from a probe MAC, which has arrived on ingress. isSuperseded means that the
 // switch has the destination in another rack.
 func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni fabric.VNI, frame []byte, isSuperseded bool) {
 	request, isARP := packet.DecodeARP(frame)
 	destination := packet.GetDestination(frame)
-	if destination.IsMulticast() {
-		host.searchIP(now, rack, vni, frame, &request)
-		return
-	}
 	_, target := rack.vms.findHosted(fabric.Key{VNI: vni, MAC: destination})
 	if target == nil || target.activity == activityPrepared || target.activity == activityFailed {
 		return
@@ -81,12 +77,8 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 }
 
-// searchIP passes a broadcast probe to each VM of vni.
-func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte, request *packet.ARP) {
-	if request.Operation != packet.ARPRequest {
-		host.writeToPorts(rack, vni, frame)
-		return
-	}
+// searchIP passes a broadcast ARP probe to each VM of vni.
+func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, request *packet.ARP) {
 	for _, port := range rack.ports.byVNI[vni] {
 		for _, mac := range append([]fabric.MAC{port.key.MAC}, port.floatingMACs...) {
 			if target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}); target != nil {

@@ -18,6 +18,8 @@ This differs from K57 and K63: the process is running, inside one iteration of i
 
 **Same mistake, not run:** `readDevice` (64 frames times all ports), and a switch that floods a burst to thousands of racks.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/broadcast-burst-fails-all-rack-links.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/broadcast-burst-fails-all-rack-links.py` shows it.
+
+It has the cause and the fix of [broadcast-burst-fails-rack-links](broadcast-burst-fails-rack-links.md).

@@ -16,6 +16,15 @@
 
 **Same mistake:** `readDevice` (64 frames, each fanned out), and `searchIP` in internal/rack/probes.go (up to two writes per floating MAC).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/broadcast-burst-fails-rack-links.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/stress/broadcast-burst-fails-rack-links.py` shows it.
+
+The rule is that work between two runs of the timers is bounded by writes or time, not by messages.
+
+- A rack process starts fan-outs for 512 port writes per `Advance`. Further multicast frames, broadcast probes included, wait in a queue in which the tenant segments take turns (internal/rack/fanout.go).
+- A switch routes broadcasts for 512 racks per `Advance`, with the same kind of queue (internal/edge/forwarding/floodqueue.go).
+- The driver starts no further batch of a data socket once the input time of the iteration has passed.
+
+**Cost:** a queued frame is copied once, and unicast can overtake it. A tenant segment that sends more than the process can write loses the excess beyond 8,192 frames, counted as `dropped_fan_out_queue`.
+The script and `broadcast-burst-fails-all-rack-links` show the fix.

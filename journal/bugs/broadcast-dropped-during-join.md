@@ -16,6 +16,10 @@
 
 **Same mistake, not run:** `forwardWithoutLearning` (internal/edge/ingress.go:65), and the first broadcasts after an unprepared migration.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/broadcast-dropped-during-join.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/broadcast-dropped-during-join.py` shows it.
+
+A broadcast waits for the join as a unicast does, for up to 500 ms. After that, or if it cannot be held, it goes to the racks that are known. It is routed once, so no rack gets two copies.
+
+**Cost:** broadcasts are up to 500 ms late while a join lasts. The script shows the fix.

@@ -10,6 +10,11 @@
 - **Suggested fix:** Exclude the ingress port, which `HandlePortFrame` knows, and no port for a frame from a link.
 - **Other places:** By reading: a standby that merely lists a MAC in `--macs` gets no broadcast from it, ARP included. `TestVRRPWithVirtualMAC` never checks that the former master becomes BACKUP.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/former_vrrp_master_gets_no_advertisements.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/guests/former_vrrp_master_gets_no_advertisements.py` shows it.
+
+A multicast frame now skips the port on which it arrived, and the port whose own address is its source (`runFanOut` in internal/rack/fanout.go).
+Holding or listing the source as a further MAC excludes no port. It costs nothing.
+
+`TestVRRPHasOneMasterAfterEachFailover` runs keepalived with `use_vmac` in two racks, fails over and back five times, and requires one master after each.

@@ -10,6 +10,11 @@
 - **Suggested fix:** Flood each gratuitous ARP that a guest sent itself, and suppress only the rack's synthetic ones.
 - **Other places:** By reading: a restarted switch has no index either, and `replaceOwner` discards it. `forwardWithoutLearning` drops every gratuitous ARP.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/gratuitous_arp_of_new_owner_is_dropped.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/guests/gratuitous_arp_of_new_owner_is_dropped.py` shows it.
+
+No table can tell whether some guest has cached another owner, so a switch floods each gratuitous ARP that a guest has sent itself, also while it has no table.
+The rack marks the frames of its ports with the flag 0x04 of `LinkFrame`. The announcements that a rack sends for its VMs are consumed as before.
+
+**Cost:** these frames count against `broadcast_rate`. An older switch ignores the flag and an older rack does not set it, so the fix applies once both run this build. The script shows the fix.

@@ -16,6 +16,10 @@
 
 **Same mistake:** the switch's `Forwarder.oversize`, and `nextLogAt`, which also suppresses the other tenant's log record.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/oversize-flood-starves-other-tenant.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/stress/oversize-flood-starves-other-tenant.py` shows it.
+
+In a rack, each port has its own limit of errors and log lines, whichever MAC it sends from. A switch has 64 limits per tenant segment, which it frees after a minute without use.
+
+**Cost:** 1 KB per tenant segment with oversize frames. The script shows the fix.

@@ -16,6 +16,16 @@
 
 **Same mistake, not run:** a search, with its relay and `avoidedUntil`, expires after 2 s (search.go, `getOrCreateSearch`). So does `lossyUntil` (internal/steering/monitor.go).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/periodic-flow-lost-on-failed-tunnel.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/periodic-flow-lost-on-failed-tunnel.py` shows it.
+
+A tunnel stays failed until it answers, or until the reflectors hear its switch anew. While a reflector hears the switch, the tunnel is tested every 2 s without traffic too.
+
+The first attempt also kept the switch out of the next hops. The checker's convergence rule failed it in scenarios with a permanent partition: an idle table must equal the records.
+So after 2 s without a frame the switch is listed again (`tunnel.isIdle`), but the path selection gives it no frame, and the next frame for one of its racks removes it again.
+
+Keeping the failure of a switch that no reflector hears was tried too. Nothing retests that tunnel while the rack has another next hop, and two saved scenarios then had late withdrawals in a quarter of their seeds.
+Such a switch must answer before it gets a frame, so its failure is still forgotten.
+
+**Cost:** one echo per failed tunnel every 2 s. For up to 2 s after a repair, the first frame for a rack that has no other path waits one round trip. The script shows the fix.

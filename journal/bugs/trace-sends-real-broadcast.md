@@ -16,6 +16,9 @@
 
 **Same mistake, not run:** a traced unicast to a VM with a prepared migration leaves a retained copy (`interceptMigratingFrame`).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/trace-sends-real-broadcast.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/trace-sends-real-broadcast.py` shows it.
+
+A traced broadcast bypasses the flood queue and its budgets, so all of its copies are recorded during the trace (`floodAfterJoin`).
+A traced unicast to a migrating VM retains no copy. It costs nothing. The script shows the fix.

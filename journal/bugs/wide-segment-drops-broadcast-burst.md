@@ -16,6 +16,11 @@
 
 **Same place, not run:** all tenant segments share the queue, so one's burst can drop the broadcasts of another.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/wide-segment-drops-broadcast-burst.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/wide-segment-drops-broadcast-burst.py` shows it.
+
+The queue now holds broadcasts before their routing, so an entry is only a frame. It has 16,384 slots, of which one tenant segment gets at most half, and the tenant segments take turns
+(internal/edge/forwarding/floodqueue.go). Its drops count as `flood_queue`.
+
+**Cost:** up to 16,384 frames of memory during an overload. The script shows the fix.

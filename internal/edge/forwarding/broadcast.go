@@ -1,12 +1,9 @@
 package forwarding
 
 import (
-	"slices"
-
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -18,13 +15,7 @@ import (
 // floodScratch collects the tunnel copies of the broadcast being forwarded.
 type floodScratch struct {
 	copies []broadcastCopy
-	queue  []flood
 }
-
-const (
-	copyBudget      = 64
-	maxQueuedFloods = 256
-)
 
 // flood is a broadcast with copies left to send.
 type flood struct {
@@ -39,9 +30,8 @@ type broadcastCopy struct {
 	isForced  bool
 }
 
-// FloodFrame is the ingress's side. It never names the source rack, which is the split horizon.
-func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
-	f.Counters.Flooded++
+// routeFlood is the ingress's side. It never names the source rack, which is the split horizon.
+func (f *Forwarder) routeFlood(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
 	for _, rack := range f.tenants.ListHostingRacks(tenant) {
 		if rack.IsThirdParty() {
 			f.floodToThirdParty(tenant, rack, p)
@@ -49,7 +39,6 @@ func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *p
 			f.routeBroadcast(now, p, rack, now)
 		}
 	}
-	f.sendCopies(now, p)
 }
 
 // ReceiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
@@ -125,44 +114,33 @@ func (f *Forwarder) nameRack(now fabric.Instant, p *packet.Packet, rack *paths.R
 	}
 }
 
-// sendCopies tunnels the copies that nameRack has collected. Each wakes a process, so more than
-// copyBudget of them would hold up BFD and unicast, and wait for Advance instead.
+// sendCopies tunnels all copies that nameRack has collected.
 func (f *Forwarder) sendCopies(now fabric.Instant, p *packet.Packet) {
-	for index := range f.flood.copies {
-		f.flood.copies[index].to.CopyIndex = 0
-	}
-	current := flood{header: packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, Frame: p.Frame}, copies: f.flood.copies}
-	switch {
-	case len(f.flood.copies) <= copyBudget:
-		f.tunnelCopies(now, &current)
-		f.flood.copies = f.flood.copies[:0]
-		return
-	case len(f.flood.queue) == maxQueuedFloods:
-		f.Drops[node.DropRateLimit]++
-	default:
-		current.header.Frame = slices.Clone(p.Frame)
-		f.flood.queue = append(f.flood.queue, current)
-	}
-	f.flood.copies = nil
+	current := f.takeCopies(p)
+	f.tunnelCopies(now, &current, len(current.copies))
 }
 
-func (f *Forwarder) tunnelCopies(now fabric.Instant, current *flood) {
-	count := min(len(current.copies), copyBudget)
+// takeCopies ends the routing of p. The result is valid until the next call of nameRack.
+func (f *Forwarder) takeCopies(p *packet.Packet) flood {
+	copies := f.flood.copies
+	for index := range copies {
+		copies[index].to.CopyIndex = 0
+	}
+	f.flood.copies = copies[:0]
+	return flood{header: makeBroadcastHeader(p), copies: copies}
+}
+
+func makeBroadcastHeader(p *packet.Packet) packet.Packet {
+	return packet.Packet{Kind: packet.KindBroadcast, VNI: p.VNI, Ingress: p.Ingress, SourceRack: p.SourceRack, Frame: p.Frame}
+}
+
+// tunnelCopies sends and removes up to maxCount copies of current.
+func (f *Forwarder) tunnelCopies(now fabric.Instant, current *flood, maxCount int) {
+	count := min(len(current.copies), maxCount)
 	for index := range current.copies[:count] {
 		next := &current.copies[index]
 		current.header.Racks, current.header.IsForced = next.racks[:next.rackCount], next.isForced
 		f.paths.TunnelFrame(now, next.to, &current.header)
 	}
 	current.copies = current.copies[count:]
-}
-
-// ContinueFloods sends the next copies of the queued broadcasts, and returns the next deadline.
-func (f *Forwarder) ContinueFloods(now fabric.Instant) fabric.Instant {
-	if len(f.flood.queue) == 0 {
-		return fabric.Never
-	}
-	if f.tunnelCopies(now, &f.flood.queue[0]); len(f.flood.queue[0].copies) == 0 {
-		f.flood.queue = slices.Delete(f.flood.queue, 0, 1)
-	}
-	return now
 }

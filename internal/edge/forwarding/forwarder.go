@@ -24,6 +24,7 @@ type Forwarder struct {
 	migrations migrationTable
 	held       holdQueue
 	flood      floodScratch
+	floods     floodQueue
 	oversize   mtu.Reporter
 	// output is reused for each VXLAN datagram.
 	output []byte

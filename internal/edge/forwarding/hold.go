@@ -23,7 +23,7 @@ type holdQueue struct {
 	triedAt      fabric.Instant
 }
 
-// heldPacket is a unicast, or a broadcast for the one rack packet.Rack. A unicast without a rack waits for a join.
+// heldPacket is a unicast, or a broadcast for the one rack packet.Rack. One without a rack waits for a join.
 type heldPacket struct {
 	packet packet.Packet
 	heldAt fabric.Instant
@@ -67,6 +67,8 @@ func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 	*queue = holdQueue{triedAt: now}
 	for index := range packets {
 		switch p, heldAt := &packets[index].packet, packets[index].heldAt; {
+		case p.Rack == fabric.NoRack && p.Kind == packet.KindBroadcast:
+			f.floodAfterJoin(now, f.tenants.Join(now, p.VNI), p, heldAt)
 		case p.Rack == fabric.NoRack:
 			f.RouteUnicast(now, f.tenants.Join(now, p.VNI), p, heldAt)
 		case p.Kind == packet.KindUnicast:

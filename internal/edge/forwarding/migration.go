@@ -88,6 +88,8 @@ func (f *Forwarder) interceptMigratingFrame(now fabric.Instant, p *packet.Packet
 	for _, entry := range f.migrations.byKey[fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}] {
 		switch isSource := entry.rack != entry.target; {
 		case entry.target == p.Rack || isSource && entry.rack != p.Rack:
+		case p.Rack != p.SourceRack && f.IsTracing:
+			return false
 		case p.Rack != p.SourceRack:
 			p.CopyID = packet.CopyID{Switch: f.Config.RouterID, Number: f.migrations.copies.RetainCopy(now, p)}
 			return false

@@ -23,15 +23,19 @@ const (
 )
 
 // tunnel is what echoes have shown about the path to one switch. They need no reflector, and flow
-// only while there is traffic. A request's token is the instant at which it was sent.
+// only while there is traffic, or the tunnel has failed. A request's token is the instant at which it was sent.
 type tunnel struct {
 	steering.Monitor
-	usedAt fabric.Instant
+	// retestedAt is when a frame last had a use for the tunnel while it had failed, or when it failed.
+	retestedAt fabric.Instant
 	// verifiedAt is the latest request that was answered.
 	verifiedAt fabric.Instant
 	// requestCount counts the requests since the last reply.
 	requestCount uint8
 	state        tunnelState
+	// isIdle means that the tunnel has failed, and no frame has had a use for it for tuning.PathHoldDown. The next hops
+	// then follow from the records alone, but no frame takes the tunnel before it has answered.
+	isIdle bool
 	// isWatched means that echoState.watched has the switch.
 	isWatched bool
 	// isVerified means that no reflector hears the switch, but verifiedAt is within AnswerLifetime.
@@ -54,7 +58,7 @@ func (t *tunnel) hasFailed() bool { return t.state == tunnelFailed }
 
 func (t *tunnel) forgetFailure() {
 	t.ForgetRequests()
-	t.state, t.requestCount = tunnelAnswering, 0
+	t.state, t.requestCount, t.isIdle = tunnelAnswering, 0, false
 }
 
 type echoState struct {
@@ -90,8 +94,11 @@ func (s *Selector) RetestTunnels(now fabric.Instant, rack *Rack, p *packet.Packe
 	}
 	for index := range rack.members {
 		m := &rack.members[index]
-		if r := m.remote; !m.isNextHop && m.state != fabric.LinkDown && m.id != p.Ingress && (r.IsReachable() && r.tunnel.hasFailed() || !r.IsReachable() && includesUnreachable) {
-			r.tunnel.usedAt = now
+		if r := m.remote; m.isSpare() && m.id != p.Ingress && (r.IsReachable() && r.tunnel.hasFailed() || !r.IsReachable() && includesUnreachable) {
+			if r.tunnel.retestedAt = now; r.tunnel.isIdle {
+				r.tunnel.isIdle = false
+				s.updateRacksOf(now, r)
+			}
 			s.RequestEcho(now, r, interval)
 		}
 	}
@@ -124,7 +131,7 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 		return
 	}
 	wasUsable := !t.hasFailed() && (r.IsReachable() || t.isVerified)
-	t.state, t.isVerified, t.verifiedAt, t.requestCount = tunnelAnswering, !r.IsReachable(), sentAt, 0
+	t.state, t.isVerified, t.verifiedAt, t.requestCount, t.isIdle = tunnelAnswering, !r.IsReachable(), sentAt, 0, false
 	if t.GetUnansweredTime() != 0 {
 		t.requestCount = 1
 	}
@@ -161,9 +168,8 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		t.isVerified = false
 		s.updateRacksOf(now, r)
 	}
-	if t.hasFailed() && now.Sub(max(t.usedAt, t.GetRequestTime())) > tuning.PathHoldDown {
-		t.forgetFailure()
-		s.updateRacksOf(now, r)
+	if t.hasFailed() {
+		s.watchFailedTunnel(now, r)
 	}
 	if t.hasFailed() || t.GetUnansweredTime() == 0 {
 		t.isWatched = t.hasFailed() || t.isVerified
@@ -179,7 +185,7 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		if allowance.ShouldDefer(now, failsAt) {
 			return allowance.GetReviewAt(now, failsAt)
 		}
-		t.state, t.isVerified = tunnelFailed, false
+		t.state, t.isVerified, t.retestedAt = tunnelFailed, false, now
 		s.Counters.TunnelFailures++
 		s.startSurvey(now)
 		s.suspectSibling(r)
@@ -200,9 +206,24 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 	return failsAt
 }
 
+// watchFailedTunnel keeps the failure until an answer ends it: a sparse flow would otherwise lose each of its frames.
+func (s *Selector) watchFailedTunnel(now fabric.Instant, r *Remote) {
+	switch t := &r.tunnel; {
+	case r.IsReachable() && !r.isRetired():
+		if s.RequestEcho(now, r, tuning.PathHoldDown); !t.isIdle && now.Sub(t.retestedAt) > tuning.PathHoldDown {
+			t.isIdle = true
+			s.updateRacksOf(now, r)
+		}
+	case now.Sub(max(t.retestedAt, t.GetRequestTime())) > tuning.PathHoldDown:
+		// A switch that no reflector hears must answer before it is a next hop anyway.
+		t.forgetFailure()
+		s.updateRacksOf(now, r)
+	}
+}
+
 // TunnelFrame sends p to r, with an echo request if one is due.
 func (s *Selector) TunnelFrame(now fabric.Instant, r *Remote, p *packet.Packet) {
-	if r.tunnel.usedAt, p.EchoToken = now, 0; r.tunnel.IsRequestDue(now) {
+	if p.EchoToken = 0; r.tunnel.IsRequestDue(now) {
 		p.EchoToken = s.takeEchoToken(now, r, 0)
 	}
 	p.Sender, p.IsRedirected, p.IsManaged = s.Config.RouterID, p.Ingress != s.Config.RouterID, false

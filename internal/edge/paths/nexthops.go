@@ -70,7 +70,6 @@ func (s *Selector) updateNextHops(now fabric.Instant, rack *Rack) {
 	for index := range rack.members {
 		m := &rack.members[index]
 		isNextHop := m.getUnicastRank() == best || m.remote == s.topology.self && m.state != fabric.LinkDown
-		rack.hasSpareMember = rack.hasSpareMember || !isNextHop && m.state != fabric.LinkDown
 		if isNextHop != m.isNextHop {
 			if !isNextHop {
 				m.usedUntil = now
@@ -78,6 +77,7 @@ func (s *Selector) updateNextHops(now fabric.Instant, rack *Rack) {
 			m.isNextHop, s.hasNewPath = isNextHop, s.hasNewPath || isNextHop
 			s.Observer.ObserveNextHop(now, rack.ID, m.id, isNextHop)
 		}
+		rack.hasSpareMember = rack.hasSpareMember || m.isSpare()
 	}
 }
 

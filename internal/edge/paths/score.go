@@ -111,7 +111,7 @@ func (s *Selector) scoreMember(now fabric.Instant, rack *Rack, m *member, search
 	answer := search.findAnswer(m.remote)
 	quality, isAvoided := s.getQuality(now, answer), answer != nil && now < answer.avoidedUntil
 	switch isOverdue := m.remote.tunnel.hasMissed(); {
-	case isOverdue && m.isNextHop && !isAvoided:
+	case isOverdue && m.isNextHop && !isAvoided && !m.remote.tunnel.hasFailed():
 		return scoreOverdue
 	case isOverdue:
 		return scoreNone

@@ -39,7 +39,6 @@ func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	if best != selected {
 		s.Counters.Steered++
 		if selected != s.topology.self && selected.tunnel.IsRequestDue(now) {
-			selected.tunnel.usedAt = now
 			s.RequestEcho(now, selected, 0)
 		}
 	}

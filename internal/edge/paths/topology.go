@@ -40,7 +40,7 @@ type Rack struct {
 	Version uint32
 	// Link is nil unless the rack is attached to this switch.
 	Link *links.Link
-	// hasSpareMember means that some attachment is neither down nor a next hop. It spares most frames a read of members.
+	// hasSpareMember means that some attachment isSpare. It spares most frames a read of members.
 	hasSpareMember bool
 	// members is sorted by router ID.
 	members []member
@@ -113,10 +113,15 @@ func (m *member) getRank() rank {
 
 // getUnicastRank also requires that the tunnel works, and for an unreachable switch, proof of that.
 func (m *member) getUnicastRank() rank {
-	if t := &m.remote.tunnel; t.hasFailed() || !m.remote.IsReachable() && !t.isVerified {
+	if t := &m.remote.tunnel; t.hasFailed() && !t.isIdle || !m.remote.IsReachable() && !t.isVerified {
 		return rankUnusable
 	}
 	return m.getRank()
+}
+
+// isSpare reports whether m is not down, and an answer could make frames take it.
+func (m *member) isSpare() bool {
+	return m.state != fabric.LinkDown && (!m.isNextHop || m.remote.tunnel.isIdle)
 }
 
 func newTopology(id fabric.RouterID, endpoint fabric.Endpoint) topology {

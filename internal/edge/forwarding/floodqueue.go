@@ -1,0 +1,91 @@
+package forwarding
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// One broadcast can cost an election for each of thousands of racks, and each of its copies wakes a process. So the
+// work between two calls of Advance is bounded, and the broadcasts beyond that wait. The tenant segments take turns.
+
+const (
+	// rackBudget is the number of destination racks after which no further broadcast is routed until the next Advance.
+	rackBudget = 512
+	// copyBudget is the number of copies of one broadcast that are sent together.
+	copyBudget = 64
+	// floodQueueCapacity lets one tenant segment queue four times the default burst of limits.broadcast_rate.
+	floodQueueCapacity = 16384
+)
+
+// queuedFlood is a broadcast that has not been routed.
+type queuedFlood struct {
+	ingress    fabric.RouterID
+	sourceRack fabric.RackID
+	vni        fabric.VNI
+	frame      []byte
+}
+
+type floodQueue struct {
+	pending fabric.FairQueue[fabric.VNI, queuedFlood]
+	// unfinished is the routed broadcast that has exceeded copyBudget, if it has copies.
+	unfinished flood
+	// rackCount is what has been spent of rackBudget.
+	rackCount int
+}
+
+func (queue *floodQueue) hasBudget() bool {
+	return queue.rackCount < rackBudget && len(queue.unfinished.copies) == 0
+}
+
+// FloodFrame sends a frame from a local rack to each other rack of tenant, now or from a later ContinueFloods.
+func (f *Forwarder) FloodFrame(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
+	f.Counters.Flooded++
+	header := makeBroadcastHeader(p)
+	f.floodAfterJoin(now, tenant, &header, now)
+}
+
+func (f *Forwarder) floodAfterJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) {
+	switch queue := &f.floods; {
+	case f.holdForJoin(now, tenant, p, arrivedAt):
+	case f.IsTracing:
+		f.routeFlood(now, tenant, p)
+		f.sendCopies(now, p)
+	case queue.hasBudget() && !queue.pending.HasKey(p.VNI):
+		f.startFlood(now, tenant, p)
+	case queue.pending.HasRoom(p.VNI, floodQueueCapacity):
+		queue.pending.Push(p.VNI, queuedFlood{ingress: p.Ingress, sourceRack: p.SourceRack, vni: p.VNI, frame: slices.Clone(p.Frame)})
+	default:
+		f.Drops[node.DropFloodQueue]++
+	}
+}
+
+// startFlood routes p, and sends its first copies. It requires floodQueue.hasBudget.
+func (f *Forwarder) startFlood(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet) {
+	f.floods.rackCount += len(f.tenants.ListHostingRacks(tenant))
+	f.routeFlood(now, tenant, p)
+	current := f.takeCopies(p)
+	if f.tunnelCopies(now, &current, copyBudget); len(current.copies) > 0 {
+		current.header.Frame, current.copies = slices.Clone(p.Frame), slices.Clone(current.copies)
+		f.floods.unfinished = current
+	}
+}
+
+// ContinueFloods renews the budget, continues with the broadcasts that wait, and returns the next deadline.
+func (f *Forwarder) ContinueFloods(now fabric.Instant) fabric.Instant {
+	queue := &f.floods
+	f.tunnelCopies(now, &queue.unfinished, copyBudget)
+	for queue.rackCount = 0; queue.hasBudget() && queue.pending.Count() > 0; {
+		next := queue.pending.Pop()
+		if tenant := f.tenants.Find(next.vni); tenant != nil {
+			f.startFlood(now, tenant, &packet.Packet{Kind: packet.KindBroadcast, VNI: next.vni, Ingress: next.ingress, SourceRack: next.sourceRack, Frame: next.frame})
+		}
+	}
+	if queue.rackCount = 0; queue.pending.Count() > 0 || len(queue.unfinished.copies) > 0 {
+		return now
+	}
+	return fabric.Never
+}

@@ -1,0 +1,80 @@
+package rack
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A multicast frame costs one write per port of its tenant segment, so a permitted burst can take seconds. Between two
+// calls of Advance the host starts fan-outs only for fanOutBudget writes. The other frames wait, and the tenant
+// segments take turns, so BFD, unicast and the multicast of other tenant segments continue meanwhile.
+
+const (
+	fanOutBudget = 512
+	// fanOutCapacity lets one tenant segment queue a default burst from each of the four switches of a rack.
+	fanOutCapacity = 16384
+)
+
+// fanOut is a multicast frame for the ports of one rack.
+type fanOut struct {
+	rack fabric.RackID
+	vni  fabric.VNI
+	// ingress is nil for a frame from a link.
+	ingress   *attachedPort
+	arrivedAt fabric.Instant
+	frame     []byte
+}
+
+type fanOutQueue struct {
+	pending fabric.FairQueue[fabric.VNI, fanOut]
+	// writeCount counts the writes to ports since the last Advance.
+	writeCount int
+}
+
+// startFanOut runs or queues next, whose frame is valid only during the call.
+func (host *Host) startFanOut(now fabric.Instant, rack *rack, next fanOut) {
+	switch queue := &host.fanOuts; {
+	case len(rack.ports.byVNI[next.vni]) == 0 || queue.writeCount < fanOutBudget && !queue.pending.HasKey(next.vni):
+		host.runFanOut(now, rack, &next)
+	case queue.pending.HasRoom(next.vni, fanOutCapacity):
+		next.frame = slices.Clone(next.frame)
+		queue.pending.Push(next.vni, next)
+	default:
+		host.counters.FanOutQueue++
+	}
+}
+
+// continueFanOuts renews the budget, runs the next queued fan-outs, and returns the next deadline.
+func (host *Host) continueFanOuts(now fabric.Instant) fabric.Instant {
+	queue := &host.fanOuts
+	for queue.writeCount = 0; queue.pending.Count() > 0 && queue.writeCount < fanOutBudget; {
+		next := queue.pending.Pop()
+		if rack := host.racksByID[next.rack]; rack != nil {
+			host.runFanOut(now, rack, &next)
+		}
+	}
+	if queue.writeCount = 0; queue.pending.Count() > 0 {
+		return now
+	}
+	return fabric.Never
+}
+
+func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
+	source := packet.GetSource(current.frame)
+	if _, isProbe := packet.DecodeProbeMAC(source); isProbe && current.ingress == nil {
+		if request, _ := packet.DecodeARP(current.frame); request.Operation == packet.ARPRequest {
+			host.searchIP(now, rack, current.vni, &request)
+			return
+		}
+	}
+	// A port that has a floating MAC must get the frames that another rack sends from it: they end its role as VRRP master.
+	for _, port := range rack.ports.byVNI[current.vni] {
+		owner := rack.vms.findActive(port.key)
+		// A guest that has migrated here since arrivedAt may have had the frame in its previous rack.
+		if owner != nil && port != current.ingress && port.key.MAC != source && (!owner.isMigration || owner.presentAt <= current.arrivedAt) {
+			host.writeToPort(port, current.frame)
+		}
+	}
+}
