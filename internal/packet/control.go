@@ -7,11 +7,12 @@ import (
 )
 
 // An entry starts with flags(1) VNI(3) MAC(6) sequence(8). An announcement continues with IP(4),
-// a verdict with the winning sequence(8).
+// a verdict with the winning sequence(8). With revisionFlag each sequence's revision(8) follows.
 const (
 	entryPrefixSize  = 18
 	announcementSize = entryPrefixSize + 4
 	verdictSize      = entryPrefixSize + 8
+	revisionSize     = 8
 
 	// entryFlag is Announcement.IsDeleted or Verdict.IsAccepted.
 	entryFlag = 0x01
@@ -19,24 +20,28 @@ const (
 	expiryFlag = 0x02
 	// queryFlag is Announcement.IsQuery.
 	queryFlag = 0x04
+	// deletedFlag is Verdict.IsDeleted, and elsewhereFlag Verdict.IsElsewhere.
+	deletedFlag, elsewhereFlag = 0x02, 0x04
+	revisionFlag               = 0x08
 	// refusalShift is the position of Verdict.Refusal in the flags.
 	refusalShift = 4
 )
 
 const (
-	// MaxAnnouncements is the number of announcements that fit MaxDatagramSize.
-	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize - presenceSize) / announcementSize
-	// MaxVerdicts is the number of verdicts that fit MaxDatagramSize.
-	MaxVerdicts = (MaxDatagramSize - linkHeaderSize) / verdictSize
+	// MaxAnnouncements is the number of announcements that fit MaxDatagramSize, even with revisions.
+	MaxAnnouncements = (MaxDatagramSize - linkHeaderSize - presenceSize) / (announcementSize + revisionSize)
+	// MaxVerdicts is the number of verdicts that fit MaxDatagramSize, even with revisions.
+	MaxVerdicts = (MaxDatagramSize - linkHeaderSize) / (verdictSize + 2*revisionSize)
 )
 
 // Announcement is a rack's statement that it hosts a managed VM, or has deleted it.
 type Announcement struct {
 	fabric.Key
 	Sequence  fabric.Sequence
+	Revision  fabric.Timestamp
 	IP        fabric.IPv4
 	IsDeleted bool
-	// MayHaveExpired means that the rack has been without links since it first announced Sequence.
+	// MayHaveExpired means that the rack has restarted or been without links since it first announced this version.
 	MayHaveExpired bool
 	// IsQuery claims nothing, and only asks for Verdict.Refusal.
 	IsQuery bool
@@ -59,7 +64,11 @@ type Verdict struct {
 	Sequence fabric.Sequence
 	// WinningSequence is the sequence number of the record that the fabric holds.
 	WinningSequence fabric.Sequence
-	IsAccepted      bool
+	// Revision is the one that was announced. WinningRevision is sent only if that is not zero.
+	Revision, WinningRevision fabric.Timestamp
+	IsAccepted                bool
+	// IsDeleted marks the answer to a deletion, and IsElsewhere a winning record of another rack.
+	IsDeleted, IsElsewhere bool
 	// Refusal comes with both numbers at zero.
 	Refusal Refusal
 }
@@ -85,19 +94,32 @@ func IsValidKey(key fabric.Key) bool {
 func appendAnnouncements(buffer []byte, announcements []Announcement) []byte {
 	for _, entry := range announcements {
 		buffer = appendUint32(appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsDeleted), entry.IP)
-		buffer[len(buffer)-announcementSize] |= selectFlag(entry.MayHaveExpired, expiryFlag) | selectFlag(entry.IsQuery, queryFlag)
+		buffer[len(buffer)-announcementSize] |= selectFlag(entry.MayHaveExpired, expiryFlag) | selectFlag(entry.IsQuery, queryFlag) | selectFlag(entry.Revision != 0, revisionFlag)
+		if entry.Revision != 0 {
+			buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.Revision))
+		}
 	}
 	return buffer
 }
 
+func decodeRevision(field []byte) fabric.Timestamp {
+	return fabric.Timestamp(binary.BigEndian.Uint64(field))
+}
+
 func decodeAnnouncements(body []byte, packet *Packet) error {
-	if len(body)%announcementSize != 0 || len(body) > MaxAnnouncements*announcementSize {
+	if len(body) > MaxDatagramSize-linkHeaderSize-presenceSize {
 		return ErrLength
 	}
-	for ; len(body) > 0; body = body[announcementSize:] {
+	for size := 0; len(body) > 0; body = body[size:] {
+		hasRevision := body[0]&revisionFlag != 0
+		if size = announcementSize + int(selectFlag(hasRevision, revisionSize)); len(body) < size {
+			return ErrLength
+		}
 		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:])), MayHaveExpired: body[0]&expiryFlag != 0, IsQuery: body[0]&queryFlag != 0}
-		entry.Key, entry.Sequence, entry.IsDeleted = decodeEntryPrefix(body)
-		if !IsValidKey(entry.Key) || entry.Sequence > fabric.MaxSequence {
+		if entry.Key, entry.Sequence, entry.IsDeleted = decodeEntryPrefix(body); hasRevision {
+			entry.Revision = decodeRevision(body[announcementSize:])
+		}
+		if !IsValidKey(entry.Key) || entry.Sequence > fabric.MaxSequence || hasRevision && entry.Revision <= 0 {
 			return ErrValue
 		}
 		packet.Announcements = append(packet.Announcements, entry)
@@ -109,19 +131,33 @@ func appendVerdicts(buffer []byte, verdicts []Verdict) []byte {
 	for _, entry := range verdicts {
 		buffer = appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsAccepted)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.WinningSequence))
-		buffer[len(buffer)-verdictSize] |= byte(entry.Refusal) << refusalShift
+		buffer[len(buffer)-verdictSize] |= byte(entry.Refusal)<<refusalShift |
+			selectFlag(entry.IsDeleted, deletedFlag) | selectFlag(entry.IsElsewhere, elsewhereFlag) | selectFlag(entry.Revision != 0, revisionFlag)
+		if entry.Revision != 0 {
+			buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(entry.Revision)), uint64(entry.WinningRevision))
+		}
 	}
 	return buffer
 }
 
 func decodeVerdicts(body []byte, packet *Packet) error {
-	if len(body)%verdictSize != 0 || len(body) > MaxVerdicts*verdictSize {
+	if len(body) > MaxDatagramSize-linkHeaderSize {
 		return ErrLength
 	}
-	for ; len(body) > 0; body = body[verdictSize:] {
-		entry := Verdict{WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] >> refusalShift)}
-		entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body)
-		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedAddressLimit {
+	for size := 0; len(body) > 0; body = body[size:] {
+		hasRevision := body[0]&revisionFlag != 0
+		if size = verdictSize + int(selectFlag(hasRevision, 2*revisionSize)); len(body) < size {
+			return ErrLength
+		}
+		entry := Verdict{
+			WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] >> refusalShift),
+			IsDeleted: body[0]&deletedFlag != 0, IsElsewhere: body[0]&elsewhereFlag != 0,
+		}
+		if entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body); hasRevision {
+			entry.Revision, entry.WinningRevision = decodeRevision(body[verdictSize:]), decodeRevision(body[verdictSize+revisionSize:])
+		}
+		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedAddressLimit ||
+			hasRevision && (entry.Revision <= 0 || entry.WinningRevision < 0) {
 			return ErrValue
 		}
 		packet.Verdicts = append(packet.Verdicts, entry)

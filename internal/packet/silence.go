@@ -13,22 +13,40 @@ const MaxSilenceInterval = time.Minute
 // silenceSize is an entry prefix with the duration as its sequence, and 2 bytes of padding.
 const silenceSize = entryPrefixSize + 2
 
-// Silence is a rack's statement about one MAC. In a request only Key is set.
+// Location is where the table of a switch has an address, relative to the rack that it asks.
+type Location uint8
+
+// The values of Location. LocationAbsent includes a tombstone.
+const (
+	LocationUnstated Location = iota
+	LocationHere
+	LocationAbsent
+	LocationElsewhere
+
+	// locationShift is the position of Silence.Location in the entry's flags.
+	locationShift = 1
+)
+
+// Silence is a rack's statement about one MAC. A request has Key and Location, and with LocationElsewhere the age
+// of the other rack's claim as its Duration.
 type Silence struct {
 	fabric.Key
 	// Duration is a lower bound of the time since the VM left or last sent a frame, or zero for a VM that answers.
 	Duration time.Duration
 	// IsConfirmed is false for a guest that has not just missed a probe, and may only be idle.
 	IsConfirmed bool
+	Location    Location
 }
 
 func appendSilence(buffer []byte, silence *Silence) []byte {
-	return binary.BigEndian.AppendUint16(appendEntryPrefix(buffer, silence.Key, fabric.Sequence(silence.Duration), silence.IsConfirmed), 0)
+	buffer = binary.BigEndian.AppendUint16(appendEntryPrefix(buffer, silence.Key, fabric.Sequence(silence.Duration), silence.IsConfirmed), 0)
+	buffer[len(buffer)-silenceSize] |= byte(silence.Location) << locationShift
+	return buffer
 }
 
 func decodeSilence(fields []byte, silence *Silence) (isValid bool) {
 	key, duration, isConfirmed := decodeEntryPrefix(fields)
-	*silence = Silence{Key: key, Duration: time.Duration(duration), IsConfirmed: isConfirmed}
+	*silence = Silence{Key: key, Duration: time.Duration(duration), IsConfirmed: isConfirmed, Location: Location(fields[0]>>locationShift) & LocationElsewhere}
 	// A rack's own MAC ages too.
 	return key.VNI != 0 && duration <= fabric.MaxSequence
 }

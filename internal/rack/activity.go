@@ -88,36 +88,18 @@ func (host *Host) supersedeVM(now fabric.Instant, rack *rack, entry *vm) {
 	host.observeChange(rack.id, owner)
 }
 
-// handleRejection raises the number of a managed VM above winning. A higher number may be that of the VM's
-// next stay, so a real guest must first show that it is still here.
-func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, winning fabric.Sequence) {
-	entry := &rack.vms.entries[index]
-	isHigher := winning > entry.sequence
-	host.counters.Rejections++
-	entry.sequence, entry.mayHaveExpired, entry.isAccepted = winning, false, false
-	if isHigher && (entry.hasPort || entry.isRestored) {
-		host.supersedeVM(now, rack, entry)
-		if port := rack.ports.byKey[entry.key]; port != nil {
-			host.probeOwner(now, port, entry)
-		}
-		return
-	}
-	entry.sequence++
-	rack.startTimer(now, index, true)
-	host.observeChange(rack.id, entry.key)
-}
-
-// activate announces the VM at index, under a number above the one that has superseded it.
+// activate announces the VM at index, under a version above the one that has superseded it.
 func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	previous, owner := entry.activity, entry.key
-	switch {
-	case previous == activitySuperseded:
-		entry.sequence = incrementSequence(entry.sequence)
-	case entry.sequence == 0:
-		entry.sequence = host.readWallClock(now)
+	switch previous {
+	case activitySuperseded:
+		host.raiseRevision(now, rack, entry)
+	case activityPrepared:
+		host.numberStay(now, rack, entry)
+	case activityActive, activityFailed:
 	}
-	entry.activity, entry.isAccepted = activityActive, false
+	entry.activity, entry.isAccepted, entry.isRestored, entry.isReclaiming = activityActive, false, false, previous == activitySuperseded
 	delete(rack.vms.silences.byKey, entry.key)
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
@@ -146,8 +128,7 @@ func (host *Host) beginStay(now, seenAt fabric.Instant, rack *rack, index slot) 
 func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) *vm {
 	index, entry := rack.vms.findHosted(port.key)
 	mac, isRARP := packet.GetSource(frame), packet.GetEtherType(frame) == packet.EtherTypeRARP
-	// The activation of a restored VM may not have been saved.
-	if entry.activity == activityFailed || entry.activity == activityPrepared && (mac != port.key.MAC || !isRARP && !entry.isRestored) {
+	if entry.activity == activityFailed || entry.activity == activityPrepared && (mac != port.key.MAC || !isRARP) {
 		host.counters.PortInactive++
 		return nil
 	}

@@ -56,10 +56,13 @@ func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 100})
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
 	f.expectOutputs(0, "0s #100")
-	f.deliverVerdict(vm, 100, 100, false)
-	f.expectOutputs(time.Millisecond, "0s #101")
+	timeout := f.newVerdict(vm, 100, 100, false)
+	timeout.WinningRevision = timeout.Revision
+	f.deliverVerdicts(timeout)
+	f.expectRaisedRevision(100, timeout.Revision)
+	f.expectOutputs(time.Millisecond)
 
-	f.deliverVerdict(vm, 101, 200, false)
+	f.deliverVerdict(vm, 100, 200, false)
 	f.host.HandlePortFrame(f.Now, f.Now.Add(-time.Millisecond), testRack, getKey(vm), newDataFrame(vm.MAC))
 	f.host.AnnounceAll(f.Now)
 	f.expectOutputs(3 * time.Second)
@@ -67,9 +70,11 @@ func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 		t.Error("the guest was not probed")
 	}
 	f.sendFromPort(vm, newDataFrame(vm.MAC))
-	f.expectOutputs(0, "0s #201")
+	f.expectRaisedRevision(200, timeout.Revision)
 
-	f.deliverVerdict(vm, 201, 300, false)
+	laterStay := f.newVerdict(vm, 200, 300, false)
+	laterStay.WinningRevision = laterStay.Revision + 1
+	f.deliverVerdicts(laterStay)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
 	f.expectOutputs(time.Second)
 }

@@ -74,7 +74,8 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	// Links fail some time before the rack knows, and learning takes time too.
 	unheardSince := max(1, rack.detachedAt.Add(-learningTime))
 	for index := range rack.vms.entries {
-		switch entry := &rack.vms.entries[index]; {
+		entry := &rack.vms.entries[index]
+		switch entry.isUnconfirmed = true; {
 		case entry.state == slotFree:
 		case entry.isPending && entry.isUrgent, entry.arrivalOrder > lastBulkOrder && entry.arrivedAt >= unheardSince && !entry.isRetained:
 			rack.startTimer(now, slot(index), true)
@@ -280,7 +281,8 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 	}
 	rack.vms.setInFlight(entry, false)
 	entry.mayHaveExpired = rack.bestPreference == preferenceDown
-	if entry.isAccepted, entry.isRestored = true, false; isComplete || entry.arrivalOrder == 0 {
+	entry.isAccepted, entry.isRestored, entry.isUnconfirmed, entry.isReclaiming = true, false, false, false
+	if isComplete || entry.arrivalOrder == 0 {
 		rack.vms.setPending(entry, false)
 	}
 }
@@ -292,7 +294,7 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	isResend, isFirstRound := int(entry.round) > len(roundDelays), entry.round == 0
-	if !entry.hasPort && !isResend {
+	if !entry.hasPort && !isResend && !entry.isUnverified() {
 		entry.seenAt = now
 	}
 	ip := cmp.Or(entry.ip, entry.senderIP)
@@ -309,7 +311,11 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 	switch {
 	case entry.isUrgent && int(entry.round) < len(roundDelays):
 		rack.scheduleRound(now.Add(roundDelays[entry.round]), index)
-	case entry.announcement == 0, int(entry.round) >= len(roundDelays) && (entry.seenAt == 0 || entry.unansweredProbeCount == maxUnansweredProbes):
+	case entry.announcement == 0:
+		rack.vms.setPending(entry, false)
+	case int(entry.round) >= len(roundDelays) && (entry.seenAt == 0 && !entry.isRestored && !entry.isAccepted || entry.unansweredProbeCount == maxUnansweredProbes):
+		// The guest may turn up in another rack, which no switch would report. Its next frame here begins a stay.
+		entry.seenAt, entry.isAccepted = 0, false
 		rack.vms.setPending(entry, false)
 	case entry.isUrgent && entry.isRecent(now) && rack.bestPreference == preferenceActive:
 		rack.scheduleRound(now.Add(recentRetryDelay), index)
@@ -321,7 +327,7 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 
 // acceptUnmanaged ends the resending of entry. The guest's own rounds continue.
 func (rack *rack) acceptUnmanaged(entry *vm) {
-	entry.announcement, entry.senderIP, entry.isAccepted, entry.isRestored = 0, 0, true, false
+	entry.announcement, entry.senderIP, entry.isAccepted, entry.isRestored, entry.isUnconfirmed = 0, 0, true, false, false
 	if rack.vms.setInFlight(entry, false); !entry.isUrgent || int(entry.round) > len(roundDelays) {
 		rack.vms.setPending(entry, false)
 	}
@@ -329,7 +335,8 @@ func (rack *rack) acceptUnmanaged(entry *vm) {
 
 func (host *Host) queueAnnouncement(now fabric.Instant, rack *rack, link *link, entry *vm) {
 	host.queueEntry(now, rack, link, packet.Announcement{
-		Key: entry.key, Sequence: entry.sequence, IP: entry.ip, IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
+		Key: entry.key, Sequence: entry.sequence, Revision: entry.revision, IP: entry.ip,
+		IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
 	})
 }
 
@@ -350,40 +357,31 @@ func (host *Host) flushAnnouncements(now fabric.Instant, rack *rack, link *link)
 
 func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, verdict packet.Verdict) {
 	rack.recordCandidateAnswer(source, &verdict)
-	index, isFound := rack.vms.byKey[verdict.Key]
-	if !isFound {
+	index, entry := rack.vms.findHosted(verdict.Key)
+	deletedIndex, isDeleted := rack.vms.deletedByKey[verdict.Key]
+	if entry == nil && !isDeleted {
 		return
 	}
-	rack.recordAdmission(source, &verdict)
-	switch entry := &rack.vms.entries[index]; {
+	if rack.recordAdmission(source, &verdict); isDeleted {
+		rack.handleDeletionVerdict(now, deletedIndex, &verdict)
+	}
+	switch {
+	case entry == nil || entry.activity != activityActive || verdict.IsDeleted:
 	case verdict.Refusal != packet.NotRefused:
-		// A hosted VM keeps being announced, because the switch's settings can change.
-		switch {
-		case !rack.isRefusedByAll(entry.key):
-		case entry.state == vmDeleted:
-			rack.vms.release(index)
-		case entry.isAccepted && verdict.Refusal == packet.RefusedSegment:
-			// A switch that restarts with other settings does not report the end of its refusal.
+		// A hosted VM keeps being announced, because the switch's settings can change. One that restarts with
+		// other settings does not report the end of its refusal.
+		if entry.isAccepted && verdict.Refusal == packet.RefusedSegment && rack.isRefusedByAll(entry.key) {
 			entry.isAccepted = false
 			rack.startTimer(now, index, false)
 		}
-	case entry.activity != activityActive:
 	case !entry.isManaged:
 		if verdict.IsAccepted && entry.announcement != 0 && verdict.Sequence == fabric.Sequence(entry.announcement) {
 			rack.acceptUnmanaged(entry)
 		}
-	case entry.state == vmDeleted:
-		if verdict.Sequence == entry.sequence && verdict.IsAccepted {
-			rack.vms.retainDeletion(now, index)
-		} else if verdict.Sequence == entry.sequence {
-			rack.vms.release(index)
-		}
+	case !entry.hasVersionOf(&verdict):
 	case verdict.IsAccepted:
-		if verdict.Sequence == entry.sequence {
-			rack.recordAcceptance(entry, source)
-		}
-	case verdict.WinningSequence >= entry.sequence && verdict.WinningSequence < fabric.MaxSequence:
-		// A lower winning number is a late rejection of a number that the VM has already raised.
-		host.handleRejection(now, rack, index, verdict.WinningSequence)
+		rack.recordAcceptance(entry, source)
+	case verdict.WinningSequence >= entry.sequence:
+		host.handleRejection(now, rack, index, &verdict)
 	}
 }

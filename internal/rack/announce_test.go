@@ -40,10 +40,34 @@ func (f *fixture) expectOutputs(duration time.Duration, expected ...string) []ra
 	return outputs
 }
 
+// newVerdict answers the current revision of vm, which may be deleted.
+func (f *fixture) newVerdict(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) packet.Verdict {
+	verdict := packet.Verdict{Key: getKey(vm), Sequence: announced, WinningSequence: winning, IsAccepted: isAccepted}
+	table := &f.host.racksByID[testRack].vms
+	if _, entry := table.findHosted(verdict.Key); entry != nil {
+		verdict.Revision = entry.revision
+	} else if index, isDeleted := table.deletedByKey[verdict.Key]; isDeleted {
+		verdict.Revision, verdict.IsDeleted = table.entries[index].revision, true
+	}
+	return verdict
+}
+
+func (f *fixture) deliverVerdicts(verdicts ...packet.Verdict) {
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindVerdicts, Verdicts: verdicts})
+}
+
 func (f *fixture) deliverVerdict(vm config.VM, announced, winning fabric.Sequence, isAccepted bool) {
-	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{
-		{Key: getKey(vm), Sequence: announced, WinningSequence: winning, IsAccepted: isAccepted},
-	}})
+	f.deliverVerdicts(f.newVerdict(vm, announced, winning, isAccepted))
+}
+
+// expectRaisedRevision requires one announcement per link, with sequence and a revision above previous.
+func (f *fixture) expectRaisedRevision(sequence fabric.Sequence, previous fabric.Timestamp) {
+	f.t.Helper()
+	for _, output := range f.expectOutputs(0, fmt.Sprintf("0s #%d", sequence)) {
+		if len(output.Announcements) > 0 && output.Announcements[0].Revision <= previous {
+			f.t.Fatalf("the revision is %d, expected one above %d", output.Announcements[0].Revision, previous)
+		}
+	}
 }
 
 func (f *fixture) expectPendingCount(expected int) {
@@ -65,7 +89,7 @@ func TestManagedVMRetriesUntilItsSequenceIsAccepted(t *testing.T) {
 	f.expectOutputs(4*time.Second, "0s #10", "100ms #10", "300ms #10", "700ms #10", "1.5s #10", "2.5s #10", "3.5s #10")
 	f.expectPendingCount(1)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{{Key: getKey(vm), Sequence: 10, WinningSequence: 10, IsAccepted: true}}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindVerdicts, Verdicts: []packet.Verdict{f.newVerdict(vm, 10, 10, true)}})
 	}
 	f.expectOutputs(4 * time.Second)
 	f.expectPendingCount(0)
@@ -106,14 +130,16 @@ func TestPendingArrivalIsAnnouncedWhenLinkComesUp(t *testing.T) {
 func TestRejectionRaisesTheSequenceOnce(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.deliverVerdict(vm, 10, 10, true)
-	f.deliverVerdict(vm, 10, 20, false)
-	f.expectOutputs(0, "0s #21")
-	f.deliverVerdict(vm, 10, 20, false)
-	f.expectOutputs(0)
-	f.deliverVerdict(vm, 21, 21, false)
-	f.expectOutputs(0, "0s #22")
-	if sequence, err := f.host.RemoveVM(testRack, getKey(vm)); sequence != 22 || err != nil {
-		t.Errorf("RemoveVM returned %d, %v; expected 22", sequence, err)
+	for _, announced := range []fabric.Sequence{10, 20} {
+		rejection := f.newVerdict(vm, announced, 20, false)
+		rejection.WinningRevision = rejection.Revision.Add(time.Hour)
+		f.deliverVerdicts(rejection)
+		f.expectRaisedRevision(20, rejection.WinningRevision)
+		f.deliverVerdicts(rejection)
+		f.expectOutputs(0)
+	}
+	if sequence, err := f.host.RemoveVM(testRack, getKey(vm)); sequence != 20 || err != nil {
+		t.Errorf("RemoveVM returned %d, %v; expected 20", sequence, err)
 	}
 }
 
@@ -137,10 +163,11 @@ func TestDepartedVMSendsNothing(t *testing.T) {
 func TestDeletionEndsOnlyWithItsOwnVerdict(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.expectOutputs(0, "0s #10")
+	lateAcceptance := f.newVerdict(vm, 10, 10, true)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
-	f.deliverVerdict(vm, 10, 10, true)
-	f.expectOutputs(100*time.Millisecond, "0s #11 deleted", "100ms #11 deleted")
-	f.deliverVerdict(vm, 11, 50, false)
+	f.deliverVerdicts(lateAcceptance)
+	f.expectOutputs(100*time.Millisecond, "0s #10 deleted", "100ms #10 deleted")
+	f.deliverVerdict(vm, 10, 50, false)
 	f.expectOutputs(2 * time.Second)
 	f.expectPendingCount(0)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // A rack keeps its accepted deletions of managed VMs, and announces them again when a link comes up.
@@ -19,16 +20,46 @@ const (
 type retainedDeletion struct {
 	key        fabric.Key
 	sequence   fabric.Sequence
+	revision   fabric.Timestamp
 	acceptedAt fabric.Instant
+}
+
+// startDeletion announces the withdrawal of the stopped VM at index. That keeps its version, so it deletes no later stay.
+func (rack *rack) startDeletion(now fabric.Instant, index slot) {
+	entry := &rack.vms.entries[index]
+	if earlier, isFound := rack.vms.deletedByKey[entry.key]; isFound {
+		rack.vms.release(earlier)
+	}
+	entry.activity, rack.vms.deletedByKey[entry.key] = activityActive, index
+	rack.startTimer(now, index, true)
+}
+
+// handleDeletionVerdict handles an answer about the deleted VM at index.
+func (rack *rack) handleDeletionVerdict(now fabric.Instant, index slot, verdict *packet.Verdict) {
+	switch entry := &rack.vms.entries[index]; {
+	case verdict.Refusal != packet.NotRefused:
+		if rack.isRefusedByAll(entry.key) {
+			rack.vms.release(index)
+		}
+	case !verdict.IsDeleted || !entry.hasVersionOf(verdict):
+	case verdict.IsAccepted:
+		rack.vms.retainDeletion(now, index)
+	case verdict.WinningSequence == entry.sequence && !verdict.IsElsewhere && !entry.isRetained:
+		// An earlier process has not saved its last revision. Any nonzero one makes the next verdict name that.
+		entry.revision = max(verdict.WinningRevision, entry.revision+1)
+		rack.startTimer(now, index, true)
+	default:
+		rack.vms.release(index)
+	}
 }
 
 // retainDeletion ends the announcement of the deleted VM at index, and keeps its slot.
 func (table *vmTable) retainDeletion(now fabric.Instant, index slot) {
 	entry := &table.entries[index]
-	delete(table.admissions, entry.key)
+	table.forgetDeletedAdmission(entry.key)
 	if table.setPending(entry, false); !entry.isRetained {
 		entry.isRetained = true
-		table.deletions = append(table.deletions, retainedDeletion{entry.key, entry.sequence, now})
+		table.deletions = append(table.deletions, retainedDeletion{entry.key, entry.sequence, entry.revision, now})
 		table.expireDeletions(now)
 	}
 }
@@ -37,9 +68,11 @@ func (table *vmTable) expireDeletions(now fabric.Instant) {
 	for len(table.deletions) > maxRetainedDeletions || len(table.deletions) > 0 && now.Sub(table.deletions[0].acceptedAt) > deletionRetention {
 		oldest := table.deletions[0]
 		table.deletions = table.deletions[1:]
-		// The VM may have been created again, under a higher number.
-		if index, isFound := table.byKey[oldest.key]; isFound && table.entries[index].isRetained && table.entries[index].sequence == oldest.sequence {
-			table.release(index)
+		// The VM may have been created again, under a higher version.
+		if index, isFound := table.deletedByKey[oldest.key]; isFound {
+			if entry := &table.entries[index]; entry.isRetained && entry.sequence == oldest.sequence && entry.revision == oldest.revision {
+				table.release(index)
+			}
 		}
 	}
 }

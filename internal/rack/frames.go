@@ -139,18 +139,16 @@ func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI,
 		return
 	}
 	if target == nil {
-		index, isFound := rack.vms.byIP[ipKey{vni, request.TargetIP}]
-		if !isFound {
+		if target = rack.vms.findEmulated(vni, request.TargetIP); target == nil {
 			return
 		}
-		target = &rack.vms.entries[index]
 	}
 	host.answerARP(now, rack, target, &request)
 }
 
 // answerARP answers request for target if that is emulated and has the IP, and reports whether it did.
 func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request *packet.ARP) bool {
-	if request.TargetIP != target.ip || target.hasPort || target.activity != activityActive {
+	if request.TargetIP != target.ip || target.hasPort || target.activity != activityActive || target.isUnverified() {
 		return false
 	}
 	target.seenAt, host.frame = now, packet.AppendARPReply(host.frame[:0], request, target.key.MAC)

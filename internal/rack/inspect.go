@@ -15,7 +15,7 @@ type Counters struct {
 	AnnouncementsSent uint64 `json:"announcements_sent"`
 	// Steered counts the frames that avoided a silent or lossy link.
 	Steered uint64 `json:"steered"`
-	// Rejections counts the verdicts that made a managed VM raise its sequence number.
+	// Rejections counts the verdicts that rejected the version of a managed VM.
 	Rejections     uint64 `json:"rejections"`
 	ProbesAnswered uint64 `json:"probes_answered"`
 	LinkFailures   uint64 `json:"link_failures"`

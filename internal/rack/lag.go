@@ -24,7 +24,7 @@ type link struct {
 	// renewedAt is when the link last came up after a restart of its switch or a long failure.
 	renewedAt fabric.Instant
 	// hasRestarted means that since the link last came up, the switch has had no table or has changed
-	// peerDiscriminator. The latter shows a restart during which the link was down.
+	// peerDiscriminator. The latter shows a restart while the link was down, or that an address left the rack meanwhile.
 	hasRestarted      bool
 	peerDiscriminator bfd.Discriminator
 	// isDistributing means that the link is up and has the best preference.
@@ -258,11 +258,12 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	for index := range rack.links {
 		rack.bestPreference = max(rack.bestPreference, rack.links[index].getPreference())
 	}
-	isNewLink := transition == bfd.CameUp && (changed.hasRestarted || now.Sub(changed.failedAt) >= minExpiryTime)
+	// The rack's end of a link can be up before the switch's, which may change its discriminator until then.
+	isNewLink := changed.hasRestarted && changed.session.IsUp() || transition == bfd.CameUp && now.Sub(changed.failedAt) >= minExpiryTime
 	if isNewLink {
 		changed.renewedAt = now
 	}
-	changed.hasRestarted = changed.hasRestarted && transition != bfd.CameUp || changed.session.GetRemoteState() == bfd.AdminDown
+	changed.hasRestarted = changed.hasRestarted && !isNewLink || changed.session.GetRemoteState() == bfd.AdminDown
 	rack.hasNewLink = rack.hasNewLink && previous < preferenceActive || isNewLink
 	hasLostLink := host.signalDistribution(rack)
 	rack.vms.expireDeletions(now)

@@ -86,7 +86,7 @@ func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, reque
 			}
 		}
 	}
-	if index, isFound := rack.vms.byIP[ipKey{vni, request.TargetIP}]; isFound && host.answerARP(now, rack, &rack.vms.entries[index], request) {
+	if target := rack.vms.findEmulated(vni, request.TargetIP); target != nil && host.answerARP(now, rack, target, request) {
 		host.counters.ProbesAnswered++
 	}
 }

@@ -34,6 +34,6 @@ func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
 	if rack == nil {
 		return false
 	}
-	index, isFound := rack.vms.byKey[key]
-	return isFound && rack.vms.entries[index].state == vmDeleted && !rack.vms.entries[index].isRetained
+	index, isFound := rack.vms.deletedByKey[key]
+	return isFound && !rack.vms.entries[index].isRetained
 }

@@ -65,6 +65,7 @@ func (table *vmTable) dateDepartures(now fabric.Instant) {
 }
 
 func (host *Host) handleSilenceRequest(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
+	host.applyNotice(now, rack, source, request)
 	key := request.Silence.Key
 	reply := packet.Packet{Kind: packet.KindSilence, Rack: rack.id, RequestedAt: request.RequestedAt, Silence: packet.Silence{Key: key}}
 	_, entry := rack.vms.findHosted(key)

@@ -17,7 +17,8 @@ type VMStatus struct {
 	// Sequence is zero for an unmanaged VM, and for a prepared one that will take the wall clock.
 	// For a superseded VM it is the number of the other rack.
 	Sequence fabric.Sequence
-	// Revision is what a later process needs in Arrival.Revision, besides Sequence.
+	// Revision is what a later process needs in Arrival.Revision, besides Sequence. For an unmanaged VM it is the
+	// wall clock at the start of its stay.
 	Revision fabric.Timestamp
 	// MACs is Arrival.MACs for the VM's next rack.
 	MACs  []fabric.MAC
@@ -34,7 +35,7 @@ func (host *Host) GetVM(id fabric.RackID, key fabric.Key) (VMStatus, error) {
 	if err != nil {
 		return VMStatus{}, err
 	}
-	return rack.describeVM(&rack.vms.entries[index]), nil
+	return host.describeVM(rack, &rack.vms.entries[index]), nil
 }
 
 // ListVMs returns the hosted VMs in the order of rack, VNI and MAC, without the floating MACs of their ports.
@@ -43,7 +44,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 		rack := &host.racks[rackIndex]
 		for index := range rack.vms.entries {
 			if entry := &rack.vms.entries[index]; entry.state == vmHosted && isSelected(rack.id, entry.key) && (!entry.hasPort || rack.ports.byKey[entry.key].key == entry.key) {
-				list = append(list, rack.describeVM(entry))
+				list = append(list, host.describeVM(rack, entry))
 			}
 		}
 	}
@@ -53,10 +54,10 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 	return list
 }
 
-func (rack *rack) describeVM(entry *vm) VMStatus {
+func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
-	if entry.isManaged {
-		status.Sequence = entry.sequence
+	if status.Sequence, status.Revision = entry.sequence, entry.revision; !entry.isManaged {
+		status.Sequence, status.Revision = 0, fabric.Timestamp(host.readWallClock(entry.presentAt))
 	}
 	status.Refusal, status.IsAnswered = rack.describeRefusal(entry.key)
 	switch {
@@ -68,7 +69,8 @@ func (rack *rack) describeVM(entry *vm) VMStatus {
 		status.State = node.VMSuperseded
 	case status.Refusal != "":
 		status.State = node.VMRefused
-	case entry.isAccepted:
+	case entry.isAccepted && !entry.isUnconfirmed && rack.bestPreference != preferenceDown:
+		// Without a link, the address may time out or move unreported.
 		status.State = node.VMDurable
 	default:
 		status.State = node.VMPending
@@ -92,7 +94,8 @@ func (rack *rack) countUnservedVMs() (refusedCount, failedCount, pendingCount in
 	pendingCount = rack.vms.pendingCount
 	for key := range rack.vms.admissions {
 		if cause, _ := rack.describeRefusal(key); cause != "" {
-			if refusedCount++; rack.vms.entries[rack.vms.byKey[key]].isPending {
+			_, entry := rack.vms.findHosted(key)
+			if refusedCount++; entry == nil || entry.isPending {
 				pendingCount--
 			}
 		}

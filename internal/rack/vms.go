@@ -1,10 +1,10 @@
 package rack
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -39,8 +39,10 @@ const (
 )
 
 type vm struct {
-	key      fabric.Key
+	key fabric.Key
+	// sequence and revision are the version of a managed VM.
 	sequence fabric.Sequence
+	revision fabric.Timestamp
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
 	// presentAt is the start of the stay, and seenAt the time until which the guest is known to be here, or zero.
@@ -82,13 +84,12 @@ type vm struct {
 	wasAnnouncedOnStandby bool
 	// isAccepted is set once a switch has accepted an announcement of this stay.
 	isAccepted bool
+	// isUnconfirmed means that the switches may have lost the address since they accepted it, and none has answered again.
+	isUnconfirmed bool
+	// isReclaiming is set from the activation of a superseded VM until a switch accepts it.
+	isReclaiming bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
-}
-
-type ipKey struct {
-	vni fabric.VNI
-	ip  fabric.IPv4
 }
 
 // vmTable holds the VMs of one rack. It contains no pointer per VM, so it costs the garbage
@@ -97,12 +98,12 @@ type vmTable struct {
 	inFlightCount int
 	entries       []vm
 	freeSlots     []slot
-	// byKey includes deleted VMs. byIP and segmentSizes cover only hosted VMs.
-	byKey        map[fabric.Key]slot
-	byIP         map[ipKey]slot
-	segmentSizes map[fabric.VNI]int32
-	admissions   map[fabric.Key]admission
-	silences     silenceTable
+	// byKey, byIP and segmentSizes cover the hosted VMs. An inactive one can have an entry in deletedByKey too.
+	byKey, deletedByKey map[fabric.Key]slot
+	byIP                ipIndex
+	segmentSizes        map[fabric.VNI]int32
+	admissions          map[fabric.Key]admission
+	silences            silenceTable
 	// deletions is in the order of acceptance.
 	deletions []retainedDeletion
 
@@ -114,7 +115,8 @@ func newVMTable(capacity int) vmTable {
 	return vmTable{
 		entries:      make([]vm, 0, capacity),
 		byKey:        make(map[fabric.Key]slot, capacity),
-		byIP:         make(map[ipKey]slot, capacity),
+		deletedByKey: make(map[fabric.Key]slot),
+		byIP:         ipIndex{first: make(map[ipKey]slot, capacity), further: make(map[ipKey][]slot)},
 		admissions:   make(map[fabric.Key]admission),
 		silences:     silenceTable{byKey: make(map[fabric.Key]silence)},
 		segmentSizes: make(map[fabric.VNI]int32),
@@ -123,7 +125,7 @@ func newVMTable(capacity int) vmTable {
 
 // findHosted returns the hosted VM with key, or nil. The pointer is valid until the next insert.
 func (table *vmTable) findHosted(key fabric.Key) (slot, *vm) {
-	if index, isFound := table.byKey[key]; isFound && table.entries[index].state == vmHosted {
+	if index, isFound := table.byKey[key]; isFound {
 		return index, &table.entries[index]
 	}
 	return 0, nil
@@ -150,7 +152,9 @@ func (table *vmTable) insert(entry vm) slot {
 	if entry.activity == activityActive {
 		delete(table.silences.byKey, entry.key)
 	}
-	table.byIP[ipKey{entry.key.VNI, entry.ip}] = index
+	if !entry.hasPort {
+		table.byIP.add(ipKey{entry.key.VNI, entry.ip}, index)
+	}
 	table.segmentSizes[entry.key.VNI]++
 	table.hostedCount++
 	return index
@@ -161,8 +165,8 @@ func (table *vmTable) markDeleted(index slot) {
 	entry := &table.entries[index]
 	entry.state, table.silences.departed = vmDeleted, append(table.silences.departed, entry.key)
 	delete(table.admissions, entry.key)
-	if address := (ipKey{entry.key.VNI, entry.ip}); table.byIP[address] == index {
-		delete(table.byIP, address)
+	if delete(table.byKey, entry.key); !entry.hasPort {
+		table.byIP.remove(ipKey{entry.key.VNI, entry.ip}, index)
 	}
 	if table.segmentSizes[entry.key.VNI]--; table.segmentSizes[entry.key.VNI] == 0 {
 		delete(table.segmentSizes, entry.key.VNI)
@@ -175,9 +179,18 @@ func (table *vmTable) release(index slot) {
 	entry := &table.entries[index]
 	table.setPending(entry, false)
 	entry.state = slotFree
-	delete(table.byKey, entry.key)
-	delete(table.admissions, entry.key)
+	if table.deletedByKey[entry.key] == index {
+		delete(table.deletedByKey, entry.key)
+	}
+	table.forgetDeletedAdmission(entry.key)
 	table.freeSlots = append(table.freeSlots, index)
+}
+
+// forgetDeletedAdmission discards the switches' answers about key, unless they are about a hosted VM.
+func (table *vmTable) forgetDeletedAdmission(key fabric.Key) {
+	if _, isHosted := table.byKey[key]; !isHosted {
+		delete(table.admissions, key)
+	}
 }
 
 // setPending cancels the timer of entry, and sets whether it has more to announce.
@@ -218,8 +231,8 @@ type Arrival struct {
 	IsRestored bool
 }
 
-// AddVM starts to host a VM in rack id and announces it. It cancels an unanswered deletion of the
-// same address in that rack.
+// AddVM starts to host a VM in rack id and announces it. Once it is active, it replaces an unanswered deletion
+// of the same address in that rack.
 func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) error {
 	rack := host.racksByID[id]
 	if rack == nil {
@@ -274,22 +287,24 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 		key: key, ip: arrival.IP, sequence: arrival.Sequence, presentAt: now, state: vmHosted,
 		isManaged: arrival.IsManaged, isMigration: arrival.IsMigration, hasPort: arrival.Port != nil, isRestored: arrival.IsRestored,
 	}
+	rack.releaseFloatingMAC(key)
+	if _, isFound := rack.vms.byKey[key]; isFound {
+		return 0, wrapVMError(rack.id, key, ErrDuplicateVM)
+	}
 	switch {
 	case arrival.State == node.VMInactive:
 		entry.activity = activityPrepared
 	case arrival.State == node.VMSuperseded:
 		entry.activity = activitySuperseded
-	case entry.sequence == 0:
-		entry.sequence = host.readWallClock(now)
+	case !arrival.IsRestored || entry.sequence == 0:
+		host.numberStay(now, rack, &entry)
 	}
-	rack.releaseFloatingMAC(key)
-	if index, isFound := rack.vms.byKey[key]; isFound {
-		previous := &rack.vms.entries[index]
-		if previous.state == vmHosted {
-			return 0, wrapVMError(rack.id, key, ErrDuplicateVM)
-		}
-		entry.sequence = max(cmp.Or(entry.sequence, host.readWallClock(now)), incrementSequence(previous.sequence))
-		rack.vms.release(index)
+	if arrival.IsRestored {
+		entry.revision, entry.mayHaveExpired = arrival.Revision, true
+	}
+	if arrival.IsRestored && !arrival.IsManaged {
+		// The stay continues, so a claim that another rack has made meanwhile is the later one.
+		entry.presentAt = now.Add(min(0, time.Duration(arrival.Revision-fabric.Timestamp(host.readWallClock(now)))))
 	}
 	return rack.vms.insert(entry), nil
 }
@@ -297,26 +312,27 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 // RemoveVM ends the hosting of a VM that migrates away, and returns its last sequence number.
 // The rack sends nothing more about it.
 func (host *Host) RemoveVM(id fabric.RackID, key fabric.Key) (fabric.Sequence, error) {
-	rack, index, err := host.stopVM(id, key)
+	rack, index, err := host.findVM(id, key)
 	if err != nil {
 		return 0, err
 	}
+	rack.stopVM(index)
 	rack.vms.release(index)
 	return rack.vms.entries[index].sequence, nil
 }
 
 // DeleteVM destroys a VM. The deletion of a managed VM is announced until a switch answers it.
-// An unmanaged VM just stops answering, and the address of an inactive one belongs to another rack.
+// An unmanaged VM just stops answering, and the address of an inactive or refused one belongs to another rack.
 func (host *Host) DeleteVM(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
-	rack, index, err := host.stopVM(id, key)
+	rack, index, err := host.findVM(id, key)
 	if err != nil {
 		return err
 	}
-	if entry := &rack.vms.entries[index]; entry.isManaged && (entry.activity == activityActive || entry.activity == activityFailed && !entry.hasLeft) {
-		entry.activity = activityActive
-		// With the same number, a late verdict on the live VM would pass for one on its deletion.
-		entry.sequence = incrementSequence(entry.sequence)
-		rack.startTimer(now, index, true)
+	entry := &rack.vms.entries[index]
+	refusal, _ := rack.describeRefusal(key)
+	hasAddress := (entry.activity == activityActive || entry.activity == activityFailed && !entry.hasLeft) && (refusal == "" || entry.isAccepted)
+	if rack.stopVM(index); entry.isManaged && hasAddress {
+		rack.startDeletion(now, index)
 	} else {
 		rack.vms.release(index)
 	}
@@ -336,14 +352,11 @@ func (host *Host) findVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) 
 }
 
 // stopVM marks a hosted VM deleted, and discards its unsent announcements.
-func (host *Host) stopVM(id fabric.RackID, key fabric.Key) (*rack, slot, error) {
-	rack, index, err := host.findVM(id, key)
-	if err == nil {
-		rack.vms.markDeleted(index)
-		rack.removePort(key)
-		rack.discardAnnouncements(key)
-	}
-	return rack, index, err
+func (rack *rack) stopVM(index slot) {
+	key := rack.vms.entries[index].key
+	rack.vms.markDeleted(index)
+	rack.removePort(key)
+	rack.discardAnnouncements(key)
 }
 
 func (rack *rack) discardAnnouncements(key fabric.Key) {
@@ -351,10 +364,6 @@ func (rack *rack) discardAnnouncements(key fabric.Key) {
 		link := &rack.links[linkIndex]
 		link.batch = slices.DeleteFunc(link.batch, func(unsent packet.Announcement) bool { return unsent.Key == key })
 	}
-}
-
-func incrementSequence(sequence fabric.Sequence) fabric.Sequence {
-	return min(sequence+1, fabric.MaxSequence)
 }
 
 func wrapVMError(id fabric.RackID, key fabric.Key, err error) error {

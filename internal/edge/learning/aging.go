@@ -222,7 +222,7 @@ func (learner *Learner) updateSeenClaims(now fabric.Instant, w *rackWatch) {
 // reflectors have lost their tables, any switch may have one for a record from before that.
 func (learner *Learner) hasLatestNumber(now fabric.Instant, record *fabric.Address) bool {
 	a := &learner.aging
-	return learner.getWatch(record.Rack).hasSeenAllClaims && (now >= a.historyLostUntil || record.Sequence >= fabric.Sequence(a.historyLostAt))
+	return learner.getWatch(record.Rack).hasSeenAllClaims && (now >= a.historyLostUntil || record.GetClaimTime() >= a.historyLostAt)
 }
 
 // reportAbandonedClaim follows the end of a lease with a route of l unacknowledged. One reflector may have its number,

@@ -44,7 +44,7 @@ func (learner *Learner) resumeJoinTask(now fabric.Instant, t *task) {
 	case !learner.isCurrent(t):
 	case !t.isAcknowledged:
 		learner.resumeLookups(now, t.segment, t.MAC)
-	case record.Sequence < t.route.Record.Sequence:
+	case record.CompareVersion(&t.route.Record) < 0:
 		// The reflectors have lost the route during the join, and no table has a copy.
 		learner.abandonRoute(now, t)
 	default:

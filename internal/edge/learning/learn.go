@@ -137,7 +137,8 @@ func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence
 		learner.countConflict(now, t.localKey, record)
 	}
 	sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)
-	learner.advertiseStay(now, t.link, t.segment, &fabric.Address{Key: t.Key, Sequence: sequence, Rack: t.rack, IP: ip}, t.announcement)
+	claim := fabric.Address{Key: t.Key, Sequence: sequence, Revision: record.GetSuccessorRevision(seen.seenAt), Rack: t.rack, IP: ip}
+	learner.advertiseStay(now, t.link, t.segment, &claim, t.announcement)
 }
 
 // confirmStay handles a frame of a VM whose stay is in the table. Its rack gets the verdict on a new stay
@@ -173,14 +174,20 @@ func (learner *Learner) acceptAnnouncement(l *links.Link, key fabric.Key, announ
 	}
 }
 
-// StartReclaim probes a VM whose address has left the rack of l.
+// StartReclaim probes a VM whose address has left the rack of l, until the VM or the rack has answered.
 func (learner *Learner) StartReclaim(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, ip fabric.IPv4) {
-	if current := learner.tasks[localKey{key, l.Rack}]; !l.IsWorking() || current != nil && current.purpose != purposeAge && current.purpose != purposeReclaim {
-		// A rack that has lost its links announces its VMs again, and any other task ends in a probe.
-		return
-	}
-	if t := learner.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
-		learner.schedule(t, max(learner.budget.reserve(now), learner.getReclaimTime(t)))
+	switch current := learner.tasks[localKey{key, l.Rack}]; {
+	case current != nil && current.purpose == purposeLearn:
+		// Only the answer to a later request ends it.
+		current.startedAt, current.hasRackAnswered = now, false
+	case current != nil && current.purpose == purposeAdvertise:
+		// It ends in a probe.
+	case !l.IsWorking():
+		l.RequestAnnouncements()
+	default:
+		if t := learner.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
+			learner.schedule(t, max(learner.budget.reserve(now), learner.getReclaimTime(t)))
+		}
 	}
 }
 
@@ -231,13 +238,32 @@ func (learner *Learner) ReceiveAnnouncements(now fabric.Instant, l *links.Link, 
 	}
 }
 
+func newClaim(l *links.Link, announcement *packet.Announcement) fabric.Address {
+	return fabric.Address{Key: announcement.Key, Sequence: announcement.Sequence, Revision: announcement.Revision, Rack: l.Rack, IP: announcement.IP}
+}
+
+// newVerdict returns the answer to a rack's claim, given the record that the fabric holds.
+func newVerdict(claim, winner *fabric.Address, isAccepted bool) packet.Verdict {
+	return packet.Verdict{
+		Key: claim.Key, Sequence: claim.Sequence, Revision: claim.Revision, WinningSequence: winner.Sequence, WinningRevision: winner.Revision,
+		IsAccepted: isAccepted, IsDeleted: claim.IsWithdrawn(), IsElsewhere: winner.Rack != claim.Rack,
+	}
+}
+
+// isAdvertising reports whether t advertises claim, or a later record, for a managed VM.
+func (t *task) isAdvertising(claim *fabric.Address) bool {
+	route := &t.route.Record
+	order := route.CompareVersion(claim)
+	return t.purpose == purposeAdvertise && t.isManaged && (order > 0 || order == 0 && (route.IsWithdrawn() || !claim.IsWithdrawn()))
+}
+
 // receiveAnnouncement advertises a managed VM under the number that travels with it. A late
 // announcement is harmless, because that number is below every later location's.
 func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, announcement *packet.Announcement) {
 	local := localKey{announcement.Key, l.Rack}
 	learner.Observer.ObserveConfirmation(now, local.Key, l.Rack)
 	tenant, current := learner.tenants.Join(now, local.VNI), learner.tasks[local]
-	claim := fabric.Address{Key: local.Key, Sequence: announcement.Sequence, Rack: l.Rack, IP: announcement.IP}
+	claim := newClaim(l, announcement)
 	if announcement.IsDeleted {
 		claim.Withdraw(learner.Clock.Read(now), false)
 	}
@@ -247,13 +273,15 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 	case !claim.IsWithdrawn() && learner.tenants.RefuseStickyAddress(now, l, tenant, claim.MAC):
 	case current == nil && !claim.IsWithdrawn() && !learner.tenants.AdmitAddress(now, l, tenant, claim.MAC, record.Location()):
 		learner.tenants.ReportRefusal(l, claim.Key)
-	case current != nil && current.purpose == purposeAdvertise && current.isManaged && current.route.Record.Sequence >= claim.Sequence && !record.Supersedes(&claim):
+	case current != nil && current.isAdvertising(&claim) && !record.Supersedes(&claim):
 		learner.repeatVerdict(now, current)
-	case isKnown && record.Supersedes(&claim):
+	case isKnown && record.Supersedes(&claim), claim.IsWithdrawn() && record.Rack != l.Rack && record.CompareVersion(&claim) == 0:
 		learner.rejectAnnouncement(now, l, current, &claim, &record)
-	case !isKnown && announcement.MayHaveExpired:
-		// This switch may have collected a tombstone of that number which other nodes still hold.
-		learner.links.QueueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: claim.Sequence})
+	case !isKnown && announcement.MayHaveExpired && tenant.IsComplete():
+		// This switch may have collected a tombstone of that version which other nodes still hold.
+		learner.links.QueueVerdict(l, newVerdict(&claim, &claim, false))
+	case !isKnown && announcement.MayHaveExpired && claim.GetClaimTime() < learner.tenants.GetFloor():
+		// Only the table can tell a collected tombstone from a later stay. The rack announces the VM again.
 	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
 		// This answers the probe. If the rack does await a verdict, it announces again.
 		learner.endTask(current)
@@ -272,26 +300,30 @@ func (learner *Learner) deferAnnouncement(now fabric.Instant, l *links.Link, ann
 		return
 	}
 	tenant := learner.tenants.Join(now, announcement.VNI)
-	if record, _ := tenant.Get(announcement.MAC); record.Sequence < announcement.Sequence && learner.tenants.AdmitAddress(now, l, tenant, announcement.MAC, record.Location()) {
+	claim := newClaim(l, announcement)
+	if record, _ := tenant.Get(announcement.MAC); record.CompareVersion(&claim) < 0 && learner.tenants.AdmitAddress(now, l, tenant, claim.MAC, record.Location()) {
 		if t := learner.startTask(l, tenant, announcement.Key, purposeLearn, announcement.IP); t != nil {
 			learner.schedule(t, now)
 		}
 	}
 }
 
-// rejectAnnouncement tells the rack the winning number, so that it goes above it if it has the VM.
+// rejectAnnouncement tells the rack the winning version, so that it goes above it if it has the VM.
 func (learner *Learner) rejectAnnouncement(now fabric.Instant, l *links.Link, current *task, claim, winner *fabric.Address) {
 	local := localKey{claim.Key, l.Rack}
 	if !claim.IsWithdrawn() {
 		if winner.Location() != fabric.NoRack && now < learner.conflicts[local].getNextAt() {
 			return
 		}
-		if current != nil && current.purpose <= purposeReclaim && current.round > 0 {
+		if current != nil && current.purpose <= purposeReclaim && current.round > 0 && !current.isRejected {
 			learner.countConflict(now, local, winner)
-			learner.endTask(current)
+			// The verdict may be lost, so a reclaim goes on until the rack has answered.
+			if current.isRejected = true; current.purpose == purposeLearn {
+				learner.endTask(current)
+			}
 		}
 	}
-	learner.links.QueueVerdict(l, packet.Verdict{Key: claim.Key, Sequence: claim.Sequence, WinningSequence: winner.Sequence})
+	learner.links.QueueVerdict(l, newVerdict(claim, winner, false))
 }
 
 // VerifyAddress probes the VM of record, which is in one of this switch's racks, and advertises it again if it answers.

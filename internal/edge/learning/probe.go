@@ -72,6 +72,7 @@ func (learner *Learner) runProbeTask(now fabric.Instant, t *task) {
 	case t.purpose == purposeAge:
 		learner.runAgingTask(now, t)
 	case !t.link.IsWorking() && t.purpose != purposeLearn:
+		t.link.RequestAnnouncements()
 		learner.endTask(t)
 	case !learner.IsOnline || !t.link.IsWorking() && t.round > 1:
 		// A link that has just carried a frame is still tried, because a rise of its delay fails BFD too.
@@ -81,7 +82,7 @@ func (learner *Learner) runProbeTask(now fabric.Instant, t *task) {
 		learner.schedule(t, learner.getReclaimTime(t))
 	case t.round > 0 && t.purpose == purposeLearn && learner.shouldDeferRetry(now, t.startedAt):
 		learner.schedule(t, now.Add(getProbeTimeout(agingStep)))
-	case t.round == roundCount && t.purpose == purposeLearn && !t.hasRackAnswered:
+	case t.round == roundCount && !t.hasRackAnswered:
 		t.round--
 		learner.runLearningRound(now, t)
 	case t.round == roundCount:
@@ -103,8 +104,12 @@ func (learner *Learner) shouldDeferRetry(now, probedAt fabric.Instant) bool {
 func (learner *Learner) runLearningRound(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
 	learner.noteRecord(now, t, &record)
-	t.startedAt, t.isAwaitingIP = now, t.ip == 0 && !learner.hasProbeTargets(t)
+	t.startedAt, t.hasRackAnswered, t.isAwaitingIP = now, false, t.ip == 0 && !learner.hasProbeTargets(t)
 	learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
+	if t.round > 0 {
+		// It precedes the probes, so that their answers take back an address that it supersedes.
+		learner.sendNotice(now, t, &record)
+	}
 	if learner.sendProbes(now, t); t.purpose == purposeReclaim && t.round == 1 && record.Location() != fabric.NoRack {
 		// Every switch of the old rack probes after every move, and a VM that returns announces itself. One retry will do.
 		t.round = roundCount - 1
@@ -132,9 +137,7 @@ func (learner *Learner) sendProbes(now fabric.Instant, t *task) {
 		learner.links.SendFrame(t.link, &packet.Packet{VNI: t.VNI, IsSuperseded: isSuperseded, Frame: learner.frame})
 	}
 	learner.probeFurtherIPs(t, count, getProbe)
-	if learner.Counters.Probes += uint64(count); t.purpose == purposeLearn && t.round == roundCount-1 {
-		learner.requestSilence(now, t)
-	}
+	learner.Counters.Probes += uint64(count)
 	t.round++
 }
 

@@ -4,7 +4,6 @@ import (
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/packet"
 )
 
 const (
@@ -78,8 +77,8 @@ func (learner *Learner) abandonRoute(now fabric.Instant, t *task) {
 // A route that the reflector has returned gets its verdict during the join already, or the rack would repeat it for as long as that takes.
 func (learner *Learner) finishAdvertisement(now fabric.Instant, t *task) {
 	if t.isAcknowledged = true; !t.segment.IsComplete() {
-		if staged, _ := t.segment.GetStaged(t.MAC); !t.route.Record.IsWithdrawn() && staged.Sequence == t.route.Record.Sequence && staged.Location() == t.rack {
-			learner.acceptRoute(t, staged.Sequence)
+		if staged, _ := t.segment.GetStaged(t.MAC); !t.route.Record.IsWithdrawn() && staged.CompareVersion(&t.route.Record) == 0 && staged.Location() == t.rack {
+			learner.acceptRoute(t, &staged)
 		}
 		return
 	}
@@ -87,18 +86,18 @@ func (learner *Learner) finishAdvertisement(now fabric.Instant, t *task) {
 	winner, _ := t.segment.Get(t.MAC)
 	hasLost := winner.Supersedes(&t.route.Record) && winner.Location() != t.route.Record.Location()
 	if hasLost == t.route.Record.IsWithdrawn() || t.isManaged && !hasLost {
-		learner.acceptRoute(t, winner.Sequence)
+		learner.acceptRoute(t, &winner)
 	} else {
 		learner.StartReclaim(now, t.link, t.segment, t.Key, t.ip)
 	}
 }
 
 // acceptRoute sends the rack its verdict on the route of t, once.
-func (learner *Learner) acceptRoute(t *task, winningSequence fabric.Sequence) {
+func (learner *Learner) acceptRoute(t *task, winner *fabric.Address) {
 	switch {
 	case t.isAccepted:
 	case t.isManaged:
-		learner.links.QueueVerdict(t.link, packet.Verdict{Key: t.Key, Sequence: t.route.Record.Sequence, WinningSequence: winningSequence, IsAccepted: true})
+		learner.links.QueueVerdict(t.link, newVerdict(&t.route.Record, winner, true))
 	default:
 		learner.acceptAnnouncement(t.link, t.Key, t.announcement)
 	}

@@ -10,8 +10,23 @@ import (
 // No time is long enough to show that a VM is silent: its probes may wait in a busy rack's socket, or their answers be
 // lost. So after an unanswered probe a switch asks the rack, which sees both, and acts only on its answer.
 
-func (learner *Learner) requestSilence(now fabric.Instant, t *task) {
-	learner.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindSilence, Rack: t.rack, RequestedAt: now, Silence: packet.Silence{Key: t.Key}})
+func (learner *Learner) requestSilence(now fabric.Instant, t *task, request packet.Silence) {
+	learner.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindSilence, Rack: t.rack, RequestedAt: now, Silence: request})
+}
+
+// sendNotice tells the rack where the table has the VM of t. A rack that answers has superseded it, or announces it.
+func (learner *Learner) sendNotice(now fabric.Instant, t *task, record *fabric.Address) {
+	notice := packet.Silence{Key: t.Key}
+	switch location := record.Location(); {
+	case !t.segment.IsComplete():
+	case location == t.rack:
+		notice.Location = packet.LocationHere
+	case location == fabric.NoRack:
+		notice.Location = packet.LocationAbsent
+	default:
+		notice.Location, notice.Duration = packet.LocationElsewhere, max(0, learner.GetAge(now, fabric.Sequence(record.GetClaimTime())))
+	}
+	learner.requestSilence(now, t, notice)
 }
 
 // runAgingTask probes a VM until it answers, or its rack does. It always reschedules or ends t.
@@ -29,7 +44,7 @@ func (learner *Learner) runAgingTask(now fabric.Instant, t *task) {
 		return
 	}
 	if t.round > 0 {
-		learner.requestSilence(now, t)
+		learner.requestSilence(now, t, packet.Silence{Key: t.Key})
 	}
 	learner.schedule(t, now.Add(getProbeTimeout(agingStep+t.missedRoundCount/agingRounds)))
 	t.missedRoundCount++
@@ -43,7 +58,7 @@ func (learner *Learner) ReceiveSilence(now fabric.Instant, l *links.Link, p *pac
 	if t == nil || p.RequestedAt < t.startedAt || p.RequestedAt > now {
 		return
 	}
-	if t.purpose == purposeLearn {
+	if t.purpose <= purposeReclaim {
 		t.hasRackAnswered = true
 	}
 	record, _ := t.segment.Get(t.MAC)

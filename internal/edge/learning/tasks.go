@@ -69,8 +69,10 @@ type task struct {
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
-	// hasRackAnswered means that the rack has handled the last round of a learning task.
+	// hasRackAnswered means that the rack has handled the last round of a learning or reclaiming task.
 	hasRackAnswered bool
+	// isRejected means that the rack has answered a probe with a version that the table has beaten.
+	isRejected bool
 	// missedRoundCount counts the rounds of an aging task since the last answer that postponed it.
 	missedRoundCount int
 

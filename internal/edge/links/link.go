@@ -41,12 +41,25 @@ type Link struct {
 	isDrained bool
 	// isPending keeps a link that was added at run time out of use until ConfirmPending.
 	isPending bool
+	// hasRequestedAnnouncements is set from RequestAnnouncements until the link works.
+	hasRequestedAnnouncements bool
 	// capture is nil unless an operator is capturing the link.
 	capture *capture
 }
 
 // IsWorking reports whether the attachment is up or standby.
 func (l *Link) IsWorking() bool { return l.attachment.State != fabric.LinkDown }
+
+// RequestAnnouncements makes the rack announce its VMs again when l, which does not work, has come up, unless another
+// switch has served it meanwhile. Every BFD packet carries the request, as a discriminator that looks like a restart.
+func (l *Link) RequestAnnouncements() {
+	if !l.hasRequestedAnnouncements {
+		l.hasRequestedAnnouncements = true
+		// One step would look like a failure.
+		l.bfd.RenewDiscriminator()
+		l.bfd.RenewDiscriminator()
+	}
+}
 
 // IsGood is false for a nil link.
 func (l *Link) IsGood() bool { return l != nil && l.IsWorking() && l.delay.isUsable() }

@@ -22,3 +22,6 @@ func (s *Set) CollectTombstones(now fabric.Instant) {
 		s.replica.CollectTombstones()
 	}
 }
+
+// GetFloor returns the fabric time below which tombstones may have been collected.
+func (s *Set) GetFloor() fabric.Timestamp { return s.replica.GetFloor() }

@@ -1,0 +1,46 @@
+package rack
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// A switch whose table lacks a VM says so in a Silence request, until the rack answers that. From then on the repair is
+// the rack's: the VM is superseded, or announced until it has a verdict.
+
+// applyNotice compares the VM that request names with the table of the switch at source.
+func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
+	index, entry := rack.vms.findHosted(request.Silence.Key)
+	if entry == nil || entry.activity != activityActive {
+		return
+	}
+	switch location := request.Silence.Location; {
+	case location == packet.LocationElsewhere && entry.hasMovedAt(now, source.dateClaim(now, request)):
+		host.supersedeVM(now, rack, entry)
+	case location != packet.LocationUnstated && entry.isUnverified():
+		entry.isRestored = false
+		rack.startTimer(now, index, true)
+	case location >= packet.LocationAbsent && entry.isAccepted:
+		entry.isAccepted = false
+		rack.startTimer(now, index, false)
+	}
+}
+
+// dateClaim returns when another rack claimed the address of request, however long that has waited in a socket.
+func (link *link) dateClaim(now fabric.Instant, request *packet.Packet) fabric.Instant {
+	delay := max(0, time.Duration(link.token.clock.Read(now)-fabric.Timestamp(request.RequestedAt)))
+	return now.Add(-delay - request.Silence.Duration)
+}
+
+// hasMovedAt reports whether another rack's claim at claimedAt ends the stay of an unmanaged VM. It does not if the
+// guest has sent a later frame, with which a switch can still take the address back.
+func (entry *vm) hasMovedAt(now, claimedAt fabric.Instant) bool {
+	isSeen := entry.seenAt > claimedAt && entry.seenAt != 0 && now.Sub(entry.seenAt) < learningTime
+	return !entry.isManaged && (entry.hasPort || entry.isRestored) && claimedAt > entry.presentAt && !isSeen
+}
+
+// isUnverified reports whether entry is an emulated, unmanaged VM of an earlier process. Any frame would claim its
+// address, so it shows no sign of life until a switch has stated that it has not moved.
+func (entry *vm) isUnverified() bool { return entry.isRestored && !entry.hasPort && !entry.isManaged }

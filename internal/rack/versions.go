@@ -1,0 +1,67 @@
+package rack
+
+import (
+	"cmp"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The version of a managed VM is its sequence number, then its revision. Only the orchestrator raises the sequence
+// number, so whatever a rack does with one stay remains below the next.
+
+// maxSequenceSkew is how far a sequence number may be from the wall clock and still date its claim, without a revision.
+const maxSequenceSkew = time.Second
+
+// readFabricTime falls back on the wall clock while no switch has given the rack its time.
+func (host *Host) readFabricTime(now fabric.Instant, rack *rack) fabric.Timestamp {
+	return cmp.Or(rack.holdover.Read(now), fabric.Timestamp(host.readWallClock(now)))
+}
+
+// numberStay sets the version of a VM that becomes active for the first time, above any deletion of it in rack.
+func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
+	wallClock := host.readWallClock(now)
+	entry.sequence, entry.revision = cmp.Or(entry.sequence, wallClock), 0
+	if time.Duration(entry.sequence-wallClock).Abs() > maxSequenceSkew {
+		entry.revision = host.readFabricTime(now, rack)
+	}
+	if index, isFound := rack.vms.deletedByKey[entry.key]; isFound {
+		if deleted := &rack.vms.entries[index]; deleted.sequence >= entry.sequence {
+			entry.sequence, entry.revision = deleted.sequence, deleted.revision
+			host.raiseRevision(now, rack, entry)
+		}
+		rack.vms.release(index)
+	}
+}
+
+func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
+	entry.revision = max(entry.revision+1, host.readFabricTime(now, rack))
+}
+
+// handleRejection adopts the version that has beaten a managed VM. That may be the VM's next stay, so a real guest
+// must show that it is still here before the rack goes above it.
+func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
+	entry := &rack.vms.entries[index]
+	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
+	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
+	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
+	isLatestClaim := entry.isReclaiming && winner.GetClaimTime() < entry.revision
+	host.counters.Rejections++
+	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false
+	if isOtherStay && !isLatestClaim && (entry.hasPort || entry.isRestored) {
+		host.supersedeVM(now, rack, entry)
+		if port := rack.ports.byKey[entry.key]; port != nil {
+			host.probeOwner(now, port, entry)
+		}
+		return
+	}
+	host.raiseRevision(now, rack, entry)
+	rack.startTimer(now, index, true)
+	host.observeChange(rack.id, entry.key)
+}
+
+// hasVersionOf reports whether verdict answers the current version of entry.
+func (entry *vm) hasVersionOf(verdict *packet.Verdict) bool {
+	return verdict.Sequence == entry.sequence && verdict.Revision == entry.revision
+}
