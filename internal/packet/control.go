@@ -110,9 +110,10 @@ func decodeAnnouncements(body []byte, packet *Packet) error {
 	if len(body) > MaxDatagramSize-linkHeaderSize-presenceSize {
 		return ErrLength
 	}
-	for size := 0; len(body) > 0; body = body[size:] {
+	for len(body) > 0 {
 		hasRevision := body[0]&revisionFlag != 0
-		if size = announcementSize + int(selectFlag(hasRevision, revisionSize)); len(body) < size {
+		size := announcementSize + int(selectFlag(hasRevision, revisionSize))
+		if len(body) < size {
 			return ErrLength
 		}
 		entry := Announcement{IP: fabric.IPv4(binary.BigEndian.Uint32(body[entryPrefixSize:])), MayHaveExpired: body[0]&expiryFlag != 0, IsQuery: body[0]&queryFlag != 0}
@@ -122,7 +123,7 @@ func decodeAnnouncements(body []byte, packet *Packet) error {
 		if !IsValidKey(entry.Key) || entry.Sequence > fabric.MaxSequence || hasRevision && entry.Revision <= 0 {
 			return ErrValue
 		}
-		packet.Announcements = append(packet.Announcements, entry)
+		packet.Announcements, body = append(packet.Announcements, entry), body[size:]
 	}
 	return nil
 }
@@ -144,9 +145,10 @@ func decodeVerdicts(body []byte, packet *Packet) error {
 	if len(body) > MaxDatagramSize-linkHeaderSize {
 		return ErrLength
 	}
-	for size := 0; len(body) > 0; body = body[size:] {
+	for len(body) > 0 {
 		hasRevision := body[0]&revisionFlag != 0
-		if size = verdictSize + int(selectFlag(hasRevision, 2*revisionSize)); len(body) < size {
+		size := verdictSize + int(selectFlag(hasRevision, 2*revisionSize))
+		if len(body) < size {
 			return ErrLength
 		}
 		entry := Verdict{
@@ -160,7 +162,7 @@ func decodeVerdicts(body []byte, packet *Packet) error {
 			hasRevision && (entry.Revision <= 0 || entry.WinningRevision < 0) {
 			return ErrValue
 		}
-		packet.Verdicts = append(packet.Verdicts, entry)
+		packet.Verdicts, body = append(packet.Verdicts, entry), body[size:]
 	}
 	return nil
 }

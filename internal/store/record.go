@@ -77,13 +77,15 @@ func appendChange(data []byte, address *fabric.Address) []byte {
 // splitChanges yields each change of a list that checkChangeList accepts, together with its revision.
 func splitChanges(changes []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for size := 0; len(changes) > 0; changes = changes[size:] {
-			if size = changeSize; len(changes) > size && changes[size] == revisionFlag {
+		for len(changes) > 0 {
+			size := changeSize
+			if len(changes) > size && changes[size] == revisionFlag {
 				size += changeSize
 			}
 			if !yield(changes[:size]) {
 				return
 			}
+			changes = changes[size:]
 		}
 	}
 }
