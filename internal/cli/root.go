@@ -16,12 +16,26 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Run executes one command line and returns its exit code. The first SIGINT or SIGTERM cancels the
-// command's context; a second one terminates the process.
+// watchSignals returns a context that the first SIGINT, SIGTERM or SIGHUP cancels. A further SIGINT or SIGTERM
+// terminates the process. A further SIGHUP does not, because a terminal that closes may cause two.
+func watchSignals() (ctx context.Context, stop func()) {
+	ctx, stopHangups := context.Background(), func() {}
+	// Subscribing would undo nohup.
+	if !signal.Ignored(syscall.SIGHUP) {
+		ctx, stopHangups = signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	ctx, stopInterrupts := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stopInterrupts)
+	return ctx, func() {
+		stopInterrupts()
+		stopHangups()
+	}
+}
+
+// Run executes one command line and returns its exit code.
 func Run(arguments []string, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := watchSignals()
 	defer stop()
-	context.AfterFunc(ctx, stop)
 
 	root := newRootCommand()
 	root.SetArgs(arguments)
