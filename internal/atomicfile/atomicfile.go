@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Pending is a temporary file beside the file that it will replace.
@@ -16,21 +17,27 @@ type Pending struct {
 }
 
 // Create returns the replacement of the file at path, or of the file that a symbolic link at path names.
-// It keeps the permissions of an existing file. The caller must call Discard.
+// It keeps the permissions of an existing file, and its owner if this user may. The caller must call Discard.
 func Create(path string, permissions fs.FileMode) (*Pending, error) {
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		path = resolved
 	}
+	var owner *syscall.Stat_t
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, &fs.PathError{Op: "replace", Path: path, Err: errors.New("expected a regular file")}
 	} else if err == nil {
 		permissions = info.Mode().Perm()
+		owner, _ = info.Sys().(*syscall.Stat_t)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return nil, err
 	}
 	pending := &Pending{File: file, targetPath: path}
+	if owner != nil {
+		// Only root may set another owner, and a member of the group may still set that.
+		_, _ = file.Chown(-1, int(owner.Gid)), file.Chown(int(owner.Uid), -1)
+	}
 	if err := file.Chmod(permissions); err != nil {
 		pending.Discard()
 		return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtls"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/pki"
@@ -21,7 +22,14 @@ func (process *process) enableTLS(router config.Router, role string) error {
 	if err := process.loadCredentials(router.TLS, node.Identity{Role: role, RouterID: router.RouterID}); err != nil {
 		return err
 	}
-	process.tls = mtls.New(process.credentials.ReloadInBackground, environment.Network, environment.Logger)
+	process.tls = mtls.New(process.credentials.GetConfig, environment.Network, environment.Logger)
+	process.tls.RefreshConfig = func(onDone func(fabric.Instant)) {
+		go func() {
+			process.credentials.Reload()
+			// Do fails only during shutdown, which closes the connection.
+			_ = process.driver.Do(onDone)
+		}()
+	}
 	environment.Network, environment.Authenticator = process.tls, process.tls
 	return nil
 }

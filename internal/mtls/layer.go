@@ -21,6 +21,7 @@ import (
 const (
 	handshakeRecordType = 22
 	maxRecordSize       = 16 << 10
+	maxEarlyInput       = 2 * maxRecordSize
 	maxRetainedOutput   = 4 << 10
 	// warningInterval bounds the log of a peer that keeps failing.
 	warningInterval = time.Second
@@ -38,6 +39,10 @@ type Counters struct {
 type Layer struct {
 	node.Network
 	node.Machine
+	// RefreshConfig, if set, precedes each handshake. It must not block, and calls onDone later on the event
+	// loop, once getConfig returns the present settings.
+	RefreshConfig func(onDone func(now fabric.Instant))
+
 	getConfig     func() *tls.Config
 	logger        *slog.Logger
 	streams       map[node.ConnectionID]*stream
@@ -144,11 +149,29 @@ func (layer *Layer) HandleConnect(now fabric.Instant, id node.ConnectionID, remo
 	if connection := layer.streams[id]; connection == nil {
 		layer.addStream(id, remote, stateUndecided)
 	} else {
-		connection.prepareHandshake(tls.Client(connection, layer.getConfig()))
-		// A failure to send the ClientHello is reported at the first input, or ends in the machine's timeout.
-		connection.resumeHandshake()
+		layer.startHandshake(now, connection, tls.Client)
 	}
 	layer.Machine.HandleConnect(now, id, remote)
+}
+
+// startHandshake runs the handshake of newSession once the settings are current.
+func (layer *Layer) startHandshake(now fabric.Instant, connection *stream, newSession func(net.Conn, *tls.Config) *tls.Conn) {
+	start := func(now fabric.Instant) {
+		if connection.state != stateRefreshing {
+			return
+		}
+		connection.prepareHandshake(newSession(connection, layer.getConfig()))
+		// A failure to send the ClientHello is reported at the first input, or ends in the machine's timeout.
+		connection.resumeHandshake()
+		input := connection.earlyInput
+		connection.earlyInput = nil
+		layer.HandleStream(now, connection.id, input)
+	}
+	if connection.state = stateRefreshing; layer.RefreshConfig == nil {
+		start(now)
+	} else {
+		layer.RefreshConfig(start)
+	}
 }
 
 func (connection *stream) prepareHandshake(session *tls.Conn) {
@@ -167,7 +190,7 @@ func (layer *Layer) HandleStream(now fabric.Instant, id node.ConnectionID, data 
 	}
 	if connection.state == stateUndecided {
 		if data[0] == handshakeRecordType {
-			connection.prepareHandshake(tls.Server(connection, layer.getConfig()))
+			layer.startHandshake(now, connection, tls.Server)
 		} else {
 			connection.state = statePlain
 			layer.Network.Write(id, connection.output)
@@ -176,6 +199,12 @@ func (layer *Layer) HandleStream(now fabric.Instant, id node.ConnectionID, data 
 	}
 	if connection.state == statePlain {
 		layer.Machine.HandleStream(now, id, data)
+		return
+	}
+	if connection.state == stateRefreshing {
+		if connection.earlyInput = append(connection.earlyInput, data...); len(connection.earlyInput) > maxEarlyInput {
+			layer.failStream(now, connection, errors.New("the first flight of the handshake is too long"))
+		}
 		return
 	}
 	connection.input = data

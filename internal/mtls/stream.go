@@ -16,6 +16,8 @@ const (
 	stateDialing streamState = iota
 	stateUndecided
 	statePlain
+	// stateRefreshing waits for Layer.RefreshConfig.
+	stateRefreshing
 	stateHandshake
 	stateSecure
 	stateClosed
@@ -32,6 +34,8 @@ type stream struct {
 	// input is the unread part of the bytes being handled. output is plaintext that awaits a flush.
 	input, output []byte
 	isDirty       bool
+	// earlyInput holds what has arrived in stateRefreshing.
+	earlyInput []byte
 
 	// crypto/tls cannot resume a handshake after a failed read, so the handshake is a coroutine that
 	// yields for input. These functions are nil once it has ended.

@@ -3,6 +3,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -18,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -77,7 +79,27 @@ func createAuthority(certificatePath, keyPath string) error {
 	if err := os.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(keyPath, key, 0o600), os.WriteFile(certificatePath, certificate, 0o644))
+	return errors.Join(writeKeyFile(keyPath, key), atomicfile.Write(certificatePath, bytes.NewReader(certificate), 0o644))
+}
+
+// writeKeyFile keeps the access of an existing file's owner and group, and gives other users none.
+func writeKeyFile(path string, content []byte) error {
+	pending, err := atomicfile.Create(path, 0o600)
+	if err != nil {
+		return err
+	}
+	defer pending.Discard()
+	info, err := pending.Stat()
+	if err == nil {
+		err = pending.Chmod(info.Mode().Perm() &^ 0o007)
+	}
+	if err == nil {
+		_, err = pending.Write(content)
+	}
+	if err != nil {
+		return err
+	}
+	return pending.Commit()
 }
 
 // GetCertificatePath returns the file that every node needs as tls.ca.
@@ -116,7 +138,7 @@ func (authority *Authority) writeKeyPair(directory string, template *x509.Certif
 		return "", fmt.Errorf("issue certificate %v: %w", template.Subject, err)
 	}
 	path := filepath.Join(directory, FormatFileName(template.Subject.OrganizationalUnit[0], template.Subject.CommonName))
-	return path, os.WriteFile(path, slices.Concat(certificate, key), 0o600)
+	return path, writeKeyFile(path, slices.Concat(certificate, key))
 }
 
 // createKeyPair returns both in PEM. A nil issuer makes the certificate self-signed.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,19 @@ type Credentials struct {
 	load    func() (*tls.Config, error)
 	logger  *slog.Logger
 	current atomic.Pointer[loadedFiles]
-	// reloading is only ever tried, so a disk that hangs blocks one caller.
+	// reloading is held while the files are read.
 	reloading sync.Mutex
+	// mutex guards next, the reload that has not started yet. Its callers share it, so a disk that hangs blocks two goroutines.
+	mutex sync.Mutex
+	next  *reload
+}
+
+// reloadTimeout bounds how long a connection waits for the disk.
+const reloadTimeout = time.Second
+
+type reload struct {
+	done     chan struct{}
+	deadline time.Time
 }
 
 // loadedFiles is immutable.
@@ -36,9 +48,10 @@ type loadedFiles struct {
 func newLoadedFiles(config *tls.Config, infos [2]os.FileInfo) *loadedFiles {
 	loaded := &loadedFiles{config: config, infos: infos}
 	// load has verified the certificate. If it has expired since, there is no chain, and the time stays zero.
-	chains, _ := config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	chains, _ := verifyChain(config.Certificates[0], config.RootCAs, "", x509.ExtKeyUsageAny)
 	for _, chain := range chains {
-		if expiresAt := chain[len(chain)-1].NotAfter; expiresAt.After(loaded.authorityExpiresAt) {
+		first := slices.MinFunc(chain[min(1, len(chain)-1):], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+		if expiresAt := first.NotAfter; expiresAt.After(loaded.authorityExpiresAt) {
 			loaded.authorityExpiresAt = expiresAt
 		}
 	}
@@ -93,25 +106,34 @@ func isUnchanged(before, after os.FileInfo) bool {
 }
 
 // Reload loads the files if they have changed, and returns the settings, which the caller must not modify.
-// Files that are invalid or half written leave the earlier settings in use.
+// Files that are invalid or half written leave the earlier settings in use, and so does a disk that hangs.
 func (credentials *Credentials) Reload() *tls.Config {
-	if credentials.reloading.TryLock() {
-		credentials.reloadAndUnlock()
+	// A reload in progress may have read the files before this call, so only the next one counts.
+	credentials.mutex.Lock()
+	if credentials.next == nil {
+		credentials.next = &reload{done: make(chan struct{}), deadline: time.Now().Add(reloadTimeout)}
+		go credentials.runNextReload()
 	}
-	return credentials.current.Load().config
+	next := credentials.next
+	credentials.mutex.Unlock()
+	select {
+	case <-next.done:
+	case <-time.After(time.Until(next.deadline)):
+	}
+	return credentials.GetConfig()
 }
 
-// ReloadInBackground returns the present settings without waiting for the disk. A later call gets those
-// of changed files.
-func (credentials *Credentials) ReloadInBackground() *tls.Config {
-	if credentials.reloading.TryLock() {
-		go credentials.reloadAndUnlock()
-	}
-	return credentials.current.Load().config
-}
+// GetConfig returns the result of the last reload, without waiting for the disk.
+func (credentials *Credentials) GetConfig() *tls.Config { return credentials.current.Load().config }
 
-func (credentials *Credentials) reloadAndUnlock() {
+func (credentials *Credentials) runNextReload() {
+	credentials.reloading.Lock()
 	defer credentials.reloading.Unlock()
+	credentials.mutex.Lock()
+	started := credentials.next
+	credentials.next = nil
+	credentials.mutex.Unlock()
+	defer close(started.done)
 	previous, infos := credentials.current.Load(), credentials.statFiles()
 	if previous.reloadError == "" && isUnchanged(previous.infos[0], infos[0]) && isUnchanged(previous.infos[1], infos[1]) {
 		return

@@ -1,9 +1,12 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
+	"slices"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/node"
@@ -18,7 +21,7 @@ func LoadConfig(authorityPath, certificatePath string, self node.Identity) (*tls
 	}
 	keyPair, err := loadKeyPair(certificatePath, certificatePath)
 	if err == nil {
-		err = checkOwnCertificate(keyPair.Leaf, roots, self)
+		err = checkOwnCertificate(keyPair, roots, self)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("tls.certificate: %s: %w", certificatePath, err)
@@ -47,18 +50,61 @@ func loadRoots(authorityPath string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
+	blocks, err := decodePEM(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", authorityPath, err)
+	}
+	blocks = slices.DeleteFunc(blocks, func(block *pem.Block) bool { return block.Type != "CERTIFICATE" })
+	if len(blocks) == 0 {
 		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	}
+	roots := x509.NewCertPool()
+	for index, block := range blocks {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: certificate %d: %w", authorityPath, index+1, err)
+		}
+		roots.AddCert(certificate)
 	}
 	return roots, nil
 }
 
-func checkOwnCertificate(certificate *x509.Certificate, roots *x509.CertPool, self node.Identity) error {
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: ServerName}); err != nil {
-		return err
+// decodePEM refuses the truncated and invalid blocks that pem.Decode skips. Text between the blocks is permitted.
+func decodePEM(text []byte) (blocks []*pem.Block, err error) {
+	// Files with a byte order mark may have been concatenated.
+	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block)
 	}
-	identity, err := ParseIdentity(certificate)
+	lastLine := bytes.TrimSpace(text[bytes.LastIndexByte(text, '\n')+1:])
+	isHeaderCut := len(lastLine) > 0 && bytes.HasPrefix([]byte("-----BEGIN"), lastLine)
+	if isHeaderCut || max(bytes.Count(text, []byte("-----BEGIN")), bytes.Count(text, []byte("-----END"))) > len(blocks) {
+		return nil, fmt.Errorf("a PEM block is truncated or invalid; %d are intact", len(blocks))
+	}
+	return blocks, nil
+}
+
+// verifyChain verifies keyPair as a peer would, with the intermediate certificates that it holds.
+func verifyChain(keyPair tls.Certificate, roots *x509.CertPool, name string, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	intermediates := x509.NewCertPool()
+	for _, data := range keyPair.Certificate[1:] {
+		certificate, err := x509.ParseCertificate(data)
+		if err != nil {
+			return nil, err
+		}
+		intermediates.AddCert(certificate)
+	}
+	return keyPair.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates, DNSName: name, KeyUsages: []x509.ExtKeyUsage{usage}})
+}
+
+func checkOwnCertificate(keyPair tls.Certificate, roots *x509.CertPool, self node.Identity) error {
+	// One verification would accept either usage.
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		if _, err := verifyChain(keyPair, roots, ServerName, usage); err != nil {
+			return err
+		}
+	}
+	identity, err := ParseIdentity(keyPair.Leaf)
 	if err == nil && identity != self {
 		return fmt.Errorf("it is of %v, expected %v", identity, self)
 	}

@@ -61,7 +61,7 @@ func loadUserConfig(authorityPath, certificatePath string) (*tls.Config, error) 
 	}
 	keyPair, err := loadKeyPair(certificatePath, certificatePath)
 	if err == nil {
-		_, err = keyPair.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+		_, err = verifyChain(keyPair, roots, "", x509.ExtKeyUsageClientAuth)
 	}
 	if err == nil {
 		_, err = ParseUser(keyPair.Leaf)
