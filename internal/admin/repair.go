@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 )
@@ -29,6 +31,12 @@ type ForgetRequest struct {
 	Sequence fabric.Sequence `json:"sequence"`
 }
 
+// BackupRequest asks for an archive with every address that is durable.
+type BackupRequest struct {
+	// IsForced takes the table as it is, even if nodes that are out of reach may have further addresses.
+	IsForced bool `json:"force,omitempty"`
+}
+
 // The operations that repair and upgrade a fabric.
 const (
 	Retire        Operation[RetireRequest, RetireResult] = "/v1/retire"
@@ -41,10 +49,16 @@ const (
 
 // HandleBackup serves the archive that write produces. An error after its first byte aborts the connection,
 // so that a client cannot take a part for the whole.
-func (server *Server) HandleBackup(write func(io.Writer) error) {
-	server.mux.HandleFunc("POST "+backupPath, func(writer http.ResponseWriter, _ *http.Request) {
-		output := &responseOutput{Writer: writer}
-		switch err := write(output); {
+func (server *Server) HandleBackup(write func(context.Context, BackupRequest, io.Writer) error) {
+	server.mux.HandleFunc("POST "+backupPath, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		request, isValid := readRequest[BackupRequest](writer, httpRequest, maxRequestSize)
+		if !isValid {
+			return
+		}
+		output := &responseOutput{writer: writer}
+		var err error
+		runHandler(httpRequest.Context(), func() { err = write(httpRequest.Context(), request, output) })
+		switch {
 		case err != nil && output.isStarted:
 			server.logger.Warn("backup aborted", "error", err)
 			panic(http.ErrAbortHandler)
@@ -55,16 +69,22 @@ func (server *Server) HandleBackup(write func(io.Writer) error) {
 }
 
 type responseOutput struct {
-	io.Writer
+	writer    http.ResponseWriter
 	isStarted bool
 }
 
 func (output *responseOutput) Write(data []byte) (int, error) {
 	output.isStarted = true
-	return output.Writer.Write(data)
+	// A client that has stopped reading would prevent every later backup.
+	controller := http.NewResponseController(output.writer)
+	if err := controller.SetWriteDeadline(time.Now().Add(readTimeout)); err != nil {
+		return 0, err
+	}
+	count, err := output.writer.Write(data)
+	return count, errors.Join(err, controller.SetWriteDeadline(time.Time{}))
 }
 
 // CopyBackup writes an archive of a reflector's store to output.
-func (client *Client) CopyBackup(ctx context.Context, output io.Writer) error {
-	return client.copyResponse(ctx, backupPath, Empty{}, output)
+func (client *Client) CopyBackup(ctx context.Context, request BackupRequest, output io.Writer) error {
+	return client.copyResponse(ctx, backupPath, request, output)
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,38 @@ func NewServer(logger *slog.Logger) *Server {
 	}}
 }
 
+// DecodeRequest reads all of body, which must be one JSON value without unknown keys. It returns io.EOF if body has no value.
+func DecodeRequest(body io.Reader, request any) error {
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(request); err != nil {
+		return err
+	}
+	if offset := decoder.InputOffset(); len(bytes.Trim(data[offset:], " \t\r\n")) > 0 {
+		return fmt.Errorf("unexpected data after the JSON value, which ends at byte %d", offset)
+	}
+	return nil
+}
+
+// readRequest answers with status 400 unless isValid.
+func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Request, sizeLimit int64) (request Request, isValid bool) {
+	err := DecodeRequest(http.MaxBytesReader(writer, httpRequest.Body, sizeLimit), &request)
+	switch any(request).(type) {
+	case Empty, RackFilter, VMFilter, BackupRequest:
+		if errors.Is(err, io.EOF) {
+			err = nil
+		}
+	}
+	if err != nil {
+		http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
+	}
+	return request, err == nil
+}
+
 // Handle registers handler for operation. Handlers run concurrently.
 func (operation Operation[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
 	sizeLimit := int64(maxRequestSize)
@@ -50,21 +83,12 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 		sizeLimit = maxInstallSize
 	}
 	server.mux.HandleFunc("POST "+string(operation), func(writer http.ResponseWriter, httpRequest *http.Request) {
-		var request Request
-		decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, sizeLimit))
-		decoder.DisallowUnknownFields()
-		err := decoder.Decode(&request)
-		switch any(request).(type) {
-		case Empty, RackFilter, VMFilter:
-			if errors.Is(err, io.EOF) {
-				err = nil
-			}
-		}
-		if err != nil {
-			http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
+		request, isValid := readRequest[Request](writer, httpRequest, sizeLimit)
+		if !isValid {
 			return
 		}
 		var response Response
+		var err error
 		runHandler(httpRequest.Context(), func() { response, err = handler(httpRequest.Context(), request) })
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)

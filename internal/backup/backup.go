@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -19,15 +18,22 @@ import (
 // store can be renamed.
 const temporaryName = "backup.tmp"
 
-// Write archives a consistent snapshot of disk, whose directory is dataDirectory. Calls must not overlap.
-func Write(output io.Writer, disk *store.Store, dataDirectory string) (err error) {
+// Write archives a consistent snapshot of disk, whose directory is dataDirectory. It writes nothing unless
+// the snapshot is intact, and checkComplete accepts it. Calls must not overlap.
+func Write(output io.Writer, disk *store.Store, dataDirectory string, checkComplete func() error) (err error) {
 	snapshotPath := filepath.Join(dataDirectory, temporaryName)
 	if err := os.RemoveAll(snapshotPath); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(snapshotPath)) }()
-	if err := disk.Snapshot(snapshotPath); err != nil {
+	if err = disk.Snapshot(snapshotPath); err == nil {
+		err = disk.VerifySnapshot(snapshotPath)
+	}
+	if err != nil {
 		return fmt.Errorf("snapshot of the store: %w", err)
+	}
+	if err := checkComplete(); err != nil {
+		return err
 	}
 	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
 	if err != nil {
@@ -43,6 +49,11 @@ func Write(output io.Writer, disk *store.Store, dataDirectory string) (err error
 // Restore makes the archive in input the store of dataDirectory, which must not have one, and returns its
 // number of live addresses. It first opens the store with options, and after an error leaves none.
 func Restore(input io.Reader, dataDirectory string, options store.Options) (addressCount int, err error) {
+	lock, err := store.LockEmptyDirectory(dataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	stagingPath := filepath.Join(dataDirectory, temporaryName)
 	if err := errors.Join(os.RemoveAll(stagingPath), os.MkdirAll(stagingPath, 0o700)); err != nil {
 		return 0, err
@@ -60,11 +71,7 @@ func Restore(input io.Reader, dataDirectory string, options store.Options) (addr
 	if err := errors.Join(err, disk.Close()); err != nil {
 		return 0, err
 	}
-	targetPath := filepath.Join(dataDirectory, filepath.Base(stagedPath))
-	if _, err := os.Lstat(targetPath); !errors.Is(err, fs.ErrNotExist) {
-		return 0, fmt.Errorf("%s already has a store: stop the reflector, and move %s away first", dataDirectory, targetPath)
-	}
-	return addressCount, atomicfile.Rename(stagedPath, targetPath)
+	return addressCount, atomicfile.Rename(stagedPath, filepath.Join(dataDirectory, filepath.Base(stagedPath)))
 }
 
 func extractArchive(input io.Reader, directory string) error {

@@ -6,15 +6,19 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/store"
 )
 
-// CheckFiles reads the certificates and keys that settings names, as the node would at its start.
+// CheckFiles reads the certificates, the keys and the identity of the store that settings names, as the node would at its start.
 // settings is a config.Reflector, config.Switch or config.RackHost.
 func CheckFiles(settings any) error {
 	switch settings := settings.(type) {
 	case config.Reflector:
 		_, err := readMD5Keys(settings.MD5Keys)
-		return errors.Join(err, checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedReflector, RouterID: settings.RouterID}))
+		return errors.Join(
+			err, checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedReflector, RouterID: settings.RouterID}),
+			store.CheckDirectory(settings.DataDir, store.NewIdentity(&settings)),
+		)
 	case config.Switch:
 		return checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedSwitch, RouterID: settings.RouterID})
 	case config.RackHost:

@@ -1,23 +1,44 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
+
+	"bilvane.example/evpn/internal/admin"
 )
 
 // minBackupIdleTimeout leaves a reflector time to finish a commit and to take the snapshot.
 const minBackupIdleTimeout = 30 * time.Second
 
+// ListBackupSources returns the serving reflectors, those with the most addresses first.
+func (f *Fabric) ListBackupSources(ctx context.Context) (sources []*Node, err error) {
+	reflectors, addressCounts := f.ListNodes(admin.RoleReflector), map[*Node]int{}
+	answers, _ := AskNodes(ctx, f, reflectors, (*admin.Client).GetStatus)
+	for index, answer := range answers {
+		if answer.Result.IsServing {
+			sources, addressCounts[reflectors[index]] = append(sources, reflectors[index]), answer.Result.AddressCount
+		}
+	}
+	if len(sources) == 0 {
+		return nil, errors.Join(errNoServingReflector, DescribeUnanswered(answers))
+	}
+	slices.SortStableFunc(sources, func(left, right *Node) int { return cmp.Compare(addressCounts[right], addressCounts[left]) })
+	return sources, nil
+}
+
 // CopyBackup writes an archive of the store of source to output. It takes any time while data keeps arriving.
-func (f *Fabric) CopyBackup(ctx context.Context, source *Node, output io.Writer) error {
+func (f *Fabric) CopyBackup(ctx context.Context, source *Node, request admin.BackupRequest, output io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watched := idleWatcher{output: output, timeout: max(f.Timeout, minBackupIdleTimeout)}
 	watched.timer = time.AfterFunc(watched.timeout, func() { cancel(fmt.Errorf("no data for %v", watched.timeout)) })
 	defer watched.timer.Stop()
-	if err := source.Client.CopyBackup(ctx, watched); err != nil {
+	if err := source.Client.CopyBackup(ctx, request, watched); err != nil {
 		return fmt.Errorf("%s: %w", source.Name, err)
 	}
 	return nil

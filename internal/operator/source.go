@@ -10,9 +10,11 @@ import (
 	"bilvane.example/evpn/internal/node"
 )
 
+var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show status'")
+
 // SelectSource returns a node whose table stands for the fabric's. That is the first serving reflector to
-// answer that has sessions with most reflectors, so a paused one costs no timeout, and one that is new or cut
-// off is avoided. Failing that, it is the one with the most addresses.
+// answer that has addresses, and sessions with most reflectors. So a paused one costs no timeout, and one
+// that is new or cut off is avoided. Failing that, it is the one with the most addresses.
 func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	candidates := f.listSourceCandidates()
 	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
@@ -22,7 +24,7 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	answers, _ := askEach(ctx, f, candidates, func(index int) Query[admin.Status] {
 		return func(client *admin.Client, ctx context.Context) (admin.Status, error) {
 			status, err := client.GetStatus(ctx)
-			if err == nil && status.IsServing && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
+			if err == nil && status.IsServing && status.AddressCount > 0 && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
 				cancel()
 			}
 			return status, err
@@ -62,7 +64,7 @@ func selectLargestTable(candidates []*Node, answers []Answer[admin.Status]) (*No
 		}
 	}
 	if best < 0 {
-		return nil, errors.Join(errors.New("no reflector is serving; see 'evpn show status'"), DescribeUnanswered(answers))
+		return nil, errors.Join(errNoServingReflector, DescribeUnanswered(answers))
 	}
 	return candidates[best], nil
 }

@@ -23,3 +23,8 @@ func (r *Reflector) RemoveAttachment(now fabric.Instant, rack fabric.RackID, id 
 		}
 	}
 }
+
+// IsSwitchReachable reports whether a reflector hears the switch id.
+func (r *Reflector) IsSwitchReachable(id fabric.RouterID) bool {
+	return fabric.ContainsSorted(r.topology.Reachable, id)
+}

@@ -115,6 +115,9 @@ func openDatabase(path string, options Options, isReadOnly bool, minCommitNumber
 		return nil, err
 	}
 	if err := db.closeAfterError(err); err != nil {
+		if errors.Is(err, errWriteFailed) {
+			db.disk.files.removeUnreferenced(options.FS)
+		}
 		return nil, err
 	}
 	return db, nil

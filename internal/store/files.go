@@ -5,16 +5,21 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const pebbleMarkerPrefix = "marker."
+
 // fileSet holds the names that must exist in a database's directory. A write to an open file succeeds
 // after another process has deleted it, so only the directory shows that the data is lost.
 type fileSet struct {
 	directory string
+	// existingNames is what the directory held before the database was opened. It is empty if that is unknown.
+	existingNames map[string]struct{}
 	// A name is added after its creation and removed before its deletion, on any goroutine.
 	mutex sync.Mutex
 	names map[string]struct{}
@@ -41,10 +46,25 @@ func (files *fileSet) addExisting(disk vfs.FS) {
 	// A new database has no directory, and Pebble reports any other error.
 	names, _ := disk.List(files.directory)
 	for _, name := range names {
-		// Opening a database creates its other files anew.
-		if filepath.Ext(name) == ".sst" || name == identityFileName {
-			files.addPath(filepath.Join(files.directory, name))
-		}
+		files.names[name] = struct{}{}
+	}
+	files.existingNames = maps.Clone(files.names)
+}
+
+// removeUnreferenced follows a failed opening of the database, and deletes the files that it has created, unless
+// it got as far as a marker, by which Pebble installs a manifest. Otherwise each attempt would leave more files.
+func (files *fileSet) removeUnreferenced(disk vfs.FS) {
+	// The next attempt reports a disk that cannot list or remove files.
+	names, _ := disk.List(files.directory)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		_, hasExisted := files.existingNames[name]
+		return hasExisted
+	})
+	if len(files.existingNames) == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, pebbleMarkerPrefix) }) {
+		return
+	}
+	for _, name := range names {
+		_ = disk.Remove(filepath.Join(files.directory, name))
 	}
 }
 

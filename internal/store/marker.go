@@ -41,14 +41,18 @@ func readCommitMarker(disk vfs.FS, databasePath string) (commitNumber uint64, er
 	return commitNumber, err
 }
 
-// openCommitMarker allocates both slots, so that recordCommit changes no file system metadata.
-func openCommitMarker(disk vfs.FS, databasePath string, commitNumber uint64) (marker commitMarker, err error) {
-	path, slot := filepath.Join(databasePath, markerFileName), make([]byte, markerSlotSize)
+// writeCommitMarker allocates both slots, so that recordCommit changes no file system metadata.
+func writeCommitMarker(disk vfs.FS, databasePath string, commitNumber uint64) error {
+	slot := make([]byte, markerSlotSize)
 	copy(slot, encodeMarkerRecord(commitNumber))
-	if err := replaceFile(disk, path, slices.Repeat(slot, markerSlotCount)); err != nil {
+	return replaceFile(disk, filepath.Join(databasePath, markerFileName), slices.Repeat(slot, markerSlotCount))
+}
+
+func openCommitMarker(disk vfs.FS, databasePath string, commitNumber uint64) (marker commitMarker, err error) {
+	if err := writeCommitMarker(disk, databasePath, commitNumber); err != nil {
 		return marker, err
 	}
-	marker.file, err = disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	marker.file, err = disk.OpenReadWrite(filepath.Join(databasePath, markerFileName), vfs.WriteCategoryUnspecified)
 	return marker, err
 }
 

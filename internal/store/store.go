@@ -12,9 +12,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +29,7 @@ const (
 	formatVersion       = 2
 	formatPrefix        = "format-"
 	corruptDirectory    = "corrupt"
+	lockFileName        = "LOCK"
 	defaultMemTableSize = 16 << 20
 	// defaultCheckInterval is how often an idle store looks for its files, or retries a disk that has failed.
 	defaultCheckInterval = time.Second
@@ -82,9 +80,10 @@ type Store struct {
 	options   Options
 	directory string
 	// commits has room for the one commit that may be in progress.
-	commits   chan *node.StoreBatch
-	snapshots chan snapshotRequest
-	stop      chan struct{}
+	commits chan *node.StoreBatch
+	// tasks run between commits.
+	tasks chan func()
+	stop  chan struct{}
 	// stopped is nil until Load has started the store's goroutine.
 	stopped chan struct{}
 	failure atomic.Pointer[error]
@@ -106,11 +105,6 @@ type Store struct {
 	commitNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
 	corruption error
-}
-
-type snapshotRequest struct {
-	directory string
-	result    chan error
 }
 
 // Open is Lock followed by Load, with all parts joined.
@@ -145,7 +139,7 @@ func Lock(directory string, options Options) (*Store, error) {
 		options:   options,
 		directory: filepath.Clean(directory),
 		commits:   make(chan *node.StoreBatch, 1),
-		snapshots: make(chan snapshotRequest),
+		tasks:     make(chan func()),
 		stop:      make(chan struct{}),
 		compactor: newCompactor(options.memTableSize),
 	}
@@ -203,24 +197,12 @@ func (store *Store) lockDirectory() error {
 	if err := createDirectory(disk, store.directory); err != nil {
 		return err
 	}
-	names, err := disk.List(store.directory)
+	path, err := findDatabase(disk, store.directory)
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		suffix, hasPrefix := strings.CutPrefix(name, formatPrefix)
-		if version, err := strconv.Atoi(suffix); hasPrefix && err == nil && version > formatVersion {
-			return fmt.Errorf("%w: found version %d, this release reads version %d", ErrNewerFormat, version, formatVersion)
-		}
-	}
-	store.databasePath = getDatabasePath(store.directory)
-	if oldPath := getFormatPath(store.directory, 1); slices.Contains(names, filepath.Base(oldPath)) {
-		if slices.Contains(names, filepath.Base(store.databasePath)) {
-			return fmt.Errorf("both %s and %s exist: remove the one that is not current", oldPath, store.databasePath)
-		}
-		store.databasePath = oldPath
-	}
-	if store.lock, err = disk.Lock(filepath.Join(store.directory, "LOCK")); err != nil {
+	store.databasePath = path
+	if store.lock, err = disk.Lock(filepath.Join(store.directory, lockFileName)); err != nil {
 		return fmt.Errorf("lock failed (is another reflector using it?): %w", err)
 	}
 	return nil
@@ -275,17 +257,6 @@ func (store *Store) Commit(batch *node.StoreBatch) {
 	store.commits <- batch
 }
 
-// Snapshot makes directory a data directory that holds every commit reported so far.
-func (store *Store) Snapshot(directory string) error {
-	request := snapshotRequest{directory: directory, result: make(chan error, 1)}
-	select {
-	case store.snapshots <- request:
-		return <-request.result
-	case <-store.stopped:
-		return errClosed
-	}
-}
-
 // Close waits for the commit that is being written and releases the directory. A commit that has
 // not started may be dropped without a result.
 func (store *Store) Close() error {
@@ -315,8 +286,8 @@ func (store *Store) serveRequests() {
 			store.failure.Store(&err)
 			store.commitStartedAt.Store(nil)
 			store.options.OnCommit(err)
-		case request := <-store.snapshots:
-			request.result <- store.writeSnapshot(request.directory)
+		case task := <-store.tasks:
+			task()
 		case <-hasFailed:
 			store.discardFailedDatabase()
 		case <-checks:
@@ -367,10 +338,14 @@ func (store *Store) ensureOpen() error {
 	}
 	err := store.openForCommits()
 	if errors.Is(err, ErrCorrupt) {
-		store.corruption = fmt.Errorf("%w: %w", node.ErrStoreLost, err)
+		store.recordCorruption(err)
 		return store.corruption
 	}
 	return err
+}
+
+func (store *Store) recordCorruption(cause error) {
+	store.corruption = fmt.Errorf("%w: %w", node.ErrStoreLost, cause)
 }
 
 func (store *Store) openForCommits() error {
@@ -419,15 +394,4 @@ func (store *Store) writeBatch(batch *node.StoreBatch) error {
 	}
 	store.commitNumber = store.db.commitNumber
 	return nil
-}
-
-func (store *Store) writeSnapshot(directory string) error {
-	if err := store.ensureOpen(); err != nil {
-		return err
-	}
-	path := getDatabasePath(directory)
-	if err := errors.Join(store.db.pebble.Checkpoint(path), store.db.disk.getError()); err != nil {
-		return err
-	}
-	return store.options.Identity.writeFile(store.options.FS, path)
 }

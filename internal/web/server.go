@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/common/expfmt"
 
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/lab/control"
 	"bilvane.example/evpn/internal/operator"
 )
@@ -134,7 +135,7 @@ func (server *Server) injectFault(request *http.Request) ([]control.ActiveFault,
 		Kind   elementKind `json:"kind"`
 		Index  int         `json:"index"`
 	}
-	if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
+	if err := admin.DecodeRequest(request.Body, &body); err != nil {
 		return nil, fmt.Errorf("invalid request body: %w", err)
 	}
 	target := fmt.Sprintf("role: %q, index: %d", body.Kind, body.Index)

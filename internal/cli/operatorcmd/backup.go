@@ -1,6 +1,8 @@
 package operatorcmd
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -16,42 +18,62 @@ import (
 	"bilvane.example/evpn/internal/store"
 )
 
+var errOutput = errors.New("--output")
+
+// writeBackup leaves the file at path as it was unless it succeeds.
+func writeBackup(ctx context.Context, nodes *operator.Fabric, source *operator.Node, request admin.BackupRequest, path string) error {
+	if source.Role != admin.RoleReflector {
+		return fmt.Errorf("%s is not a reflector that answers", source.Name)
+	}
+	output, err := atomicfile.Create(path, 0o600)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errOutput, err)
+	}
+	defer output.Discard()
+	if err := nodes.CopyBackup(ctx, source, request, output); err != nil {
+		return err
+	}
+	if err := output.Commit(); err != nil {
+		return fmt.Errorf("%w: %w", errOutput, err)
+	}
+	return nil
+}
+
 func newBackupCommand() *cobra.Command {
+	var request admin.BackupRequest
 	var options queryOptions
 	var path string
 	command := options.withFabric(&cobra.Command{
 		Use:   "backup [REFLECTOR] --output FILE",
 		Short: "Copy the store of a running reflector to a file",
-		Long: `Copy the store of REFLECTOR, or of any serving reflector, to FILE. Each holds every address.
-An existing FILE is replaced only by a complete backup.`,
+		Long: `Copy the store of REFLECTOR, or of any serving reflector, to FILE. It holds every address that was
+durable when the command began. An existing FILE is replaced only by a complete backup.`,
 		Example:           "  evpn backup --inventory inventory.yaml --output fabric.tar.gz",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: options.completeNodes(admin.RoleReflector),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
 		options.nodeNames = arguments
-		sources, err := options.selectTable(command.Context(), nodes)
-		if err != nil {
-			return err
+		sources, err := options.selectTargets(nodes, admin.RoleReflector)
+		if len(arguments) == 0 && len(nodes.Nodes) > 1 {
+			sources, err = nodes.ListBackupSources(command.Context())
 		}
-		source := sources[0]
-		if source.Role != admin.RoleReflector {
-			return fmt.Errorf("%s is not a reflector that answers", source.Name)
+		for _, source := range sources {
+			sourceErr := writeBackup(command.Context(), nodes, source, request, path)
+			if sourceErr == nil {
+				if err != nil {
+					command.PrintErrln("evpn: warning:", err)
+				}
+				return result.Write(command, map[string]string{"node": source.Name, "path": path}, result.FormatLine("Wrote the store of %s to %s.", source.Name, path))
+			}
+			if err = errors.Join(err, sourceErr); errors.Is(err, errOutput) || command.Context().Err() != nil {
+				break
+			}
 		}
-		output, err := atomicfile.Create(path, 0o600)
-		if err != nil {
-			return fmt.Errorf("--output: %w", err)
-		}
-		defer output.Discard()
-		if err := nodes.CopyBackup(command.Context(), source, output); err != nil {
-			return err
-		}
-		if err := output.Commit(); err != nil {
-			return fmt.Errorf("--output: %w", err)
-		}
-		return result.Write(command, map[string]string{"node": source.Name, "path": path}, result.FormatLine("Wrote the store of %s to %s.", source.Name, path))
+		return err
 	})
 	options.register(command)
 	command.Flags().StringVar(&path, "output", "", "write the backup to `FILE`")
+	command.Flags().BoolVar(&request.IsForced, "force", false, "copy the store even if nodes that are out of reach may have further addresses")
 	requireFlags(command, "output")
 	return command
 }

@@ -1,0 +1,88 @@
+package reflector
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"bilvane.example/evpn/internal/durability"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// Checkpoint brings to this reflector's disk every address that was durable when it was made. Two other
+// reflectors may have acknowledged one that has not even arrived here. Its methods run on the event loop.
+type Checkpoint struct {
+	reflector *Reflector
+	startedAt fabric.Instant
+	// isForced accepts the table as it is.
+	isForced bool
+	// recoveryStartedAt and rewriteCount change when the table or the store loses records.
+	recoveryStartedAt fabric.Instant
+	rewriteCount      uint64
+	// position is valid with isTableComplete.
+	position        durability.Position
+	isTableComplete bool
+}
+
+// StartCheckpoint asks the sources of the table for their records.
+func (r *Reflector) StartCheckpoint(now fabric.Instant, isForced bool) *Checkpoint {
+	if r.recovery.isServing && !isForced {
+		r.server.Tracker.Require(now)
+	}
+	return &Checkpoint{reflector: r, startedAt: now, isForced: isForced, recoveryStartedAt: r.recovery.startedAt, rewriteCount: r.counters.StoreRewrites}
+}
+
+// CheckStored reports whether the disk has the addresses. After an error it never will.
+func (c *Checkpoint) CheckStored() (isStored bool, err error) {
+	r := c.reflector
+	switch {
+	case !r.recovery.isServing || r.recovery.startedAt != c.recoveryStartedAt:
+		return false, errors.New("the reflector is catching up, so its store may be incomplete")
+	case r.disk.HasFailed() || r.counters.StoreRewrites != c.rewriteCount:
+		return false, errors.New("the reflector's disk has failed, so its store may be incomplete")
+	}
+	if !c.isTableComplete {
+		if !c.isForced {
+			if !r.server.Tracker.IsComplete(c.startedAt) {
+				return false, nil
+			}
+			if err := r.checkUnreachedRacks(c.startedAt); err != nil {
+				return false, err
+			}
+		}
+		c.position, c.isTableComplete = r.disk.AddBarrier(), true
+	}
+	return r.disk.IsStored(c.position), nil
+}
+
+// checkUnreachedRacks returns an error if an address may be only on nodes that are out of reach. A durable address
+// is on a reflector, and on the switches of its rack. So both must be missing.
+func (r *Reflector) checkUnreachedRacks(since fabric.Instant) error {
+	cause := "the reflectors have lost their tables"
+	if unreached := r.server.Tracker.ListUnreached(since); len(unreached) > 0 {
+		cause = fmt.Sprintf("reflector %v is out of reach", unreached[0])
+	} else if r.server.IsContinuous() {
+		return nil
+	}
+	isReached := map[fabric.RackID]bool{}
+	recordLink := func(rack fabric.RackID, id fabric.RouterID) {
+		isReached[rack] = isReached[rack] || r.IsSwitchReachable(id)
+	}
+	for _, client := range r.config.Switches {
+		for _, rack := range client.Racks {
+			recordLink(rack, client.RouterID)
+		}
+	}
+	for _, record := range r.listAttachments() {
+		if !record.IsRemoved && !record.Endpoint.IsThirdParty() {
+			recordLink(record.Rack, record.Switch)
+		}
+	}
+	for _, rack := range slices.Sorted(maps.Keys(isReached)) {
+		if !isReached[rack] {
+			return fmt.Errorf("the store may lack addresses of rack %d: no switch of that rack is heard, and %s", rack, cause)
+		}
+	}
+	return nil
+}

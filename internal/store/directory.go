@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// listFormats returns the version of each database in directory.
+func listFormats(disk vfs.FS, directory string) (versions []int, err error) {
+	names, err := disk.List(directory)
+	for _, name := range names {
+		suffix, hasPrefix := strings.CutPrefix(name, formatPrefix)
+		if version, err := strconv.Atoi(suffix); hasPrefix && err == nil {
+			versions = append(versions, version)
+		}
+	}
+	return versions, err
+}
+
+// findDatabase returns the path of the database in directory, or that of a new one.
+func findDatabase(disk vfs.FS, directory string) (string, error) {
+	versions, err := listFormats(disk, directory)
+	oldPath, currentPath := getFormatPath(directory, 1), getDatabasePath(directory)
+	switch {
+	case err != nil:
+		return "", err
+	case len(versions) > 0 && slices.Max(versions) > formatVersion:
+		return "", fmt.Errorf("%w: found version %d, this release reads version %d", ErrNewerFormat, slices.Max(versions), formatVersion)
+	case !slices.Contains(versions, 1):
+		return currentPath, nil
+	case slices.Contains(versions, formatVersion):
+		return "", fmt.Errorf("both %s and %s exist: remove the one that is not current", oldPath, currentPath)
+	}
+	return oldPath, nil
+}
+
+// CheckDirectory returns the error with which Lock would refuse the contents of directory. It changes nothing, so a
+// reflector may be using directory. It accepts one that is missing, or that this user may not read.
+func CheckDirectory(directory string, identity Identity) error {
+	path, err := findDatabase(vfs.Default, directory)
+	if err == nil {
+		err = identity.checkStore(vfs.Default, path)
+	}
+	if err == nil || errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return fmt.Errorf("data directory %s: %w", directory, err)
+}
+
+// LockEmptyDirectory creates directory if needed, and keeps reflectors out of it. It fails if it has a store of any format.
+func LockEmptyDirectory(directory string) (io.Closer, error) {
+	if err := createDirectory(vfs.Default, directory); err != nil {
+		return nil, err
+	}
+	lock, lockErr := vfs.Default.Lock(filepath.Join(directory, lockFileName))
+	versions, err := listFormats(vfs.Default, directory)
+	if len(versions) > 0 {
+		err = fmt.Errorf("%s already has a store: stop the reflector, and move %s away first", directory, getFormatPath(directory, versions[0]))
+	}
+	switch {
+	case lockErr == nil && err != nil:
+		return nil, errors.Join(err, lock.Close())
+	case lockErr != nil && err == nil:
+		return nil, fmt.Errorf("lock of %s failed (is a reflector using it?): %w", directory, lockErr)
+	}
+	return lock, err
+}
