@@ -14,7 +14,7 @@ type InstallPhase string
 const (
 	// PhaseCompare changes nothing.
 	PhaseCompare InstallPhase = "compare"
-	// PhaseAdd applies the file, but keeps the peers and links that it removes.
+	// PhaseAdd applies and saves the file, but keeps the peers and links that it removes.
 	PhaseAdd InstallPhase = "add"
 	// PhaseFinish applies the file, and replaces the one that the node starts with.
 	PhaseFinish InstallPhase = "finish"

@@ -15,8 +15,16 @@ import (
 type RetireRequest struct {
 	Racks    []fabric.RackID   `json:"racks,omitempty"`
 	Switches []fabric.RouterID `json:"switches,omitempty"`
+	// Links adds those of Racks and Switches that the reflector has no record of, but a switch may have.
+	Links []LinkID `json:"links,omitempty"`
 	// IsDryRun only counts.
 	IsDryRun bool `json:"dry_run,omitempty"`
+}
+
+// LinkID names one attachment.
+type LinkID struct {
+	Rack   fabric.RackID   `json:"rack"`
+	Switch fabric.RouterID `json:"switch"`
 }
 
 // RetireResult counts the records that a RetireRequest ends.

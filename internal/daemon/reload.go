@@ -10,11 +10,15 @@ import (
 	"strings"
 	"sync"
 
+	"go.yaml.in/yaml/v3"
+
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 )
+
+const transitionHeader = "# An unfinished 'evpn config apply' wrote this file, with both the old and the new peers. Run it again.\n"
 
 // reloader changes the configuration of a running node. Files are read off the event loop, and apply runs on it.
 type reloader[Settings config.Reloadable[Settings]] struct {
@@ -92,13 +96,35 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if result.Changes, err = config.ListChanges(service.running, next); err != nil || request.Phase == admin.PhaseCompare {
 		return result, err
 	}
-	if result, err = service.applyReloadable(next, result); !result.IsApplied || request.Phase == admin.PhaseAdd {
+	if request.Phase == admin.PhaseAdd && len(result.Changes) == 0 {
+		result.IsApplied = true
+		return result, nil
+	}
+	if request.Phase == admin.PhaseAdd {
+		// Other nodes rely on the additions before this one finishes, so a restart must keep them.
+		if err := service.rewriteFile(pending, next); err != nil {
+			return result, fmt.Errorf("the configuration with both the old and the new peers: %w", err)
+		}
+	}
+	if result, err = service.applyReloadable(next, result); !result.IsApplied {
 		return result, err
 	}
 	if err := pending.Commit(); err != nil {
 		return result, fmt.Errorf("the changes are applied, but a restart would lose them: %w", err)
 	}
 	return result, nil
+}
+
+// rewriteFile replaces the content of pending by settings, and checks that the node can start with it.
+func (service *reloader[Settings]) rewriteFile(pending *atomicfile.Pending, settings Settings) error {
+	content, err := yaml.Marshal(settings)
+	if err == nil {
+		err = os.WriteFile(pending.Name(), append([]byte(transitionHeader), content...), 0o644)
+	}
+	if err == nil {
+		_, err = service.load(pending.Name())
+	}
+	return err
 }
 
 // applyReloadable applies those settings of next that need no restart, and records the outcome in result.

@@ -13,12 +13,6 @@ import (
 	"bilvane.example/evpn/internal/table"
 )
 
-// linkID names one attachment.
-type linkID struct {
-	rack     fabric.RackID
-	routerID fabric.RouterID
-}
-
 func (process *process) handleRetirement(machine *reflector.Reflector) {
 	admin.Retire.Handle(process.admin, func(ctx context.Context, request admin.RetireRequest) (admin.RetireResult, error) {
 		return process.retire(ctx, machine, request)
@@ -31,22 +25,30 @@ func (process *process) handleRetirement(machine *reflector.Reflector) {
 			}
 			process.environment.Logger.Info("address forgotten", "vni", request.VNI, "mac", request.MAC, "rack", info.Rack)
 			machine.WithdrawAddress(now, info.Address)
+			// A switch of the rack keeps the bindings if the VM still answers, and otherwise lets them time out.
+			if !slices.ContainsFunc(info.Members, func(member node.MemberInfo) bool { return member.IsReachable }) {
+				machine.WithdrawUnusedBindings(now, machine.GetTable(info.VNI), func(binding *fabric.Binding) bool { return binding.MAC == info.MAC })
+			}
 		}
 		return nil
 	})
 }
 
 func (process *process) retire(ctx context.Context, machine *reflector.Reflector, request admin.RetireRequest) (result admin.RetireResult, err error) {
-	if slices.ContainsFunc(request.Racks, func(rack fabric.RackID) bool { return rack == fabric.NoRack || rack > fabric.MaxRackID }) {
+	isInvalid := func(rack fabric.RackID) bool { return rack == fabric.NoRack || rack > fabric.MaxRackID }
+	if slices.ContainsFunc(request.Links, func(link admin.LinkID) bool { return isInvalid(link.Rack) || link.Switch == 0 }) {
+		return result, fmt.Errorf("links is %v: expected a switch, and a rack from 1 to %d, in each", request.Links, fabric.MaxRackID)
+	}
+	if slices.ContainsFunc(request.Racks, isInvalid) {
 		return result, fmt.Errorf("racks is %v: expected IDs from 1 to %d", request.Racks, fabric.MaxRackID)
 	}
 	result.AttachmentCount, err = callOnLoop(process, func(now fabric.Instant) (int, error) {
 		if !machine.GetStatus(now).IsServing {
 			return 0, errors.New("the reflector is catching up, so it cannot tell which switches work")
 		}
-		links, err := listRetiredLinks(machine.GetEthernetSegments(), request)
+		links, err := listRetiredLinks(addUnrecordedLinks(machine, request.Links), request)
 		for index := 0; !request.IsDryRun && index < len(links); index++ {
-			machine.RemoveAttachment(now, links[index].rack, links[index].routerID)
+			machine.RemoveAttachment(now, links[index].Rack, links[index].Switch)
 		}
 		return len(links), err
 	})
@@ -64,6 +66,9 @@ func (process *process) retire(ctx context.Context, machine *reflector.Reflector
 					machine.WithdrawAddress(now, record)
 				}
 			}
+			if !request.IsDryRun {
+				machine.WithdrawUnusedBindings(now, segment, func(binding *fabric.Binding) bool { return racks.Contains(binding.Rack) })
+			}
 			return true
 		})
 	}
@@ -73,8 +78,20 @@ func (process *process) retire(ctx context.Context, machine *reflector.Reflector
 	return result, err
 }
 
+// addUnrecordedLinks returns the Ethernet segments of machine, and one for each of links of which it has no record.
+func addUnrecordedLinks(machine *reflector.Reflector, links []admin.LinkID) []node.EthernetSegmentInfo {
+	segments := machine.GetEthernetSegments()
+	for _, link := range links {
+		if !machine.HasAttachment(link.Rack, link.Switch) {
+			member := node.MemberInfo{Switch: link.Switch, State: fabric.LinkDown.String(), IsReachable: machine.IsSwitchReachable(link.Switch)}
+			segments = append(segments, node.EthernetSegmentInfo{Rack: link.Rack, Members: []node.MemberInfo{member}})
+		}
+	}
+	return segments
+}
+
 // listRetiredLinks leaves out the links of reachable switches, which only their own configuration removes.
-func listRetiredLinks(segments []node.EthernetSegmentInfo, request admin.RetireRequest) (links []linkID, err error) {
+func listRetiredLinks(segments []node.EthernetSegmentInfo, request admin.RetireRequest) (links []admin.LinkID, err error) {
 	for _, segment := range segments {
 		for _, member := range segment.Members {
 			isRetiredRack, isRetiredSwitch := slices.Contains(request.Racks, segment.Rack), slices.Contains(request.Switches, member.Switch)
@@ -84,7 +101,7 @@ func listRetiredLinks(segments []node.EthernetSegmentInfo, request admin.RetireR
 			case isRetiredRack && member.IsReachable && member.State != fabric.LinkDown.String():
 				return nil, fmt.Errorf("rack %d still has a working link to switch %v: migrate its VMs and stop its process first", segment.Rack, member.Switch)
 			case (isRetiredRack || isRetiredSwitch) && !member.IsReachable:
-				links = append(links, linkID{segment.Rack, member.Switch})
+				links = append(links, admin.LinkID{Rack: segment.Rack, Switch: member.Switch})
 			}
 		}
 	}

@@ -47,10 +47,10 @@ type Inventory struct {
 	Switches      []edgeSwitch     `yaml:"switches"`
 	RackProcesses []rackProcess    `yaml:"rack_processes"`
 
-	// text is the content of the file at path.
-	path     string
-	text     []byte
-	document *config.Document
+	// text is the content for the file at path, and loadedText what that had when it was read.
+	path             string
+	text, loadedText []byte
+	document         *config.Document
 	// reflectorIndexes and switchIndexes are keyed by name.
 	reflectorIndexes, switchIndexes map[string]int
 }
@@ -110,7 +110,7 @@ func parseInventory(path string, data []byte) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	source.path, source.text, source.document = path, data, document
+	source.path, source.text, source.loadedText, source.document = path, data, data, document
 	check := validator{document: document, firstPaths: map[any]string{}, validName: regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$`)}
 	check.requireSettings(source)
 	for index, node := range source.Reflectors {

@@ -24,6 +24,8 @@ type Apply struct {
 	BatchSize int
 	// SettleTimeout limits each request with a file, and each wait for a new session or link.
 	SettleTimeout time.Duration
+	// RetiredRacks may be removed although they have addresses.
+	RetiredRacks []fabric.RackID
 	// ReportStep is called after each change of a node, never concurrently.
 	ReportStep func(name string, phase admin.InstallPhase)
 }
@@ -51,9 +53,10 @@ type Rollout struct {
 	// Skipped holds the nodes that did not answer.
 	Skipped []Skip `json:"skipped"`
 
-	nodes  *Fabric
-	survey *Survey
-	// segments holds the attachments before the first change.
+	nodes     *Fabric
+	survey    *Survey
+	isChecked bool
+	// segments holds the attachments before the first removal.
 	segments    []node.EthernetSegmentInfo
 	reportMutex sync.Mutex
 }
@@ -62,7 +65,7 @@ type Rollout struct {
 // rejects its file, or cannot replace it.
 func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (*Rollout, error) {
 	files, err := f.Inventory.RenderConfigs()
-	if err != nil {
+	if err := errors.Join(err, survey.err); err != nil {
 		return nil, err
 	}
 	rollout := &Rollout{Apply: apply, nodes: f, survey: survey, Differences: []*Difference{}}
@@ -82,27 +85,49 @@ func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (
 // Run first gives every node the peers and links that it gains, and then removes the others, each once its
 // replacement works. It starts no change after the first failure, and may be planned and run again.
 func (rollout *Rollout) Run(ctx context.Context) error {
-	if len(rollout.Differences) == 0 {
-		return nil
-	}
-	if err := rollout.checkRemovals(ctx); err != nil {
+	if err := rollout.CheckRemovals(ctx); err != nil {
 		return err
 	}
-	for _, step := range []struct {
-		role   admin.Role
-		change func(context.Context, *Difference) error
-	}{
-		// A reflector must admit a switch and its racks before that switch uses it.
+	// A reflector must admit a switch and its racks before that switch uses it.
+	if err := rollout.runSteps(ctx, []rolloutStep{
 		{admin.RoleReflector, rollout.addPeers}, {admin.RoleReflector, rollout.waitForMesh},
 		{admin.RoleSwitch, rollout.addPeers}, {admin.RoleRack, rollout.addPeers},
-		// A reflector refuses to drop a rack that its switch still has.
+	}); err != nil {
+		return err
+	}
+	if rollout.survey.source == nil {
+		// The additions may have let a reflector serve. Without one, a drain would reach no other switch, so none is made.
+		rollout.segments, _ = rollout.nodes.SurveyForQuery(ctx).listAttachments(ctx, rollout.nodes)
+	}
+	// A reflector refuses to drop a rack that its switch still has.
+	return rollout.runSteps(ctx, []rolloutStep{
 		{admin.RoleSwitch, rollout.finishSwitch}, {admin.RoleRack, rollout.finishNode}, {admin.RoleReflector, rollout.finishNode},
-	} {
+	})
+}
+
+type rolloutStep struct {
+	role   admin.Role
+	change func(context.Context, *Difference) error
+}
+
+func (rollout *Rollout) runSteps(ctx context.Context, steps []rolloutStep) error {
+	for _, step := range steps {
 		if err := rollout.changeNodes(ctx, step.role, step.change); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ListDrained returns the nodes that were drained, or had a drained link, at the survey, and still do.
+func (rollout *Rollout) ListDrained(ctx context.Context) (names []string) {
+	answers, _ := AskNodes(ctx, rollout.nodes, rollout.survey.drained, (*admin.Client).GetStatus)
+	for _, answer := range answers {
+		if hasDrain(answer.Result.Reasons) {
+			names = append(names, answer.Node)
+		}
+	}
+	return names
 }
 
 // changeNodes lets the changes in progress end after a failure, so that no node is left in an unknown state.
@@ -165,7 +190,8 @@ func (rollout *Rollout) waitForMesh(ctx context.Context, difference *Difference)
 }
 
 // waitForReflectors waits, while isNeeded holds for its sessions, until a node is synchronized with each of the
-// reflectors in its new file that answered the survey. A switch needs at least one.
+// reflectors in its new file that answered the survey. A switch needs at least one. If no reflector was serving, a
+// session suffices: none synchronizes before it serves, and that may need a later step.
 func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Difference, isNeeded func([]node.PeerInfo) bool) error {
 	expected := slices.DeleteFunc(slices.Clone(difference.file.Reflectors), func(id fabric.RouterID) bool { return !rollout.survey.liveRouters[id] })
 	return waitUntil(ctx, rollout.SettleTimeout, func(ctx context.Context) error {
@@ -177,7 +203,9 @@ func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Diffe
 			return fmt.Errorf("%w: no reflector of %s in the inventory answers", ErrRefused, difference.Node)
 		}
 		for _, id := range expected {
-			if !slices.ContainsFunc(peers, func(peer node.PeerInfo) bool { return peer.RouterID == id && peer.State == "synchronized" }) {
+			if !slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
+				return peer.RouterID == id && (peer.State == "synchronized" || rollout.survey.source == nil && peer.IsConnected())
+			}) {
 				return fmt.Errorf("%s is not synchronized with %s", difference.Node, rollout.nodes.GetName(id))
 			}
 		}
@@ -185,9 +213,16 @@ func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Diffe
 	})
 }
 
-// finishSwitch first moves the traffic off each working session and link that the switch loses.
-func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference) error {
+// finishSwitch first moves the traffic off each working session and link that the switch loses. After an error
+// it ends the drains that it has started.
+func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference) (err error) {
 	target := difference.target
+	var drainedRacks []fabric.RackID
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, rollout.undrainLinks(context.WithoutCancel(ctx), target, drainedRacks))
+		}
+	}()
 	if err := rollout.waitForReflectors(ctx, difference, func(peers []node.PeerInfo) bool {
 		return slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
 			return isConnected(peer) && !slices.Contains(difference.file.Reflectors, peer.RouterID)
@@ -198,12 +233,29 @@ func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference
 	for _, segment := range rollout.segments {
 		isUsed := slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool { return member.Switch == target.RouterID && isWorking(member) })
 		if isUsed && !slices.Contains(target.Racks, segment.Rack) && len(rollout.nodes.ListRackProcesses(segment.Rack)) > 0 {
+			wasDrained, err := rollout.nodes.isDrained(ctx, target, segment.Rack)
+			if err != nil {
+				return err
+			}
+			if !wasDrained {
+				drainedRacks = append(drainedRacks, segment.Rack)
+			}
 			if err := rollout.drainLink(ctx, target, segment.Rack); err != nil {
 				return err
 			}
 		}
 	}
 	return rollout.finishNode(ctx, difference)
+}
+
+// undrainLinks leaves out the links that target has removed after all.
+func (rollout *Rollout) undrainLinks(ctx context.Context, target *Node, racks []fabric.RackID) (err error) {
+	for _, rack := range racks {
+		if isDrained, statusErr := rollout.nodes.isDrained(ctx, target, rack); isDrained || statusErr != nil {
+			err = errors.Join(err, rollout.nodes.undoDrain(ctx, target, rack))
+		}
+	}
+	return err
 }
 
 func isWorking(member node.MemberInfo) bool {
@@ -224,34 +276,7 @@ func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric
 		return fmt.Errorf("%w: %s keeps its link to rack %d, because none of the rack's links in the inventory is up", ErrRefused, target.Name, rack)
 	})
 	if err == nil {
-		_, err = nodes.Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack}, nodes.Timeout)
+		_, err = rollout.survey.withoutSilent(nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack}, nodes.Timeout)
 	}
 	return err
-}
-
-// checkRemovals refuses, before any change, an inventory that lacks a working switch or a rack with addresses.
-func (rollout *Rollout) checkRemovals(ctx context.Context) (refusal error) {
-	nodes, source := rollout.nodes, rollout.survey.source
-	if rollout.segments, refusal = rollout.survey.listAttachments(ctx, nodes); refusal != nil {
-		return refusal
-	}
-	for _, segment := range rollout.segments {
-		if isThirdParty(segment.Members) {
-			continue
-		}
-		for _, member := range segment.Members {
-			if member.IsReachable && nodes.FindRouter(member.Switch) == nil {
-				return fmt.Errorf("%w: switch %v has a link to rack %d, but is not in the inventory; drain it, stop it and use 'evpn retire'", ErrRefused, member.Switch, segment.Rack)
-			}
-		}
-		if len(nodes.ListRackProcesses(segment.Rack)) > 0 {
-			continue
-		}
-		records, err := AskNode(ctx, nodes, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: segment.Rack, Limit: 1}))
-		if err == nil && len(records) > 0 {
-			err = fmt.Errorf("%w: rack %d has addresses, but is not in the inventory; migrate its VMs, or use 'evpn retire --rack %[2]d'", ErrRefused, segment.Rack)
-		}
-		refusal = errors.Join(refusal, err)
-	}
-	return refusal
 }

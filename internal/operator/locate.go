@@ -3,6 +3,7 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,9 @@ const (
 	// SampleSize is the number of switches that Locate asks unless it is told to ask all.
 	SampleSize = 64
 )
+
+// ErrIncomplete is in the error of a search that returns only its first matches.
+var ErrIncomplete = errors.New("the list is incomplete")
 
 // Location is where the fabric has one address.
 type Location struct {
@@ -33,7 +37,7 @@ type Location struct {
 
 // ParseAddress returns the filter of a MAC or IP address in vni, or in any tenant segment if vni is zero.
 func ParseAddress(text string, vni fabric.VNI) (admin.AddressFilter, error) {
-	filter := admin.AddressFilter{VNI: vni, Limit: maxMatches}
+	filter := admin.AddressFilter{VNI: vni, Limit: admin.MaxListedAddresses}
 	if vni > fabric.MaxVNI {
 		return filter, fmt.Errorf("invalid VNI %d: expected 1 to %d", vni, fabric.MaxVNI)
 	}
@@ -59,17 +63,25 @@ func (f *Fabric) findRecords(ctx context.Context, source *Node, text string, vni
 }
 
 // Locate finds the MAC or IP address in text, in vni or in any tenant segment if vni is zero. It
-// compares the reflectors with the switches that import the tenant segment: all of them with
-// isExhaustive, and otherwise SampleSize, starting with those of the present and the recent racks.
+// compares the reflectors with the switches: all of them with isExhaustive, and otherwise SampleSize
+// that import the tenant segment, starting with those of the present and the recent racks.
 func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExhaustive bool) ([]Location, error) {
 	source, err := f.SelectSource(ctx)
 	if err != nil {
 		return nil, err
 	}
 	records, err := f.findRecords(ctx, source, text, vni)
-	locations := make([]Location, len(records))
-	for index := 0; err == nil && index < len(records); index++ {
+	if len(records) > maxMatches {
+		isLive := func(record fabric.Address) bool { return !record.IsWithdrawn() }
+		records = slices.Concat(
+			slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return !isLive(record) }), slices.DeleteFunc(records, isLive))
+	}
+	locations := make([]Location, min(len(records), maxMatches))
+	for index := 0; err == nil && index < len(locations); index++ {
 		locations[index], err = f.locateRecord(ctx, source, records[index], isExhaustive)
+	}
+	if err == nil && len(records) > len(locations) {
+		err = fmt.Errorf("%w: %q has records in %d tenant segments; give --vni", ErrIncomplete, text, len(records))
 	}
 	return locations, err
 }
@@ -85,22 +97,10 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 	if err != nil || len(summaries) == 0 {
 		return location, err
 	}
-	// A rack that the address has left may no longer import the tenant segment.
-	racks := []fabric.RackID{record.Location()}
-	for _, change := range location.Changes {
-		if slices.Contains(summaries[0].Racks, change.Rack) {
-			racks = append(racks, change.Rack)
-		}
-	}
-	switches, err := f.ListRackSwitches(ctx, source, append(racks, summaries[0].Racks...)...)
+	answers, err := f.askHolders(ctx, source, &location, summaries[0].Racks, isExhaustive)
 	if err != nil {
 		return location, err
 	}
-	targets := f.ListNodes(admin.RoleReflector)
-	if location.HolderCount = len(targets) + len(switches); !isExhaustive {
-		switches = switches[:min(len(switches), SampleSize)]
-	}
-	answers, _ := AskNodes(ctx, f, append(switches, targets...), admin.GetAddress.Bind(record.Key))
 	for _, answer := range answers {
 		if info := answer.Result; info != nil && (info.Supersedes(&location.Address) || location.Members == nil && info.Address == location.Address) {
 			location.AddressInfo = *info
@@ -120,6 +120,53 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 		return answer.Result.Location() == location.Location()
 	})
 	return location, nil
+}
+
+// askHolders returns the record of each asked node that has the tenant segment of location, or does not answer. It sets
+// HolderCount. The switches of hostingRacks must have it. Any other may still have it, and have missed the change.
+func (f *Fabric) askHolders(
+	ctx context.Context, source *Node, location *Location, hostingRacks []fabric.RackID, isExhaustive bool,
+) ([]Answer[*node.AddressInfo], error) {
+	racks := []fabric.RackID{location.Rack}
+	for _, change := range location.Changes {
+		racks = append(racks, change.Rack)
+	}
+	switches, err := f.ListRackSwitches(ctx, source, append(racks, hostingRacks...)...)
+	if err != nil {
+		return nil, err
+	}
+	holders, err := f.ListRackSwitches(ctx, source, append([]fabric.RackID{location.Location()}, hostingRacks...)...)
+	if err != nil {
+		return nil, err
+	}
+	if switches = switches[:min(len(switches), SampleSize)]; isExhaustive {
+		switches = f.ListNodes(admin.RoleSwitch)
+	}
+	reflectors := f.ListNodes(admin.RoleReflector)
+	targets := slices.Concat(switches, reflectors)
+	isHolder, lacksTable := map[*Node]bool{}, make([]bool, len(targets))
+	for _, holder := range append(holders, reflectors...) {
+		isHolder[holder] = true
+	}
+	answers, _ := askEach(ctx, f, targets, func(index int) Query[*node.AddressInfo] {
+		return func(client *admin.Client, ctx context.Context) (*node.AddressInfo, error) {
+			info, err := client.GetAddress(ctx, location.Key)
+			if info != nil || err != nil || isHolder[targets[index]] {
+				return info, err
+			}
+			summaries, err := admin.ListTenantSegments.Call(ctx, client, admin.TenantSegmentFilter{VNI: location.VNI})
+			lacksTable[index] = err == nil && len(summaries) == 0
+			return nil, err
+		}
+	})
+	var kept []Answer[*node.AddressInfo]
+	for index, answer := range answers {
+		if !lacksTable[index] {
+			kept, isHolder[targets[index]] = append(kept, answer), true
+		}
+	}
+	location.HolderCount = len(isHolder)
+	return kept, nil
 }
 
 // FindAddress returns the one live record of the MAC or IP address in text.

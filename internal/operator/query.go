@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -150,4 +151,12 @@ func DescribeUnanswered[Result any](answers []Answer[Result]) error {
 		return nil
 	}
 	return fmt.Errorf("no answer from %s (%s)", JoinNames(names), firstError)
+}
+
+// RequireAnyAnswer is DescribeUnanswered if no node answered, and otherwise nil.
+func RequireAnyAnswer[Result any](answers []Answer[Result]) error {
+	if slices.ContainsFunc(answers, func(answer Answer[Result]) bool { return answer.Error == "" }) {
+		return nil
+	}
+	return DescribeUnanswered(answers)
 }

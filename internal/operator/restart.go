@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +34,10 @@ type RollingRestart struct {
 	Batches [][]*Node
 	// Skipped holds the targets that did not answer, and those that RunBatch could not safely drain.
 	Skipped []Skip
+	// StillDrained names the restarted nodes that keep an earlier drain of the node or of a link.
+	StillDrained []string
 
+	mutex  sync.Mutex
 	nodes  *Fabric
 	survey *Survey
 }
@@ -41,6 +45,9 @@ type RollingRestart struct {
 // PlanRestart orders those of targets that answer.
 func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, restart Restart) (*RollingRestart, error) {
 	plan := &RollingRestart{Restart: restart, nodes: f, survey: f.SurveyNodes(ctx)}
+	if plan.survey.err != nil {
+		return nil, plan.survey.err
+	}
 	targets, plan.Skipped = plan.survey.splitNodes(targets)
 	var segments []node.EthernetSegmentInfo
 	if slices.ContainsFunc(targets, func(target *Node) bool { return target.Role == admin.RoleSwitch }) {
@@ -115,14 +122,20 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 	if target.Role == admin.RoleRack {
 		return plan.replaceProcess(ctx, target, damage.contains)
 	}
+	if hasDrain(damage) {
+		plan.mutex.Lock()
+		plan.StillDrained = append(plan.StillDrained, target.Name)
+		plan.mutex.Unlock()
+	}
 	if err = plan.drainNode(ctx, target); err == nil {
 		// The new process restores the drain, so it takes no traffic until its sessions are back.
 		err = plan.replaceProcess(ctx, target, func(reason node.Reason) bool { return reason.Kind == node.ReasonDrained || damage.contains(reason) })
 	}
 	if !damage.contains(node.Reason{Kind: node.ReasonDrained}) {
 		// After a failure the old process may still run.
-		if _, undrainErr := AskNode(context.WithoutCancel(ctx), plan.nodes, target, admin.SetDrain.Bind(admin.DrainRequest{})); undrainErr != nil {
-			return fmt.Errorf("%s may stay drained until 'evpn undrain %[1]s': %s", target.Name, errors.Join(err, undrainErr).Error())
+		if undoErr := plan.nodes.undoDrain(ctx, target, fabric.NoRack); undoErr != nil {
+			// Without ErrRefused, the node counts as failed instead of skipped.
+			return errors.New(errors.Join(err, undoErr).Error())
 		}
 	}
 	if err == nil {
@@ -141,7 +154,7 @@ func (plan *RollingRestart) drainNode(ctx context.Context, target *Node) error {
 			return err
 		}
 	}
-	_, err := plan.nodes.Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced}, feedTimeout)
+	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced}, feedTimeout)
 	return err
 }
 

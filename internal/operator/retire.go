@@ -3,13 +3,15 @@ package operator
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 // Retirement is the plan to remove dead nodes and racks from a fabric.
@@ -21,71 +23,172 @@ type Retirement struct {
 	// Remaining is the fabric without them. It is nil without an inventory.
 	Remaining *Fabric `json:"-"`
 
-	nodes      *Fabric
-	switches   []fabric.RouterID
-	reflectors []*Node
+	nodes    *Fabric
+	survey   *Survey
+	switches []fabric.RouterID
+	// routers has the switches and the reflectors.
+	routers []*Node
+	// links holds those of the retired switches and racks. Reflectors store none, so they may have forgotten them.
+	links []admin.LinkID
 }
 
 // PlanRetirement checks that racks and the nodes in names are dead, and changes nothing. A rack process
 // stands for its racks. A router ID that is not among the nodes is taken for a switch.
 func (f *Fabric) PlanRetirement(ctx context.Context, names []string, racks []fabric.RackID) (*Retirement, error) {
-	plan, survey := &Retirement{Nodes: []string{}, Racks: append([]fabric.RackID{}, racks...), nodes: f}, f.SurveyNodes(ctx)
-	plan.reflectors = survey.servingReflectors
+	plan := &Retirement{Nodes: []string{}, Racks: append([]fabric.RackID{}, racks...), nodes: f, survey: f.SurveyNodes(ctx)}
+	if plan.survey.err != nil {
+		return nil, plan.survey.err
+	}
 	for _, name := range names {
-		if err := plan.addNode(ctx, survey, name); err != nil {
+		if err := plan.addNode(name); err != nil {
 			return nil, err
 		}
 	}
 	plan.Racks = slices.Compact(slices.SortedFunc(slices.Values(plan.Racks), cmp.Compare))
+	if len(plan.survey.servingReflectors) == 0 && (f.Inventory == nil || len(plan.routers) == 0) {
+		return nil, errNoServingReflector
+	}
+	if err := plan.findLinks(ctx); err != nil {
+		return nil, err
+	}
 	if err := plan.askReflectors(ctx, true); err != nil {
 		return nil, err
 	}
-	isListed := false
-	if f.Inventory != nil {
-		remaining, err := f.Inventory.Remove(deploy.Removal{Names: plan.Nodes, Racks: plan.Racks})
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
-		}
-		plan.Remaining, isListed = OpenInventory(remaining, f.credentials, f.Timeouts), remaining != f.Inventory
+	live, _ := plan.survey.splitNodes(f.Nodes)
+	if err := cmp.Or(plan.requireNoSession(ctx, live), plan.requireNoWorkingLink(ctx, live)); err != nil {
+		return nil, err
 	}
-	if !isListed && plan.RetireResult == (admin.RetireResult{}) {
+	if f.Inventory != nil {
+		var err error
+		if plan.Remaining, err = plan.openRemaining(deploy.Removal{Names: plan.Nodes, Racks: plan.Racks}); err != nil {
+			return nil, err
+		}
+	}
+	if (f.Inventory == nil || plan.Remaining.Inventory == f.Inventory) && plan.RetireResult == (admin.RetireResult{}) {
 		return nil, fmt.Errorf("records to retire %w: the reflectors have no address or unreachable link of them", ErrNotFound)
 	}
 	return plan, nil
 }
 
-func (plan *Retirement) addNode(ctx context.Context, survey *Survey, name string) error {
+func (plan *Retirement) openRemaining(removal deploy.Removal) (*Fabric, error) {
+	inventory, err := plan.nodes.Inventory.Remove(removal)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return OpenInventory(inventory, plan.nodes.credentials, plan.nodes.Timeouts), nil
+}
+
+// NeedsRecovery reports whether the plan has records to remove, and no reflector serves. The reflectors may be waiting
+// for the retired nodes. The caller then applies OpenWithoutRouters, calls WaitForRecovery, and plans again.
+func (plan *Retirement) NeedsRecovery() bool {
+	return len(plan.survey.servingReflectors) == 0 && len(plan.switches)+len(plan.Racks) > 0
+}
+
+// OpenWithoutRouters is Remaining with those retired racks that keep a switch. A switch refuses to drop a rack that has addresses.
+func (plan *Retirement) OpenWithoutRouters() (*Fabric, error) {
+	removal := deploy.Removal{Racks: slices.DeleteFunc(slices.Clone(plan.Racks), func(rack fabric.RackID) bool {
+		return slices.ContainsFunc(plan.Remaining.ListNodes(admin.RoleSwitch), func(member *Node) bool {
+			return slices.Contains(plan.nodes.FindRouter(member.RouterID).Racks, rack)
+		})
+	})}
+	for _, router := range plan.routers {
+		removal.Names = append(removal.Names, router.Name)
+	}
+	return plan.openRemaining(removal)
+}
+
+// WaitForRecovery waits until a reflector serves.
+func (plan *Retirement) WaitForRecovery(ctx context.Context, timeout time.Duration) error {
+	return waitUntil(ctx, timeout, func(ctx context.Context) error {
+		_, err := plan.Remaining.SelectSource(ctx)
+		return err
+	})
+}
+
+func (plan *Retirement) addNode(name string) error {
 	target, err := plan.nodes.FindNode(name)
 	if err != nil {
 		target = &Node{Name: name, Role: admin.RoleSwitch}
 		if target.RouterID.UnmarshalText([]byte(name)) != nil {
 			return err
 		}
-	} else if _, isSilent := survey.silent[target]; !isSilent {
+	} else if _, isSilent := plan.survey.silent[target]; !isSilent {
 		return fmt.Errorf("%w: %s answers; drain it and stop it first", ErrRefused, target.Name)
 	}
 	plan.Nodes = append(plan.Nodes, target.Name)
 	switch {
 	case target.Role == admin.RoleSwitch:
-		plan.switches = append(plan.switches, target.RouterID)
+		plan.switches, plan.routers = append(plan.switches, target.RouterID), append(plan.routers, target)
 	case plan.nodes.Inventory == nil:
 		return fmt.Errorf("%s needs --inventory; without it, give the router ID of a switch or --rack", target.Name)
 	case target.Role == admin.RoleRack:
 		plan.Racks = append(plan.Racks, target.Racks...)
 	default:
-		return plan.requireNoSession(ctx, target)
+		plan.routers = append(plan.routers, target)
 	}
 	return nil
 }
 
-// requireNoSession refuses a reflector that is cut off only from the operator.
-func (plan *Retirement) requireNoSession(ctx context.Context, target *Node) error {
-	answers, err := AskNodes(ctx, plan.nodes.withTimeout(plan.nodes.Timeout), plan.reflectors, (*admin.Client).GetPeers)
+func (plan *Retirement) isRetiredLink(link admin.LinkID) bool {
+	return slices.Contains(plan.Racks, link.Rack) || slices.Contains(plan.switches, link.Switch)
+}
+
+// findLinks takes the links from the inventory, and from a switch.
+func (plan *Retirement) findLinks(ctx context.Context) (err error) {
+	var segments []node.EthernetSegmentInfo
+	if plan.survey.oldestSwitch != nil {
+		segments, err = AskNode(ctx, plan.nodes, plan.survey.oldestSwitch, admin.ListRacks())
+	}
+	links := listMemberLinks(segments)
+	for _, member := range plan.nodes.ListNodes(admin.RoleSwitch) {
+		for _, rack := range member.Racks {
+			links[admin.LinkID{Rack: rack, Switch: member.RouterID}] = true
+		}
+	}
+	plan.links = slices.DeleteFunc(slices.Collect(maps.Keys(links)), func(link admin.LinkID) bool { return !plan.isRetiredLink(link) })
+	return err
+}
+
+func listMemberLinks(segments []node.EthernetSegmentInfo) map[admin.LinkID]bool {
+	links := map[admin.LinkID]bool{}
+	for _, segment := range segments {
+		for _, member := range segment.Members {
+			links[admin.LinkID{Rack: segment.Rack, Switch: member.Switch}] = true
+		}
+	}
+	return links
+}
+
+// requireNoSession refuses a switch or reflector that is cut off from the operator, but not from all of live.
+func (plan *Retirement) requireNoSession(ctx context.Context, live []*Node) error {
+	if len(plan.routers) == 0 {
+		return nil
+	}
+	routers := slices.DeleteFunc(slices.Clone(live), func(member *Node) bool { return member.Role == admin.RoleRack })
+	answers, err := AskNodes(ctx, plan.nodes.withTimeout(plan.nodes.Timeout), routers, (*admin.Client).GetPeers)
 	for _, answer := range answers {
 		for _, peer := range answer.Result {
-			if peer.RouterID == target.RouterID && isConnected(peer) && peer.State != "suspended" {
-				return fmt.Errorf("%w: %s still has a session with %s; drain it and stop it first", ErrRefused, target.Name, answer.Node)
+			if index := slices.IndexFunc(plan.routers, func(router *Node) bool { return router.RouterID == peer.RouterID }); index >= 0 && peer.IsConnected() {
+				return fmt.Errorf("%w: %s still has a session with %s; drain it and stop it first", ErrRefused, plan.routers[index].Name, answer.Node)
 			}
+		}
+	}
+	return err
+}
+
+// requireNoWorkingLink refuses a rack or switch that is cut off from the reflectors, but not from all of live.
+func (plan *Retirement) requireNoWorkingLink(ctx context.Context, live []*Node) error {
+	links, err := plan.nodes.listLinks(ctx, live)
+	for _, link := range links {
+		if link.isWorking && plan.isRetiredLink(link.LinkID) {
+			return fmt.Errorf("%w: rack %d still has a working link to %s, says %s; stop what is to be retired first",
+				ErrRefused, link.Rack, plan.nodes.GetName(link.Switch), link.reporter.Name)
+		}
+	}
+	for _, host := range live {
+		isKept := func(rack fabric.RackID) bool { return !slices.Contains(plan.Racks, rack) }
+		if host.Role == admin.RoleRack && len(host.Racks) > 0 && !slices.ContainsFunc(host.Racks, isKept) {
+			return fmt.Errorf("%w: %s answers, and would leave the inventory with its last rack; stop it first", ErrRefused, host.Name)
 		}
 	}
 	return err
@@ -94,11 +197,16 @@ func (plan *Retirement) requireNoSession(ctx context.Context, target *Node) erro
 // askReflectors asks one at a time, so that the later ones find most records already merged. Each is asked,
 // since they may be on different sides of a partition.
 func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error {
-	if len(plan.reflectors) == 0 {
-		return errors.New("no reflector is serving; see 'evpn show status'")
-	}
-	query := admin.Retire.Bind(admin.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun})
-	for _, target := range plan.reflectors {
+	for _, target := range plan.survey.servingReflectors {
+		segments, err := AskNode(ctx, plan.nodes, target, admin.ListRacks())
+		if err != nil {
+			return err
+		}
+		isKnown := listMemberLinks(segments)
+		query := admin.Retire.Bind(admin.RetireRequest{
+			Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun,
+			Links: slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool { return isKnown[link] }),
+		})
 		counts, err := AskNode(ctx, plan.nodes, target, query)
 		if err != nil {
 			return markRefusal(err)

@@ -20,6 +20,12 @@ type Survey struct {
 	// source has the largest table, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
 	source    *Node
 	sourceErr error
+	// oldestSwitch has run the longest, so it has heard of the most attachments. It is nil if no switch answered.
+	oldestSwitch *Node
+	// drained has the nodes with a drain of the node or of a link.
+	drained []*Node
+	// err is set if no node answered.
+	err error
 }
 
 // SurveyNodes asks every node for its status. Each gets the whole timeout, since a change treats a silent one as dead.
@@ -33,7 +39,14 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}}
 	candidates := f.listSourceCandidates()
 	var candidateAnswers []Answer[admin.Status]
+	longestUptime := -1.0
 	for index, answer := range answers {
+		if answer.Result.Role == admin.RoleSwitch && answer.Result.UptimeSeconds > longestUptime {
+			survey.oldestSwitch, longestUptime = f.Nodes[index], answer.Result.UptimeSeconds
+		}
+		if hasDrain(answer.Result.Reasons) {
+			survey.drained = append(survey.drained, f.Nodes[index])
+		}
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
 		}
@@ -46,6 +59,7 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 			survey.liveRouters[answer.Result.RouterID] = true
 		}
 	}
+	survey.err = RequireAnyAnswer(answers)
 	survey.source, survey.sourceErr = selectLargestTable(candidates, candidateAnswers)
 	return survey
 }
@@ -62,6 +76,13 @@ func (survey *Survey) listAttachments(ctx context.Context, f *Fabric) ([]node.Et
 func (f *Fabric) withTimeout(timeout time.Duration) *Fabric {
 	changed := *f
 	changed.Timeouts = Timeouts{Timeout: timeout}
+	return &changed
+}
+
+// withoutSilent returns a copy of f with the nodes that answered, since a change waits for no other.
+func (survey *Survey) withoutSilent(f *Fabric) *Fabric {
+	changed := *f
+	changed.Nodes, _ = survey.splitNodes(f.Nodes)
 	return &changed
 }
 

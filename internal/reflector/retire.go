@@ -1,6 +1,11 @@
 package reflector
 
-import "bilvane.example/evpn/internal/fabric"
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
 
 // An operator's removals are ordinary records, which take the same merge path as any other.
 
@@ -11,16 +16,33 @@ func (r *Reflector) WithdrawAddress(now fabric.Instant, record fabric.Address) {
 	r.server.MergeAddress(now, &record)
 }
 
+// WithdrawUnusedBindings merges the tombstone of each binding in segment that isSelected accepts, unless its MAC has
+// a live address. A binding keeps its rack when the VM moves.
+func (r *Reflector) WithdrawUnusedBindings(now fabric.Instant, segment *table.Segment, isSelected func(*fabric.Binding) bool) {
+	for _, binding := range slices.Clone(segment.Bindings.List()) {
+		if rack, _ := segment.GetLocation(binding.MAC); rack == fabric.NoRack && !binding.IsWithdrawn() && isSelected(&binding) {
+			binding.WithdrawnAt = max(1, r.server.GetWithdrawalTime(now).Seconds())
+			r.server.MergeBinding(now, &binding)
+		}
+	}
+}
+
+// HasAttachment reports whether this reflector has a record, which may be a removal, of the link between rack and the switch id.
+func (r *Reflector) HasAttachment(rack fabric.RackID, id fabric.RouterID) bool {
+	return slices.ContainsFunc(r.attachments[rack], func(known fabric.Attachment) bool { return known.Switch == id })
+}
+
 // RemoveAttachment merges the removal of the link between rack and the switch id. Its sequence number is
 // fabric time, so it also supersedes a record of the dead switch that has not arrived here.
 func (r *Reflector) RemoveAttachment(now fabric.Instant, rack fabric.RackID, id fabric.RouterID) {
-	for _, removal := range r.attachments[rack] {
-		if removal.Switch == id && !removal.IsRemoved {
-			removal.Sequence = max(removal.Sequence+1, fabric.Sequence(r.clock.Read(now)))
-			removal.State, removal.IsRemoved = fabric.LinkDown, true
-			r.applyAttachment(nil, &removal)
-			return
-		}
+	removal := fabric.Attachment{Rack: rack, Switch: id}
+	if index := slices.IndexFunc(r.attachments[rack], func(known fabric.Attachment) bool { return known.Switch == id }); index >= 0 {
+		removal = r.attachments[rack][index]
+	}
+	if !removal.IsRemoved {
+		removal.Sequence = max(removal.Sequence+1, fabric.Sequence(r.clock.Read(now)))
+		removal.State, removal.IsRemoved = fabric.LinkDown, true
+		r.applyAttachment(nil, &removal)
 	}
 }
 

@@ -107,16 +107,25 @@ func (p *Peer) receiveBindings(now fabric.Instant, message *wire.Bindings) {
 			s.hasRequests = true
 			continue
 		}
-		previous, isApplied := segment.MergeBinding(&record)
-		if !isApplied {
-			continue
-		}
-		isNew := previous.Rack == fabric.NoRack
-		if isNew {
-			s.host.RecordBinding(nil, &record)
-		} else {
-			s.host.RecordBinding(&previous, &record)
-		}
-		s.recordChange(now, segment, change{binding: new(record), origin: p.getOrigin()}, record.Rack, isNew, message.IsBulk)
+		s.mergeBinding(now, segment, &record, p.getOrigin(), message.IsBulk)
 	}
+}
+
+// MergeBinding applies a record that this reflector originates.
+func (s *Server) MergeBinding(now fabric.Instant, record *fabric.Binding) {
+	s.mergeBinding(now, s.getOrCreate(record.VNI), record, nil, false)
+}
+
+func (s *Server) mergeBinding(now fabric.Instant, segment *serverSegment, record *fabric.Binding, origin *Peer, isBulk bool) {
+	previous, isApplied := segment.MergeBinding(record)
+	if !isApplied {
+		return
+	}
+	isNew := previous.Rack == fabric.NoRack
+	if isNew {
+		s.host.RecordBinding(nil, record)
+	} else {
+		s.host.RecordBinding(&previous, record)
+	}
+	s.recordChange(now, segment, change{binding: new(*record), origin: origin}, record.Rack, isNew, isBulk)
 }

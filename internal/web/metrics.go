@@ -88,24 +88,40 @@ func (s *snapshot) addStatus(name string, status admin.Status) {
 	for kind, count := range reasonCounts {
 		s.addMetric("unsettled_reasons", "Reasons for which the node is not settled.", count, prometheus.Labels{"node": name, "kind": string(kind)})
 	}
-	var detail map[string]any
-	if json.Unmarshal(status.Detail, &detail) != nil {
-		return
+	s.addMetric("goroutines", "Goroutines of the process.", float64(status.GoroutineCount), labels)
+	s.addCounters("socket_", convertToGroup(status.Sockets), labels)
+	s.addCounters("tls_", convertToGroup(status.TLS), labels)
+	s.addGroup(prefix, convertToGroup(status.Detail), labels)
+}
+
+// convertToGroup returns the JSON object of value, or nil.
+func convertToGroup(value any) (group map[string]any) {
+	if data, err := json.Marshal(value); err != nil || json.Unmarshal(data, &group) != nil {
+		return nil
 	}
-	for key, value := range detail {
+	return group
+}
+
+func (s *snapshot) addCounters(prefix string, counters map[string]any, labels prometheus.Labels) {
+	for counter, count := range counters {
+		s.addMetric(prefix+counter+"_total", "The counter "+counter+" of the node's status.", count, labels)
+	}
+}
+
+func (s *snapshot) addGroup(prefix string, values map[string]any, labels prometheus.Labels) {
+	for key, value := range values {
 		group, _ := value.(map[string]any)
 		switch key {
-		case "serving", "settled", "fabric_time", "collection_horizon":
+		case "serving", "settled", "fabric_time", "collection_horizon", "address_latency", "withdrawal_latency":
 		case "counters":
-			for counter, count := range group {
-				s.addMetric(prefix+counter+"_total", "The counter "+counter+" of the node's status.", count, labels)
-			}
+			s.addCounters(prefix, group, labels)
 		case "drops":
 			for reason, count := range group {
-				s.addMetric(prefix+"drops_total", "Dropped packets.", count, prometheus.Labels{"node": name, "reason": reason})
+				s.addMetric(prefix+"drops_total", "Dropped packets.", count, prometheus.Labels{"node": labels["node"], "reason": reason})
 			}
 		default:
 			s.addMetric(prefix+convertToMetricName(key), "The value "+key+" of the node's status.", value, labels)
+			s.addGroup(prefix+key+"_", group, labels)
 		}
 	}
 }

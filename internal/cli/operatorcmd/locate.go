@@ -26,29 +26,29 @@ func newLocateCommand() *cobra.Command {
 		Long: `Find a VM by MAC or IP address: its rack, its recent moves, and the nodes that disagree.
 
 Exit codes: 0 if it is live and every node that was asked agrees; 1 if it is unknown or withdrawn,
-or a node disagrees or does not answer; 2 if no reflector answers.`,
+a node disagrees or does not answer, or too many tenant segments match; 2 if no reflector answers.`,
 		Example: "  evpn locate 10.0.0.1\n  evpn locate 0200.0000.0001 --all --json",
 		Args:    cobra.ExactArgs(1),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
-		locations, err := nodes.Locate(command.Context(), arguments[0], vni, isExhaustive)
-		if err != nil {
-			return err
+		locations, searchErr := nodes.Locate(command.Context(), arguments[0], vni, isExhaustive)
+		if searchErr != nil && !errors.Is(searchErr, operator.ErrIncomplete) {
+			return searchErr
 		}
-		err = result.Write(command, locations, func(output io.Writer) (err error) {
+		err := result.Write(command, locations, func(output io.Writer) (err error) {
 			for index := range locations {
 				err = errors.Join(err, writeLocation(output, nodes, &locations[index]))
 			}
 			return err
 		})
 		isLive := slices.ContainsFunc(locations, func(location operator.Location) bool { return !location.IsWithdrawn() })
-		if err == nil && (!isLive || slices.ContainsFunc(locations, func(location operator.Location) bool { return len(location.Disagreements) > 0 })) {
-			return result.NewNegative(nil)
+		if err == nil && (searchErr != nil || !isLive || slices.ContainsFunc(locations, func(location operator.Location) bool { return len(location.Disagreements) > 0 })) {
+			return result.NewNegative(searchErr)
 		}
 		return err
 	})
 	options.register(command)
 	addVNIFlag(command, &vni)
-	command.Flags().BoolVar(&isExhaustive, "all", false, fmt.Sprintf("ask every switch that imports the tenant segment, not only %d", operator.SampleSize))
+	command.Flags().BoolVar(&isExhaustive, "all", false, fmt.Sprintf("ask every switch, not only %d that import the tenant segment", operator.SampleSize))
 	return command
 }
 

@@ -74,9 +74,12 @@ Exit codes: 0 if there is none; 1 if there is one, or a switch did not answer; 2
 			return errors.New("--admin names no switch, and only switches detect duplicates")
 		}
 		duplicates, queryErr := nodes.ListDuplicates(command.Context())
+		if duplicates == nil {
+			return queryErr
+		}
 		err := result.Write(command, duplicates, func(output io.Writer) error {
 			if len(duplicates) == 0 {
-				return result.FormatLine("No duplicate address.")(output)
+				return describeNothingFound("No duplicate address", queryErr != nil)(output)
 			}
 			var rows [][]field
 			for _, duplicate := range duplicates {

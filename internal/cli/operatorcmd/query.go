@@ -136,8 +136,8 @@ func runQuery[Result any](
 	answered := slices.DeleteFunc(slices.Clone(answers), func(answer nodeAnswer[Result]) bool { return answer.Error != "" })
 	if len(answers) == 1 && firstError != nil {
 		return firstError
-	} else if len(answered) == 0 && firstError != nil {
-		return operator.DescribeUnanswered(answers)
+	} else if err := operator.RequireAnyAnswer(answers); err != nil {
+		return err
 	}
 	err := result.Write(command, answers, func(io.Writer) error { return writeText(answered) })
 	if err != nil {

@@ -112,6 +112,7 @@ func (options *restartOptions) restartNodes(command *cobra.Command, nodes *opera
 	if err != nil {
 		return err
 	}
+	catchBrokenPipe()
 	finished := [][]string{}
 	for index := 0; err == nil && index < len(plan.Batches); index++ {
 		var names []string
@@ -128,6 +129,7 @@ func (options *restartOptions) restartNodes(command *cobra.Command, nodes *opera
 			finished = append(finished, names)
 		}
 	}
+	warnOfDrains(command, plan.StillDrained)
 	return joinSkipped(errors.Join(err, result.Write(command, finished, result.WriteNothing)), plan.Skipped)
 }
 

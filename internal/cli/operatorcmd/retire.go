@@ -63,12 +63,23 @@ func (options *retireOptions) retireNodes(command *cobra.Command, nodes *operato
 		return err
 	}
 	if options.isDryRun {
+		if plan.NeedsRecovery() {
+			command.PrintErrln("evpn: warning: no reflector is serving, so the records cannot be counted")
+		}
 		return result.Write(command, plan, describeRetirement("Would retire", plan))
 	}
 	var rollout *operator.Rollout
-	if plan.Remaining != nil {
-		if rollout, err = options.planRollout(command, plan.Remaining); err != nil {
+	if options.RetiredRacks = plan.Racks; plan.Remaining != nil {
+		if rollout, err = options.planRollout(command, plan.Remaining); err == nil {
+			err = rollout.CheckRemovals(command.Context())
+		}
+		if err != nil {
 			return fmt.Errorf("nothing was retired: %w", err)
+		}
+	}
+	if plan.NeedsRecovery() {
+		if plan, rollout, err = options.recoverReflectors(command, nodes, arguments, plan); err != nil {
+			return fmt.Errorf("no record is removed, and the inventory is unchanged, but the nodes may have dropped the retired peers: %w", err)
 		}
 	}
 	if err := plan.RemoveRecords(command.Context()); err != nil {
@@ -87,6 +98,34 @@ func (options *retireOptions) retireNodes(command *cobra.Command, nodes *operato
 		*operator.Retirement
 		*operator.Rollout
 	}{plan, rollout})
+}
+
+// recoverReflectors ends the reflectors' wait for the nodes of blocked, and plans the rest of the retirement again.
+func (options *retireOptions) recoverReflectors(
+	command *cobra.Command, nodes *operator.Fabric, arguments []string, blocked *operator.Retirement,
+) (plan *operator.Retirement, rollout *operator.Rollout, err error) {
+	ctx := command.Context()
+	intermediate, err := blocked.OpenWithoutRouters()
+	if err != nil {
+		return nil, nil, err
+	}
+	if rollout, err = options.planRollout(command, intermediate); err == nil {
+		err = rollout.Run(ctx)
+	}
+	if err == nil {
+		err = blocked.WaitForRecovery(ctx, options.SettleTimeout)
+	}
+	if err == nil {
+		plan, err = nodes.PlanRetirement(ctx, arguments, options.racks)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if plan.NeedsRecovery() {
+		return nil, nil, errors.New("the reflectors have stopped serving again")
+	}
+	rollout, err = options.planRollout(command, plan.Remaining)
+	return plan, rollout, err
 }
 
 func describeRetirement(verb string, plan *operator.Retirement) func(io.Writer) error {

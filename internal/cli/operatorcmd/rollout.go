@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +53,18 @@ func joinSkipped(err error, skipped []operator.Skip) error {
 	return joined
 }
 
+// describeNothingFound prints text, and does not claim it for nodes that did not answer.
+func describeNothingFound(text string, isPartial bool) func(io.Writer) error {
+	if isPartial {
+		text += " on the nodes that answered"
+	}
+	return result.FormatLine("%s.", text)
+}
+
+// catchBrokenPipe keeps a closed standard output from ending the process between a drain and its end.
+// Unlike an ignored signal, a caught one is not inherited by child processes.
+func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 func compareInventory(command *cobra.Command, nodes *operator.Fabric) error {
 	rollout, err := nodes.PlanRollout(command.Context(), nodes.SurveyForQuery(command.Context()), operator.Apply{SettleTimeout: defaultSettleTimeout})
 	if err != nil {
@@ -57,7 +72,7 @@ func compareInventory(command *cobra.Command, nodes *operator.Fabric) error {
 	}
 	err = result.Write(command, rollout, func(output io.Writer) error {
 		if len(rollout.Differences) == 0 {
-			return result.FormatLine("No change.")(output)
+			return describeNothingFound("No change", len(rollout.Skipped) > 0)(output)
 		}
 		var answers []nodeAnswer[[]config.Change]
 		for _, difference := range rollout.Differences {
@@ -90,12 +105,20 @@ func (options *rolloutOptions) applyInventory(command *cobra.Command, nodes *ope
 }
 
 func (options *rolloutOptions) planRollout(command *cobra.Command, nodes *operator.Fabric) (*operator.Rollout, error) {
+	catchBrokenPipe()
 	options.ReportStep = func(name string, phase admin.InstallPhase) {
 		if !result.IsJSON(command) {
 			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[admin.InstallPhase]string{admin.PhaseAdd: "additions applied", admin.PhaseFinish: "applied and saved"}[phase])
 		}
 	}
 	return nodes.PlanRollout(command.Context(), nodes.SurveyNodes(command.Context()), options.Apply)
+}
+
+// warnOfDrains names drains that the command did not start. One that was killed may have left them.
+func warnOfDrains(command *cobra.Command, names []string) {
+	if len(names) > 0 {
+		command.PrintErrf("evpn: warning: an earlier drain stays until 'evpn undrain' on %s; 'evpn show status' lists it\n", operator.JoinNames(names))
+	}
 }
 
 // finishRollout prints the outcome of rollout, whose Run returned runErr. With --json it prints value.
@@ -109,6 +132,7 @@ func finishRollout(command *cobra.Command, rollout *operator.Rollout, runErr err
 			}
 		}
 	}
+	warnOfDrains(command, rollout.ListDrained(command.Context()))
 	if runErr != nil {
 		runErr = fmt.Errorf("%w; 'evpn config apply' continues once that is fixed", runErr)
 	}

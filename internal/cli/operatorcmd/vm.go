@@ -192,6 +192,8 @@ func (options *vmOptions) listFabricVMs(command *cobra.Command, query operator.Q
 	answers, firstErr := operator.AskNodes(command.Context(), options.nodes, hosts, query)
 	if firstErr != nil && len(hosts) == 1 {
 		return firstErr
+	} else if err := operator.RequireAnyAnswer(answers); err != nil {
+		return err
 	}
 	list := []admin.VMStatus{}
 	for _, answer := range answers {

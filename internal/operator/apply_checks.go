@@ -1,0 +1,109 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// CheckRemovals refuses an inventory that lacks a working switch, or would disconnect a VM. It changes nothing,
+// and needs no reflector. Run calls it unless the caller has.
+func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
+	if rollout.isChecked || len(rollout.Differences) == 0 {
+		return nil
+	}
+	if rollout.survey.source != nil {
+		if err := rollout.checkAttachments(ctx); err != nil {
+			return err
+		}
+	}
+	var targets []*Node
+	differences := map[*Node]*Difference{}
+	for _, difference := range rollout.Differences {
+		targets, differences[difference.target] = append(targets, difference.target), difference
+	}
+	links, err := rollout.nodes.listLinks(ctx, targets)
+	for index := 0; err == nil && index < len(links); index++ {
+		if link := links[index]; link.reporter.Role == admin.RoleRack {
+			err = rollout.checkRackLink(ctx, link)
+		} else {
+			err = rollout.checkSwitchLink(ctx, link, differences[link.reporter].Changes)
+		}
+	}
+	rollout.isChecked = err == nil
+	return err
+}
+
+func newUnlistedSwitchError(id fabric.RouterID, rack fabric.RackID) error {
+	return fmt.Errorf("%w: switch %v has a link to rack %d, but is not in the inventory; drain it, stop it and use 'evpn retire'", ErrRefused, id, rack)
+}
+
+// checkAttachments checks what the reflectors know.
+func (rollout *Rollout) checkAttachments(ctx context.Context) (refusal error) {
+	if rollout.segments, refusal = rollout.survey.listAttachments(ctx, rollout.nodes); refusal != nil {
+		return refusal
+	}
+	for _, segment := range rollout.segments {
+		if isThirdParty(segment.Members) {
+			continue
+		}
+		for _, member := range segment.Members {
+			if member.IsReachable && rollout.nodes.FindRouter(member.Switch) == nil {
+				return newUnlistedSwitchError(member.Switch, segment.Rack)
+			}
+		}
+		refusal = errors.Join(refusal, rollout.checkUnlistedRack(ctx, rollout.survey.source, segment.Rack))
+	}
+	return refusal
+}
+
+// checkUnlistedRack refuses the removal of rack while the table of source has addresses in it.
+func (rollout *Rollout) checkUnlistedRack(ctx context.Context, source *Node, rack fabric.RackID) error {
+	if len(rollout.nodes.ListRackProcesses(rack)) > 0 || slices.Contains(rollout.RetiredRacks, rack) {
+		return nil
+	}
+	return rollout.requireNoAddress(ctx, source, rack, fmt.Sprintf("is not in the inventory; migrate its VMs, or use 'evpn retire --rack %d'", rack))
+}
+
+func (rollout *Rollout) requireNoAddress(ctx context.Context, source *Node, rack fabric.RackID, problem string) error {
+	records, err := AskNode(ctx, rollout.nodes, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: rack, Limit: 1}))
+	if err == nil && len(records) > 0 {
+		err = fmt.Errorf("%w: rack %d has addresses, but %s", ErrRefused, rack, problem)
+	}
+	return err
+}
+
+// checkSwitchLink takes the changes of the link's switch. A link has one address, so a new one cannot be added beside the old.
+func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, changes []config.Change) error {
+	addressKey := fmt.Sprintf("links[%d].address", link.Rack)
+	if link.isWorking && slices.ContainsFunc(changes, func(change config.Change) bool { return change.Key == addressKey && change.To != "" }) {
+		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, "the inventory moves it to another rack process; migrate or detach its VMs first")
+	}
+	if rollout.survey.source == nil {
+		return rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
+	}
+	return nil
+}
+
+// checkRackLink finds the VMs that a rack process would drop, and those for which it would refuse its file after the switches have changed.
+func (rollout *Rollout) checkRackLink(ctx context.Context, link linkReport) error {
+	if link.isWorking && rollout.nodes.FindRouter(link.Switch) == nil {
+		return newUnlistedSwitchError(link.Switch, link.Rack)
+	}
+	if slices.Contains(link.reporter.Racks, link.Rack) {
+		return nil
+	}
+	vms, err := AskNode(ctx, rollout.nodes, link.reporter, admin.ListVMs.Bind(admin.VMFilter{Rack: link.Rack}))
+	switch {
+	case slices.ContainsFunc(vms, func(vm admin.VMStatus) bool { return vm.TAP != "" || vm.Interface != "" }):
+		return fmt.Errorf("%w: rack %d has VMs with TAP devices in %s: detach them first", ErrRefused, link.Rack, link.reporter.Name)
+	case len(vms) > 0 && len(rollout.nodes.ListRackProcesses(link.Rack)) > 0:
+		return fmt.Errorf("%w: rack %d has VMs in %s, but the inventory moves it to another rack process; migrate or detach them first", ErrRefused, link.Rack, link.reporter.Name)
+	}
+	return err
+}
