@@ -3,15 +3,20 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"bilvane.example/evpn/internal/driver"
 )
 
 const (
 	// maxConnections bounds the goroutines that compete with the event loop, per listener.
 	maxConnections = 512
+	// maxLongPolls bounds, per listener, the further connections whose handler waits for an event.
+	maxLongPolls = 16384
 	// evictionDelay is how long a client may keep the server waiting before a new one may take its slot.
 	evictionDelay        = 250 * time.Millisecond
 	evictionPollInterval = 10 * time.Millisecond
@@ -24,6 +29,8 @@ type evictingListener struct {
 	isClosed    atomic.Bool
 	mutex       sync.Mutex
 	connections map[*clientConnection]struct{}
+	// longPollCount counts those of connections that are in runLongPoll.
+	longPollCount int
 }
 
 type clientConnection struct {
@@ -32,6 +39,11 @@ type clientConnection struct {
 	// waitingSince is the first read or write since the last handler, or nil.
 	waitingSince atomic.Pointer[time.Time]
 	isInHandler  atomic.Bool
+}
+
+// limitByDescriptors reduces limit to the share 1/divisor of the files that the process may open.
+func limitByDescriptors(limit, divisor int) int {
+	return min(limit, max(1, driver.GetDescriptorLimit()/divisor))
 }
 
 func newEvictingListener(listener net.Listener) *evictingListener {
@@ -57,7 +69,7 @@ func (listener *evictingListener) Accept() (net.Conn, error) {
 func (listener *evictingListener) admitConnection(added *clientConnection) (isAdmitted bool) {
 	listener.mutex.Lock()
 	defer listener.mutex.Unlock()
-	if len(listener.connections) >= maxConnections {
+	if len(listener.connections)-listener.longPollCount >= limitByDescriptors(maxConnections, 16) {
 		var slowest *clientConnection
 		earliest := time.Now().Add(-evictionDelay)
 		for connection := range listener.connections {
@@ -121,4 +133,24 @@ func runHandler(ctx context.Context, handler func()) {
 		defer connection.waitingSince.Store(nil)
 	}
 	handler()
+}
+
+// runLongPoll is runHandler for a handler that may wait for minutes. Its connection does not count towards
+// maxConnections meanwhile, so such handlers lock out no other request. It fails at their own limit.
+func runLongPoll(ctx context.Context, handler func()) error {
+	if connection, isTracked := ctx.Value(connectionKey{}).(*clientConnection); isTracked {
+		defer connection.listener.addLongPolls(-1)
+		if limit := limitByDescriptors(maxLongPolls, 4); connection.listener.addLongPolls(1) > limit {
+			return fmt.Errorf("%d requests are already waiting: try again later", limit)
+		}
+	}
+	runHandler(ctx, handler)
+	return nil
+}
+
+func (listener *evictingListener) addLongPolls(delta int) (count int) {
+	listener.mutex.Lock()
+	defer listener.mutex.Unlock()
+	listener.longPollCount += delta
+	return listener.longPollCount
 }

@@ -89,7 +89,13 @@ func (operation Operation[Request, Response]) Handle(server *Server, handler fun
 		}
 		var response Response
 		var err error
-		runHandler(httpRequest.Context(), func() { response, err = handler(httpRequest.Context(), request) })
+		callHandler := func() { response, err = handler(httpRequest.Context(), request) }
+		if string(operation) != string(WaitForVM) {
+			runHandler(httpRequest.Context(), callHandler)
+		} else if limitErr := runLongPoll(httpRequest.Context(), callHandler); limitErr != nil {
+			http.Error(writer, limitErr.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusUnprocessableEntity)
 			return

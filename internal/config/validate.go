@@ -155,6 +155,7 @@ func (edge *Switch) Validate(newError ErrorFunc) error {
 		check.requireRackID(path+".rack", link.Rack)
 		check.requireUnique("", path+".rack", link.Rack)
 		check.requirePeerEndpoint(path+".address", link.Address)
+		check.require(link.Address != edge.Listen, path+".address", "%v is this switch's listen: expected that of a rack process", link.Address)
 	}
 	check.requireSwitchSecurity(edge)
 	check.requireVXLAN(edge)

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/reflector"
@@ -64,5 +65,14 @@ func (runner Runner) RunReflector(ctx context.Context, settings config.Reflector
 	if process.lab != nil {
 		process.lab.ServeSnapshots(disk.Snapshot)
 	}
-	return process.runMachine(ctx, machine, LocalInputs{})
+	return process.runMachine(ctx, descriptorGuard{machine}, LocalInputs{})
+}
+
+// descriptorGuard keeps a quarter of the file descriptors for the store and the admin API.
+type descriptorGuard struct{ *reflector.Reflector }
+
+// HandleConnect implements node.Machine.
+func (guard descriptorGuard) HandleConnect(now fabric.Instant, id node.ConnectionID, remote fabric.Endpoint) {
+	guard.Reflector.HandleConnect(now, id, remote)
+	guard.LimitConnections(now, driver.GetDescriptorLimit()/4*3)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http/httptrace"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"sync"
@@ -18,8 +19,8 @@ import (
 
 const (
 	maxConcurrentQueries = 64
-	// slotTime is how long a request counts towards maxConcurrentQueries. So nodes that are distant or
-	// unreachable delay the others by at most that time per maxConcurrentQueries of them.
+	// slotTime is how long a request counts towards maxConcurrentQueries, unless this process is short of CPU time. So
+	// nodes that are distant or unreachable delay the others by at most that time per maxConcurrentQueries of them.
 	slotTime = 20 * time.Millisecond
 )
 
@@ -68,9 +69,13 @@ func askEach[Result any](ctx context.Context, f *Fabric, targets []*Node, getQue
 		group.Go(func() (err error) {
 			releaseSlot := sync.OnceFunc(func() { <-slots })
 			defer releaseSlot()
-			defer time.AfterFunc(slotTime, releaseSlot).Stop()
 			ctx, cancel := progress.watchRequest(ctx)
 			defer cancel(nil)
+			go func() {
+				for sleepFor(ctx, slotTime) == nil && isShortOfCPU() {
+				}
+				releaseSlot()
+			}()
 			answers[index].Node = target.Name
 			if answers[index].Result, err = AskNode(ctx, f, target, getQuery(index)); err != nil {
 				answers[index].Error = err.Error()
@@ -81,6 +86,13 @@ func askEach[Result any](ctx context.Context, f *Fabric, targets []*Node, getQue
 		})
 	}
 	return answers, group.Wait()
+}
+
+// isShortOfCPU reports whether goroutines wait for a thread. Further requests would then only make those in progress time out.
+func isShortOfCPU() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() > maxConcurrentQueries/4
 }
 
 // queryProgress tells a node that does not answer from a client that is slow with all of them.

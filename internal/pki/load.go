@@ -77,8 +77,9 @@ func decodePEM(text []byte) (blocks []*pem.Block, err error) {
 		blocks = append(blocks, block)
 	}
 	lastLine := bytes.TrimSpace(text[bytes.LastIndexByte(text, '\n')+1:])
-	isHeaderCut := len(lastLine) > 0 && bytes.HasPrefix([]byte("-----BEGIN"), lastLine)
-	if isHeaderCut || max(bytes.Count(text, []byte("-----BEGIN")), bytes.Count(text, []byte("-----END"))) > len(blocks) {
+	header := []byte("-----BEGIN")
+	isHeaderCut := len(lastLine) > 0 && bytes.HasPrefix(header, lastLine)
+	if isHeaderCut || max(bytes.Count(text, header), bytes.Count(text, []byte("-----END"))) > len(blocks) {
 		return nil, fmt.Errorf("a PEM block is truncated or invalid; %d are intact", len(blocks))
 	}
 	return blocks, nil

@@ -35,10 +35,24 @@ func (r *Reflector) hasMoreConnectionsThan(limit int, isCounted func(*peer) bool
 // oldest connection is the most likely to be idle.
 func (r *Reflector) evictOldestHandshake(now fabric.Instant) {
 	if r.hasMoreConnectionsThan(maxHandshakeCount, (*peer).isInAcceptedHandshake) {
-		oldest := r.connections[slices.IndexFunc(r.connections, (*peer).isInAcceptedHandshake)]
-		oldest.refusal = fmt.Errorf("no OPEN exchange, and %d newer connections are waiting", maxHandshakeCount)
+		r.closeOldestHandshake(now, fmt.Errorf("no OPEN exchange, and %d newer connections are waiting", maxHandshakeCount))
+	}
+}
+
+// LimitConnections follows HandleConnect. With more than limit connections of any kind, it closes the oldest that is
+// in its handshake, which may be the new one.
+func (r *Reflector) LimitConnections(now fabric.Instant, limit int) {
+	if len(r.byConnection) > limit {
+		r.closeOldestHandshake(now, fmt.Errorf("no OPEN exchange, and the limit of open files permits only %d connections", limit))
+	}
+}
+
+func (r *Reflector) closeOldestHandshake(now fabric.Instant, reason error) {
+	if index := slices.IndexFunc(r.connections, (*peer).isInAcceptedHandshake); index >= 0 {
+		oldest := r.connections[index]
+		oldest.refusal = reason
 		r.counters.RefusedConnections++
-		r.closePeer(now, oldest, oldest.refusal)
+		r.closePeer(now, oldest, reason)
 	}
 }
 
