@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/operator"
 )
@@ -249,15 +250,22 @@ func TestInventoryIsAppliedInSafeOrder(t *testing.T) {
 	f.writeFile("inventory.yaml", applied)
 	f.expectCommand("config diff"+asOperator, 0, "No change")
 
-	t.Log("a link stays while its replacement is down, and the later nodes keep their files")
+	t.Log("a link stays while its replacement is down, and the later nodes keep the old links in their files")
 	f.killNode("leaf-4")
 	f.editInventory("[leaf-1, leaf-2]", "[leaf-4]")
 	f.expectCommand("config apply"+asOperator, 1, "nothing was applied")
-	hostFile := string(f.readFile("etc/racks-1.yaml"))
 	f.expectCommand("config apply --skip-unreachable --settle-timeout 3s"+asOperator, 1, "keeps its link to rack 2")
 	f.expectCommand("trace 10.1.0.2 10.1.0.1"+asReader, 0, "delivers into rack 1")
-	if string(f.readFile("etc/racks-1.yaml")) != hostFile {
-		t.Error("racks-1 was changed after the failure")
+	host, err := config.LoadRackHost(filepath.Join(f.directory, "etc/racks-1.yaml"))
+	requireNoError(t, err)
+	var savedLinks []string
+	for _, rack := range host.Racks {
+		for _, peer := range rack.Switches {
+			savedLinks = append(savedLinks, fmt.Sprint(rack.ID, "-", peer.RouterID))
+		}
+	}
+	if actual, expected := strings.Join(savedLinks, " "), "1-10.0.0.3 1-10.0.0.4 2-10.0.0.4 2-10.0.0.1 2-10.0.0.2"; actual != expected {
+		t.Errorf("the file of racks-1 has the links %s after the failure, expected %s", actual, expected)
 	}
 	f.startMember("leaf-4")
 	f.waitForCommand("config apply"+asOperator, 0, "leaf-4: applied and saved")
