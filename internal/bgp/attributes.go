@@ -28,7 +28,9 @@ const (
 	AttributeAS4Aggregator       AttributeType = 18
 	AttributePMSI                AttributeType = 22
 	AttributeTunnelEncapsulation AttributeType = 23
+	AttributeIPv6Communities     AttributeType = 25
 	AttributeLargeCommunities    AttributeType = 32
+	AttributeSet                 AttributeType = 128
 	// AttributeDevelopment is reserved for development (RFC 2042). Its value is not validated.
 	AttributeDevelopment AttributeType = 255
 )
@@ -68,7 +70,9 @@ var attributeFlags = [256]uint8{
 	AttributeExtendedCommunities: FlagOptional | FlagTransitive,
 	AttributePMSI:                FlagOptional | FlagTransitive,
 	AttributeTunnelEncapsulation: FlagOptional | FlagTransitive,
+	AttributeIPv6Communities:     FlagOptional | FlagTransitive,
 	AttributeLargeCommunities:    FlagOptional | FlagTransitive,
+	AttributeSet:                 FlagOptional | FlagTransitive,
 }
 
 // Attribute is one path attribute. Flags never has the extended length flag.

@@ -156,6 +156,12 @@ func (update *Update) parseValue(attributeType AttributeType, value []byte) erro
 		return checkListLength(value, 8)
 	case AttributeLargeCommunities:
 		return checkListLength(value, 12)
+	case AttributeIPv6Communities:
+		return checkListLength(value, 20)
+	case AttributeTunnelEncapsulation:
+		return checkTunnelEncapsulation(value)
+	case AttributeSet:
+		return checkAttributeSet(value)
 	case AttributePMSI:
 		_, err := ParsePMSI(value)
 		update.HasPMSI = err == nil

@@ -47,6 +47,30 @@ func (gateway *Gateway) CheckSpeaker(routerID fabric.RouterID, source fabric.IPv
 	return nil
 }
 
+// listPermittedRanges returns the shared tenant segments that the VTEP at address may use, with adjacent ranges joined.
+func (gateway *Gateway) listPermittedRanges(address fabric.RouterID) (ranges VNIRanges) {
+	permitted := gateway.VTEPs[slices.IndexFunc(gateway.VTEPs, func(vtep VTEP) bool { return vtep.Address == address })].Segments
+	if permitted == nil {
+		permitted = gateway.Segments
+	}
+	for shared := gateway.Segments; len(shared) > 0 && len(permitted) > 0; {
+		common := VNIRange{max(shared[0].First, permitted[0].First), min(shared[0].Last, permitted[0].Last)}
+		switch last := len(ranges) - 1; {
+		case common.First > common.Last:
+		case last >= 0 && ranges[last].Last+1 == common.First:
+			ranges[last].Last = common.Last
+		default:
+			ranges = append(ranges, common)
+		}
+		if shared[0].Last == common.Last {
+			shared = shared[1:]
+		} else {
+			permitted = permitted[1:]
+		}
+	}
+	return ranges
+}
+
 // EthernetSegment is a multihomed Ethernet segment of third-party switches.
 type EthernetSegment struct {
 	ESI   fabric.ESI        `yaml:"esi"`
@@ -115,6 +139,10 @@ func (check *validator) requireGateway(reflector *Reflector) {
 			vtepPath := fmt.Sprintf("%s.vteps[%d]", path, vtepIndex)
 			check.require(slices.ContainsFunc(gateway.VTEPs, func(vtep VTEP) bool { return vtep.Address == address }), vtepPath, "%v is not in gateway.vteps", address)
 			check.requireUnique(path, vtepPath, address)
+			if check.err == nil {
+				check.require(slices.Equal(gateway.listPermittedRanges(address), gateway.listPermittedRanges(segment.VTEPs[0])), vtepPath,
+					"%v and %v differ in gateway.vteps[].segments, but each gets the frames of every host on the Ethernet segment: expected equal lists", segment.VTEPs[0], address)
+			}
 		}
 	}
 }

@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"maps"
+	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -28,8 +30,31 @@ func (edge Switch) MergeReloadable(next Switch) Switch {
 // MergeReloadable returns reflector with those settings of next that a running reflector can take.
 func (reflector Reflector) MergeReloadable(next Reflector) Reflector {
 	reflector.TombstoneRetention, reflector.Limits.AddressesPerRack = next.TombstoneRetention, next.Limits.AddressesPerRack
-	reflector.Mesh, reflector.Switches, reflector.Allow = next.Mesh, next.Switches, next.Allow
+	reflector.Mesh, reflector.Switches = next.Mesh, next.Switches
+	// A new speaker must not be admitted before the key, the filter and the sources that are meant for it.
+	if slices.Equal(reflector.MD5Keys, next.MD5Keys) && reflector.IsInsecure == next.IsInsecure && reflector.Listen == next.Listen &&
+		reflect.DeepEqual(reflector.Filters, next.Filters) && reflect.DeepEqual(reflector.Gateway, next.Gateway) {
+		reflector.Allow = next.Allow
+	} else {
+		reflector.Allow = intersectPrefixes(next.Allow, reflector.Allow)
+	}
 	return reflector
+}
+
+// intersectPrefixes returns the prefixes of the addresses that both lists contain, in the order of left.
+func intersectPrefixes(left, right []netip.Prefix) (common []netip.Prefix) {
+	for _, prefix := range left {
+		if slices.ContainsFunc(right, func(other netip.Prefix) bool { return other.Overlaps(prefix) && other.Bits() <= prefix.Bits() }) {
+			common = append(common, prefix)
+			continue
+		}
+		for _, other := range right {
+			if other.Overlaps(prefix) {
+				common = append(common, other)
+			}
+		}
+	}
+	return common
 }
 
 // MergeReloadable returns host with the racks, links and MTU of next. The VMs of a running rack change

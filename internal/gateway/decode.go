@@ -32,7 +32,7 @@ func (g *Gateway) HandleBestPath(best rib.BestPath) {
 	}
 	var id routeKey
 	best.NLRI.AppendKey(id[:0])
-	g.importer.removeRoute(&id)
+	g.importer.removeRoute(&id, best.ReceivedAt != 0)
 	if best.IsWithdrawn || best.Source == g.routerID {
 		return
 	}
@@ -96,7 +96,7 @@ func (g *Gateway) addSegmentRoute(id *routeKey, route *bgp.Route, best *rib.Best
 		return fmt.Errorf("ESI %v is single-active: remove it from gateway.ethernet_segments", rack.esi)
 	}
 	g.importer.segmentRoutes[*id] = member
-	g.importer.countSegmentRoute(member, 1)
+	g.importer.countSegmentRoute(member, 1, best.ReceivedAt != 0)
 	return nil
 }
 
@@ -122,7 +122,7 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath
 	case route.Tag != 0:
 		return fmt.Errorf("the Ethernet tag is %d, expected 0", route.Tag)
 	}
-	added := &path{key: key, vtep: from, rack: from.Rack}
+	added := &path{key: key, vtep: from, rack: from.Rack, receivedAt: best.ReceivedAt, isStale: best.IsStale}
 	if route.Type == bgp.RouteMulticast {
 		if pmsi.Endpoint != fabric.IPv4(from.Address).Addr() {
 			return fmt.Errorf("the PMSI tunnel has type %d and endpoint %v, expected ingress replication to %v", pmsi.TunnelType, pmsi.Endpoint, from.Address)

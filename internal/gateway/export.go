@@ -261,6 +261,10 @@ func visitChanges(previous, current []fabric.RouterID, visit func(switchID fabri
 func (g *Gateway) rescanSegment(vni fabric.VNI) {
 	const addressesPerRoute = 8
 	e, segment, nextHops := &g.exporter, g.table.GetTable(vni), map[fabric.RackID]fabric.RouterID{}
+	if segment == nil {
+		// Its last record has been collected.
+		return
+	}
 	e.routeCount += segment.CountLive() / addressesPerRoute
 	segment.VisitLive(func(mac fabric.MAC, id fabric.RackID) {
 		if rack, key := e.racks[id], (fabric.Key{VNI: vni, MAC: mac}); rack != nil {

@@ -83,7 +83,7 @@ func (f *fixture) startReflector(index int) {
 		EthernetSegments: []config.EthernetSegment{{ESI: testESI, Rack: sharedSegmentRack, VTEPs: []fabric.RouterID{lowVTEP, highVTEP}}},
 	}}
 	r := &testReflector{fixture: f, exported: map[string]string{}}
-	r.rib = rib.New(rib.Config{RouterID: settings.RouterID, OnBestPath: func(best rib.BestPath) {
+	r.rib = rib.New(rib.Config{RouterID: settings.RouterID, ClosePeer: func(fabric.Instant, node.ConnectionID, *bgp.Notification) {}, OnBestPath: func(best rib.BestPath) {
 		switch {
 		case r.exported == nil || best.Source != settings.RouterID:
 		case best.IsWithdrawn:
@@ -96,7 +96,7 @@ func (f *fixture) startReflector(index int) {
 	r.gateway, f.reflectors[index] = New(&settings, r, r.rib, slog.New(slog.DiscardHandler)), r
 	for vni, segment := range f.segments {
 		segment.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
-			r.gateway.NoteAddress(f.now, fabric.Key{VNI: vni, MAC: mac}, rack)
+			r.gateway.NoteAddress(f.now, fabric.Key{VNI: vni, MAC: mac}, fabric.NoRack, rack)
 		})
 	}
 	f.noteTopology()
@@ -190,9 +190,9 @@ func (f *fixture) WriteAddress(now fabric.Instant, record *fabric.Address) error
 	if f.segments[record.VNI] == nil {
 		f.segments[record.VNI] = new(table.NewSegment(record.VNI))
 	}
-	if _, isApplied := f.segments[record.VNI].Merge(record); isApplied {
+	if previous, isApplied := f.segments[record.VNI].Merge(record); isApplied {
 		f.writeCount++
-		f.visitGateways(func(g *Gateway) { g.NoteAddress(now, record.Key, record.Location()) })
+		f.visitGateways(func(g *Gateway) { g.NoteAddress(now, record.Key, previous, record.Location()) })
 	}
 	return nil
 }
@@ -239,6 +239,12 @@ func (r *testReflector) receive(speaker fabric.RouterID, message []byte) {
 		r.test.Fatalf("HandleMessage: %v", err)
 	}
 	r.dueAt = 0
+}
+
+func (r *testReflector) receiveKeepalive(speaker fabric.RouterID) {
+	if err := r.rib.HandleMessage(r.now, node.ConnectionID(speaker), bgp.TypeKeepalive, nil); err != nil {
+		r.test.Fatalf("HandleMessage: %v", err)
+	}
 }
 
 // testRoute is a third party's route.

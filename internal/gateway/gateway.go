@@ -44,7 +44,7 @@ type Table interface {
 // Speakers is the side of the standard speakers, a *rib.RIB.
 type Speakers interface {
 	ApplyLocalUpdate(now fabric.Instant, body []byte) error
-	GetSourceState(now fabric.Instant, routerID fabric.RouterID) rib.SourceState
+	GetSourceState(now fabric.Instant, routerID fabric.RouterID) (state rib.SourceState, heardAt fabric.Instant)
 }
 
 // Status summarizes a gateway.
@@ -81,14 +81,21 @@ func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logge
 	}
 }
 
-// NoteAddress reports that the record of key has changed or was deleted. location is its new one.
-func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, location fabric.RackID) {
+// NoteAddress reports that the record of key has changed or was deleted. previous is its old location, and location its new one.
+func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, previous, location fabric.RackID) {
 	if !g.segments.Contains(key.VNI) {
 		return
 	}
 	g.exporter.addresses.add(key)
-	if g.importer.racks[location] != nil || g.importer.paths[key.VNI][key.MAC] != nil {
-		g.importer.scheduleCorrection(now, key)
+	im := &g.importer
+	if im.racks[location] == nil && im.paths[key.VNI][key.MAC] == nil {
+		return
+	}
+	im.scheduleCorrection(now, key)
+	// The records before the first Advance are from a disk or a copy, and the end of a VM's stay in one of
+	// the fabric's own racks says nothing about a third party.
+	if g.now != 0 && !im.isWriting && (location != fabric.NoRack || im.racks[previous] != nil) {
+		im.overwrittenAt[key] = now
 	}
 }
 
@@ -149,6 +156,12 @@ func (g *Gateway) GetESI(rack fabric.RackID) (esi fabric.ESI, isThirdParty bool)
 		return found.esi, true
 	}
 	return esi, false
+}
+
+// IsConfigured reports whether the configuration has vtep, and whether it attaches that to rack.
+func (g *Gateway) IsConfigured(rack fabric.RackID, vtep fabric.RouterID) (hasVTEP, hasAttachment bool) {
+	member, found := g.importer.vteps[vtep], g.importer.racks[rack]
+	return member != nil, found != nil && found.findAttachment(member) != nil
 }
 
 // getRecord returns a record with only the key if that is unknown.

@@ -7,7 +7,6 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/rib"
 )
 
 // importer writes the records of third-party racks.
@@ -27,6 +26,10 @@ type importer struct {
 	// corrections holds each key of correctAt once. A key is compared when it has been unchanged for correctionDelay.
 	corrections []correction
 	correctAt   map[fabric.Key]fabric.Instant
+	// overwrittenAt holds when another node changed a record, until the paths explain it or the speakers have
+	// been heard since. isWriting is true while this gateway changes one.
+	overwrittenAt map[fabric.Key]fabric.Instant
+	isWriting     bool
 	// audit holds the tenant segments that remain of a comparison of all keys. needsAudit starts another.
 	audit      config.VNIRanges
 	needsAudit bool
@@ -44,11 +47,16 @@ type path struct {
 	ip   netip.Addr
 	// mobility is a value of fabric.Address.Mobility.
 	mobility uint32
+	// receivedAt and isStale are those of rib.BestPath.
+	receivedAt fabric.Instant
+	isStale    bool
 }
 
-// change says that a speaker has advertised or withdrawn a path of key to rack.
+// change says that a path of key to rack has been added or removed.
 type change struct {
-	key          fabric.Key
+	key fabric.Key
+	// sender is the VTEP whose speaker has sent the change, or nil if the end of a session caused it.
+	sender       *vtep
 	rack         fabric.RackID
 	isWithdrawal bool
 }
@@ -62,7 +70,7 @@ func newImporter(settings *config.Gateway) importer {
 	im := importer{
 		vteps: map[fabric.RouterID]*vtep{}, racks: map[fabric.RackID]*importedRack{}, byESI: map[fabric.ESI]*importedRack{},
 		macRoutes: map[routeKey]*path{}, segmentRoutes: map[routeKey]*attachment{}, paths: map[fabric.VNI]map[fabric.MAC][]*path{},
-		correctAt: map[fabric.Key]fabric.Instant{}, isTopologyStale: true,
+		correctAt: map[fabric.Key]fabric.Instant{}, overwrittenAt: map[fabric.Key]fabric.Instant{}, isTopologyStale: true,
 	}
 	for _, configured := range settings.VTEPs {
 		if configured.Speakers == nil {
@@ -78,8 +86,14 @@ func newImporter(settings *config.Gateway) importer {
 	return im
 }
 
-// comparePaths is negative if left is the better one (RFC 7432 section 15).
+// comparePaths is negative if left is the better one (RFC 9494 section 4.4, then RFC 7432 section 15).
 func comparePaths(left, right *path) int {
+	switch {
+	case left.isStale && !right.isStale:
+		return 1
+	case right.isStale && !left.isStale:
+		return -1
+	}
 	return cmp.Or(cmp.Compare(right.mobility, left.mobility), cmp.Compare(left.vtep.Address, right.vtep.Address), cmp.Compare(left.rack, right.rack))
 }
 
@@ -90,13 +104,21 @@ func (im *importer) addPath(id *routeKey, added *path) {
 	}
 	im.macRoutes[*id], im.paths[key.VNI][key.MAC] = added, append(im.paths[key.VNI][key.MAC], added)
 	im.countRoute(added.vtep, 1)
-	im.changes.add(change{key, added.rack, false})
+	im.addChange(added, added.receivedAt != 0, false)
 }
 
-func (im *importer) removeRoute(id *routeKey) {
+func (im *importer) addChange(changed *path, isFromUpdate, isWithdrawal bool) {
+	news := change{key: changed.key, rack: changed.rack, isWithdrawal: isWithdrawal}
+	if isFromUpdate {
+		news.sender = changed.vtep
+	}
+	im.changes.add(news)
+}
+
+func (im *importer) removeRoute(id *routeKey, isFromUpdate bool) {
 	if member := im.segmentRoutes[*id]; member != nil {
 		delete(im.segmentRoutes, *id)
-		im.countSegmentRoute(member, -1)
+		im.countSegmentRoute(member, -1, isFromUpdate)
 	} else if removed := im.macRoutes[*id]; removed != nil {
 		delete(im.macRoutes, *id)
 		byMAC, mac := im.paths[removed.key.VNI], removed.key.MAC
@@ -104,7 +126,7 @@ func (im *importer) removeRoute(id *routeKey) {
 			delete(byMAC, mac)
 		}
 		im.countRoute(removed.vtep, -1)
-		im.changes.add(change{removed.key, removed.rack, true})
+		im.addChange(removed, isFromUpdate, true)
 	}
 }
 
@@ -147,9 +169,10 @@ func (g *Gateway) importChanges() fabric.Instant {
 // importChange writes at once what the change proves. The rest waits, in case this reflector lags.
 func (g *Gateway) importChange(news change) {
 	record := g.getRecord(news.key)
-	best, rack := g.selectPath(&record), g.importer.racks[record.Location()]
-	isProven := record.Location() == news.rack && rack.hasEveryRoute(rib.SourceSynchronizing, best != nil)
-	if isProven || best != nil && !news.isWithdrawal && g.isLaterLocation(best, &record) {
+	since := g.getContradictionTime(&record)
+	best, rack := g.selectPath(&record, since), g.importer.racks[record.Location()]
+	isProven := record.Location() == news.rack && g.hasEveryRoute(rack, since, news.sender, best != nil)
+	if news.sender != nil && (isProven || best != nil && !news.isWithdrawal && g.isLaterLocation(best, &record, since)) {
 		g.writeAddress(&record, best)
 	} else {
 		g.importer.scheduleCorrection(g.now, news.key)
@@ -165,9 +188,15 @@ func (g *Gateway) correctFirst() {
 	}
 	delete(im.correctAt, key)
 	record := g.getRecord(key)
-	best, rack := g.selectPath(&record), im.racks[record.Location()]
-	if best != nil && g.isLaterLocation(best, &record) || rack != nil && rack.hasEveryRoute(rib.SourceSynchronized, best != nil) {
+	since := g.getContradictionTime(&record)
+	best, rack := g.selectPath(&record, since), im.racks[record.Location()]
+	if best != nil && g.isLaterLocation(best, &record, since) || rack != nil && g.hasEveryRoute(rack, since, nil, best != nil) {
 		g.writeAddress(&record, best)
+	}
+	if since != 0 && g.isAwaitingSpeaker(&record, since) {
+		im.scheduleCorrection(g.now, key)
+	} else {
+		delete(im.overwrittenAt, key)
 	}
 }
 
@@ -193,11 +222,11 @@ func (g *Gateway) auditSegment(vni fabric.VNI) int {
 	return len(macs)
 }
 
-// selectPath returns the best path of the address, or nil. A path that graceful restart retains may have
-// been withdrawn at another reflector, so it can keep the record where it is, but not move it.
-func (g *Gateway) selectPath(record *fabric.Address) (best *path) {
+// selectPath returns the best path of the address, or nil. A path that graceful restart retains, or whose speaker has been
+// silent since the record changed, may have been withdrawn at another reflector. It can keep the record where it is, but not move it.
+func (g *Gateway) selectPath(record *fabric.Address, since fabric.Instant) (best *path) {
 	for _, candidate := range g.importer.paths[record.VNI][record.MAC] {
-		isUsable := candidate.vtep.session != rib.SourceDisconnected || candidate.rack == record.Location()
+		isUsable := candidate.rack == record.Location() || g.isConfirmed(candidate, since)
 		if isUsable && (best == nil || comparePaths(candidate, best) < 0) {
 			best = candidate
 		}
@@ -206,29 +235,50 @@ func (g *Gateway) selectPath(record *fabric.Address) (best *path) {
 }
 
 // isLaterLocation reports whether best replaces record whatever other paths there are.
-func (g *Gateway) isLaterLocation(best *path, record *fabric.Address) bool {
+func (g *Gateway) isLaterLocation(best *path, record *fabric.Address, since fabric.Instant) bool {
 	switch {
 	case record.Location() == fabric.NoRack:
 		return true
 	case g.importer.racks[record.Rack] == nil:
 		return g.isOutranked(record, best)
+	case best.rack == record.Rack && !g.isConfirmed(best, since):
+		return false
 	}
-	return best.mobility > record.Mobility
+	return best.mobility > record.Mobility && !best.isStale || since == 0 && !best.isStale && g.importer.hasOnlyStalePaths(record)
+}
+
+// hasOnlyStalePaths reports whether there are paths to the rack of record, and each has LLGR_STALE.
+func (im *importer) hasOnlyStalePaths(record *fabric.Address) (hasPath bool) {
+	for _, candidate := range im.paths[record.VNI][record.MAC] {
+		if candidate.rack == record.Rack {
+			if hasPath = true; !candidate.isStale {
+				return false
+			}
+		}
+	}
+	return hasPath
+}
+
+// matchesPath reports whether record is what best gives.
+func (g *Gateway) matchesPath(record *fabric.Address, best *path) bool {
+	return record.Location() == best.rack && record.Mobility == best.mobility && record.IP == g.selectIP(record, best)
 }
 
 // writeAddress makes the record agree with best, or withdraws it if best is nil.
 func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 	expected := *record
-	if best == nil {
+	switch {
+	case best == nil:
 		expected.Withdraw(g.table.GetFabricTime(g.now), false)
-	} else {
+	case g.matchesPath(record, best):
+		return
+	default:
 		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.rack, best.mobility, g.selectIP(record, best), 0
-		if expected == *record {
-			return
-		}
-		expected.Sequence, expected.Revision = g.getNextSequence(record.Sequence), record.GetSuccessorRevision(g.table.GetFabricTime(g.now))
+		expected.Sequence = g.getNextSequence(record.Sequence)
 	}
-	if err := g.table.WriteAddress(g.now, &expected); err != nil {
+	g.importer.isWriting = true
+	err := g.table.WriteAddress(g.now, &expected)
+	if g.importer.isWriting = false; err != nil {
 		g.refuseRoute(err)
 	}
 }

@@ -78,6 +78,19 @@ func (m *model) deliverMessages(session modelSession, limit int) {
 	}
 }
 
+// runWithKeepalives sends a KEEPALIVE every 3 s on each session that has no undelivered message.
+func (m *model) runWithKeepalives(duration time.Duration) {
+	const interval = 3 * time.Second
+	for ; duration > 0; duration -= interval {
+		for session, stream := range m.streams {
+			if len(stream) == 0 {
+				m.reflectors[session.reflectorIndex].receiveKeepalive(session.speaker)
+			}
+		}
+		m.runFor(min(interval, duration))
+	}
+}
+
 func drawOne[Value any](t *rapid.T, values ...Value) Value {
 	return rapid.SampledFrom(values).Draw(t, "choice")
 }
@@ -242,9 +255,9 @@ func TestTwoGatewaysConvergeToModel(t *testing.T) {
 			}
 			maps.DeleteFunc(m.routes, func(_ string, route testRoute) bool { return route.vtep == vtep && sessionCount == 0 })
 		}
-		m.runFor(time.Minute)
+		m.runWithKeepalives(time.Minute)
 		writeCount := m.writeCount
-		if m.runFor(time.Minute); m.writeCount != writeCount {
+		if m.runWithKeepalives(time.Minute); m.writeCount != writeCount {
 			t.Fatalf("%d records were written in a steady state with the sessions %v", m.writeCount-writeCount, m.streams)
 		}
 		for _, key := range modelKeys {

@@ -19,6 +19,8 @@ type vtep struct {
 	// isGone means that no reflector hears it, and that every reflector could say so.
 	isGone      bool
 	isReachable bool
+	// hasReturned means that this reflector is about to make it reachable.
+	hasReturned bool
 }
 
 // importedRack stands for the single-homed hosts of a VTEP, or for an Ethernet segment.
@@ -37,6 +39,9 @@ type attachment struct {
 	hasChanged bool
 	// correctAt is when a record that contradicts the routes is replaced, or zero.
 	correctAt fabric.Instant
+	// sequence is that of the last record seen, and overwrittenAt is when another node wrote one that contradicts the routes.
+	sequence      fabric.Sequence
+	overwrittenAt fabric.Instant
 }
 
 func (im *importer) addRack(id fabric.RackID, esi fabric.ESI, addresses ...fabric.RouterID) *importedRack {
@@ -60,9 +65,9 @@ func (im *importer) countRoute(from *vtep, delta int) {
 	im.isTopologyStale = im.isTopologyStale || from.routeCount <= 1
 }
 
-func (im *importer) countSegmentRoute(a *attachment, delta int) {
+func (im *importer) countSegmentRoute(a *attachment, delta int, isFromUpdate bool) {
 	im.countRoute(a.vtep, delta)
-	a.routeCount, a.hasChanged, im.isTopologyStale = a.routeCount+delta, true, true
+	a.routeCount, a.hasChanged, im.isTopologyStale = a.routeCount+delta, a.hasChanged || isFromUpdate, true
 }
 
 // NoteSession reports that a standard speaker's session has opened or closed.
@@ -76,12 +81,13 @@ func (g *Gateway) importTopology() fabric.Instant {
 		previous := *v
 		v.session, v.isReachable = rib.SourceDisconnected, g.table.IsReachable(v.Address)
 		for _, speaker := range v.Speakers {
-			v.session = max(v.session, g.speakers.GetSourceState(g.now, speaker))
+			state, _ := g.speakers.GetSourceState(g.now, speaker)
+			v.session = max(v.session, state)
 		}
 		if v.session == rib.SourceSynchronizing {
 			deadline = g.now.Add(correctionDelay)
 		}
-		if v.routeCount > 0 {
+		if v.hasReturned = v.routeCount > 0 && !v.isReachable; v.routeCount > 0 {
 			heard = append(heard, v.Address)
 		}
 		v.isGone = !v.isReachable && v.routeCount == 0 && v.session == rib.SourceDisconnected && g.table.IsMeshComplete()
@@ -96,35 +102,49 @@ func (g *Gateway) importTopology() fabric.Instant {
 }
 
 // importAttachment withdraws nothing at the end of a session, because another reflector may still have
-// one. The VTEP becomes unreachable when none has.
+// one. The VTEP becomes unreachable when none has, and returns with only the links that it advertises again.
 func (g *Gateway) importAttachment(a *attachment) fabric.Instant {
 	expected := fabric.Attachment{Rack: a.rack.id, Switch: a.vtep.Address, Endpoint: fabric.NewThirdPartyEndpoint(a.vtep.Address)}
 	if a.routeCount > 0 || a.rack.esi == (fabric.ESI{}) {
 		expected.State = fabric.LinkUp
 	}
-	records := g.table.GetAttachments(a.rack.id)
-	index := slices.IndexFunc(records, func(record fabric.Attachment) bool { return record.Switch == expected.Switch })
-	isDue := index < 0 || a.hasChanged && a.vtep.session != rib.SourceDisconnected
+	isDue := a.hasChanged && a.vtep.session != rib.SourceDisconnected || a.vtep.hasReturned
 	a.hasChanged = false
-	if index >= 0 {
-		if expected.Sequence = records[index].Sequence; expected == records[index] || !isDue && a.vtep.session != rib.SourceSynchronized {
-			a.correctAt = 0
+	records := g.table.GetAttachments(a.rack.id)
+	if index := slices.IndexFunc(records, func(record fabric.Attachment) bool { return record.Switch == expected.Switch }); index >= 0 {
+		current := records[index]
+		if a.sequence != 0 && a.sequence != current.Sequence {
+			a.overwrittenAt = g.now
+		}
+		a.sequence, expected.Sequence = current.Sequence, current.Sequence
+		switch {
+		case expected == current || current.IsRemoved && a.vtep.routeCount == 0:
+			a.correctAt, a.overwrittenAt = 0, 0
 			return fabric.Never
+		case isDue || current.IsRemoved:
+		case current.State == fabric.LinkStandby:
+			// A reflector whose configuration lacks this link asks whether any gateway has it.
+			expected.State = fabric.LinkUp
+		default:
+			if deadline := g.getCorrectionTime(a); deadline > g.now {
+				return deadline
+			}
 		}
 	}
-	if a.correctAt = cmp.Or(a.correctAt, g.now.Add(correctionDelay)); !isDue && g.now < a.correctAt {
-		return a.correctAt
-	}
-	expected.Sequence, a.correctAt = g.getNextSequence(expected.Sequence), 0
+	expected.Sequence = g.getNextSequence(expected.Sequence)
+	a.sequence, a.correctAt, a.overwrittenAt = expected.Sequence, 0, 0
 	g.table.WriteAttachment(&expected)
 	return fabric.Never
 }
 
-// hasEveryRoute reports whether this reflector would know of any path to rack. An unreachable VTEP may be
-// beyond a partition, so it counts until it is gone, unless the address or the rack has an alternative.
-func (rack *importedRack) hasEveryRoute(required rib.SourceState, hasOtherPath bool) bool {
-	hasAlternative := hasOtherPath || slices.ContainsFunc(rack.attachments, func(a *attachment) bool { return a.vtep.session >= required })
-	return !slices.ContainsFunc(rack.attachments, func(a *attachment) bool {
-		return a.vtep.session < required && !a.vtep.isGone && (a.vtep.isReachable || !hasAlternative)
-	})
+// getCorrectionTime returns when to replace, or to look again at, a record of a that contradicts the routes.
+func (g *Gateway) getCorrectionTime(a *attachment) fabric.Instant {
+	if !a.vtep.isGone && g.getSessionSince(a.vtep, a.overwrittenAt) != rib.SourceSynchronized {
+		if a.correctAt = 0; a.vtep.session == rib.SourceSynchronized {
+			return g.now.Add(correctionDelay)
+		}
+		return fabric.Never
+	}
+	a.correctAt = cmp.Or(a.correctAt, g.now.Add(correctionDelay))
+	return a.correctAt
 }

@@ -29,7 +29,7 @@ func (host replicaHost) RecordDeletion(now fabric.Instant, record *fabric.Addres
 
 func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous, current fabric.RackID) {
 	if r.gateway != nil {
-		r.gateway.NoteAddress(now, key, current)
+		r.gateway.NoteAddress(now, key, previous, current)
 	}
 	if previous != current {
 		if previous != fabric.NoRack && current != fabric.NoRack {

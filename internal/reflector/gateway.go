@@ -58,7 +58,7 @@ func (r *Reflector) formatESI(rack fabric.RackID) string {
 			return esi.String()
 		}
 	}
-	if records := r.attachments[rack]; len(records) > 0 && records[0].Endpoint.IsThirdParty() {
+	if records := r.attachments[rack]; len(records) > 0 && !slices.ContainsFunc(records, isOwnLink) && slices.ContainsFunc(records, isThirdPartyLink) {
 		return ""
 	}
 	return rack.ESI().String()

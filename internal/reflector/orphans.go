@@ -19,21 +19,29 @@ const (
 	maxRestoredMembers = 16
 )
 
-// orphanState finds the addresses of third-party racks that no gateway is configured with any more.
+// orphanState finds the links and addresses of third-party racks that no gateway is configured with any more.
 type orphanState struct {
-	// unheardSince has each third-party rack. The value is zero unless isOrphaned holds for it.
-	unheardSince map[fabric.RackID]fabric.Instant
+	// suspectSince has each third-party rack. The value is zero unless it has had a suspect link, or orphaned addresses, since then.
+	suspectSince map[fabric.RackID]fabric.Instant
 	checkAt      fabric.Instant
+}
+
+func isThirdPartyLink(record fabric.Attachment) bool { return record.Endpoint.IsThirdParty() }
+
+func isOwnLink(record fabric.Attachment) bool {
+	return !record.Endpoint.IsThirdParty() && !record.IsRemoved
 }
 
 func (o *orphanState) noteAttachment(record *fabric.Attachment) {
 	if !record.Endpoint.IsThirdParty() {
 		return
 	}
-	if o.unheardSince == nil {
-		o.unheardSince = map[fabric.RackID]fabric.Instant{}
+	if o.suspectSince == nil {
+		o.suspectSince = map[fabric.RackID]fabric.Instant{}
 	}
-	o.unheardSince[record.Rack] = 0
+	if _, isKnown := o.suspectSince[record.Rack]; !isKnown || !record.IsRemoved {
+		o.suspectSince[record.Rack] = 0
+	}
 }
 
 // restoreThirdPartyAttachment accepts a switch's copy only while its copies of addresses are accepted too,
@@ -48,7 +56,7 @@ func (r *Reflector) restoreThirdPartyAttachment(source *peer, record *fabric.Att
 	isOwn := slices.ContainsFunc(r.config.Switches, func(client config.Client) bool {
 		return client.RouterID == record.Switch || slices.Contains(client.Racks, record.Rack)
 	})
-	isFull := len(r.orphans.unheardSince) >= config.MaxListLength || len(r.attachments[record.Rack]) >= maxRestoredMembers
+	isFull := len(r.orphans.suspectSince) >= config.MaxListLength || len(r.attachments[record.Rack]) >= maxRestoredMembers
 	if isOwn || isFull || record.Endpoint != fabric.NewThirdPartyEndpoint(record.Switch) {
 		r.counters.RefusedRoutes++
 		return
@@ -56,37 +64,74 @@ func (r *Reflector) restoreThirdPartyAttachment(source *peer, record *fabric.Att
 	r.applyAttachment(source, record)
 }
 
-// isOrphaned reports whether rack has addresses, is not in this reflector's configuration, and has only
-// third-party switches that no reflector hears.
+func (r *Reflector) isHeard(link fabric.Attachment) bool {
+	return fabric.ContainsSorted(r.topology.Reachable, link.Switch)
+}
+
+// isSuspect reports whether link is a third party's that this reflector's configuration lacks, and either no
+// reflector hears its VTEP, or this one has that VTEP with other racks.
+func (r *Reflector) isSuspect(link fabric.Attachment) bool {
+	var hasVTEP, hasAttachment bool
+	if r.gateway != nil {
+		hasVTEP, hasAttachment = r.gateway.IsConfigured(link.Rack, link.Switch)
+	}
+	return isThirdPartyLink(link) && !link.IsRemoved && !hasAttachment && (hasVTEP || !r.isHeard(link))
+}
+
+// isOrphaned reports whether rack has addresses, is not in this reflector's configuration, and has no link left.
 func (r *Reflector) isOrphaned(rack fabric.RackID) bool {
 	if r.gateway != nil {
 		if _, isConfigured := r.gateway.GetESI(rack); isConfigured {
 			return false
 		}
 	}
-	return r.recovery.isServing && r.isMeshComplete() && r.addresses.getRack(rack).addressCount > 0 &&
-		!slices.ContainsFunc(r.attachments[rack], func(record fabric.Attachment) bool {
-			return !record.Endpoint.IsThirdParty() || fabric.ContainsSorted(r.topology.Reachable, record.Switch)
-		})
+	return r.addresses.getRack(rack).addressCount > 0 && !slices.ContainsFunc(r.attachments[rack], func(link fabric.Attachment) bool { return !link.IsRemoved })
 }
 
 func (r *Reflector) withdrawOrphans(now fabric.Instant) {
 	o := &r.orphans
-	if o.unheardSince == nil || now < o.checkAt {
+	if o.suspectSince == nil || now < o.checkAt || !r.recovery.isServing {
 		return
 	}
 	o.checkAt = now.Add(orphanDelay / 8)
 	budget := orphanBudget
-	for _, rack := range slices.Sorted(maps.Keys(o.unheardSince)) {
-		switch since := o.unheardSince[rack]; {
-		case !r.isOrphaned(rack):
-			o.unheardSince[rack] = 0
+	for _, rack := range slices.Sorted(maps.Keys(o.suspectSince)) {
+		if slices.ContainsFunc(r.attachments[rack], func(link fabric.Attachment) bool { return isOwnLink(link) && r.isHeard(link) }) {
+			// A rack is never shared, so its ID has been reused.
+			r.removeLinks(now, rack, isThirdPartyLink)
+		}
+		switch since := o.suspectSince[rack]; {
+		case !r.isMeshComplete() || !slices.ContainsFunc(r.attachments[rack], r.isSuspect) && !r.isOrphaned(rack):
+			o.suspectSince[rack] = 0
 		case since == 0:
-			o.unheardSince[rack] = now
-		case now.Sub(since) >= orphanDelay:
-			if budget = r.withdrawRack(now, rack, budget); budget <= 0 {
+			o.suspectSince[rack] = now
+		case now.Sub(since) >= orphanDelay && !r.queryGateways(now, rack):
+			if r.removeLinks(now, rack, r.isSuspect); r.isOrphaned(rack) {
+				budget = r.withdrawRack(now, rack, budget)
+			}
+			if budget <= 0 {
 				o.checkAt = now
 			}
+		}
+	}
+}
+
+// queryGateways puts the suspect links of rack that carry traffic on standby, and reports whether there was one. A
+// gateway that has such a link in its configuration, as during a rolling restart, sets it up again at once.
+func (r *Reflector) queryGateways(now fabric.Instant, rack fabric.RackID) (hasQueried bool) {
+	for _, link := range r.attachments[rack] {
+		if r.isSuspect(link) && link.State == fabric.LinkUp && r.isHeard(link) {
+			link.State, link.Sequence, hasQueried = fabric.LinkStandby, max(link.Sequence+1, fabric.Sequence(r.clock.Read(now))), true
+			r.applyAttachment(nil, &link)
+		}
+	}
+	return hasQueried
+}
+
+func (r *Reflector) removeLinks(now fabric.Instant, rack fabric.RackID, shouldRemove func(fabric.Attachment) bool) {
+	for _, link := range r.attachments[rack] {
+		if shouldRemove(link) {
+			r.RemoveAttachment(now, rack, link.Switch)
 		}
 	}
 }

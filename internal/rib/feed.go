@@ -38,11 +38,12 @@ type feed struct {
 
 	needsScan, needsFullScan bool
 	// startAt delays the first scan until the peer's RT constraint routes have arrived.
-	startAt     fabric.Instant
-	isStarted   bool
-	hasSentEnd  bool
-	lastBacklog int
-	progressAt  fabric.Instant
+	startAt    fabric.Instant
+	isStarted  bool
+	hasSentEnd bool
+	// takenBytes is the output that had left the backlog at the last check.
+	takenBytes int64
+	progressAt fabric.Instant
 }
 
 // sendRoutes serves the urgent classes of all peers before the bulk of any.
@@ -194,15 +195,15 @@ func (rib *RIB) applyAction(to *peer, chosen action, messages []byte) {
 		rib.network.Write(to.Connection, messages)
 	}
 	to.sentBytes += uint64(len(messages))
-	to.progressAt = rib.now
 }
 
 // isStalled reports whether the peer has taken no output for sendHoldTime.
 func (rib *RIB) isStalled(to *peer) bool {
 	backlog := rib.network.GetBacklog(to.Connection)
-	if backlog == 0 || backlog < to.lastBacklog {
+	takenBytes := int64(to.sentBytes) - int64(backlog)
+	if backlog == 0 || takenBytes > to.takenBytes {
 		to.progressAt = rib.now
 	}
-	to.lastBacklog = backlog
+	to.takenBytes = takenBytes
 	return rib.now.Sub(to.progressAt) >= sendHoldTime
 }

@@ -71,16 +71,16 @@ const (
 // endOfRIBTimeout is when the table of a speaker that sends no End-of-RIB is taken to be complete.
 const endOfRIBTimeout = 30 * time.Second
 
-// GetSourceState returns the state of the speaker with routerID.
-func (rib *RIB) GetSourceState(now fabric.Instant, routerID fabric.RouterID) SourceState {
+// GetSourceState returns the state of the speaker with routerID, and the time of the last message of its session.
+func (rib *RIB) GetSourceState(now fabric.Instant, routerID fabric.RouterID) (_ SourceState, heardAt fabric.Instant) {
 	for _, candidate := range rib.peers {
 		switch {
 		case candidate.RouterID != routerID:
 		case candidate.hasReceivedEnd || now.Sub(candidate.establishedAt) >= endOfRIBTimeout:
-			return SourceSynchronized
+			return SourceSynchronized, candidate.heardAt
 		default:
-			return SourceSynchronizing
+			return SourceSynchronizing, candidate.heardAt
 		}
 	}
-	return SourceDisconnected
+	return SourceDisconnected, 0
 }

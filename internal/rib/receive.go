@@ -16,16 +16,19 @@ const (
 	maxMemberships = 1 << 18
 )
 
-// HandleMessage applies the body of an UPDATE or ROUTE-REFRESH. After an error, which is a
+// HandleMessage applies the body of an UPDATE, KEEPALIVE or ROUTE-REFRESH. After an error, which is a
 // *bgp.Notification, the caller closes the session and calls RemovePeer.
 func (rib *RIB) HandleMessage(now fabric.Instant, connection node.ConnectionID, messageType bgp.MessageType, body []byte) error {
 	from := rib.connections[connection]
 	if from == nil {
 		return nil
 	}
-	rib.now = now
-	if messageType == bgp.TypeUpdate {
+	rib.now, from.heardAt = now, now
+	switch messageType {
+	case bgp.TypeUpdate:
 		return rib.applyUpdate(from.source, body)
+	case bgp.TypeKeepalive:
+		return nil
 	}
 	refresh, err := bgp.ParseRouteRefresh(body)
 	switch {

@@ -60,6 +60,11 @@ type BestPath struct {
 	NLRI bgp.NLRI
 	// IsWithdrawn means that no path is left. The other fields describe the last one.
 	IsWithdrawn bool
+	// ReceivedAt is the time of the UPDATE that caused the change. It is zero if the end of a session, or of
+	// a graceful restart, did. That says nothing about what the speaker has.
+	ReceivedAt fabric.Instant
+	// IsStale means that the path has LLGR_STALE.
+	IsStale bool
 	// Source is the peer that advertised the path, or Config.RouterID for a local route.
 	Source fabric.RouterID
 	// Attributes is encoded, and includes ExtendedCommunities.
@@ -83,10 +88,10 @@ type peer struct {
 	source    *source
 	abilities requirements
 	// memberships is nil unless the peer negotiated RT constraint.
-	memberships    map[bgp.Constraint]struct{}
-	hasReceivedEnd bool
-	establishedAt  fabric.Instant
-	sentBytes      uint64
+	memberships            map[bgp.Constraint]struct{}
+	hasReceivedEnd         bool
+	establishedAt, heardAt fabric.Instant
+	sentBytes              uint64
 }
 
 // RIB is the table of standard routes, and the state of each peer's feed.
@@ -159,7 +164,7 @@ func (rib *RIB) AddPeer(now fabric.Instant, description Peer) error {
 		rib.config.ClosePeer(now, replaced.Connection, notification)
 	}
 	capabilities := &description.Capabilities
-	added := &peer{Peer: description, source: from, establishedAt: now, feed: feed{needsScan: true, needsFullScan: true, progressAt: now}}
+	added := &peer{Peer: description, source: from, establishedAt: now, heardAt: now, feed: feed{needsScan: true, needsFullScan: true, progressAt: now}}
 	if capabilities.HasLongLived && capabilities.GracefulRestart != nil {
 		added.abilities |= requiresLongLived
 	}

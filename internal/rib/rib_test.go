@@ -163,6 +163,19 @@ func TestClientThatStopsReadingIsClosed(t *testing.T) {
 	}
 }
 
+func TestQueuedChangesAreNoProgress(t *testing.T) {
+	setup := newHarness(t, Config{})
+	sender, stalled := setup.connect(Peer{RouterID: 1}), setup.connect(Peer{RouterID: 2})
+	stalled.isPaused = true
+	for index := range 10 {
+		loadRoutes(setup, sender, index, 1)
+		setup.settle(sendHoldTime / 8)
+	}
+	if stalled.closedBy == nil || stalled.closedBy.Code != bgp.ErrorSendHoldTimerExpired {
+		t.Fatalf("the stalled client was closed by %v, expected %v", stalled.closedBy, bgp.ErrorSendHoldTimerExpired)
+	}
+}
+
 func TestLocalRoutesAndBestPathCallback(t *testing.T) {
 	var events []BestPath
 	setup := newHarness(t, Config{OnBestPath: func(best BestPath) { events = append(events, best) }})

@@ -19,6 +19,8 @@ type sweep struct {
 	// segmentRoutes is swept first, so that a mass withdrawal precedes the addresses.
 	segmentRoutes []routeID
 	isRequested   bool
+	// isRunning is true within continueSweep.
+	isRunning bool
 	// next cycles through the route IDs, of which remainingCount are still to be visited.
 	next, limit    routeID
 	remainingCount int
@@ -28,6 +30,8 @@ func (rib *RIB) startSweep() { rib.sweep.isRequested = true }
 
 func (rib *RIB) continueSweep() {
 	pass := &rib.sweep
+	pass.isRunning = true
+	defer func() { pass.isRunning = false }()
 	if pass.isRequested {
 		pass.isRequested, pass.limit, pass.remainingCount = false, rib.routes.last, int(rib.routes.last)
 		pass.segmentRoutes = pass.segmentRoutes[:0]

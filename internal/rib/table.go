@@ -169,7 +169,12 @@ func (rib *RIB) describeRoute(entry *route) BestPath {
 	stored := rib.paths.get(entry.best)
 	set := rib.attributeSets.get(stored.attributes)
 	nextHop, attributes := rib.getEncoded(set)
+	receivedAt := rib.now
+	if rib.sweep.isRunning {
+		receivedAt = 0
+	}
 	return BestPath{
+		ReceivedAt: receivedAt, IsStale: set.requirements&requiresLongLived != 0,
 		NLRI: rib.getNLRI(stored), IsWithdrawn: entry.isTombstone(), Source: rib.sources[stored.source].routerID,
 		NextHop: nextHop, Attributes: attributes, ExtendedCommunities: rib.getCommunities(set),
 	}

@@ -98,7 +98,7 @@ func (session *Session) handleMessage(now fabric.Instant, messageType bgp.Messag
 	switch {
 	case session.state == Established && isFabric && (isRouting || messageType == wire.TypeFabric):
 		return session.handleFabricMessage(now, messageType, body, handler)
-	case session.state == Established && isRouting:
+	case session.state == Established && (isRouting || messageType == bgp.TypeKeepalive && !isFabric):
 		if standardHandler, isServed := handler.(StandardHandler); isServed {
 			if err := standardHandler.HandleStandardMessage(now, messageType, body); err != nil {
 				return session.failMalformed(err)

@@ -74,7 +74,7 @@ type Handler interface {
 // StandardHandler is a Handler that also serves standard speakers. Any other Handler refuses them.
 type StandardHandler interface {
 	Handler
-	// HandleStandardMessage receives the body of an UPDATE or ROUTE-REFRESH, valid only during
+	// HandleStandardMessage receives the body of an UPDATE, KEEPALIVE or ROUTE-REFRESH, valid only during
 	// the call. An error closes the session, as an error of Config.Admit does.
 	HandleStandardMessage(now fabric.Instant, messageType bgp.MessageType, body []byte) error
 }

@@ -29,8 +29,9 @@ func (f *Forwarder) forwardToThirdParty(now fabric.Instant, nextHop *paths.Remot
 	f.sendVXLAN(nextHop, p)
 }
 
+// floodToThirdParty sends a VTEP one copy, also while two gateways give it different racks.
 func (f *Forwarder) floodToThirdParty(tenant *tenants.Segment, rack *paths.Rack, p *packet.Packet) {
-	if vtep, isNextHop := rack.SelectVTEP(); isNextHop && tenant.IsFloodedTo(rack) {
+	if vtep, isNextHop := rack.SelectVTEP(); isNextHop && tenant.FindFloodedRack(vtep) == rack {
 		f.sendVXLAN(vtep, p)
 	}
 }

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rib"
+)
+
+func TestLivePathReplacesLongLivedStalePath(t *testing.T) {
+	f := newConnectedFixture(t, 1)
+	r := f.reflectors[0]
+	capabilities := bgp.Capabilities{
+		GracefulRestart: &bgp.GracefulRestart{}, HasLongLived: true,
+		LongLivedFamilies: []bgp.RestartFamily{{Family: bgp.FamilyEVPN, StaleSeconds: 3600}},
+	}
+	if err := r.rib.AddPeer(f.now, rib.Peer{Connection: node.ConnectionID(lowVTEP), RouterID: lowVTEP, Capabilities: capabilities}); err != nil {
+		t.Fatal(err)
+	}
+	f.advertiseRoutes(newMACRoute(lowVTEP, testKey, fabric.ESI{}, bgp.NewMobility(5)))
+	r.disconnect(lowVTEP)
+	f.runFor(time.Minute)
+	f.expectLocation(t, lowRack)
+	f.advertiseRoutes(newMACRoute(highVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0)))
+	f.expectLocation(t, highRack)
+	f.runFor(time.Minute)
+	f.expectLocation(t, highRack)
+}
+
+func TestVTEPReturnsWithOnlyTheLinksThatItAdvertises(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		f := newConnectedFixture(t, 1)
+		f.advertiseRoutes(newSegmentRoute(lowVTEP, 0), newSegmentRoute(highVTEP, 0))
+		f.isPartitioned = isPartitioned
+		f.reflectors[0].disconnect(lowVTEP)
+		f.runFor(5 * time.Second)
+		f.reflectors[0].connect(lowVTEP, false)
+		f.advertiseRoutes(newMulticastRoute(lowVTEP))
+		if used := (&model{fixture: f}).listSwitches(sharedSegmentRack, fabric.LinkUp); !f.IsReachable(lowVTEP) || !slices.Equal(used, []fabric.RouterID{highVTEP}) {
+			t.Errorf("partitioned: %t; the Ethernet segment uses %v, expected only %v", isPartitioned, used, highVTEP)
+		}
+	}
+}
+
+func TestConfiguredLinkIsRestoredAfterQueryOrRemoval(t *testing.T) {
+	for _, change := range []fabric.Attachment{{State: fabric.LinkStandby}, {IsRemoved: true}} {
+		f := newConnectedFixture(t, 1)
+		f.advertiseRoutes(newMulticastRoute(lowVTEP))
+		link := f.attachments[lowRack][0]
+		link.Sequence, link.State, link.IsRemoved = link.Sequence+1, change.State, change.IsRemoved
+		f.WriteAttachment(&link)
+		if f.runFor(0); f.attachments[lowRack][0].State != fabric.LinkUp {
+			t.Errorf("after %+v the link is %+v, expected it up", link, f.attachments[lowRack][0])
+		}
+	}
+}
