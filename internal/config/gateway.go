@@ -107,7 +107,13 @@ func (check *validator) requireGateway(reflector *Reflector) {
 	}
 	check.require(len(reflector.Allow) > 0, "allow", "required with gateway: expected the prefixes of the standard speakers")
 	check.requireSharedSegments(gateway.Segments, reflector.ASN)
-	peerCount := len(reflector.Switches) + len(gateway.VTEPs)
+	sharingSpeakers := map[fabric.RouterID]bool{}
+	for _, vtep := range gateway.VTEPs {
+		for index := 0; len(vtep.Speakers) > 1 && index < len(vtep.Speakers); index++ {
+			sharingSpeakers[vtep.Speakers[index]] = true
+		}
+	}
+	peerCount := len(reflector.Switches) + len(gateway.VTEPs) + len(sharingSpeakers)
 	check.require(peerCount <= MaxListLength, "gateway.vteps", "switches and gateway.vteps have %d entries, the limit is %d", peerCount, MaxListLength)
 	for index, client := range reflector.Switches {
 		for _, rack := range client.Racks {

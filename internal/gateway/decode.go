@@ -19,32 +19,36 @@ const (
 	singleActiveFlag = 1 << 40
 )
 
-// routeKey is the RD and key of a route, padded with zeros.
-type routeKey [bgp.MaxNLRILength]byte
+// routeKey identifies one speaker's path of a route.
+type routeKey struct {
+	speaker fabric.RouterID
+	// nlri is the RD and key, padded with zeros.
+	nlri [bgp.MaxNLRILength]byte
+}
 
 // errNotShared marks a route that concerns only the standard speakers.
 var errNotShared = errors.New("the route is in no shared tenant segment")
 
-// HandleBestPath is the rib.Config.OnBestPath of the speakers. It only records the change.
-func (g *Gateway) HandleBestPath(best rib.BestPath) {
-	if best.NLRI.Type() > bgp.RouteMulticast {
+// HandlePathChange is the rib.Config.OnPathChange of the speakers. It only records the change. The RIB's
+// best path is no basis, because it may be one that the gateway refuses.
+func (g *Gateway) HandlePathChange(update rib.PathChange) {
+	if update.NLRI.Type() > bgp.RouteMulticast || update.Source == g.routerID {
 		return
 	}
-	var id routeKey
-	best.NLRI.AppendKey(id[:0])
-	g.importer.removeRoute(&id, best.ReceivedAt != 0)
-	if best.IsWithdrawn || best.Source == g.routerID {
+	id := routeKey{speaker: update.Source}
+	update.NLRI.AppendKey(id.nlri[:0])
+	if g.importer.removeRoute(&id, update.ReceivedAt != 0); update.IsWithdrawn {
 		return
 	}
-	route := best.NLRI.Decode()
+	route := update.NLRI.Decode()
 	var err error
 	if route.Type != bgp.RouteAutoDiscovery {
-		err = g.addMACRoute(&id, &route, &best)
+		err = g.addMACRoute(&id, &route, &update)
 	} else if route.Tag == bgp.MaxEthernetTag {
-		err = g.addSegmentRoute(&id, &route, &best)
+		err = g.addSegmentRoute(&id, &route, &update)
 	}
 	if err != nil && !errors.Is(err, errNotShared) {
-		g.refuseRoute(fmt.Errorf("type %d from speaker %v: %w", route.Type, best.Source, err))
+		g.refuseRoute(fmt.Errorf("type %d from speaker %v: %w", route.Type, update.Source, err))
 	}
 }
 
@@ -56,15 +60,15 @@ func (g *Gateway) refuseRoute(cause error) {
 	}
 }
 
-func (g *Gateway) findVTEP(best *rib.BestPath) (*vtep, error) {
-	address, _ := netip.AddrFromSlice(best.NextHop)
+func (g *Gateway) findVTEP(update *rib.PathChange) (*vtep, error) {
+	address, _ := netip.AddrFromSlice(update.NextHop)
 	found := g.importer.vteps[fabric.RouterID(fabric.ConvertAddr(address))]
 	switch {
 	case found == nil:
 		return nil, fmt.Errorf("next hop %v is not in gateway.vteps", address)
-	case !slices.Contains(found.Speakers, best.Source):
-		return nil, fmt.Errorf("%v is not among the speakers of VTEP %v", best.Source, address)
-	case !hasCommunity(best.ExtendedCommunities, bgp.NewExtendedCommunity(bgp.KindEncapsulation, bgp.EncapsulationVXLAN)):
+	case !slices.Contains(found.Speakers, update.Source):
+		return nil, fmt.Errorf("%v is not among the speakers of VTEP %v", update.Source, address)
+	case !hasCommunity(update.ExtendedCommunities, bgp.NewExtendedCommunity(bgp.KindEncapsulation, bgp.EncapsulationVXLAN)):
 		return nil, errors.New("the route has no VXLAN encapsulation community")
 	}
 	return found, nil
@@ -79,12 +83,12 @@ func hasCommunity(list bgp.ExtendedCommunities, expected bgp.ExtendedCommunity) 
 	return false
 }
 
-func (g *Gateway) addSegmentRoute(id *routeKey, route *bgp.Route, best *rib.BestPath) error {
+func (g *Gateway) addSegmentRoute(id *routeKey, route *bgp.Route, update *rib.PathChange) error {
 	rack := g.importer.byESI[route.ESI]
 	if rack == nil {
 		return errNotShared
 	}
-	from, err := g.findVTEP(best)
+	from, err := g.findVTEP(update)
 	if err != nil {
 		return err
 	}
@@ -92,37 +96,37 @@ func (g *Gateway) addSegmentRoute(id *routeKey, route *bgp.Route, best *rib.Best
 	if member == nil {
 		return fmt.Errorf("VTEP %v is not among the vteps of Ethernet segment %v", from.Address, rack.esi)
 	}
-	if label, _ := best.ExtendedCommunities.Find(bgp.KindESILabel); label.Value()&singleActiveFlag != 0 {
+	if label, _ := update.ExtendedCommunities.Find(bgp.KindESILabel); label.Value()&singleActiveFlag != 0 {
 		return fmt.Errorf("ESI %v is single-active: remove it from gateway.ethernet_segments", rack.esi)
 	}
 	g.importer.segmentRoutes[*id] = member
-	g.importer.countSegmentRoute(member, 1, best.ReceivedAt != 0)
+	g.importer.countSegmentRoute(member, id.speaker, 1, update.ReceivedAt != 0)
 	return nil
 }
 
 // addMACRoute adds a type 2 route, or a type 3 route as a path to the reserved MAC of its VTEP's rack.
-func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath) error {
+func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, update *rib.PathChange) error {
 	var pmsi bgp.PMSI
 	if route.Type == bgp.RouteMulticast {
-		pmsi = findPMSI(best.Attributes)
+		pmsi = findPMSI(update.Attributes)
 		route.Label = pmsi.Label
 	}
 	key := fabric.Key{VNI: fabric.VNI(route.Label), MAC: fabric.DecodeMAC(route.MAC[:])}
 	if !g.segments.Contains(key.VNI) {
 		return errNotShared
 	}
-	from, err := g.findVTEP(best)
+	from, err := g.findVTEP(update)
 	switch {
 	case err != nil:
 		return err
 	case from.Segments != nil && !from.Segments.Contains(key.VNI):
 		return fmt.Errorf("VNI %d is not in the segments of VTEP %v", key.VNI, from.Address)
-	case !hasCommunity(best.ExtendedCommunities, g.getRouteTarget(key.VNI)):
+	case !hasCommunity(update.ExtendedCommunities, g.getRouteTarget(key.VNI)):
 		return fmt.Errorf("the route of VNI %d lacks the route target %d:%[1]d", key.VNI, g.asn)
 	case route.Tag != 0:
 		return fmt.Errorf("the Ethernet tag is %d, expected 0", route.Tag)
 	}
-	added := &path{key: key, vtep: from, rack: from.Rack, receivedAt: best.ReceivedAt, isStale: best.IsStale}
+	added := &path{key: key, vtep: from, rack: from.Rack, receivedAt: update.ReceivedAt, isStale: update.IsStale}
 	if route.Type == bgp.RouteMulticast {
 		if pmsi.Endpoint != fabric.IPv4(from.Address).Addr() {
 			return fmt.Errorf("the PMSI tunnel has type %d and endpoint %v, expected ingress replication to %v", pmsi.TunnelType, pmsi.Endpoint, from.Address)
@@ -132,7 +136,7 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, best *rib.BestPath
 		if !packet.IsValidKey(key) {
 			return fmt.Errorf("%v is not the address of a host", key.MAC)
 		}
-		added.mobility, added.ip = fabric.ConvertMobility(best.ExtendedCommunities.GetMobility()), route.IP
+		added.mobility, added.ip = fabric.ConvertMobility(update.ExtendedCommunities.GetMobility()), route.IP
 		if rack := g.importer.byESI[route.ESI]; rack != nil && rack.findAttachment(from) != nil {
 			added.rack = rack.id
 		}

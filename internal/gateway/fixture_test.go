@@ -83,7 +83,7 @@ func (f *fixture) startReflector(index int) {
 		EthernetSegments: []config.EthernetSegment{{ESI: testESI, Rack: sharedSegmentRack, VTEPs: []fabric.RouterID{lowVTEP, highVTEP}}},
 	}}
 	r := &testReflector{fixture: f, exported: map[string]string{}}
-	r.rib = rib.New(rib.Config{RouterID: settings.RouterID, ClosePeer: func(fabric.Instant, node.ConnectionID, *bgp.Notification) {}, OnBestPath: func(best rib.BestPath) {
+	r.rib = rib.New(rib.Config{RouterID: settings.RouterID, ClosePeer: func(fabric.Instant, node.ConnectionID, *bgp.Notification) {}, OnPathChange: func(best rib.PathChange) {
 		switch {
 		case r.exported == nil || best.Source != settings.RouterID:
 		case best.IsWithdrawn:
@@ -91,7 +91,7 @@ func (f *fixture) startReflector(index int) {
 		default:
 			r.exported[string(best.NLRI.AppendKey(nil))] = describeRoute(&best)
 		}
-		r.gateway.HandleBestPath(best)
+		r.gateway.HandlePathChange(best)
 	}}, r)
 	r.gateway, f.reflectors[index] = New(&settings, r, r.rib, slog.New(slog.DiscardHandler)), r
 	for vni, segment := range f.segments {
@@ -102,7 +102,7 @@ func (f *fixture) startReflector(index int) {
 	f.noteTopology()
 }
 
-func describeRoute(best *rib.BestPath) string {
+func describeRoute(best *rib.PathChange) string {
 	route, list := best.NLRI.Decode(), best.ExtendedCommunities
 	nextHop, _ := netip.AddrFromSlice(best.NextHop)
 	var vnis []uint32

@@ -37,7 +37,7 @@ type Table interface {
 	GetFabricTime(now fabric.Instant) fabric.Timestamp
 	WriteAddress(now fabric.Instant, record *fabric.Address) error
 	WriteAttachment(record *fabric.Attachment)
-	// SetHeardVTEPs replaces the third-party switches that this reflector reports as reachable.
+	// SetHeardVTEPs replaces the third-party switches, and the results of fabric.GetSpeakerMarker, that this reflector reports as reachable.
 	SetHeardVTEPs(addresses []fabric.RouterID)
 }
 
@@ -173,8 +173,8 @@ func (g *Gateway) getRecord(key fabric.Key) (record fabric.Address) {
 	return record
 }
 
-func (g *Gateway) getNextSequence(previous fabric.Sequence) fabric.Sequence {
-	return min(max(previous+1, fabric.Sequence(g.table.GetFabricTime(g.now))), fabric.MaxSequence)
+func getNextSequence(previous fabric.Sequence, at fabric.Timestamp) fabric.Sequence {
+	return min(max(previous+1, fabric.Sequence(at)), fabric.MaxSequence)
 }
 
 // workQueue is a FIFO that holds each element once, so the size of the tables bounds it.

@@ -17,9 +17,11 @@ type importer struct {
 	byESI       map[fabric.ESI]*importedRack
 	attachments []*attachment
 
-	macRoutes     map[routeKey]*path
-	segmentRoutes map[routeKey]*attachment
-	paths         map[fabric.VNI]map[fabric.MAC][]*path
+	// speakerRouteCounts counts the imported routes of each speaker.
+	speakerRouteCounts map[fabric.RouterID]int
+	macRoutes          map[routeKey]*path
+	segmentRoutes      map[routeKey]*attachment
+	paths              map[fabric.VNI]map[fabric.MAC][]*path
 
 	// changes holds the news from speakers, which takes effect at once.
 	changes workQueue[change]
@@ -36,6 +38,8 @@ type importer struct {
 
 	isTopologyStale              bool
 	topologyAt, nextRefusalLogAt fabric.Instant
+	// retryAt is when to compare the keys of importedRack.refused.
+	retryAt fabric.Instant
 }
 
 // path is one imported route of an address.
@@ -47,7 +51,7 @@ type path struct {
 	ip   netip.Addr
 	// mobility is a value of fabric.Address.Mobility.
 	mobility uint32
-	// receivedAt and isStale are those of rib.BestPath.
+	// receivedAt and isStale are those of rib.PathChange.
 	receivedAt fabric.Instant
 	isStale    bool
 }
@@ -70,7 +74,8 @@ func newImporter(settings *config.Gateway) importer {
 	im := importer{
 		vteps: map[fabric.RouterID]*vtep{}, racks: map[fabric.RackID]*importedRack{}, byESI: map[fabric.ESI]*importedRack{},
 		macRoutes: map[routeKey]*path{}, segmentRoutes: map[routeKey]*attachment{}, paths: map[fabric.VNI]map[fabric.MAC][]*path{},
-		correctAt: map[fabric.Key]fabric.Instant{}, overwrittenAt: map[fabric.Key]fabric.Instant{}, isTopologyStale: true,
+		correctAt: map[fabric.Key]fabric.Instant{}, overwrittenAt: map[fabric.Key]fabric.Instant{}, isTopologyStale: true, retryAt: fabric.Never,
+		speakerRouteCounts: map[fabric.RouterID]int{},
 	}
 	for _, configured := range settings.VTEPs {
 		if configured.Speakers == nil {
@@ -103,7 +108,7 @@ func (im *importer) addPath(id *routeKey, added *path) {
 		im.paths[key.VNI] = map[fabric.MAC][]*path{}
 	}
 	im.macRoutes[*id], im.paths[key.VNI][key.MAC] = added, append(im.paths[key.VNI][key.MAC], added)
-	im.countRoute(added.vtep, 1)
+	im.countRoute(added.vtep, id.speaker, 1)
 	im.addChange(added, added.receivedAt != 0, false)
 }
 
@@ -118,14 +123,14 @@ func (im *importer) addChange(changed *path, isFromUpdate, isWithdrawal bool) {
 func (im *importer) removeRoute(id *routeKey, isFromUpdate bool) {
 	if member := im.segmentRoutes[*id]; member != nil {
 		delete(im.segmentRoutes, *id)
-		im.countSegmentRoute(member, -1, isFromUpdate)
+		im.countSegmentRoute(member, id.speaker, -1, isFromUpdate)
 	} else if removed := im.macRoutes[*id]; removed != nil {
 		delete(im.macRoutes, *id)
 		byMAC, mac := im.paths[removed.key.VNI], removed.key.MAC
 		if byMAC[mac] = slices.DeleteFunc(byMAC[mac], func(other *path) bool { return other == removed }); len(byMAC[mac]) == 0 {
 			delete(byMAC, mac)
 		}
-		im.countRoute(removed.vtep, -1)
+		im.countRoute(removed.vtep, id.speaker, -1)
 		im.addChange(removed, isFromUpdate, true)
 	}
 }
@@ -150,6 +155,8 @@ func (g *Gateway) importChanges() fabric.Instant {
 			g.importChange(im.changes.takeFirst())
 		case len(im.corrections) > 0 && im.corrections[0].dueAt <= g.now:
 			g.correctFirst()
+		case im.retryAt <= g.now:
+			budget -= g.retryRefused()
 		case len(im.audit) > 0:
 			budget -= g.auditSegment(im.audit[0].First)
 			if im.audit[0].First++; im.audit[0].First > im.audit[0].Last {
@@ -158,9 +165,9 @@ func (g *Gateway) importChanges() fabric.Instant {
 		case im.needsAudit:
 			im.needsAudit, im.audit = false, slices.Clone(g.segments)
 		case len(im.corrections) > 0:
-			return min(im.corrections[0].dueAt, im.topologyAt)
+			return min(im.corrections[0].dueAt, im.topologyAt, im.retryAt)
 		default:
-			return im.topologyAt
+			return min(im.topologyAt, im.retryAt)
 		}
 	}
 	return g.now
@@ -187,7 +194,11 @@ func (g *Gateway) correctFirst() {
 		return
 	}
 	delete(im.correctAt, key)
-	record := g.getRecord(key)
+	g.correctAddress(key)
+}
+
+func (g *Gateway) correctAddress(key fabric.Key) {
+	im, record := &g.importer, g.getRecord(key)
 	since := g.getContradictionTime(&record)
 	best, rack := g.selectPath(&record, since), im.racks[record.Location()]
 	if best != nil && g.isLaterLocation(best, &record, since) || rack != nil && g.hasEveryRoute(rack, since, nil, best != nil) {
@@ -274,13 +285,45 @@ func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 		return
 	default:
 		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.rack, best.mobility, g.selectIP(record, best), 0
-		expected.Sequence = g.getNextSequence(record.Sequence)
+		// The version is the time of the advertisement. A later one would let the withdrawal of another
+		// path, at a reflector in a partition, override a move that it has not heard of.
+		claimedAt := g.table.GetFabricTime(g.now)
+		if record.Rack != fabric.NoRack {
+			claimedAt = claimedAt.Add(min(best.receivedAt.Sub(g.now), 0))
+		}
+		expected.Sequence, expected.Revision = getNextSequence(record.Sequence, claimedAt), record.GetSuccessorRevision(claimedAt)
 	}
 	g.importer.isWriting = true
 	err := g.table.WriteAddress(g.now, &expected)
-	if g.importer.isWriting = false; err != nil {
-		g.refuseRoute(err)
+	if g.importer.isWriting = false; err == nil {
+		return
 	}
+	g.refuseRoute(err)
+	g.importer.racks[best.rack].refused.add(record.Key)
+	g.importer.retryAt = min(g.importer.retryAt, g.now.Add(correctionDelay))
+	// The host has left its previous rack in any case.
+	if g.importer.racks[record.Location()] != nil {
+		g.writeAddress(record, nil)
+	}
+}
+
+// retryRefused compares the addresses that a full rack has refused, until it refuses one again. It returns how many it has compared.
+func (g *Gateway) retryRefused() (count int) {
+	im := &g.importer
+	im.retryAt = fabric.Never
+	for _, a := range im.attachments {
+		for queue := &a.rack.refused; queue.getLength() > 0; {
+			if count++; count > workBudget {
+				im.retryAt = g.now
+				return count
+			}
+			length := queue.getLength()
+			if g.correctAddress(queue.takeFirst()); queue.getLength() == length {
+				break
+			}
+		}
+	}
+	return count
 }
 
 // selectIP returns the lowest IPv4 address that the paths to the rack of best have, or zero.

@@ -58,3 +58,30 @@ func TestConfiguredLinkIsRestoredAfterQueryOrRemoval(t *testing.T) {
 		}
 	}
 }
+
+func TestWithdrawalOfOnePathDoesNotAdvanceTheVersionToThePresent(t *testing.T) {
+	f := newConnectedFixture(t, 1)
+	withoutIP := newMACRoute(lowVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0))
+	withIP := withoutIP
+	withIP.IP = fabric.IPv4(7).Addr()
+	f.advertiseRoutes(withoutIP, withIP)
+	f.runFor(time.Minute)
+	movedAt := fabric.Sequence(f.GetFabricTime(f.now))
+	f.runFor(time.Second)
+	f.reflectors[0].receive(lowVTEP, withIP.encodeWithdrawal())
+	if f.runFor(0); f.getRecord(testKey).IP != 0 || f.getRecord(testKey).Sequence >= movedAt {
+		t.Errorf("the record is %+v, expected no IP and a sequence number below %d", f.getRecord(testKey), movedAt)
+	}
+}
+
+func TestRefusedPathHidesNoOtherPathOfItsRoute(t *testing.T) {
+	const unlistedSpeaker = lowVTEP - 1
+	f := newConnectedFixture(t, 1)
+	route := newMACRoute(lowVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0))
+	f.advertiseRoutes(route)
+	f.reflectors[0].connect(unlistedSpeaker, false)
+	route.vtep = unlistedSpeaker
+	f.advertiseRoutes(route)
+	f.runFor(time.Minute)
+	f.expectLocation(t, lowRack)
+}

@@ -14,7 +14,7 @@ type vtep struct {
 	config.VTEP
 	// routeCount counts its imported routes. This reflector hears it while there is one.
 	routeCount int
-	// session is the best state of its speakers' sessions.
+	// session is the result of getSession.
 	session rib.SourceState
 	// isGone means that no reflector hears it, and that every reflector could say so.
 	isGone      bool
@@ -29,6 +29,8 @@ type importedRack struct {
 	// esi is zero for the rack of a VTEP.
 	esi         fabric.ESI
 	attachments []*attachment
+	// refused holds the addresses that exceeded limits.addresses_per_rack.
+	refused workQueue[fabric.Key]
 }
 
 type attachment struct {
@@ -60,13 +62,14 @@ func (rack *importedRack) findAttachment(member *vtep) *attachment {
 	return nil
 }
 
-func (im *importer) countRoute(from *vtep, delta int) {
+func (im *importer) countRoute(from *vtep, speaker fabric.RouterID, delta int) {
 	from.routeCount += delta
-	im.isTopologyStale = im.isTopologyStale || from.routeCount <= 1
+	im.speakerRouteCounts[speaker] += delta
+	im.isTopologyStale = im.isTopologyStale || from.routeCount <= 1 || im.speakerRouteCounts[speaker] <= 1
 }
 
-func (im *importer) countSegmentRoute(a *attachment, delta int, isFromUpdate bool) {
-	im.countRoute(a.vtep, delta)
+func (im *importer) countSegmentRoute(a *attachment, speaker fabric.RouterID, delta int, isFromUpdate bool) {
+	im.countRoute(a.vtep, speaker, delta)
 	a.routeCount, a.hasChanged, im.isTopologyStale = a.routeCount+delta, a.hasChanged || isFromUpdate, true
 }
 
@@ -76,13 +79,14 @@ func (g *Gateway) NoteSession() { g.importer.isTopologyStale = true }
 // importTopology publishes the heard VTEPs and the attachments, and returns its next deadline.
 func (g *Gateway) importTopology() fabric.Instant {
 	im, deadline := &g.importer, fabric.Never
-	var heard []fabric.RouterID
+	var heard, markers []fabric.RouterID
 	for _, v := range im.vtepList {
 		previous := *v
-		v.session, v.isReachable = rib.SourceDisconnected, g.table.IsReachable(v.Address)
+		v.session, v.isReachable = g.getSession(v), g.table.IsReachable(v.Address)
 		for _, speaker := range v.Speakers {
-			state, _ := g.speakers.GetSourceState(g.now, speaker)
-			v.session = max(v.session, state)
+			if len(v.Speakers) > 1 && im.speakerRouteCounts[speaker] > 0 {
+				markers = append(markers, fabric.GetSpeakerMarker(speaker))
+			}
 		}
 		if v.session == rib.SourceSynchronizing {
 			deadline = g.now.Add(correctionDelay)
@@ -97,8 +101,23 @@ func (g *Gateway) importTopology() fabric.Instant {
 		deadline = min(deadline, g.importAttachment(a))
 	}
 	g.status.HeardVTEPCount = len(heard)
-	g.table.SetHeardVTEPs(heard)
+	slices.Sort(markers)
+	g.table.SetHeardVTEPs(append(heard, slices.Compact(markers)...))
 	return deadline
+}
+
+// getSession returns the best state of the speakers of v. It is at most SourceSynchronizing
+// while this reflector lacks the table of a speaker that some reflector may have routes of.
+func (g *Gateway) getSession(v *vtep) rib.SourceState {
+	best, limit := rib.SourceDisconnected, rib.SourceSynchronized
+	for _, speaker := range v.Speakers {
+		state, _ := g.speakers.GetSourceState(g.now, speaker)
+		if state == rib.SourceSynchronizing || state == rib.SourceDisconnected && (g.table.IsReachable(fabric.GetSpeakerMarker(speaker)) || !g.table.IsMeshComplete()) {
+			limit = rib.SourceSynchronizing
+		}
+		best = max(best, state)
+	}
+	return min(best, limit)
 }
 
 // importAttachment withdraws nothing at the end of a session, because another reflector may still have
@@ -131,7 +150,7 @@ func (g *Gateway) importAttachment(a *attachment) fabric.Instant {
 			}
 		}
 	}
-	expected.Sequence = g.getNextSequence(expected.Sequence)
+	expected.Sequence = getNextSequence(expected.Sequence, g.table.GetFabricTime(g.now))
 	a.sequence, a.correctAt, a.overwrittenAt = expected.Sequence, 0, 0
 	g.table.WriteAttachment(&expected)
 	return fabric.Never

@@ -63,9 +63,10 @@ type Status struct {
 
 // GetStatus returns the summary. Its cost does not depend on the number of addresses.
 func (r *Reflector) GetStatus(now fabric.Instant) Status {
+	switchCount, _ := slices.BinarySearch(r.topology.Reachable, fabric.FirstSpeakerMarker)
 	status := Status{
 		RouterID: r.config.RouterID, IsServing: r.recovery.isServing, FabricTime: r.clock.Read(now), Horizon: r.server.GetRetention().Horizon,
-		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.Component), SwitchCount: len(r.topology.Reachable),
+		AddressCount: r.addresses.liveCount, ReflectorCount: len(r.topology.Component), SwitchCount: switchCount,
 		UnsavedCount: r.disk.CountUnsaved(), PendingBarrierCount: len(r.barriers.groups) + len(r.barriers.fromMesh), Counters: r.counters,
 		IsDrained: r.isDrained, Standard: r.standard.GetStatus(), Reasons: r.listReasons(),
 	}

@@ -24,6 +24,7 @@ type orphanState struct {
 	// suspectSince has each third-party rack. The value is zero unless it has had a suspect link, or orphaned addresses, since then.
 	suspectSince map[fabric.RackID]fabric.Instant
 	checkAt      fabric.Instant
+	unattached   unattachedState
 }
 
 func isThirdPartyLink(record fabric.Attachment) bool { return record.Endpoint.IsThirdParty() }
@@ -89,6 +90,7 @@ func (r *Reflector) isOrphaned(rack fabric.RackID) bool {
 }
 
 func (r *Reflector) withdrawOrphans(now fabric.Instant) {
+	r.expireUnattachedRacks(now)
 	o := &r.orphans
 	if o.suspectSince == nil || now < o.checkAt || !r.recovery.isServing {
 		return
@@ -107,7 +109,7 @@ func (r *Reflector) withdrawOrphans(now fabric.Instant) {
 			o.suspectSince[rack] = now
 		case now.Sub(since) >= orphanDelay && !r.queryGateways(now, rack):
 			if r.removeLinks(now, rack, r.isSuspect); r.isOrphaned(rack) {
-				budget = r.withdrawRack(now, rack, budget)
+				budget = r.withdrawRack(now, rack, budget, false)
 			}
 			if budget <= 0 {
 				o.checkAt = now
@@ -137,7 +139,7 @@ func (r *Reflector) removeLinks(now fabric.Instant, rack fabric.RackID, shouldRe
 }
 
 // withdrawRack returns what remains of budget.
-func (r *Reflector) withdrawRack(now fabric.Instant, rack fabric.RackID, budget int) int {
+func (r *Reflector) withdrawRack(now fabric.Instant, rack fabric.RackID, budget int, isTimeout bool) int {
 	var selected table.RackSet
 	selected.Add(rack)
 	for _, vni := range r.addresses.listRackSegments(rack) {
@@ -147,7 +149,7 @@ func (r *Reflector) withdrawRack(now fabric.Instant, rack fabric.RackID, budget 
 		s := r.server.GetTable(vni)
 		for _, record := range s.AppendAtRacks(nil, &selected) {
 			if !record.IsWithdrawn() {
-				record.Withdraw(r.server.GetWithdrawalTime(now), false)
+				record.Withdraw(r.server.GetWithdrawalTime(now), isTimeout)
 				r.server.MergeAddress(now, &record)
 				budget--
 			}

@@ -1,8 +1,10 @@
 package reflector
 
 import (
+	"slices"
 	"testing"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -33,6 +35,35 @@ func TestOnlyUnheardThirdPartyRackIsWithdrawn(t *testing.T) {
 			f.RunFor(2 * orphanDelay)
 			if count := f.reflector.GetStatus(f.Now).AddressCount; test.isWithdrawn && count != 0 || !test.isWithdrawn && count != addressCount {
 				t.Errorf("%d of %d addresses are live, expected a withdrawal: %t", count, addressCount, test.isWithdrawn)
+			}
+		})
+	}
+}
+
+func TestAddressesOfRackWithoutAttachmentTimeOutUnlessItIsConfigured(t *testing.T) {
+	const rack fabric.RackID = 900
+	for name, test := range map[string]struct{ isConfigured, hasAbsentReflector, isWithdrawn bool }{
+		"removed rack": {false, false, true}, "rack of a stopped switch": {true, false, false}, "incomplete mesh": {false, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			record := newAddress(100, 1, rack, 5)
+			f.reflector.server.MergeAddress(f.Now, &record)
+			settings := f.reflector.config
+			if !test.hasAbsentReflector {
+				settings.Mesh = nil
+			}
+			if test.isConfigured {
+				stopped := config.Peer{RouterID: 0x0a000063, Address: fabric.Endpoint{IP: 0x7f000063, Port: 1800}}
+				settings.Switches = append(slices.Clone(settings.Switches), config.Client{Peer: stopped, Racks: []fabric.RackID{rack}})
+			}
+			if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+				t.Fatal(err)
+			}
+			f.RunFor(3 * unattachedDelay)
+			current, _ := f.reflector.server.GetAddress(record.Key)
+			if current.IsTimeout() != test.isWithdrawn || (len(f.reflector.attachments[rack]) > 0) != test.isConfigured {
+				t.Errorf("the record is %+v and the links are %+v, expected %+v", current, f.reflector.attachments[rack], test)
 			}
 		})
 	}

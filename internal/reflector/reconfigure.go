@@ -23,7 +23,7 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 	}
 	for _, p := range r.connections {
 		isRemoved := p.neighbor != nil && !slices.Contains(settings.Mesh, p.neighbor.Peer)
-		if !p.isClosed && (isRemoved || p.id != 0 && !p.isAdmitted(p.Peer())) {
+		if !p.isClosed && (isRemoved || p.Peer().RouterID != 0 && !p.isAdmitted(p.Peer())) {
 			r.closePeer(now, p, p.Fail(bgp.CeaseDeconfigured, "the peer was removed from the configuration"))
 		}
 	}

@@ -30,7 +30,7 @@ func (r *Reflector) startStandardService() {
 	}
 	if r.config.Gateway != nil {
 		r.gateway = &gatewayLink{reflector: r}
-		settings.OnBestPath = func(best rib.BestPath) { r.gateway.HandleBestPath(best) }
+		settings.OnPathChange = func(change rib.PathChange) { r.gateway.HandlePathChange(change) }
 	}
 	if r.standard = rib.New(settings, r.network); r.gateway != nil {
 		r.gateway.Gateway = gateway.New(&r.config, r.gateway, r.standard, r.logger)

@@ -30,7 +30,9 @@ type client struct {
 	Peer
 	queue    []byte
 	isPaused bool
-	table    map[string]heldRoute
+	// hasLargeWindow keeps a paused client's backlog at the length of queue.
+	hasLargeWindow bool
+	table          map[string]heldRoute
 	// received lists the keys of all advertisements and withdrawals, in order.
 	received []string
 	endCount int
@@ -69,7 +71,7 @@ func (setup *harness) IsAcknowledged(node.ConnectionID) bool { return true }
 
 func (setup *harness) GetBacklog(connection node.ConnectionID) int {
 	target := setup.clients[connection-1]
-	if target.isPaused && len(target.queue) > 0 {
+	if target.isPaused && !target.hasLargeWindow && len(target.queue) > 0 {
 		return segmentWindow
 	}
 	return len(target.queue)

@@ -68,7 +68,7 @@ const (
 	SourceSynchronized
 )
 
-// endOfRIBTimeout is when the table of a speaker that sends no End-of-RIB is taken to be complete.
+// endOfRIBTimeout is when the table of a speaker that sends no End-of-RIB is taken to be complete, unless it has retained paths.
 const endOfRIBTimeout = 30 * time.Second
 
 // GetSourceState returns the state of the speaker with routerID, and the time of the last message of its session.
@@ -76,7 +76,7 @@ func (rib *RIB) GetSourceState(now fabric.Instant, routerID fabric.RouterID) (_ 
 	for _, candidate := range rib.peers {
 		switch {
 		case candidate.RouterID != routerID:
-		case candidate.hasReceivedEnd || now.Sub(candidate.establishedAt) >= endOfRIBTimeout:
+		case candidate.hasReceivedEnd || now.Sub(candidate.establishedAt) >= endOfRIBTimeout && candidate.source.pathCount == candidate.source.currentPathCount:
 			return SourceSynchronized, candidate.heardAt
 		default:
 			return SourceSynchronizing, candidate.heardAt

@@ -49,16 +49,16 @@ type Config struct {
 	Logger *slog.Logger
 	// ClosePeer must close a session that the RIB has already removed. notification may be nil.
 	ClosePeer func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification)
-	// OnBestPath, if not nil, is told of each change of a best path. It must not call the RIB.
-	OnBestPath func(BestPath)
+	// OnPathChange, if not nil, is told of each change of any source's path. It must not call the RIB.
+	OnPathChange func(PathChange)
 
 	maxRetainedTombstones int
 }
 
-// BestPath describes a route. Its slices are valid only during the call that receives it.
-type BestPath struct {
+// PathChange describes the new path of one source for a route. Its slices are valid only during the call that receives it.
+type PathChange struct {
 	NLRI bgp.NLRI
-	// IsWithdrawn means that no path is left. The other fields describe the last one.
+	// IsWithdrawn means that the source has no path left. The other fields describe the last one.
 	IsWithdrawn bool
 	// ReceivedAt is the time of the UPDATE that caused the change. It is zero if the end of a session, or of
 	// a graceful restart, did. That says nothing about what the speaker has.

@@ -166,7 +166,7 @@ func TestClientThatStopsReadingIsClosed(t *testing.T) {
 func TestQueuedChangesAreNoProgress(t *testing.T) {
 	setup := newHarness(t, Config{})
 	sender, stalled := setup.connect(Peer{RouterID: 1}), setup.connect(Peer{RouterID: 2})
-	stalled.isPaused = true
+	stalled.isPaused, stalled.hasLargeWindow = true, true
 	for index := range 10 {
 		loadRoutes(setup, sender, index, 1)
 		setup.settle(sendHoldTime / 8)
@@ -177,8 +177,8 @@ func TestQueuedChangesAreNoProgress(t *testing.T) {
 }
 
 func TestLocalRoutesAndBestPathCallback(t *testing.T) {
-	var events []BestPath
-	setup := newHarness(t, Config{OnBestPath: func(best BestPath) { events = append(events, best) }})
+	var events []PathChange
+	setup := newHarness(t, Config{OnPathChange: func(change PathChange) { events = append(events, change) }})
 	remote, nlri := setup.connect(Peer{RouterID: 1}), makeMACRoute(1)
 	setup.send(remote, makeAdvertisement(nlri, 1, 0))
 	if err := setup.rib.ApplyLocalUpdate(setup.now, makeAdvertisement(nlri, 1, 5)[bgp.HeaderLength:]); err != nil {
@@ -192,8 +192,9 @@ func TestLocalRoutesAndBestPathCallback(t *testing.T) {
 	if err := setup.rib.ApplyLocalUpdate(setup.now, makeWithdrawal(nlri)[bgp.HeaderLength:]); err != nil {
 		t.Fatal(err)
 	}
-	if len(events) != 3 || events[0].Source != 1 || events[1].Source != reflectorID || events[1].IsWithdrawn || !events[2].IsWithdrawn {
-		t.Fatalf("best path events are %+v", events)
+	if len(events) != 4 || events[0].Source != 1 || events[0].IsWithdrawn || events[1].Source != reflectorID || events[1].IsWithdrawn ||
+		events[2].Source != 1 || !events[2].IsWithdrawn || events[3].Source != reflectorID || !events[3].IsWithdrawn {
+		t.Fatalf("path events are %+v", events)
 	}
 }
 

@@ -2,6 +2,7 @@ package rib
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 
 	"bilvane.example/evpn/internal/bgp"
@@ -132,6 +133,9 @@ func (rib *RIB) replacePath(id routeID, link *pathID, added pathID, priority cla
 	if entry.best != previous || entry.isTombstone() {
 		rib.publishRoute(id, previous, priority)
 	}
+	if rib.config.OnPathChange != nil {
+		rib.config.OnPathChange(rib.describePath(cmp.Or(added, removed), added == 0))
+	}
 	if removed != 0 && removed != entry.best {
 		rib.freePath(removed)
 	}
@@ -160,22 +164,19 @@ func (rib *RIB) publishRoute(id routeID, previous pathID, priority class) {
 		rib.routeCount--
 		rib.tombstones = append(rib.tombstones, tombstone{route: id, class: priority, position: entry.position, createdAt: rib.now})
 	}
-	if rib.config.OnBestPath != nil {
-		rib.config.OnBestPath(rib.describeRoute(entry))
-	}
 }
 
-func (rib *RIB) describeRoute(entry *route) BestPath {
-	stored := rib.paths.get(entry.best)
+func (rib *RIB) describePath(id pathID, isWithdrawn bool) PathChange {
+	stored := rib.paths.get(id)
 	set := rib.attributeSets.get(stored.attributes)
 	nextHop, attributes := rib.getEncoded(set)
 	receivedAt := rib.now
 	if rib.sweep.isRunning {
 		receivedAt = 0
 	}
-	return BestPath{
+	return PathChange{
 		ReceivedAt: receivedAt, IsStale: set.requirements&requiresLongLived != 0,
-		NLRI: rib.getNLRI(stored), IsWithdrawn: entry.isTombstone(), Source: rib.sources[stored.source].routerID,
+		NLRI: rib.getNLRI(stored), IsWithdrawn: isWithdrawn, Source: rib.sources[stored.source].routerID,
 		NextHop: nextHop, Attributes: attributes, ExtendedCommunities: rib.getCommunities(set),
 	}
 }

@@ -16,6 +16,10 @@
 
 **Elsewhere (from the code, not run):** the new speaker's `filters` entry and `gateway.vteps[].sources` also wait for the restart while `allow` takes effect, so it gets every route (X4). Nothing validates new `switches` and `mesh` entries against the old `tcp_md5` prefixes or the old gateway's rack IDs.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/apply_admits_speaker_without_md5.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/apply_admits_speaker_without_md5.py` shows it.
+
+The rule: a reloadable key must not take effect before the guards that need a restart. While `tcp_md5`, `filters`, `gateway`, `listen` or `insecure` differ from the running values, `MergeReloadable` takes the
+intersection of the old and the new `allow`. So a removal still applies at once, and an addition is reported as needing the restart. Installing keys on the listener would have left `filters` and `sources` open.
+`config.TestNewSpeakersWaitForTheirGuards` shows it. Cost: an addition to `allow` that is made together with an unrelated change of those keys waits too.

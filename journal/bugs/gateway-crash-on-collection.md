@@ -16,6 +16,9 @@
 
 **Elsewhere:** export.go:118 also dereferences `GetTable`, but only for a live record. `getRecord` and `auditSegment` check for nil.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/gateway_crash_on_collection.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/gateway_crash_on_collection.py` shows it.
+
+`rescanSegment` returns if the table is gone. A queued VNI was the only reference that outlives a table: the other uses of `GetTable` in the gateway and in `orphans.go` either check for nil or start from a live record.
+`gateway.TestGatewayWithFaultySessionsUndoesNothing` collects tenant segments with bindings. No cost.

@@ -16,6 +16,9 @@
 
 **Elsewhere:** FRR 8.4 also resets on a reflected PMSI attribute with tunnel type 10 or an IPv6 endpoint (one run each). Those may be well-formed, so they are a limit to document. ATTR_SET (128) is not validated either.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/malformed_attribute_is_reflected.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/malformed_attribute_is_reflected.py` shows it.
+
+Attributes 23, 25 and 128 are validated, and an inconsistent length is treated as a withdrawal. `bgp.TestInconsistentLengthInReflectedAttributeWithdrawsRoutes` shows it.
+A well-formed PMSI attribute that FRR 8.4 rejects is still reflected.

@@ -16,6 +16,13 @@
 
 **Elsewhere (from the code):** the same for a renumbered Ethernet segment. If two VTEPs swap IDs, both racks get both VTEPs as next hops. See reused_vtep_rack_gets_no_broadcasts.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/renumbered_vtep_duplicates_broadcasts.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/renumbered_vtep_duplicates_broadcasts.py` shows it.
+
+Two rules. The ingress sends a VTEP one copy, whatever racks it has. And a link outlives no configuration: `reflector/orphans.go` now judges each third-party link, not each rack.
+
+A gateway cannot see the other gateways' files, and during a rolling restart they differ. Removing a link at once would fight with a gateway that still has it, and lose traffic. So it first puts the link on standby, a state
+that no third party has and that still forwards. A gateway that has the link sets it up again at once; one of 0e3c786 does so after 1 s. A link that stays on standby for 3 s is removed, and then the addresses of a rack without links.
+
+The script and `gateway.TestConfiguredLinkIsRestoredAfterQueryOrRemoval` show it. Cost: two attachment records per disputed link and 3 s, while the files differ.

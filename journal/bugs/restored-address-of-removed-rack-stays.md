@@ -10,6 +10,13 @@
 - **Suggested fix:** Time out the addresses of a rack that no reflector is configured with, or make `restore` name such racks and document `retire --rack`.
 - **Same mistake:** By the code, `checkRemovals` does not see the rack either, because it has no attachments.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/restored_address_of_removed_rack_stays.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/operator/restored_address_of_removed_rack_stays.py` shows it.
+
+Attachments are not stored, so after a restore nothing told a removed rack from one whose switches are stopped, and only the reflectors of its site have it in their files.
+Those now publish a placeholder attachment (down, untested, sequence number 1) for a rack that has addresses and no attachment. A rack that still has none 6 s after every reflector serves is in no file, and its addresses
+time out (`reflector/unattached.go`). A timeout, unlike a deletion, lets a VM that does exist reclaim its address.
+
+A first version also published placeholders for connected switches, which added a batch in `TestStandbyFeedWaitsLongestInAHealthyFabric`. A switch that is ready speaks for itself.
+`reflector.TestAddressesOfRackWithoutAttachmentTimeOutUnlessItIsConfigured` shows it. Cost: one pass over the rack IDs every 1.5 s.

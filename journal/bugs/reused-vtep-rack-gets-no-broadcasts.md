@@ -16,6 +16,10 @@
 
 **Elsewhere:** `isThirdParty` (internal/operator/trace.go:150) and `formatESI` (internal/reflector/gateway.go:61) also test only the first member.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/reused_vtep_rack_gets_no_broadcasts.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/reused_vtep_rack_gets_no_broadcasts.py` shows it.
+
+Reflectors remove the links of an unconfigured VTEP that nobody hears ([with the renumbering](renumbered-vtep-duplicates-broadcasts.md)). They also remove the third-party links of a rack that one of our own reachable switches is attached to,
+which needs no complete mesh. Switches take removed links out of a rack, so the tests of its first member are right again. The script shows it.
+Cost: a reflector without `gateway` cannot tell a removed VTEP from a silent one, so it removes those links too. The gateway writes them again when it hears the VTEP.

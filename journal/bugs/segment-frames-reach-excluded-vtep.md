@@ -16,6 +16,10 @@
 
 **Elsewhere:** none found.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/segment_frames_reach_excluded_vtep.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/segment_frames_reach_excluded_vtep.py` shows it.
+
+Validation refuses an Ethernet segment whose VTEPs may use different shared tenant segments. An attachment has no tenant segment, so a filter in the data plane would have needed a second lookup per
+frame, and all-active switches with different VLANs are a misconfiguration in any case. `config.TestVTEPsOfOneEthernetSegmentNeedEqualSegments` shows it.
+Cost: such a file of 0e3c786 no longer loads. The changelog has the upgrade step.

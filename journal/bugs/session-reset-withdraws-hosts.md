@@ -16,6 +16,10 @@
 
 **Elsewhere (from the code):** `importAttachment` (vteps.go:107) takes Ethernet segment links down in the same way. Without graceful restart, the same order arises if a new connection replaces a live one (rib.go:152), or arrives before the sweep ends.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/session_reset_withdraws_hosts.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/session_reset_withdraws_hosts.py` shows it.
+
+`rib.PathChange.ReceivedAt` is zero if the sweep caused the change. Such a change only schedules a correction, which needs the speaker's complete table. The same holds for per-ES routes. A withdrawal
+by one VTEP of an Ethernet segment also proves nothing while another VTEP is still repeating its table. `gateway.TestGatewayWithFaultySessionsUndoesNothing` (step `reset`) shows it; see [the rule](silent-session-reverts-moves.md).
+Cost: a host that a restarted speaker does not repeat goes 1 s after End-of-RIB.

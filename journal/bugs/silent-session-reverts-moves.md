@@ -16,6 +16,26 @@
 
 **Elsewhere (from the code):** `importAttachment` (vteps.go:110-119) likewise restores a per-ES route that was withdrawn at the other gateway (X10). `isLaterLocation` (import.go:211) revives a withdrawn host.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/silent_session_reverts_moves.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/silent_session_reverts_moves.py` shows it.
+
+The rule: a gateway contradicts another node's record only with knowledge that is newer than that record (`gateway/evidence.go`).
+
+- The RIB notes each speaker's last message, KEEPALIVEs included. The gateway notes when another node changed a record that its paths do not explain.
+- Until the speakers concerned have been heard since, their paths can keep a record but not move it, and their lack of a path proves nothing. Attachments follow the same rule.
+- Records from before the first `Advance` do not count, so a restarted gateway still withdraws at End-of-RIB. Nor does the tombstone of a VM in one of our racks, which says nothing about a third party.
+
+Rejected on paper:
+
+| option | reason |
+|---|---|
+| Send a KEEPALIVE, and take TCP's acknowledgement as proof | a proxy, or a retransmission timer that has backed off, acknowledges while the speaker's UPDATEs are still held up |
+| Ask by ROUTE-REFRESH | a whole table for each doubt |
+| Take the record's sequence number as its time | a managed VM's number is no time |
+
+`gateway.TestGatewayWithFaultySessionsUndoesNothing` is a seeded model of two gateways. One has sessions that stall, close, reset without forwarding state and restart, under moves in both directions and collection. It requires the
+right record at every step, fails at 0e3c786, and passed 10,000 seeds. `TestTwoGatewaysConvergeToModel` had speakers that never sent a KEEPALIVE; its final phase now sends them, with the same assertions.
+
+Cost: a correction waits for the speaker's next message, up to 30 s with default timers and 1 s with the documented ones. A speaker with a hold time of 0 sends none, so a correction waits for its next UPDATE.
+Changes that a speaker sends take effect at once, as before.

@@ -16,6 +16,9 @@
 
 **Elsewhere (from the code):** a stale per-ES route stays a next hop beside a live one, and a stale sticky route keeps refusing a VM.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/connectors/stale_route_pins_host_to_dead_vtep.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/connectors/stale_route_pins_host_to_dead_vtep.py` shows it.
+
+`comparePaths` ranks LLGR_STALE last, and a live path replaces a record that only stale paths support. If another gateway then restores the record, this one does not try again ([the rule](silent-session-reverts-moves.md)).
+`gateway.TestLivePathReplacesLongLivedStalePath` shows it. A stale per-ES route stays a next hop until its time ends, as docs/third-party-switches.md says of graceful restart.
