@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reports the life cycle of a managed VM to rack processes, as a hypervisor agent would. Needs curl and jq.
+# Reports the life cycle of a managed VM to rack processes, as a hypervisor agent would. Needs curl.
 #
 #   hypervisor-agent.sh boot    SOCKET RACK VNI MAC IP
 #   hypervisor-agent.sh migrate SOCKET RACK VNI MAC TO_SOCKET TO_RACK
@@ -17,8 +17,10 @@ boot)
   ;;
 migrate)
   # The response holds the VM's next sequence number. It travels with the VM, so no clock orders the move.
-  state=$(call_rack "$socket" detach "{$vm, \"migration\": true}") || { echo "$state" >&2; exit 1; }
-  call_rack "$6" attach "$(jq ".rack = $7" <<<"$state")"
+  migration="{$vm, \"to_rack\": $7}"
+  state=$(call_rack "$socket" migration/begin "$migration") || { echo "$state" >&2; exit 1; }
+  call_rack "$6" attach "$state" || { call_rack "$socket" migration/abort "$migration"; exit 1; }
+  call_rack "$socket" migration/commit "$migration"
   ;;
 delete)
   call_rack "$socket" detach "{$vm}"

@@ -22,6 +22,8 @@ The filter is `u32`, because some kernels lack `matchall`. The deletion of QEMU'
 
 Any interface was accepted at first, so a mistyped name such as the host's uplink would have lost all of its input. Now only a TAP device or veth without an address or a bridge is.
 
+The second device is persistent. The kernel takes 40 to 60 ms to delete one, and an exiting process deletes its own in sequence: 4.3 s for 100.
+
 ## Carrier during a migration
 
 With `--tap`, the source closed the device and the destination opened it. Linux drops the carrier in between. keepalived took that for a fault, left the master state, and

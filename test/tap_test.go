@@ -60,7 +60,7 @@ func (nodes *testFabric) waitForLocation(mac fabric.MAC, expected fabric.RackID)
 
 func TestHypervisorAgentExample(t *testing.T) {
 	t.Parallel()
-	requirePrograms(t, "curl", "jq")
+	requirePrograms(t, "curl")
 	script, err := filepath.Abs("../examples/hypervisor-agent.sh")
 	if err != nil {
 		t.Fatal(err)

@@ -181,8 +181,7 @@ func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool
 	case request.Sequence > current.Sequence:
 		return false, nil
 	case previous.state == node.VMInactive && !request.IsInactive:
-		// The number of a port from 'vm prepare' can be one above that of the detach from the same stay.
-		if request.IsMigration && (request.Sequence == 0 || request.Sequence+1 >= current.Sequence) {
+		if request.IsMigration && (request.Sequence == 0 || request.Sequence == current.Sequence) {
 			return false, nil
 		}
 		return false, wrapVMError(name, fmt.Errorf("%w, inactive: activate it", rack.ErrDuplicateVM))
@@ -217,19 +216,15 @@ func (service *vmService) checkAdmission(ctx context.Context, request *attachReq
 // newAttachment fixes the sequence number, so that a restart uses the same. The attachment has no device yet.
 func (service *vmService) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
 	added := &attachment{origin: savedVM{
-		VMStatus: admin.VMStatus{VM: request.VM, State: node.VMPending}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
+		VMStatus: admin.VMStatus{VM: request.VM}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
 	}}
 	origin := &added.origin
 	if request.IsInactive {
-		origin.State = node.VMInactive
+		origin.State, origin.Deletion = node.VMInactive, cmp.Or(previous.detached.getDeletion(), previous.saved.Deletion)
 		return added, nil
 	}
-	err := service.process.driver.Do(func(now fabric.Instant) {
-		if origin.IsManaged {
-			origin.Sequence = cmp.Or(origin.Sequence, service.host.GetDefaultSequence(now))
-		}
-	})
-	if previous.state == node.VMInactive {
+	err := service.process.driver.Do(func(now fabric.Instant) { service.markActive(now, origin) })
+	if previous.state == node.VMInactive && request.Sequence == 0 {
 		origin.Sequence = max(origin.Sequence, previous.saved.Sequence)
 	}
 	return added, err

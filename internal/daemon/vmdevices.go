@@ -72,6 +72,8 @@ func (service *vmService) addVM(added, previous *attachment) error {
 		if device := previous.takeDevice(); device != nil && !sharesDevice {
 			device.Release(false)
 		}
+		// The rack has added the revision. If this fails, the first file still restores the VM, and the save is repeated.
+		_ = service.saveChange(added.origin.GetName())
 	}
 	return err
 }
@@ -79,7 +81,7 @@ func (service *vmService) addVM(added, previous *attachment) error {
 // hostVM runs on the loop, or before it. It replaces what the rack has of the VM.
 func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
-	arrival.State, arrival.IsRestored = added.origin.State, added.isRestored
+	arrival.State, arrival.IsRestored, arrival.Revision = added.origin.State, added.isRestored, added.origin.Revision
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
 		arrival.Port = added.device
@@ -110,7 +112,7 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 		// The target was valid when it was saved.
 		_ = service.host.PrepareDeparture(now, name.Rack, name.GetKey(), added.origin.TargetRack)
 	}
-	if service.takeSnapshot(name).saved.Sequence != added.origin.Sequence {
+	if hosted := service.takeSnapshot(name).saved; hosted.Sequence != added.origin.Sequence || hosted.Revision != added.origin.Revision {
 		service.markChanged(name)
 	}
 	return nil
@@ -124,6 +126,8 @@ func (service *vmService) removeVM(snapshot *vmSnapshot, detached *detachment) (
 	}); err != nil {
 		return nil, err
 	}
+	// A failed save is repeated.
+	_ = service.saveChange(name)
 	return snapshot.attached.takeDevice(), nil
 }
 
@@ -138,6 +142,8 @@ func (service *vmService) applyDetachment(now fabric.Instant, detached *detachme
 	if err == nil {
 		service.forgetAttachment(name)
 		service.setDetachment(*detached)
+		// The rack withdraws no address that its switches have refused.
+		service.endAnsweredDeletion(name)
 	}
 	return err
 }
@@ -263,10 +269,16 @@ func (service *vmService) watchVMs(ctx context.Context) {
 
 // endAnsweredDeletions runs on the loop, or after it.
 func (service *vmService) endAnsweredDeletions() {
-	for name, detached := range service.detachments {
-		if detached.IsDeleting && !service.host.IsDeletionPending(name.Rack, name.GetKey()) {
-			service.setDetachment(detachment{Last: detached.Last})
-			service.markChanged(name)
-		}
+	for name := range service.detachments {
+		service.endAnsweredDeletion(name)
+	}
+}
+
+func (service *vmService) endAnsweredDeletion(name admin.VMName) {
+	if detached := service.detachments[name]; detached.getDeletion() != nil && !service.host.IsDeletionPending(name.Rack, name.GetKey()) {
+		answered := detachment{Last: detached.Last}
+		answered.Last.Deletion = nil
+		service.setDetachment(answered)
+		service.markChanged(name)
 	}
 }

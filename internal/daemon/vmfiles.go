@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const vmFileSuffix = ".json"
 type savedVM struct {
 	// VMStatus has the state from before Failure, which decides whether a detach withdraws the address.
 	admin.VMStatus
+	// Revision is rack.VMStatus.Revision.
+	Revision fabric.Timestamp `json:"revision,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`
 	// Identity is zero without a device, and in the files of older builds.
@@ -31,6 +34,8 @@ type savedVM struct {
 	WasAttachedInactive bool         `json:"attached_inactive,omitempty"`
 	// TargetRack is the destination of a prepared migration.
 	TargetRack fabric.RackID `json:"to_rack,omitempty"`
+	// Deletion is an earlier VM with this address, whose withdrawal no switch has answered. Only an inactive VM has one.
+	Deletion *savedVM `json:"deletion,omitempty"`
 }
 
 // detachment is a VM that has left its rack. It does not change, so it may be read off the loop.
@@ -40,6 +45,17 @@ type detachment struct {
 	IsDeleting bool `json:"deleting,omitempty"`
 	// Offer is the response of admin.BeginMigration, until that migration is committed or aborted.
 	Offer *admin.VM `json:"offer,omitempty"`
+}
+
+// getDeletion returns the VM whose withdrawal no switch has answered, or nil. detached may be nil.
+func (detached *detachment) getDeletion() *savedVM {
+	switch {
+	case detached == nil:
+		return nil
+	case detached.IsDeleting:
+		return &detached.Last
+	}
+	return detached.Last.Deletion
 }
 
 // detachedFile is the file of a detachment.
@@ -55,7 +71,7 @@ func (*detachedFile) isVMFile() {}
 
 // newDetachedFile returns nil if a restart needs to know nothing of detached, which may be nil.
 func newDetachedFile(detached *detachment, isConfigured bool) vmFile {
-	if detached == nil || !detached.IsDeleting && detached.Offer == nil && !isConfigured {
+	if detached == nil || detached.getDeletion() == nil && detached.Offer == nil && !isConfigured {
 		return nil
 	}
 	return &detachedFile{detached}
@@ -209,13 +225,24 @@ func (service *vmService) saveAndApply(name admin.VMName, file vmFile, apply fun
 func (service *vmService) saveActivation(name admin.VMName) error {
 	snapshot, err := callOnLoop(service.process, func(now fabric.Instant) (vmSnapshot, error) {
 		service.host.FixSequence(now, name.Rack, name.GetKey())
-		return service.takeSnapshot(name), nil
+		snapshot := service.takeSnapshot(name)
+		service.markActive(now, &snapshot.saved)
+		return snapshot, nil
 	})
 	if err != nil || snapshot.attached == nil || snapshot.state != node.VMInactive {
 		return err
 	}
-	snapshot.saved.State, snapshot.saved.IsInactive = node.VMPending, false
 	return service.files.write(name, &snapshot.saved)
+}
+
+// markActive runs on the loop. It makes saved the file of a stay that begins now.
+func (service *vmService) markActive(now fabric.Instant, saved *savedVM) {
+	wallClock := service.host.GetDefaultSequence(now)
+	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
+		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
+	} else {
+		saved.Revision = fabric.Timestamp(wallClock)
+	}
 }
 
 // logSaveError ignores the end of the loop, after which close saves the VM.

@@ -90,6 +90,9 @@ func (service *vmService) restoreAttachment(saved savedVM) error {
 		// An older build has saved this, without the state from before. A superseded VM withdraws nothing.
 		saved.State, saved.Failure = node.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
 	}
+	if err := service.restoreDeletion(saved.Deletion); err != nil {
+		return err
+	}
 	restored, failure := &attachment{origin: saved, isRestored: true}, saved.Failure
 	if hasDevice(&saved.VM) && failure == "" {
 		if err := restored.reopenDevice(); err != nil {
@@ -122,22 +125,32 @@ func (attached *attachment) reopenDevice() (err error) {
 	return err
 }
 
-// restoreDetachment removes a configured VM that has left, and announces an unanswered deletion again.
+// restoreDetachment removes a configured VM that has left.
 func (service *vmService) restoreDetachment(detached *detachment) error {
-	name, now := detached.Last.GetName(), driver.Now()
+	name := detached.Last.GetName()
 	if _, err := service.host.RemoveVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
 		return err
 	}
-	if detached.IsDeleting {
-		arrival := newArrival(&detached.Last.VM)
-		arrival.IsRestored = true
-		if err := service.host.AddVM(now, name.Rack, arrival); err != nil {
-			return err
-		}
-		return service.applyDetachment(now, detached)
+	if err := service.restoreDeletion(detached.getDeletion()); err != nil {
+		return err
 	}
 	if service.setDetachment(*detached); service.detachments[name] == nil {
 		service.markChanged(name)
 	}
 	return nil
+}
+
+// restoreDeletion announces the withdrawal of deleted again, unless that is nil.
+func (service *vmService) restoreDeletion(deleted *savedVM) error {
+	if deleted == nil {
+		return nil
+	}
+	name, arrival, now := deleted.GetName(), newArrival(&deleted.VM), driver.Now()
+	arrival.IsRestored, arrival.Revision = true, deleted.Revision
+	// Only a configured VM is there.
+	_, _ = service.host.RemoveVM(name.Rack, name.GetKey())
+	if err := service.host.AddVM(now, name.Rack, arrival); err != nil {
+		return err
+	}
+	return service.host.DeleteVM(now, name.Rack, name.GetKey())
 }

@@ -121,9 +121,12 @@ func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
 	if snapshot.hostErr = err; err != nil {
 		return snapshot
 	}
-	snapshot.state, snapshot.saved.VMStatus = status.State, service.describeVM(&status)
+	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision}
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
+		if service.host.IsDeletionPending(name.Rack, name.GetKey()) {
+			snapshot.saved.Deletion = attached.origin.Deletion
+		}
 		if attached.failure != "" {
 			snapshot.saved.State, snapshot.saved.Failure = attached.stateBeforeFailure, attached.failure
 		}
@@ -159,8 +162,7 @@ func getNextSequence(sequence fabric.Sequence) fabric.Sequence {
 	if sequence == 0 {
 		return 0
 	}
-	// A number below the collection floor would count as an old record on a reflector that has missed a collection.
-	return min(max(sequence+1, fabric.Sequence(time.Now().UnixNano())), fabric.MaxSequence)
+	return min(sequence+1, fabric.MaxSequence)
 }
 
 func (service *vmService) detachVM(_ context.Context, request admin.DetachRequest) (admin.VM, error) {

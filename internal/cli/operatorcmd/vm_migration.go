@@ -136,8 +136,7 @@ func newPrepareCommand() *cobra.Command {
 		}
 		vm := source.VM
 		if vm.Sequence != 0 {
-			// The source's deletion would take the next number.
-			vm.Sequence += 2
+			vm.Sequence++
 		}
 		if device.TAP != "" || device.Interface != "" {
 			vm.TAP, vm.Interface = device.TAP, device.Interface
