@@ -174,6 +174,23 @@ func TestRestartKeepsPreparedMigrationAndUnansweredDeletion(t *testing.T) {
 	nodes.expectCommand("vm pause"+formatVMFlags(1, 1), 0, "paused")
 }
 
+func TestRestartDoesNotRestartTimeoutOfDeletedVM(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacksWith(bothLinks + "\naddress_timeout: 5s")
+	nodes.expectCommand("vm attach --ip 224.0.0.1"+formatVMFlags(1, 1), 2, "expected a unicast address")
+	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 0, "detached")
+	// No process lives as long as the timeout.
+	waitUntil(t, "the address times out", func() bool {
+		nodes.restartRack(1)
+		time.Sleep(3 * time.Second)
+		record := nodes.getRecord(getGuestMAC(1))
+		return record.IsWithdrawn()
+	})
+}
+
 func TestAttachThatOneSwitchRefusesAnnouncesNothing(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)

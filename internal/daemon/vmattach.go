@@ -60,6 +60,10 @@ func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, 
 	if err := validateVM(&vm); err != nil {
 		return vm, err
 	}
+	// A VM that an older build has saved with such an IP is still restored.
+	if vm.IP != 0 && !vm.IP.ToIP().IsUnicast() {
+		return vm, fmt.Errorf("ip is %v, expected a unicast address", vm.IP)
+	}
 	request := attachRequest{VM: vm}
 	if hasDevice(&vm) {
 		request.device, request.deviceErr = tap.Inspect(getLocation(&vm))

@@ -249,8 +249,8 @@ func (service *vmService) watchVMs(ctx context.Context) {
 		case <-ticker.C:
 		}
 		// It fails only while the process stops.
-		attachments, _ := callOnLoop(service.process, func(fabric.Instant) ([]*attachment, error) {
-			service.endAnsweredDeletions()
+		attachments, _ := callOnLoop(service.process, func(now fabric.Instant) ([]*attachment, error) {
+			service.endDeletions(now)
 			return slices.Collect(maps.Values(service.attachments)), nil
 		})
 		for _, attached := range attachments {
@@ -267,9 +267,13 @@ func (service *vmService) watchVMs(ctx context.Context) {
 	}
 }
 
-// endAnsweredDeletions runs on the loop, or after it.
-func (service *vmService) endAnsweredDeletions() {
-	for name := range service.detachments {
+// endDeletions runs on the loop, or after it. It forgets the deletions that the rack no longer needs.
+func (service *vmService) endDeletions(now fabric.Instant) {
+	for name, detached := range service.detachments {
+		if !detached.SilentSince.IsZero() && !service.host.HasSilence(now, name.Rack, name.GetKey()) {
+			service.setDetachment(detachment{Last: detached.Last})
+			service.markChanged(name)
+		}
 		service.endAnsweredDeletion(name)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
@@ -43,8 +44,11 @@ type detachment struct {
 	Last savedVM `json:"last"`
 	// IsDeleting means that no switch has answered the withdrawal of the address.
 	IsDeleting bool `json:"deleting,omitempty"`
+	// SilentSince is when an unmanaged VM was deleted, until its switches no longer ask for that.
+	SilentSince time.Time `json:"silent_since,omitzero"`
 	// Offer is the response of admin.BeginMigration, until that migration is committed or aborted.
-	Offer *admin.VM `json:"offer,omitempty"`
+	Offer     *admin.VM `json:"offer,omitempty"`
+	OfferedAt time.Time `json:"offered_at,omitzero"`
 }
 
 // getDeletion returns the VM whose withdrawal no switch has answered, or nil. detached may be nil.
@@ -71,7 +75,7 @@ func (*detachedFile) isVMFile() {}
 
 // newDetachedFile returns nil if a restart needs to know nothing of detached, which may be nil.
 func newDetachedFile(detached *detachment, isConfigured bool) vmFile {
-	if detached == nil || detached.getDeletion() == nil && detached.Offer == nil && !isConfigured {
+	if detached == nil || detached.getDeletion() == nil && detached.Offer == nil && detached.SilentSince.IsZero() && !isConfigured {
 		return nil
 	}
 	return &detachedFile{detached}
@@ -256,7 +260,7 @@ func (service *vmService) logSaveError(name admin.VMName, err error) {
 func (service *vmService) close() {
 	service.locks.all.Lock()
 	defer service.locks.all.Unlock()
-	service.endAnsweredDeletions()
+	service.endDeletions(driver.Now())
 	for name, attached := range service.attachments {
 		if attached.heldFrames != nil {
 			// The port's RARP has been read, so the next process would not get it.

@@ -16,8 +16,13 @@ import (
 // The source of a migration keeps the VM's settings from admin.BeginMigration until the caller commits or aborts.
 // Only one process can have the VM's device open, so that decides in which rack the VM runs if the caller is gone.
 
-// offerTimeout is how long a VM waits for its destination. It returns before its device would lose its carrier.
-const offerTimeout = tap.HandoverTimeout * 3 / 4
+const (
+	// offerTimeout is how long a VM waits for its destination. It returns before its device would lose its carrier.
+	offerTimeout = tap.HandoverTimeout * 3 / 4
+	// maxRestoredOfferAge bounds the offers that expire after a restart. The device of an older one may be free
+	// because the destination has since deleted the VM.
+	maxRestoredOfferAge = 10 * time.Second
+)
 
 func (service *vmService) prepareDeparture(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
 	defer service.locks.lockVM(request.VMName)()
@@ -66,18 +71,22 @@ func (service *vmService) beginMigration(_ context.Context, request admin.Depart
 	}
 	offer := snapshot.saved.VM
 	offer.Rack, offer.IsMigration, offer.Sequence = request.TargetRack, true, getNextSequence(offer.Sequence)
-	device, err := service.removeVM(&snapshot, &detachment{Last: snapshot.saved, Offer: &offer})
+	device, err := service.removeVM(&snapshot, &detachment{Last: snapshot.saved, Offer: &offer, OfferedAt: time.Now()})
 	if err != nil {
 		return admin.VM{}, err
 	}
 	if device != nil {
 		device.HandOver()
 	}
-	// Without a device or a sequence number, nothing would show that the destination has the VM.
-	if hasDevice(&offer) || offer.IsManaged {
-		time.AfterFunc(offerTimeout, func() { service.expireOffer(name, &offer) })
-	}
+	service.scheduleExpiry(name, &offer)
 	return offer, nil
+}
+
+func (service *vmService) scheduleExpiry(name admin.VMName, offer *admin.VM) {
+	// Without a device or a sequence number, nothing would show that the destination has the VM.
+	if hasDevice(offer) || offer.IsManaged {
+		time.AfterFunc(offerTimeout, func() { service.expireOffer(name, offer) })
+	}
 }
 
 // checkLocation returns an error unless the names in saved still lead to the VM's device, as the next attach needs.

@@ -134,6 +134,12 @@ func (service *vmService) restoreDetachment(detached *detachment) error {
 	if err := service.restoreDeletion(detached.getDeletion()); err != nil {
 		return err
 	}
+	if !detached.SilentSince.IsZero() {
+		service.host.RestoreSilence(driver.Now(), name.Rack, name.GetKey(), time.Since(detached.SilentSince))
+	}
+	if detached.Offer != nil && time.Since(detached.OfferedAt) < maxRestoredOfferAge {
+		service.scheduleExpiry(name, detached.Offer)
+	}
 	if service.setDetachment(*detached); service.detachments[name] == nil {
 		service.markChanged(name)
 	}

@@ -174,7 +174,11 @@ func (service *vmService) detachVM(_ context.Context, request admin.DetachReques
 	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
 	switch vm.IsMigration, vm.IsInactive = request.IsMigration, request.IsMigration && !snapshot.saved.State.IsActive(); {
 	case !request.IsMigration:
-		vm.Sequence, detached.IsDeleting = 0, vm.IsManaged && snapshot.saved.State.IsActive()
+		if vm.Sequence = 0; snapshot.saved.State.IsActive() && vm.IsManaged {
+			detached.IsDeleting = true
+		} else if snapshot.saved.State.IsActive() {
+			detached.SilentSince = time.Now()
+		}
 	case snapshot.saved.State != node.VMInactive:
 		vm.Sequence = getNextSequence(vm.Sequence)
 	}

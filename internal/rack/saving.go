@@ -1,6 +1,8 @@
 package rack
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -36,4 +38,22 @@ func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
 	}
 	index, isFound := rack.vms.deletedByKey[key]
 	return isFound && !rack.vms.entries[index].isRetained
+}
+
+// HasSilence reports whether rack id still keeps for its switches when the VM with key has left.
+func (host *Host) HasSilence(now fabric.Instant, id fabric.RackID, key fabric.Key) bool {
+	rack := host.racksByID[id]
+	if rack == nil {
+		return false
+	}
+	rack.vms.dateDepartures(now)
+	current, isKnown := rack.vms.silences.byKey[key]
+	return isKnown && now.Sub(current.usedAt) <= silenceRetention
+}
+
+// RestoreSilence records that an earlier process has deleted the unmanaged VM with key, duration ago.
+func (host *Host) RestoreSilence(now fabric.Instant, id fabric.RackID, key fabric.Key, duration time.Duration) {
+	if rack := host.racksByID[id]; rack != nil {
+		rack.vms.silences.byKey[key] = silence{since: now.Add(-max(duration, 0)), usedAt: now}
+	}
 }
