@@ -7,6 +7,8 @@ Cause: `exportHistory` (internal/lab/runner/history.go:58) keeps `*.reduced`. `C
 Fix: exit 2 when both kinds exist, and remove the other kind on export.
 Elsewhere: by the code, a multi-host history in any subdirectory has the same effect.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/earlier_history_hides_failure.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/newcomer/earlier_history_hides_failure.py` shows it.
+
+`lab check` exits 2 if a directory has both kinds of history. It does not delete the other kind, which may hold the only copy of another machine's share. The script shows it.

@@ -6,6 +6,8 @@ Cause: the header (internal/lab/history/reader.go:25, `ParseLog`) has no run ID,
 Fix: write a run ID into each header and `run.json`; require each rack log to cover the load.
 Elsewhere: switch and reflector logs and `run-scenario.yaml` have no run ID either (not tried).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/foreign_log_accepted.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/newcomer/foreign_log_accepted.py` shows it.
+
+The [checksums](zeroed-history-passes.md) tie each log to its run.

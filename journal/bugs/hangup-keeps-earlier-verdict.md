@@ -7,6 +7,8 @@ Cause: the lab does not handle SIGHUP (internal/cli/root.go:22), and the earlier
 Fix: handle SIGHUP, and remove the earlier `run.json` before the nodes start.
 Elsewhere: SIGKILL also leaves the earlier PASS (1 of 1). An earlier `--report` probably stays too (not tried).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/newcomer/hangup_keeps_earlier_verdict.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/newcomer/hangup_keeps_earlier_verdict.py` shows it.
+
+The earlier history is removed before the nodes start, and `run.json` is written last. So no signal, SIGKILL included, leaves a verdict. The script shows it.

@@ -10,7 +10,8 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-const runFileName = "run.json"
+// RunFileName is the file of a Run in a history directory.
+const RunFileName = "run.json"
 
 // Run is the lab's own record. All instants are on the clock of the logs.
 type Run struct {
@@ -35,6 +36,8 @@ type Run struct {
 	// CPUCores is the mean number of cores that all processes used during the load.
 	CPUCores  float64          `json:"cpu_cores"`
 	Resources []ResourceSample `json:"resources,omitempty"`
+	// Checksums is nil except in a saved history.
+	Checksums Checksums `json:"checksums,omitempty"`
 }
 
 // Period includes Start and excludes End.
@@ -129,14 +132,14 @@ type Fault struct {
 func WriteRun(directory string, run *Run) error {
 	data, err := json.MarshalIndent(run, "", "  ")
 	if err != nil {
-		return fmt.Errorf("encode %s: %w", runFileName, err)
+		return fmt.Errorf("encode %s: %w", RunFileName, err)
 	}
-	return os.WriteFile(filepath.Join(directory, runFileName), data, 0o600)
+	return os.WriteFile(filepath.Join(directory, RunFileName), data, 0o600)
 }
 
 // ReadRun loads what WriteRun saved.
 func ReadRun(directory string) (*Run, error) {
-	path := filepath.Join(directory, runFileName)
+	path := filepath.Join(directory, RunFileName)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read run record: %w", err)

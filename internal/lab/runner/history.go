@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"bilvane.example/evpn/internal/lab/check"
 	"bilvane.example/evpn/internal/lab/history"
@@ -27,6 +28,9 @@ func CheckHistory(paths []string, externalFaultsPath string) (*report.Report, er
 	switch {
 	case err != nil:
 		return nil, err
+	case len(records) > 0 && slices.ContainsFunc(paths, hasSingleHostHistory):
+		return nil, fmt.Errorf("%v has both %s of a single-host run and *%s files of 'evpn lab run --hosts': remove the earlier history",
+			paths, historyScenarioName, multihost.RecordExtension)
 	case len(records) > 0:
 		return multihost.Check(records, externalFaultsPath)
 	case len(paths) > 1 || externalFaultsPath != "":
@@ -40,9 +44,17 @@ func CheckHistory(paths []string, externalFaultsPath string) (*report.Report, er
 	return checkHistory(path, plan.Build(topology.Build(source, topology.DefaultBasePort)))
 }
 
+func hasSingleHostHistory(path string) bool {
+	_, err := os.Stat(filepath.Join(path, historyScenarioName))
+	return err == nil
+}
+
 func checkHistory(path string, schedule *plan.Plan) (*report.Report, error) {
 	run, err := history.ReadRun(path)
 	if err != nil {
+		return nil, err
+	}
+	if err := history.VerifyChecksums(path, historyScenarioName, run); err != nil {
 		return nil, err
 	}
 	logs, err := history.OpenDirectory(path)
@@ -53,27 +65,41 @@ func checkHistory(path string, schedule *plan.Plan) (*report.Report, error) {
 	return result, errors.Join(err, logs.Close())
 }
 
-// exportHistory copies the history and the nodes' text logs to path, in place of an earlier export.
-func (instance *lab) exportHistory(path string) error {
-	exportedName := regexp.MustCompile(`^((reflector|switch|rackhost)-\d+\.(log|\d+\.\w+)|run\.json)$`)
+// exportedName matches the logs of a history, and the nodes' text logs.
+var exportedName = regexp.MustCompile(`^(reflector|switch|rackhost)-\d+\.(log|\d+\.\w+)$`)
+
+// startExport replaces an earlier export in path by the scenario alone, so that a run that is killed leaves no verdict.
+func (instance *lab) startExport(path string) error {
 	earlier, err := os.ReadDir(path)
 	if err != nil {
 		return err
 	}
 	for _, entry := range earlier {
-		if exportedName.MatchString(entry.Name()) {
+		if exportedName.MatchString(entry.Name()) || entry.Name() == history.RunFileName {
 			if err := os.Remove(filepath.Join(path, entry.Name())); err != nil {
 				return err
 			}
 		}
 	}
-	err = visitFiles(instance.Path, func(source string, _ int64) error {
+	return instance.Topology.Scenario.WriteFile(filepath.Join(path, historyScenarioName))
+}
+
+// exportHistory copies the logs to path, and then writes run with their checksums. run is nil if it did not complete.
+func (instance *lab) exportHistory(path string, run *history.Run) error {
+	err := visitFiles(instance.Path, func(source string, _ int64) error {
 		if name := filepath.Base(source); exportedName.MatchString(name) {
 			return copyFile(source, filepath.Join(path, name))
 		}
 		return nil
 	})
-	return errors.Join(err, instance.Topology.Scenario.WriteFile(filepath.Join(path, historyScenarioName)))
+	if err != nil || run == nil {
+		return err
+	}
+	saved := *run
+	if saved.Checksums, err = history.ComputeChecksums(path, historyScenarioName, saved); err != nil {
+		return err
+	}
+	return history.WriteRun(path, &saved)
 }
 
 func copyFile(sourcePath, destinationPath string) error {

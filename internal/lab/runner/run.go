@@ -37,14 +37,22 @@ func Run(ctx context.Context, source *scenario.Scenario, options Options) (resul
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, instance.close()) }()
+	if options.HistoryDirectory != "" {
+		if err := instance.startExport(options.HistoryDirectory); err != nil {
+			return nil, err
+		}
+	}
 	schedule, run := instance.buildPlan(), &history.Run{}
 	err = explainFailure(ctx, instance.executePlan(ctx, schedule, run))
 	instance.stopNodes()
 	if err == nil {
 		err = errors.Join(context.Cause(ctx), history.WriteRun(instance.GetHistoryPath(), run))
 	}
+	if err != nil {
+		run = nil
+	}
 	if options.HistoryDirectory != "" {
-		err = errors.Join(err, instance.exportHistory(options.HistoryDirectory))
+		err = errors.Join(err, instance.exportHistory(options.HistoryDirectory, run))
 	}
 	if err != nil {
 		return nil, err
