@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -27,7 +28,10 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 	}
 	for _, configured := range settings.Links {
 		if l := s.links.Find(configured.Rack); l != nil {
-			s.tenants.ReconfigureLink(l, configured)
+			s.tenants.ReconfigureLink(l, configured, func(tenant *tenants.Segment, key fabric.Key) {
+				record, _ := tenant.Get(key.MAC)
+				s.learner.StartReclaim(now, l, tenant, key, record.IP)
+			})
 			continue
 		}
 		s.tenants.CountLocalAddresses(now, s.addLink(now, configured, true), 1)

@@ -23,11 +23,11 @@ const (
 	LocationAbsent
 	LocationElsewhere
 
-	// locationShift is the position of Silence.Location in the entry's flags.
-	locationShift = 1
+	// locationShift is the position of Silence.Location in the entry's flags, and deniedFlag is Silence.IsDenied.
+	locationShift, deniedFlag = 1, 0x08
 )
 
-// Silence is a rack's statement about one MAC. A request has Key and Location, and with LocationElsewhere the age
+// Silence is a rack's statement about one MAC. A request has Key, Location and IsDenied, and with LocationElsewhere the age
 // of the other rack's claim as its Duration.
 type Silence struct {
 	fabric.Key
@@ -36,17 +36,20 @@ type Silence struct {
 	// IsConfirmed is false for a guest that has not just missed a probe, and may only be idle.
 	IsConfirmed bool
 	Location    Location
+	// IsDenied means that the segments of the link exclude the VNI.
+	IsDenied bool
 }
 
 func appendSilence(buffer []byte, silence *Silence) []byte {
 	buffer = binary.BigEndian.AppendUint16(appendEntryPrefix(buffer, silence.Key, fabric.Sequence(silence.Duration), silence.IsConfirmed), 0)
-	buffer[len(buffer)-silenceSize] |= byte(silence.Location) << locationShift
+	buffer[len(buffer)-silenceSize] |= byte(silence.Location)<<locationShift | selectFlag(silence.IsDenied, deniedFlag)
 	return buffer
 }
 
 func decodeSilence(fields []byte, silence *Silence) (isValid bool) {
 	key, duration, isConfirmed := decodeEntryPrefix(fields)
 	*silence = Silence{Key: key, Duration: time.Duration(duration), IsConfirmed: isConfirmed, Location: Location(fields[0]>>locationShift) & LocationElsewhere}
+	silence.IsDenied = fields[0]&deniedFlag != 0
 	// A rack's own MAC ages too.
 	return key.VNI != 0 && duration <= fabric.MaxSequence
 }

@@ -66,6 +66,9 @@ func (host *Host) AnnounceAll(now fabric.Instant) {
 // restartAnnouncements starts the announcement of every VM from its first round.
 func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	rack.bulk, rack.awaitsAbsentSwitch = make(timerQueue, 0, len(rack.vms.entries)), false
+	for index := range rack.links {
+		rack.links[index].isSynchronized = rack.links[index].session.IsUp()
+	}
 	// The second round of a VM that arrived without a link must not wait for the first of all others.
 	lastBulkOrder := rack.vms.arrivalCount
 	if rack.detachedAt != 0 {
@@ -74,8 +77,7 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 	// Links fail some time before the rack knows, and learning takes time too.
 	unheardSince := max(1, rack.detachedAt.Add(-learningTime))
 	for index := range rack.vms.entries {
-		entry := &rack.vms.entries[index]
-		switch entry.isUnconfirmed = true; {
+		switch entry := &rack.vms.entries[index]; {
 		case entry.state == slotFree:
 		case entry.isPending && entry.isUrgent, entry.arrivalOrder > lastBulkOrder && entry.arrivedAt >= unheardSince && !entry.isRetained:
 			rack.startTimer(now, slot(index), true)
@@ -91,6 +93,13 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 func (rack *rack) markExpiry() {
 	for index := range rack.vms.entries {
 		rack.vms.entries[index].mayHaveExpired = true
+	}
+}
+
+// markUnconfirmed follows an outage in which any address may have timed out or moved.
+func (rack *rack) markUnconfirmed() {
+	for index := range rack.vms.entries {
+		rack.vms.entries[index].isUnconfirmed = true
 	}
 }
 

@@ -21,8 +21,8 @@ type link struct {
 	hasCarrier bool
 	heardAt    fabric.Instant
 	failedAt   fabric.Instant
-	// renewedAt is when the link last came up after a restart of its switch or a long failure.
-	renewedAt fabric.Instant
+	// isSynchronized means that the switch has reported each address that has left since the rack last announced all VMs.
+	isSynchronized bool
 	// hasRestarted means that since the link last came up, the switch has had no table or has changed
 	// peerDiscriminator. The latter shows a restart while the link was down, or that an address left the rack meanwhile.
 	hasRestarted      bool
@@ -261,7 +261,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	// The rack's end of a link can be up before the switch's, which may change its discriminator until then.
 	isNewLink := changed.hasRestarted && changed.session.IsUp() || transition == bfd.CameUp && now.Sub(changed.failedAt) >= minExpiryTime
 	if isNewLink {
-		changed.renewedAt = now
+		changed.isSynchronized = false
 	}
 	changed.hasRestarted = changed.hasRestarted && !isNewLink || changed.session.GetRemoteState() == bfd.AdminDown
 	rack.hasNewLink = rack.hasNewLink && previous < preferenceActive || isNewLink
@@ -277,12 +277,13 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 		rack.bulk = nil
 	case rack.bestPreference > previous && (!previous.hasReflector() || !wasDistributing) && !host.isHeld:
 		if rack.hasNewLink {
+			rack.markUnconfirmed()
 			rack.restartAnnouncements(now)
 		} else {
 			rack.repeatUnheard(now)
 			rack.awaitsAbsentSwitch = rack.awaitsAbsentSwitch || !previous.hasReflector() && slices.ContainsFunc(rack.links, func(l link) bool { return !l.session.IsUp() })
 		}
-	case (isNewLink && rack.awaitsAbsentSwitch || transition == bfd.Failed && !rack.hasLinkFromBefore(changed.heardAt)) && !host.isHeld:
+	case (isNewLink && rack.awaitsAbsentSwitch || (transition == bfd.Failed || transition == bfd.Disabled) && !rack.hasSynchronizedLink()) && !host.isHeld:
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)
@@ -291,8 +292,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 	}
 }
 
-// hasLinkFromBefore reports whether a link that is up has not been renewed since heardAt. Otherwise all of the rack's
-// switches may have lost its VMs together, while a link that had failed unnoticed still seemed to have them.
-func (rack *rack) hasLinkFromBefore(heardAt fabric.Instant) bool {
-	return slices.ContainsFunc(rack.links, func(l link) bool { return l.session.IsUp() && l.renewedAt <= heardAt })
+// hasSynchronizedLink is false if each link that is up has a switch that may have missed the loss of an address.
+func (rack *rack) hasSynchronizedLink() bool {
+	return slices.ContainsFunc(rack.links, func(l link) bool { return l.session.IsUp() && l.isSynchronized })
 }

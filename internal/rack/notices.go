@@ -16,6 +16,11 @@ func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, requ
 	if entry == nil || entry.activity != activityActive {
 		return
 	}
+	if request.Silence.IsDenied {
+		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key, Refusal: packet.RefusedSegment})
+	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {
+		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key})
+	}
 	switch location := request.Silence.Location; {
 	case location == packet.LocationElsewhere && entry.hasMovedAt(now, source.dateClaim(now, request)):
 		host.supersedeVM(now, rack, entry)

@@ -73,6 +73,9 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		if current.announcement = cmp.Or(announcement, current.announcement); announcement != 0 {
 			learner.repeatVerdict(now, current)
 		}
+		if record.IP == 0 {
+			learner.confirmDisplacedIP(now, l, tenant, key.MAC, arp.SenderIP, current.route.Record.IP)
+		}
 		return tenant
 	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		learner.confirmStay(now, l, tenant, current, &record, p)
@@ -91,6 +94,7 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		}
 	}
 	hadIP := t.ip != 0
+	learner.confirmDisplacedIP(now, l, tenant, key.MAC, t.senderIP, arp.SenderIP)
 	t.senderIP = cmp.Or(arp.SenderIP, t.senderIP)
 	t.ip = cmp.Or(t.senderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
 	learner.noteRecord(now, t, &record)
@@ -174,7 +178,7 @@ func (learner *Learner) acceptAnnouncement(l *links.Link, key fabric.Key, announ
 	}
 }
 
-// StartReclaim probes a VM whose address has left the rack of l, until the VM or the rack has answered.
+// StartReclaim probes a VM whose address has left the rack of l, or whose admission has changed, until the VM or the rack has answered.
 func (learner *Learner) StartReclaim(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, ip fabric.IPv4) {
 	switch current := learner.tasks[localKey{key, l.Rack}]; {
 	case current != nil && current.purpose == purposeLearn:
@@ -186,7 +190,7 @@ func (learner *Learner) StartReclaim(now fabric.Instant, l *links.Link, tenant *
 		l.RequestAnnouncements()
 	default:
 		if t := learner.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
-			learner.schedule(t, max(learner.budget.reserve(now), learner.getReclaimTime(t)))
+			learner.schedule(t, learner.budget.reserve(now))
 		}
 	}
 }
@@ -275,7 +279,7 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		learner.tenants.ReportRefusal(l, claim.Key)
 	case current != nil && current.isAdvertising(&claim) && !record.Supersedes(&claim):
 		learner.repeatVerdict(now, current)
-	case isKnown && record.Supersedes(&claim), claim.IsWithdrawn() && record.Rack != l.Rack && record.CompareVersion(&claim) == 0:
+	case isKnown && record.Supersedes(&claim), claim.IsWithdrawn() && record.Rack != l.Rack && (record.CompareVersion(&claim) == 0 || record.IsSticky()):
 		learner.rejectAnnouncement(now, l, current, &claim, &record)
 	case !isKnown && announcement.MayHaveExpired && tenant.IsComplete():
 		// This switch may have collected a tombstone of that version which other nodes still hold.

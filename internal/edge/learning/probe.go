@@ -79,7 +79,7 @@ func (learner *Learner) runProbeTask(now fabric.Instant, t *task) {
 		t.round = 0
 		learner.schedule(t, fabric.Never)
 	case t.round == 0 && now < learner.getReclaimTime(t):
-		learner.schedule(t, learner.getReclaimTime(t))
+		learner.awaitReclaimTime(now, t)
 	case t.round > 0 && t.purpose == purposeLearn && learner.shouldDeferRetry(now, t.startedAt):
 		learner.schedule(t, now.Add(getProbeTimeout(agingStep)))
 	case t.round == roundCount && !t.hasRackAnswered:
@@ -91,6 +91,17 @@ func (learner *Learner) runProbeTask(now fabric.Instant, t *task) {
 	default:
 		learner.runLearningRound(now, t)
 	}
+}
+
+// awaitReclaimTime tells the rack meanwhile, because the switch may not last as long as the backoff.
+func (learner *Learner) awaitReclaimTime(now fabric.Instant, t *task) {
+	dueAt := learner.getReclaimTime(t)
+	if !t.hasRackAnswered {
+		record, _ := t.segment.Get(t.MAC)
+		learner.sendNotice(now, t, &record)
+		dueAt = min(dueAt, now.Add(getProbeTimeout(learningStep)))
+	}
+	learner.schedule(t, dueAt)
 }
 
 // shouldDeferRetry reports whether the answer to the round at probedAt is probably waiting for a core.

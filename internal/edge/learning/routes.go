@@ -86,7 +86,9 @@ func (learner *Learner) finishAdvertisement(now fabric.Instant, t *task) {
 	winner, _ := t.segment.Get(t.MAC)
 	hasLost := winner.Supersedes(&t.route.Record) && winner.Location() != t.route.Record.Location()
 	if hasLost == t.route.Record.IsWithdrawn() || t.isManaged && !hasLost {
-		learner.acceptRoute(t, &winner)
+		if learner.acceptRoute(t, &winner); !t.isManaged {
+			learner.confirmDisplacedIP(now, t.link, t.segment, t.MAC, t.route.Record.IP, winner.IP)
+		}
 	} else {
 		learner.StartReclaim(now, t.link, t.segment, t.Key, t.ip)
 	}

@@ -11,6 +11,7 @@ import (
 // lost. So after an unanswered probe a switch asks the rack, which sees both, and acts only on its answer.
 
 func (learner *Learner) requestSilence(now fabric.Instant, t *task, request packet.Silence) {
+	request.IsDenied = !t.link.IsPermitted(t.VNI)
 	learner.SendPacket(node.DataChannel, t.link.Address, &packet.Packet{Kind: packet.KindSilence, Rack: t.rack, RequestedAt: now, Silence: request})
 }
 

@@ -47,6 +47,22 @@ func (learner *Learner) snoopARP(now fabric.Instant, l *links.Link, tenant *tena
 	return true
 }
 
+// confirmDisplacedIP probes for a binding of displaced, an IP that mac has used and for which its address has kept instead.
+func (learner *Learner) confirmDisplacedIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, displaced, kept fabric.IPv4) {
+	if displaced != 0 && kept != 0 && displaced != kept {
+		learner.prober.confirmBinding(now, l, tenant, mac, displaced.ToIP())
+	}
+}
+
+// ObserveReplacement precedes the merge of record, which may give an address in one of this switch's racks another IP.
+func (learner *Learner) ObserveReplacement(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
+	if l := learner.links.Find(record.Location()); l != nil {
+		if current, _ := tenant.Get(record.MAC); record.Supersedes(&current) {
+			learner.confirmDisplacedIP(now, l, tenant, record.MAC, current.IP, record.IP)
+		}
+	}
+}
+
 func (learner *Learner) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
 	nd, isND := packet.DecodeND(frame)

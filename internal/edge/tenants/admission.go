@@ -43,13 +43,15 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
 }
 
 // ReconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
-func (s *Set) ReconfigureLink(l *links.Link, configured config.Link) {
+// That may be lost, so it also calls onChange for each.
+func (s *Set) ReconfigureLink(l *links.Link, configured config.Link, onChange func(*Segment, fabric.Key)) {
 	previous := links.Link{Link: l.Link}
 	l.Link = configured
 	for _, tenant := range s.List(func(tenant *Segment) bool { return l.IsPermitted(tenant.VNI()) != previous.IsPermitted(tenant.VNI()) }) {
 		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
 			if key := (fabric.Key{VNI: tenant.VNI(), MAC: mac}); rack == l.Rack {
 				s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+				onChange(tenant, key)
 			}
 		})
 	}
