@@ -265,6 +265,41 @@ func TestGuestOutlivesThePathOfItsNamespace(t *testing.T) {
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
 }
 
+func TestDeviceHasOneVM(t *testing.T) {
+	t.Parallel()
+	host := newNamespace(t)
+	host.runScript("ip tuntap add vm1 mode tap; ip link set vm1 mtu 1390; ip tuntap add vm2 mode tap; ip link set vm2 mtu 1390")
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	attach := "vm attach --managed --netns " + host.name
+	nodes.expectCommand(attach+" --tap vm1"+formatVMFlags(1, 1), 0, "attached")
+	nodes.expectCommand(attach+" --interface vm1"+formatVMFlags(1, 3), 2, "is attached to it")
+	nodes.expectCommand(attach+" --interface vm2"+formatVMFlags(1, 2), 0, "attached")
+	nodes.expectCommand(attach+" --tap vm2"+formatVMFlags(2, 3), 2, "is attached to it")
+	nodes.waitForState(1, 2, node.VMDurable)
+	host.expectSuccess("ip link delete vm2")
+	nodes.expectCommand("vm wait"+formatVMFlags(1, 2), 1, "failed")
+}
+
+func TestRemovedRackLeavesNoVMFile(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.attachEmulatedVM(1, 100, 1)
+	original := string(nodes.readFile("rack1.yaml"))
+	for _, content := range []string{strings.Replace(original, "{id: 1,", "{id: 3,", 1), original} {
+		nodes.writeFile("rack1.yaml", content)
+		request := admin.ConfigRequest{Path: filepath.Join(nodes.directory, "rack1.yaml"), ShouldApply: true}
+		if result, err := admin.LoadConfig.Call(t.Context(), nodes.getRackClient(1), request); err != nil || !result.IsApplied {
+			t.Fatalf("the configuration was not applied: %+v, %v", result, err)
+		}
+	}
+	waitUntil(t, "the VM's file is deleted", func() bool {
+		entries, err := os.ReadDir(filepath.Join(nodes.directory, "rack1.sock.vms"))
+		return err == nil && len(entries) == 0
+	})
+}
+
 func TestRedirectionIsRepairedAndEndsWithDetach(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "ping", "tc")

@@ -100,12 +100,23 @@ func (service *vmService) completeMAC(request *attachRequest) error {
 	}
 	return service.process.driver.Do(func(fabric.Instant) {
 		request.MAC = request.device.MAC
-		for name, candidate := range service.attachments {
-			if name.Rack == request.Rack && name.VNI == request.VNI && candidate.origin.Identity == request.device.Identity && candidate.failure == "" {
-				request.MAC = name.MAC
-			}
+		if owner := service.findDeviceOwner(request.device.Identity); owner != nil && owner.origin.Rack == request.Rack && owner.origin.VNI == request.VNI {
+			request.MAC = owner.origin.MAC
 		}
 	})
+}
+
+// findDeviceOwner runs on the loop. It returns nil if no VM uses the device with identity, or if that is zero.
+func (service *vmService) findDeviceOwner(identity tap.Identity) *attachment {
+	if identity == (tap.Identity{}) {
+		return nil
+	}
+	for _, candidate := range service.attachments {
+		if candidate.origin.Identity == identity && candidate.failure == "" {
+			return candidate
+		}
+	}
+	return nil
 }
 
 // addOrRepeat changes nothing if request repeats an earlier one, so a late retry cannot take back an address. It
@@ -168,6 +179,10 @@ func (service *vmService) validateRequest(request *attachRequest, previous *vmSn
 		}
 		if keepsDevice {
 			return admin.Empty{}, nil
+		}
+		if owner := service.findDeviceOwner(request.device.Identity); owner != nil && getLocation(&owner.origin.VM).IsInterface != (request.Interface != "") {
+			// The kernel refuses only a second use of the same kind.
+			return admin.Empty{}, fmt.Errorf("%v: VM %v is attached to it", getLocation(&request.VM), owner.origin.MAC)
 		}
 		return admin.Empty{}, service.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
 	})

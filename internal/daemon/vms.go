@@ -260,7 +260,13 @@ func (service *vmService) waitForVM(ctx context.Context, request admin.WaitReque
 	}); err != nil {
 		return result, err
 	}
-	return result, service.flushVM(request.VMName)
+	defer service.locks.lockVM(request.VMName)()
+	// The device may have been deleted since its last check.
+	if snapshot, err := service.inspectVM(request.VMName); err == nil && snapshot.state == node.VMFailed {
+		result = snapshot.saved.VMStatus
+		result.State = node.VMFailed
+	}
+	return result, service.saveChange(request.VMName)
 }
 
 // pollLoop calls isDone on the loop until it returns true or an error, or until it has run once after deadline.

@@ -56,6 +56,9 @@ func (device *Device) checkIdentity() error {
 }
 
 func (device *Device) openTAP() error {
+	if _, err := inspectDevice(Location{Name: getOwnName(device.Identity.Index)}); err == nil {
+		return errors.New("another VM is attached to it as an interface")
+	}
 	if err := device.openDescriptor(); err != nil {
 		return fmt.Errorf("%w; expected a single-queue TAP device that is not in use. Attach one that a hypervisor opens as 'interface'", err)
 	}
