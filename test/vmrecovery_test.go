@@ -265,6 +265,21 @@ func TestGuestOutlivesThePathOfItsNamespace(t *testing.T) {
 	client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
 }
 
+func TestUnmanagedVMMigratesToItsSupersededPort(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.killNode("rack1")
+	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
+	nodes.waitForState(2, 1, node.VMDurable)
+	nodes.startRack(1)
+	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.migrateGuest(1, 2, 1)
+	nodes.waitForState(1, 1, node.VMDurable)
+}
+
 func TestDeviceHasOneVM(t *testing.T) {
 	t.Parallel()
 	host := newNamespace(t)

@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -219,19 +218,18 @@ func (service *vmService) failVM(failed *attachment, cause string) {
 		"tap", getLocation(&failed.origin.VM).Name, "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", cause)
 }
 
-// verifyDevice needs the VM's lock. It fails the VM, and returns false, if its device is gone.
-func (service *vmService) verifyDevice(attached *attachment) (isIntact bool) {
+// verifyDevice needs the VM's lock. If its device is gone, or hasFailed is set, it fails the VM, releases the device
+// and returns false.
+func (service *vmService) verifyDevice(attached *attachment, hasFailed bool) (isIntact bool) {
 	if attached.device == nil {
 		return true
 	}
-	cause := attached.device.Verify()
-	if hasFailed, _ := callOnLoop(service.process, func(fabric.Instant) (bool, error) {
-		if cause != nil {
-			service.failVM(attached, cause.Error())
+	if !hasFailed {
+		cause := attached.device.Verify()
+		// The call fails only while the process stops.
+		if cause == nil || service.process.driver.Do(func(fabric.Instant) { service.failVM(attached, cause.Error()) }) != nil {
+			return true
 		}
-		return attached.failure != "", nil
-	}); !hasFailed {
-		return true
 	}
 	// The descriptor would keep a deleted network namespace in existence.
 	attached.takeDevice().Release(false)
@@ -249,14 +247,20 @@ func (service *vmService) watchVMs(ctx context.Context) {
 		case <-ticker.C:
 		}
 		// It fails only while the process stops.
-		attachments, _ := callOnLoop(service.process, func(now fabric.Instant) ([]*attachment, error) {
+		failures, _ := callOnLoop(service.process, func(now fabric.Instant) (map[*attachment]bool, error) {
 			service.endDeletions(now)
-			return slices.Collect(maps.Values(service.attachments)), nil
+			failures := map[*attachment]bool{}
+			for _, attached := range service.attachments {
+				if hasDevice(&attached.origin.VM) {
+					failures[attached] = attached.failure != ""
+				}
+			}
+			return failures, nil
 		})
-		for _, attached := range attachments {
-			if hasDevice(&attached.origin.VM) && ctx.Err() == nil {
+		for attached, hasFailed := range failures {
+			if ctx.Err() == nil {
 				unlock := service.locks.lockVM(attached.origin.GetName())
-				service.verifyDevice(attached)
+				service.verifyDevice(attached, hasFailed)
 				unlock()
 			}
 		}

@@ -141,7 +141,7 @@ func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
 func (service *vmService) inspectVM(name admin.VMName) (vmSnapshot, error) {
 	takeSnapshot := func(fabric.Instant) (vmSnapshot, error) { return service.takeSnapshot(name), nil }
 	snapshot, err := callOnLoop(service.process, takeSnapshot)
-	if err != nil || snapshot.attached == nil || service.verifyDevice(snapshot.attached) {
+	if err != nil || snapshot.attached == nil || service.verifyDevice(snapshot.attached, snapshot.state == node.VMFailed) {
 		return snapshot, err
 	}
 	return callOnLoop(service.process, takeSnapshot)
@@ -183,6 +183,10 @@ func (service *vmService) detachVM(_ context.Context, request admin.DetachReques
 		vm.Sequence = getNextSequence(vm.Sequence)
 	}
 	device, err := service.removeVM(&snapshot, detached)
+	if err != nil && !detached.SilentSince.IsZero() {
+		// On a full disk, the file can still be deleted. A restart then only delays the address's timeout.
+		device, err = service.removeVM(&snapshot, &detachment{Last: snapshot.saved})
+	}
 	switch {
 	case device == nil:
 	case request.IsMigration:

@@ -43,8 +43,10 @@ func callUninterrupted[Request, Response any](ctx context.Context, operation adm
 }
 
 func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.Client, name admin.VMName) (admin.VM, error) {
-	if err := ctx.Err(); err != nil {
-		return admin.VM{}, err
+	destinationName := admin.VMName{Rack: destination.rack, VNI: name.VNI, MAC: name.MAC}
+	previous, err := findVM(ctx, destination.client, destinationName)
+	if err != nil {
+		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
 	request := admin.DepartureRequest{VMName: name, TargetRack: destination.rack}
 	offer, err := callUninterrupted(ctx, admin.BeginMigration, source, request)
@@ -54,6 +56,12 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
 	}
 	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	if err == nil && !vm.IsManaged && previous != nil && previous.State == node.VMSuperseded {
+		// Without a sequence number, the attach has counted as a repetition.
+		if _, err := callUninterrupted(ctx, admin.ActivateVM, destination.client, destinationName); err != nil {
+			return vm, fmt.Errorf("rack %d did not activate the VM, so repeat the command: %w", destination.rack, err)
+		}
+	}
 	if err == nil {
 		if _, err := callUninterrupted(ctx, admin.CommitMigration, source, request); err != nil {
 			return vm, fmt.Errorf("the VM is in rack %d, but rack %d did not confirm its departure, so repeat the command: %w", vm.Rack, name.Rack, err)
