@@ -52,7 +52,7 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 		return node.TraceStep{}, fmt.Errorf("datagram: %w", err)
 	}
 	recorder := &traceNetwork{Network: s.device.Network, paths: &s.paths}
-	observer, counters, drops, heldCount := s.device.Observer, s.device.Counters, s.device.Drops, s.forwarder.CountHeld()
+	observer, counters, drops := s.device.Observer, s.device.Counters, s.device.Drops
 	s.device.Network, s.device.Observer, s.device.IsTracing = recorder, node.NopObserver{}, true
 	err := s.forwardTraced(now, &p)
 
@@ -66,9 +66,8 @@ func (s *Switch) Trace(now fabric.Instant, datagram []byte) (node.TraceStep, err
 	if s.device.Counters.BroadcastsLost != counters.BroadcastsLost {
 		step.Drops = append(step.Drops, "no_forwarder")
 	}
-	step.IsHeld = s.forwarder.CountHeld() > heldCount
+	step.IsHeld = s.forwarder.TakeTraceHeld()
 	s.device.Network, s.device.Observer, s.device.Counters, s.device.Drops = recorder.Network, observer, counters, drops
-	s.forwarder.TruncateHeld(heldCount)
 	return step, err
 }
 

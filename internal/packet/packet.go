@@ -52,7 +52,7 @@ const (
 	// KindBroadcast is a tunneled frame for the racks that it names: VNI, Ingress, SourceRack,
 	// Racks, IsRedirected, IsForced, Sender, EchoToken, Frame.
 	KindBroadcast
-	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken, IsAlert.
+	// KindEchoRequest asks a tunnel endpoint for a KindEchoReply: Sender, EchoToken, IsAlert, ProbeSize.
 	KindEchoRequest
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
@@ -67,8 +67,8 @@ const (
 	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has Presence.Epoch
 	// instead of Sender and Ingress.
 	KindPathRequest
-	// KindPathReply returns the fields of a request, and Quality. With a RequestedAt of zero it
-	// answers a tunneled frame for a link that is not good.
+	// KindPathReply returns the fields of a request, Quality and IsLossy. With a RequestedAt of zero it
+	// answers a tunneled frame for a link that is not good, or lossy.
 	KindPathReply
 	// KindRouteRelay passes the confirmed routes of unmanaged VMs to a sibling: Sender, Rack, Announcements.
 	KindRouteRelay
@@ -85,7 +85,7 @@ const (
 	KindMigration
 	// KindNack reports that a frame has reached no VM, and belongs in Target: CopyID, Target, ExcludedRack, and Rack on a link or else Sender.
 	KindNack
-	// KindLinkProbe asks for a KindLinkAck without a frame: Rack, Stamp.
+	// KindLinkProbe asks for a KindLinkAck without a frame: Rack, Stamp, ProbeSize.
 	KindLinkProbe
 	// KindLinkAck returns the stamp of a KindLinkFrame or KindLinkProbe, on the liveness channel: Rack, Stamp.
 	KindLinkAck
@@ -141,8 +141,9 @@ const (
 	flagRepeat     = 0x20
 	flagSuperseded = 0x40
 	flagOptional   = 0x80
-	// flagFromPort reuses a bit that KindLinkFrame does not otherwise define.
+	// These reuse a bit that their kind does not otherwise define.
 	flagFromPort = flagForced
+	flagLossy    = flagAlert
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -212,6 +213,8 @@ type Packet struct {
 	IsRelayed bool
 	// IsAlert tells a sibling that most of the sender's tunnels seem to have failed.
 	IsAlert bool
+	// IsLossy marks a path reply for a link that loses packets.
+	IsLossy bool
 	Quality LinkQuality
 	Stamp   Stamp
 	VNI     fabric.VNI
@@ -240,6 +243,8 @@ type Packet struct {
 	EchoToken uint64
 	// RequestedAt and RelayedAt are when Ingress and a relay sent a path request, each by its own clock.
 	RequestedAt, RelayedAt fabric.Instant
+	// ProbeSize pads a request to the size of a datagram with a frame of that size, unless it is zero. Decode ignores the padding.
+	ProbeSize int
 	// Frame aliases the payload given to Decode, and has at least EthernetHeaderSize bytes.
 	Frame []byte
 	// Racks holds 1 to MaxBroadcastRacks destinations.
@@ -269,7 +274,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 		buffer = appendUint32(appendUint32(buffer, packet.Sender), packet.Rack)
 		buffer = appendPresence(binary.BigEndian.AppendUint64(buffer, uint64(packet.ReceivedAt)), packet)
 	case KindLinkProbe, KindLinkAck:
-		return appendUint32(buffer, packet.Rack)
+		return appendProbePadding(appendUint32(buffer, packet.Rack), packet)
 	case KindHoldover:
 		return binary.BigEndian.AppendUint64(appendUint32(buffer, packet.Rack), uint64(packet.ReceivedAt))
 	case KindSilence:
@@ -285,7 +290,7 @@ func Append(buffer []byte, packet *Packet) []byte {
 	case KindPathRequest, KindPathReply:
 		return appendPathFields(buffer, packet)
 	case KindEchoRequest, KindEchoReply:
-		return appendEchoFields(buffer, packet)
+		return appendProbePadding(appendEchoFields(buffer, packet), packet)
 	case KindAnnouncements:
 		return appendAnnouncements(appendPresence(appendUint32(buffer, packet.Rack), packet), packet.Announcements)
 	case KindRouteRelay:
@@ -299,6 +304,14 @@ func Append(buffer []byte, packet *Packet) []byte {
 		buffer = appendUint32(buffer, packet.ExcludedRack)
 	}
 	return append(buffer, packet.Frame...)
+}
+
+// appendProbePadding makes a datagram without a frame as large as any with a frame of packet.ProbeSize.
+func appendProbePadding(buffer []byte, packet *Packet) []byte {
+	if packet.ProbeSize == 0 {
+		return buffer
+	}
+	return append(buffer, make([]byte, MaxHeaderSize-headerSizes[packet.Kind]+packet.ProbeSize)...)
 }
 
 func appendPrefix(buffer []byte, packet *Packet) []byte {
@@ -321,8 +334,12 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	flags := selectFlag(packet.IsManaged, flagManaged) | selectFlag(packet.IsRepeat, flagRepeat) | selectFlag(packet.IsRedirected, flagRedirected) |
 		selectFlag(packet.IsForced, flagForced) | selectFlag(packet.IsRelayed, flagRelayed) | selectFlag(packet.IsAlert, flagAlert) |
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
-	if packet.Kind == KindLinkFrame {
+	switch packet.Kind {
+	case KindLinkFrame:
 		flags = flags&^flagFromPort | selectFlag(packet.IsFromPort, flagFromPort)
+	case KindPathReply:
+		flags = flags&^flagLossy | selectFlag(packet.IsLossy, flagLossy)
+	default:
 	}
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
 		formatVersion<<24 | uint64(flags&getFlagMask(packet.Kind))<<16
@@ -336,7 +353,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 var flagMasks = [len(headerSizes)]byte{
 	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded | flagFromPort, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
 	KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
-	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed,
+	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed | flagLossy,
 }
 
 func getFlagMask(kind Kind) byte { return flagMasks[kind] }
@@ -489,9 +506,9 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		packet.Stamp = Stamp(binary.BigEndian.Uint16(payload[14:]))
 	}
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
-	packet.IsFromPort = kind == KindLinkFrame && flags&flagFromPort != 0
+	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
-	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, flags&flagAlert != 0, 0, 0, 0
+	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence, packet.Silence = 0, 0, 0, nil, Presence{}, Silence{}
 	packet.Target, packet.ExcludedRack, packet.Key, packet.CopyID = 0, 0, fabric.Key{}, CopyID{}

@@ -17,6 +17,28 @@ func (port *attachedPort) isAllowed(mac fabric.MAC) bool {
 	return mac == port.key.MAC || packet.IsVRRPMAC(mac) || slices.Contains(port.allowedMACs, mac)
 }
 
+func (rack *rack) isFloating(key fabric.Key) bool {
+	port := rack.ports.byKey[key]
+	return port != nil && port.key != key
+}
+
+// listCandidatePorts returns the other active ports that list key, if that is a floating MAC of holder from which no guest
+// has sent yet. Any of them may have it, so each gets its frames and probes.
+func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (candidates []*attachedPort) {
+	if holder.key == key {
+		return nil
+	}
+	if entry := rack.vms.findActive(key); entry == nil || entry.seenAt != 0 {
+		return nil
+	}
+	for _, port := range rack.ports.byVNI[key.VNI] {
+		if port != holder && slices.Contains(port.allowedMACs, key.MAC) && rack.vms.findActive(port.key) != nil {
+			candidates = append(candidates, port)
+		}
+	}
+	return candidates
+}
+
 // claimFloatingMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address.
 func (host *Host) claimFloatingMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) (slot, *vm) {
 	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
@@ -39,7 +61,7 @@ func (host *Host) claimFloatingMAC(now fabric.Instant, rack *rack, port *attache
 
 // releaseFloatingMAC does nothing unless key is a floating MAC of a port.
 func (rack *rack) releaseFloatingMAC(key fabric.Key) {
-	if port := rack.ports.byKey[key]; port == nil || port.key == key {
+	if !rack.isFloating(key) {
 		return
 	}
 	rack.removePort(key)
@@ -66,7 +88,7 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
 		key.MAC = mac
 	}
-	if port := rack.ports.byKey[key]; port != nil && port.key != key {
+	if rack.isFloating(key) {
 		if entry := rack.vms.findActive(key); entry != nil {
 			host.supersedeVM(now, rack, entry)
 		}
@@ -76,9 +98,14 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 // announceFloatingMACs suggests each MAC that may have arrived with the guest of port.
 func (host *Host) announceFloatingMACs(now fabric.Instant, rack *rack, port *attachedPort) {
 	for _, mac := range port.allowedMACs {
-		// Within the rack, a MAC moves only by a frame from it.
-		if _, isTaken := rack.vms.byKey[fabric.Key{VNI: port.key.VNI, MAC: mac}]; !isTaken {
+		key := fabric.Key{VNI: port.key.VNI, MAC: mac}
+		switch index, isKnown := rack.vms.byKey[key]; {
+		case !isKnown:
 			host.claimFloatingMAC(now, rack, port, mac)
+		case !rack.isFloating(key) || rack.ports.byKey[key] == port:
+		case rack.vms.entries[index].seenAt == 0 || rack.vms.entries[index].activity != activityActive:
+			// Within the rack, a MAC moves only by a frame from it. The probes reach this port too.
+			rack.announceUnseen(now, index)
 		}
 	}
 	for _, mac := range port.floatingMACs {

@@ -82,7 +82,7 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
-		IsFromPort: isFromPort, Presence: presence, Stamp: link.monitor.TakeStamp(now), Frame: frame,
+		IsFromPort: isFromPort, Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
 	host.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)
@@ -132,7 +132,7 @@ func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI,
 	if target == nil {
 		host.startFanOut(now, rack, fanOut{rack: rack.id, vni: vni, ingress: ingress, arrivedAt: now, frame: frame})
 	} else {
-		host.writeToDestination(rack, vni, frame)
+		host.writeToDestination(rack, vni, ingress, frame)
 	}
 	request, isARP := packet.DecodeARP(frame)
 	if !isARP || request.Operation != packet.ARPRequest || request.IsGratuitous() {
@@ -152,7 +152,7 @@ func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request 
 		return false
 	}
 	target.seenAt, host.frame = now, packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
-	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToDestination(rack, target.key.VNI, host.frame) {
+	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToDestination(rack, target.key.VNI, nil, host.frame) {
 		host.sendFrame(now, rack, target, host.frame)
 	}
 	return true

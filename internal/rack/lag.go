@@ -128,8 +128,8 @@ func (rack *rack) selectLink(now fabric.Instant, frame []byte) (selected *link, 
 func (host *Host) probeLink(now fabric.Instant, rack *rack, link *link) {
 	if !link.session.IsUp() {
 		link.monitor.ForgetRequests()
-	} else if stamp := link.monitor.TakeProbeStamp(now); stamp != 0 {
-		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: stamp})
+	} else if stamp, probeSize := link.monitor.TakeProbeStamp(now); stamp != 0 {
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: stamp, ProbeSize: probeSize})
 	}
 }
 

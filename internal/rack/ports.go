@@ -101,12 +101,22 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 }
 
 // writeToDestination passes a unicast frame to the port of its destination, and reports whether there is one.
-func (host *Host) writeToDestination(rack *rack, vni fabric.VNI, frame []byte) (hasPort bool) {
-	port := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetDestination(frame)}]
-	if port != nil {
+// ingress is nil unless a port has sent frame.
+func (host *Host) writeToDestination(rack *rack, vni fabric.VNI, ingress *attachedPort, frame []byte) (hasPort bool) {
+	destination := fabric.Key{VNI: vni, MAC: packet.GetDestination(frame)}
+	port := rack.ports.byKey[destination]
+	if port == nil {
+		return false
+	}
+	if port != ingress || port.key == destination {
 		host.writeToPort(port, frame)
 	}
-	return port != nil
+	for _, candidate := range rack.listCandidatePorts(port, destination) {
+		if candidate != ingress {
+			host.writeToPort(candidate, frame)
+		}
+	}
+	return true
 }
 
 func (host *Host) writeToPort(port *attachedPort, frame []byte) {

@@ -72,8 +72,11 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	if isARP {
 		host.probeGuest(now, rack, port, target, &request)
+		for _, candidate := range rack.listCandidatePorts(port, target.key) {
+			host.writeProbe(now, candidate, destination, &request)
+		}
 	} else {
-		host.writeToPort(port, frame)
+		host.writeToDestination(rack, vni, nil, frame)
 	}
 }
 

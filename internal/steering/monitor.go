@@ -20,7 +20,8 @@ const (
 	margin = 25 * time.Millisecond
 	// A request is lost once one that is reorderingSlots later has been acknowledged.
 	reorderingSlots = 3
-	// A path is lossy from minLossCount losses within its last 32 acknowledgements, until tuning.PathHoldDown after its last loss.
+	// A path is lossy from minLossCount losses within its last 32 acknowledgements, until tuning.PathHoldDown after its last loss
+	// and the acknowledgement of a request as large as the lost ones.
 	minLossCount = 3
 )
 
@@ -43,11 +44,17 @@ type Monitor struct {
 	unansweredAt fabric.Instant
 	// pendingSlots has bit i set if a request of i slots before requestedAt is neither acknowledged nor lost.
 	pendingSlots uint64
+	// largestSlots is like pendingSlots, for the requests of unprovenSize.
+	largestSlots uint64
 	// roundTrip is the shortest since the path was last silent, or zero. Longer ones include the wait in the socket.
 	roundTrip  time.Duration
 	lossyUntil fabric.Instant
 	// losses has one bit per acknowledgement, set if it showed that a request was lost.
 	losses uint32
+	// unprovenSize is the largest frame of a request since one of that size was last acknowledged.
+	unprovenSize uint16
+	// awaitsProof means that no request of unprovenSize has been acknowledged since the path was last found lossy.
+	awaitsProof bool
 	// wasSilent means that GetHealth has returned Silent since the last acknowledgement.
 	wasSilent bool
 }
@@ -57,9 +64,15 @@ func getSlot(at fabric.Instant) uint64 { return uint64(at) / uint64(slotDuration
 // IsRequestDue reports whether a frame that is sent at now should ask for an acknowledgement.
 func (m *Monitor) IsRequestDue(now fabric.Instant) bool { return getSlot(now) > getSlot(m.requestedAt) }
 
-// RecordRequest follows a request. Its acknowledgement must return now.
-func (m *Monitor) RecordRequest(now fabric.Instant) {
-	m.pendingSlots, m.requestedAt = m.pendingSlots<<(getSlot(now)-getSlot(m.requestedAt))|1, now
+// RecordRequest follows a request whose frame, or padding for one, has frameSize. Its acknowledgement must return now.
+func (m *Monitor) RecordRequest(now fabric.Instant, frameSize int) {
+	shift := getSlot(now) - getSlot(m.requestedAt)
+	m.pendingSlots, m.largestSlots, m.requestedAt = m.pendingSlots<<shift|1, m.largestSlots<<shift, now
+	if size := uint16(frameSize); size > m.unprovenSize {
+		m.unprovenSize, m.largestSlots = size, 1
+	} else if size == m.unprovenSize {
+		m.largestSlots |= 1
+	}
 	if m.unansweredAt == 0 {
 		m.unansweredAt = now
 	}
@@ -77,9 +90,15 @@ func (m *Monitor) Acknowledge(now, sentAt fabric.Instant) (isAwaited bool) {
 		// The path may only have become slower. If the peer was paused instead, its next answers correct this.
 		m.roundTrip, m.wasSilent = elapsed, false
 	}
-	lostSlots := m.pendingSlots &^ (1<<(age+reorderingSlots) - 1)
-	m.pendingSlots &^= lostSlots
-	m.countLoss(now, lostSlots != 0)
+	if m.largestSlots>>age&1 != 0 {
+		m.unprovenSize, m.largestSlots, m.awaitsProof = 0, 0, false
+	}
+	isLoss := m.pendingSlots>>(age+reorderingSlots) != 0
+	if isLoss {
+		// The requests before this one count as one loss, so an outage of any length makes no path lossy.
+		m.pendingSlots &= 1<<age - 1
+	}
+	m.countLoss(now, isLoss)
 	switch laterSlots := m.pendingSlots & (1<<age - 1); {
 	case sentAt >= m.requestedAt:
 		m.unansweredAt = 0
@@ -95,10 +114,24 @@ func (m *Monitor) countLoss(now fabric.Instant, isLoss bool) {
 	if m.losses <<= 1; !isLoss {
 		return
 	}
-	// Consecutive losses count once, so an outage of any length makes no path lossy.
-	if m.losses |= 1; now < m.lossyUntil || bits.OnesCount32(m.losses&^(m.losses<<1)) >= minLossCount {
-		m.lossyUntil = now.Add(tuning.PathHoldDown)
+	if m.losses |= 1; m.IsLossy(now) || bits.OnesCount32(m.losses) >= minLossCount {
+		m.lossyUntil, m.awaitsProof = now.Add(tuning.PathHoldDown), true
 	}
+}
+
+// IsLossy reports whether the path is Lossy whenever it is not Silent.
+func (m *Monitor) IsLossy(now fabric.Instant) bool { return now < m.lossyUntil || m.awaitsProof }
+
+// AwaitsProof reports whether the path stays lossy until a request of GetProbeSize has been acknowledged.
+func (m *Monitor) AwaitsProof() bool { return m.awaitsProof }
+
+// GetProbeSize returns the size of the frame that a request without one should stand for, because a path may lose only
+// large packets. It is zero for a silent path: only the answer to a small request shows the loss of the others.
+func (m *Monitor) GetProbeSize(now fabric.Instant, defaultRoundTrip time.Duration) int {
+	if m.GetHealth(now, defaultRoundTrip) == Silent {
+		return 0
+	}
+	return int(m.unprovenSize)
 }
 
 // GetHealth returns the verdict at now. defaultRoundTrip stands in until the first acknowledgement.
@@ -107,7 +140,7 @@ func (m *Monitor) GetHealth(now fabric.Instant, defaultRoundTrip time.Duration) 
 	case m.unansweredAt != 0 && now.Sub(m.unansweredAt) > m.GetRoundTrip(defaultRoundTrip)+margin:
 		m.wasSilent = true
 		return Silent
-	case now < m.lossyUntil:
+	case m.IsLossy(now):
 		return Lossy
 	}
 	return Healthy
@@ -115,6 +148,9 @@ func (m *Monitor) GetHealth(now fabric.Instant, defaultRoundTrip time.Duration) 
 
 // ForgetRequests stops awaiting acknowledgements. The round trip and the losses stay.
 func (m *Monitor) ForgetRequests() { m.unansweredAt, m.pendingSlots, m.wasSilent = 0, 0, false }
+
+// ForgetLoss ends the wait for a proof, on a path that is not tested any more.
+func (m *Monitor) ForgetLoss() { m.awaitsProof = false }
 
 // GetRoundTrip returns defaultRoundTrip until the first acknowledgement.
 func (m *Monitor) GetRoundTrip(defaultRoundTrip time.Duration) time.Duration {

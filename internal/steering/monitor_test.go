@@ -10,6 +10,8 @@ import (
 	"bilvane.example/evpn/internal/tuning"
 )
 
+const testFrameSize = 1400
+
 // testPath is a link with a round trip, whose far end answers unless isLost says otherwise.
 type testPath struct {
 	LinkMonitor
@@ -46,10 +48,11 @@ func (p *testPath) runTraffic(duration, period time.Duration) (times [Healthy + 
 		}
 		health := p.GetHealth(p.now)
 		if times[health]++; health == Healthy && elapsed%period == 0 {
-			p.sendRequest(p.TakeStamp(p.now))
+			p.sendRequest(p.TakeStamp(p.now, testFrameSize))
 		} else if elapsed%(50*time.Millisecond) == 0 {
 			previousCount := p.requestCount
-			p.sendRequest(p.TakeProbeStamp(p.now))
+			stamp, _ := p.TakeProbeStamp(p.now)
+			p.sendRequest(stamp)
 			p.probeCount += p.requestCount - previousCount
 		}
 	}
@@ -105,7 +108,7 @@ func TestLossyPathIsAvoidedUntilItsLossEnds(t *testing.T) {
 
 func TestStampOfEarlierProcessAcknowledgesNothing(t *testing.T) {
 	p := newTestPath(time.Millisecond)
-	stamp := p.TakeStamp(p.now)
+	stamp := p.TakeStamp(p.now, testFrameSize)
 	p.now = p.now.Add(2 * margin)
 	for _, other := range []packet.Stamp{0, stamp - 1, stamp + 1, stamp - 30000} {
 		if p.Acknowledge(p.now, other); p.GetHealth(p.now) != Silent {
@@ -120,9 +123,9 @@ func TestStampOfEarlierProcessAcknowledgesNothing(t *testing.T) {
 func TestReorderedAcknowledgementsAreNoLoss(t *testing.T) {
 	p := newTestPath(time.Millisecond)
 	for range 100 {
-		first := p.TakeStamp(p.now)
+		first := p.TakeStamp(p.now, testFrameSize)
 		p.now = p.now.Add(slotDuration)
-		p.Acknowledge(p.now, p.TakeStamp(p.now))
+		p.Acknowledge(p.now, p.TakeStamp(p.now, testFrameSize))
 		p.Acknowledge(p.now, first)
 		p.now = p.now.Add(slotDuration)
 	}

@@ -16,6 +16,11 @@
 
 **Same mistake, not run:** sparse broadcasts to many racks whose only working switch is cut off, or whose records are stale.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/broadcast-skips-racks-beyond-search-budget.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/broadcast-skips-racks-beyond-search-budget.py` shows it.
+
+Each rack without a path now has a search at once, whose round may wait for the budget, and the broadcast is held for it. One entry of the hold queue has up to 8 racks. The first relay that answers releases them all.
+A held frame also starts searches for relays. A rack that cannot be held is named for its designated forwarder, unless that tunnel has failed. Either way each rack is named once.
+
+**Cost:** more requests for sparse flows to unreachable racks, within the same budget. The script shows the fix.

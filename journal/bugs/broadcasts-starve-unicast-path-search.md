@@ -16,6 +16,9 @@
 
 **Same mistake:** a held broadcast copies that kind (hold.go, `enqueueHeld`). See also unicast-to-failed-racks-starves-path-search, which this fix does not repair.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/broadcasts-starve-unicast-path-search.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/broadcasts-starve-unicast-path-search.py` shows it.
+
+The ingress now routes a broadcast as `KindBroadcast` (`FloodFrame`), so it has the spacing and the half budget that the protocol gives it.
+The rest is in [unicast-to-failed-racks-starves-path-search](unicast-to-failed-racks-starves-path-search.md). The script shows the fix.

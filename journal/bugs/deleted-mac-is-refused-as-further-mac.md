@@ -10,6 +10,8 @@
 - **Suggested fix:** Use `findHosted`, and release the deleted slot as `insertVM` does.
 - **Other places:** `announceFloatingMACs` (internal/rack/floating.go:80).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/deleted_mac_is_refused_as_further_mac.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/guests/deleted_mac_is_refused_as_further_mac.py` shows it.
+
+A rack now keeps its deletions in an index of their own (`vmTable.deletedByKey`), so `claimFloatingMAC` and `announceFloatingMACs` see only hosted VMs. The script shows the fix.

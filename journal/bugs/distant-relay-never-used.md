@@ -16,6 +16,10 @@
 
 **Same mistake, not run:** `ReceiveEchoReply` takes the relayed reply as an echo of the first hop, and ignores it above 450 ms (echo.go:118).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/distant-relay-never-used.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/distant-relay-never-used.py` shows it.
+
+A relayed answer counts for 400 ms from its arrival, if it has taken at most twice `MaxRoundTrip`. The relay selects the attachment by its own answers, whose lifetime still counts from its request.
+
+**Cost:** a relay that loses its path is used for up to two round trips longer, unless another answers. The script shows the fix.

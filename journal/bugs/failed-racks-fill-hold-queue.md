@@ -16,6 +16,11 @@
 
 **Same queue, not run:** `holdForJoin` refuses from 512 frames.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/failed-racks-fill-hold-queue.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/failed-racks-fill-hold-queue.py` shows it.
+
+The time without a path now follows the frames, not the requests, so a dead rack's frames stop waiting after 500 ms whatever the budget. And the queue has shares: a frame is held while 3,072 exceeds the sum of all held frames,
+those of its tenant segment, and those of that for its rack. One flow still gets 1,024. The frames that wait for a join have the same shares.
+
+**Cost:** up to 3,072 held frames instead of 1,024. The script and `TestHoldQueueKeepsRoomForOtherRacks` show the fix.

@@ -16,6 +16,14 @@
 
 **Same mistake:** the rack uses the same `Monitor`. Its uplink delivered 515 of 1,500 frames in one run.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/path-losing-large-frames-never-avoided.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/path-losing-large-frames-never-avoided.py` shows it.
+
+Two losses count separately if a request between them was acknowledged. The monitor remembers the largest frame that has had no acknowledgement, and probes are padded to that size while the path is not silent.
+A lossy path stays lossy until such a request is acknowledged, also across pauses of the traffic. Failure detection keeps its small requests, so a path that carries small frames is never withdrawn for this.
+
+Keeping the verdict without testing an idle tunnel failed the checker's convergence rule, so an idle lossy tunnel gets one request every 2 s.
+
+**Cost:** 16 bytes per tunnel, and large probes on a lossy path. An older node ignores the padding. A path is still not avoided if under about a tenth of its requests are large.
+The script and `TestPathThatLosesLargeFramesStaysLossy` show the fix.

@@ -10,6 +10,11 @@
 - **Suggested fix:** Probe each port that lists a MAC while no port of the rack has sent from it. Save a port's current further MACs.
 - **Other places:** By reading: VRRP MACs become listed MACs after a restart or migration (`describeVM` in internal/rack/status.go), and a former master keeps its superseded entry.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/shared_mac_stays_on_standby_port.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/guests/shared_mac_stays_on_standby_port.py` shows it.
+
+While no guest has sent from a further MAC, every active port that lists it gets its probes and its unicast frames (`listCandidatePorts`). The first to answer takes it.
+A guest that arrives with a MAC which another port has, unused or superseded, makes the rack announce it again.
+
+The VM files still do not record the port. So if two guests of one rack both answer for a MAC after a restart, the later frame decides, as at any other time. The script shows the fix.

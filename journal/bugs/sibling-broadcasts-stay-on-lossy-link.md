@@ -16,6 +16,13 @@
 
 **Same mistake, not run:** frames that have used their redirection at a relay.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/sibling-broadcasts-stay-on-lossy-link.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/sibling-broadcasts-stay-on-lossy-link.py` shows it.
+
+An egress whose link is lossy answers a frame with a `PathReply` that has the flag 0x10, if the sender is a sibling or the frame has been redirected. The sender then steers as for a lossy tunnel,
+and asks once a second until a reply lacks the flag (internal/edge/paths/lossylinks.go).
+
+The first attempt kept the report in the rack's path search. A search prefers the switch's own link for 2 s after its end, so broadcasts returned to the designated forwarder too late for the convergence rule.
+
+**Cost:** one reply per frame while the frames cannot leave the link. An older switch ignores the flag. The script shows the fix.

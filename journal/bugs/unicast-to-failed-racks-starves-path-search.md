@@ -16,6 +16,12 @@
 
 **Related:** broadcasts-starve-unicast-path-search, failed-racks-fill-hold-queue.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/forwarding/unicast-to-failed-racks-starves-path-search.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/forwarding/unicast-to-failed-racks-starves-path-search.py` shows it.
+
+A round that exceeds the budget now waits, instead of depending on which frame comes first in the next interval (internal/edge/paths/budget.go). The waiting rounds are served in turn by class:
+tenant segment, broadcast or unicast, whether a reflector hears the rack, and whether its search has failed since its last path. Broadcasts and failed searches together get at most half of the budget.
+
+**Cost:** after 500 ms without a path, a rack among hundreds of dead ones of the same tenant segment is searched only every few seconds. A repaired tunnel is still found at once, by its echo.
+The script and `TestSearchesOfOtherRacksDoNotStarveOne` show the fix.

@@ -15,6 +15,8 @@ import (
 // floodScratch collects the tunnel copies of the broadcast being forwarded.
 type floodScratch struct {
 	copies []broadcastCopy
+	// waiting holds the racks that have no path yet.
+	waiting []fabric.RackID
 }
 
 // flood is a broadcast with copies left to send.
@@ -36,9 +38,10 @@ func (f *Forwarder) routeFlood(now fabric.Instant, tenant *tenants.Segment, p *p
 		if rack.IsThirdParty() {
 			f.floodToThirdParty(tenant, rack, p)
 		} else if rack.ID != p.SourceRack {
-			f.routeBroadcast(now, p, rack, now)
+			f.routeBroadcast(now, p, rack)
 		}
 	}
+	f.holdWaitingRacks(now, p, now)
 }
 
 // ReceiveBroadcast is the egress's side. If its own election disagrees with the ingress's, it passes
@@ -46,7 +49,7 @@ func (f *Forwarder) routeFlood(now fabric.Instant, tenant *tenants.Segment, p *p
 func (f *Forwarder) ReceiveBroadcast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) {
 	f.Observer.ObserveFrame(now, p.Frame)
 	for _, id := range p.Racks {
-		f.paths.ReportBadLink(now, sender, id)
+		f.paths.ReportBadLink(now, sender, id, p)
 		rack := f.paths.FindRack(id)
 		switch {
 		case rack == nil || id == p.SourceRack || rack.IsThirdParty():
@@ -55,37 +58,29 @@ func (f *Forwarder) ReceiveBroadcast(now fabric.Instant, sender *paths.Remote, p
 		case p.IsRedirected:
 			f.Counters.BroadcastsLost++
 		default:
-			f.routeBroadcast(now, p, rack, now)
+			f.routeBroadcast(now, p, rack)
 		}
 	}
+	f.holdWaitingRacks(now, p, now)
 	f.sendCopies(now, p)
 }
 
 // routeBroadcast names rack for its designated forwarder, or if that is in doubt, for the best path.
-func (f *Forwarder) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *paths.Rack, arrivedAt fabric.Instant) {
+// Without one it may leave rack to holdWaitingRacks.
+func (f *Forwarder) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *paths.Rack) {
 	if !f.IsServing && rack.Link.IsGood() {
 		// The election may be out of date, and a forwarder cannot pass the rack back to its ingress.
 		f.nameRack(now, p, rack, f.paths.SteerFrame(now, rack, p, f.paths.GetSelf()), true)
 		return
 	}
-	excluded := p.Ingress
-	if excluded == f.Config.RouterID {
-		excluded = 0
-	}
-	elected := rack.Elect(p.VNI, excluded)
-	selected := f.paths.SelectPath(now, rack, p, elected, arrivedAt != now)
+	elected := f.electForwarder(rack, p)
+	selected := f.paths.SelectPath(now, rack, p, elected)
 	if selected.Via != elected {
 		f.paths.RetestTunnels(now, rack, p, selected.Via == nil, paths.BackgroundIntervals*f.Config.BFDInterval)
 	}
-	switch {
-	case selected.Via != nil:
-	case f.paths.IsSearching(rack):
-		if f.holdPacket(now, p, rack, arrivedAt) {
-			return
-		}
-	case elected != nil && elected != f.paths.GetSelf() && !elected.HasFailed():
-		// The budget of requests is spent.
-		selected.Via = elected
+	if selected.Via == nil && !f.paths.HasSearchFailed(now, rack) {
+		f.flood.waiting = append(f.flood.waiting, rack.ID)
+		return
 	}
 	if selected.IsRelay {
 		f.Counters.Detours++
@@ -93,6 +88,31 @@ func (f *Forwarder) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *p
 		selected.Via = f.paths.SteerFrame(now, rack, p, selected.Via)
 	}
 	f.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay)
+}
+
+// electForwarder passes over the ingress of p, unless that is this switch.
+func (f *Forwarder) electForwarder(rack *paths.Rack, p *packet.Packet) *paths.Remote {
+	if p.Ingress == f.Config.RouterID {
+		return rack.Elect(p.VNI, 0)
+	}
+	return rack.Elect(p.VNI, p.Ingress)
+}
+
+// holdWaitingRacks holds p for the racks that routeBroadcast has not named. If it cannot, it names each for its
+// designated forwarder, whose answer may only be late.
+func (f *Forwarder) holdWaitingRacks(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) {
+	if len(f.flood.waiting) == 0 {
+		return
+	}
+	for _, id := range f.holdBroadcast(now, p, f.flood.waiting, arrivedAt) {
+		rack := f.paths.FindRack(id)
+		elected := f.electForwarder(rack, p)
+		if elected != nil && (elected == f.paths.GetSelf() || elected.HasFailed()) {
+			elected = nil
+		}
+		f.nameRack(now, p, rack, elected, false)
+	}
+	f.flood.waiting = f.flood.waiting[:0]
 }
 
 // nameRack makes forwarder the one switch that may deliver p into rack.

@@ -11,49 +11,90 @@ import (
 )
 
 const (
+	// MaxHeldPackets is the most that one tenant segment can hold for one rack.
 	MaxHeldPackets = 1024
+	// A packet is held while holdCapacity exceeds the sum of all packets, those of its tenant segment, and those of that
+	// for its rack. So no tenant segment fills the queue, and no rack the share of its tenant segment.
+	holdCapacity = 3 * MaxHeldPackets
 )
 
 // holdQueue has the packets that wait for a path. A detection can be false, and a search takes a
 // round trip, so neither is a reason to drop a packet at once.
 type holdQueue struct {
-	packets []heldPacket
+	packets      []heldPacket
+	tenantCounts map[fabric.VNI]int
+	rackCounts   map[holdKey]int
+	// isTraceHeld means that a traced packet would have been held.
+	isTraceHeld bool
 	// hasJoinEnded means that the table of some tenant segment has arrived since triedAt.
 	hasJoinEnded bool
 	triedAt      fabric.Instant
 }
 
-// heldPacket is a unicast, or a broadcast for the one rack packet.Rack. One without a rack waits for a join.
+type holdKey struct {
+	vni  fabric.VNI
+	rack fabric.RackID
+}
+
+// heldPacket is a unicast, or a broadcast for packet.Racks, of which packet.Rack is the first. One without a rack waits for a join.
 type heldPacket struct {
 	packet packet.Packet
 	heldAt fabric.Instant
 }
 
-// holdPacket queues a copy of p for rack, and reports whether it did. It refuses if the rack has been
-// without a path for MaxHoldTime, so that its packets cannot fill the queue.
+// holdPacket queues a copy of the unicast p for rack, and reports whether it did. It refuses if the rack has been
+// without a path for MaxHoldTime.
 func (f *Forwarder) holdPacket(now fabric.Instant, p *packet.Packet, rack *paths.Rack, arrivedAt fabric.Instant) bool {
-	return !f.paths.HasSearchFailed(now, rack) && f.enqueueHeld(now, p, rack.ID, arrivedAt, MaxHeldPackets)
+	return !f.paths.HasSearchFailed(now, rack) && f.enqueueHeld(now, p, rack.ID, arrivedAt)
+}
+
+// holdBroadcast queues one copy of p for racks, and returns those that it has refused.
+func (f *Forwarder) holdBroadcast(now fabric.Instant, p *packet.Packet, racks []fabric.RackID, arrivedAt fabric.Instant) (refused []fabric.RackID) {
+	frame := slices.Clone(p.Frame)
+	for chunk := range slices.Chunk(racks, packet.MaxBroadcastRacks) {
+		if held := f.addHeld(now, p, chunk[0], arrivedAt); held != nil {
+			held.Racks, held.Frame = slices.Clone(chunk), frame
+		} else {
+			refused = append(refused, chunk...)
+		}
+	}
+	return refused
 }
 
 // holdForJoin queues a copy of p while the table of tenant is on its way, and reports whether it did. A VM that
-// has just arrived sends before that. Half of the queue stays free for the packets that wait for a path.
+// has just arrived sends before that.
 func (f *Forwarder) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
-	return tenant.GetState() == node.SegmentJoining && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt, MaxHeldPackets/2)
+	return tenant.GetState() == node.SegmentJoining && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
 }
 
-func (f *Forwarder) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant, limit int) bool {
-	if len(f.held.packets) >= limit || now.Sub(arrivedAt) >= paths.MaxHoldTime {
-		return false
+// enqueueHeld is addHeld with a frame of its own. That of a packet which has been held before is not copied again.
+func (f *Forwarder) enqueueHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant) bool {
+	held := f.addHeld(now, p, rack, arrivedAt)
+	if held != nil && arrivedAt == now {
+		held.Frame = slices.Clone(p.Frame)
 	}
-	frame := p.Frame
-	if arrivedAt == now {
-		frame = slices.Clone(frame)
+	return held != nil
+}
+
+// addHeld returns the queued header of p, which still refers to p.Frame, or nil if p may not wait.
+func (f *Forwarder) addHeld(now fabric.Instant, p *packet.Packet, rack fabric.RackID, arrivedAt fabric.Instant) *packet.Packet {
+	queue, key := &f.held, holdKey{p.VNI, rack}
+	switch {
+	case len(queue.packets)+queue.tenantCounts[p.VNI]+queue.rackCounts[key] >= holdCapacity || now.Sub(arrivedAt) >= paths.MaxHoldTime:
+		return nil
+	case f.IsTracing:
+		queue.isTraceHeld = true
+		return &packet.Packet{}
+	case queue.tenantCounts == nil:
+		queue.tenantCounts, queue.rackCounts = map[fabric.VNI]int{}, map[holdKey]int{}
 	}
-	f.held.packets = append(f.held.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
+	queue.tenantCounts[p.VNI]++
+	queue.rackCounts[key]++
+	queue.packets = append(queue.packets, heldPacket{heldAt: arrivedAt, packet: packet.Packet{
 		Kind: p.Kind, VNI: p.VNI, Rack: rack, SourceRack: p.SourceRack, Ingress: p.Ingress, Sequence: p.Sequence,
-		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, Frame: frame,
+		IsRedirected: p.IsRedirected, ExcludedRack: p.ExcludedRack, CopyID: p.CopyID, Frame: p.Frame,
 	}})
-	return true
+	return &queue.packets[len(queue.packets)-1].packet
 }
 
 // ReleaseHeld forwards each held packet again, which holds it again if it still has no path.
@@ -75,7 +116,10 @@ func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 			f.updateDestination(p)
 			f.ForwardUnicast(now, p, heldAt)
 		default:
-			f.routeBroadcast(now, p, f.paths.FindRack(p.Rack), heldAt)
+			for _, id := range p.Racks {
+				f.routeBroadcast(now, p, f.paths.FindRack(id))
+			}
+			f.holdWaitingRacks(now, p, heldAt)
 			f.sendCopies(now, p)
 		}
 	}
@@ -87,5 +131,9 @@ func (f *Forwarder) NoteJoinEnd() { f.held.hasJoinEnded = true }
 // CountHeld returns the number of held packets.
 func (f *Forwarder) CountHeld() int { return len(f.held.packets) }
 
-// TruncateHeld discards the packets that were held after CountHeld returned count.
-func (f *Forwarder) TruncateHeld(count int) { f.held.packets = f.held.packets[:count] }
+// TakeTraceHeld reports whether a traced packet would have been held since the last call.
+func (f *Forwarder) TakeTraceHeld() bool {
+	isHeld := f.held.isTraceHeld
+	f.held.isTraceHeld = false
+	return isHeld
+}

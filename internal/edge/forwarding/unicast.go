@@ -37,7 +37,7 @@ func (f *Forwarder) getDestinationRack(record *fabric.Address) fabric.RackID {
 // ResolveUnicast updates the destination of a tunneled frame. It reports false if it has returned p to the holder of its copy.
 func (f *Forwarder) ResolveUnicast(now fabric.Instant, sender *paths.Remote, p *packet.Packet) bool {
 	f.Observer.ObserveFrame(now, p.Frame)
-	f.paths.ReportBadLink(now, sender, p.Rack)
+	f.paths.ReportBadLink(now, sender, p.Rack, p)
 	if f.updateDestination(p); p.CopyID.Switch != 0 && f.isOnlyPathThroughIngress(p) {
 		f.RouteNack(now, p.CopyID, p.Rack, p.SourceRack)
 		return false
@@ -89,7 +89,7 @@ func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *rout
 		f.forwardToThirdParty(now, nextHop, p)
 		return
 	}
-	selected := f.paths.SelectPath(now, rack, p, nextHop, arrivedAt != now)
+	selected := f.paths.SelectPath(now, rack, p, nextHop)
 	f.paths.RetestTunnels(now, rack, p, nextHop == nil || !nextHop.IsReachable(), f.Config.BFDInterval*3/4)
 	switch {
 	case selected.Via == nil:

@@ -27,17 +27,20 @@ func (s *Set) ForwardToRack(now fabric.Instant, l *Link, p *packet.Packet) {
 	s.Counters.Delivered++
 	output := packet.Packet{VNI: p.VNI, CopyID: p.CopyID, Frame: p.Frame}
 	if l.IsPermitted(p.VNI) {
-		output.Stamp = l.monitor.TakeStamp(now)
+		output.Stamp = l.monitor.TakeStamp(now, len(p.Frame))
 	}
 	s.SendFrame(l, &output)
 }
+
+// IsLossy reports whether steering has found that l loses packets.
+func (l *Link) IsLossy(now fabric.Instant) bool { return l.monitor.IsLossy(now) }
 
 // probeLink tests a link that the traffic avoids, or that has had a loss.
 func (s *Set) probeLink(now fabric.Instant, l *Link) {
 	if !l.bfd.IsUp() {
 		l.monitor.ForgetRequests()
-	} else if stamp := l.monitor.TakeProbeStamp(now); stamp != 0 {
-		s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp})
+	} else if stamp, probeSize := l.monitor.TakeProbeStamp(now); stamp != 0 {
+		s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp, ProbeSize: probeSize})
 	}
 }
 

@@ -62,19 +62,20 @@ func (t *tunnel) forgetFailure() {
 }
 
 type echoState struct {
-	// watched holds the switches with an unanswered request, a failure or a proof.
+	// watched holds the switches with an unanswered request, a failure, a loss or a proof.
 	watched []*Remote
 	// scanAt is the earliest next scan of watched.
 	scanAt fabric.Instant
 }
 
 // takeEchoToken returns the token to put in a packet for r, or zero if one was sent within interval.
-func (s *Selector) takeEchoToken(now fabric.Instant, r *Remote, interval time.Duration) uint64 {
+// frameSize is that of the packet's frame or padding.
+func (s *Selector) takeEchoToken(now fabric.Instant, r *Remote, interval time.Duration, frameSize int) uint64 {
 	t := &r.tunnel
 	if now.Sub(t.GetRequestTime()) < interval {
 		return 0
 	}
-	t.RecordRequest(now)
+	t.RecordRequest(now, frameSize)
 	t.requestCount = min(t.requestCount, 100) + 1
 	if !t.isWatched {
 		t.isWatched, s.echo.watched = true, append(s.echo.watched, r)
@@ -106,7 +107,7 @@ func (s *Selector) RetestTunnels(now fabric.Instant, rack *Rack, p *packet.Packe
 
 // RequestEcho tests the tunnel to r without a frame, at most once per interval.
 func (s *Selector) RequestEcho(now fabric.Instant, r *Remote, interval time.Duration) {
-	if token := s.takeEchoToken(now, r, interval); token != 0 {
+	if token := s.takeEchoToken(now, r, interval, 0); token != 0 {
 		s.sendEchoRequest(node.DataChannel, r, token)
 	}
 }
@@ -172,7 +173,10 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		s.watchFailedTunnel(now, r)
 	}
 	if t.hasFailed() || t.GetUnansweredTime() == 0 {
-		t.isWatched = t.hasFailed() || t.isVerified
+		if !t.hasFailed() && t.AwaitsProof() {
+			s.probeTunnel(now, r, tuning.PathHoldDown)
+		}
+		t.isWatched = t.hasFailed() || t.isVerified || t.AwaitsProof()
 		return fabric.Never
 	}
 	roundTrip := s.getRoundTrip(r)
@@ -216,6 +220,7 @@ func (s *Selector) watchFailedTunnel(now fabric.Instant, r *Remote) {
 		}
 	case now.Sub(max(t.retestedAt, t.GetRequestTime())) > tuning.PathHoldDown:
 		// A switch that no reflector hears must answer before it is a next hop anyway.
+		t.ForgetLoss()
 		t.forgetFailure()
 		s.updateRacksOf(now, r)
 	}
@@ -224,7 +229,7 @@ func (s *Selector) watchFailedTunnel(now fabric.Instant, r *Remote) {
 // TunnelFrame sends p to r, with an echo request if one is due.
 func (s *Selector) TunnelFrame(now fabric.Instant, r *Remote, p *packet.Packet) {
 	if p.EchoToken = 0; r.tunnel.IsRequestDue(now) {
-		p.EchoToken = s.takeEchoToken(now, r, 0)
+		p.EchoToken = s.takeEchoToken(now, r, 0, len(p.Frame))
 	}
 	p.Sender, p.IsRedirected, p.IsManaged = s.Config.RouterID, p.Ingress != s.Config.RouterID, false
 	if p.IsRedirected {

@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 // Attachment records can be out of date, and say nothing about tunnels. So a switch that has no
@@ -27,6 +28,8 @@ type pathAnswer struct {
 	from                                  *Remote
 	quality                               packet.LinkQuality
 	requestedAt, receivedAt, avoidedUntil fabric.Instant
+	// isRelayed means that from has passed on the answer of a member.
+	isRelayed bool
 }
 
 // pathSearch is the soft state of one rack. It exists only during a failure that traffic has met.
@@ -37,9 +40,12 @@ type pathSearch struct {
 	// candidates holds the relays that were last asked, and guessCount counts the frames that went to one unanswered.
 	candidates []*Remote
 	guessCount uint
-	// pathlessSince is the start of the current series of requests without any path, or zero.
-	pathlessSince       fabric.Instant
-	probedAt, expiresAt fabric.Instant
+	// pathlessSince is the start of the current series of frames without any path, or zero.
+	pathlessSince fabric.Instant
+	// neededAt is when a frame last asked for a round, and probedAt when one was last sent.
+	neededAt, probedAt, expiresAt fabric.Instant
+	// hasFailedSinceLastPath outlasts the pauses of the traffic that restart pathlessSince.
+	hasFailedSinceLastPath bool
 }
 
 // findAnswer returns nil if search is nil or has no answer from r.
@@ -64,9 +70,18 @@ func (search *pathSearch) selectCandidate(fallback Path) Path {
 	return fallback
 }
 
+// hasExpired lets a relayed answer count from its arrival, because it takes two round trips. The relay selects the
+// attachment by its own answers, so that does not lengthen the use of a failed one.
+func (answer *pathAnswer) hasExpired(now fabric.Instant) bool {
+	if answer.isRelayed {
+		return now.Sub(answer.receivedAt) >= AnswerLifetime || answer.receivedAt.Sub(answer.requestedAt) > 2*tuning.MaxRoundTrip
+	}
+	return now.Sub(answer.requestedAt) >= AnswerLifetime
+}
+
 // getQuality returns packet.LinkUnusable for a nil or expired answer.
 func (s *Selector) getQuality(now fabric.Instant, answer *pathAnswer) packet.LinkQuality {
-	if answer == nil || now.Sub(answer.requestedAt) >= AnswerLifetime ||
+	if answer == nil || answer.hasExpired(now) ||
 		answer.quality == packet.LinkFlapping && now.Sub(answer.requestedAt) >= bfd.DetectMultiplier*s.Config.BFDInterval {
 		return packet.LinkUnusable
 	}
@@ -136,8 +151,7 @@ type Path struct {
 }
 
 // SelectPath returns the best path for p. preferred, the choice by the records alone or nil, wins a tie.
-// isRetry marks a held packet, which starts no search for relays.
-func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, preferred *Remote, isRetry bool) Path {
+func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, preferred *Remote) Path {
 	search := s.search.searches[rack.ID]
 	needsAnswer := s.needsAnswer(rack, p)
 	if search == nil && !needsAnswer && s.isTrusted(rack, preferred) {
@@ -166,13 +180,13 @@ func (s *Selector) SelectPath(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	// If a partition has caused a missed echo, failing over one switch at a time would take too long.
 	hasNewMiss := preferred != nil && preferred.tunnel.hasMissed() && !preferred.tunnel.hasFailed()
 	if !hasNextHop || hasNewMiss || needsAnswer {
-		search = s.probePaths(now, rack, p, isIngress && !isRetry && (hasNewMiss || bestScore < scoreAnswered && s.needsRelay(now, rack, search)))
+		search = s.probePaths(now, rack, p, isIngress && (hasNewMiss || bestScore < scoreAnswered && s.needsRelay(now, rack, search)))
 	}
 	if needsAnswer && !bestScore.isAnswered() && !s.HasSearchFailed(now, rack) {
 		return Path{}
 	}
 	if search != nil && best.Via != nil {
-		search.pathlessSince = 0
+		search.pathlessSince, search.hasFailedSinceLastPath = 0, false
 	}
 	if isIngress && bestScore <= scoreOverdue && !best.IsRelay && s.mayGuessRelay(now, rack) {
 		return Path{Via: s.search.lastRelay.from, IsRelay: true}

@@ -10,18 +10,10 @@ import (
 	"bilvane.example/evpn/internal/tuning"
 )
 
-const (
-	// probeBudget bounds the path requests that a switch originates per BFD interval. A broadcast can
-	// lack a path to hundreds of racks, so broadcasts may use only half of it.
-	probeBudget = 128
-)
-
 // pathState holds the searches of all racks.
 type pathState struct {
 	searches map[fabric.RackID]*pathSearch
-	// probeCount is the number of requests in the interval that ends at intervalEnd.
-	probeCount  int
-	intervalEnd fabric.Instant
+	budget   roundBudget
 	// lastRelay is the latest relayed answer for any rack.
 	lastRelay pathAnswer
 }
@@ -39,51 +31,59 @@ func (state *pathState) getOrCreateSearch(now fabric.Instant, id fabric.RackID) 
 	return search
 }
 
-// ExpireSearches also renews the budget.
-func (s *Selector) ExpireSearches(now fabric.Instant) {
-	if state := &s.search; len(state.searches) > 0 && now >= state.intervalEnd {
-		state.probeCount, state.intervalEnd = 0, now.Add(s.Config.BFDInterval)
+// AdvanceSearches renews the budget of requests, deletes the searches that have expired, and returns the next deadline.
+func (s *Selector) AdvanceSearches(now fabric.Instant) fabric.Instant {
+	s.pollLossyLinks(now)
+	state := &s.search
+	if (len(state.searches) > 0 || len(state.budget.waiting) > 0) && now >= state.budget.intervalEnd {
 		maps.DeleteFunc(state.searches, func(_ fabric.RackID, search *pathSearch) bool { return now >= search.expiresAt })
+		s.renewBudget(now)
 	}
+	if len(state.budget.waiting) > 0 {
+		return state.budget.intervalEnd
+	}
+	return fabric.Never
 }
 
-// probePaths sends a round of requests for rack, if one is due and the budget allows it. It asks every
-// member, whatever its record says. It returns the search, which may be nil.
+// probePaths starts a round of requests for rack if one is due, and returns the search.
 func (s *Selector) probePaths(now fabric.Instant, rack *Rack, p *packet.Packet, includesRelays bool) *pathSearch {
-	interval, search := s.Config.BFDInterval, s.search.searches[rack.ID]
-	spacing, budget := interval*3/4, probeBudget
-	if p.Kind == packet.KindBroadcast {
-		spacing, budget = BackgroundIntervals*interval, probeBudget/2
-	} else if search != nil && search.hasFailed(now) {
+	interval, search := s.Config.BFDInterval, s.search.getOrCreateSearch(now, rack.ID)
+	isBroadcast, spacing := p.Kind == packet.KindBroadcast, interval*3/4
+	if isBroadcast {
+		spacing = BackgroundIntervals * interval
+	} else if search.hasFailed(now) {
 		spacing = 2 * interval
 	}
-	if search != nil && now.Sub(search.probedAt) < spacing || s.search.probeCount >= budget {
-		return search
-	}
-	search = s.search.getOrCreateSearch(now, rack.ID)
-	if search.pathlessSince == 0 || now.Sub(search.probedAt) > 2*spacing {
+	if search.pathlessSince == 0 || now.Sub(search.neededAt) > 2*spacing {
 		search.pathlessSince = now
 	}
-	search.probedAt = now
-	request := packet.Packet{
-		Kind: packet.KindPathRequest, Sender: s.Config.RouterID, Ingress: s.Config.RouterID, Rack: rack.ID, RequestedAt: now,
-		IsRelayed: includesRelays,
+	search.neededAt, search.hasFailedSinceLastPath = now, search.hasFailedSinceLastPath || search.hasFailed(now)
+	if search.probedAt == 0 || now.Sub(search.probedAt) >= spacing {
+		class := roundClass{vni: p.VNI, isBroadcast: isBroadcast, isUnheard: rack.isUnheard(), hasFailed: search.hasFailedSinceLastPath}
+		s.startRound(now, roundKey{rack, class}, round{neededAt: now, ingress: p.Ingress, includesRelays: includesRelays})
 	}
+	return search
+}
+
+// sendRound asks every member of rack, whatever its record says. It requires that rack has a search.
+func (s *Selector) sendRound(now fabric.Instant, rack *Rack, next round) {
+	interval, search := s.Config.BFDInterval, s.search.searches[rack.ID]
+	search.probedAt = now
+	request := s.makePathRequest(now, rack, next.includesRelays)
 	for index := range rack.members {
 		m := &rack.members[index]
-		if m.remote == s.topology.self || m.id == p.Ingress {
+		if m.remote == s.topology.self || m.id == next.ingress {
 			continue
 		}
 		if m.state != fabric.LinkDown {
 			// The answer counts as an echo, and its absence as a miss.
-			s.takeEchoToken(now, m.remote, interval*3/4)
+			s.takeEchoToken(now, m.remote, interval*3/4, 0)
 		}
 		s.sendPathRequest(m.remote, &request)
 	}
 	if request.IsRelayed {
 		s.probeRelays(now, rack, search, &request)
 	}
-	return search
 }
 
 // hasFailed reports whether requests have found no path for as long as a packet may be held.
@@ -119,8 +119,14 @@ func (s *Selector) probeRelays(now fabric.Instant, rack *Rack, search *pathSearc
 	}
 }
 
+func (s *Selector) makePathRequest(now fabric.Instant, rack *Rack, includesRelays bool) packet.Packet {
+	return packet.Packet{
+		Kind: packet.KindPathRequest, Sender: s.Config.RouterID, Ingress: s.Config.RouterID, Rack: rack.ID, RequestedAt: now, IsRelayed: includesRelays,
+	}
+}
+
 func (s *Selector) sendPathRequest(r *Remote, request *packet.Packet) {
-	s.search.probeCount++
+	s.search.budget.requestCount++
 	s.Counters.PathRequests++
 	s.SendPacket(node.DataChannel, r.Endpoint, request)
 }
@@ -135,7 +141,7 @@ func (s *Selector) receivePathRequest(now fabric.Instant, sender *Remote, p *pac
 	mayRelay, quality := p.IsRelayed && p.Ingress == sender.ID && s.HasTable, s.links.GetQuality(now, rack.Link)
 	p.Sender, p.IsRelayed = s.Config.RouterID, false
 	if rack.Link != nil {
-		p.Kind, p.Quality = packet.KindPathReply, quality
+		p.Kind, p.Quality, p.IsLossy = packet.KindPathReply, quality, rack.Link.IsLossy(now)
 		s.SendPacket(node.DataChannel, sender.Endpoint, p)
 	}
 	if !mayRelay || quality == packet.LinkGood {
@@ -149,12 +155,17 @@ func (s *Selector) receivePathRequest(now fabric.Instant, sender *Remote, p *pac
 	}
 }
 
-// ReportBadLink tells the sender of a frame for rack that the local link is not good. The attachment
-// record may reach it late, or never.
-func (s *Selector) ReportBadLink(now fabric.Instant, sender *Remote, rack fabric.RackID) {
-	if l := s.links.Find(rack); l != nil && !l.IsGood() {
+// ReportBadLink tells sender, from which p has come for the rack with id, that the local link is not good. The attachment
+// record may reach it late, or never. No record shows a lossy link, so that is reported if steering cannot pass p to every sibling.
+func (s *Selector) ReportBadLink(now fabric.Instant, sender *Remote, id fabric.RackID, p *packet.Packet) {
+	l := s.links.Find(id)
+	if l == nil {
+		return
+	}
+	hasLoss := l.IsLossy(now)
+	if !l.IsGood() || hasLoss && s.isSteeredBySender(sender, id, p) {
 		s.SendPacket(node.DataChannel, sender.Endpoint, &packet.Packet{
-			Kind: packet.KindPathReply, Sender: s.Config.RouterID, Ingress: sender.ID, Rack: rack, Quality: s.links.GetQuality(now, l),
+			Kind: packet.KindPathReply, Sender: s.Config.RouterID, Ingress: sender.ID, Rack: id, Quality: s.links.GetQuality(now, l), IsLossy: hasLoss,
 		})
 	}
 }
@@ -162,7 +173,7 @@ func (s *Selector) ReportBadLink(now fabric.Instant, sender *Remote, rack fabric
 // receivePathReply records an answer. A relay also passes it on, if it offers a path.
 func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packet.Packet) {
 	rack, isOwn := s.topology.racks.Get(p.Rack), p.Ingress == s.Config.RouterID
-	answer := pathAnswer{from: sender, quality: p.Quality, requestedAt: p.RelayedAt, receivedAt: now}
+	answer := pathAnswer{from: sender, quality: p.Quality, requestedAt: p.RelayedAt, receivedAt: now, isRelayed: p.IsRelayed}
 	if isOwn {
 		answer.requestedAt = p.RequestedAt
 	}
@@ -176,7 +187,13 @@ func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packe
 	isUsable := s.getQuality(now, &answer) != packet.LinkUnusable
 	switch {
 	case !p.IsRelayed && rack.findMember(sender) != nil:
-		s.search.getOrCreateSearch(now, rack.ID).mergeDirect(answer)
+		s.recordLoss(rack, sender, p.IsLossy)
+		// A reply that is only about a loss neither starts nor prolongs a search, which changes the choice of paths.
+		if !isOwn || p.Quality != packet.LinkGood {
+			s.search.getOrCreateSearch(now, rack.ID).mergeDirect(answer)
+		} else if search := s.search.searches[rack.ID]; search != nil && answer.requestedAt != 0 {
+			search.mergeDirect(answer)
+		}
 	case isOwn && isUsable:
 		s.mergeRelay(now, s.search.getOrCreateSearch(now, rack.ID), answer)
 	}

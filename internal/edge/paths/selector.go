@@ -20,6 +20,7 @@ type Selector struct {
 	survey   survey
 	notices  failureNotices
 	search   pathState
+	losses   lossReports
 	// hasNewPath is the next result of TakeNewPath.
 	hasNewPath bool
 }

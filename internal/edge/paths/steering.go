@@ -1,17 +1,33 @@
 package paths
 
 import (
+	"time"
+
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/steering"
 )
 
-// getHealth returns the state of the first hop towards rack through via, which is the local link for topology.self.
+// getHealth returns the state of the first hop towards rack through the member via, which is the local link for topology.self.
+// A link that via has reported as lossy counts too.
 func (s *Selector) getHealth(now fabric.Instant, rack *Rack, via *Remote) steering.Health {
 	if via == s.topology.self {
 		return rack.Link.GetHealth(now)
 	}
-	return via.tunnel.GetHealth(now, s.DefaultRoundTrip)
+	health := via.tunnel.GetHealth(now, s.DefaultRoundTrip)
+	if rack.hasLossyMember && rack.findMember(via).hasLossyLink {
+		return min(health, steering.Lossy)
+	}
+	return health
+}
+
+// probeTunnel tests the tunnel to r with a request of the size that its monitor needs, unless one was sent within interval.
+func (s *Selector) probeTunnel(now fabric.Instant, r *Remote, interval time.Duration) {
+	probeSize := r.tunnel.GetProbeSize(now, s.DefaultRoundTrip)
+	if token := s.takeEchoToken(now, r, interval, probeSize); token != 0 {
+		s.SendPacket(node.DataChannel, r.Endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.Config.RouterID, EchoToken: token, ProbeSize: probeSize})
+	}
 }
 
 // SteerFrame returns the member of rack that takes p instead of selected: the healthiest of the next hops that the path
@@ -38,9 +54,9 @@ func (s *Selector) SteerFrame(now fabric.Instant, rack *Rack, p *packet.Packet, 
 	}
 	if best != selected {
 		s.Counters.Steered++
-		if selected != s.topology.self && selected.tunnel.IsRequestDue(now) {
-			s.RequestEcho(now, selected, 0)
-		}
+	}
+	if t := &selected.tunnel; selected != s.topology.self && t.IsRequestDue(now) && (best != selected || t.GetProbeSize(now, s.DefaultRoundTrip) > len(p.Frame)) {
+		s.probeTunnel(now, selected, 0)
 	}
 	return best
 }

@@ -42,6 +42,8 @@ type Rack struct {
 	Link *links.Link
 	// hasSpareMember means that some attachment isSpare. It spares most frames a read of members.
 	hasSpareMember bool
+	// hasLossyMember means that some member may have hasLossyLink, and lossReports has the rack.
+	hasLossyMember bool
 	// members is sorted by router ID.
 	members []member
 	// inlineMembers backs members for the usual rack, which saves a cache miss per lookup.
@@ -58,6 +60,8 @@ type member struct {
 	state      fabric.LinkState
 	isNextHop  bool
 	isUntested bool
+	// hasLossyLink is from the latest PathReply of the switch.
+	hasLossyLink bool
 }
 
 // Remote is a switch, which may be this one. Other packages write only its CopyIndex.

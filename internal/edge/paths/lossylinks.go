@@ -1,0 +1,53 @@
+package paths
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/tuning"
+)
+
+// An egress steers frames off its lossy link, but never to their ingress and never a redirected one. For those it
+// reports the loss, and the sender steers. Only a later reply ends a report, so the sender keeps asking.
+
+const lossPollInterval = tuning.PathHoldDown / 2
+
+// lossReports holds the racks with hasLossyMember.
+type lossReports struct {
+	racks  []*Rack
+	pollAt fabric.Instant
+}
+
+// isSteeredBySender reports whether sender has a way into the rack with id that this switch may not give to p.
+func (s *Selector) isSteeredBySender(sender *Remote, id fabric.RackID, p *packet.Packet) bool {
+	rack := s.topology.racks.Get(id)
+	return len(rack.members) > 1 && (p.IsRedirected || rack.HasMember(sender))
+}
+
+// recordLoss takes the word of the member r on its link to rack.
+func (s *Selector) recordLoss(rack *Rack, r *Remote, hasLoss bool) {
+	if rack.findMember(r).hasLossyLink = hasLoss; hasLoss && !rack.hasLossyMember {
+		rack.hasLossyMember, s.losses.racks = true, append(s.losses.racks, rack)
+	}
+}
+
+// pollLossyLinks asks each next hop that has reported a loss, and forgets the reports of other members.
+func (s *Selector) pollLossyLinks(now fabric.Instant) {
+	if len(s.losses.racks) == 0 || now < s.losses.pollAt {
+		return
+	}
+	s.losses.pollAt = now.Add(lossPollInterval)
+	for _, rack := range s.losses.racks {
+		rack.hasLossyMember = false
+		request := s.makePathRequest(now, rack, false)
+		for index := range rack.members {
+			m := &rack.members[index]
+			if m.hasLossyLink = m.hasLossyLink && m.isNextHop; m.hasLossyLink {
+				rack.hasLossyMember = true
+				s.sendPathRequest(m.remote, &request)
+			}
+		}
+	}
+	s.losses.racks = slices.DeleteFunc(s.losses.racks, func(rack *Rack) bool { return !rack.hasLossyMember })
+}
