@@ -79,6 +79,8 @@ type router interface {
 	GetEthernetSegments(selected ...fabric.RackID) []node.EthernetSegmentInfo
 	GetAddress(key fabric.Key) (node.AddressInfo, bool)
 	GetTable(vni fabric.VNI) *table.Segment
+	// CheckComplete returns an error that wraps node.ErrNotReady if the table of vni, or with zero the list of tables, may lack records.
+	CheckComplete(vni fabric.VNI) error
 }
 
 func (process *process) handleInspection(machine router) {
@@ -87,11 +89,13 @@ func (process *process) handleInspection(machine router) {
 	handleQuery(process, admin.GetEthernetSegments, func(_ fabric.Instant, filter admin.RackFilter) []node.EthernetSegmentInfo {
 		return machine.GetEthernetSegments(filter.Racks...)
 	})
-	handleQuery(process, admin.GetAddress, func(_ fabric.Instant, key fabric.Key) *node.AddressInfo {
-		if info, isKnown := machine.GetAddress(key); isKnown {
-			return &info
-		}
-		return nil
+	admin.GetAddress.Handle(process.admin, func(ctx context.Context, key fabric.Key) (found *node.AddressInfo, err error) {
+		err = process.readCompleteTable(ctx, machine, key.VNI, func() {
+			if info, isKnown := machine.GetAddress(key); isKnown {
+				found = &info
+			}
+		})
+		return found, err
 	})
 	if process.lab != nil {
 		process.lab.ServeTables(machine)

@@ -1,11 +1,15 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/table"
@@ -15,13 +19,40 @@ import (
 // delays BFD and forwarding by at most that many records and one tenant segment.
 const scanBudget = 32 << 10
 
-// scanTables calls visit on the event loop for tenant segment vni, or for each one if vni is zero,
-// until visit returns false.
-func (process *process) scanTables(ctx context.Context, machine router, vni fabric.VNI, visit func(*table.Segment) bool) error {
-	return process.scanTablesAt(ctx, machine, vni, func(_ fabric.Instant, segment *table.Segment) bool { return visit(segment) })
+// A query waits up to completionTimeout for an incomplete table, which covers an ordinary join.
+const completionTimeout, completionPollInterval = 500 * time.Millisecond, 2 * time.Millisecond
+
+// readCompleteTable calls read on the event loop while machine.CheckComplete(vni) succeeds, or returns its error.
+func (process *process) readCompleteTable(ctx context.Context, machine router, vni fabric.VNI, read func()) error {
+	for deadline := driver.Now().Add(completionTimeout); ; time.Sleep(completionPollInterval) {
+		_, err := callOnLoop(process, func(fabric.Instant) (empty admin.Empty, err error) {
+			if err = machine.CheckComplete(vni); err == nil {
+				read()
+			}
+			return empty, err
+		})
+		if !errors.Is(err, node.ErrNotReady) || driver.Now() >= deadline || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
-// scanTablesAt is scanTables for a visit that needs the time.
+// scanTables calls visit on the event loop for tenant segment vni, or for each complete one if vni is zero,
+// until visit returns false. It fails if the node is not ready.
+func (process *process) scanTables(ctx context.Context, machine router, vni fabric.VNI, visit func(*table.Segment) bool) error {
+	if err := process.readCompleteTable(ctx, machine, vni, func() {}); err != nil {
+		return err
+	}
+	// A reflector can begin another recovery during the scan.
+	var readinessErr error
+	err := process.scanTablesAt(ctx, machine, vni, func(_ fabric.Instant, segment *table.Segment) bool {
+		readinessErr = machine.CheckComplete(vni)
+		return readinessErr == nil && (machine.CheckComplete(segment.VNI()) != nil || visit(segment))
+	})
+	return cmp.Or(err, readinessErr)
+}
+
+// scanTablesAt is scanTables for a visit that needs the time, and takes incomplete tables too.
 func (process *process) scanTablesAt(ctx context.Context, machine router, vni fabric.VNI, visit func(fabric.Instant, *table.Segment) bool) (err error) {
 	remaining := []fabric.VNI{vni}
 	if vni == 0 {

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"fmt"
+
 	"bilvane.example/evpn/internal/edge/device"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -61,6 +63,22 @@ func (s *Switch) listReasons() (reasons node.Reasons) {
 	}
 	reasons = s.paths.AppendReturnReasons(reasons)
 	s.feeds.AddRouteReasons(&reasons)
+	return reasons
+}
+
+// CheckComplete returns an error that wraps node.ErrNotReady before the switch has its table, and while it joins vni.
+func (s *Switch) CheckComplete(vni fabric.VNI) error {
+	if !s.device.HasTable {
+		return fmt.Errorf("%w: the switch has no table yet (%v)", node.ErrNotReady, s.listServiceReasons())
+	}
+	if tenant := s.tenants.Find(vni); tenant != nil && !tenant.IsComplete() {
+		return fmt.Errorf("%w: the switch is joining tenant segment %d", node.ErrNotReady, vni)
+	}
+	return nil
+}
+
+func (s *Switch) listServiceReasons() (reasons node.Reasons) {
+	s.feeds.AddServiceReasons(&reasons)
 	return reasons
 }
 

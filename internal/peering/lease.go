@@ -69,8 +69,13 @@ type grant struct {
 }
 
 // NewLease returns the state of a new session with this BFD interval.
-func NewLease(interval time.Duration) Lease {
-	return Lease{duration: max(minLeaseDuration, leaseIntervals*interval), maxSilence: leaseIntervals * interval}
+func NewLease(interval time.Duration) (l Lease) {
+	l.setInterval(interval)
+	return l
+}
+
+func (l *Lease) setInterval(interval time.Duration) {
+	l.duration, l.maxSilence = max(minLeaseDuration, leaseIntervals*interval), leaseIntervals*interval
 }
 
 // SetEpoch records the switch's current epoch.

@@ -1,6 +1,7 @@
 package reflector
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -177,6 +178,14 @@ func (r *Reflector) GetEthernetSegments(selected ...fabric.RackID) (racks []node
 		}
 	}
 	return racks
+}
+
+// CheckComplete returns an error that wraps node.ErrNotReady until the reflector has recovered.
+func (r *Reflector) CheckComplete(fabric.VNI) error {
+	if !r.recovery.isServing {
+		return fmt.Errorf("%w: the reflector is catching up", node.ErrNotReady)
+	}
+	return nil
 }
 
 // GetAddress returns the record of key, which may be a tombstone.
