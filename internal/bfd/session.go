@@ -70,6 +70,9 @@ func NewSession(discriminator Discriminator, interval time.Duration) Session {
 	return session
 }
 
+// GetInterval returns this end's configured interval.
+func (session *Session) GetInterval() time.Duration { return session.interval }
+
 // GetState returns the local state.
 func (session *Session) GetState() State { return session.state }
 

@@ -158,15 +158,15 @@ func (w *Writer) FinishCommit(hasFailed bool) {
 	w.metadata = w.batch.Metadata
 }
 
-// GetDeadline returns when the next call of Commit is due.
-func (w *Writer) GetDeadline() fabric.Instant {
+// GetDeadline returns when the next call of Commit is due. With isRecovered the disk must record that its table is whole.
+func (w *Writer) GetDeadline(isRecovered bool) fabric.Instant {
 	interval := w.parameters.IdleCommitInterval
 	switch {
 	case w.isCommitting:
 		return fabric.Never
 	case w.hasFailed:
 		// A failed commit is retried after the idle interval.
-	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention():
+	case len(w.dirty)+len(w.dirtyBindings) == 0 && w.metadata.Retention == w.server.GetRetention() && (!isRecovered || w.metadata.SavedAt != 0):
 		return fabric.Never
 	case max(int(w.enqueued-w.stored), len(w.dirtyBindings)) >= MaxBatchRecords:
 		interval = 0

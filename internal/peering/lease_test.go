@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -60,5 +61,16 @@ func TestReflectorRefusesAYoungTokenOfAnInterruptedSwitch(t *testing.T) {
 				t.Errorf("IsValid is %v, expected %v", isValid, test.isValid)
 			}
 		})
+	}
+}
+
+func TestLeaseFollowsTheLongerIntervalOfTheTwoEnds(t *testing.T) {
+	t.Parallel()
+	const peerInterval = 2 * time.Second
+	p, now := Peering{}, fabric.Instant(time.Hour)
+	p.Start(now, fabric.Endpoint{}, testInterval, 1)
+	p.ReceiveBFD(now, &bfd.Packet{State: bfd.Down, MyDiscriminator: 2, DetectMultiplier: bfd.DetectMultiplier, DesiredMinTX: peerInterval, RequiredMinRX: peerInterval}, nil)
+	if !p.Lease.IsRecent(now.Add(2*peerInterval), now) || p.Lease.IsRecent(now.Add(leaseIntervals*peerInterval), now) {
+		t.Errorf("the lease lasts %v, expected %d intervals of %v", p.Lease.duration, leaseIntervals, peerInterval)
 	}
 }

@@ -33,8 +33,8 @@ type Peering struct {
 
 	network node.Network
 	bfd     bfd.Session
-	// interval is the longer of ownInterval and the peer's, at which both ends send. Every timer of the session follows it.
-	interval, ownInterval time.Duration
+	// interval is the longer of the two ends' settings, at which both send. Every timer of the session follows it.
+	interval time.Duration
 	// heardAt is the last input of any kind.
 	heardAt     fabric.Instant
 	isBFDActive bool
@@ -57,7 +57,7 @@ func New(config session.Config, network node.Network, connection node.Connection
 // Start begins BFD with the fabric peer at endpoint, once the BGP session is established.
 // seed makes the discriminator differ from that of an earlier process at the same endpoint.
 func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval time.Duration, seed uint64) {
-	p.Endpoint, p.EstablishedAt, p.interval, p.ownInterval = endpoint, now, interval, interval
+	p.Endpoint, p.EstablishedAt, p.interval = endpoint, now, interval
 	p.bfd = bfd.NewSession(bfd.Discriminator(seed+uint64(p.Connection))|1<<31, interval)
 	p.Lease, p.heardAt = NewLease(interval), now
 	p.Lease.renewedAt = now
@@ -103,7 +103,7 @@ func (p *Peering) ReceiveBFD(now fabric.Instant, packet *bfd.Packet, datagram []
 		// The packet is from an earlier connection.
 		return
 	}
-	p.heardAt, p.interval = now, max(p.ownInterval, packet.RequiredMinRX)
+	p.heardAt, p.interval = now, max(p.bfd.GetInterval(), packet.RequiredMinRX)
 	p.Lease.setInterval(p.interval)
 	// An overtaken packet shows that the peer is alive, but not its state.
 	expiresAt := now.Add(bfd.DetectMultiplier * max(p.interval, packet.DesiredMinTX))

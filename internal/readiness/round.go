@@ -139,7 +139,7 @@ func (t *Tracker) advanceOwnRound(r *round) bool {
 		if s.isConnected() {
 			return s.answer.skipAt != 0
 		}
-		return !s.isSkipped && (!s.hasStandingAnswer() || s.answer.isPartial && (!s.isSilent || s.answer.skipAt > r.startedAt))
+		return t.isRequired(s) || !s.isSkipped && (!s.hasStandingAnswer() || s.answer.isPartial && (!s.isSilent || s.answer.skipAt > r.startedAt))
 	}
 	isSwitchAwaited := func(s *Source) bool { return !s.isSkipped && !t.isFlushed(s, r) }
 	return !slices.ContainsFunc(t.reflectors, isReflectorAwaited) && !slices.ContainsFunc(t.switches, isSwitchAwaited)

@@ -38,6 +38,8 @@ type Tracker struct {
 	// meshWaitUntil is zero once the switches are asked. See DeferSwitches.
 	meshWaitUntil fabric.Instant
 	scopeState    ScopeState
+	// isMeshRequired is the last value of RequireMesh.
+	isMeshRequired bool
 	// isIdle means that Advance has nothing to do until the next event.
 	isIdle bool
 }
@@ -64,6 +66,15 @@ func (t *Tracker) RepeatMarkers(now fabric.Instant) {
 // DeferSwitches keeps the first round from asking the switches until the reflectors are flushed. Those without
 // a session count only before the instant until. A scoped round ends the deferral. One reflector's table replaces the same records from every switch.
 func (t *Tracker) DeferSwitches(until fabric.Instant) { t.meshWaitUntil = until }
+
+// RequireMesh records whether an own round waits for each reflector that was never flushed, even a skipped one. The rounds of
+// other reflectors do not wait for that.
+func (t *Tracker) RequireMesh(isRequired bool) { t.isMeshRequired = isRequired }
+
+// isRequired reports whether the own round waits for s whatever its absence.
+func (t *Tracker) isRequired(s *Source) bool {
+	return t.isMeshRequired && s.isReflector && s.flushedAt == 0
+}
 
 // AreSwitchesDeferred reports whether the switches get no marker yet.
 func (t *Tracker) AreSwitchesDeferred() bool { return t.meshWaitUntil != 0 }
@@ -203,7 +214,7 @@ func (t *Tracker) ListUncovered() (awaited, skipped []fabric.RouterID) {
 	for _, s := range slices.Concat(t.reflectors, t.switches) {
 		switch {
 		case s.coveredAt >= t.requiredAt || !s.isReflector && !t.NeedsCopies(s):
-		case s.isSkipped || s.isOutwaited:
+		case s.isSkipped && !t.isRequired(s) || s.isOutwaited:
 			skipped = append(skipped, s.id)
 		case !s.isConnected() || s.flushedAt < t.requiredAt:
 			awaited = append(awaited, s.id)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestCatchUpWaitsForSourceThatFailedDuringItsPull(t *testing.T) {
-	f, records := newStartingFixture(), []fabric.Address{newAddress(1, 1, 3, 1), newAddress(1, 2, 3, 1)}
+	f, records := newRestartedFixture(), []fabric.Address{newAddress(1, 1, 3, 1), newAddress(1, 2, 3, 1)}
 	// The source acknowledges each marker behind its offer.
 	source := f.OpenSession(meshPeer, wire.RoleReflector)
 	f.send(source, peeringtest.NewIntroduction(), newOffer(records...), &wire.Status{IsServing: true, Component: []fabric.RouterID{meshPeer.RouterID}})
@@ -71,7 +71,7 @@ func TestCatchUpDoesNotWaitForOfferBehindTheMarker(t *testing.T) {
 }
 
 func TestCatchUpWaitsForTheSessionsThatFollowTheFirst(t *testing.T) {
-	f := newStartingFixture()
+	f := newRestartedFixture()
 	f.RunFor(2 * config.DefaultRecoveryTimeout)
 	f.connectSwitch(firstSwitch, 1)
 	if f.isServing() {
@@ -83,7 +83,7 @@ func TestCatchUpWaitsForTheSessionsThatFollowTheFirst(t *testing.T) {
 }
 
 func TestCatchUpSkipsNoSourceThatAnswersContactProbes(t *testing.T) {
-	f := newStartingFixture()
+	f := newFirstStartFixture()
 	source := f.OpenSession(meshPeer, wire.RoleReflector)
 	f.connectSwitch(firstSwitch, 1)
 	f.connectSwitch(secondSwitch, 2)

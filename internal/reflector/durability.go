@@ -33,7 +33,7 @@ func (r *Reflector) advanceDisk(now fabric.Instant) fabric.Instant {
 	if r.server.IsRestoring() || isBacklogDeferred {
 		return fabric.Never
 	}
-	if dueAt := r.disk.GetDeadline(); now < dueAt {
+	if dueAt := r.disk.GetDeadline(r.recovery.isServing); now < dueAt {
 		return dueAt
 	}
 	var savedAt fabric.Timestamp

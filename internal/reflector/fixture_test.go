@@ -59,9 +59,25 @@ func newFixtureWithMesh(mesh []config.Peer) *fixture {
 	return f
 }
 
+// newFirstStartFixture is newStartingFixture in a fabric that has never run.
+func newFirstStartFixture() *fixture {
+	f := newStartingFixture()
+	f.IsFirstStart = true
+	return f
+}
+
+// newRestartedFixture returns a reflector without a peer, whose disk has the empty table of one that has recovered.
+func newRestartedFixture() *fixture {
+	f := newStartingFixture()
+	f.reflector.BeginRestore(node.StoreMetadata{SavedAt: f.GetFabricTime()})
+	f.reflector.FinishRestore(true)
+	f.reflector.Advance(f.Now)
+	return f
+}
+
 func newFixture(tb testing.TB) *fixture {
 	tb.Helper()
-	f := newStartingFixture()
+	f := newRestartedFixture()
 	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
 	if f.RunFor(config.DefaultRecoveryTimeout); !f.reflector.GetStatus(f.Now).IsServing {
 		tb.Fatalf("the reflector does not serve: %+v", f.reflector.GetPeers(f.Now))

@@ -14,7 +14,7 @@ import (
 func TestJointStartFetchesEachTenantSegmentFromOneSwitch(t *testing.T) {
 	for name, hasMeshPeer := range map[string]bool{"every node is present": true, "a reflector is missing": false} {
 		t.Run(name, func(t *testing.T) {
-			f := newStartingFixture()
+			f := newRestartedFixture()
 			if hasMeshPeer {
 				f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.Status{})
 			}

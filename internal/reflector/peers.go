@@ -314,6 +314,7 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 		}
 	}
 	p.recordHoldover(now, reply)
+	r.recovery.hasFabricRun = r.recovery.hasFabricRun || reply.IsEstablished || reply.IsHoldover()
 	estimate := &p.estimate
 	if p.neighbor != nil {
 		estimate = &p.neighbor.estimate

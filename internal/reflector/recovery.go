@@ -32,7 +32,9 @@ type recovery struct {
 	isServing bool
 	// hasIntactTable means that the table descends from one that has recovered, by the disk or by another reflector.
 	hasIntactTable bool
-	startedAt      fabric.Instant
+	// hasFabricRun means that a peer has had fabric time, or that this reflector has lost records.
+	hasFabricRun bool
+	startedAt    fabric.Instant
 	// servingSince is the fabric time at which isServing was set.
 	servingSince fabric.Timestamp
 }
@@ -72,19 +74,20 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 	}
 }
 
+// updateIntactness makes a reflector that has lost its table wait for every other, until it reaches an intact one. The
+// absent one is likely to have the only copy. At a fabric's first start no node has fabric time, and nothing is lost.
 func (r *Reflector) updateIntactness() {
 	isIntactSource := func(p *peer) bool { return !p.isClosed && p.status.IsServing && p.replica.HasBeenFlushed() }
 	v := &r.recovery
 	v.hasIntactTable = v.hasIntactTable || v.isServing || slices.ContainsFunc(r.mesh, isIntactSource)
+	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun)
 }
 
 // isExcluded reports whether the bound on the wait for m has passed. Without an intact table m may have the only
-// copy of a record, so a switch gets the longer bound, and a reflector none.
+// copy of a record, and gets the longer bound.
 func (r *Reflector) isExcluded(m *member) bool {
-	if r.recovery.hasIntactTable {
-		return m.contact.GetExclusion() != peering.NotExcluded
-	}
-	return m.contact.GetExclusion() == peering.ExcludedOnAnyPath && r.findNeighbor(m.RouterID) == nil
+	exclusion := m.contact.GetExclusion()
+	return exclusion == peering.ExcludedOnAnyPath || exclusion == peering.ExcludedOnPromptPath && r.recovery.hasIntactTable
 }
 
 // advanceRecovery runs the replica, and returns the next deadline.
@@ -134,5 +137,5 @@ func (host replicaHost) CloseSessions(now fabric.Instant) {
 	for _, m := range r.members {
 		m.contact.Reset()
 	}
-	r.recovery, r.view = recovery{startedAt: now}, view{}
+	r.recovery, r.view = recovery{startedAt: now, hasFabricRun: true}, view{}
 }

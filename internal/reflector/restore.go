@@ -56,6 +56,7 @@ func (r *Reflector) advanceRestoration(now fabric.Instant) fabric.Instant {
 			r.disk.StartRewrite()
 		}
 		r.recovery.hasIntactTable = r.recovery.hasIntactTable || r.disk.GetSavedAt() != 0
+		r.recovery.hasFabricRun = r.recovery.hasFabricRun || !pending.isIntact
 		*pending = restoration{}
 	}
 	return fabric.Never

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/lab/chaos"
+	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
@@ -46,6 +47,10 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	}
 }
 
+// expectedLateMoves names the saved scenarios in which joins wait, because every reflector in reach has lost its
+// table and another is absent. Every other counter must be zero.
+var expectedLateMoves = []string{"empty-import-compared-with-recovering-reflector.yaml"}
+
 // Each file in testdata once violated a promise. Its first line names the defect.
 func TestSavedScenariosKeepEveryPromise(t *testing.T) {
 	t.Parallel()
@@ -60,7 +65,10 @@ func TestSavedScenariosKeepEveryPromise(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			checkResult(t, Run(source, nil))
+			result := Run(source, nil)
+			if !slices.Contains(expectedLateMoves, filepath.Base(path)) || !slices.Equal(result.ListFailures(), []report.Violation{report.LateMoves}) {
+				checkResult(t, result)
+			}
 		})
 	}
 }

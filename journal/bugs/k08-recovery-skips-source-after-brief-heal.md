@@ -14,6 +14,21 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 It also fails without any heal. Passing requires waiting for absent sources, contrary to C29 and C31.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k08_recovery_skips_source_after_brief_heal.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/known/k08_recovery_skips_source_after_brief_heal.py` shows it.
+
+**Cause.** A reflector with an empty disk skipped the other after `recovery_timeout`, and served what its few switches had.
+
+**Change.** A reflector that has lost its table, and has flushed no serving one, waits for each reflector that it has never flushed (`updateIntactness`, `Tracker.RequireMesh`).
+Only its own round waits. It answers the markers of others, so a reflector with an intact disk recovers as before, and ends the wait. A disk now records the first recovery even of an empty table.
+
+A first start looks the same, and must not need every reflector. It is told apart by fabric time: no switch has it, and no rack holds it.
+
+**Cost.** Such a reflector acknowledges nothing and answers no join until the absent one returns or is retired. Of 400 `dense` seeds, 8 miss deadlines instead of 6.
+The saved scenario `empty-import-compared-with-recovering-reflector` has `late_moves`: all six reflectors lose their tables, and five never reach the sixth. Narrowing the wait from
+an answer in the round to any flush did not help it. `expectedLateMoves` in `internal/sim` lists it.
+
+**Not repaired.** A reflector with an intact or an old disk still skips the far side, as it must when that side is dead. So does one whose racks and switches have all restarted with it, which looks like a first start.
+
+**Tests.** The script, `TestReflectorThatLostItsTableSkipsNoReflector`, `TestFirstStartSkipsAnAbsentReflectorAndRecordsItsRecovery`.

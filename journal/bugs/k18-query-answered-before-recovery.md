@@ -14,6 +14,11 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 A status that is not serving does not excuse HTTP 200 here, because that is the defect.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k18_query_answered_before_recovery.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/known/k18_query_answered_before_recovery.py` shows it.
+
+The table queries never asked whether the table was complete. `/v1/address`, `addresses`, `bindings`, `tenant-segments` and `elections` now fail with 422 `not ready` while a reflector
+recovers, a switch has no table, or it joins the tenant segment. A query first waits 500 ms, so that an ordinary join causes no error.
+
+Cost: a recovering reflector's partial table cannot be inspected, and a client that polls through a restart must accept the error.

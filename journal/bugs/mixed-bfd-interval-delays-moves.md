@@ -16,6 +16,9 @@
 
 **Same mistake:** the reflector's end. With 500ms on switches only, it counted 8 `expired_leases` for 6 routes.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/mixed-bfd-interval-delays-moves.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/durability/mixed-bfd-interval-delays-moves.py` shows it.
+
+Each end derived the lease, and the session's other timers, from its own `bfd_interval`, although both send at the longer one. `Peering.ReceiveBFD` now takes the longer of the two for all of them.
+Cost: a switch with a slower reflector detects its isolation by that one's interval. Tests: the script, `TestLeaseFollowsTheLongerIntervalOfTheTwoEnds`.

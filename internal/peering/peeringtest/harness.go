@@ -39,6 +39,8 @@ type Harness struct {
 	Now     fabric.Instant
 	// Datagrams holds the machine's output until the test clears it, apart from what a Peer consumes.
 	Datagrams []Datagram
+	// IsFirstStart means that no peer has fabric time.
+	IsFirstStart bool
 	// BeforeStep, if set, runs before each Advance of the machine.
 	BeforeStep func()
 	// peers[id-1] is the far end of connection id.
@@ -52,6 +54,8 @@ type Peer struct {
 	peering.Peering
 	// IsClosed means that either end has closed the connection.
 	IsClosed bool
+	// hasFabricTime is false in a session that was opened with Harness.IsFirstStart.
+	hasFabricTime bool
 	// IgnoresMarkers leaves the markers in MarkerIDs until AcknowledgeMarkers.
 	IgnoresMarkers bool
 	MarkerIDs      []uint64
@@ -122,6 +126,7 @@ func (h *Harness) OpenConnection(identity config.Peer, role wire.Role) *Peer {
 		index = int(h.Dial(identity.Address)) - 1
 	}
 	p := h.peers[index]
+	p.hasFabricTime = !h.IsFirstStart
 	p.Peering = peering.New(session.Config{
 		ASN: ASN, RouterID: identity.RouterID, IsPassive: isDialed, Capability: wire.Capability{Role: role, Endpoint: identity.Address},
 	}, peerNetwork{h, p}, p.id, h.Now)
@@ -226,7 +231,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) {
 			p.SendResumption()
 		}
 	case *wire.ClockRequest:
-		p.Send(&wire.ClockReply{SentAt: message.SentAt, Time: WallClock + fabric.Timestamp(now), IsEstablished: true})
+		p.Send(&wire.ClockReply{SentAt: message.SentAt, Time: WallClock + fabric.Timestamp(now), IsEstablished: p.hasFabricTime, IsProvisional: !p.hasFabricTime})
 	}
 	if p.OnMessage != nil {
 		p.OnMessage(message)

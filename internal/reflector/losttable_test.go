@@ -1,0 +1,50 @@
+package reflector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestReflectorThatLostItsTableSkipsNoReflector(t *testing.T) {
+	absentPeer := peeringtest.NewIdentity(6)
+	for name, end := range map[string]func(*testing.T, *fixture){
+		"the absent reflectors are retired": func(t *testing.T, f *fixture) {
+			settings := f.reflector.config
+			settings.Mesh = nil
+			if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+				t.Fatal(err)
+			}
+		},
+		"one with an intact table returns": func(_ *testing.T, f *fixture) {
+			f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.Status{IsServing: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithMesh([]config.Peer{meshPeer, absentPeer})
+			f.connectSwitch(firstSwitch, 1)
+			f.RunFor(time.Minute)
+			status := f.reflector.GetStatus(f.Now)
+			if status.IsServing || !slices.Contains(status.Reasons, node.Reason{Kind: node.ReasonSourceAwaited, Peer: meshPeer.RouterID}) {
+				t.Fatalf("serving is %t with the reasons %q, expected a wait for %v", status.IsServing, status.Reasons, meshPeer.RouterID)
+			}
+			end(t, f)
+			if f.RunFor(time.Second); !f.isServing() {
+				t.Errorf("the reflector still waits: %q", f.reflector.GetStatus(f.Now).Reasons)
+			}
+		})
+	}
+}
+
+func TestFirstStartSkipsAnAbsentReflectorAndRecordsItsRecovery(t *testing.T) {
+	f := newFirstStartFixture()
+	f.connectSwitch(firstSwitch, 1)
+	if f.RunFor(config.DefaultRecoveryTimeout + time.Second); !f.isServing() || f.reflector.disk.GetSavedAt() == 0 {
+		t.Errorf("serving is %t and the disk was saved at %d, expected a recovery that a restart finds", f.isServing(), f.reflector.disk.GetSavedAt())
+	}
+}
