@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/report"
 )
@@ -107,14 +109,19 @@ func (v *vm) findAcknowledgedStay(at fabric.Instant) int {
 }
 
 // checkReimport verifies that a switch killed at killedAt imports the tenant segment of a VM in its
-// own rack again when it next serves.
+// own rack again whenever a later process serves, until one has held the address.
 func (c *routerCheck) checkReimport(killedAt fabric.Instant, own fabric.RackID, known knowledge) {
 	for _, process := range c.router.incarnations {
-		if at := process.getServingStart(); process.start >= killedAt && at < c.table.end {
-			if c.entries[findEntry(c.entries, at)].period == nil && c.vm.findStay(at) == known.stay && c.vm.getRackAt(at) == own {
-				c.checkAbsence(at, known, own)
-			}
+		at := process.getServingStart()
+		if process.start < killedAt || at >= c.table.end {
+			continue
+		}
+		index := findEntry(c.entries, at)
+		if slices.ContainsFunc(c.entries[:index+1], func(held entry) bool { return held.start > killedAt && held.rack != fabric.NoRack }) {
 			return
+		}
+		if c.entries[index].period == nil && c.vm.findStay(at) == known.stay && c.vm.getRackAt(at) == own {
+			c.checkAbsence(at, known, own)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (c *routerCheck) findAppearance(record *routeRecord, isolation isolation) f
 		return (other.Rack == record.Rack || record.Flag != 0) && other.Flag == record.Flag && record.Time <= other.Time && other.Time <= at &&
 			isIsolated && other.Time < span.detectedAt &&
 			(passage.contains(at) || passage.contains(recoveringAt) || other.Time <= firstAt && firstAt < span.detectedAt ||
-				c.isBuffered(other.sender, other.Time, span) || c.mayHaveArrivedUnlogged(other))
+				c.isBuffered(other.sender, other.Time, span) || c.mayHaveArrivedUnlogged(other, at))
 	}
 	if slices.ContainsFunc(c.vm.advertisements, mayHavePassed) || c.isBuffered(c.router, record.Time, isolation) {
 		c.exempted[excuseUndetectedRoute]++
@@ -94,14 +94,28 @@ func (c *routerCheck) findLoggedStay(logged []entry, record *routeRecord) fabric
 }
 
 // mayHaveArrivedUnlogged reports whether sent is a withdrawal that passed a one-way partition into a running reflector without the address,
-// which then logs no change.
-func (c *routerCheck) mayHaveArrivedUnlogged(sent routeMessage) bool {
+// which then logs no change, and that reflector may have passed it on by at.
+func (c *routerCheck) mayHaveArrivedUnlogged(sent routeMessage, at fabric.Instant) bool {
 	state := c.physical.current.getNetwork(sent.Time)
 	return sent.Flag != 0 && state.routers[sent.sender.index].loss < 1 && slices.ContainsFunc(sent.sender.reflectors, func(reflector *router) bool {
 		logged := reflector.listLoggedEntries(c.vmIndex, c.vm)
 		return state.isPartitioned(sent.sender, reflector) && !c.isPartitionBlocking(sent.sender, reflector, sent.Time) &&
-			!state.hasFlags(reflector, flagStopped) && logged[findEntry(logged, sent.Time)].rack == fabric.NoRack
+			!state.hasFlags(reflector, flagStopped) && logged[findEntry(logged, sent.Time)].rack == fabric.NoRack &&
+			c.mayHavePassedOn(reflector, interval{sent.Time, at + 1})
 	})
+}
+
+// mayHavePassedOn reports whether reflector has kept its disk throughout span, or reached another reflector before it lost that.
+func (c *checker) mayHavePassedOn(reflector *router, span interval) bool {
+	if !c.hasErasedDisk(reflector, span) {
+		return true
+	}
+	for _, f := range c.faults {
+		if f.isTarget[reflector.index] && f.erasesDisk() && f.possible.overlaps(span) {
+			span.end = min(span.end, max(f.AppliedAt, f.StartedAt))
+		}
+	}
+	return slices.ContainsFunc(c.reflectors, func(other *router) bool { return other != reflector && c.mayHaveMet(reflector, other, span) })
 }
 
 // findUnservedChange returns when reflector first logs location after sentAt while it does not serve, or Never.

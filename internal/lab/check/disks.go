@@ -19,10 +19,27 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 		// By excuse 7, the disk counts as lost once a tombstone may have been collected.
 		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index, at) && c.isDurable(at, 0) &&
 			isCopy(heldRecord{source: source, rack: c.vm.stays[0].rack}) && !slices.ContainsFunc(c.reflectors, func(peer *router) bool {
-			return c.hasStoredTimeout(peer, c.vm.stays[0].rack, interval{c.run.LoadStart, at})
+			return c.hasStoredTimeout(peer, c.vm.stays[0].rack, interval{c.run.LoadStart, at}) &&
+				c.mayHaveMet(peer, source, interval{process.start, at})
 		})
 	}
 	return c.hasKeptCopy(source, source.incarnations[index-1].end, process.start, isCopy)
+}
+
+// mayHaveMet reports whether two reflectors both ran, with a path between them or through others, at some time in span.
+func (c *checker) mayHaveMet(first, second *router, span interval) bool {
+	return c.physical.current.findFirst(span, func(state *network, _ fabric.Instant) bool {
+		met := []*router{first}
+		for index := 0; index < len(met); index++ {
+			for _, other := range slices.Concat(c.reflectors, c.switches) {
+				isSession := met[index].isReflector && other.isReflector || slices.Contains(met[index].reflectors, other) || slices.Contains(other.reflectors, met[index])
+				if isSession && !slices.Contains(met, other) && state.mayExchange(met[index], other) {
+					met = append(met, other)
+				}
+			}
+		}
+		return slices.Contains(met, second)
+	}) != fabric.Never
 }
 
 // hasKeptCopy reports whether the disk of the reflector source, which was killed at killedAt, has a copy at at:

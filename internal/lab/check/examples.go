@@ -82,9 +82,9 @@ func (c *checker) listFaultLines(subject finding) (lines timelineSource) {
 		if current.Action == history.ActionPartition {
 			details += fmt.Sprintf(", one way: %t, from %s", current.IsOneWay, cmp.Or(joinTargets(c.formatRouters(current.From)), "all others"))
 		}
-		lines.addLine(current.StartedAt, "fault %d: %s %s (%s)", current.index, current.Action, joinTargets(c.formatTargets(current)), details)
+		lines.addLine(current.StartedAt, "fault %d: %s %s (%s)", current.index+1, current.Action, joinTargets(c.formatTargets(current)), details)
 		if current.UndoneAt != 0 {
-			lines.addLine(current.UndoneAt, "fault %d undone", current.index)
+			lines.addLine(current.UndoneAt, "fault %d undone", current.index+1)
 		}
 	}
 	return lines

@@ -187,6 +187,7 @@ var excuseCases = []violationCase{
 		s.run.Starvation = []history.Period{{Start: milliseconds(3000).toInstant(), End: milliseconds(6000).toInstant()}}
 		s.isolate(900, 4000, importers[2:]...)
 		s.moveVM(1000, managedVM, 2)
+		s.advertise(3100, switch1, managedVM, 1, true)
 		s.moveVM(4000, managedVM, 1)
 		removedAt := choose[milliseconds](isBroken, 7010, 6990)
 		s.setAddress(removedAt, list(reflector1), managedVM, fabric.NoRack)

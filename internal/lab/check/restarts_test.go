@@ -35,14 +35,11 @@ func (s *script) joinWithImpairedSource(loss float64, impairedUntil, joinedAt mi
 
 var restartCases = []violationCase{
 	{"switch that lacks an address serves again after another restart", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 3)
-		s.joinSegment(105, switch5, map[int]fabric.RackID{managedVM: 3})
-		s.setAddress(110, holders, managedVM, 3)
-		s.acknowledge(120, reflector1, managedVM, 3)
-		s.isolate(500, 2000, switch5)
+		s.moveManagedVMToRack3()
+		s.isolate(500, 4900, switch5)
 		s.omitSegmentAfterRestart(1, 1000, 1500)
-		s.omitSegmentAfterRestart(2, 1800, choose[milliseconds](isBroken, 4990, 5010))
-		s.joinSegment(6000, switch5, map[int]fabric.RackID{managedVM: 3})
+		s.omitSegmentAfterRestart(2, 1800, 4990)
+		s.joinSegment(choose[milliseconds](isBroken, 6000, 5980), switch5, map[int]fabric.RackID{managedVM: 3})
 	}},
 	{"reflector that has stopped serving gets a missing address late, and then its deletion", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.partition(0, 12000, "control", list(reflector1), nil)

@@ -185,16 +185,40 @@ func (c *checker) listImpairedRecoveries() (conditions []condition) {
 	for _, reflector := range c.reflectors {
 		for _, process := range reflector.incarnations[1:] {
 			recovering := interval{process.start, min(process.getServingStart(), process.end, process.start.Add(restartDeadline))}
-			for _, f := range c.faults {
-				isHeavy := f.Loss < 1 && (f.Loss > maxHopLoss || f.Delay+f.Jitter > maxHopDelay)
-				if f.Action == history.ActionImpair && len(f.routers) > 0 && isHeavy && f.possible.overlaps(recovering) {
-					span := interval{recovering.start, min(recovering.end, f.possible.extend(joinDeadline).end)}
-					conditions = append(conditions, condition{interval: span, router: reflector, phase: flagUnsynchronized | flagCatchingUp, isExcuse: true})
+			// Each impairment must begin before the time that the earlier ones leave has ended.
+			deadline := process.start.Add(joinDeadline)
+			for previous := fabric.Instant(0); previous != deadline; {
+				previous = deadline
+				for _, f := range c.faults {
+					if f.impairsSource(reflector, interval{recovering.start, min(recovering.end, deadline)}) {
+						deadline = max(deadline, f.possible.extend(joinDeadline).end)
+						span := interval{recovering.start, min(recovering.end, deadline)}
+						conditions = append(conditions, condition{interval: span, router: reflector, phase: flagUnsynchronized | flagCatchingUp, isExcuse: true})
+					}
 				}
 			}
 		}
 	}
 	return conditions
+}
+
+// impairsSource reports whether f heavily impairs, during span, a running node that the recovery of reflector may await: a
+// reflector, or a switch of one that is itself restarting.
+func (f *fault) impairsSource(reflector *router, span interval) bool {
+	isHeavy := f.Loss < 1 && (f.Loss > maxHopLoss || f.Delay+f.Jitter > maxHopDelay)
+	if f.Action != history.ActionImpair || !isHeavy || !f.possible.overlaps(span) {
+		return false
+	}
+	isRestarting := func(other *router) bool {
+		return other == reflector || slices.ContainsFunc(other.incarnations[1:], func(process *incarnation) bool {
+			return span.overlaps(interval{process.start, min(process.getServingStart(), process.end)})
+		})
+	}
+	impaired := interval{max(span.start, f.possible.start), min(span.end, f.possible.end)}
+	return slices.ContainsFunc(f.routers, func(source *router) bool {
+		return (source.isReflector || slices.ContainsFunc(source.reflectors, isRestarting)) &&
+			slices.ContainsFunc(source.incarnations, func(process *incarnation) bool { return process.overlaps(impaired) })
+	})
 }
 
 // findRestartDeadline returns when r has had a session for allowance, counting from start.

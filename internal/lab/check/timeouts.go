@@ -82,11 +82,34 @@ func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
 	}
 	return slices.ContainsFunc(silences, func(span silence) bool {
 		// The withdrawal is obsolete once the VM has answered again and the router is reachable.
-		return min(span.end, at).Sub(span.start) >= c.truth.AddressTimeout &&
-			(c.truth.HasScaledTimers || c.due.move.findFirst(interval{addSaturating(span.answeredAt, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
+		isObsolete := func(networks *view) bool {
+			return networks.move.findFirst(interval{addSaturating(span.answeredAt, moveDeadline), at}, func(state *network, now fabric.Instant) bool {
 				return c.vm.getRackAt(now) == id && state.isReachable(c.router, &c.racks[id])
-			}) == fabric.Never)
+			}) != fabric.Never
+		}
+		if min(span.end, at).Sub(span.start) < c.truth.AddressTimeout {
+			return false
+		}
+		// A lack of CPU time, or a scaled timer, may delay a withdrawal. It does not make one out of nothing.
+		return !isObsolete(c.dueWithCPU) || (c.truth.HasScaledTimers || !isObsolete(c.due)) && c.hasUnappliedWithdrawal(id, interval{span.start, at})
 	})
+}
+
+// hasUnappliedWithdrawal reports whether the switches of the rack id have sent more withdrawals during span than the
+// checked router's present process has removed the address in it.
+func (c *routerCheck) hasUnappliedWithdrawal(id fabric.RackID, span interval) bool {
+	unappliedCount := 0
+	for _, sent := range c.vm.advertisements {
+		if sent.Flag != 0 && sent.Rack == id && span.contains(sent.Time) {
+			unappliedCount++
+		}
+	}
+	for index := findEntry(c.entries, span.end-1); index > 0 && c.entries[index].start >= span.start && c.entries[index].cause != causeKill; index-- {
+		if current := c.entries[index]; current.cause == causeChange && current.rack == fabric.NoRack && c.entries[index-1].rack == id {
+			unappliedCount--
+		}
+	}
+	return unappliedCount > 0
 }
 
 // mayExcusedLocationTimeOut reports whether the excused location of a restarted router may time out at at.

@@ -83,7 +83,7 @@ func (c *routerCheck) checkUnicast(record *history.Record) {
 }
 
 // isOnlyPathOfCutOffSwitch reports whether the packet of record had no path at all: failed is a blackhole on a link of the
-// checked switch, which has had no reflector since the deadline, and no other next hop of the rack can take the packet.
+// checked switch, which has had no reflector since the deadline, and no other link of the rack can take the packet.
 // The link may as well be slow, and promise 5, which outranks promise 2, then requires the switch to send on it.
 func (c *routerCheck) isOnlyPathOfCutOffSwitch(failed *failure, record *history.Record) bool {
 	sent := c.findPacket(record.Packet)
@@ -92,8 +92,7 @@ func (c *routerCheck) isOnlyPathOfCutOffSwitch(failed *failure, record *history.
 	}
 	state := c.physical.failover.getNetwork(record.Time)
 	isAlternative := func(l *link) bool {
-		return l.owner.ID != c.packets[sent].ingress && c.forwarding.isNextHopUsed(l, record.Time) &&
-			state.isLinkWorking(l, flagUnsynchronized) && state.canExchange(c.router, l.owner)
+		return l.owner.ID != c.packets[sent].ingress && state.isLinkWorking(l, flagUnsynchronized) && state.canExchange(c.router, l.owner)
 	}
 	hasSession := func(past *network, _ fabric.Instant) bool { return past.hasSession(c.router) }
 	return !slices.ContainsFunc(c.racks[record.Rack].links, isAlternative) &&
