@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, 
 		return vm, err
 	}
 	// A VM that an older build has saved with such an IP is still restored.
-	if vm.IP != 0 && !vm.IP.ToIP().IsUnicast() {
+	if vm.IP.Addr().IsMulticast() || vm.IP == math.MaxUint32 {
 		return vm, fmt.Errorf("ip is %v, expected a unicast address", vm.IP)
 	}
 	request := attachRequest{VM: vm}

@@ -16,6 +16,10 @@
 
 **Elsewhere:** from the code: `vm/activate` and `vm/wait` also succeed in that second. Until the next attach the new interface has no redirection, so the host's stack gets the guest's frames.
 
-## Status
+## Fix
 
-Found by an independent tester (a model) at 2c09e92. `attach_ignores_recreated_interface.py` shows it, with the unchanged harness of `test/bugs/connectors/`. Open.
+Found by an independent tester (a model).
+
+Each call checks its VM's device first (`inspectVM`), and `wait` does before it answers. A request whose device has another identity ([failed-vm-takes-reused-interface](failed-vm-takes-reused-interface.md)) is no repetition.
+
+Tests: `test/bugs/connectors/attach_ignores_recreated_interface.py`, `TestDeviceHasOneVM`.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Skip failed attachments in `findMAC`.
 - **Other places:** failed_vm_takes_reused_interface also identifies a device by its name alone.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/attach_uses_mac_of_failed_vm.py` shows it. Open.
+Found by an independent tester (a model).
+
+`completeMAC` takes the MAC of an attached VM only if that has not failed and has the device's identity ([failed-vm-takes-reused-interface](failed-vm-takes-reused-interface.md)). Otherwise it reads the device's address.
+
+Tests: `test/bugs/guests/attach_uses_mac_of_failed_vm.py`.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Close devices outside the mutex, with one lock per VM or device. Or hand `evpnN` over as a `--tap` device is.
 - **Other places:** `vm activate` and the saving of activations wait for the same mutex: see crash_forgets_durable_activation.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/concurrent_migrations_disconnect_vms.py` shows it. Open.
+Found by an independent tester (a model).
+
+Each VM has its own lock, and a migration hands `evpnN` over instead of deleting it. The script's median gap is now 0.1 s and its longest 0.27 s, on 3 cores.
+
+Tests: `test/bugs/guests/concurrent_migrations_disconnect_vms.py`.

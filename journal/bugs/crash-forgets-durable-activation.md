@@ -10,6 +10,14 @@
 - **Suggested fix:** Save the VM before `wait` or `list` reports `durable`. Or activate a restored inactive port when its switches have the address in this rack.
 - **Other places:** By reading: RARP that the guest sends while the process is down is lost too, but `wait` then reports `inactive`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/crash_forgets_durable_activation.py` shows it. Open.
+Found by an independent tester (a model).
+
+The file followed the change. Now each operation writes the file of its result first, and then changes the rack (`saveAndApply`). For an activation by RARP, the port's frames wait
+until the file is written (`handleFrame`). The event loop writes no file, because a slow disk would then fail the rack's links. Changes that the fabric causes, such as a supersession,
+are saved at once in the background, and before `wait` or `list` reports them.
+
+Cost: one file write before an activation. An attach, an activation by the API and the detach of a managed VM fail, and change nothing, if the file cannot be written.
+
+Tests: `test/bugs/guests/crash_forgets_durable_activation.py`, `TestEveryOperationInEveryVMState`, `TestOperationThatCannotBeSavedChangesNothing`.

@@ -16,6 +16,13 @@
 
 **Same mistake:** internal/tap/redirect.go:44 keeps a netlink handle, and a TAP descriptor, in the namespace of `--interface --netns`. `failVM` never closes the device.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/deleted-namespace-keeps-address.py` shows it. Open.
+Found by an independent tester (a model).
+
+A TAP descriptor always holds its namespace, so the process checks once a second whether anything else does. If the attached path no longer leads there, it looks for a mount, a process or
+another process's descriptor. Without one the VM fails, and its device is closed. Comparing the path alone would fail a running guest that was attached by `/proc/PID/ns/net` of a process that has ended.
+
+A thread also returns to its own namespace now. The main thread of a Go program does not end with its goroutine, and could have held a guest's.
+
+Tests: `test/bugs/stress/deleted-namespace-keeps-address.py`, `TestGuestOutlivesThePathOfItsNamespace`.

@@ -12,6 +12,10 @@
 
 **Cause:** not traced. See `history/migrate-rollback-reuses-sequence`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/leads/destination_crash_leaves_vm_in_two_racks.py` shows it. Open.
+Found by an independent tester (a model).
+
+The same cause and fix as [migrate-rollback-reuses-sequence](migrate-rollback-reuses-sequence.md).
+
+Tests: `test/bugs/leads/destination_crash_leaves_vm_in_two_racks.py`.

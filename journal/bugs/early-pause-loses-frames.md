@@ -16,6 +16,12 @@
 
 **Same mistake:** `Migration` datagrams are not acknowledged, so a pause can also precede the source switch's knowledge of it.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/early-pause-loses-frames.py` shows it. Open.
+Found by an independent tester (a model).
+
+`pause` takes effect, and returns, no earlier than 500 ms after `prepare`, which exceeds any round trip between sites. The frames in flight cannot be saved otherwise: no switch may send one into the rack that it came from.
+
+Cost: that wait, during which the guest still gets its frames.
+
+Tests: `test/bugs/history/early-pause-loses-frames.py`.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Reuse the open device, and restore the previous attachment after any error.
 - **Other places:** By reading: a failed `saveVM` during a replacement (vms.go:212).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/leads/failed_replacement_destroys_attachment.py` shows it. Open.
+Found by an independent tester (a model).
+
+An attach now validates, asks the switches, opens any new device and saves the file before it changes anything. The replacement is one step of the event loop, and keeps the open device.
+
+Tests: `test/bugs/leads/failed_replacement_destroys_attachment.py`, `TestEveryOperationInEveryVMState`, `TestOperationThatCannotBeSavedChangesNothing`.

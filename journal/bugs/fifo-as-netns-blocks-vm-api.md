@@ -16,6 +16,10 @@
 
 **Elsewhere:** from the code: detach, activate, the saving of VM files and the shutdown take the same mutex.
 
-## Status
+## Fix
 
-Found by an independent tester (a model) at 2c09e92. `fifo_as_netns_blocks_vm_api.py` shows it, with the unchanged harness of `test/bugs/connectors/`. Open.
+Found by an independent tester (a model).
+
+The namespace is opened with `O_NONBLOCK`. A slow device also no longer delays other VMs: see [concurrent-migrations-disconnect-vms](concurrent-migrations-disconnect-vms.md).
+
+Tests: `test/bugs/connectors/fifo_as_netns_blocks_vm_api.py`.

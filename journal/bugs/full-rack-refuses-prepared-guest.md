@@ -10,6 +10,13 @@
 - **Suggested fix:** Reserve capacity for prepared arrivals, or exempt them from the limit. Return a refusal from `activate`.
 - **Other places:** By reading: several VMs prepared for one remaining address.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/leads/full_rack_refuses_prepared_guest.py` shows it. Open.
+Found by an independent tester (a model).
+
+The destination's switches reserve an address at the rack's `Migration` datagram, unless the rack is full (internal/edge/tenants/reservations.go). Reservations count against `limits.addresses_per_rack`.
+Exempting prepared arrivals instead would let a rack pass its limit.
+
+Cost: a canceled migration keeps its reservation for 6 s. A switch that restarts reserves again only if the rack still has room.
+
+Tests: `test/bugs/leads/full_rack_refuses_prepared_guest.py`, `TestPreparedMigrationsReserveAddressesUpToLimit`.

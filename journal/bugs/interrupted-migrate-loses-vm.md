@@ -10,6 +10,18 @@
 - **Suggested fix:** Use `context.WithoutCancel` from the detach on. Let the source keep a migration's response for some time, so that the detach can be repeated.
 - **Other places:** `migrate` in examples/hypervisor-agent.sh has no rollback at all.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/interrupted_migrate_loses_vm.py` shows it. Open.
+Found by an independent tester (a model).
+
+Between the detach and the attach, only the command had the VM. Now the source keeps and saves it from `/v1/vm/migration/begin` until `commit` or `abort`, and each call can be repeated
+(internal/daemon/vmmigrations.go). The command ignores SIGINT and SIGTERM once the VM has left. If it is killed, the source opens the device again after 1.5 s. That fails if the destination has it,
+so the VM runs in exactly one rack. It returns under its old number, which a destination's announcement outranks.
+
+An unmanaged VM without a device has neither a device nor a number to decide that. It waits for a repetition of the command, as does a VM whose source was stopped for over 10 s:
+its device may be free because the destination has deleted it.
+
+Cost: three more API paths. The new `vm migrate` needs an upgraded source, and fails without a change on one of 0e3c786. A destination that takes over 1.5 s to open the device loses the migration.
+`vm migrate` refuses a VM that is `inactive`, `superseded` or `failed`.
+
+Tests: `test/bugs/guests/interrupted_migrate_loses_vm.py`, `TestVMReturnsIfItsMigrationIsAbandoned`, `TestKilledMigrationsLeaveVMInOneRack`, `TestEveryOperationInEveryVMState`.

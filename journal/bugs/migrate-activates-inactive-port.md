@@ -10,6 +10,10 @@
 - **Suggested fix:** Keep `inactive` and the sequence in the response for a port that is not active, or refuse `migrate` for it.
 - **Other places:** By reading: a `superseded` port (H11), and `migrate` in examples/hypervisor-agent.sh.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/migrate_activates_inactive_port.py` shows it. Open.
+Found by an independent tester (a model).
+
+`/v1/vm/migration/begin` refuses a VM that is not active ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)). The response of a detach with `migration` has `inactive` for one that did not run in its rack.
+
+Tests: `test/bugs/guests/migrate_activates_inactive_port.py`, `TestEveryOperationInEveryVMState`.

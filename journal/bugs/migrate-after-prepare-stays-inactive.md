@@ -16,6 +16,10 @@
 
 **Same mistake:** an attach of a managed VM without a higher `sequence`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/migrate-after-prepare-stays-inactive.py` shows it. Open.
+Found by an independent tester (a model).
+
+An active attach to an inactive port is no repetition. With `migration` or a higher `sequence` it activates the port, and otherwise it fails. `vm migrate` also activates an unmanaged VM's superseded port.
+
+Tests: `test/bugs/history/migrate-after-prepare-stays-inactive.py`, `TestEveryOperationInEveryVMState`, `TestUnmanagedVMMigratesToItsSupersededPort`.

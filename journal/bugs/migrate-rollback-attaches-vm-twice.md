@@ -10,6 +10,10 @@
 - **Suggested fix:** Return success if the VM was detached during the poll. Roll back only after a definite refusal.
 - **Other places:** By reading: a concurrent deletion is undone in the same way. A destination that crashes after saving the VM causes a rollback, and restores its copy too.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/migrate_rollback_attaches_vm_twice.py` shows it. Open.
+Found by an independent tester (a model).
+
+An attach succeeds once the rack hosts the VM, unless a switch refuses it. A concurrent detach, or the end of the process, is no refusal. Without an answer, the command aborts only if the device or the sequence number excludes a second rack ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)).
+
+Tests: `test/bugs/guests/migrate_rollback_attaches_vm_twice.py`, `TestKilledMigrationsLeaveVMInOneRack`.

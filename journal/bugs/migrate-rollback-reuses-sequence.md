@@ -16,6 +16,10 @@
 
 **Same mistake:** the rollback after a refusal, if one switch of the destination has advertised the VM.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/migrate-rollback-reuses-sequence.py` shows it. Open.
+Found by an independent tester (a model).
+
+`/v1/vm/migration/abort` returns the VM under a number above the destination's ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)). The destination's restored VM is then superseded, and its deletion loses.
+
+Tests: `test/bugs/history/migrate-rollback-reuses-sequence.py`, `TestKilledMigrationsLeaveVMInOneRack`.

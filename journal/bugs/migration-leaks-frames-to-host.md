@@ -10,6 +10,14 @@
 - **Suggested fix:** For a migration, only close the device: the filter then drops the frames, and the destination replaces it.
 - **Other places:** By reading: an attach with a higher `sequence`, and a refused attach (internal/daemon/vms.go:137). After an interrupted migration the guest stays connected to the host.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/migration_leaks_frames_to_host.py` shows it. Open.
+Found by an independent tester (a model).
+
+Only a detach without `migration` removes the filter, or a failed attach that added it. A migration leaves it, and hands `evpnN` over as it does a `--tap` device.
+A filter is replaced by adding the new one before deleting the old one.
+
+Cost: for 2 s, a destination process of 0e3c786 on the same host cannot attach an `--interface` VM that an upgraded process has released. `vm migrate` then returns the VM.
+Closing `evpnN` instead avoids that, but the longest gap of 60 concurrent migrations was 0.56 to 0.59 s, against 0.21 to 0.27 s.
+
+Tests: `test/bugs/guests/migration_leaks_frames_to_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.

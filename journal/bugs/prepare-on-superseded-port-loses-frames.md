@@ -10,6 +10,10 @@
 - **Suggested fix:** Let `prepare` replace a superseded port by an inactive one, or fail unless the destination is `inactive` afterwards.
 - **Other places:** None found.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/prepare_on_superseded_port_loses_frames.py` shows it. Open.
+Found by an independent tester (a model).
+
+`vm prepare` detaches a superseded port of the destination first. In the API, an inactive attach replaces one, unless it may be the repetition of that port's own attach.
+
+Tests: `test/bugs/guests/prepare_on_superseded_port_loses_frames.py`.

@@ -16,6 +16,13 @@
 
 **Same mistake:** the retained deletions of internal/rack/deletions.go. `insertVM` (vms.go:290) also discards an unanswered deletion for an `inactive` attach, whose detach withdraws nothing.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/rack-restart-forgets-deletion.py` shows it. Open.
+Found by an independent tester (a model).
+
+A detach replaces the VM's file by a record of the deletion, which a restart announces again. It is deleted after a switch's answer, which means that two disks have the withdrawal.
+An inactive port of the same address carries the record along. The repetition of an answered deletion for 5 minutes does not survive a restart.
+
+Cost: 0e3c786 logs such a file as invalid, and restores nothing from it.
+
+Tests: `test/bugs/history/rack-restart-forgets-deletion.py`, `TestRestartKeepsPreparedMigrationAndUnansweredDeletion`.

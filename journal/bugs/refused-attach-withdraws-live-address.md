@@ -10,6 +10,13 @@
 - **Suggested fix:** Undo a refused attach with `RemoveVM`, unless a switch has accepted it. Let `probeOwner` use the IPs that the switch knows.
 - **Other places:** By reading: the rollback after a failed save (internal/daemon/vms.go:212), and a detach of a VM in state `refused`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/refused_attach_withdraws_live_address.py` shows it. Open.
+Found by an independent tester (a model).
+
+An attach asks the switches before it announces anything (`checkAdmission`), so one switch cannot advertise what its sibling refuses. A later refusal removes the VM without a withdrawal.
+A migration still announces first, because its guest is in no rack meanwhile, and its rollback has a higher number.
+
+Cost: an attach announces one round trip of the link later, or up to 500 ms later while a switch is silent and its link not yet down.
+
+Tests: `test/bugs/guests/refused_attach_withdraws_live_address.py`, `TestAttachThatOneSwitchRefusesAnnouncesNothing`.

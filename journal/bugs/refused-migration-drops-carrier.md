@@ -10,6 +10,10 @@
 - **Suggested fix:** Call `handOverDevice` there if `vm.IsMigration`.
 - **Other places:** By reading: a refusal for a lower `underlay_mtu` at the destination.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/refused_migration_drops_carrier.py` shows it. Open.
+Found by an independent tester (a model).
+
+The destination validates a request before it opens the device. After a later failure, `Device.Revert` hands a device over again if it came by a handover.
+
+Tests: `test/bugs/guests/refused_migration_drops_carrier.py`.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Skip the MTU check for a rollback and a restore, or ask the destination before the detach.
 - **Other places:** By reading: a restart makes such a VM `failed` (internal/daemon/vmfiles.go:182). An attach with a higher `sequence` detaches the running VM before the check (internal/daemon/vms.go:150).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/refused_migration_leaves_vm_in_no_rack.py` shows it. Open.
+Found by an independent tester (a model).
+
+The rollback is no longer an attach, but `/v1/vm/migration/abort`, which checks neither the MTU nor the admission. See [interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md).
+
+Tests: `test/bugs/guests/refused_migration_leaves_vm_in_no_rack.py`.

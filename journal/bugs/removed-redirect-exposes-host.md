@@ -10,6 +10,11 @@
 - **Suggested fix:** Check both filters in `CheckInterface`, and reinstall a missing one. Fail the VM if that is impossible.
 - **Other places:** By reading: `evpnN` set down, its own filter removed, or an accepting filter added with a lower priority number.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/removed_redirect_exposes_host.py` shows it. Open.
+Found by an independent tester (a model).
+
+`Device.Verify` adds both filters again and sets `evpnN` up, once a second and at each call for the VM. It fails the VM if it cannot.
+The host still gets the guest's frames for up to that second, and does so for good behind another program's filter that accepts them at a lower priority number.
+
+Tests: `test/bugs/reports/removed_redirect_exposes_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.

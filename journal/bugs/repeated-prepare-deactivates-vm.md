@@ -10,6 +10,11 @@
 - **Suggested fix:** Refuse `prepare` unless the source is active. Never let an `inactive` attach replace an active attachment.
 - **Other places:** `vm migrate` ignores the source's state too: see migrate_activates_inactive_port.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/repeated_prepare_deactivates_vm.py` shows it. Open.
+Found by an independent tester (a model).
+
+`vm prepare` fails unless the VM is active at the source and not at the destination. The source also saves the destination, so a restart needs no repetition.
+The API still lets an inactive attach with a higher `sequence` replace an active port: an orchestrator needs that for a VM that returns before its old port is superseded.
+
+Tests: `test/bugs/guests/repeated_prepare_deactivates_vm.py`, `TestRestartKeepsPreparedMigrationAndUnansweredDeletion`.

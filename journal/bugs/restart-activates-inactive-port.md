@@ -16,6 +16,10 @@
 
 **Same mistake:** none found.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/restart-activates-inactive-port.py` shows it. Open.
+Found by an independent tester (a model).
+
+The same cause and fix as [restart-lets-inactive-port-send](restart-lets-inactive-port-send.md).
+
+Tests: `test/bugs/history/restart-activates-inactive-port.py`.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Log a warning on restore and keep the device. `hostVM` (vmdevices.go:72) must skip the check too.
 - **Other places:** By reading: `vm migrate` and its rollback use the same check; so does a restart after `underlay_mtu` was lowered.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/restart_fails_guest_with_raised_mtu.py` shows it. Open.
+Found by an independent tester (a model).
+
+The MTU is checked only when a request opens a device. A restart, a replacement and the return from a migration accept the device as it is, also after `underlay_mtu` was lowered.
+
+Tests: `test/bugs/reports/restart_fails_guest_with_raised_mtu.py`.

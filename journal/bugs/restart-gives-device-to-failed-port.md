@@ -16,6 +16,10 @@
 
 **Same mistake:** `netns` is a path, and `/proc/PID/ns/net` or a namespace name can be reused. `findMAC` (internal/daemon/vms.go) matches a failed port by name, so a new device attached without `mac` inherits the dead VM's MAC.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/restart-gives-device-to-failed-port.py` shows it. Open.
+Found by an independent tester (a model).
+
+The same cause and fix as [failed-vm-takes-reused-interface](failed-vm-takes-reused-interface.md).
+
+Tests: `test/bugs/history/restart-gives-device-to-failed-port.py`.

@@ -10,6 +10,12 @@
 - **Suggested fix:** Apply it only if the switches have the address in this rack, or save activations before they take effect.
 - **Other places:** crash_forgets_durable_activation is the opposite case. A QEMU that waits with `-incoming` should send nothing, and was not tried.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/restart_lets_inactive_port_send.py` shows it. Open.
+Found by an independent tester (a model).
+
+An activation is saved before it takes effect ([crash-forgets-durable-activation](crash-forgets-durable-activation.md)), so only RARP activates a restored port too.
+
+Cost: if the process is stopped during all of a guest's RARP frames, the port stays `inactive` until `vm activate`.
+
+Tests: `test/bugs/guests/restart_lets_inactive_port_send.py`, `TestEveryOperationInEveryVMState`.

@@ -10,6 +10,12 @@
 - **Suggested fix:** Make `evpnN` persistent, and reopen it at restore. Closing concurrently would help only an orderly exit.
 - **Other places:** concurrent_migrations_disconnect_vms has the same cost under a mutex.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/restart_outage_grows_with_vm_count.py` shows it. Open.
+Found by an independent tester (a model).
+
+`evpnN` is persistent and belongs to the process's user, so neither an exit nor a crash deletes it. A detach does, or the next start if the VM has failed.
+
+Cost: the devices stay on a host whose rack process is never started again.
+
+Tests: `test/bugs/guests/restart_outage_grows_with_vm_count.py`.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Save the departure of a configured VM in `ADMIN_SOCKET.vms`, or refuse to migrate and detach it.
 - **Same mistake:** A crash of the rack process, and step 2 of the upgrade.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/restart_revives_migrated_inventory_vm.py` shows it. Open.
+Found by an independent tester (a model).
+
+The detach or migration of a configured VM leaves a file, and a start removes that VM before it announces anything. The file goes when the VM is attached again, or has left the configuration.
+
+Tests: `test/bugs/operator/restart_revives_migrated_inventory_vm.py`.

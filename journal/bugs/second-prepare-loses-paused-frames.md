@@ -16,6 +16,13 @@
 
 **Same mistake:** an arrival outlives the detach of its inactive port by up to 500 ms (`advanceMigrations`).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/second-prepare-loses-paused-frames.py` shows it. Open.
+Found by an independent tester (a model).
+
+The ingress switch retains a second copy of a frame that its rack has retained. A `Nack` releases the rack's copy if that rack is the target, and otherwise the switch's, so still at most one.
+Sending the rack's copy again would have made it visit both switches twice.
+
+Cost: those frames also use the ingress's 4,096 copies. No message has changed.
+
+Tests: `test/bugs/history/second-prepare-loses-paused-frames.py`.
