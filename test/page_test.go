@@ -99,12 +99,19 @@ func TestPageShowsPartitionAndFollowsNewLab(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	page.saveScreenshot("live-partition.png")
+	// The VM moves to site 2, and the reflector that is asked first still has its old rack.
+	space.expectCommand("lab move 10.0.0.1 2", 0, "")
+	page.evaluateScript(`void followAddress("10.0.0.1", new AbortController().signal)`)
+	page.waitForScript(`/ is in rack 3\n.*\n\S+Z in rack 3\n/.test(getElement("location").textContent)`)
 
 	space.expectCommand("lab down", 0, "")
 	page.waitForText("notices", "no lab is running")
 	page.waitForText("summary", " 0 up, 0 degraded")
+	page.evaluateScript(`createActionButton("kill", "api/faults", { action: "kill", kind: "switch", index: 1 }).click()`)
+	page.waitForText("action-error", "connect to the lab's supervisor")
 	space.expectCommand("lab up second.yaml", 0, "The lab is up")
 	page.waitForText("summary", allHealthy)
+	page.waitForScript(`getElement("action-error").textContent === ""`)
 	page.waitForScript(`cells.has("switch-3") && !cells.has("switch-5") && !cells.has("rack 6") && getElement("notices").textContent === ""`)
 	page.clickElement("[data-name=switch-1]", 1)
 	page.clickElement("[data-action=drain]", 1)

@@ -106,6 +106,9 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 			location.AddressInfo = *info
 		}
 	}
+	if location.Address != record {
+		location.Changes = f.listChangesOfNewest(ctx, answers, &location)
+	}
 	for _, answer := range answers {
 		// Only a gateway knows the ESI of a third-party rack.
 		if info := answer.Result; info != nil && info.Rack == location.Rack {
@@ -120,6 +123,21 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 		return answer.Result.Location() == location.Location()
 	})
 	return location, nil
+}
+
+// listChangesOfNewest returns the changes of a reflector that has the record of location, or none. Those of a stale one would contradict it.
+func (f *Fabric) listChangesOfNewest(ctx context.Context, answers []Answer[*node.AddressInfo], location *Location) []node.AddressChange {
+	for _, reflector := range f.ListNodes(admin.RoleReflector) {
+		hasRecord := slices.ContainsFunc(answers, func(answer Answer[*node.AddressInfo]) bool {
+			return answer.Node == reflector.Name && answer.Result != nil && !location.Supersedes(&answer.Result.Address)
+		})
+		if hasRecord {
+			if changes, err := AskNode(ctx, f, reflector, admin.ListChanges.Bind(location.Key)); err == nil {
+				return changes
+			}
+		}
+	}
+	return nil
 }
 
 // askHolders returns the record of each asked node that has the tenant segment of location, or does not answer. It sets

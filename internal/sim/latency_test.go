@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/edge"
+	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -28,6 +29,21 @@ func TestRestartOfSwitchGivesNoWithdrawalSample(t *testing.T) {
 		s.runFor(withdrawalDeadline)
 		if histogram := s.getSwitchStatus(s.layout.Switches[1]).WithdrawalLatency; histogram.SumSeconds == 0 || histogram.SumSeconds > withdrawalDeadline.Seconds() {
 			t.Errorf("a drain gave the withdrawal samples %+v, expected some within %v", histogram, withdrawalDeadline)
+		}
+	}
+}
+
+func TestPartitionOfSwitchGivesNoWithdrawalSample(t *testing.T) {
+	t.Parallel()
+	s := startScript(t, "")
+	s.runFor(15 * time.Second)
+	heal := s.addCondition(conditions.Fault{Kind: conditions.Partition}, s.layout.Switches[0])
+	s.runFor(4500 * time.Millisecond)
+	heal()
+	s.runFor(restartDeadline)
+	for _, observer := range s.layout.Switches {
+		if histogram := s.getSwitchStatus(observer).WithdrawalLatency; histogram.SumSeconds > withdrawalDeadline.Seconds() {
+			t.Errorf("%s has the withdrawal samples %+v, expected none of the partition's duration", observer.Name, histogram)
 		}
 	}
 }

@@ -38,7 +38,8 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 	}
 	r := m.remote
 	s.topology.digest.Replace(rack.ID, m.id, m.sequence, record.Sequence)
-	if record.State < m.state && r != s.topology.self && s.HasTable {
+	// The record of a switch that was cut off, or one that this switch missed while it was, measures that outage.
+	if record.State < m.state && r != s.topology.self && s.HasTable && s.IsServing && r.IsReachable() {
 		s.WithdrawalLatency.AddReplacement(s.Clock.Read(now), m.sequence, record.Sequence)
 	}
 	if rack.Link != nil {

@@ -148,3 +148,15 @@ func TestTimelineCountsFaultsFromOne(t *testing.T) {
 		t.Errorf("expected a timeline with fault 1:\n%s", verdict)
 	}
 }
+
+func TestExcusedWithdrawalGivesNoOrdinarySample(t *testing.T) {
+	s := newScript()
+	s.addFault(500, 5000, history.Fault{Action: history.ActionImpair, Delay: 1200 * time.Millisecond, Nodes: reflectors})
+	s.failLink(1000, 4000, rack2Link3)
+	s.setNextHop(1020, list(switch3), rack2Link3, false)
+	s.setNextHop(3000, exclude(allSwitches, switch3), rack2Link3, false)
+	result := s.check(t)
+	if figures := result.Faults[1]; result.Withdrawal.Count != 0 || figures.Withdrawal != nil || figures.ExcusedWithdrawal == nil || *figures.ExcusedWithdrawal < 1900 {
+		t.Errorf("the figures of the failure are %+v, expected only an excused one of about 2,000 ms:\n%s", figures, result.FormatVerdict())
+	}
+}

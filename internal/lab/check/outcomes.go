@@ -113,13 +113,15 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 			location.at, location.router = current.getOverdueInterval().start.Add(result.excusedDelay-failoverDeadline), result.excused
 			results.addSlowSample("excused_withdrawal_ms", result.excusedDelay, location, "used %s for %v after the first detection", subject, result.excusedDelay)
 			excused = append(excused, convertToMilliseconds(result.excusedDelay))
+			raiseFigure(&figures.ExcusedWithdrawal, convertToMilliseconds(result.excusedDelay))
 		}
 		if current.detectedAt == fabric.Never {
 			results.exempted[exemptFailureUndetected]++
 			continue
 		}
 		raiseFigure(&figures.Detection, convertToMilliseconds(current.detectedAt.Sub(current.fault.StartedAt)))
-		if result.last != nil {
+		// The link's own switch needs no message, so alone it says nothing about a withdrawal that the others got late.
+		if result.last != nil && (result.excused == nil || result.last != current.owner) {
 			latency := max(0, result.lastAt.Sub(current.detectedAt))
 			location.at, location.router = result.lastAt, result.last
 			results.addSlowSample("withdrawal_ms", latency, location, "was last to stop using %s, %v after the first detection", subject, latency)

@@ -124,6 +124,13 @@ faults:
 	}
 }
 
+func TestPartitionOfEveryNodeCutsEveryPair(t *testing.T) {
+	faults := buildPlan(t, "faults: [{at: 1s, action: partition, target: {role: any}, for: 1s}]").Faults
+	if len(faults) != 1 || len(faults[0].Nodes) < 2 || len(faults[0].FromNodes) != len(faults[0].Nodes) {
+		t.Errorf("the faults are %+v, expected one with every node on both sides", faults)
+	}
+}
+
 func loadReference(t testing.TB) *topology.Topology {
 	source, err := scenario.LoadFile("../../../scenarios/bilvane.yaml")
 	if err != nil {

@@ -64,7 +64,7 @@ func (resolver *Resolver) ResolveFault(source scenario.Fault, active []Fault) (F
 		others := slices.DeleteFunc(resolver.matchNodes(from, active), func(id topology.NodeID) bool {
 			return slices.Contains(fault.Nodes, id)
 		})
-		if len(others) == 0 && source.From != nil && len(fault.Nodes) > 1 {
+		if len(others) == 0 && len(fault.Nodes) > 1 {
 			// A far side that lies inside the target cuts the targets off from each other.
 			others = resolver.matchNodes(from, active)
 		}

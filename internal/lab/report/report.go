@@ -121,9 +121,11 @@ type Fault struct {
 	UndoneSeconds *float64 `json:"undone_s,omitempty"`
 	Detection     *float64 `json:"detection_ms,omitempty"`
 	Withdrawal    *float64 `json:"withdrawal_ms,omitempty"`
-	Outage        *float64 `json:"outage_ms,omitempty"`
-	BroadcastGap  *float64 `json:"broadcast_gap_ms,omitempty"`
-	Resync        *float64 `json:"resync_s,omitempty"`
+	// ExcusedWithdrawal is the longest withdrawal that item 5 or 6 excuses.
+	ExcusedWithdrawal *float64 `json:"excused_withdrawal_ms,omitempty"`
+	Outage            *float64 `json:"outage_ms,omitempty"`
+	BroadcastGap      *float64 `json:"broadcast_gap_ms,omitempty"`
+	Resync            *float64 `json:"resync_s,omitempty"`
 	// Recovery and Forwarding count from the undo.
 	Recovery    *float64 `json:"recovery_s,omitempty"`
 	Forwarding  *float64 `json:"forwarding_s,omitempty"`

@@ -161,7 +161,10 @@ function showAge() {
 
 async function refreshOverview() {
   try {
+    const hadError = Boolean(refreshError ?? overview?.error);
     overview = await fetchJSON("api/overview");
+    // An action fails while there is no lab or no server. That error ends with its cause.
+    if (hadError && !overview.error) getElement("action-error").textContent = "";
     [observedAt, refreshError] = [Date.now() - overview.age_ms, undefined];
     showOverview();
   } catch (error) {
