@@ -2,7 +2,6 @@ package packet
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -20,7 +19,7 @@ const (
 
 	// copyIDSize is switch(4) rack(4) number(8), and migrationKeySize VNI(4) MAC(6) and 2 bytes of padding.
 	copyIDSize, migrationKeySize, excludedRackSize = 16, 12, 4
-	// maxCopyCount and maxCopyAge bound a CopyBuffer. A copy is needed for one round trip to the old rack.
+	// maxCopyCount bounds the copies of one tenant segment in a CopyBuffer, and maxCopyAge their age. A copy is needed for one round trip to the old rack.
 	maxCopyCount = 4096
 	maxCopyAge   = time.Second
 )
@@ -72,65 +71,4 @@ func decodeNack(fields []byte, packet *Packet) (isValid bool) {
 	isOnLink := decodeRack(fields[4:], &packet.Rack)
 	return (isOnLink || packet.Rack == fabric.NoRack && packet.Sender != 0) && decodeRack(fields[8:], &packet.Target) &&
 		decodeRack(fields[12:], &packet.ExcludedRack) && decodeCopyID(fields[16:], &packet.CopyID)
-}
-
-// CopyBuffer holds a node's most recent copies, and releases each at most once.
-type CopyBuffer struct {
-	// copies is in the order of retention. The first has firstNumber.
-	copies      []retainedCopy
-	firstNumber uint64
-}
-
-type retainedCopy struct {
-	// packet is nil after its release.
-	packet     *Packet
-	retainedAt fabric.Instant
-	// firstID names the copy that another node had retained before, or is zero.
-	firstID CopyID
-}
-
-// NewCopyBuffer returns an empty buffer. seed must differ from that of an earlier process of the node,
-// or a late KindNack could release the copy of a frame that has been delivered.
-func NewCopyBuffer(seed uint64) CopyBuffer { return CopyBuffer{firstNumber: Mix(seed)} }
-
-// RetainCopy stores the frame of packet with the fields that its forwarding needs, and returns its number.
-func (buffer *CopyBuffer) RetainCopy(now fabric.Instant, packet *Packet) uint64 {
-	if len(buffer.copies) == maxCopyCount {
-		buffer.deleteOldest()
-	}
-	retained := Packet{
-		Kind: packet.Kind, VNI: packet.VNI, Rack: packet.Rack, SourceRack: packet.SourceRack, Ingress: packet.Ingress, Sequence: packet.Sequence,
-		IsRedirected: packet.IsRedirected, Frame: slices.Clone(packet.Frame),
-	}
-	buffer.copies = append(buffer.copies, retainedCopy{&retained, now, packet.CopyID})
-	return buffer.firstNumber + uint64(len(buffer.copies)-1)
-}
-
-// ReleaseCopy removes and returns the copy with number, or nil if there is none.
-func (buffer *CopyBuffer) ReleaseCopy(number uint64) (released *Packet) {
-	if index := number - buffer.firstNumber; index < uint64(len(buffer.copies)) {
-		released, buffer.copies[index].packet = buffer.copies[index].packet, nil
-	}
-	return released
-}
-
-// ReleaseSecondCopy is ReleaseCopy for a frame that already had the CopyID id when it was retained.
-func (buffer *CopyBuffer) ReleaseSecondCopy(id CopyID) *Packet {
-	index := slices.IndexFunc(buffer.copies, func(candidate retainedCopy) bool { return candidate.firstID == id })
-	if index < 0 {
-		return nil
-	}
-	return buffer.ReleaseCopy(buffer.firstNumber + uint64(index))
-}
-
-// ExpireCopies deletes the copies that are older than maxCopyAge.
-func (buffer *CopyBuffer) ExpireCopies(now fabric.Instant) {
-	for len(buffer.copies) > 0 && now.Sub(buffer.copies[0].retainedAt) > maxCopyAge {
-		buffer.deleteOldest()
-	}
-}
-
-func (buffer *CopyBuffer) deleteOldest() {
-	buffer.copies[0].packet = nil
-	buffer.copies, buffer.firstNumber = buffer.copies[1:], buffer.firstNumber+1
 }

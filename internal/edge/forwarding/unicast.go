@@ -132,7 +132,7 @@ func (f *Forwarder) revertDestination(now fabric.Instant, p *packet.Packet, reas
 			return
 		}
 	}
-	if l := f.links.Find(p.Rack); !f.IsOnline && !f.IsAnswered && l != nil && l.HasCarrier() && p.Rack != p.SourceRack {
+	if l := f.links.Find(p.Rack); !f.IsOnline && !f.IsAnswered && l != nil && l.MayDeliver() && p.Rack != p.SourceRack {
 		// A long delay fails BFD too, but the link still delivers.
 		if rack := f.paths.FindRack(l.Rack); f.paths.IsLinkLastKnown(rack) {
 			f.forwardToMember(now, rack, p, f.paths.GetSelf())

@@ -15,6 +15,10 @@ import (
 // no other path. A rise in its delay fails BFD too, which then needs a round trip to come up.
 const flappingIntervals = 5
 
+// maxUnheardCount BFD packets take about 1 s at the default interval. No supported delay keeps a rack from hearing a switch
+// for as long, and neither does a loss that lets as many of the rack's own packets pass.
+const maxUnheardCount = 24
+
 // Link is this switch's end of the cable to one rack.
 type Link struct {
 	config.Link
@@ -25,6 +29,8 @@ type Link struct {
 	floodLease    floodLease
 	flappingSince fabric.Instant
 	hasCarrier    bool
+	// unheardCount counts the consecutive BFD packets in which the rack does not hear this switch, up to maxUnheardCount.
+	unheardCount uint8
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
 	isUnsent   bool
@@ -90,6 +96,9 @@ func (l *Link) GetAttachment() fabric.Attachment { return l.attachment }
 
 // HasCarrier reports the physical state.
 func (l *Link) HasCarrier() bool { return l.hasCarrier }
+
+// MayDeliver is false for a link without carrier, and for one whose rack keeps reporting that it hears nothing.
+func (l *Link) MayDeliver() bool { return l.hasCarrier && l.unheardCount < maxUnheardCount }
 
 // GetHealth returns what the acknowledgements of the link's frames have shown.
 func (l *Link) GetHealth(now fabric.Instant) steering.Health { return l.monitor.GetHealth(now) }
@@ -195,9 +204,13 @@ func (s *Set) Signal(now fabric.Instant, allowance bfd.Allowance) (changed []fab
 
 // ReceiveBFD handles a control packet from the rack of l.
 func (s *Set) ReceiveBFD(now fabric.Instant, l *Link, control *bfd.Packet) {
-	if l.hasCarrier {
-		s.applyTransition(now, l, l.bfd.Receive(now, control))
+	if !l.hasCarrier {
+		return
 	}
+	if l.unheardCount = min(l.unheardCount+1, maxUnheardCount); control.YourDiscriminator != 0 {
+		l.unheardCount = 0
+	}
+	s.applyTransition(now, l, l.bfd.Receive(now, control))
 }
 
 // IsStaticAddress reports whether the configuration of l keeps key alive. Otherwise it ages as usual.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -36,6 +37,8 @@ type tunnel struct {
 	// isIdle means that the tunnel has failed, and no frame has had a use for it for tuning.PathHoldDown. The next hops
 	// then follow from the records alone, but no frame takes the tunnel before it has answered.
 	isIdle bool
+	// hasUnansweredFrame means that a frame has asked for an echo since the last reply.
+	hasUnansweredFrame bool
 	// isWatched means that echoState.watched has the switch.
 	isWatched bool
 	// isVerified means that no reflector hears the switch, but verifiedAt is within AnswerLifetime.
@@ -123,7 +126,8 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 		s.Drops[node.DropMalformed]++
 		return
 	}
-	if now.Sub(sentAt) > tuning.MaxRoundTrip {
+	// An idle switch reads the liveness channel only once per BFD interval, at either end.
+	if now.Sub(sentAt) > tuning.MaxRoundTrip+2*max(0, s.Config.BFDInterval-config.DefaultBFDInterval) {
 		// A pause of either end has delayed the reply.
 		return
 	}
@@ -135,6 +139,8 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 	t.state, t.isVerified, t.verifiedAt, t.requestCount, t.isIdle = tunnelAnswering, !r.IsReachable(), sentAt, 0, false
 	if t.GetUnansweredTime() != 0 {
 		t.requestCount = 1
+	} else {
+		t.hasUnansweredFrame = false
 	}
 	if !wasUsable {
 		s.updateRacksOf(now, r)
@@ -193,6 +199,7 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		s.Counters.TunnelFailures++
 		s.startSurvey(now)
 		s.suspectSibling(r)
+		s.testAlternatives(now, r)
 		s.Observer.ObserveDetection(now, node.Detection{Kind: node.TunnelFailure, Peer: r.ID})
 		s.updateRacksOf(now, r)
 		return fabric.Never
@@ -208,6 +215,22 @@ func (s *Selector) watchTunnel(now fabric.Instant, allowance bfd.Allowance, r *R
 		return repeatAt
 	}
 	return failsAt
+}
+
+// testAlternatives tests the switches that take over the frames which the tunnel to failed has lost. One partition often
+// affects them too, and a sparse flow would lose a frame to each. Their tests carry no frame, so they cause no further ones.
+func (s *Selector) testAlternatives(now fabric.Instant, failed *Remote) {
+	if !failed.tunnel.hasUnansweredFrame {
+		return
+	}
+	failed.tunnel.hasUnansweredFrame = false
+	for _, rack := range failed.racks {
+		for index := range rack.members {
+			if m := &rack.members[index]; m.getRank() >= rankStandby && m.remote != s.topology.self && !m.remote.tunnel.hasMissed() {
+				s.RequestEcho(now, m.remote, s.Config.BFDInterval)
+			}
+		}
+	}
 }
 
 // watchFailedTunnel keeps the failure until an answer ends it: a sparse flow would otherwise lose each of its frames.
@@ -229,7 +252,7 @@ func (s *Selector) watchFailedTunnel(now fabric.Instant, r *Remote) {
 // TunnelFrame sends p to r, with an echo request if one is due.
 func (s *Selector) TunnelFrame(now fabric.Instant, r *Remote, p *packet.Packet) {
 	if p.EchoToken = 0; r.tunnel.IsRequestDue(now) {
-		p.EchoToken = s.takeEchoToken(now, r, 0, len(p.Frame))
+		p.EchoToken, r.tunnel.hasUnansweredFrame = s.takeEchoToken(now, r, 0, len(p.Frame)), true
 	}
 	p.Sender, p.IsRedirected, p.IsManaged = s.Config.RouterID, p.Ingress != s.Config.RouterID, false
 	if p.IsRedirected {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -47,7 +48,8 @@ func (s *Selector) AdvanceSearches(now fabric.Instant) fabric.Instant {
 
 // probePaths starts a round of requests for rack if one is due, and returns the search.
 func (s *Selector) probePaths(now fabric.Instant, rack *Rack, p *packet.Packet, includesRelays bool) *pathSearch {
-	interval, search := s.Config.BFDInterval, s.search.getOrCreateSearch(now, rack.ID)
+	// AnswerLifetime and MaxHoldTime do not grow with the BFD interval, so the spacing may not either.
+	interval, search := min(s.Config.BFDInterval, config.DefaultBFDInterval), s.search.getOrCreateSearch(now, rack.ID)
 	isBroadcast, spacing := p.Kind == packet.KindBroadcast, interval*3/4
 	if isBroadcast {
 		spacing = BackgroundIntervals * interval
