@@ -36,6 +36,8 @@ type process struct {
 	lab Lab
 	// drain is nil in a rack process.
 	drain *drainFile
+	// checkNextStart is nil in the rack process of a lab.
+	checkNextStart func() error
 	// tls and credentials are nil without TLS. A rack process has only credentials.
 	tls         *mtls.Layer
 	credentials *pki.Credentials

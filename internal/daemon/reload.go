@@ -34,8 +34,21 @@ func handleReload[Settings config.Reloadable[Settings]](
 	process *process, running Settings, load func(string) (Settings, error), apply func(fabric.Instant, Settings) error,
 ) {
 	service := &reloader[Settings]{process: process, load: load, apply: apply, running: running}
+	process.checkNextStart = service.checkNextStart
 	admin.LoadConfig.Handle(process.admin, service.loadFile)
 	admin.InstallConfig.Handle(process.admin, service.installContent)
+}
+
+// checkNextStart returns why a process with the node's file could not take over from this one.
+func (service *reloader[Settings]) checkNextStart() error {
+	service.mutex.Lock()
+	defer service.mutex.Unlock()
+	running := listResources(service.running)
+	// The file may have keys that only the next binary knows, which validates it too.
+	if next, err := service.load(service.process.settings.Path); err == nil {
+		return errors.Join(running.checkVMsKept(listResources(next)), running.checkAvailable(listResources(next)))
+	}
+	return nil
 }
 
 func (service *reloader[Settings]) loadFile(_ context.Context, request admin.ConfigRequest) (result admin.ConfigResult, err error) {
@@ -85,6 +98,9 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	}
 	// The node would fail at its next start. A fault of its current files must not block another change.
 	if err := CheckFiles(next); err != nil && CheckFiles(service.running) == nil {
+		return result, err
+	}
+	if err := listResources(service.running).checkVMsKept(listResources(next)); err != nil {
 		return result, err
 	}
 	if request.Phase == admin.PhaseAdd {

@@ -16,7 +16,7 @@ import (
 var ErrRestart = errors.New("restart requested")
 
 // handleRestart serves admin.RestartProcess, which calls stop. It refuses while the binary at the process's
-// path does not run or rejects the configuration file, since the node would then stay down.
+// path does not run or rejects the configuration file, or that names what this host lacks, since the node would then stay down.
 func (process *process) handleRestart(stop context.CancelCauseFunc) {
 	admin.RestartProcess.Handle(process.admin, func(ctx context.Context, _ admin.Empty) (admin.Empty, error) {
 		arguments := []string{"config", "validate", string(process.role), process.settings.Path}
@@ -26,6 +26,11 @@ func (process *process) handleRestart(stop context.CancelCauseFunc) {
 		check := exec.CommandContext(ctx, os.Args[0], arguments...)
 		if output, err := check.CombinedOutput(); err != nil {
 			return admin.Empty{}, fmt.Errorf("not restarting, because %q failed: %w: %s", check, err, bytes.TrimSpace(output))
+		}
+		if process.checkNextStart != nil {
+			if err := process.checkNextStart(); err != nil {
+				return admin.Empty{}, fmt.Errorf("not restarting with %s: %w", process.settings.Path, err)
+			}
 		}
 		stop(ErrRestart)
 		return admin.Empty{}, nil

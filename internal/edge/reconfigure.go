@@ -21,6 +21,10 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 		if count := l.Usage.AddressCount; count > 0 && (s.paths.FindRack(l.Rack).CountMembers() == 1 || slices.Contains(s.paths.ListLastLinks(), l.Rack)) {
 			return fmt.Errorf("rack %d has %d addresses and no other link: move or delete its VMs first", l.Rack, count)
 		}
+		// Without a reflector, the record of the rack's other link may be out of date.
+		if count := l.Usage.AddressCount; count > 0 && l.IsWorking() && !s.device.IsServing {
+			return fmt.Errorf("rack %d has %d addresses, and no reflector confirms that it has another link", l.Rack, count)
+		}
 	}
 	s.device.Config = settings
 	for _, l := range removed {

@@ -111,6 +111,8 @@ type Capture struct {
 	Frames []CapturedFrame `json:"frames"`
 	// DropCount counts the frames that did not fit the capture buffer. They were still forwarded.
 	DropCount int `json:"dropped"`
+	// IsFirstRead means that this read has started the capture, so earlier frames are neither listed nor counted.
+	IsFirstRead bool `json:"first_read,omitempty"`
 }
 
 // CapturedFrame is one Ethernet frame.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
@@ -48,6 +49,7 @@ func (rollout *Rollout) checkAttachments(ctx context.Context) (refusal error) {
 	if rollout.segments, refusal = rollout.survey.listAttachments(ctx, rollout.nodes); refusal != nil {
 		return refusal
 	}
+	racks := rollout.listChangedRacks()
 	for _, segment := range rollout.segments {
 		if isThirdParty(segment.Members) {
 			continue
@@ -57,9 +59,30 @@ func (rollout *Rollout) checkAttachments(ctx context.Context) (refusal error) {
 				return newUnlistedSwitchError(member.Switch, segment.Rack)
 			}
 		}
-		refusal = errors.Join(refusal, rollout.checkUnlistedRack(ctx, rollout.survey.source, segment.Rack))
+		racks = append(racks, segment.Rack)
+	}
+	for _, rack := range slices.Compact(slices.Sorted(slices.Values(racks))) {
+		refusal = errors.Join(refusal, rollout.checkUnlistedRack(ctx, rollout.survey.source, rack))
 	}
 	return refusal
+}
+
+// listChangedRacks returns the racks of each switch whose entry in a reflector changes. A reflector that has restarted
+// has no attachment of a dead switch, but still has the addresses of its racks.
+func (rollout *Rollout) listChangedRacks() (racks []fabric.RackID) {
+	for _, difference := range rollout.Differences {
+		for _, change := range difference.Changes {
+			if !strings.HasPrefix(change.Key, "switches[") || !strings.HasSuffix(change.Key, "].racks") {
+				continue
+			}
+			for text := range strings.SplitSeq(change.From, ",") {
+				if id, err := config.ParseUnsigned(text); err == nil {
+					racks = append(racks, fabric.RackID(id))
+				}
+			}
+		}
+	}
+	return racks
 }
 
 // checkUnlistedRack refuses the removal of rack while the table of source has addresses in it.
@@ -84,7 +107,7 @@ func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, ch
 	if link.isWorking && slices.ContainsFunc(changes, func(change config.Change) bool { return change.Key == addressKey && change.To != "" }) {
 		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, "the inventory moves it to another rack process; migrate or detach its VMs first")
 	}
-	if rollout.survey.source == nil {
+	if link.isWorking || rollout.survey.source == nil {
 		return rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
 	}
 	return nil

@@ -3,6 +3,8 @@ package operator
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
@@ -14,6 +16,8 @@ import (
 
 const (
 	pollInterval = 50 * time.Millisecond
+	// maxQueuedReads bounds the reads of a capture that wait for its output.
+	maxQueuedReads = 64
 
 	pcapNanosecondMagic = 0xa1b23c4d
 	pcapVersion         = 2 | 4<<16
@@ -21,7 +25,7 @@ const (
 	pcapLinkEthernet    = 1
 )
 
-// CaptureSummary counts the frames written, and those that overflowed the switch's capture buffer.
+// CaptureSummary counts the frames written, and those that overflowed the switch's capture buffer or the queue of the output.
 type CaptureSummary struct {
 	FrameCount int `json:"frames"`
 	DropCount  int `json:"dropped"`
@@ -42,25 +46,56 @@ func (f *Fabric) CaptureLink(
 	if err != nil {
 		return summary, err
 	}
-	_, err = output.Write(appendWords(nil, pcapNanosecondMagic, pcapVersion, 0, 0, pcapSnapLength, pcapLinkEthernet))
-	for isRunning := true; isRunning && err == nil && (maxFrames <= 0 || summary.FrameCount < maxFrames); {
+	// An output that blocks must not delay the reads, or the switch would end the capture.
+	chunks, writeResult := make(chan []byte, maxQueuedReads), make(chan error, 1)
+	ctx, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	go func() {
+		defer stopReading()
+		writeResult <- writeChunks(output, chunks)
+	}()
+	chunks <- appendWords(nil, pcapNanosecondMagic, pcapVersion, 0, 0, pcapSnapLength, pcapLinkEthernet)
+	for isRunning := true; isRunning && (maxFrames <= 0 || summary.FrameCount < maxFrames); {
 		isRunning = sleepFor(ctx, pollInterval) == nil
 		var capture node.Capture
-		if capture, err = read(); err != nil {
+		if capture, err = read(); err == nil && capture.IsFirstRead {
+			err = fmt.Errorf("%s ended the capture between two reads: frames are missing after the first %d", target.Name, summary.FrameCount)
+		}
+		if err != nil {
 			break
 		}
 		if maxFrames > 0 {
 			capture.Frames = capture.Frames[:min(len(capture.Frames), maxFrames-summary.FrameCount)]
 		}
-		var records []byte
-		for _, frame := range capture.Frames {
-			size := uint32(len(frame.Data))
-			records = append(appendWords(records, frame.At.Seconds(), uint32(frame.At%fabric.Timestamp(time.Second)), size, size), frame.Data...)
+		if summary.DropCount += capture.DropCount; len(capture.Frames) == 0 {
+			continue
 		}
-		summary.FrameCount, summary.DropCount = summary.FrameCount+len(capture.Frames), summary.DropCount+capture.DropCount
-		_, err = output.Write(records)
+		select {
+		case chunks <- encodeFrames(capture.Frames):
+			summary.FrameCount += len(capture.Frames)
+		default:
+			summary.DropCount += len(capture.Frames)
+		}
 	}
-	return summary, err
+	close(chunks)
+	return summary, errors.Join(err, <-writeResult)
+}
+
+func writeChunks(output io.Writer, chunks <-chan []byte) error {
+	for chunk := range chunks {
+		if _, err := output.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func encodeFrames(frames []node.CapturedFrame) (records []byte) {
+	for _, frame := range frames {
+		size := uint32(len(frame.Data))
+		records = append(appendWords(records, frame.At.Seconds(), uint32(frame.At%fabric.Timestamp(time.Second)), size, size), frame.Data...)
+	}
+	return records
 }
 
 func appendWords(data []byte, words ...uint32) []byte {

@@ -131,7 +131,7 @@ func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request admi
 			return nil
 		}
 	}
-	source, err := f.SelectSource(ctx)
+	source, err := f.selectSourceFor(ctx, target)
 	if err != nil {
 		return err
 	}
@@ -143,6 +143,22 @@ func (f *Fabric) waitForSwitches(ctx context.Context, target *Node, request admi
 		return err
 	}
 	return sleepFor(ctx, propagationTime)
+}
+
+// selectSourceFor prefers a reflector of the switch target. Another may be on the far side of a partition.
+func (f *Fabric) selectSourceFor(ctx context.Context, target *Node) (*Node, error) {
+	peers, err := AskNode(ctx, f, target, (*admin.Client).GetPeers)
+	if err != nil {
+		return nil, err
+	}
+	connected := *f
+	connected.Nodes = slices.DeleteFunc(f.ListNodes(admin.RoleReflector), func(member *Node) bool {
+		return !slices.ContainsFunc(peers, func(peer node.PeerInfo) bool { return peer.RouterID == member.RouterID && peer.IsConnected() })
+	})
+	if source, err := connected.SelectSource(ctx); err == nil {
+		return source, nil
+	}
+	return f.SelectSource(ctx)
 }
 
 // drainConfirmation asks the nodes whether they know of the drain of target's link to rack, or of all its links.

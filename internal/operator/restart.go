@@ -49,25 +49,27 @@ func (f *Fabric) PlanRestart(ctx context.Context, targets []*Node, restart Resta
 		return nil, plan.survey.err
 	}
 	targets, plan.Skipped = plan.survey.splitNodes(targets)
-	var segments []node.EthernetSegmentInfo
-	if slices.ContainsFunc(targets, func(target *Node) bool { return target.Role == admin.RoleSwitch }) {
-		var err error
-		if segments, err = plan.survey.listAttachments(ctx, f); err != nil {
-			return nil, err
-		}
+	switches := slices.DeleteFunc(slices.Clone(targets), func(target *Node) bool { return target.Role != admin.RoleSwitch })
+	if len(switches) > 0 && plan.survey.source == nil {
+		// A switch that restarts needs a reflector for its table.
+		return nil, plan.survey.sourceErr
 	}
-	plan.Batches = groupBatches(targets, segments, restart.BatchSize)
+	// A reflector may not know the links on the other side of a partition.
+	links, err := f.listLinks(ctx, switches)
+	if err != nil {
+		return nil, err
+	}
+	plan.Batches = groupBatches(targets, links, restart.BatchSize)
 	return plan, nil
 }
 
-func groupBatches(targets []*Node, segments []node.EthernetSegmentInfo, batchSize int) [][]*Node {
-	areSiblings := map[[2]fabric.RouterID]bool{}
-	for _, segment := range segments {
-		for _, first := range segment.Members {
-			for _, second := range segment.Members {
-				areSiblings[[2]fabric.RouterID{first.Switch, second.Switch}] = true
-			}
+func groupBatches(targets []*Node, links []linkReport, batchSize int) [][]*Node {
+	areSiblings, rackSwitches := map[[2]fabric.RouterID]bool{}, map[fabric.RackID][]fabric.RouterID{}
+	for _, link := range links {
+		for _, other := range rackSwitches[link.Rack] {
+			areSiblings[[2]fabric.RouterID{link.Switch, other}], areSiblings[[2]fabric.RouterID{other, link.Switch}] = true, true
 		}
+		rackSwitches[link.Rack] = append(rackSwitches[link.Rack], link.Switch)
 	}
 	byRole := map[admin.Role][][]*Node{}
 	for _, target := range targets {

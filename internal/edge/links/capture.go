@@ -32,7 +32,7 @@ func (s *Set) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack
 	if err != nil {
 		return node.Capture{}, err
 	}
-	var frames node.Capture
+	frames := node.Capture{IsFirstRead: true}
 	if previous := l.capture; previous != nil && previous.readerID == readerID {
 		frames = previous.Capture
 	} else if previous != nil && readClock() < previous.expiresAt {
