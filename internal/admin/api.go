@@ -41,6 +41,8 @@ type Status struct {
 	IsSettled bool `json:"settled"`
 	// Reasons says why IsSettled is false.
 	Reasons node.Reasons `json:"reasons,omitempty"`
+	// TemporaryDrains has the Rack of each drain with DrainRequest.IsTemporary.
+	TemporaryDrains []fabric.RackID `json:"temporary_drains,omitempty"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
 	AddressCount int             `json:"addresses"`
 	Sockets      driver.Counters `json:"sockets"`
@@ -83,6 +85,8 @@ type DrainRequest struct {
 	Rack      fabric.RackID `json:"rack,omitempty"`
 	// IsForced also drains the last link of a rack.
 	IsForced bool `json:"force,omitempty"`
+	// IsTemporary marks a drain that the caller means to end itself. It leaves an earlier drain unmarked.
+	IsTemporary bool `json:"temporary,omitempty"`
 }
 
 // DrainResult answers a DrainRequest that has taken effect.

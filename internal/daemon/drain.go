@@ -29,6 +29,13 @@ const drainSuffix = ".drain"
 type drainState struct {
 	IsDrained bool            `json:"drained"`
 	Racks     []fabric.RackID `json:"racks,omitempty"`
+	// Temporary is admin.Status.TemporaryDrains.
+	Temporary []fabric.RackID `json:"temporary,omitempty"`
+}
+
+// hasDrain concerns the whole node if rack is fabric.NoRack.
+func (state drainState) hasDrain(rack fabric.RackID) bool {
+	return rack == fabric.NoRack && state.IsDrained || slices.Contains(state.Racks, rack)
 }
 
 // drainable is a state machine as the operator drains it. Its methods run on the event loop, or before it.
@@ -44,6 +51,30 @@ type drainFile struct {
 	path    string
 	mutex   sync.Mutex
 	saved   drainState
+	// temporary belongs to the event loop.
+	temporary []fabric.RackID
+}
+
+// getState runs on the event loop.
+func (file *drainFile) getState() drainState {
+	state := file.target.getDrainState()
+	file.temporary = slices.DeleteFunc(file.temporary, func(rack fabric.RackID) bool { return !state.hasDrain(rack) })
+	state.Temporary = slices.Clone(file.temporary)
+	return state
+}
+
+// applyRequest runs on the event loop.
+func (file *drainFile) applyRequest(now fabric.Instant, request admin.DrainRequest) error {
+	wasDrained := file.getState().hasDrain(request.Rack)
+	if err := file.target.applyDrain(now, request); err != nil {
+		return err
+	}
+	if !request.IsTemporary {
+		file.temporary = slices.DeleteFunc(file.temporary, func(rack fabric.RackID) bool { return rack == request.Rack })
+	} else if !wasDrained {
+		file.temporary = append(file.temporary, request.Rack)
+	}
+	return nil
 }
 
 // handleDrain restores the drains saved at path, and serves admin.SetDrain.
@@ -54,7 +85,7 @@ func (process *process) handleDrain(target drainable, path string) error {
 	}
 	process.drain = file
 	admin.SetDrain.Handle(process.admin, func(_ context.Context, request admin.DrainRequest) (result admin.DrainResult, err error) {
-		if _, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, target.applyDrain(now, request) }); err != nil {
+		if _, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, file.applyRequest(now, request) }); err != nil {
 			return result, err
 		}
 		logger.Info("drain request", "drained", request.IsDrained, "rack", request.Rack)
@@ -77,6 +108,7 @@ func (file *drainFile) restoreState() error {
 	if err := json.Unmarshal(data, &file.saved); err != nil {
 		return err
 	}
+	file.temporary = slices.Clone(file.saved.Temporary)
 	logger := file.process.environment.Logger
 	logger.Info("drain restored", "drained", file.saved.IsDrained, "racks", file.saved.Racks)
 	for _, rack := range file.saved.Racks {
@@ -91,8 +123,8 @@ func (file *drainFile) restoreState() error {
 func (file *drainFile) saveState() error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	state, err := callOnLoop(file.process, func(fabric.Instant) (drainState, error) { return file.target.getDrainState(), nil })
-	if err != nil || state.IsDrained == file.saved.IsDrained && slices.Equal(state.Racks, file.saved.Racks) {
+	state, err := callOnLoop(file.process, func(fabric.Instant) (drainState, error) { return file.getState(), nil })
+	if err != nil || state.IsDrained == file.saved.IsDrained && slices.Equal(state.Racks, file.saved.Racks) && slices.Equal(state.Temporary, file.saved.Temporary) {
 		return err
 	}
 	data, err := json.Marshal(state)

@@ -55,6 +55,9 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 			if status, detail = getStatus(now); process.tls != nil {
 				status.TLS = new(process.tls.GetCounters())
 			}
+			if process.drain != nil {
+				status.TemporaryDrains = process.drain.getState().Temporary
+			}
 		}); err != nil {
 			return status, err
 		}

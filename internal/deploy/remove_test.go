@@ -1,7 +1,10 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -36,5 +39,42 @@ func TestRemoveDeletesEntriesAndReferences(t *testing.T) {
 		if result := fmt.Sprint(members, err); !strings.Contains(result, test.expected) {
 			t.Errorf("without %+v: %s, expected %s", test.removal, result, test.expected)
 		}
+	}
+}
+
+func TestRemoveKeepsEntriesThatShareAMapping(t *testing.T) {
+	// Without its own list, racks-2 would get that of the merged mapping.
+	text := strings.NewReplacer("  - name: racks-1\n", "  - &host\n    name: racks-1\n",
+		"\nswitches:\n", "\n  - {<<: *host, name: racks-2, listen: '192.0.2.12:4800', racks: [{id: 3, switches: [leaf-1]}]}\nswitches:\n").Replace(testInventory)
+	source, err := parseInventory("inventory.yaml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rack, expected := range map[fabric.RackID]string{1: "racks-1[2] racks-2[3] ", 3: "racks-1[1 2] "} {
+		remaining, err := source.Remove(Removal{Racks: []fabric.RackID{rack}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		hosts := ""
+		for _, member := range remaining.ListMembers()[5:] {
+			hosts += fmt.Sprintf("%s%v ", member.Name, member.Racks)
+		}
+		if hosts != expected || strings.Contains(string(remaining.text), "!!merge") {
+			t.Errorf("without rack %d: %s, expected %s, in\n%s", rack, hosts, expected, remaining.text)
+		}
+	}
+}
+
+func TestSaveKeepsConcurrentEdit(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "inventory.yaml")
+	source, err := parseInventory(path, []byte(testInventory))
+	if err == nil {
+		source, err = source.Remove(Removal{Names: []string{"rr-1"}})
+	}
+	if err := errors.Join(err, os.WriteFile(path, []byte(testInventory+"address_timeout: 1h\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if source.Save() == nil {
+		t.Error("Save replaced a file that was edited after its loading")
 	}
 }

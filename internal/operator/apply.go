@@ -88,6 +88,10 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 	if err := rollout.CheckRemovals(ctx); err != nil {
 		return err
 	}
+	// Only a rollout drains single links temporarily.
+	if err := rollout.survey.endTemporaryDrains(ctx, rollout.nodes, func(_ *Node, rack fabric.RackID) bool { return rack != fabric.NoRack }); err != nil {
+		return err
+	}
 	// A reflector must admit a switch and its racks before that switch uses it.
 	if err := rollout.runSteps(ctx, []rolloutStep{
 		{admin.RoleReflector, rollout.addPeers}, {admin.RoleReflector, rollout.waitForMesh},
@@ -276,7 +280,7 @@ func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric
 		return fmt.Errorf("%w: %s keeps its link to rack %d, because none of the rack's links in the inventory is up", ErrRefused, target.Name, rack)
 	})
 	if err == nil {
-		_, err = rollout.survey.withoutSilent(nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack}, nodes.Timeout)
+		_, err = rollout.survey.withoutSilent(nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack, IsTemporary: true}, nodes.Timeout)
 	}
 	return err
 }

@@ -80,6 +80,22 @@ func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID
 	return fmt.Errorf("a link of %s may stay drained until 'evpn undrain %[1]s --rack %d': %w", target.Name, rack, err)
 }
 
+// endTemporaryDrains ends those that isSelected accepts. A command that was killed leaves them behind.
+func (survey *Survey) endTemporaryDrains(ctx context.Context, f *Fabric, isSelected func(*Node, fabric.RackID) bool) (err error) {
+	hasChanged := false
+	for member, racks := range survey.temporaryDrains {
+		for _, rack := range racks {
+			if isSelected(member, rack) {
+				hasChanged, err = true, errors.Join(err, f.undoDrain(ctx, member, rack))
+			}
+		}
+	}
+	if err != nil || !hasChanged {
+		return err
+	}
+	return sleepFor(ctx, propagationTime)
+}
+
 // requestDrain repeats a request that is refused for a rack's last link during propagationTime, because
 // target may not have heard yet of a sibling's link that has just come up.
 func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.DrainRequest) (admin.DrainResult, error) {
@@ -87,6 +103,11 @@ func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.D
 		result, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
 		if err == nil {
 			return result, nil
+		}
+		if request.IsTemporary && strings.Contains(err.Error(), `unknown field "temporary"`) {
+			// A restart must be able to upgrade a node of the previous release.
+			request.IsTemporary = false
+			continue
 		}
 		_, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage)
 		if !isLastLink {

@@ -88,6 +88,15 @@ func groupBatches(targets []*Node, links []linkReport, batchSize int) [][]*Node 
 	return slices.Concat(byRole[admin.RoleReflector], byRole[admin.RoleSwitch], byRole[admin.RoleRack])
 }
 
+// EndInterruptedDrains precedes the first batch. It ends the drains that an earlier restart has left on the nodes
+// of this one. Those of other nodes may belong to a restart in progress.
+func (plan *RollingRestart) EndInterruptedDrains(ctx context.Context) error {
+	targets := slices.Concat(plan.Batches...)
+	return plan.survey.endTemporaryDrains(ctx, plan.nodes, func(member *Node, rack fabric.RackID) bool {
+		return rack == fabric.NoRack && slices.Contains(targets, member)
+	})
+}
+
 // RunBatch drains and restarts the nodes of batch together, and returns the names of those that are back
 // and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
 func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
@@ -156,7 +165,7 @@ func (plan *RollingRestart) drainNode(ctx context.Context, target *Node) error {
 			return err
 		}
 	}
-	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced}, feedTimeout)
+	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced, IsTemporary: true}, feedTimeout)
 	return err
 }
 

@@ -23,7 +23,8 @@ type Survey struct {
 	// oldestSwitch has run the longest, so it has heard of the most attachments. It is nil if no switch answered.
 	oldestSwitch *Node
 	// drained has the nodes with a drain of the node or of a link.
-	drained []*Node
+	drained         []*Node
+	temporaryDrains map[*Node][]fabric.RackID
 	// err is set if no node answered.
 	err error
 }
@@ -36,7 +37,7 @@ func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 // SurveyForQuery is SurveyNodes with the straggler timeout, for a caller that changes nothing.
 func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
-	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}}
+	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}, temporaryDrains: map[*Node][]fabric.RackID{}}
 	candidates := f.listSourceCandidates()
 	var candidateAnswers []Answer[admin.Status]
 	longestUptime := -1.0
@@ -47,6 +48,7 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 		if hasDrain(answer.Result.Reasons) {
 			survey.drained = append(survey.drained, f.Nodes[index])
 		}
+		survey.temporaryDrains[f.Nodes[index]] = answer.Result.TemporaryDrains
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
 		}

@@ -113,6 +113,9 @@ func (options *restartOptions) restartNodes(command *cobra.Command, nodes *opera
 		return err
 	}
 	catchBrokenPipe()
+	if !options.isDryRun {
+		err = plan.EndInterruptedDrains(command.Context())
+	}
 	finished := [][]string{}
 	for index := 0; err == nil && index < len(plan.Batches); index++ {
 		var names []string

@@ -114,7 +114,7 @@ func (options *rolloutOptions) planRollout(command *cobra.Command, nodes *operat
 	return nodes.PlanRollout(command.Context(), nodes.SurveyNodes(command.Context()), options.Apply)
 }
 
-// warnOfDrains names drains that the command did not start. One that was killed may have left them.
+// warnOfDrains names drains that the command neither started nor ended.
 func warnOfDrains(command *cobra.Command, names []string) {
 	if len(names) > 0 {
 		command.PrintErrf("evpn: warning: an earlier drain stays until 'evpn undrain' on %s; 'evpn show status' lists it\n", operator.JoinNames(names))
