@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -90,7 +91,7 @@ func decodeDocument(file string, data []byte, target any) (*Document, error) {
 		if err := parser.Decode(&root); errors.Is(err, io.EOF) {
 			return document, nil
 		} else if err != nil {
-			return nil, describeSyntaxError(file, err)
+			return nil, describeSyntaxError(file, data, err)
 		}
 		if len(root.Content) == 0 || isNull(root.Content[0]) {
 			continue
@@ -106,13 +107,19 @@ func decodeDocument(file string, data []byte, target any) (*Document, error) {
 	}
 }
 
-func describeSyntaxError(file string, err error) error {
+func describeSyntaxError(file string, data []byte, err error) error {
 	message := strings.TrimPrefix(err.Error(), "yaml: ")
 	switch {
 	case strings.HasSuffix(message, "cannot start any token"):
 		message += " (look for a tab in the indentation, or a leading ` or @)"
 	case strings.HasSuffix(message, "mapping values are not allowed in this context"):
 		message += " (check the indentation, and that an ASCII space follows each colon here and in the previous line)"
+	}
+	if name, isUnknownAnchor := strings.CutPrefix(strings.TrimSuffix(message, "' referenced"), "unknown anchor '"); isUnknownAnchor {
+		// The library gives no line for this error.
+		if match := regexp.MustCompile(`(?m)^[^#\n]*?\*` + regexp.QuoteMeta(name) + `([^\w-]|$)`).FindIndex(data); match != nil {
+			message = fmt.Sprintf("line %d: %s", 1+bytes.Count(data[:match[0]], []byte("\n")), message)
+		}
 	}
 	var line int
 	if _, scanErr := fmt.Sscanf(message, "line %d:", &line); scanErr != nil {

@@ -56,6 +56,8 @@ func TestLoadRejectsImpossibleValues(t *testing.T) {
 		{"switch", "127.0.0.1:1800", "0.0.0.0:1800", ":1: listen: 0.0.0.0 is not a tunnel endpoint"},
 		{"switch", "127.0.0.1:1790", "localhost:1790", ":8: reflectors[0].address: invalid endpoint"},
 		{"switch", "rack: 2", "rack: 1", ":11: links[1].rack: 1 is already used by links[0].rack"},
+		{"rack", "*switches", "*switch", ":9: invalid YAML: unknown anchor 'switch'"},
+		{"switch", `rack: 2, address: "127.0.0.1:1900"`, `rack: 2, address: "127.0.0.1:1800"`, ":11: links[1].address: 127.0.0.1:1800 is this switch's listen"},
 		{"rack", "*switches", "[]", ":9: racks[1].switches: expected 1 to 8 switches, got 0"},
 		{"rack", "vni: 100", "vni: 16777216", ":7: racks[0].vms[0].vni: VNI 16777216 is out of range"},
 		{"rack", "02:00", "01:00", ":7: racks[0].vms[0].mac: expected a unicast MAC address"},

@@ -36,6 +36,8 @@ type process struct {
 	lab Lab
 	// drain is nil in a rack process.
 	drain *drainFile
+	// md5Keys are those that the listener got at the start.
+	md5Keys []driver.MD5Key
 	// checkNextStart is nil in the rack process of a lab.
 	checkNextStart func() error
 	// tls and credentials are nil without TLS. A rack process has only credentials.
@@ -61,7 +63,7 @@ func (runner Runner) openProcess(settings config.Process, role admin.Role, route
 		return nil, err
 	}
 	opened := &process{
-		settings: settings, role: role, router: router, name: name, startedAt: driver.Now(), driver: sockets, admin: admin.NewServer(logger),
+		settings: settings, role: role, router: router, name: name, startedAt: driver.Now(), md5Keys: md5Keys, driver: sockets, admin: admin.NewServer(logger),
 		environment: node.Environment{Network: sockets, Observer: node.NopObserver{}, Logger: logger, Seed: rand.Uint64()},
 	}
 	if settings.Lab != nil {

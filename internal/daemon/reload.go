@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/atomicfile"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -39,6 +41,20 @@ func handleReload[Settings config.Reloadable[Settings]](
 	admin.InstallConfig.Handle(process.admin, service.installContent)
 }
 
+// listChanges also compares the contents of the TCP-MD5 key files, which a reflector reads only at its start.
+func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, error) {
+	changes, err := config.ListChanges(service.running, next)
+	reflector, _ := any(next).(config.Reflector)
+	// CheckFiles reports a key that cannot be read.
+	keys, _ := readMD5Keys(reflector.MD5Keys)
+	for _, key := range keys {
+		if slices.ContainsFunc(service.process.md5Keys, func(used driver.MD5Key) bool { return used.Prefix == key.Prefix && !bytes.Equal(used.Key, key.Key) }) {
+			changes = append(changes, config.Change{Key: fmt.Sprintf("tcp_md5[%v]", key.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true})
+		}
+	}
+	return changes, err
+}
+
 // checkNextStart returns why a process with the node's file could not take over from this one.
 func (service *reloader[Settings]) checkNextStart() error {
 	service.mutex.Lock()
@@ -60,7 +76,7 @@ func (service *reloader[Settings]) loadFile(_ context.Context, request admin.Con
 	defer service.mutex.Unlock()
 	next, err := service.load(request.Path)
 	if err == nil {
-		result.Changes, err = config.ListChanges(service.running, next)
+		result.Changes, err = service.listChanges(next)
 	}
 	if err != nil || !request.ShouldApply {
 		return result, err
@@ -109,7 +125,7 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	// A file that cannot be read is one that differs.
 	current, _ := os.ReadFile(path)
 	result.IsFileDifferent = string(current) != request.Content
-	if result.Changes, err = config.ListChanges(service.running, next); err != nil || request.Phase == admin.PhaseCompare {
+	if result.Changes, err = service.listChanges(next); err != nil || request.Phase == admin.PhaseCompare {
 		return result, err
 	}
 	if request.Phase == admin.PhaseAdd && len(result.Changes) == 0 {

@@ -105,7 +105,7 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 	}
 	// A reflector refuses to drop a rack that its switch still has.
 	return rollout.runSteps(ctx, []rolloutStep{
-		{admin.RoleSwitch, rollout.finishSwitch}, {admin.RoleRack, rollout.finishNode}, {admin.RoleReflector, rollout.finishNode},
+		{admin.RoleSwitch, rollout.finishSwitch}, {admin.RoleRack, rollout.finishRackProcess}, {admin.RoleReflector, rollout.finishNode},
 	})
 }
 
@@ -262,6 +262,33 @@ func (rollout *Rollout) undrainLinks(ctx context.Context, target *Node, racks []
 	return err
 }
 
+// finishRackProcess first waits until each rack that stays, and loses a working link, keeps another. The switch of
+// that link has not waited for that if it was skipped.
+func (rollout *Rollout) finishRackProcess(ctx context.Context, difference *Difference) error {
+	nodes, target := rollout.nodes, difference.target
+	isKept := func(link linkReport) bool {
+		member := nodes.FindRouter(link.Switch)
+		return member != nil && slices.Contains(member.Racks, link.Rack)
+	}
+	if err := waitUntil(ctx, rollout.SettleTimeout, func(ctx context.Context) error {
+		links, err := nodes.listLinks(ctx, []*Node{target})
+		links = slices.DeleteFunc(links, func(link linkReport) bool { return !link.isWorking || !slices.Contains(target.Racks, link.Rack) })
+		for _, link := range links {
+			if !isKept(link) && !slices.ContainsFunc(links, func(other linkReport) bool { return other.Rack == link.Rack && isKept(other) }) {
+				return newLastLinkError(nodes.GetName(link.Switch), link.Rack)
+			}
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return rollout.finishNode(ctx, difference)
+}
+
+func newLastLinkError(switchName string, rack fabric.RackID) error {
+	return fmt.Errorf("%w: %s keeps its link to rack %d, because none of the rack's links in the inventory is up", ErrRefused, switchName, rack)
+}
+
 func isWorking(member node.MemberInfo) bool {
 	return member.IsReachable && member.State != fabric.LinkDown.String()
 }
@@ -277,7 +304,7 @@ func (rollout *Rollout) drainLink(ctx context.Context, target *Node, rack fabric
 		}) {
 			return err
 		}
-		return fmt.Errorf("%w: %s keeps its link to rack %d, because none of the rack's links in the inventory is up", ErrRefused, target.Name, rack)
+		return newLastLinkError(target.Name, rack)
 	})
 	if err == nil {
 		_, err = rollout.survey.withoutSilent(nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, Rack: rack, IsTemporary: true}, nodes.Timeout)
