@@ -64,6 +64,7 @@ A kept connection proves nothing about reachability. Counting it as one made the
 The first refresh still needs every handshake: 1.3 s on two cores shared with the mocks, and 5.1 s on one, where some exceed their timeout and succeed at the next.
 With the race detector on two cores, 1,200 still timed out after 30 s, because queries start at 3,200 a second whatever the CPU can complete.
 Letting a handshake outlive its query should converge there. It was not built: a pending dial would also delay the return of a healed site.
+Queries now [start only as fast as the CPU allows](bugs/queries-time-out-without-cpu.md).
 
 ## Names
 

@@ -16,6 +16,8 @@
 
 **Same mistake:** every operation, since all use this handler. It also accepts keys in another letter case, such as `"RACK"`. internal/web/server.go:137 decodes the same way.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/admin-accepts-invalid-json.py` shows it. Open.
+`admin.DecodeRequest` reads the whole body within the size limit, and refuses data after the value. The admin API, `/v1/backup` and `evpn web` use it. Keys in another letter case are still accepted, with the meaning of the documented key. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/stress/admin-accepts-invalid-json.py` shows it.

@@ -10,6 +10,14 @@
 - **Suggested fix:** Run the add phase first, or take the attachments from the switches if no reflector serves.
 - **Same mistake:** It turns skipped_reflector_blocks_every_recovery into a deadlock. `retire` and `restart` of switches have the same condition.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/apply_needs_serving_reflector.py` shows it. Open.
+The checks of a rollout no longer need a reflector: without one, they ask the switches and rack processes. Its waits then accept a session, since none can synchronize before a later step.
+The add phase is now saved, so a node that restarts keeps what others rely on; see [reflector-crash-during-apply-blocks-recovery](reflector-crash-during-apply-blocks-recovery.md).
+
+`retire` works without a serving reflector too. It first applies the inventory without the dead reflectors and switches, waits for the recovery, and then checks and retires as usual (`retire_while_nothing_serves.py`).
+`restart` of a switch still refuses, because the new process would get no table.
+
+Cost: one more file write per node. Without a reflector a link is removed without a drain, and not at all from a rack with addresses.
+
+Found by an independent tester (a model). `test/bugs/operator/apply_needs_serving_reflector.py` shows it.

@@ -10,6 +10,10 @@
 - **Suggested fix:** Write the marker into the snapshot. Open and scan the snapshot before its first byte is sent, and start the store's rewrite if that fails.
 - **Same mistake:** The lab's snapshots use `writeSnapshot` too.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/backup_copies_damaged_store.py` shows it. Open.
+The snapshot now has the `COMMIT` marker, and the reflector opens and reads all of it before it sends a byte. Damage fails the backup, and starts the store's rewrite from memory.
+`restore` uses the marker too. It cannot find such damage in a backup of 0e3c786, which has none; `TestBackupOfPreviousReleaseOpensWhole` opens an intact one.
+Cost: one scan of the store per backup, off the event loop. A client that stops reading for a minute is disconnected, since it held the reflector's one backup slot.
+
+Found by an independent tester (a model). `test/bugs/operator/backup_copies_damaged_store.py` shows it.

@@ -10,6 +10,19 @@
 - **Suggested fix:** Call `AddBarrier`, and wait for `IsStored` before the snapshot.
 - **Same mistake:** The lab's `ServeSnapshots`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/backup_omits_durable_addresses.py` shows it. Open.
+A backup copied one disk, and nothing tied that disk to what the fabric had acknowledged. A commit alone would not do: two other reflectors may have
+acknowledged an address that has not arrived yet. `reflector.Checkpoint` now requires a round of markers from the start of the request, as a restarted
+switch does, and then a commit. It fails if the reflector starts a recovery or a rewrite before the snapshot is taken.
+
+A round skips sources that are out of reach. A durable address is on a reflector and on the switches of its rack. So the backup is refused only if no switch of
+some rack is heard, and either a reflector was skipped or all reflectors have lost their tables. A dead machine with a reflector and a switch does not stop it.
+Without an argument the command tries each serving reflector in turn, so one with a full disk does not stop it either.
+
+Cost: a backup waits for one round, which takes up to `recovery_timeout` after the death of a reflector. There is none while a site is dead or cut off, until
+it is retired or `--force` is given. A reflector that has restarted during a partition knows only the racks of its own configuration and its own side.
+
+`backups_under_faults.py` takes 100 backups under moves, churn and restarts: with the release, 10 lacked durable stays. `backup_across_partition.py` covers the refusal.
+
+Found by an independent tester (a model). `test/bugs/operator/backup_omits_durable_addresses.py` shows it.

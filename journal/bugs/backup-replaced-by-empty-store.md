@@ -10,6 +10,9 @@
 - **Suggested fix:** Refuse a backup from a reflector that started empty and has skipped sources. Select the largest table among reflectors without `disk_failing`.
 - **Same mistake:** `backup` also selects a reflector with a full disk, and failed 2 of 6 times beside two healthy ones. `locate`, `forget`, `trace` and `drain` use `SelectSource`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/backup_replaced_by_empty_store.py` shows it. Open.
+The new reflectors have skipped the old one and hear no switch, so they refuse; see [the rule](backup-omits-durable-addresses.md). The command asks the reflector with the most addresses
+first. `SelectSource`, which `locate`, `forget` and `trace` use, no longer takes the first answer if its table is empty. Cost: on a fabric without addresses, a query waits for every reflector.
+
+Found by an independent tester (a model). `test/bugs/operator/backup_replaced_by_empty_store.py` shows it.

@@ -10,6 +10,9 @@
 - **Suggested fix:** After the 500 ms wait, verify that each rack has another link that is up. Otherwise undo the drain and exit 1.
 - **Same mistake:** `restart` uses the same function, so it also misses a sibling that dies during the wait.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/concurrent_drains_take_last_link.py` shows it. Open.
+Once the fabric has followed, the command repeats its request, so the switch checks for a last link again. Of two concurrent drains, the one that checks last has heard of the other. A refusal undoes the drain.
+`restart` and `config apply` use the same function. Cost: both of two simultaneous drains may be refused, and the rack's links are all standby, and still forward, for about a second.
+
+Found by an independent tester (a model). `test/bugs/operator/concurrent_drains_take_last_link.py` shows it.

@@ -16,6 +16,8 @@
 
 **Same mistake:** the deletion of `data_dir/LOCK` is not found either: it is not created again. That lost nothing.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/deleted-format-marker-unnoticed.py` shows it. Open.
+The store now tracks every file that exists when it is opened, instead of a list of kinds. It costs nothing. `data_dir/LOCK` is still not watched: Pebble's own lock keeps a second process out of the database.
+
+Found by an independent tester (a model). `test/bugs/durability/deleted-format-marker-unnoticed.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Return an ordinary error, and print no result, if no node answered.
 - **Same mistake:** Every caller of `joinSkipped`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/exit_status_1_without_any_answer.py` shows it. Open.
+`operator.RequireAnyAnswer` makes a query without any answer an ordinary error, before any output. If only some nodes answer, "No change" and "No duplicate address" say so. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/operator/exit_status_1_without_any_answer.py` shows it.

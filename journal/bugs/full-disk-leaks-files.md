@@ -16,6 +16,9 @@
 
 **Same mistake:** any error that persists during the open, such as a quota or failing fsync, should leave a partial sstable per retry (not run).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/full-disk-leaks-files.py` shows it. Open.
+After an opening that a write error has ended, the store deletes the files that the attempt created, unless Pebble got as far as a marker, which installs a manifest. Before that nothing
+refers to them, whichever write failed. A test for free space was not used, because it would not cover a quota or a failing fsync. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/stress/full-disk-leaks-files.py` shows it.

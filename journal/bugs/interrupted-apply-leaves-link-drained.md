@@ -10,6 +10,8 @@
 - **Suggested fix:** Undo it if the removal does not follow, as `restart` does.
 - **Same mistake:** Any failure between `drainLink` and `finishNode`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/interrupted_apply_leaves_link_drained.py` shows it. Open.
+After an error or a signal, the rollout ends the link drains that it has started. After SIGKILL the next rollout does; see [sighup-leaves-node-drained](sighup-leaves-node-drained.md).
+
+Found by an independent tester (a model). `test/bugs/operator/interrupted_apply_leaves_link_drained.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Always ask the switches of the recent racks, and with `--all` every switch. Ignore those without a table of the tenant segment.
 - **Same mistake:** With `import: all`, other switches are never asked.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/locate_omits_stale_switch.py` shows it. Open.
+`locate` asks the switches of the recent racks, and with `--all` every switch. It leaves one out only if that says that it has no table of the tenant segment. Cost: `--all` makes up to two queries per switch.
+
+Found by an independent tester (a model). `test/bugs/operator/locate_omits_stale_switch.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Request one more record, and ask for `--vni` if it exists.
 - **Same mistake:** By the code, tombstones count towards the 16 in `findLiveRecord`, which `forget` and `trace` use.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/locate_truncates_matches.py` shows it. Open.
+The search gets every match. `locate` lists 16, live ones first, and exits 1 with the count if there are more. `forget` and `trace` see all of them. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/operator/locate_truncates_matches.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Flatten every nested group of the status.
 - **Same mistake:** Any other nested group.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/metrics_omit_status_counters.py` shows it. Open.
+The exporter descends into every group of the detail, and exports `sockets`, `tls` and `goroutines`. Cost: about 14 more series per node.
+
+Found by an independent tester (a model). `test/bugs/operator/metrics_omit_status_counters.py` shows it.

@@ -10,6 +10,9 @@
 - **Suggested fix:** Evaluate the rack process's refusal in the compare phase. Refuse, before any change, a new link address for a rack that has addresses.
 - **Same mistake:** By the code, attached VMs without a device are dropped with exit 0.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/refused_apply_disconnects_guests.py` shows it. Open.
+Before any change, the rollout asks each node that differs for its links. It refuses a new address for a working link of a rack with addresses, a removed rack with devices, and a moved rack with any VM.
+The checks use existing queries, so they work with nodes of the release. Cost: a rack must be empty to move to another process, also of the VMs that the inventory lists.
+
+Found by an independent tester (a model). `test/bugs/operator/refused_apply_disconnects_guests.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Undo the drain only if this command has started it.
 - **Same mistake:** `restart` keeps an earlier drain itself, but calls the same function.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/refused_drain_ends_earlier_drain.py` shows it. Open.
+`Drain` reads the node's state first, and after a refusal undoes only a drain that it has started. Cost: one query.
+
+Found by an independent tester (a model). `test/bugs/operator/refused_drain_ends_earlier_drain.py` shows it.

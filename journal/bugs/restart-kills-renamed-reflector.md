@@ -10,6 +10,9 @@
 - **Suggested fix:** Check the store's identity and format, read-only, in `CheckFiles`.
 - **Same mistake:** By the code: a changed `asn`, and a binary that is older than the store's format.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/restart_kills_renamed_reflector.py` shows it. Open.
+`CheckFiles` now reads the store's format and identity, with the code of the start and without a lock. So `config apply`, `config validate` and the check before a restart all refuse.
+A directory that the user may not read is skipped. Cost: to rename a fabric, stop each reflector and delete `FABRIC`, as the message says.
+
+Found by an independent tester (a model). `test/bugs/operator/restart_kills_renamed_reflector.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Refuse any `format-*` entry, and take the directory's lock.
 - **Same mistake:** The store of a later release.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/restore_accepts_format_1_directory.py` shows it. Open.
+`restore` takes the lock of the data directory before it writes there, and refuses any `format-N`, by the listing that the store itself uses. So it also cannot disturb the snapshot of a running reflector. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/operator/restore_accepts_format_1_directory.py` shows it.

@@ -10,6 +10,8 @@
 - **Suggested fix:** Resolve merge keys in `findValue`.
 - **Other places:** By reading: merged `reflectors` and `racks` lists.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/leads/retire_ignores_merge_keys.py` shows it. Open.
+See [retire-reads-rack-id-as-octal](retire-reads-rack-id-as-octal.md).
+
+Found by an independent tester (a model). `test/bugs/leads/retire_ignores_merge_keys.py` shows it.

@@ -10,6 +10,9 @@
 - **Suggested fix:** Send the switch's racks from the inventory, and merge a removal without an earlier record.
 - **Same mistake:** `retire --rack` of a rack whose switches are dead.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/retire_leaves_links_on_switches.py` shows it. Open.
+The command collects the links of the targets from the inventory and from the switch that has run the longest. It sends a reflector those of which that has no record, in the new key `links`, and the reflector merges a removal for each.
+Cost: a reflector of 0e3c786 refuses that key, so in this case it must be upgraded first.
+
+Found by an independent tester (a model). `test/bugs/operator/retire_leaves_links_on_switches.py` shows it.

@@ -10,6 +10,9 @@
 - **Suggested fix:** Use the loader's integer parser, or delete by index of the parsed inventory. Before saving, verify that exactly the requested entries are gone.
 - **Same mistake:** Untested: `findValue` in the same file ignores merge keys.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/retire_reads_rack_id_as_octal.py` shows it. Open.
+The editor was a second parser with other rules. It now uses the loader's integers, merge keys and choice of document. More important, `Inventory.Remove` compares the parsed result with the parsed
+source minus the targets, and refuses any other difference. `Save` refuses a file that was edited since it was read. It costs nothing. `TestRemoveKeepsEntriesThatShareAMapping` and `TestSaveKeepsConcurrentEdit` cover the rest.
+
+Found by an independent tester (a model). `test/bugs/operator/retire_reads_rack_id_as_octal.py` shows it.

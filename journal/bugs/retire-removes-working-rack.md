@@ -10,6 +10,10 @@
 - **Suggested fix:** Refuse if an answering rack process or switch reports a link of that rack as up or standby.
 - **Same mistake:** None found.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/operator/retire_removes_working_rack.py` shows it. Open.
+Absence at the reflectors was taken for death. `retire` now asks every switch and rack process that answers for its links, and every switch and reflector for its sessions. It refuses if any reports
+a working link of a retired rack or switch, or a session with a retired node, or if a rack process that answers would leave the inventory. The checks of the rollout now precede the first withdrawal too.
+Cost: two more queries per node.
+
+Found by an independent tester (a model). `test/bugs/operator/retire_removes_working_rack.py` shows it.

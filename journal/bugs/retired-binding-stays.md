@@ -10,6 +10,8 @@
 - **Suggested fix:** Withdraw the bindings with their MAC, or omit bindings of withdrawn MACs from the query.
 - **Other places:** Probably `forget`; not run.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/leads/retired_binding_stays.py` shows it. Open.
+`retire` also withdraws the bindings of the rack whose MAC has no live address. One whose VM has moved stays, since a migration does not change a binding's rack. `forget` withdraws the MAC's bindings if no switch of its rack is heard. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/leads/retired_binding_stays.py` shows it.

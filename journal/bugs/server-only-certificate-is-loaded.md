@@ -16,6 +16,8 @@
 
 **Elsewhere (from the code, not run):** the start and `CheckFiles` presumably share this check. It also passes no `Intermediates`, so a valid chain would be refused.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guards/server_only_certificate_is_loaded.py` shows it. Open.
+The certificate is verified once per usage, and with the intermediate certificates of its file, which were refused before (`TestCertificateOfIntermediateAuthorityIsLoaded`). The start and `config validate` share the check. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/guards/server_only_certificate_is_loaded.py` shows it.

@@ -16,6 +16,8 @@
 
 **Elsewhere (from the code, not run):** `loadUserConfig` uses the same function.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guards/truncated_authority_file_is_loaded.py` shows it. Open.
+Every PEM block must be whole, and every certificate valid, for nodes and for users. `TestEveryTruncationOfSecondAuthorityIsRefused` tries each length. A file that is cut exactly between two blocks is a valid file. It costs nothing.
+
+Found by an independent tester (a model). `test/bugs/guards/truncated_authority_file_is_loaded.py` shows it.
