@@ -178,7 +178,6 @@ func TestRestartDoesNotRestartTimeoutOfDeletedVM(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacksWith(bothLinks + "\naddress_timeout: 5s")
-	nodes.expectCommand("vm attach --ip 224.0.0.1"+formatVMFlags(1, 1), 2, "expected a unicast address")
 	nodes.expectCommand("vm attach --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
 	nodes.waitForState(1, 1, node.VMDurable)
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 0, "detached")
@@ -189,6 +188,15 @@ func TestRestartDoesNotRestartTimeoutOfDeletedVM(t *testing.T) {
 		record := nodes.getRecord(getGuestMAC(1))
 		return record.IsWithdrawn()
 	})
+}
+
+func TestAttachRefusesGroupIP(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	for _, ip := range []string{"224.0.0.1", "255.255.255.255"} {
+		nodes.expectCommand("vm attach --ip "+ip+formatVMFlags(1, 1), 2, "expected a unicast address")
+	}
 }
 
 func TestAttachThatOneSwitchRefusesAnnouncesNothing(t *testing.T) {

@@ -7,6 +7,6 @@
 
 ## Fix
 
-Found by an independent tester (a model). An attach refuses an `ip` that is not unicast.
+Found by an independent tester (a model). An attach refuses an `ip` that is multicast or broadcast.
 
-Test: `TestRestartDoesNotRestartTimeoutOfDeletedVM`.
+Test: `TestAttachRefusesGroupIP`.
