@@ -27,7 +27,7 @@ func newDrainCommand(isDrained bool) *cobra.Command {
 			Use:   "drain NODE",
 			Short: "Move traffic off a node or a link for maintenance",
 			Long: `Move traffic off a switch, or off its link to one rack. It keeps forwarding what still reaches it,
-so no packet is lost. Draining a reflector moves its switches to their other reflectors.
+so no unicast packet is lost. Draining a reflector moves its switches to their other reflectors.
 The command returns once the fabric has followed. A drain lasts until undrain, also across restarts.
 
 Exit codes: 0 once drained; 1 if that would take a rack's last active link or a switch's last
