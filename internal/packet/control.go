@@ -67,7 +67,8 @@ type Verdict struct {
 	// Revision is the one that was announced. WinningRevision is sent only if that is not zero.
 	Revision, WinningRevision fabric.Timestamp
 	IsAccepted                bool
-	// IsDeleted marks the answer to a deletion, and IsElsewhere a winning record of another rack.
+	// IsDeleted means that the accepted record, or else the winning one, is a tombstone. IsElsewhere means that the
+	// winning one is of another rack.
 	IsDeleted, IsElsewhere bool
 	// Refusal comes with both numbers at zero.
 	Refusal Refusal

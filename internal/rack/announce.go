@@ -375,7 +375,7 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 		rack.handleDeletionVerdict(now, deletedIndex, &verdict)
 	}
 	switch {
-	case entry == nil || entry.activity != activityActive || verdict.IsDeleted:
+	case entry == nil || entry.activity != activityActive || verdict.IsAccepted && verdict.IsDeleted:
 	case verdict.Refusal != packet.NotRefused:
 		// A hosted VM keeps being announced, because the switch's settings can change. One that restarts with
 		// other settings does not report the end of its refusal.

@@ -41,7 +41,7 @@ func (rack *rack) handleDeletionVerdict(now fabric.Instant, index slot, verdict 
 		if rack.isRefusedByAll(entry.key) {
 			rack.vms.release(index)
 		}
-	case !verdict.IsDeleted || !entry.hasVersionOf(verdict):
+	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
 	case verdict.IsAccepted:
 		rack.vms.retainDeletion(now, index)
 	case verdict.WinningSequence == entry.sequence && !verdict.IsElsewhere && !entry.isRetained:

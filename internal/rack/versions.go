@@ -56,7 +56,12 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 		}
 		return
 	}
-	host.raiseRevision(now, rack, entry)
+	if verdict.IsDeleted && !isOtherStay && !entry.isReclaiming {
+		// Nothing has shown the guest, so the claim stays below a reclaim that another rack has made since the last one.
+		entry.revision = cmp.Or(winner.Revision, min(winner.GetClaimTime(), host.readFabricTime(now, rack))) + 1
+	} else {
+		host.raiseRevision(now, rack, entry)
+	}
 	rack.startTimer(now, index, true)
 	host.observeChange(rack.id, entry.key)
 }

@@ -248,9 +248,13 @@ func newClaim(l *links.Link, announcement *packet.Announcement) fabric.Address {
 
 // newVerdict returns the answer to a rack's claim, given the record that the fabric holds.
 func newVerdict(claim, winner *fabric.Address, isAccepted bool) packet.Verdict {
+	isDeleted := winner.IsWithdrawn()
+	if isAccepted {
+		isDeleted = claim.IsWithdrawn()
+	}
 	return packet.Verdict{
 		Key: claim.Key, Sequence: claim.Sequence, Revision: claim.Revision, WinningSequence: winner.Sequence, WinningRevision: winner.Revision,
-		IsAccepted: isAccepted, IsDeleted: claim.IsWithdrawn(), IsElsewhere: winner.Rack != claim.Rack,
+		IsAccepted: isAccepted, IsDeleted: isDeleted, IsElsewhere: winner.Rack != claim.Rack,
 	}
 }
 
