@@ -74,7 +74,7 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 }
 
 func (rack *rack) deactivate(entry *vm, reason activity) {
-	entry.activity, entry.announcement, entry.senderIP, entry.isAccepted = reason, 0, 0, false
+	entry.activity, entry.announcement, entry.senderIP, entry.isAccepted, entry.isReclaiming = reason, 0, 0, false, false
 	rack.vms.setPending(entry, false)
 	rack.discardAnnouncements(entry.key)
 }

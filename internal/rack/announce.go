@@ -389,6 +389,9 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 		}
 	case !entry.hasVersionOf(&verdict):
 	case verdict.IsAccepted:
+		if entry.isReclaiming {
+			host.observeChange(rack.id, entry.key)
+		}
 		rack.recordAcceptance(entry, source)
 	case verdict.WinningSequence >= entry.sequence:
 		host.handleRejection(now, rack, index, &verdict)

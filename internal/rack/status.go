@@ -17,8 +17,7 @@ type VMStatus struct {
 	// Sequence is zero for an unmanaged VM, and for a prepared one that will take the wall clock.
 	// For a superseded VM it is the number of the other rack.
 	Sequence fabric.Sequence
-	// Revision is what a later process needs in Arrival.Revision, besides Sequence. For an unmanaged VM it is the
-	// wall clock at the start of its stay.
+	// Revision is what a later process needs in Arrival.Revision, besides Sequence. It is opaque to the caller.
 	Revision fabric.Timestamp
 	// MACs is Arrival.MACs for the VM's next rack.
 	MACs  []fabric.MAC
@@ -56,8 +55,8 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
-	if status.Sequence, status.Revision = entry.sequence, entry.revision; !entry.isManaged {
-		status.Sequence, status.Revision = 0, fabric.Timestamp(host.readWallClock(entry.presentAt))
+	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
+		status.Sequence = entry.sequence
 	}
 	status.Refusal, status.IsAnswered = rack.describeRefusal(entry.key)
 	switch {

@@ -39,6 +39,27 @@ func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
 	entry.revision = max(entry.revision+1, host.readFabricTime(now, rack))
 }
 
+// getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while its reclaim awaits a
+// verdict, and for an unmanaged VM the wall clock at the start of its stay.
+func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
+	switch {
+	case !entry.isManaged:
+		return fabric.Timestamp(host.readWallClock(entry.presentAt))
+	case entry.isReclaiming:
+		return -entry.revision
+	}
+	return entry.revision
+}
+
+// restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
+func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
+	if entry.mayHaveExpired = true; entry.isManaged {
+		entry.revision, entry.isReclaiming = max(saved, -saved), saved < 0
+	} else {
+		entry.presentAt = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now)))))
+	}
+}
+
 // handleRejection adopts the version that has beaten a managed VM. That may be the VM's next stay, so a real guest
 // must show that it is still here before the rack goes above it.
 func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
@@ -300,11 +299,7 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 		host.numberStay(now, rack, &entry)
 	}
 	if arrival.IsRestored {
-		entry.revision, entry.mayHaveExpired = arrival.Revision, true
-	}
-	if arrival.IsRestored && !arrival.IsManaged {
-		// The stay continues, so a claim that another rack has made meanwhile is the later one.
-		entry.presentAt = now.Add(min(0, time.Duration(arrival.Revision-fabric.Timestamp(host.readWallClock(now)))))
+		host.restoreRevision(now, &entry, arrival.Revision)
 	}
 	return rack.vms.insert(entry), nil
 }

@@ -10,12 +10,25 @@ import (
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/table"
 )
 
 const (
 	convergenceDeadline = 5 * time.Second
 	payloadPrefix       = "model payload "
 )
+
+type segmentReader interface {
+	GetTable(vni fabric.VNI) *table.Segment
+}
+
+// findRecord is a faster getRecord.
+func (m *lifecycleModel) findRecord(target topology.Node, vm *modelVM) (fabric.Address, bool) {
+	if segment := m.members[target.ID].table.(segmentReader).GetTable(vm.VNI); segment != nil {
+		return segment.Get(vm.MAC)
+	}
+	return fabric.Address{}, false
+}
 
 // failModel prints the faults, and the events and states of vm.
 func (m *lifecycleModel) failModel(vm *modelVM, format string, arguments ...any) {
@@ -24,7 +37,7 @@ func (m *lifecycleModel) failModel(vm *modelVM, format string, arguments ...any)
 	for _, port := range m.listPorts(vm) {
 		m.recordEvent("%s%+v", prefix, m.getStatus(port))
 	}
-	record, _ := m.getRecord(m.layout.Reflectors[0], vm.VM)
+	record, _ := m.findRecord(m.layout.Reflectors[0], vm)
 	m.recordEvent("%sthe first reflector has %+v", prefix, record)
 	events := slices.DeleteFunc(m.events, func(event string) bool { return strings.Contains(event, "}: ") && !strings.Contains(event, prefix) })
 	m.tb.Fatalf("%s%s\n%s", prefix, fmt.Sprintf(format, arguments...), strings.Join(events, "\n"))
@@ -35,8 +48,8 @@ func (m *lifecycleModel) checkOrder(vm *modelVM) {
 	if m.collectsTombstones {
 		return
 	}
-	for _, target := range m.listRouters() {
-		record, isKnown := m.getRecord(target, vm.VM)
+	for _, target := range m.routers {
+		record, isKnown := m.findRecord(target, vm)
 		if !isKnown || m.hosts[target.ID].process == nil {
 			continue
 		}
@@ -55,7 +68,7 @@ func (m *lifecycleModel) checkOrder(vm *modelVM) {
 func (m *lifecycleModel) checkDurablePorts(vm *modelVM) {
 	for _, port := range m.listPorts(vm) {
 		hasAddress := func(target topology.Node) bool {
-			record, _ := m.getRecord(target, vm.VM)
+			record, _ := m.findRecord(target, vm)
 			return record.Location() == port.rack
 		}
 		switch {
@@ -86,10 +99,10 @@ func (m *lifecycleModel) checkConvergence(vm *modelVM) {
 			m.failModel(vm, "the port in rack %d is %s, and the guest runs in rack %d", port.rack, state, expected)
 		}
 	}
-	for _, target := range m.listRouters() {
+	for _, target := range m.routers {
 		needsRecord := slices.ContainsFunc(m.layout.Reflectors, func(reflector topology.Node) bool { return reflector.ID == target.ID }) ||
 			expected != fabric.NoRack && (vm.VNI == modelVNIs[0] || slices.Contains(m.layout.GetRack(expected).Switches, target.ID)) && len(target.Racks) > 0
-		if record, isKnown := m.getRecord(target, vm.VM); record.Location() != expected && (isKnown || needsRecord) {
+		if record, isKnown := m.findRecord(target, vm); record.Location() != expected && (isKnown || needsRecord) {
 			m.failModel(vm, "%s has %+v, expected rack %d", target.Name, record, expected)
 		}
 	}

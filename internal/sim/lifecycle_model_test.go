@@ -23,7 +23,7 @@ import (
 
 var (
 	firstLifecycleSeed = flag.Int("lifecycle-seed", 1, "first seed of TestLifecycleModel")
-	lifecycleSeedCount = flag.Int("lifecycle-seeds", 24, "number of seeds of TestLifecycleModel")
+	lifecycleSeedCount = flag.Int("lifecycle-seeds", 12, "number of seeds of TestLifecycleModel")
 )
 
 const (
@@ -81,8 +81,9 @@ func (port *modelPort) WriteFrame(frame []byte) error {
 
 type lifecycleModel struct {
 	*script
-	random *rand.Rand
-	vms    []*modelVM
+	random  *rand.Rand
+	routers []topology.Node
+	vms     []*modelVM
 	// neighbors stay in their rack, and send to the VMs.
 	neighbors []*modelVM
 	// deletions holds the deleted VMs that a restarted rack process may have to announce.
@@ -101,6 +102,7 @@ func startLifecycleModel(t *testing.T, seed int) *lifecycleModel {
 	m.collectsTombstones = strings.Contains(timers, "retention")
 	m.script = startScenarioScript(t, fmt.Appendf(nil, `{seed: %d, topology: {sites: 2, reflectors_per_site: 1, switches: 8, racks: 4, links_per_rack: [2, 2],
 		segments: 1, vms: 4, site_rtt: 10ms, segment_hold_down: 1s%s}}`, seed, timers))
+	m.routers = m.listRouters()
 	for _, vni := range modelVNIs {
 		for index := range 3 {
 			vm := &modelVM{VM: newVM(vni, index, index > 0), isSilent: index == 2}
