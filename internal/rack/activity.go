@@ -116,6 +116,12 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 func (host *Host) beginStay(now, seenAt fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortStay), entry.isMigration || entry.activity != activityActive
+	host.announceGuest(now, rack, index)
+}
+
+// announceGuest activates the VM at index if necessary, and announces what depends on its guest's presence.
+func (host *Host) announceGuest(now fabric.Instant, rack *rack, index slot) {
+	entry := &rack.vms.entries[index]
 	if entry.activity != activityActive || !entry.isManaged {
 		host.activate(now, rack, index)
 	}
@@ -145,8 +151,11 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 		// The guest may have sent it just before it left.
 		host.counters.PortInactive++
 		return nil
-	case entry.seenAt == 0 || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
+	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
 		host.beginStay(now, sentAfter, rack, index)
+	case entry.seenAt == 0:
+		// The guest has not just arrived, so it may leave within minPortStay.
+		host.announceGuest(now, rack, index)
 	case entry.activity == activitySuperseded:
 		// The stay continues, so that the switches back off if the MAC is alive in two racks.
 		host.activate(now, rack, index)

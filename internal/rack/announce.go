@@ -323,8 +323,8 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 	case entry.announcement == 0:
 		rack.vms.setPending(entry, false)
 	case int(entry.round) >= len(roundDelays) && (entry.seenAt == 0 && !entry.isRestored && !entry.isAccepted || entry.unansweredProbeCount == maxUnansweredProbes):
-		// The guest may turn up in another rack, which no switch would report. Its next frame here begins a stay.
-		entry.seenAt, entry.isAccepted = 0, false
+		// The guest may turn up in another rack, which no switch would report. Its next frame here announces it again.
+		entry.isResumed, entry.seenAt, entry.isAccepted = entry.isResumed || entry.seenAt != 0, 0, false
 		rack.vms.setPending(entry, false)
 	case entry.isUrgent && entry.isRecent(now) && rack.bestPreference == preferenceActive:
 		rack.scheduleRound(now.Add(recentRetryDelay), index)

@@ -283,7 +283,7 @@ func (host *Host) applyTransition(now fabric.Instant, rack *rack, changed *link,
 			rack.repeatUnheard(now)
 			rack.awaitsAbsentSwitch = rack.awaitsAbsentSwitch || !previous.hasReflector() && slices.ContainsFunc(rack.links, func(l link) bool { return !l.session.IsUp() })
 		}
-	case (isNewLink && rack.awaitsAbsentSwitch || (transition == bfd.Failed || transition == bfd.Disabled) && !rack.hasSynchronizedLink()) && !host.isHeld:
+	case (isNewLink && rack.awaitsAbsentSwitch || !rack.hasSynchronizedLink()) && !host.isHeld:
 		rack.restartAnnouncements(now)
 	case transition == bfd.CameUp && !host.isHeld:
 		rack.announceArrivals(now, lastArrivalOrder)

@@ -53,7 +53,7 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 
 // restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
-	if entry.mayHaveExpired = true; entry.isManaged {
+	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.revision, entry.isReclaiming = max(saved, -saved), saved < 0
 	} else {
 		entry.presentAt = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now)))))
@@ -67,7 +67,8 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
 	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
 	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
-	isLatestClaim := entry.isReclaiming && winner.GetClaimTime() < entry.revision
+	claimedAt := entry.revision
+	isLatestClaim := entry.isReclaiming && winner.GetClaimTime() < claimedAt
 	host.counters.Rejections++
 	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false
 	if isOtherStay && !isLatestClaim && (entry.hasPort || entry.isRestored) {
@@ -77,10 +78,14 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 		}
 		return
 	}
-	if verdict.IsDeleted && !isOtherStay && !entry.isReclaiming {
+	switch {
+	case entry.isReclaiming && (isLatestClaim || !isOtherStay):
+		// The revision goes on dating the evidence, for the next comparison.
+		entry.revision = max(claimedAt, winner.Revision) + 1
+	case verdict.IsDeleted && !isOtherStay:
 		// Nothing has shown the guest, so the claim stays below a reclaim that another rack has made since the last one.
 		entry.revision = cmp.Or(winner.Revision, min(winner.GetClaimTime(), host.readFabricTime(now, rack))) + 1
-	} else {
+	default:
 		host.raiseRevision(now, rack, entry)
 	}
 	rack.startTimer(now, index, true)

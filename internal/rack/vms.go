@@ -85,6 +85,8 @@ type vm struct {
 	isAccepted bool
 	// isUnconfirmed means that the switches may have lost the address since they accepted it, and none has answered again.
 	isUnconfirmed bool
+	// isResumed means that the guest may have been here for long, although seenAt is zero.
+	isResumed bool
 	// isReclaiming is set from the activation of a superseded VM until a switch accepts it.
 	isReclaiming bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.

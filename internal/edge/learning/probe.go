@@ -115,16 +115,22 @@ func (learner *Learner) shouldDeferRetry(now, probedAt fabric.Instant) bool {
 func (learner *Learner) runLearningRound(now fabric.Instant, t *task) {
 	record, _ := t.segment.Get(t.MAC)
 	learner.noteRecord(now, t, &record)
-	t.startedAt, t.hasRackAnswered, t.isAwaitingIP = now, false, t.ip == 0 && !learner.hasProbeTargets(t)
+	t.startedAt, t.isAwaitingIP = now, t.ip == 0 && !learner.hasProbeTargets(t)
 	learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
-	if t.round > 0 {
+	if t.round > 0 && t.purpose == purposeLearn || t.purpose == purposeReclaim && !t.hasRackAnswered {
 		// It precedes the probes, so that their answers take back an address that it supersedes.
+		t.hasRackAnswered = false
 		learner.sendNotice(now, t, &record)
 	}
-	if learner.sendProbes(now, t); t.purpose == purposeReclaim && t.round == 1 && record.Location() != fabric.NoRack {
-		// Every switch of the old rack probes after every move, and a VM that returns announces itself. One retry will do.
+	learner.sendProbes(now, t)
+}
+
+// shortenReclaim follows the rack's answer to a notice. Every switch of the old rack probes after every move, and a VM
+// that returns announces itself. One retry will do.
+func (learner *Learner) shortenReclaim(t *task, record *fabric.Address) {
+	if t.purpose == purposeReclaim && t.round == 1 && record.Location() != fabric.NoRack {
 		t.round = roundCount - 1
-		learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
+		learner.schedule(t, t.startedAt.Add(getProbeTimeout(learningStep+t.round)))
 	}
 }
 

@@ -85,7 +85,9 @@ func (learner *Learner) finishAdvertisement(now fabric.Instant, t *task) {
 	learner.endTask(t)
 	winner, _ := t.segment.Get(t.MAC)
 	hasLost := winner.Supersedes(&t.route.Record) && winner.Location() != t.route.Record.Location()
-	if hasLost == t.route.Record.IsWithdrawn() || t.isManaged && !hasLost {
+	isDeletion := t.isManaged && t.route.Record.IsWithdrawn()
+	// The rack must hear of a timeout, even if a move has replaced that since.
+	if isTimeout := !t.isManaged && t.route.Record.IsWithdrawn(); isDeletion || isTimeout && winner.Location() == t.rack || !isTimeout && !hasLost {
 		if learner.acceptRoute(t, &winner); !t.isManaged {
 			learner.confirmDisplacedIP(now, t.link, t.segment, t.MAC, t.route.Record.IP, winner.IP)
 		}

@@ -69,7 +69,7 @@ type task struct {
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
-	// hasRackAnswered means that the rack has handled the last round of a learning or reclaiming task.
+	// hasRackAnswered means that the rack has handled the last notice of a learning or reclaiming task.
 	hasRackAnswered bool
 	// isRejected means that the rack has answered a probe with a version that the table has beaten.
 	isRejected bool

@@ -31,6 +31,7 @@ func (s *Set) RepeatAttachment(now fabric.Instant, l *Link) {
 }
 
 func (s *Set) updateLinkState(now fabric.Instant, l *Link) {
+	l.signalAnnouncementRequest()
 	state := fabric.LinkUp
 	if !l.bfd.IsUp() {
 		state = fabric.LinkDown
@@ -44,7 +45,6 @@ func (s *Set) updateLinkState(now fabric.Instant, l *Link) {
 
 func (s *Set) setLinkState(now fabric.Instant, l *Link, state fabric.LinkState) {
 	if !l.IsWorking() && state != fabric.LinkDown {
-		l.hasRequestedAnnouncements = false
 		s.onLinkUp(now)
 	}
 	l.damping.recordChange(now, l.attachment.State, state)

@@ -47,8 +47,9 @@ type Link struct {
 	isDrained bool
 	// isPending keeps a link that was added at run time out of use until ConfirmPending.
 	isPending bool
-	// hasRequestedAnnouncements is set from RequestAnnouncements until the link works.
-	hasRequestedAnnouncements bool
+	// needsAnnouncements is set from RequestAnnouncements until the discriminator changes, and hasSignaledRequest
+	// from then until BFD leaves Down.
+	needsAnnouncements, hasSignaledRequest bool
 	// capture is nil unless an operator is capturing the link.
 	capture *capture
 }
@@ -58,13 +59,22 @@ func (l *Link) IsWorking() bool { return l.attachment.State != fabric.LinkDown }
 
 // RequestAnnouncements makes the rack announce its VMs again when l, which does not work, has come up, unless another
 // switch has served it meanwhile. Every BFD packet carries the request, as a discriminator that looks like a restart.
-func (l *Link) RequestAnnouncements() {
-	if !l.hasRequestedAnnouncements {
-		l.hasRequestedAnnouncements = true
+func (l *Link) RequestAnnouncements() { l.needsAnnouncements = true }
+
+// signalAnnouncementRequest waits while BFD is in Init, in which the rack's end may be up and have announced its VMs
+// already. One change covers a whole period in Down.
+func (l *Link) signalAnnouncementRequest() {
+	state := l.bfd.GetState()
+	l.hasSignaledRequest = l.hasSignaledRequest && state < bfd.Init
+	if !l.needsAnnouncements || state == bfd.Init {
+		return
+	}
+	if !l.hasSignaledRequest {
 		// One step would look like a failure.
 		l.bfd.RenewDiscriminator()
 		l.bfd.RenewDiscriminator()
 	}
+	l.needsAnnouncements, l.hasSignaledRequest = false, state < bfd.Init
 }
 
 // IsGood is false for a nil link.
