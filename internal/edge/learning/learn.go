@@ -285,11 +285,12 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		learner.repeatVerdict(now, current)
 	case isKnown && record.Supersedes(&claim), claim.IsWithdrawn() && record.Rack != l.Rack && (record.CompareVersion(&claim) == 0 || record.IsSticky()):
 		learner.rejectAnnouncement(now, l, current, &claim, &record)
-	case !isKnown && announcement.MayHaveExpired && tenant.IsComplete():
-		// This switch may have collected a tombstone of that version which other nodes still hold.
-		learner.links.QueueVerdict(l, newVerdict(&claim, &claim, false))
-	case !isKnown && announcement.MayHaveExpired && claim.GetClaimTime() < learner.tenants.GetFloor():
-		// Only the table can tell a collected tombstone from a later stay. The rack announces the VM again.
+	case !isKnown && announcement.MayHaveExpired && (tenant.IsComplete() || claim.GetClaimTime() < learner.tenants.GetFloor()):
+		// Other nodes may still hold a collected tombstone of that version. A join may yet bring a later claim of
+		// another rack, so until then the rack is to go just above that tombstone.
+		verdict := newVerdict(&claim, &claim, false)
+		verdict.IsDeleted = !tenant.IsComplete()
+		learner.links.QueueVerdict(l, verdict)
 	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
 		// This answers the probe. If the rack does await a verdict, it announces again.
 		learner.endTask(current)

@@ -122,15 +122,10 @@ func (learner *Learner) runLearningRound(now fabric.Instant, t *task) {
 		t.hasRackAnswered = false
 		learner.sendNotice(now, t, &record)
 	}
-	learner.sendProbes(now, t)
-}
-
-// shortenReclaim follows the rack's answer to a notice. Every switch of the old rack probes after every move, and a VM
-// that returns announces itself. One retry will do.
-func (learner *Learner) shortenReclaim(t *task, record *fabric.Address) {
-	if t.purpose == purposeReclaim && t.round == 1 && record.Location() != fabric.NoRack {
+	if learner.sendProbes(now, t); t.purpose == purposeReclaim && t.round == 1 && record.Location() != fabric.NoRack {
+		// Every switch of the old rack probes after every move, and a VM that returns announces itself. One retry will do.
 		t.round = roundCount - 1
-		learner.schedule(t, t.startedAt.Add(getProbeTimeout(learningStep+t.round)))
+		learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
 	}
 }
 

@@ -59,11 +59,10 @@ func (learner *Learner) ReceiveSilence(now fabric.Instant, l *links.Link, p *pac
 	if t == nil || p.RequestedAt < t.startedAt || p.RequestedAt > now {
 		return
 	}
-	record, _ := t.segment.Get(t.MAC)
 	if t.purpose <= purposeReclaim {
 		t.hasRackAnswered = true
-		learner.shortenReclaim(t, &record)
 	}
+	record, _ := t.segment.Get(t.MAC)
 	if t.purpose != purposeAge || record != t.agedRecord {
 		return
 	}
