@@ -73,9 +73,7 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		if current.announcement = cmp.Or(announcement, current.announcement); announcement != 0 {
 			learner.repeatVerdict(now, current)
 		}
-		if record.IP == 0 {
-			learner.confirmDisplacedIP(now, l, tenant, key.MAC, arp.SenderIP, current.route.Record.IP)
-		}
+		learner.confirmDisplacedIP(now, l, tenant, key.MAC, arp.SenderIP, current.route.Record.IP)
 		return tenant
 	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		learner.confirmStay(now, l, tenant, current, &record, p)
@@ -107,6 +105,7 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		// The next round is scheduled.
 	case learner.startLookup(now, t):
 	case canClaim && shortfall > 0:
+		learner.correctRepeat(now, t, p, &record)
 		t.round, t.isAwaitingClock = 0, true
 		learner.schedule(t, now.Add(min(shortfall, links.MaxPresenceAge)+datingMargin))
 	default:
@@ -114,6 +113,14 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		learner.runProbeTask(now, t)
 	}
 	return tenant
+}
+
+// correctRepeat precedes a wait for the clock, which an old frame makes long. If p repeats an accepted announcement,
+// its rack does not know that record has moved the address.
+func (learner *Learner) correctRepeat(now fabric.Instant, t *task, p *packet.Packet, record *fabric.Address) {
+	if p.IsRepeat && p.Presence.Announcement != 0 && !record.IsWithdrawn() && record.Rack != fabric.NoRack && record.Rack != t.rack {
+		learner.sendNotice(now, t, record)
+	}
 }
 
 // covers reports whether the route that t advertises makes another for the same frame unnecessary.

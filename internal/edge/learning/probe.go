@@ -117,8 +117,9 @@ func (learner *Learner) runLearningRound(now fabric.Instant, t *task) {
 	learner.noteRecord(now, t, &record)
 	t.startedAt, t.isAwaitingIP = now, t.ip == 0 && !learner.hasProbeTargets(t)
 	learner.schedule(t, now.Add(getProbeTimeout(learningStep+t.round)))
-	if t.round > 0 && t.purpose == purposeLearn || t.purpose == purposeReclaim && !t.hasRackAnswered {
-		// It precedes the probes, so that their answers take back an address that it supersedes.
+	if t.round > 0 || t.purpose == purposeReclaim && record.Location() == fabric.NoRack {
+		// The first probe after a move has the superseded flag instead. The notice precedes the probes, so
+		// that their answers take back an address that it supersedes.
 		t.hasRackAnswered = false
 		learner.sendNotice(now, t, &record)
 	}

@@ -39,7 +39,12 @@ func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
 	if s.links.AdmitSegment(now, l, key.VNI) {
 		s.Join(now, key.VNI)
 	}
-	s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)})
+	refusal := s.getRefusal(l, key)
+	if refusal == packet.RefusedAddressLimit {
+		// The rack will not announce the VM, so this is the only refusal to count and log.
+		s.links.Refuse(now, l, key.VNI, links.RefusedAddress)
+	}
+	s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: refusal})
 }
 
 // ReconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
