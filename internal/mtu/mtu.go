@@ -38,6 +38,9 @@ func GetMaxFrameSize(underlayMTU int) int {
 	return GetGuestMTU(underlayMTU) + packet.EthernetHeaderSize
 }
 
+// LimitFrameSize returns size, or GetMaxFrameSize if that is less. A size may have been recorded under a higher underlayMTU.
+func LimitFrameSize(size, underlayMTU int) int { return min(size, GetMaxFrameSize(underlayMTU)) }
+
 // Reporter handles the frames that exceed GetMaxFrameSize. The zero value is ready.
 type Reporter struct {
 	// senders has the tenant segments with an oversize frame in the current or the previous logInterval.

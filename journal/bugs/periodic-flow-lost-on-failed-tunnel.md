@@ -28,4 +28,6 @@ So after 2 s without a frame the switch is listed again (`tunnel.isIdle`), but t
 Keeping the failure of a switch that no reflector hears was tried too. Nothing retests that tunnel while the rack has another next hop, and two saved scenarios then had late withdrawals in a quarter of their seeds.
 Such a switch must answer before it gets a frame, so its failure is still forgotten.
 
+The same rule now holds for a [lossy path](path-losing-large-frames-never-avoided.md), and for a link that its switch has reported unusable while the record says otherwise (`TestSparseFlowAvoidsLinkReportedUnusable`).
+
 **Cost:** one echo per failed tunnel every 2 s. For up to 2 s after a repair, the first frame for a rack that has no other path waits one round trip. The script shows the fix.

@@ -2,6 +2,7 @@ package links
 
 import (
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -40,7 +41,7 @@ func (s *Set) probeLink(now fabric.Instant, l *Link) {
 	if !l.bfd.IsUp() {
 		l.monitor.ForgetRequests()
 	} else if stamp, probeSize := l.monitor.TakeProbeStamp(now); stamp != 0 {
-		s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp, ProbeSize: probeSize})
+		s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindLinkProbe, Rack: l.Rack, Stamp: stamp, ProbeSize: mtu.LimitFrameSize(probeSize, s.Config.UnderlayMTU)})
 	}
 }
 

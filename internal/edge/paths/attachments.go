@@ -49,6 +49,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}
+	m.hasLossyLink = false
 	s.forgetAnswer(rack, r)
 	s.updateNextHops(now, rack)
 }

@@ -10,6 +10,7 @@ import (
 
 // An egress steers frames off its lossy link, but never to their ingress and never a redirected one. For those it
 // reports the loss, and the sender steers. Only a later reply ends a report, so the sender keeps asking.
+// An unusable link counts as lossy too, because a sparse flow outlasts the search that avoids it.
 
 const lossPollInterval = tuning.PathHoldDown / 2
 

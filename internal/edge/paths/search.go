@@ -189,7 +189,7 @@ func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packe
 	isUsable := s.getQuality(now, &answer) != packet.LinkUnusable
 	switch {
 	case !p.IsRelayed && rack.findMember(sender) != nil:
-		s.recordLoss(rack, sender, p.IsLossy)
+		s.recordLoss(rack, sender, p.IsLossy || p.Quality == packet.LinkUnusable)
 		// A reply that is only about a loss neither starts nor prolongs a search, which changes the choice of paths.
 		if !isOwn || p.Quality != packet.LinkGood {
 			s.search.getOrCreateSearch(now, rack.ID).mergeDirect(answer)

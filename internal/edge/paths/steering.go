@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/steering"
@@ -26,7 +27,9 @@ func (s *Selector) getHealth(now fabric.Instant, rack *Rack, via *Remote) steeri
 func (s *Selector) probeTunnel(now fabric.Instant, r *Remote, interval time.Duration) {
 	probeSize := r.tunnel.GetProbeSize(now, s.DefaultRoundTrip)
 	if token := s.takeEchoToken(now, r, interval, probeSize); token != 0 {
-		s.SendPacket(node.DataChannel, r.Endpoint, &packet.Packet{Kind: packet.KindEchoRequest, Sender: s.Config.RouterID, EchoToken: token, ProbeSize: probeSize})
+		s.SendPacket(node.DataChannel, r.Endpoint, &packet.Packet{
+			Kind: packet.KindEchoRequest, Sender: s.Config.RouterID, EchoToken: token, ProbeSize: mtu.LimitFrameSize(probeSize, s.Config.UnderlayMTU),
+		})
 	}
 }
 

@@ -60,7 +60,7 @@ type member struct {
 	state      fabric.LinkState
 	isNextHop  bool
 	isUntested bool
-	// hasLossyLink is from the latest PathReply of the switch.
+	// hasLossyLink means that the latest PathReply of the switch since its record has called the link lossy or unusable.
 	hasLossyLink bool
 }
 
