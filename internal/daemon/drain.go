@@ -81,7 +81,7 @@ func (file *drainFile) applyRequest(now fabric.Instant, request admin.DrainReque
 func (process *process) handleDrain(target drainable, path string) error {
 	file, logger := &drainFile{process: process, target: target, path: path}, process.environment.Logger
 	if err := file.restoreState(); err != nil {
-		return fmt.Errorf("%s: %w; remove the file to start without a drain", path, err)
+		return err
 	}
 	process.drain = file
 	admin.SetDrain.Handle(process.admin, func(_ context.Context, request admin.DrainRequest) (result admin.DrainResult, err error) {
@@ -98,16 +98,27 @@ func (process *process) handleDrain(target drainable, path string) error {
 	return nil
 }
 
-func (file *drainFile) restoreState() error {
-	data, err := os.ReadFile(file.path)
+// readDrainState returns nil if there is no file at path.
+func readDrainState(path string) (*drainState, error) {
+	var state drainState
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+		return nil, nil
+	} else if err == nil {
+		err = json.Unmarshal(data, &state)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; remove the file to start without a drain", path, err)
+	}
+	return &state, nil
+}
+
+func (file *drainFile) restoreState() error {
+	state, err := readDrainState(file.path)
+	if state == nil {
 		return err
 	}
-	if err := json.Unmarshal(data, &file.saved); err != nil {
-		return err
-	}
+	file.saved = *state
 	file.temporary = slices.Clone(file.saved.Temporary)
 	logger := file.process.environment.Logger
 	logger.Info("drain restored", "drained", file.saved.IsDrained, "racks", file.saved.Racks)

@@ -9,18 +9,20 @@ import (
 	"bilvane.example/evpn/internal/store"
 )
 
-// CheckFiles reads the certificates, the keys and the identity of the store that settings names, as the node would at its start.
+// CheckFiles reads the certificates, the keys, the saved drain and the identity of the store that settings names, as the node would at its start.
 // settings is a config.Reflector, config.Switch or config.RackHost.
 func CheckFiles(settings any) error {
 	switch settings := settings.(type) {
 	case config.Reflector:
 		_, err := readMD5Keys(settings.MD5Keys)
+		_, drainErr := readDrainState(getReflectorDrainPath(settings))
 		return errors.Join(
-			err, checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedReflector, RouterID: settings.RouterID}),
+			err, drainErr, checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedReflector, RouterID: settings.RouterID}),
 			store.CheckDirectory(settings.DataDir, store.NewIdentity(&settings)),
 		)
 	case config.Switch:
-		return checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedSwitch, RouterID: settings.RouterID})
+		_, err := readDrainState(settings.Path + drainSuffix)
+		return errors.Join(err, checkCredentials(settings.TLS, node.Identity{Role: node.CertifiedSwitch, RouterID: settings.RouterID}))
 	case config.RackHost:
 		return checkCredentials(settings.TLS, node.NewRackIdentity(settings.Listen))
 	}

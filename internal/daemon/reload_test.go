@@ -23,3 +23,15 @@ func TestNewContentOfKeyFileNeedsRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckFilesRefusesInvalidDrainFile(t *testing.T) {
+	settings := config.Switch{Process: config.Process{Path: filepath.Join(t.TempDir(), "switch.yaml")}}
+	for content, isValid := range map[string]bool{`{"drained": true}`: true, `{"drained": tr`: false} {
+		if err := os.WriteFile(settings.Path+drainSuffix, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckFiles(settings); isValid != (err == nil) {
+			t.Errorf("with the drain file %s: %v", content, err)
+		}
+	}
+}

@@ -2,9 +2,9 @@ package deploy
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -168,9 +168,9 @@ func (editor *treeEditor) deleteElements(mapping *yaml.Node, key string, shouldD
 	comment := ""
 	for _, element := range list.Content {
 		if shouldDelete(element) {
-			editor.hasChanged, comment = true, cmp.Or(element.HeadComment, comment)
+			editor.hasChanged, comment = true, strings.TrimSpace(comment+"\n"+element.HeadComment)
 		} else {
-			element.HeadComment, comment = cmp.Or(element.HeadComment, comment), ""
+			element.HeadComment, comment = strings.TrimSpace(comment+"\n"+element.HeadComment), ""
 			kept = append(kept, element)
 		}
 	}

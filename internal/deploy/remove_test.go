@@ -78,3 +78,17 @@ func TestSaveKeepsConcurrentEdit(t *testing.T) {
 		t.Error("Save replaced a file that was edited after its loading")
 	}
 }
+
+func TestRemoveKeepsCommentAboveDeletedEntry(t *testing.T) {
+	text := strings.NewReplacer("  - {name: rr-1", "  # First row\n  - {name: rr-1", "  - {name: rr-2", "  # New machine\n  - {name: rr-2").Replace(testInventory)
+	source, err := parseInventory("inventory.yaml", []byte(text))
+	if err == nil {
+		source, err = source.Remove(Removal{Names: []string{"rr-1"}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(string(source.text), "  # First row\n  # New machine\n") {
+		t.Errorf("a comment is lost in\n%s", source.text)
+	}
+}

@@ -56,6 +56,8 @@ type Rollout struct {
 	nodes     *Fabric
 	survey    *Survey
 	isChecked bool
+	// changedRacks is the result of listChangedRacks.
+	changedRacks []fabric.RackID
 	// segments holds the attachments before the first removal.
 	segments    []node.EthernetSegmentInfo
 	reportMutex sync.Mutex

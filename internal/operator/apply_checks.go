@@ -18,7 +18,7 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 	if rollout.isChecked || len(rollout.Differences) == 0 {
 		return nil
 	}
-	if rollout.survey.source != nil {
+	if rollout.changedRacks = rollout.listChangedRacks(); rollout.survey.source != nil {
 		if err := rollout.checkAttachments(ctx); err != nil {
 			return err
 		}
@@ -49,7 +49,7 @@ func (rollout *Rollout) checkAttachments(ctx context.Context) (refusal error) {
 	if rollout.segments, refusal = rollout.survey.listAttachments(ctx, rollout.nodes); refusal != nil {
 		return refusal
 	}
-	racks := rollout.listChangedRacks()
+	racks := slices.Clone(rollout.changedRacks)
 	for _, segment := range rollout.segments {
 		if isThirdParty(segment.Members) {
 			continue
@@ -107,8 +107,14 @@ func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, ch
 	if link.isWorking && slices.ContainsFunc(changes, func(change config.Change) bool { return change.Key == addressKey && change.To != "" }) {
 		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, "the inventory moves it to another rack process; migrate or detach its VMs first")
 	}
-	if link.isWorking || rollout.survey.source == nil {
+	if rollout.survey.source == nil && slices.Contains(rollout.changedRacks, link.Rack) {
 		return rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
+	}
+	if link.isWorking {
+		// The source may be on another side of a partition. A switch without a table has nothing to add to it.
+		if err := rollout.checkUnlistedRack(ctx, link.reporter, link.Rack); !admin.IsRefusal(err) {
+			return err
+		}
 	}
 	return nil
 }

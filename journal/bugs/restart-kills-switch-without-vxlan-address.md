@@ -12,6 +12,6 @@
 
 ## Fix
 
-Before it executes its binary, a node binds each socket of the saved file that it does not hold, and checks that each new directory is writable. `config validate` does not, because it may run on another machine, or beside the node. `--exec` has no check. It costs nothing.
+Before it executes its binary, a node binds each socket of the saved file that it does not hold, and checks that each new directory is writable. `config validate` does not, because it may run on another machine, or beside the node. `--exec` has no check. `config validate` now reads `FILE.drain` (`TestCheckFilesRefusesInvalidDrainFile`). It costs nothing.
 
 Found by an independent tester (a model). `test/bugs/operator/restart_kills_switch_without_vxlan_address.py` shows it.

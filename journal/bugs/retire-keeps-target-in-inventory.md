@@ -12,6 +12,6 @@
 
 ## Fix
 
-See [retire-reads-rack-id-as-octal](retire-reads-rack-id-as-octal.md).
+See [retire-reads-rack-id-as-octal](retire-reads-rack-id-as-octal.md). The comment above a deleted entry now stays (`TestRemoveKeepsCommentAboveDeletedEntry`).
 
 Found by an independent tester (a model). `test/bugs/operator/retire_keeps_target_in_inventory.py` shows it.
