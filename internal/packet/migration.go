@@ -16,6 +16,8 @@ const (
 	MigrationInterval = 500 * time.Millisecond
 	// MaxDowntime is how long after the stop of its port a VM's frames are sent to its next rack, and wait there.
 	MaxDowntime = 5 * time.Second
+	// MigrationLifetime is how long a switch keeps a KindMigration. It lets the source rack fall silent when the port stops.
+	MigrationLifetime = MaxDowntime + 2*MigrationInterval
 
 	// copyIDSize is switch(4) rack(4) number(8), and migrationKeySize VNI(4) MAC(6) and 2 bytes of padding.
 	copyIDSize, migrationKeySize, excludedRackSize = 16, 12, 4

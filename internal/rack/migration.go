@@ -3,7 +3,9 @@ package rack
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
@@ -18,6 +20,10 @@ const maxQueuedFrames = 1000
 // minPreparationTime exceeds the round trip between any two racks. By then each frame has arrived that was sent
 // before the switches and the destination rack retained copies.
 const minPreparationTime = packet.MigrationInterval
+
+// maxBroadcastSkew exceeds the one-way delay between any two sites. The copy of a broadcast for a guest's new rack
+// can be that much later than the one which it has read in its old rack.
+const maxBroadcastSkew = 200 * time.Millisecond
 
 // The errors of PrepareDeparture and PauseVM, besides ErrUnknownRack and ErrUnknownVM.
 var (
@@ -46,6 +52,8 @@ type queuedFrame struct {
 type migrationTable struct {
 	// A departure outlasts its VM by packet.MaxDowntime, so an address can be in both.
 	departures, arrivals map[fabric.Key]*migration
+	// forgottenAt has the time at which the switches no longer know of a departure that has been canceled.
+	forgottenAt map[fabric.Key]fabric.Instant
 	// candidates holds the answers to QueryCandidate.
 	candidates map[fabric.Key]admission
 	// timers is in the order of dueAt. It also holds migrations that have ended.
@@ -80,11 +88,24 @@ func (host *Host) GetDeparture(id fabric.RackID, key fabric.Key) (target fabric.
 	return fabric.NoRack, 0
 }
 
-func (host *Host) cancelDeparture(rack *rack, key fabric.Key) {
-	if rack.migrations.departures[key] != nil {
-		delete(rack.migrations.departures, key)
-		host.observeChange(rack.id, key)
+func (host *Host) cancelDeparture(now fabric.Instant, rack *rack, key fabric.Key) {
+	table := &rack.migrations
+	if table.departures[key] == nil {
+		return
 	}
+	delete(table.departures, key)
+	host.observeChange(rack.id, key)
+	if table.forgottenAt == nil {
+		table.forgottenAt = map[fabric.Key]fabric.Instant{}
+	}
+	maps.DeleteFunc(table.forgottenAt, func(_ fabric.Key, at fabric.Instant) bool { return at <= now })
+	// A switch sweeps its expired migrations once per interval.
+	table.forgottenAt[key] = now.Add(packet.MigrationLifetime + packet.MigrationInterval)
+}
+
+// isAnnounced reports whether a switch may send a frame for key, if it is from this rack, on to a migration's target.
+func (table *migrationTable) isAnnounced(now fabric.Instant, key fabric.Key) bool {
+	return table.departures[key] != nil || now < table.forgottenAt[key]
 }
 
 // PauseVM stops the delivery of unicast to a VM whose departure is prepared, so that its frames wait at the
@@ -133,7 +154,7 @@ func (host *Host) advanceMigrations(now fabric.Instant, rack *rack) {
 		switch {
 		case due != table.departures[due.key] && due != table.arrivals[due.key]:
 		case due.stoppedAt != 0 && now.Sub(due.stoppedAt) >= packet.MaxDowntime:
-			host.cancelDeparture(rack, due.key)
+			host.cancelDeparture(now, rack, due.key)
 		case due.target == rack.id && !rack.isPrepared(due.key):
 			host.finishArrival(now, rack, due.key)
 		default:
@@ -158,8 +179,11 @@ func (rack *rack) findReceiver(key fabric.Key) *vm {
 
 // resetMigrations follows the start of a stay of the VM with key, or its preparation.
 func (host *Host) resetMigrations(now fabric.Instant, rack *rack, key fabric.Key) {
-	if rack.vms.findActive(key) != nil {
-		host.cancelDeparture(rack, key)
+	if entry := rack.vms.findActive(key); entry != nil {
+		host.cancelDeparture(now, rack, key)
+		if port := rack.ports.byKey[key]; port != nil && port.key == key && entry.isMigration && !entry.isRestored && entry.arrivedAt == now {
+			port.multicastAt = now.Add(maxBroadcastSkew)
+		}
 	}
 	if host.finishArrival(now, rack, key); rack.isPrepared(key) {
 		host.startMigration(now, rack, &rack.migrations.arrivals, key, rack.id)

@@ -98,3 +98,34 @@ func TestRepeatedNackReleasesOneCopy(t *testing.T) {
 		t.Errorf("the port got %x, expected only the second frame", port.frames)
 	}
 }
+
+func TestMigratedGuestGetsNoBroadcastThatItMayHaveRead(t *testing.T) {
+	vm, broadcast := makeVM(1, true), packet.AppendRARP(nil, 2)
+	for name, arrival := range map[string]Arrival{"prepared": {VM: vm, State: node.VMInactive}, "moved": {VM: vm, IsMigration: true}, "booted": {VM: vm}} {
+		f, port := newPortFixture(t, arrival)
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+		f.RunFor(maxBroadcastSkew - time.Millisecond)
+		if f.deliverFrame(0, testVNI, broadcast); (len(port.frames) == 1) != (name == "booted") {
+			t.Errorf("%s: the port got %d early broadcasts, expected one only after a boot", name, len(port.frames))
+		}
+		port.frames = nil
+		f.RunFor(time.Millisecond)
+		if f.deliverFrame(0, testVNI, broadcast); len(port.frames) != 1 {
+			t.Errorf("%s: the port got %d later broadcasts, expected 1", name, len(port.frames))
+		}
+	}
+}
+
+func TestDeliveredFrameIsNotSentToTargetOfCanceledMigration(t *testing.T) {
+	vm, sender := makeVM(1, true), makeVM(99, true)
+	f, port := newPortFixture(t, Arrival{VM: vm})
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: sender, Port: &recordingPort{}}))
+	f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	f.RunFor(packet.MaxDowntime)
+	f.TakeOutputs()
+	f.sendFromPort(sender, newNumberedFrame(vm, 1))
+	if sent := f.takeKind(packet.KindLinkFrame); len(sent) != 0 || len(port.frames) != 1 {
+		t.Errorf("the links got %d frames and the port %d, expected 0 and 1", len(sent), len(port.frames))
+	}
+}

@@ -25,8 +25,10 @@ type attachedPort struct {
 	lastIP fabric.IP
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant
-	prober       guestProber
-	oversize     mtu.SenderLimits
+	// multicastAt is from when the port gets multicast frames from links, after a migration.
+	multicastAt fabric.Instant
+	prober      guestProber
+	oversize    mtu.SenderLimits
 }
 
 // portTable holds the ports of one rack.
@@ -89,7 +91,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	destination := packet.GetDestination(frame)
 	target := rack.findReceiver(fabric.Key{VNI: key.VNI, MAC: destination})
 	// A port whose guest has sent nothing may be attached ahead of a migration.
-	if target == nil || target.hasPort && target.seenAt == 0 && rack.migrations.departures[target.key] == nil {
+	if target == nil || target.hasPort && target.seenAt == 0 && !rack.migrations.isAnnounced(now, target.key) {
 		host.sendLinkFrame(now, rack, source, frame, true)
 	}
 	if target != nil || destination.IsMulticast() {

@@ -12,11 +12,7 @@ import (
 // The switches of both racks of a prepared migration retain copies of the VM's frames (packet/migration.go). Those
 // of the destination do so as the ingress, because the old rack's switches may not send a frame back to them.
 
-const (
-	maxMigrationCount = 1 << 16
-	// migrationLifetime lets the source rack fall silent when the port stops.
-	migrationLifetime = packet.MaxDowntime + 2*packet.MigrationInterval
-)
+const maxMigrationCount = 1 << 16
 
 // migration is what one of this switch's racks has announced. rack equals target at the destination.
 type migration struct {
@@ -47,7 +43,7 @@ func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packe
 		t.byKey = map[fabric.Key][]migration{}
 	}
 	entries = slices.DeleteFunc(entries, func(entry migration) bool { return entry.rack == l.Rack })
-	t.byKey[p.Key] = append(entries, migration{l.Rack, p.Target, now.Add(migrationLifetime)})
+	t.byKey[p.Key] = append(entries, migration{l.Rack, p.Target, now.Add(packet.MigrationLifetime)})
 }
 
 // ExpireMigrations deletes the migrations and the copies whose time has passed.
