@@ -165,3 +165,22 @@ func TestUnacknowledgedRouteIsNotResentBehindTheFloor(t *testing.T) {
 		t.Errorf("the route %+v was sent again after the floor had passed it", route)
 	}
 }
+
+// The tombstone of the later claim would have replaced the reflector's record too, so the reflectors have lost that claim.
+func TestSweepDoesNotStepBackToAnEarlierClaim(t *testing.T) {
+	later := remoteAddress
+	later.Rack, later.Sequence = remoteAddress.Rack+1, remoteAddress.Sequence+1
+	f := newConvergedFixture(t)
+	f.send(&wire.Addresses{Records: []fabric.Address{later}})
+	f.serveBehindFloor(localAddress, remoteAddress)
+	if info, _ := f.edge.GetAddress(later.Key); info.Location() != later.Rack {
+		t.Errorf("the address is in rack %d, expected %d", info.Location(), later.Rack)
+	}
+	timeout := remoteAddress
+	timeout.Withdraw(f.edge.device.Clock.Read(f.Now).Add(time.Hour), true)
+	f.send(&wire.Addresses{Records: []fabric.Address{timeout}})
+	f.RunFor(5 * time.Second)
+	if info, _ := f.edge.GetAddress(later.Key); info.Location() != fabric.NoRack {
+		t.Errorf("the address is in rack %d after the earlier claim has timed out", info.Location())
+	}
+}

@@ -17,6 +17,7 @@ const (
 	ReasonCatchingUp           ReasonKind = "catching_up"
 	ReasonSourceAwaited        ReasonKind = "source_awaited"
 	ReasonSourceSkipped        ReasonKind = "source_skipped"
+	ReasonRackAwaited          ReasonKind = "rack_awaited"
 	ReasonRackUnattached       ReasonKind = "rack_unattached"
 	ReasonDrained              ReasonKind = "drained"
 	ReasonIsolated             ReasonKind = "isolated"
@@ -43,6 +44,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonCatchingUp:           "catching up",
 	ReasonSourceAwaited:        "waiting for the records of {peer}",
 	ReasonSourceSkipped:        "may lack records of {peer}",
+	ReasonRackAwaited:          "waiting for the VMs of {rack}",
 	ReasonRackUnattached:       "{rack} has no usable link",
 	ReasonDrained:              "drained",
 	ReasonIsolated:             "most other switches do not answer",

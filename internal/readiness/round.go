@@ -101,16 +101,16 @@ func (t *Tracker) advanceRound(now fabric.Instant, r *round) bool {
 	}
 	isPending := slices.ContainsFunc(r.targets, func(asked target) bool { return !asked.marker.hasEffect })
 	switch {
-	case isBlocked:
+	case isBlocked || t.isHeld && r.kind != returnRound:
 		return false
 	case r.scope != nil:
-		return t.advanceScope(r, isPending)
+		return !t.lacksRequiredSwitch() && t.advanceScope(r, isPending)
 	case isPending:
 		return false
 	case r.kind == returnRound:
 		return true
 	case r.kind == ownRound:
-		return t.advanceOwnRound(r)
+		return t.advanceOwnRound(r) && !t.lacksRequiredSwitch()
 	}
 	return !slices.ContainsFunc(t.switches, func(s *Source) bool { return !t.isFlushed(s, r) && !s.isSilent })
 }

@@ -78,6 +78,9 @@ func (s *Source) GetID() fabric.RouterID { return s.id }
 // IsFlushed reports whether a marker of the open session has taken effect.
 func (s *Source) IsFlushed() bool { return s.hasSession && s.flushedAt >= s.sessionAt }
 
+// HasEverBeenFlushed reports whether a marker of any session has returned since the table was last lost.
+func (s *Source) HasEverBeenFlushed() bool { return s.flushedAt != 0 }
+
 func (s *Source) isConnected() bool { return s.hasSession && !s.isSuspended && !s.isExcluded }
 
 // IsSkipped reports whether s has been silent for the whole timeout, or is excluded.

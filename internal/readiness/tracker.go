@@ -40,6 +40,8 @@ type Tracker struct {
 	scopeState    ScopeState
 	// isMeshRequired is the last value of RequireMesh.
 	isMeshRequired bool
+	// isHeld is the last value of SetHeld, and areSwitchesRequired that of RequireSwitches.
+	isHeld, areSwitchesRequired bool
 	// isIdle means that Advance has nothing to do until the next event.
 	isIdle bool
 }
@@ -74,6 +76,24 @@ func (t *Tracker) RequireMesh(isRequired bool) { t.isMeshRequired = isRequired }
 // isRequired reports whether the own round waits for s whatever its absence.
 func (t *Tracker) isRequired(s *Source) bool {
 	return t.isMeshRequired && s.isReflector && s.flushedAt == 0
+}
+
+// SetHeld records whether the table lacks something that no marker shows. No own or forwarded round ends meanwhile,
+// and each asks every source again afterwards.
+func (t *Tracker) SetHeld(now fabric.Instant, isHeld bool) {
+	if t.isHeld && !isHeld {
+		t.RepeatMarkers(now)
+	}
+	t.isHeld = isHeld
+}
+
+// RequireSwitches records whether an own round waits for each switch that has never had a session, and for each source that
+// another reflector has omitted.
+func (t *Tracker) RequireSwitches(areRequired bool) { t.areSwitchesRequired = areRequired }
+
+func (t *Tracker) lacksRequiredSwitch() bool {
+	return t.areSwitchesRequired && (slices.ContainsFunc(t.switches, func(s *Source) bool { return s.session == 0 }) ||
+		slices.ContainsFunc(t.reflectors, func(s *Source) bool { return s.answer.isValid && s.answer.isPartial }))
 }
 
 // AreSwitchesDeferred reports whether the switches get no marker yet.

@@ -129,7 +129,7 @@ func TestOfferOfMergedTableNeedsNoRequest(t *testing.T) {
 }
 
 func TestRecoveryAsksSwitchesAfterTheMesh(t *testing.T) {
-	f, record := newStartingFixture(), newAddress(1, 1, 1, 1)
+	f, record := newStartingFixture(), newAddress(1, 1, 1, fabric.Sequence(peeringtest.WallClock))
 	mesh, client := f.OpenSession(meshPeer, wire.RoleReflector), f.OpenSession(firstSwitch, wire.RoleSwitch)
 	var events []string
 	client.OnMessage = func(message wire.Message) {

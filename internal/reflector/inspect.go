@@ -97,6 +97,12 @@ func (r *Reflector) listReasons() (reasons node.Reasons) {
 	unsavedCount := r.disk.CountUnsaved()
 	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
 	awaited, skipped := r.server.Tracker.ListUncovered()
+	if r.suspects.areSwitchesAwaited {
+		awaited, skipped = append(awaited, skipped...), nil
+	}
+	for _, rack := range r.suspects.awaited {
+		reasons = append(reasons, node.Reason{Kind: node.ReasonRackAwaited, Rack: rack})
+	}
 	for _, id := range awaited {
 		reasons = append(reasons, node.Reason{Kind: node.ReasonSourceAwaited, Peer: id})
 	}

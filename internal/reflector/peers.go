@@ -244,7 +244,9 @@ func (p *peer) HandleMessage(now fabric.Instant, message wire.Message) {
 
 // followReplication schedules the work that a message of the replica has caused.
 func (r *Reflector) followReplication(p *peer, message wire.Message) {
-	switch message.(type) {
+	switch message := message.(type) {
+	case *wire.Withheld:
+		r.recordWithheld(p, message)
 	case *wire.Subscribe:
 		r.bulk.addRequester(p)
 	case *wire.Introduction:

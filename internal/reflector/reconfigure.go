@@ -28,6 +28,7 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 		}
 	}
 	r.replaceMembers(now)
+	r.server.SetTombstoneRetention(settings.TombstoneRetention)
 	for _, p := range r.clients {
 		if !p.isClosed {
 			r.grantRacks(p)

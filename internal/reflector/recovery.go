@@ -93,6 +93,7 @@ func (r *Reflector) isExcluded(m *member) bool {
 // advanceRecovery runs the replica, and returns the next deadline.
 func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 	v, deadline := &r.recovery, fabric.Never
+	r.holdRecovery(now)
 	if r.server.Advance(now) {
 		deadline = now
 	}
@@ -114,12 +115,18 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 	return deadline
 }
 
-// getHistoryLostAt returns wire.Status.HistoryLostAt, which is zero during the recovery too.
-func (r *Reflector) getHistoryLostAt() fabric.Timestamp {
-	if r.server.IsContinuous() {
-		return 0
+// getHistoryLostAt returns wire.Status.HistoryLostAt for receiver, which is zero during the recovery too. A switch is
+// also told that of another reflector, whose verification this one may have inherited.
+func (r *Reflector) getHistoryLostAt(receiver *peer) (lostAt fabric.Timestamp) {
+	if !r.server.IsContinuous() {
+		return r.recovery.servingSince
 	}
-	return r.recovery.servingSince
+	for _, p := range r.mesh {
+		if receiver.neighbor == nil && !p.isClosed {
+			lostAt = max(lostAt, p.status.HistoryLostAt)
+		}
+	}
+	return lostAt
 }
 
 // CloseSessions implements replica.ServerHost.

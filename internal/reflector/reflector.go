@@ -71,6 +71,7 @@ type Reflector struct {
 	barriers       barriers
 	restoration    restoration
 	recovery       recovery
+	suspects       suspects
 	view           view
 	topology       topology
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.

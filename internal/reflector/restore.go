@@ -64,8 +64,9 @@ func (r *Reflector) advanceRestoration(now fabric.Instant) fabric.Instant {
 
 func (r *Reflector) restoreTable(now fabric.Instant, loaded table.Segment) {
 	conflicts, discarded := r.server.RestoreTable(loaded)
-	for _, key := range discarded {
-		r.disk.RecordDeletion(key, false)
+	for _, record := range discarded {
+		r.disk.RecordDeletion(record.Key, false)
+		r.addSuspect(&record)
 	}
 	// The index counts the whole restored table in place of the received records.
 	restored := r.server.GetTable(loaded.VNI())

@@ -93,6 +93,7 @@ func (l *link) selectQueue(highest priority) *[]transfer {
 // chunk collects about one UPDATE of answers.
 type chunk struct {
 	addresses []fabric.Address
+	withheld  wire.Withheld
 	bindings  []fabric.Binding
 	complete  wire.SegmentsComplete
 	// cost is the work besides addresses, in records.
@@ -113,6 +114,9 @@ func (l *link) sendChunk(queue *[]transfer, c *chunk, getSource func(fabric.VNI)
 	addressCount = len(c.addresses)
 	if l.sendCopy(c.addresses); len(c.bindings) > 0 {
 		l.transport.Send(&wire.Bindings{IsBulk: true, Records: c.bindings})
+	}
+	if len(c.withheld.Records) > 0 {
+		l.transport.Send(&c.withheld)
 	}
 	if len(c.complete.Segments) > 0 {
 		l.transport.Send(&c.complete)
@@ -141,7 +145,13 @@ func (c *chunk) appendAnswer(t *transfer, source answerSource) (isDone bool) {
 		c.cost += visitedCount
 	}
 	if floor := source.withheldBelow; floor != 0 {
-		addresses := slices.DeleteFunc(c.addresses[firstAddress:], func(record fabric.Address) bool { return isOldAddress(&record, floor) })
+		addresses := slices.DeleteFunc(c.addresses[firstAddress:], func(record fabric.Address) bool {
+			isOld := isOldAddress(&record, floor)
+			if isOld {
+				c.withheld.Records, c.cost = append(c.withheld.Records, record), c.cost+1
+			}
+			return isOld
+		})
 		bindings := slices.DeleteFunc(c.bindings[firstBinding:], func(record fabric.Binding) bool { return isOldBinding(&record, floor) })
 		c.addresses, c.bindings = c.addresses[:firstAddress+len(addresses)], c.bindings[:firstBinding+len(bindings)]
 	}

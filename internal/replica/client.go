@@ -84,6 +84,9 @@ type Import struct {
 	// stagedIndex is the position in Client.staged, while staging is set.
 	stagedIndex int32
 	isComplete  bool
+	// hasLostSource means that a reflector has restarted, or was removed, since verifiedAt last rose. It may have had
+	// the only other copy of a record.
+	hasLostSource bool
 }
 
 // NewClient returns a replica without feeds or imports.

@@ -51,8 +51,8 @@ type feedSession struct {
 	flushed feedMask
 	// needsRoutes is wire.Marker.NeedsRoutes of any marker before the switch was complete.
 	needsRoutes bool
-	// hasLostHistory means that the reflector has not heard every switch since it lost its table.
-	hasLostHistory bool
+	// historyLostAt is zero unless the reflectors have not heard every switch since they lost their tables at that time.
+	historyLostAt fabric.Timestamp
 	// isServing and component are from the last SetComponent, if hasComponent.
 	hasComponent, isServing bool
 	component               []fabric.RouterID
@@ -74,7 +74,7 @@ func (f *Feed) Remove() {
 	}
 	for imported := range c.host.ListImports() {
 		c.setConfirmed(imported, f.bit, false)
-		imported.subscribed &^= f.bit
+		imported.subscribed, imported.hasLostSource = imported.subscribed&^f.bit, true
 	}
 }
 
@@ -148,13 +148,13 @@ func (f *Feed) GetProgress() readiness.Progress {
 func (f *Feed) IsSkipped() bool { return f.isSkipped }
 
 // SetHistoryLost follows a Status. A table that is behind is staged again once the last switch has returned.
-func (f *Feed) SetHistoryLost(hasLostHistory bool) {
+func (f *Feed) SetHistoryLost(lostAt fabric.Timestamp) {
 	for _, imported := range f.client.staged {
-		if f.hasLostHistory && !hasLostHistory && imported.isComplete && imported.staging.answered&f.bit != 0 {
+		if f.historyLostAt != 0 && lostAt == 0 && imported.isComplete && imported.staging.answered&f.bit != 0 {
 			f.client.restartStaging(imported)
 		}
 	}
-	f.hasLostHistory = hasLostHistory
+	f.historyLostAt = lostAt
 }
 
 // SetRank sets the preference for joins.
@@ -299,6 +299,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		}
 		for imported := range f.client.host.ListImports() {
 			f.client.setConfirmed(imported, f.bit, false)
+			imported.hasLostSource = imported.hasLostSource || isKnown
 		}
 	}
 	f.client.isReviewDue = true
@@ -312,6 +313,7 @@ func (f *Feed) receiveProgress(progress *wire.Progress) {
 		// The stream has carried the tombstones that its previous floor had not collected.
 		for imported := range c.host.ListImports() {
 			if _, isPulling := f.pulls[imported.VNI()]; imported.subscribed&f.bit != 0 && imported.isComplete && !isPulling && imported.verifiedAt >= max(c.floor, f.floor) {
+				imported.hasLostSource = imported.hasLostSource && f.verifiedAt <= imported.verifiedAt
 				imported.verifiedAt = max(imported.verifiedAt, f.verifiedAt)
 			}
 		}

@@ -10,11 +10,6 @@ import (
 // The reflectors have a tenant segment's records when the switch leaves it, but they may all lose them. The last
 // table is then one more copy, which keeps the next join from being answered with an older location.
 
-const (
-	// maxLeftCost bounds the records of the tables that were left. Each table counts as leftTableCost more.
-	maxLeftCost, leftTableCost = 1 << 14, 16
-)
-
 // leftTable is the last table of a tenant segment that the switch has left. Nothing is forwarded by it.
 type leftTable struct {
 	Table
@@ -23,29 +18,17 @@ type leftTable struct {
 	holders, offered feedMask
 }
 
-// leftTables is in the order of leaving. cost is the sum of their costs.
-type leftTables struct {
-	tables []*leftTable
-	cost   int
-}
+// leftTables is in the order of leaving. It has at most one table per tenant segment, until the floor passes that.
+type leftTables struct{ tables []*leftTable }
 
 func (left *leftTables) add(imported *Import) {
-	added := &leftTable{Table: imported.Table, verifiedAt: imported.verifiedAt, holders: imported.confirmed}
-	if added.CountRecords() > maxLeftCost-leftTableCost || added.IsEmpty() {
-		return
+	if !imported.IsEmpty() {
+		left.tables = append(left.tables, &leftTable{Table: imported.Table, verifiedAt: imported.verifiedAt, holders: imported.confirmed})
 	}
-	left.tables, left.cost = append(left.tables, added), left.cost+leftTableCost+added.CountRecords()
-	left.deleteFunc(func(*leftTable) bool { return left.cost > maxLeftCost })
 }
 
 func (left *leftTables) deleteFunc(shouldDelete func(*leftTable) bool) {
-	left.tables = slices.DeleteFunc(left.tables, func(kept *leftTable) bool {
-		isDeleted := shouldDelete(kept)
-		if isDeleted {
-			left.cost -= leftTableCost + kept.CountRecords()
-		}
-		return isDeleted
-	})
+	left.tables = slices.DeleteFunc(left.tables, shouldDelete)
 }
 
 func (left *leftTables) find(vni fabric.VNI) *Table {

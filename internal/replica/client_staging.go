@@ -115,7 +115,7 @@ func (c *Client) Advance(now fabric.Instant) {
 		}
 		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
 			st.sweepAt = 0
-		} else if !imported.isComplete || c.isSweepDue(now, imported) && !c.mayRestoreLacking(imported) {
+		} else if !imported.isComplete || c.isSweepDue(now, imported) && !c.mayRestoreLacking(imported) && !c.postponeSweep(now, imported) {
 			c.commitStaging(now, imported)
 			continue
 		}
@@ -272,10 +272,20 @@ func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
 			}
 		}
 	}
+	if now < st.sweepAt && c.isAbsenceProof(imported) {
+		st.sweepAt = now
+	}
 	if now < st.sweepAt {
 		c.sweepAt = min(cmp.Or(c.sweepAt, st.sweepAt), st.sweepAt)
 	}
 	return now >= st.sweepAt
+}
+
+// isAbsenceProof reports whether only a tombstone can have removed a record that the answers lack: the reflectors
+// that have sent the records still have the same tables, and one of the answers is from a verified one.
+func (c *Client) isAbsenceProof(imported *Import) bool {
+	isUncertain := func(f *Feed) bool { return !f.isAnswering() || f.historyLostAt != 0 }
+	return imported.staging.verifiedAt > c.floor && !imported.hasLostSource && !slices.ContainsFunc(c.feeds, isUncertain)
 }
 
 // mayRestoreLacking reports whether a node that no answer has reached may restore an old record that the answers lack.
@@ -283,9 +293,28 @@ func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
 func (c *Client) mayRestoreLacking(imported *Import) bool {
 	st := imported.staging
 	hasReachedAll := func(f *Feed) bool {
-		return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 && !f.hasLostHistory
+		return st.answered&f.bit != 0 && len(f.readiness.Unreached) == 0 && f.historyLostAt == 0
 	}
 	return st.verifiedAt <= c.floor && !slices.ContainsFunc(c.feeds, hasReachedAll) && len(c.listLacking(imported, &st.table)) > 0
+}
+
+// postponeSweep reports whether the answers lack a record that the reflectors may have lost, and then schedules another check.
+// That is one of which they have an earlier claim, or one from before a loss of their history.
+func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
+	st := imported.staging
+	var historyLostAt fabric.Timestamp
+	for _, f := range c.feeds {
+		historyLostAt = max(historyLostAt, f.historyLostAt)
+	}
+	mayBeLost := func(record fabric.Address) bool {
+		current, isKnown := st.table.Get(record.MAC)
+		return isLaterClaim(&record, &current) && record.Location() != current.Location() || !isKnown && record.GetClaimTime() < historyLostAt
+	}
+	if !slices.ContainsFunc(c.listLacking(imported, &st.table), mayBeLost) {
+		return false
+	}
+	c.sweepAt = min(cmp.Or(c.sweepAt, fabric.Never), now.Add(sweepDelay))
+	return true
 }
 
 // sweep deletes the old records that current lacks. The import has merged its others on their arrival.

@@ -13,6 +13,12 @@ func isOldAddress(record *fabric.Address, floor fabric.Timestamp) bool {
 	return !record.IsWithdrawn() && record.GetClaimTime() < floor
 }
 
+// isLaterClaim reports whether record supersedes the live record earlier, and was claimed after it. A VM that was
+// created again may have a lower sequence number than its deleted predecessor.
+func isLaterClaim(record, earlier *fabric.Address) bool {
+	return earlier.Location() != fabric.NoRack && record.Supersedes(earlier) && record.GetClaimTime() > earlier.GetClaimTime()
+}
+
 func isOldBinding(record *fabric.Binding, floor fabric.Timestamp) bool {
 	return !record.IsWithdrawn() && record.Sequence < fabric.Sequence(floor)
 }
@@ -26,7 +32,7 @@ func (l *link) admitAddress(s *table.Segment, record *fabric.Address, floor fabr
 	}
 	// A rack can repeat an earlier deletion after the last one has been collected, so a tombstone proves no record live.
 	current, isKnown := s.Get(record.MAC)
-	if isSuspect && current.Location() == fabric.NoRack && (!isKnown || record.Supersedes(&current)) {
+	if isSuspect && (current.Location() == fabric.NoRack || current.GetClaimTime() > record.GetClaimTime()) && (!isKnown || record.Supersedes(&current)) {
 		l.repeatPull(record.VNI)
 		return false
 	}

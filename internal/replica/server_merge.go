@@ -85,6 +85,8 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 		}
 		if isRoute {
 			s.recordRoute(now, record)
+		} else if !s.Tracker.HasRecovered() {
+			s.retention.recordCopy(record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
 			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, &answered); isRoute {
@@ -92,6 +94,17 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			}
 		} else if p.merged.First = p.merged.End; !record.IsWithdrawn() {
 			p.hasDropped, s.hasRequests = true, true
+		}
+	}
+}
+
+// receiveWithheld merges the records that follow a live one of this table. Their tombstones would have replaced that one too.
+func (p *Peer) receiveWithheld(now fabric.Instant, message *wire.Withheld) {
+	s := p.server
+	for index := 0; index < len(message.Records) && p.session != nil && !p.isReflector; index++ {
+		record := &message.Records[index]
+		if current, _ := s.GetAddress(record.Key); !record.IsWithdrawn() && isLaterClaim(record, &current) && p.session.AdmitAddress(now, record, false) {
+			s.MergeAddress(now, record)
 		}
 	}
 }

@@ -182,7 +182,7 @@ func (p *Peer) HandleMessage(now fabric.Instant, message wire.Message) (isHandle
 	case *wire.Introduction:
 		return true, p.receiveIntroduction(now, message)
 	case *wire.Addresses, *wire.Bindings, *wire.Subscribe, *wire.Unsubscribe, *wire.Offer, *wire.SegmentsComplete, *wire.Progress, *wire.Marker, *wire.MarkerAck,
-		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts:
+		*wire.Revocation, *wire.Readiness, *wire.Numbering, *wire.ReceiptRequest, *wire.Receipts, *wire.Withheld:
 		if !p.isIntroduced {
 			return true, ErrNotIntroduced
 		}
@@ -196,6 +196,8 @@ func (p *Peer) receiveMessage(now fabric.Instant, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Addresses:
 		p.receiveAddresses(now, message)
+	case *wire.Withheld:
+		p.receiveWithheld(now, message)
 	case *wire.Numbering:
 		if p.isReflector {
 			p.receiveNumbering(message)

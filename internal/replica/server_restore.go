@@ -37,11 +37,11 @@ func (s *Server) IsRestoring() bool { return s.restore.isActive }
 
 // RestoreTable takes over the disk's addresses of one tenant segment, without a call of the host. discarded
 // holds those that are behind the floor.
-func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, discarded []fabric.Key) {
+func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, discarded []fabric.Address) {
 	if floor := s.retention.floor; floor > s.restore.verifiedAt {
 		loaded.DeleteFunc(func(record *fabric.Address, _ bool) bool {
 			if isOldAddress(record, floor) {
-				discarded = append(discarded, record.Key)
+				discarded = append(discarded, *record)
 			}
 			return isOldAddress(record, floor)
 		})

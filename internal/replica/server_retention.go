@@ -13,8 +13,8 @@ const (
 	// retentionSteps is how often per retention period the floor advances. It advances to the same values on
 	// every reflector, so that tables differ in their tombstones only briefly.
 	retentionSteps = 4
-	// maxSwitchAbsence bounds the time for which a configured switch that never connects stops collection.
-	maxSwitchAbsence = time.Hour
+	// MaxSwitchAbsence bounds the time for which reflectors that have lost their tables wait for a switch or a rack.
+	MaxSwitchAbsence = time.Hour
 )
 
 // retention is a Server's collection state. The table is never behind: floor is at most verifiedAt.
@@ -24,13 +24,19 @@ type retention struct {
 	verifiedAt, storedAt fabric.Timestamp
 	// proposal becomes verifiedAt once the mesh has been flushed since its instant.
 	proposal timedValue
-	// candidates holds the rising values that every reflector has stored. Each becomes the floor at its instant.
+	// candidates holds the rising values that every reflector has stored. Each becomes the floor a retention after its instant.
 	candidates []timedValue
 	// An old disk or switch may be behind a floor that only a switch knows. So verifiedAt advances only if it has been
 	// too recent for that (isContinuous), or once every reflector has heard every switch.
 	isContinuous, hasHeardSwitches bool
-	// continuity is the last verifiedAt that was within the retention at its instant. A clock that steps forward
-	// shows that it was older.
+	// isNewHistory means that no source had a record or a floor, as at a fabric's first start, and that some switch is
+	// unheard. The table is verified meanwhile, because it has nothing that such a switch could show to be deleted.
+	isNewHistory, hasEarlierRecord bool
+	areRacksAwaited                bool
+	// oldestCopy is the earliest claim time of a live record that a copy has supplied during the recovery, or zero.
+	oldestCopy fabric.Timestamp
+	// continuity is the end of the retention of the last verifiedAt that was within it at its instant. A clock that
+	// steps forward shows that it was older.
 	continuity timedValue
 	// routed holds the routes accepted meanwhile under an old number. They are new, whatever floor turns up.
 	routed     map[fabric.Key]fabric.Sequence
@@ -50,14 +56,46 @@ func (s *Server) GetRetention() node.Retention {
 
 // IsContinuous reports whether this table descends from one that has recently had every tombstone. Otherwise
 // the reflectors have lost their tables together, and some switch has not been heard since.
-func (s *Server) IsContinuous() bool { return s.retention.isContinuous }
+func (s *Server) IsContinuous() bool { return s.retention.isContinuous && !s.retention.isNewHistory }
+
+// SetTombstoneRetention replaces ServerConfig.TombstoneRetention, also for the tombstones that wait for their collection.
+func (s *Server) SetTombstoneRetention(duration time.Duration) {
+	s.config.TombstoneRetention = duration
+}
 
 // NeedsRoutes reports whether only the racks can tell which old records are live: a floor is known, but no
 // connected reflector has been verified beyond it.
 func (s *Server) NeedsRoutes() bool {
+	return s.retention.floor != 0 && !s.hasVerifiedTable() && !s.Tracker.AreSwitchesDeferred()
+}
+
+// hasVerifiedTable reports whether this reflector or a connected one has been verified beyond the floor.
+func (s *Server) hasVerifiedTable() bool {
 	r := &s.retention
-	isCurrent := func(p *Peer) bool { return p.verifiedAt > r.floor }
-	return r.floor != 0 && r.verifiedAt <= r.floor && !s.Tracker.AreSwitchesDeferred() && !slices.ContainsFunc(s.reflectors, isCurrent)
+	return r.verifiedAt > r.floor || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.verifiedAt > r.floor })
+}
+
+// MayLackOldRecords reports whether the absence of an old record from the reflectors' tables proves no deletion.
+func (s *Server) MayLackOldRecords() bool { return !s.hasVerifiedTable() || s.retention.isNewHistory }
+
+// SetRacksAwaited records whether some rack has yet to tell which of its old records are live. Like an unheard switch, that postpones verification.
+func (s *Server) SetRacksAwaited(areAwaited bool) { s.retention.areRacksAwaited = areAwaited }
+
+// MayHaveMissedCollection reports whether no reflector has a verified table, and the switches that were heard have supplied
+// records that may have been deleted and collected since they last had a reflector. Only an unheard switch can know that.
+func (s *Server) MayHaveMissedCollection(now fabric.Instant) bool {
+	r, duration := &s.retention, s.config.TombstoneRetention
+	// The highest floor that can exist. A table that knows the floor f has been verified up to a retention after f.
+	maxFloor := s.host.ReadClock(r.startedAt).Add(-duration)
+	return r.oldestCopy != 0 && r.oldestCopy < maxFloor && r.floor.Add(duration+duration/retentionSteps) < maxFloor &&
+		!s.hasVerifiedTable() && !s.hasMeshHeardSwitches() && now.Sub(r.startedAt) < MaxSwitchAbsence
+}
+
+// recordCopy follows the arrival of a record that is no route.
+func (r *retention) recordCopy(record *fabric.Address) {
+	if claimedAt := record.GetClaimTime(); !record.IsWithdrawn() && (r.oldestCopy == 0 || claimedAt < r.oldestCopy) {
+		r.oldestCopy = claimedAt
+	}
 }
 
 // RecordStored follows a commit of stored, a result of GetRetention or zero.
@@ -115,7 +153,7 @@ func (s *Server) mergeFloor(now fabric.Instant, floor fabric.Timestamp) {
 	s.incarnation, s.log.first = s.incarnation+2, s.log.count
 	s.applied.Clear()
 	s.Tracker.Restart(now)
-	r.proposal = timedValue{}
+	r.proposal, r.oldestCopy, r.hasHeardSwitches = timedValue{}, 0, false
 }
 
 func (s *Server) makeDeleter(now fabric.Instant, shouldDelete func(*fabric.Address) bool) func(*fabric.Address, bool) bool {
@@ -142,12 +180,12 @@ func (s *Server) makeBindingDeleter(shouldDelete func(*fabric.Binding) bool) fun
 func (s *Server) advanceVerification(now fabric.Instant) {
 	r := &s.retention
 	if !r.hasHeardSwitches {
-		isUnheard := func(p *Peer) bool { return !p.isReflector && p.incarnation == 0 }
-		r.hasHeardSwitches = !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(r.startedAt) >= maxSwitchAbsence
+		isUnheard := func(p *Peer) bool { return !p.isReflector && !p.source.HasEverBeenFlushed() }
+		r.hasHeardSwitches = !r.areRacksAwaited && !slices.ContainsFunc(s.peers, isUnheard) || now.Sub(r.startedAt) >= MaxSwitchAbsence
 	}
-	hasMeshHeardSwitches := r.hasHeardSwitches
+	hasMeshHeardSwitches := s.hasMeshHeardSwitches()
 	for _, p := range s.reflectors {
-		if hasMeshHeardSwitches = hasMeshHeardSwitches && p.hasHeardSwitches; p.verifiedAt > r.verifiedAt && p.IsReconciled() {
+		if p.verifiedAt > r.verifiedAt && p.IsReconciled() {
 			r.verifiedAt = p.verifiedAt
 		}
 	}
@@ -155,17 +193,43 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 		return
 	}
 	clock, step := s.host.ReadClock(now), fabric.Timestamp(s.config.TombstoneRetention/retentionSteps)
-	if r.verifiedAt.Add(s.config.TombstoneRetention) >= clock {
-		r.continuity, r.routed = timedValue{r.verifiedAt, now}, nil
+	if !r.hasHeardSwitches {
+		s.startNewHistory(clock)
 	}
-	r.isContinuous = r.continuity.value != 0 && r.continuity.value.Add(s.config.TombstoneRetention) >= s.host.ReadClock(r.continuity.at)
-	if r.proposal.value <= r.verifiedAt && clock/step*step > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches) {
+	if expiresAt := r.verifiedAt.Add(s.config.TombstoneRetention); expiresAt >= clock {
+		r.continuity, r.routed = timedValue{expiresAt, now}, nil
+	}
+	r.isContinuous = r.continuity.value != 0 && r.continuity.value >= s.host.ReadClock(r.continuity.at)
+	r.isNewHistory = r.isNewHistory && !hasMeshHeardSwitches
+	if r.proposal.value <= r.verifiedAt && clock/step*step > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches || r.isNewHistory) {
 		r.proposal = timedValue{clock / step * step, now}
 		s.Tracker.FlushMesh(now)
 	}
 	if r.proposal.value > r.verifiedAt && s.Tracker.GetMeshFlushTime() >= r.proposal.at {
 		r.verifiedAt = r.proposal.value
 	}
+}
+
+// startNewHistory lets a table that was never verified go on without an unheard switch, if no reflector has anything
+// from before this one's start. It sets the highest floor that such a switch can know.
+func (s *Server) startNewHistory(clock fabric.Timestamp) {
+	r := &s.retention
+	isUnknown := func(p *Peer) bool { return !p.HasBeenFlushed() || !p.IsReconciled() }
+	if r.verifiedAt != 0 || r.hasEarlierRecord || slices.ContainsFunc(s.reflectors, isUnknown) {
+		return
+	}
+	startedAt := s.host.ReadClock(r.startedAt)
+	r.hasEarlierRecord = slices.ContainsFunc(s.ListVNIs(), func(vni fabric.VNI) bool {
+		return s.GetTable(vni).ContainsFunc(func(record *fabric.Address) bool { return record.GetClaimTime() < startedAt })
+	})
+	if !r.hasEarlierRecord {
+		r.floor = max(1, min(clock.Add(-s.config.TombstoneRetention-1), startedAt))
+		r.verifiedAt, r.isNewHistory = r.floor, true
+	}
+}
+
+func (s *Server) hasMeshHeardSwitches() bool {
+	return s.retention.hasHeardSwitches && !slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return !p.hasHeardSwitches })
 }
 
 // advanceFloor raises the floor to 1 ns below what every reflector has stored for a whole retention period. Each switch
@@ -179,13 +243,13 @@ func (s *Server) advanceFloor(now fabric.Instant) {
 	}
 	maxFloor := storedByAll - 1
 	r.candidates = slices.DeleteFunc(r.candidates, func(candidate timedValue) bool {
-		if candidate.value <= maxFloor && now >= candidate.at {
+		if candidate.value <= maxFloor && now.Sub(candidate.at) >= s.config.TombstoneRetention {
 			r.floor = max(r.floor, candidate.value)
 		}
 		return candidate.value > maxFloor || candidate.value <= r.floor
 	})
 	if last := len(r.candidates) - 1; maxFloor > r.floor && (last < 0 || maxFloor > r.candidates[last].value) {
-		r.candidates = append(r.candidates, timedValue{maxFloor, now.Add(s.config.TombstoneRetention)})
+		r.candidates = append(r.candidates, timedValue{maxFloor, now})
 	}
 }
 

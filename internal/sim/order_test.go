@@ -281,8 +281,8 @@ func TestAbandonedClaimOnAnAbsentReflectorDoesNotOutliveTimeout(t *testing.T) {
 	s.checkLocations(vm, rackA, fabric.NoRack)
 }
 
-// The switch that has missed the collection reaches the empty reflectors before those that know of it, and a
-// restarted one gets the address too.
+// The switch that has missed the collection reaches the empty reflectors before those that know of it. A
+// restarted one does not get the address either.
 func TestCollectedAddressDoesNotReturnThroughEmptyReflectors(t *testing.T) {
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
 		s, vm := startScript(t, ", tombstone_retention: 1s, address_timeout: 2s"), newVM(100, 0, isManaged)
@@ -301,11 +301,10 @@ func TestCollectedAddressDoesNotReturnThroughEmptyReflectors(t *testing.T) {
 		s.startNodes(lost...)
 		s.waitUntil(restartDeadline, "the restarted switch serves", func() bool { return s.getSwitchStatus(restarted).IsServing })
 		healAbsent()
-		s.waitForLocation(restartDeadline, vm, rackA, restarted)
-		s.runFor(moveDeadline)
+		s.runFor(restartDeadline)
 		healInformed()
 		s.waitForLocation(restartDeadline, vm, fabric.NoRack)
-		for _, target := range informed {
+		for _, target := range append(informed, restarted) {
 			if locations, expected := s.listLocations(target, vm), []fabric.RackID{rackA, fabric.NoRack}; !slices.Equal(locations, expected) {
 				t.Errorf("%s held rack IDs %v, expected %v", target.Name, locations, expected)
 			}

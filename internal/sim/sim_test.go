@@ -48,8 +48,8 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 }
 
 // expectedLateMoves names the saved scenarios in which joins wait, because every reflector in reach has lost its
-// table and another is absent. Every other counter must be zero.
-var expectedLateMoves = []string{"empty-import-compared-with-recovering-reflector.yaml"}
+// table, and another reflector or a rack is absent. Every other counter must be zero.
+var expectedLateMoves = []string{"empty-import-compared-with-recovering-reflector.yaml", "sweep-after-discarded-tables.yaml"}
 
 // Each file in testdata once violated a promise. Its first line names the defect.
 func TestSavedScenariosKeepEveryPromise(t *testing.T) {

@@ -44,7 +44,7 @@ func (encoder *Encoder) appendAddresses(buffer []byte, message *Addresses) []byt
 	rdPrefix := uint64(bgp.NewASRD(bgp.ConvertToTwoOctetAS(encoder.asn), 0))
 	for records := range slices.Chunk(message.Records, MaxAddressCount) {
 		if slices.ContainsFunc(records, func(record fabric.Address) bool { return record.Revision != 0 }) {
-			buffer = appendRevisedAddresses(buffer, records, message.IsBulk)
+			buffer = appendRevisedAddresses(buffer, subtypeRevisedAddresses, records, message.IsBulk)
 			continue
 		}
 		if len(records) >= minPackedAddressCount {

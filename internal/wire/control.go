@@ -44,6 +44,7 @@ const (
 	subtypeReceipts
 	subtypeRevocation
 	subtypeRevisedAddresses
+	subtypeWithheld
 )
 
 // MaxListLength is the number of identifiers that fit in one message. Hello and Adjacency are

@@ -117,8 +117,8 @@ func appendPackedAddresses(buffer []byte, records []fabric.Address, isBulk bool)
 }
 
 // appendRevisedAddresses puts a list of the records' revisions ahead of their packed rows.
-func appendRevisedAddresses(buffer []byte, records []fabric.Address, isBulk bool) []byte {
-	output := writer{buffer: buffer}.begin(subtypeRevisedAddresses).putInteger(uint64(len(records)), 2)
+func appendRevisedAddresses(buffer []byte, kind subtype, records []fabric.Address, isBulk bool) []byte {
+	output := writer{buffer: buffer}.begin(kind).putInteger(uint64(len(records)), 2)
 	for index := range records {
 		output = output.putInteger(uint64(records[index].Revision), 8)
 	}

@@ -94,6 +94,13 @@ type MarkerAck struct {
 // Revocation tells a reflector that a source which a MarkerAck has omitted is in reach again.
 type Revocation struct{}
 
+// Withheld is the part of an answer that a switch which is behind the floor cannot vouch for: live records whose
+// tombstones may have been collected. A long list is encoded as several messages.
+type Withheld Addresses
+
+// maxWithheldCount is the number of records in one encoded Withheld.
+const maxWithheldCount = 512
+
 // Readiness tells a switch how complete the reflector is. It is sent whenever a field changes.
 type Readiness struct {
 	// IsComplete means that the reflector has flushed or skipped every source since it and the switch started.
@@ -117,6 +124,7 @@ func (*SegmentsComplete) isMessage() {}
 func (*Marker) isMessage()           {}
 func (*MarkerAck) isMessage()        {}
 func (*Revocation) isMessage()       {}
+func (*Withheld) isMessage()         {}
 func (*Readiness) isMessage()        {}
 
 const segmentDigestLength = 15
@@ -146,6 +154,11 @@ func appendReplication(output writer, message Message) writer {
 		for vnis := range slices.Chunk(message.VNIs, MaxListLength) {
 			output, _ = putList(output.begin(subtypeFollow), vnis, MaxListLength)
 			output = output.end()
+		}
+		return output
+	case *Withheld:
+		for records := range slices.Chunk(message.Records, maxWithheldCount) {
+			output.buffer = appendRevisedAddresses(output.buffer, subtypeWithheld, records, message.IsBulk)
 		}
 		return output
 	case *Offer:
@@ -203,6 +216,7 @@ type replicationStorage struct {
 	introduction Introduction
 	progress     Progress
 	offer        Offer
+	withheld     Addresses
 	marker       Marker
 	markerAck    MarkerAck
 	readiness    Readiness
@@ -217,6 +231,9 @@ func (storage *replicationStorage) readReplication(input *reader, kind subtype) 
 		storage.follow.VNIs = readList(input, storage.follow.VNIs, isValidVNI)
 		input.require(len(storage.follow.VNIs) > 0)
 		return &storage.follow
+	case subtypeWithheld:
+		readRevisedAddresses(input, &storage.withheld)
+		return (*Withheld)(&storage.withheld)
 	case subtypeOffer:
 		return input.readDigests(&storage.offer)
 	case subtypeSegmentsComplete:

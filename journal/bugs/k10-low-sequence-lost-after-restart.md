@@ -12,6 +12,9 @@ Runs: 2 of 2 exit 1. The control uses the default sequence: 1 of 1 exits 0.
 
 cause not traced; see the row in KNOWN_BUGS.md.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k10_low_sequence_lost_after_restart.py` shows it. Open.
+Found by an independent tester (a model). The age of a record was its sequence number, which an orchestrator chooses. It is now the revision, a fabric time (`GetClaimTime`), so a new route is never below the floor.
+A rack process of 0e3c786 sends no revision, and its routes keep the defect until it is upgraded.
+
+Test: `test/bugs/known/k10_low_sequence_lost_after_restart.py`.

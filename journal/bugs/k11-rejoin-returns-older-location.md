@@ -14,6 +14,10 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 This tests the bound of 16,384 records, not the row's `appendLeftOffers` case.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k11_rejoin_returns_older_location.py` shows it. Open.
+Found by an independent tester (a model). The bound of 16,384 records dropped a left table, which could be the only copy. It is gone. A switch keeps at most one table per tenant segment, until the floor passes it.
+
+Cost: the memory of a left tenant segment is freed after about 1.25 × `tombstone_retention`, or once collection resumes. It never exceeds that of importing every tenant segment.
+
+Tests: `test/bugs/known/k11_rejoin_returns_older_location.py`. The explorer's case is `TestAfterSetup/left-table`, which passes.

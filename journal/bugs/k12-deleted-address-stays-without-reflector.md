@@ -12,6 +12,9 @@ Runs: 2 of 2 exit 1. The control keeps the disks: 1 of 1 exits 0.
 
 cause not traced; see the row in KNOWN_BUGS.md.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k12_deleted_address_stays_without_reflector.py` shows it. Open.
+Found by an independent tester (a model). The reflector served from a table that it knew to be incomplete, so the switch could not tell a deletion from a loss.
+It now [waits for the other reflector](k08-recovery-skips-source-after-brief-heal.md). The switch is then not served, and forwards on its last state.
+
+Test: `test/bugs/known/k12_deleted_address_stays_without_reflector.py`.

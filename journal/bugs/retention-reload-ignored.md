@@ -16,6 +16,12 @@
 
 **Same mistake:** `admitRoutes` (internal/reflector/addresses.go) does read the new value. So after a rise, a route may wait in a stream for longer than tombstones are kept.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/retention-reload-ignored.py` shows it. Open.
+Found by an independent tester (a model). `Reconfigure` now passes the value to the replica. A candidate for the floor holds the instant at which it was stored,
+so the new value also applies to tombstones that are already waiting. Passing it on alone made a lower value look like a loss of history, because the last verification was older than the new retention.
+So that check now keeps the retention under which it was made.
+
+The other reloadable keys were traced to each use. None is copied at the start. After a lower `address_timeout` or `segment_hold_down`, one timer that is already running still ends at its old time.
+
+Tests: `test/bugs/durability/retention-reload-ignored.py`, `TestLoweredRetentionAppliesWithoutALossOfHistory`. No cost.

@@ -230,7 +230,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 }
 
 func (s *Set) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
-	f.replica.SetHistoryLost(status.HistoryLostAt != 0)
+	f.replica.SetHistoryLost(status.HistoryLostAt)
 	f.replica.SetComponent(status.IsServing, status.Component)
 	isFirst := f.stage == stageOpening
 	if !isFirst && status.IsServing && !f.status.IsServing {

@@ -1,0 +1,112 @@
+package reflector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// attachSecondRack makes the second switch report a working link to rack 2.
+func (f *fixture) attachSecondRack() {
+	f.send(f.second, &wire.Attachments{Records: []fabric.Attachment{
+		{Rack: 2, Switch: secondSwitch.RouterID, Sequence: 2, Endpoint: secondSwitch.Address, State: fabric.LinkStandby},
+	}})
+}
+
+func (f *fixture) hasReason(expected node.Reason) bool {
+	return slices.Contains(f.reflector.GetStatus(f.Now).Reasons, expected)
+}
+
+// newSuspectFixture returns the only reflector of a fabric, whose disk is behind the floor and has suspect. It has skipped nobody.
+func newSuspectFixture(suspect fabric.Address) *fixture {
+	f := newFixtureWithMesh(nil)
+	f.reflector.BeginRestore(node.StoreMetadata{Retention: node.Retention{VerifiedAt: 50}})
+	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+	f.send(f.first, &wire.Progress{Floor: 100})
+	f.restore(suspect)
+	f.reflector.FinishRestore(true)
+	return f
+}
+
+func TestRecoveryWaitsForTheRackOfADiscardedRecord(t *testing.T) {
+	suspect := newAddress(100, 0, 2, 90)
+	for name, endWait := range map[string]func(*fixture){
+		"the rack gets a link":         (*fixture).attachSecondRack,
+		"a switch restores the record": func(f *fixture) { f.send(f.second, newUpdate(suspect)) },
+		"the rack is retired": func(f *fixture) {
+			if err := f.reconfigureSwitches(config.Client{Peer: firstSwitch, Racks: []fabric.RackID{1}}); err != nil {
+				t.Fatal(err)
+			}
+		},
+	} {
+		f := newSuspectFixture(suspect)
+		stored, _ := f.collectCommits()
+		f.RunFor(time.Minute)
+		if _, isDeleted := stored[suspect.Key]; isDeleted || f.isServing() || !f.hasReason(node.Reason{Kind: node.ReasonRackAwaited, Rack: 2}) {
+			t.Errorf("%s: deleted from the disk %t, status %+v; expected a wait for rack 2", name, isDeleted, f.reflector.GetStatus(f.Now))
+		}
+		endWait(f)
+		if f.RunFor(2 * time.Second); !f.isServing() {
+			t.Errorf("%s: the reflector still waits: %+v", name, f.reflector.GetStatus(f.Now).Reasons)
+		}
+	}
+}
+
+func TestWithheldRecordReplacesOnlyAnEarlierLiveClaim(t *testing.T) {
+	f := newFixture(t)
+	moved, recreated := newAddress(100, 0, 1, 10), newAddress(100, 1, 1, 10)
+	recreated.Revision = 50
+	f.send(f.first, newUpdate(moved, recreated))
+	withheld := []fabric.Address{newAddress(100, 0, 2, 20), newAddress(100, 1, 2, 20), newAddress(100, 2, 2, 20)}
+	f.send(f.second, &wire.Withheld{Records: withheld})
+	for index, expected := range []fabric.RackID{2, 1, fabric.NoRack} {
+		if actual := f.getLocation(withheld[index]); actual != expected {
+			t.Errorf("%v is in rack %d, expected %d", withheld[index].Key, actual, expected)
+		}
+	}
+}
+
+func TestEmptyReflectorWaitsForEverySwitchOnlyAfterStaleCopies(t *testing.T) {
+	for age, isAwaited := range map[time.Duration]bool{config.DefaultTombstoneRetention * 3 / 2: false, 3 * config.DefaultTombstoneRetention: true} {
+		f, floor := newFixtureWithMesh(nil), peeringtest.WallClock.Add(-age)
+		copied := newAddress(100, 0, 1, fabric.Sequence(floor-1))
+		f.first = f.OpenSession(firstSwitch, wire.RoleSwitch)
+		f.introduceSwitch(f.first, 1, &wire.Introduction{Incarnation: 1, Floor: floor})
+		f.send(f.first, newOffer(copied))
+		f.answerRequest(f.first, copied)
+		if f.RunFor(time.Minute); f.isServing() == isAwaited || f.hasReason(node.Reason{Kind: node.ReasonSourceAwaited, Peer: secondSwitch.RouterID}) != isAwaited {
+			t.Errorf("with a floor of %v ago: status %+v, expected a wait: %t", age, f.reflector.GetStatus(f.Now), isAwaited)
+		}
+		f.connectSwitch(secondSwitch, 2)
+		if f.RunFor(time.Second); !f.isServing() {
+			t.Errorf("with a floor of %v ago: the reflector does not serve after it has heard every switch", age)
+		}
+	}
+}
+
+func TestLoweredRetentionAppliesWithoutALossOfHistory(t *testing.T) {
+	f := newFixtureWithMesh(nil)
+	f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+	tombstone := newAddress(100, 0, 1, 1)
+	tombstone.Withdraw(1, false)
+	f.send(f.first, newUpdate(tombstone))
+	f.RunFor(time.Minute)
+	settings := f.reflector.config
+	settings.TombstoneRetention = time.Second
+	if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+	if f.reflector.Advance(f.Now); !f.reflector.server.IsContinuous() {
+		t.Error("the reflector has lost its history")
+	}
+	f.RunFor(10 * time.Second)
+	if _, isKnown := f.reflector.server.GetAddress(tombstone.Key); isKnown {
+		t.Error("the tombstone is not collected after 10 times the new tombstone_retention")
+	}
+}
