@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/steering"
@@ -129,7 +130,7 @@ func (host *Host) probeLink(now fabric.Instant, rack *rack, link *link) {
 	if !link.session.IsUp() {
 		link.monitor.ForgetRequests()
 	} else if stamp, probeSize := link.monitor.TakeProbeStamp(now); stamp != 0 {
-		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: stamp, ProbeSize: probeSize})
+		host.sendPacket(link, &packet.Packet{Kind: packet.KindLinkProbe, Rack: rack.id, Stamp: stamp, ProbeSize: mtu.LimitFrameSize(probeSize, host.underlayMTU)})
 	}
 }
 
