@@ -20,8 +20,8 @@ var (
 
 // makeSamples returns one packet of each kind, indexed by Kind-1, with every batch full. Those with a Presence follow.
 func makeSamples() []Packet {
-	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, IP: 5, IsDeleted: true, MayHaveExpired: true}
-	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, IsAccepted: true}
+	announcement := Announcement{Key: sampleKey, Sequence: fabric.MaxSequence, Revision: 1 << 60, IP: 5, IsDeleted: true, MayHaveExpired: true}
+	verdict := Verdict{Key: sampleKey, Sequence: 6, WinningSequence: 7, Revision: 8, WinningRevision: 9, IsAccepted: true, IsDeleted: true, IsElsewhere: true}
 	return []Packet{
 		{Kind: KindLinkFrame, Rack: 1, VNI: 2, IsManaged: true, IsRepeat: true, Stamp: 0xfffe, Frame: sampleFrame},
 		{Kind: KindUnicast, VNI: 1, Ingress: 2, SourceRack: 3, Rack: 4, Sequence: 5, IsRedirected: true, Sender: 6, EchoToken: 7, Frame: sampleFrame},

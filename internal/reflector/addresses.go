@@ -80,7 +80,8 @@ func (r *Reflector) completeClaim(now fabric.Instant, claim *fabric.Address) boo
 	if claim.Mobility = current.Mobility; !isKnown {
 		return true
 	}
-	if !claim.Supersedes(&current) {
+	// A switch that is still joining the tenant segment does not know that the address is sticky.
+	if !claim.Supersedes(&current) || current.IsSticky() && current.Rack != claim.Rack {
 		return false
 	}
 	claim.Mobility = current.GetMobilityAt(claim.Rack)

@@ -84,7 +84,8 @@ func (learner *Learner) finishAdvertisement(now fabric.Instant, t *task) {
 	}
 	learner.endTask(t)
 	winner, _ := t.segment.Get(t.MAC)
-	hasLost := winner.Supersedes(&t.route.Record) && winner.Location() != t.route.Record.Location()
+	// A reflector also acknowledges a route that it has refused for a sticky address.
+	hasLost := winner.Location() != t.route.Record.Location()
 	isDeletion := t.isManaged && t.route.Record.IsWithdrawn()
 	// The rack must hear of a timeout, even if a move has replaced that since.
 	if isTimeout := !t.isManaged && t.route.Record.IsWithdrawn(); isDeletion || isTimeout && winner.Location() == t.rack || !isTimeout && !hasLost {

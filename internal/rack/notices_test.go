@@ -1,0 +1,93 @@
+package rack
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
+)
+
+func (f *fixture) deliverNotice(vm config.VM, notice packet.Silence) {
+	notice.Key = getKey(vm)
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindSilence, RequestedAt: f.Now, Silence: notice})
+}
+
+func TestNoticeReplacesLostRefusal(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere, IsDenied: true})
+	f.expectState(vm, node.VMRefused)
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.expectState(vm, node.VMDurable)
+}
+
+func TestRestoredEmulatedVMClaimsNothingBeforeNotice(t *testing.T) {
+	const downtime = time.Minute
+	for claimAge, expected := range map[time.Duration]node.VMState{downtime / 2: node.VMSuperseded, 2 * downtime: node.VMPending} {
+		f, vm := newFixture(t, nil), makeVM(1, false)
+		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-downtime)}))
+		isAnswered := func() bool {
+			f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP))
+			f.RunFor(time.Second)
+			return slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool {
+				return output.Kind == packet.KindLinkFrame && (output.Presence.SeenAt != 0 || isProbeReply(output.Frame))
+			})
+		}
+		if isAnswered() {
+			t.Error("the VM has sent a frame that claims its address, expected none before a notice")
+		}
+		f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: claimAge})
+		if f.expectState(vm, expected); isAnswered() != (expected == node.VMPending) {
+			t.Errorf("after another rack's claim of %v ago, the %s VM answers wrongly", claimAge, expected)
+		}
+	}
+}
+
+func TestInactiveVMKeepsPendingDeletion(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 11, State: node.VMInactive}))
+	f.expectOutputs(0, "0s #10 deleted")
+	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	f.expectOutputs(100*time.Millisecond, "0s #11", "100ms #11")
+}
+
+func TestDeletionAdoptsUnsavedRevision(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	rejection := f.newVerdict(vm, 10, 10, false)
+	rejection.WinningRevision, rejection.IsDeleted = rejection.Revision+7, false
+	f.deliverVerdicts(rejection)
+	if actual := f.expectOutputs(0, "0s #10 deleted")[0].Announcements[0].Revision; actual != rejection.WinningRevision {
+		t.Errorf("the deletion has the revision %d, expected %d", actual, rejection.WinningRevision)
+	}
+}
+
+func TestSharedIPKeepsAnOwnerUntilTheLastLeaves(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}, {0, 2, 1}} {
+		f, vms := newFixture(t, nil), []config.VM{makeVM(1, true), makeVM(2, true), makeVM(3, true)}
+		for index := range vms {
+			vms[index].IP = vms[0].IP
+			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vms[index]}))
+		}
+		for step, index := range order {
+			f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vms[index])))
+			var actual, expected fabric.MAC
+			if remaining := order[step+1:]; len(remaining) > 0 {
+				expected = vms[slices.Max(remaining)].MAC
+			}
+			if owner := f.host.racksByID[testRack].vms.findEmulated(testVNI, vms[0].IP); owner != nil {
+				actual = owner.key.MAC
+			}
+			if actual != expected {
+				t.Errorf("after the deletions %v the IP belongs to %v, expected %v", order[:step+1], actual, expected)
+			}
+		}
+	}
+}
