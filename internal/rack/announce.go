@@ -290,7 +290,7 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 	}
 	rack.vms.setInFlight(entry, false)
 	entry.mayHaveExpired = rack.bestPreference == preferenceDown
-	entry.isAccepted, entry.isRestored, entry.isUnconfirmed, entry.isReclaiming = true, false, false, false
+	entry.isAccepted, entry.hasBeenAccepted, entry.isRestored, entry.isUnconfirmed, entry.isReclaiming = true, true, false, false, false
 	if isComplete || entry.arrivalOrder == 0 {
 		rack.vms.setPending(entry, false)
 	}

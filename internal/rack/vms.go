@@ -83,6 +83,8 @@ type vm struct {
 	wasAnnouncedOnStandby bool
 	// isAccepted is set once a switch has accepted an announcement of this stay.
 	isAccepted bool
+	// hasBeenAccepted stays set when a managed VM is announced anew.
+	hasBeenAccepted bool
 	// isUnconfirmed means that the switches may have lost the address since they accepted it, and none has answered again.
 	isUnconfirmed bool
 	// isResumed means that the guest may have been here for long, although seenAt is zero.
@@ -327,7 +329,7 @@ func (host *Host) DeleteVM(now fabric.Instant, id fabric.RackID, key fabric.Key)
 	}
 	entry := &rack.vms.entries[index]
 	refusal, _ := rack.describeRefusal(key)
-	hasAddress := (entry.activity == activityActive || entry.activity == activityFailed && !entry.hasLeft) && (refusal == "" || entry.isAccepted)
+	hasAddress := (entry.activity == activityActive || entry.activity == activityFailed && !entry.hasLeft) && (refusal == "" || entry.hasBeenAccepted || entry.isRestored)
 	if rack.stopVM(index); entry.isManaged && hasAddress {
 		rack.startDeletion(now, index)
 	} else {

@@ -31,6 +31,10 @@
 
 `test/bugs/guests/detach_at_old_rack_deletes_new_location.py` shows it.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/detach-at-old-rack-deletes-new-location.py` shows it. Open.
+A deletion keeps the version of its stay, and a flag marks its verdict. No rack adds to a sequence number any more. [rack-revisions](../rack-revisions.md) has the design and its cost.
+
+Tests: `test/bugs/durability/detach-at-old-rack-deletes-new-location.py`, `TestDeletionEndsOnlyWithItsOwnVerdict`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

@@ -16,6 +16,10 @@
 
 **Elsewhere:** probably the same cause as the known `refused_attach_withdraws_live_address`. Rerun this script after that fix.
 
-## Status
+## Fix
 
-Found by an independent tester (a model) at 2c09e92. `detach_withdraws_sticky_address.py` shows it, with the unchanged harness of `test/bugs/connectors/`. Open.
+A switch rejects the deletion of a sticky address. During a join the reflector does ([first-vm-takes-sticky-mac](first-vm-takes-sticky-mac.md)).
+
+Tests: `test/bugs/connectors/detach_withdraws_sticky_address.py`, `TestRouteDoesNotReplaceStickyAddress`.
+
+Found by an independent tester (a model).

@@ -10,6 +10,10 @@
 - **Suggested fix:** Keep every hosted VM of an IP in the index.
 - **Other places:** `searchIP` (internal/rack/probes.go) uses the same index.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/emulated_vm_stops_answering_arp.py` shows it. Open.
+The index holds every emulated VM of an IP, and no VM with a port. The latest active one answers.
+
+Tests: `test/bugs/guests/emulated_vm_stops_answering_arp.py`, `TestSharedIPKeepsAnOwnerUntilTheLastLeaves`.
+
+Found by an independent tester (a model).

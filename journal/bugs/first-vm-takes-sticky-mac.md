@@ -16,6 +16,10 @@
 
 **Elsewhere:** detach_withdraws_sticky_address; sticky_withdrawal_leaves_vm_unknown explains the lasting `durable`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model) at 2c09e92. `first_vm_takes_sticky_mac.py` shows it, with the unchanged harness of `test/bugs/connectors/`. Open.
+A reflector refuses a route that would replace another rack's sticky address. A switch reports a route accepted only if its table then has the address in that rack.
+
+Tests: `test/bugs/connectors/first_vm_takes_sticky_mac.py`, `TestRouteDoesNotReplaceStickyAddress`.
+
+Found by an independent tester (a model).

@@ -16,6 +16,10 @@
 
 **Same mistake:** vms.go:316. `vm activate` of a superseded port (activity.go:116) makes consecutive numbers without any explicit `sequence`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/link-return-overrides-newer-location.py` shows it. Open.
+A rack that suspects a collected tombstone raises only its revision, which stays below the next number. During a join it goes at most 1 ns higher, and a later version of another rack supersedes it even under the same number ([rack-revisions](../rack-revisions.md)).
+
+Tests: `test/bugs/history/link-return-overrides-newer-location.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

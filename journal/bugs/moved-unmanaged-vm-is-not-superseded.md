@@ -10,6 +10,10 @@
 - **Suggested fix:** Set `IsSuperseded` on each probe whose record is in another rack and newer than the guest's last frame. Honor it for a restored VM.
 - **Other places:** Further MACs take the same path. Outages under 1 s: see short_outage_keeps_moved_mac_local.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/moved_unmanaged_vm_is_not_superseded.py` shows it. Open.
+A switch whose probe is unanswered tells the rack when another rack claimed the address. The rack supersedes a stay that began before that, accepted or not, and a restart keeps the start of the stay ([rack-notices](../rack-notices.md)).
+
+Tests: `test/bugs/guests/moved_unmanaged_vm_is_not_superseded.py`, `TestRestoredEmulatedVMClaimsNothingBeforeNotice`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

@@ -16,6 +16,10 @@
 
 **Same mistake:** the deletion of an active port that is not yet superseded; every other increment by the rack (activity.go:105 and 116).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/old-detach-deletes-newer-location.py` shows it. Open.
+A deletion keeps the version of its stay, and a flag marks its verdict. No rack adds to a sequence number any more. [rack-revisions](../rack-revisions.md) has the design and its cost.
+
+Tests: `test/bugs/history/old-detach-deletes-newer-location.py`, `TestDeletionEndsOnlyWithItsOwnVerdict`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

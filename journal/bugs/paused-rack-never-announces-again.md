@@ -16,6 +16,10 @@
 
 **Same mistake:** `detachedAt` (lag.go). A VM that moves away during a pause is never superseded; see short-outage-keeps-old-port-active.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/paused-rack-never-announces-again.py` shows it. Open.
+A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
+
+Tests: `test/bugs/history/paused-rack-never-announces-again.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

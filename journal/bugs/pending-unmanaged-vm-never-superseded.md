@@ -16,6 +16,10 @@
 
 **Same mistake:** `isRestored` is ignored for unmanaged VMs, so a restored one without a device takes its address back from the new rack (seen once; docs/hosts.md calls that a duplicate address).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/pending-unmanaged-vm-never-superseded.py` shows it. Open.
+A switch whose probe is unanswered tells the rack when another rack claimed the address. The rack supersedes a stay that began before that, accepted or not, and a restart keeps the start of the stay ([rack-notices](../rack-notices.md)).
+
+Tests: `test/bugs/history/pending-unmanaged-vm-never-superseded.py`, `TestRestoredEmulatedVMClaimsNothingBeforeNotice`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

@@ -16,6 +16,10 @@
 
 **Same mistake:** `sequence++` after a timeout's tombstone collides with a migration's number in the same way, across a partition; not run.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/returning-rack-overrides-new-location.py` shows it. Open.
+A rack that suspects a collected tombstone raises only its revision, which stays below the next number. During a join it goes at most 1 ns higher, and a later version of another rack supersedes it even under the same number ([rack-revisions](../rack-revisions.md)).
+
+Tests: `test/bugs/durability/returning-rack-overrides-new-location.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

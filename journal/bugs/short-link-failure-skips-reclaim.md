@@ -16,6 +16,10 @@
 
 **Same mistake:** `runProbeTask` ends a reclaim task on a link failure. Any wrong record in that window becomes permanent, such as those of detach-at-old-rack-deletes-new-location and returning-rack-overrides-new-location; not run.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/short-link-failure-skips-reclaim.py` shows it. Open.
+A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
+
+Tests: `test/bugs/durability/short-link-failure-skips-reclaim.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

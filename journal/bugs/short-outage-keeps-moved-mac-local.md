@@ -10,6 +10,10 @@
 - **Suggested fix:** Keep the reclaim task until the link works and the rack has confirmed the supersession.
 - **Other places:** By reading: two lost reclaim probes have the same result. Longer outages: see moved_unmanaged_vm_is_not_superseded.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/short_outage_keeps_moved_mac_local.py` shows it. Open.
+A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
+
+Tests: `test/bugs/guests/short_outage_keeps_moved_mac_local.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

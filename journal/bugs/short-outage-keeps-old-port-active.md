@@ -16,6 +16,10 @@
 
 **Same mistake:** a wrong withdrawal during such an outage is never repaired (last check of old-detach-deletes-newer-location). probe.go:109 sends only two probes, so datagram loss can have the same effect.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/history/short-outage-keeps-old-port-active.py` shows it. Open.
+A switch that cannot probe a departed address says so in its BFD discriminator, and the rack then announces every VM, however short it has measured the outage. [rack-notices](../rack-notices.md) has the design and its cost.
+
+Tests: `test/bugs/history/short-outage-keeps-old-port-active.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).

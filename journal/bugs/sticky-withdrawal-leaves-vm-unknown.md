@@ -16,6 +16,10 @@
 
 **Elsewhere:** see first_vm_takes_sticky_mac, which ends in the same state.
 
-## Status
+## Fix
 
-Found by an independent tester (a model) at 2c09e92. `sticky_withdrawal_leaves_vm_unknown.py` shows it, with the unchanged harness of `test/bugs/connectors/`. Open.
+A switch goes on until the rack has answered its notice. The VM is then `pending`, and announced every second until the sticky address is gone ([rack-notices](../rack-notices.md)).
+
+Test: `test/bugs/connectors/sticky_withdrawal_leaves_vm_unknown.py`.
+
+Found by an independent tester (a model).

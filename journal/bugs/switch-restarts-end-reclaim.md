@@ -16,6 +16,12 @@
 
 **Same mistake:** short-link-failure-skips-reclaim.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/durability/switch-restarts-end-reclaim.py` shows it. Open.
+The notice does not wait for the backoff, so the rack announces the VM itself until it has a verdict. A rack also announces every VM once all its switches have restarted ([rack-notices](../rack-notices.md)).
+
+Cost: the losing VM of a duplicate is `pending`, and its rack is not settled.
+
+Test: `test/bugs/durability/switch-restarts-end-reclaim.py`.
+
+Found by an independent tester (a model).

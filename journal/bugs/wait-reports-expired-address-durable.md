@@ -10,6 +10,10 @@
 - **Suggested fix:** Tell the rack of the timeout, and return the VM to `pending`.
 - **Other places:** By reading: `evpn forget` of a silent unmanaged guest.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/wait_reports_expired_address_durable.py` shows it. Open.
+The switch tells the rack of the withdrawal until it answers, and the VM is `pending` until it is accepted again ([rack-notices](../rack-notices.md)).
+
+Tests: `test/bugs/guests/wait_reports_expired_address_durable.py`, `TestLifecycleModel`.
+
+Found by an independent tester (a model).
