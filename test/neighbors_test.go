@@ -34,6 +34,19 @@ func (nodes *testFabric) waitForOwner(ip string, expected fabric.MAC) {
 	}
 }
 
+// waitForIP waits until every node has ip for expected, as a binding or in its route. Of a new guest's IPv4 addresses, any may get into the route.
+func (nodes *testFabric) waitForIP(ip string, expected fabric.MAC) {
+	nodes.t.Helper()
+	for _, node := range []string{"reflector", "switch1", "switch2"} {
+		client := admin.NewClient(filepath.Join(nodes.directory, node+".sock"))
+		waitUntil(nodes.t, fmt.Sprintf("%s has %s for %v", node, ip, expected), func() bool {
+			info, err := client.GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: expected})
+			return err == nil && info != nil && info.IP.String() == ip ||
+				slices.ContainsFunc(nodes.listBindings(node), func(binding fabric.Binding) bool { return binding.IP.String() == ip && binding.MAC == expected })
+		})
+	}
+}
+
 // resolveIP returns the output of one multicast request for ip.
 func (guest *namespace) resolveIP(ip string) string {
 	command := "arping -b -f -w 1 -I eth0 " + ip
@@ -84,8 +97,9 @@ func TestSwitchesAnswerForEveryIPOfHost(t *testing.T) {
 			ips := []string{"192.168.0.20", "fd00::2", "fd00::20"}
 			for _, ip := range ips {
 				client.waitForSuccess("ping -c 1 -W 1 " + ip)
-				nodes.waitForOwner(ip, getGuestMAC(2))
+				nodes.waitForIP(ip, getGuestMAC(2))
 			}
+			nodes.waitForIP("192.168.0.2", getGuestMAC(2))
 			nodes.expectCommand("show ip fd00::20 --admin switch1.sock", 0, getGuestMAC(2).String())
 			expectSuppression(client, server, getGuestMAC(2), append(ips, "192.168.0.2")...)
 

@@ -50,7 +50,7 @@ func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, reco
 
 func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Import, record *fabric.Binding) bool {
 	previous, isApplied := imported.MergeBinding(record)
-	host.prober.ObserveBinding(now, record, previous.MAC, isApplied)
+	host.prober.ObserveBinding(now, record, &previous, isApplied)
 	return isApplied
 }
 

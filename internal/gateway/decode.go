@@ -136,7 +136,11 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, update *rib.PathCh
 		if !packet.IsValidKey(key) {
 			return fmt.Errorf("%v is not the address of a host", key.MAC)
 		}
-		added.mobility, added.ip = fabric.ConvertMobility(update.ExtendedCommunities.GetMobility()), route.IP
+		added.mobility = fabric.ConvertMobility(update.ExtendedCommunities.GetMobility())
+		if route.IP.Is4() && fabric.IP(route.IP.As16()).IsUnicast() {
+			// With any other IP the route still locates its MAC.
+			added.ip = route.IP
+		}
 		if rack := g.importer.byESI[route.ESI]; rack != nil && rack.findAttachment(from) != nil {
 			added.rack = rack.id
 		}

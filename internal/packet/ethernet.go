@@ -35,13 +35,13 @@ func GetSource(frame []byte) fabric.MAC { return fabric.DecodeMAC(frame[6:]) }
 // GetEtherType returns the EtherType of a frame that has at least EthernetHeaderSize bytes.
 func GetEtherType(frame []byte) EtherType { return EtherType(binary.BigEndian.Uint16(frame[12:])) }
 
-// GetSourceIP returns the source of an IPv4 packet or the sender of an ARP packet, and zero for any
-// other frame.
+// GetSourceIP returns the source of an IPv4 packet or the sender of an ARP packet that names the frame's
+// source as its sender MAC, and zero for any other frame.
 func GetSourceIP(frame []byte) fabric.IPv4 {
 	if header := getIPv4Packet(frame); header != nil {
 		return fabric.IPv4(binary.BigEndian.Uint32(header[12:]))
 	}
-	if arp, isARP := DecodeARP(frame); isARP && GetEtherType(frame) == EtherTypeARP {
+	if arp, isARP := DecodeARP(frame); isARP && GetEtherType(frame) == EtherTypeARP && arp.SenderMAC == GetSource(frame) {
 		return arp.SenderIP
 	}
 	return 0

@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -27,6 +28,9 @@ const (
 	allNodesMAC      = fabric.MAC(0x3333_0000_0001)
 	multicastIPv6Tag = 0xff
 )
+
+// The ICMPv6 type of a router advertisement, and its size without options.
+const routerAdvertisement, routerAdvertisementSize = 134, 16
 
 var allNodesIP = fabric.IP{0: multicastIPv6Tag, 1: 2, 15: 1}
 
@@ -57,6 +61,13 @@ func GetSourceIPv6(frame []byte) fabric.IP {
 		return fabric.IP(header[8:])
 	}
 	return fabric.IP{}
+}
+
+// IsRouterAdvertisement reports whether frame has the type, hop limit and link-local source of one (RFC 4861 section 6.1.2).
+func IsRouterAdvertisement(frame []byte) bool {
+	ip := getIPv6Packet(frame)
+	return len(ip) >= ipv6HeaderSize+routerAdvertisementSize && ip[6] == protocolICMPv6 && ip[7] == ndHopLimit &&
+		ip[ipv6HeaderSize] == routerAdvertisement && ip[8] == 0xfe && ip[9]&0xc0 == 0x80
 }
 
 func (nd *ND) getLinkOptionType() byte {
@@ -171,14 +182,24 @@ func AppendIPProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabri
 	return AppendND(buffer, target, probe.getMAC(), &ND{SourceIP: sourceIP, DestinationIP: getSolicitedNodeIP(targetIP), TargetIP: targetIP, LinkMAC: probe.getMAC()})
 }
 
-// GetClaimedIP returns the IP that the sender of an ARP or neighbor discovery frame uses, or the zero value.
-func GetClaimedIP(frame []byte) fabric.IP {
+// GetNeighborClaim returns the IP that the sender of an ARP or neighbor discovery frame uses, or the zero value,
+// and the MAC that the packet gives for it. That may differ from the frame's source.
+func GetNeighborClaim(frame []byte) (fabric.IP, fabric.MAC) {
 	if arp, isARP := DecodeARP(frame); isARP && arp.SenderIP != 0 {
-		return arp.SenderIP.ToIP()
+		return arp.SenderIP.ToIP(), arp.SenderMAC
 	}
-	nd, isND := DecodeND(frame)
-	if isND && nd.IsAdvertisement {
-		return nd.TargetIP
+	nd, _ := DecodeND(frame)
+	mac := cmp.Or(nd.LinkMAC, GetSource(frame))
+	if nd.IsAdvertisement {
+		return nd.TargetIP, mac
 	}
-	return nd.SourceIP
+	return nd.SourceIP, mac
+}
+
+// GetClaimedIP returns the IP that an ARP or neighbor discovery frame gives to its own source, or the zero value.
+func GetClaimedIP(frame []byte) fabric.IP {
+	if ip, mac := GetNeighborClaim(frame); mac == GetSource(frame) {
+		return ip
+	}
+	return fabric.IP{}
 }

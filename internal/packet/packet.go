@@ -202,6 +202,7 @@ type Packet struct {
 	// IsSuperseded marks a probe of a VM that the switch has in another rack.
 	IsSuperseded bool
 	// IsFromPort marks a frame that a real guest has sent itself, unlike an announcement that its rack sends for it.
+	// From a switch, it marks an announcement on behalf of a VM of that rack, which is to be delivered as if its port had sent it.
 	IsFromPort bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool

@@ -92,6 +92,10 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input *packet.Packet) {
 	host.counters.FramesReceived++
 	vni, frame := input.VNI, input.Frame
+	if input.IsFromPort {
+		host.deliverLocally(now, rack, vni, rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}], nil, frame)
+		return
+	}
 	if len(rack.ports.byKey) > 0 {
 		host.yieldFloatingMAC(now, rack, vni, frame)
 	}

@@ -80,13 +80,23 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 }
 
-// searchIP passes a broadcast ARP probe to each VM of vni.
+// searchIP passes a broadcast ARP probe to each VM of vni. The up to 512 virtual MACs of a port share one broadcast
+// in the original form, which is the only one that a macvlan or BSD answers.
 func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, request *packet.ARP) {
 	for _, port := range rack.ports.byVNI[vni] {
-		for _, mac := range append([]fabric.MAC{port.key.MAC}, port.floatingMACs...) {
-			if target := rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}); target != nil {
+		isActive := func(mac fabric.MAC) bool { return rack.vms.findActive(fabric.Key{VNI: vni, MAC: mac}) != nil }
+		for _, mac := range port.allowedMACs {
+			if key := (fabric.Key{VNI: vni, MAC: mac}); key != port.key && rack.ports.byKey[key] == port && isActive(mac) {
 				host.writeProbe(now, port, mac, request)
 			}
+		}
+		// It is the last, so that the others do not evict it from the open probes.
+		if isActive(port.key.MAC) {
+			host.writeProbe(now, port, port.key.MAC, request)
+		}
+		if slices.ContainsFunc(port.floatingMACs, func(mac fabric.MAC) bool { return packet.IsVRRPMAC(mac) && isActive(mac) }) {
+			host.frame = packet.AppendARPRequest(host.frame[:0], request.SenderMAC, request.SenderIP, request.TargetIP)
+			host.writeToPort(port, host.frame)
 		}
 	}
 	if target := rack.vms.findEmulated(vni, request.TargetIP); target != nil && host.answerARP(now, rack, target, request) {
@@ -155,7 +165,7 @@ func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPor
 		return frame != nil && packet.GetDestination(frame) == source.key.MAC
 	}
 	reply, _ := packet.DecodeARP(frame)
-	isAnswer := reply.Operation == packet.ARPReply && isProbeReply(frame)
+	isAnswer := reply.Operation == packet.ARPReply && reply.SenderMAC == source.key.MAC && isProbeReply(frame)
 	prober.open = slices.DeleteFunc(prober.open, func(probe openProbe) bool {
 		if !isAnswer || !probe.isFor(source.key.MAC, reply.SenderIP) {
 			return !probe.awaitsFrame && now.Sub(probe.sentAt) > probeLifetime

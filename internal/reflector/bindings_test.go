@@ -113,3 +113,26 @@ func TestCollectionDeletesTombstonesAndBindingsWithoutOwner(t *testing.T) {
 		t.Errorf("kept %+v and deleted %+v", remaining, deleted)
 	}
 }
+
+func TestTenantSegmentsShareBindingLimit(t *testing.T) {
+	const limit = 8
+	f, update := newFixture(t), newBindingUpdate()
+	f.reflector.config.Limits.AddressesPerRack = limit
+	for vni := fabric.VNI(100); vni < 103; vni++ {
+		for index := range 2 * limit {
+			binding := newBinding(index, 1)
+			binding.VNI = vni
+			update.Records = append(update.Records, binding)
+		}
+	}
+	owner := newAddress(100, 1, 1, 1)
+	owner.IP = 0x0a000001
+	withdrawal := fabric.Binding{BindingKey: fabric.BindingKey{VNI: 100, IP: owner.IP.ToIP()}, MAC: owner.MAC, Rack: 1, Sequence: 1, WithdrawnAt: 1}
+	update.Records = slices.Insert(update.Records, 2*limit, withdrawal)
+	f.send(f.first, newUpdate(owner), update)
+	for vni, expected := range map[fabric.VNI]int{100: limit + 1, 101: limit / 2, 102: limit / 4} {
+		if segment := f.reflector.GetTable(vni); segment == nil || len(segment.Bindings.List()) != expected {
+			t.Errorf("VNI %d does not have %d bindings", vni, expected)
+		}
+	}
+}

@@ -60,7 +60,7 @@ type Reflector struct {
 	server    *replica.Server
 	addresses addressIndex
 	// bindingCounts includes tombstones.
-	bindingCounts    map[fabric.RackID]int
+	bindingCounts    map[bindingScope]int
 	attachments      map[fabric.RackID][]fabric.Attachment
 	attachmentDigest fabric.AttachmentDigests
 	// attachmentList caches the contents of attachments.

@@ -28,7 +28,9 @@ type guest struct {
 	ips       []fabric.IP
 	// answers holds the MACs that replies to the guest have named.
 	answers map[fabric.IP][]fabric.MAC
-	output  [][]byte
+	// announced holds the MAC of the last gratuitous ARP or unsolicited advertisement of each IP.
+	announced map[fabric.IP]fabric.MAC
+	output    [][]byte
 }
 
 // WriteFrame implements rack.Port.
@@ -36,11 +38,16 @@ func (g *guest) WriteFrame(frame []byte) error {
 	arp, _ := packet.DecodeARP(frame)
 	nd, isND := packet.DecodeND(frame)
 	switch {
+	case arp.IsGratuitous() || nd.IsAdvertisement && !nd.IsSolicited:
+		if g.announced == nil {
+			g.announced = map[fabric.IP]fabric.MAC{}
+		}
+		g.announced[packet.GetClaimedIP(frame)] = packet.GetSource(frame)
 	case arp.Operation == packet.ARPReply:
 		g.answers[arp.SenderIP.ToIP()] = append(g.answers[arp.SenderIP.ToIP()], arp.SenderMAC)
 	case nd.IsSolicited:
 		g.answers[nd.TargetIP] = append(g.answers[nd.TargetIP], nd.LinkMAC)
-	case arp.Operation == packet.ARPRequest && !arp.IsGratuitous() && slices.Contains(g.ips, arp.TargetIP.ToIP()):
+	case arp.Operation == packet.ARPRequest && slices.Contains(g.ips, arp.TargetIP.ToIP()):
 		g.output = append(g.output, packet.AppendARPReply(nil, &arp, g.key.MAC))
 	case isND && !nd.IsAdvertisement && slices.Contains(g.ips, nd.TargetIP):
 		g.output = append(g.output, packet.AppendNDReply(nil, &nd, g.newBinding(nd.TargetIP)))

@@ -10,6 +10,13 @@
 - **Suggested fix:** If a refused claim contradicts a live binding, request verification of that binding's owner. Do not start tasks for unbound IPs of a MAC that is full.
 - **Other places:** By reading: the `AdmitLearning` refusal (prober.go:124) and `maxBindingTasks`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/announced_ips_past_task_limit_stay_stale.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/reports/announced_ips_past_task_limit_stay_stale.py` shows it.
+
+A claim that gets no task withdraws the other owner of its IP at once, so requests are flooded. That owner's switches probe it, and bind the IP again if it answers. The claim has been charged to `learning_rate`, which bounds these tombstones.
+A claim that `learning_rate` refuses starts a verification of the owner instead. The limit per MAC now applies only to claims, so that they cannot block the MAC's verifications or aging.
+
+**Remains:** past both rates, only the first request corrects the record, as after a silent move.
+
+**Tests:** the script, and `edge.TestClaimWithoutProbeVerifiesTheOwner`.

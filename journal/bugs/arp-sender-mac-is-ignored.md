@@ -10,6 +10,13 @@
 - **Suggested fix:** In both, ignore the sender IP unless the sender MAC equals the frame's source.
 - **Other places:** By reading: `GetClaimedIP` (internal/packet/nd.go:175) and `receiveBindingReply` (prober.go:285), which ignores `nd.LinkMAC`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/arp_sender_mac_is_ignored.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/reports/arp_sender_mac_is_ignored.py` shows it.
+
+An ARP or neighbor discovery packet now claims an IP for the frame's source only if it names that MAC: in `LearnSource`, `GetSourceIP`, `GetClaimedIP` and the rack's `answerProbes`.
+One that names another MAC makes the switch verify the owner in its table. An IPv6 probe that is answered with another MAC withdraws the binding.
+
+**Cost:** requests for such an IP are flooded.
+
+**Tests:** the script, `edge.TestClaimWithoutProbeVerifiesTheOwner` and `edge.TestVerificationReplyUpdatesBinding`.

@@ -16,6 +16,14 @@
 
 **Default limits:** not shown. One run reached 604,160 of 1,048,576 IPs in 551 s, and passed.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/stress/binding-churn-blocks-other-tenant.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/stress/binding-churn-blocks-other-tenant.py` shows it.
+
+A reflector counts bindings per rack and tenant segment. Each tenant segment may have as many as remain free of twice `addresses_per_rack`: one alone gets the limit, as before, and the next half of that.
+The tombstone of an IP that is in a live address has three times that share, so a tenant segment at its own limit still ends its stale answers.
+A switch sends that tombstone when its binding does not come back. The IP then has a record, and the binding is admitted as its replacement.
+
+**Cost:** a rack can have twice as many bindings as before.
+
+**Tests:** `reflector.TestTenantSegmentsShareBindingLimit` and `edge.TestRefusedBindingEndsAnswersForFormerOwner`.

@@ -10,6 +10,14 @@
 - **Suggested fix:** Flood the request if the owner's rack has no usable attachment.
 - **Other places:** Neighbor solicitations share the code (not run). `ReceiveVerificationRequest` also ignores a link that is down. With announced_ips_past_task_limit_stay_stale, announced IPs are affected too: 60 of 200 stayed stale in three rounds (one run).
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/dead_rack_keeps_moved_ip.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/reports/dead_rack_keeps_moved_ip.py` shows it.
+
+An answer is safe only because a verification follows it. So `requestVerification` now reports whether one can, and the request is flooded otherwise:
+the owner's rack has no next hop that a reflector hears, this switch has no reflector from which a withdrawal could arrive, or the 100 verifications per second are used up.
+ARP and neighbor solicitations share the code. A third-party rack needs a next hop.
+
+**Cost:** in those cases requests count against `broadcast_rate`, and a paused guest gets no answer on its behalf.
+
+**Tests:** `edge.TestOwnerThatCannotBeVerifiedIsNotAnswered` (IPv4 and IPv6) and `edge.TestRequestPastVerificationRateIsFlooded`.

@@ -10,6 +10,17 @@
 - **Suggested fix:** Call `withdrawIP` in `expireIP` for `Address.IP` too, and age that IP without a binding.
 - **Other places:** A managed VM's `ip` also stayed in its route, in one run.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guests/removed_ipv4_never_times_out.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/guests/removed_ipv4_never_times_out.py` shows it.
+
+A rack answers an aging probe for the MAC alone if the guest sends any other frame first. Such an answer now starts the aging of `Address.IP`, which ends at the first answer at that IP.
+At its timeout the switch sends a tombstone for the IP, and learns the address again without it. A tombstone alone would not do: it is collected, and the address would then be answered again.
+If the guest misses that probe, the next timeout renews the tombstone and tries again.
+
+**Cost:** one more probe and reply per aging pass for a guest whose other frames overtake its ARP reply.
+
+**Not changed:** the `ip` of a managed VM without bindings is not aged, because its rack answers the probes, and probing the guest too would double the steady-state datagrams.
+The manual requires that `--ip` stays with the VM. The first request still withdraws it.
+
+**Test:** `sim.TestRemovedIPv4LeavesTheRoute`.

@@ -10,6 +10,14 @@
 - **Suggested fix:** Confirm the binding on a router advertisement from a source without the flag, and advertise a verification reply whose flag differs. The script needs the first change.
 - **Other places:** By reading: a guest that disables forwarding, and the flag that the gateway exports.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/reports/stale_router_flag_deletes_default_route.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/reports/stale_router_flag_deletes_default_route.py` shows it.
+
+A router advertisement from a source whose binding lacks the flag starts a confirmation. The reply to a verification is now compared with the binding, so a guest that disables
+forwarding, or makes the address anycast, is corrected by the first request. Each switch announces a changed flag to its racks.
+
+**Remains:** a solicitation between a guest's first router advertisement and the arrival of the new binding, about one probe and one replication later, gets the old flag. A client sends one only if the advertisement had
+no link-layer address, and has its route again at the next advertisement. Flooding every solicitation for the link-local address of a host would close this, but weakens H16.
+
+**Tests:** `edge.TestVerificationReplyUpdatesBinding` and `edge.TestChangedBindingOfOneMACIsAnnounced`.

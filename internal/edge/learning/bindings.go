@@ -1,12 +1,14 @@
 package learning
 
 import (
+	"cmp"
+
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// applyBinding acts on a record that has replaced one of formerMAC, or zero.
-func (prober *Prober) applyBinding(now fabric.Instant, tenant *tenants.Segment, record *fabric.Binding, formerMAC fabric.MAC) {
+// applyBinding acts on a record that has replaced previous, which may be the zero value.
+func (prober *Prober) applyBinding(now fabric.Instant, tenant *tenants.Segment, record, previous *fabric.Binding) {
 	if !record.IsWithdrawn() {
 		prober.addresses.resumeLookups(now, tenant, record.MAC)
 	}
@@ -17,17 +19,14 @@ func (prober *Prober) applyBinding(now fabric.Instant, tenant *tenants.Segment, 
 	if l := prober.links.Find(owner.Location()); l != nil && record.IsWithdrawn() && record.Rack != l.Rack {
 		prober.confirmBinding(now, l, tenant, record.MAC, record.IP)
 	}
-	if indexed, _ := tenant.FindOwner(record.IP.ToIPv4()); formerMAC == 0 {
-		formerMAC = indexed.MAC
-	}
-	if formerMAC == 0 || formerMAC == record.MAC {
-		return
-	}
-	if !record.IsWithdrawn() {
+	indexed, _ := tenant.FindOwner(record.IP.ToIPv4())
+	formerMAC := cmp.Or(previous.MAC, indexed.MAC, record.MAC)
+	// A tombstone that hands over a claim has the new owner's MAC already.
+	if !record.IsWithdrawn() && (formerMAC != record.MAC || previous.IsWithdrawn() || previous.MAC != 0 && previous.IsRouter != record.IsRouter) {
 		prober.AnnounceOwner(tenant, record, record.Rack)
 	}
 	former, _ := tenant.Get(formerMAC)
-	if l := prober.links.Find(former.Location()); l != nil {
+	if l := prober.links.Find(former.Location()); l != nil && formerMAC != record.MAC {
 		prober.reclaimBinding(now, l, tenant, formerMAC, record.IP)
 	}
 }
@@ -40,9 +39,9 @@ func (prober *Prober) listBindingSegments() []*tenants.Segment {
 	return prober.tenants.List(func(tenant *tenants.Segment) bool { return tenant.Bindings != nil && tenant.HasLocalAddress() })
 }
 
-// ObserveBinding follows the merge of record. If isApplied, it has replaced one of formerMAC, or zero.
-func (prober *Prober) ObserveBinding(now fabric.Instant, record *fabric.Binding, formerMAC fabric.MAC, isApplied bool) {
+// ObserveBinding follows the merge of record. If isApplied, it has replaced previous, which may be the zero value.
+func (prober *Prober) ObserveBinding(now fabric.Instant, record, previous *fabric.Binding, isApplied bool) {
 	if prober.hasBindings = true; isApplied {
-		prober.applyBinding(now, prober.tenants.Find(record.VNI), record, formerMAC)
+		prober.applyBinding(now, prober.tenants.Find(record.VNI), record, previous)
 	}
 }

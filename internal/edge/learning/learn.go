@@ -59,6 +59,9 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 	if tenant.TaskCount > 0 {
 		current = learner.tasks[localKey{key, l.Rack}]
 	}
+	record.IP = current.getInheritedIP(&record)
+	routeARP := selectRouteARP(*arp, key.MAC, l.Rack, &record)
+	arp = &routeARP
 	_, isReply := packet.DecodeProbeMAC(packet.GetDestination(p.Frame))
 	hasAddress := record.Location() == l.Rack && (arp.SenderIP == 0 || record.IP != 0)
 	if hasAddress && (p.IsManaged || !isReply && !arp.IsGratuitous()) {
@@ -351,10 +354,11 @@ func (learner *Learner) VerifyAddress(now fabric.Instant, record *fabric.Address
 	}
 }
 
-// relearnAddress probes a VM whose IP has timed out, unless it has a task.
-func (learner *Learner) relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key) {
+// relearnAddress probes a VM whose IP has timed out, unless it has a task. An answer for its MAC alone yields a route without that IP.
+func (learner *Learner) relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, expiredIP fabric.IPv4) {
 	if learner.tasks[localKey{key, l.Rack}] == nil {
-		if t := learner.startTask(l, tenant, key, purposeLearn, 0); t != nil {
+		if t := learner.startTask(l, tenant, key, purposeLearn, expiredIP); t != nil {
+			t.expiredIP = expiredIP
 			learner.startProbing(now, t)
 		}
 	}

@@ -1,6 +1,7 @@
 package learning
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	bindingScanInterval = 10 * time.Millisecond
 	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
 	ClaimLifetime = 5 * time.Second
+	// duplicateLogInterval bounds the log of duplicate IP addresses per rack.
+	duplicateLogInterval = 10 * time.Second
 )
 
 type bindingPurpose uint8
@@ -61,7 +64,7 @@ type bindingTask struct {
 type addressLearner interface {
 	takeNonce() uint32
 	resumeLookups(now fabric.Instant, tenant *tenants.Segment, mac fabric.MAC)
-	relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key)
+	relearnAddress(now fabric.Instant, l *links.Link, tenant *tenants.Segment, key fabric.Key, expiredIP fabric.IPv4)
 	shouldProbe(l *links.Link, vni fabric.VNI) bool
 	isDistributing(rack fabric.RackID) bool
 }
@@ -78,6 +81,8 @@ type Prober struct {
 	hasBindings bool
 	refreshAt   fabric.Instant
 	refreshStep int
+	// nextDuplicateLogAt has an entry for each rack that has had a duplicate IP address.
+	nextDuplicateLogAt map[fabric.RackID]fabric.Instant
 	// frame is reused for each probe and answer.
 	frame []byte
 }
@@ -97,11 +102,12 @@ func (prober *Prober) findTask(key localKey, ip fabric.IP) *bindingTask {
 }
 
 // startBindingTask replaces any task on the same IP and MAC. It returns nil if there are too many.
+// Only a guest's claims are limited per MAC, because the other purposes follow records, which have that limit.
 func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
 	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
 	t := prober.findTask(key, ip)
 	if t == nil {
-		if len(prober.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks || len(prober.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
+		if len(prober.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks || purpose == bindingConfirm && len(prober.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
 			prober.Counters.LearningRefused++
 			return nil
 		}
@@ -121,10 +127,15 @@ func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant
 func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
 	t := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
-		if !ip.IsUnicast() || !prober.tenants.AdmitLearning(now, l, tenant) {
+		if !ip.IsUnicast() {
+			return
+		}
+		if !prober.tenants.AdmitLearning(now, l, tenant) {
+			prober.verifyRival(now, l, tenant, mac, ip)
 			return
 		}
 		if t = prober.startBindingTask(now, l, tenant, mac, ip, bindingConfirm); t == nil {
+			prober.withdrawRival(now, l, tenant, mac, ip)
 			return
 		}
 		prober.addresses.resumeLookups(now, tenant, mac)
@@ -142,9 +153,20 @@ func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *
 		prober.startBindingTask(now, l, tenant, mac, ip, bindingReclaim)
 	default:
 		current.isFinished = true
-		rival, _ := tenant.Bindings.Get(ip)
-		prober.Logger.Warn("duplicate IP address", "vni", tenant.VNI(), "ip", ip, "mac", mac, "other_mac", rival.MAC)
+		prober.logDuplicate(now, current)
 	}
+}
+
+func (prober *Prober) logDuplicate(now fabric.Instant, t *bindingTask) {
+	if now < prober.nextDuplicateLogAt[t.rack] {
+		return
+	}
+	if prober.nextDuplicateLogAt == nil {
+		prober.nextDuplicateLogAt = map[fabric.RackID]fabric.Instant{}
+	}
+	prober.nextDuplicateLogAt[t.rack] = now.Add(duplicateLogInterval)
+	rival, _ := t.segment.Bindings.Get(t.ip)
+	prober.Logger.Warn("duplicate IP address", "vni", t.VNI, "ip", t.ip, "mac", t.MAC, "other_mac", rival.MAC)
 }
 
 // advanceBindings runs the tasks that are due.
@@ -191,10 +213,23 @@ func (prober *Prober) refreshBindings(now fabric.Instant) {
 				continue
 			}
 			for _, ip := range [...]fabric.IP{binding.IP, owner.IP.ToIP()} {
-				if ip.IsUnicast() && prober.findTask(localKey{owner.Key, l.Rack}, ip) == nil {
-					prober.startBindingTask(now, l, tenant, owner.MAC, ip, bindingRefresh)
-				}
+				prober.startRefresh(now, l, tenant, owner.MAC, ip)
 			}
+		}
+	}
+}
+
+func (prober *Prober) startRefresh(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+	if ip.IsUnicast() && prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip) == nil {
+		prober.startBindingTask(now, l, tenant, mac, ip, bindingRefresh)
+	}
+}
+
+// refreshAddressIP follows an answer for the MAC of key alone. That keeps the address alive, so its IP needs a timeout of its own.
+func (prober *Prober) refreshAddressIP(now fabric.Instant, l *links.Link, key fabric.Key) {
+	if tenant := prober.tenants.Find(key.VNI); tenant != nil {
+		if owner, _ := tenant.Get(key.MAC); owner.Location() == l.Rack {
+			prober.startRefresh(now, l, tenant, key.MAC, owner.IP.ToIP())
 		}
 	}
 }
@@ -216,7 +251,7 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 		interval = max(prober.Config.AddressTimeout/agingRounds, getProbeTimeout(agingStep))
 		t.isFinished = !isHere || !prober.addresses.isDistributing(t.rack) || !isBound && owner.IP.ToIP() != t.ip
 		if !t.isFinished && now >= t.expiresAt && t.round >= agingRounds {
-			prober.expireIP(now, t, isBound)
+			prober.expireIP(now, t, &owner)
 		}
 	case t.purpose == bindingVerify:
 		isRebound := binding.MAC != 0 && binding.MAC != t.MAC
@@ -266,26 +301,27 @@ func (prober *Prober) handOverClaim(now fabric.Instant, t *bindingTask, owner *f
 	}
 }
 
-// expireIP withdraws a binding under its own number, or learns an address again without its IP.
-func (prober *Prober) expireIP(now fabric.Instant, t *bindingTask, isBound bool) {
-	if t.isFinished = true; isBound {
-		prober.Counters.Expired++
-		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
-	} else {
-		prober.addresses.relearnAddress(now, t.link, t.segment, t.Key)
+// expireIP withdraws the IP of t under its own number, and learns owner again if that has it as Address.IP.
+// Until that succeeds, each further timeout renews the tombstone, which would otherwise be collected.
+func (prober *Prober) expireIP(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
+	t.isFinished = true
+	prober.Counters.Expired++
+	if prober.sendTombstone(now, t.link, t.segment, t.MAC, t.ip); owner.IP.ToIP() == t.ip {
+		prober.addresses.relearnAddress(now, t.link, t.segment, t.Key, owner.IP)
 	}
 }
 
 // receiveBindingReply advertises the binding that the answer to one of this switch's probes confirms.
 func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *packet.Packet, probe packet.Probe) {
-	key := localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}
-	if len(prober.byMAC[key]) == 0 || probe.Tag != getProbeTag(prober.Config.RouterID) || !prober.IsOnline {
+	if probe.Tag != getProbeTag(prober.Config.RouterID) || !prober.IsOnline {
 		return
 	}
-	ip := packet.GetSourceIP(p.Frame).ToIP()
+	key, ip := localKey{fabric.Key{VNI: p.VNI, MAC: packet.GetSource(p.Frame)}, l.Rack}, packet.GetSourceIP(p.Frame).ToIP()
 	nd, isND := packet.DecodeND(p.Frame)
 	if nd.IsAdvertisement {
 		ip = nd.TargetIP
+	} else if ip.ToIPv4() == 0 {
+		prober.refreshAddressIP(now, l, key.Key)
 	}
 	t := prober.findTask(key, ip)
 	if t == nil || t.isFinished || t.isNumbered || t.sequence == 0 || probe.Nonce&nonceBaseMask != t.nonce {
@@ -295,12 +331,14 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 	current, isKnown := t.segment.Bindings.Get(ip)
 	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
 	isFull := !isBound && len(t.segment.Bindings.ListByMAC(t.MAC))+prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
+	isExclusive := !isND || nd.IsOverride && cmp.Or(nd.LinkMAC, t.MAC) == t.MAC
+	isUnchanged := isExclusive && current.IsRouter == claim.IsRouter && (current.Rack == claim.Rack || t.purpose == bindingVerify)
 	switch {
-	case t.purpose == bindingVerify, t.purpose == bindingRefresh && (!isBound || current.Rack == claim.Rack && current.IsRouter == claim.IsRouter):
+	case t.purpose >= bindingRefresh && (!isBound || isUnchanged):
 		t.isFinished = true
 		return
-	case isFull || isND && !nd.IsOverride:
-		// A tombstone makes every switch flood requests for an anycast address, or one past the limit.
+	case isFull || !isExclusive:
+		// A tombstone makes every switch flood requests for an anycast address, one of another MAC, or one past the limit.
 		if isFull {
 			prober.links.Refuse(now, l, p.VNI, links.RefusedBinding)
 		}
@@ -312,6 +350,9 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 	}
 	if t.advertised == 0 {
 		t.advertised = t.sequence
+	} else if !isKnown {
+		// The reflectors may be at their limit of bindings. They still admit this tombstone, and then a record that replaces it.
+		prober.withdrawRival(now, l, t.segment, t.MAC, ip)
 	}
 	t.sequence, t.dueAt = 0, now.Add(prober.Parameters.ResendDelay)
 	prober.Counters.Advertised++

@@ -8,7 +8,7 @@ import (
 )
 
 // This file is the proxy ARP and ND of RFC 9161. Flooding a request is always correct, so a switch
-// answers only if its records agree on one owner.
+// answers only if its records agree on one owner, which it can have verified.
 
 // AnnounceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
 // gave before the record arrived (RFC 9161 section 3.2).
@@ -18,8 +18,9 @@ func (prober *Prober) AnnounceOwner(tenant *tenants.Segment, binding *fabric.Bin
 	}
 	prober.frame = packet.AppendBindingAnnouncement(prober.frame[:0], binding)
 	for _, rack := range prober.tenants.ListHostingRacks(tenant) {
-		if l := rack.GetWorkingLink(); l != nil && rack.ID != ownerRack {
-			prober.links.Deliver(l, binding.VNI, prober.frame)
+		if l := rack.GetWorkingLink(); l != nil {
+			// The flag makes the owner's rack pass the frame to every port but the owner's.
+			prober.links.SendFrame(l, &packet.Packet{VNI: binding.VNI, IsFromPort: rack.ID == ownerRack, Frame: prober.frame})
 		}
 	}
 }
@@ -46,8 +47,9 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 	case binding.Sequence != 0 && prober.paths.GetOrCreateRack(location).IsThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
+	case !prober.requestVerification(now, l, tenant, binding.MAC, location, target):
+		return false
 	}
-	prober.requestVerification(now, l, tenant, binding.MAC, location, target)
 	switch {
 	case location == l.Rack:
 		return true

@@ -15,7 +15,7 @@ import (
 func IsAddressResolution(frame []byte) bool {
 	if packet.GetEtherType(frame) == packet.EtherTypeIPv6 {
 		_, isND := packet.DecodeND(frame)
-		return isND
+		return isND || packet.IsRouterAdvertisement(frame)
 	}
 	return packet.HasARPType(frame)
 }
@@ -35,16 +35,40 @@ func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *te
 
 func (learner *Learner) snoopARP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
 	mac, ip := packet.GetSource(p.Frame), arp.SenderIP.ToIP()
+	if arp.SenderMAC != mac {
+		learner.prober.verifyRival(now, l, tenant, arp.SenderMAC, ip)
+		return false
+	}
 	record, _ := tenant.Get(mac)
 	_, isBound := tenant.Bindings.Get(ip)
 	isFurther := record.IP != arp.SenderIP && (record.IP != 0 || p.IsManaged && record.Location() == l.Rack)
-	if arp.SenderMAC != mac || !isBound && !isFurther && !tenant.HasOtherOwner(arp.SenderIP, mac) {
+	if !isBound && !isFurther && !tenant.HasOtherOwner(arp.SenderIP, mac) {
 		return false
 	}
 	if binding, _ := tenant.ResolveIP(ip); binding.MAC != mac || arp.IsGratuitous() {
 		learner.prober.confirmBinding(now, l, tenant, mac, ip)
 	}
 	return true
+}
+
+// selectRouteARP returns arp, a packet from source, with the SenderIP that it suggests for the route. That is zero if the IP
+// is another MAC's. Only an announcement replaces the IP that record has in rack: the answer to the probe of a binding does not.
+func selectRouteARP(arp packet.ARP, source fabric.MAC, rack fabric.RackID, record *fabric.Address) packet.ARP {
+	switch {
+	case arp.SenderIP == 0 || arp.SenderMAC != source:
+		arp.SenderIP = 0
+	case !arp.IsGratuitous() && record.Location() == rack && record.IP != 0 && record.IP != arp.TargetIP:
+		arp.SenderIP = record.IP
+	}
+	return arp
+}
+
+// getInheritedIP returns the IP of record, or zero if t, which may be nil, follows its timeout.
+func (t *task) getInheritedIP(record *fabric.Address) fabric.IPv4 {
+	if t != nil && t.expiredIP == record.IP {
+		return 0
+	}
+	return record.IP
 }
 
 // confirmDisplacedIP probes for a binding of displaced, an IP that mac has used and for which its address has kept instead.
@@ -66,8 +90,10 @@ func (learner *Learner) ObserveReplacement(now fabric.Instant, tenant *tenants.S
 func (learner *Learner) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte) {
 	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
 	nd, isND := packet.DecodeND(frame)
-	ip, isAnnouncement := nd.SourceIP, false
+	ip, isAnnouncement, isFromRouter := nd.SourceIP, false, packet.IsRouterAdvertisement(frame)
 	switch {
+	case isFromRouter:
+		ip = packet.GetSourceIPv6(frame)
 	case !isND:
 		// The source may be another host's, behind a router, so it serves only a VM that cannot be probed.
 		if tenant.TaskCount == 0 {
@@ -77,13 +103,16 @@ func (learner *Learner) snoopIPv6(now fabric.Instant, l *links.Link, tenant *ten
 			return
 		}
 		ip = packet.GetSourceIPv6(frame)
-	case cmp.Or(nd.LinkMAC, key.MAC) != key.MAC:
-		return
 	case nd.IsAdvertisement || ip == fabric.IP{}:
 		ip, isAnnouncement = nd.TargetIP, !nd.IsSolicited
 	}
+	if cmp.Or(nd.LinkMAC, key.MAC) != key.MAC {
+		learner.prober.verifyRival(now, l, tenant, nd.LinkMAC, ip)
+		return
+	}
 	binding, _ := tenant.Bindings.Get(ip)
-	if isAnnouncement || binding.MAC != key.MAC || binding.IsWithdrawn() || nd.IsAdvertisement && nd.IsRouter != binding.IsRouter {
+	hasOtherFlag := nd.IsAdvertisement && nd.IsRouter != binding.IsRouter || isFromRouter && !binding.IsRouter
+	if isAnnouncement || binding.MAC != key.MAC || binding.IsWithdrawn() || hasOtherFlag {
 		learner.prober.confirmBinding(now, l, tenant, key.MAC, ip)
 	}
 }

@@ -52,6 +52,8 @@ type task struct {
 	nonce     uint32
 	// senderIP is the last IP that the VM has used in ARP during this task. Unlike ip, it is certainly the VM's.
 	senderIP fabric.IPv4
+	// expiredIP is an IP of the record that has timed out, and that the next route does not inherit.
+	expiredIP fabric.IPv4
 	// isFromFrame is false for a learning task that must renew the number even if the table has this stay.
 	isFromFrame bool
 	// isAwaitingClock means that the next round is due as soon as its answer can claim a number.

@@ -2,6 +2,7 @@ package learning
 
 import (
 	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
@@ -22,16 +23,49 @@ var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
 // IsSearchMAC reports whether mac is the source of a request for verification, and of a broadcast probe.
 func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
-// requestVerification follows a request from the rack of l that the table has resolved to owner.
-func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) {
-	if prober.paths.GetOrCreateRack(location).IsThirdParty() || prober.IsTracing ||
-		!tenant.AdmitVerification(now, l) {
-		return
-	}
-	if ownerLink := prober.links.Find(location); ownerLink != nil && ownerLink.IsWorking() {
+// requestVerification follows a frame from the rack of l about an ip that the table resolves to owner. It reports false
+// if a wrong record would stay: no switch can probe owner, its withdrawal would not arrive, or the rate is exceeded.
+func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) bool {
+	rack := prober.paths.GetOrCreateRack(location)
+	ownerLink := rack.GetWorkingLink()
+	switch {
+	case !prober.IsOnline:
+		return false
+	case rack.IsThirdParty():
+		// That switch maintains its own routes.
+		_, isNextHop := rack.SelectVTEP()
+		return isNextHop
+	case ownerLink == nil && (location == l.Rack || !prober.hasReachableNextHop(rack)):
+		return false
+	case prober.IsTracing:
+	case !tenant.AdmitVerification(now, l):
+		return false
+	case ownerLink != nil:
 		prober.startVerification(now, ownerLink, tenant, owner, ip)
-	} else if location != l.Rack {
+	default:
 		prober.forwarder.RouteUnicast(now, tenant, prober.newSearchPacket(l, tenant, owner, ip), now)
+	}
+	return true
+}
+
+// hasReachableNextHop reports whether frames for rack go to another switch that some reflector hears.
+func (prober *Prober) hasReachableNextHop(rack *paths.Rack) bool {
+	nextHop := prober.paths.SelectNextHop(rack, prober.Config.RouterID, 0)
+	return nextHop != nil && nextHop.IsReachable()
+}
+
+// verifyRival follows a claim of ip for mac that starts no probe. If the table has another owner, that one is probed instead.
+func (prober *Prober) verifyRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+	if binding, location := tenant.ResolveIP(ip); location != fabric.NoRack && binding.MAC != mac {
+		prober.requestVerification(now, l, tenant, binding.MAC, location, ip)
+	}
+}
+
+// withdrawRival ends the answers for another owner of ip than mac. If that is in another rack, its switches
+// then probe it, and bind ip again if it answers.
+func (prober *Prober) withdrawRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
+	if binding, location := tenant.ResolveIP(ip); location != fabric.NoRack && binding.MAC != mac && prober.IsOnline {
+		prober.withdrawIP(now, l, tenant, binding.MAC, ip)
 	}
 }
 
@@ -85,11 +119,18 @@ func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
 // withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
 // The tombstone has the lowest number that replaces the current record, so any later claim wins.
 func (prober *Prober) withdrawIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
+	if binding, _ := tenant.Bindings.Get(ip); !binding.IsWithdrawn() {
+		prober.sendTombstone(now, l, tenant, owner, ip)
+	}
+}
+
+// sendTombstone is withdrawIP, and also renews a tombstone of owner.
+func (prober *Prober) sendTombstone(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
 	binding, isKnown := tenant.Bindings.Get(ip)
 	if !isKnown {
 		binding = fabric.Binding{BindingKey: fabric.BindingKey{VNI: tenant.VNI(), IP: ip}, MAC: owner, Sequence: 1}
 	}
-	if binding.MAC == owner && !binding.IsWithdrawn() {
+	if binding.MAC == owner {
 		binding.Rack, binding.WithdrawnAt = l.Rack, prober.Clock.Read(now).Seconds()
 		prober.feeds.SendBinding(binding)
 	}
@@ -98,12 +139,12 @@ func (prober *Prober) withdrawIP(now fabric.Instant, l *links.Link, tenant *tena
 // SnoopThirdParty ends the answers for an IP of a local VM that a host behind a third-party switch uses.
 // No switch can probe that host, so the IP gets no new binding.
 func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
-	ip := packet.GetClaimedIP(frame)
+	ip, mac := packet.GetNeighborClaim(frame)
 	if !ip.IsUnicast() || prober.IsTracing {
 		return
 	}
 	binding, location := tenant.ResolveIP(ip)
-	if l := prober.links.Find(location); l != nil && binding.MAC != packet.GetSource(frame) && prober.tenants.AdmitLearning(now, l, tenant) {
+	if l := prober.links.Find(location); l != nil && binding.MAC != mac && prober.tenants.AdmitLearning(now, l, tenant) {
 		prober.withdrawIP(now, l, tenant, binding.MAC, ip)
 	}
 }
