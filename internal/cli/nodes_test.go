@@ -114,7 +114,19 @@ func TestDocumentedFabricLearnsAndKeepsAddresses(t *testing.T) {
 	stopSwitch()
 	stopReflector()
 	startNode(t, "reflector.yaml", config.LoadReflector, daemon.Runner{}.RunReflector)
+	waitForOutput(t, "show mac 02:00:00:00:00:0b --vni 101 --admin reflector.sock", result.ExitCouldNotRun, "not ready")
+	startSwitchWithoutLinks(t)
 	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", result.ExitSuccess, `192\.168\.0\.10`)
+}
+
+// startSwitchWithoutLinks ends the recovery of a reflector, and adds no address to those of its store.
+func startSwitchWithoutLinks(t *testing.T) {
+	t.Helper()
+	startNode(t, "switch.yaml", func(path string) (config.Switch, error) {
+		settings, err := config.LoadSwitch(path)
+		settings.Links = nil
+		return settings, err
+	}, daemon.Runner{}.RunSwitch)
 }
 
 func TestInvalidCommandLineNamesItsCause(t *testing.T) {

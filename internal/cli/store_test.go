@@ -39,11 +39,6 @@ func TestReflectorRewritesDeletedStoreAndKeepsItFromOtherFabrics(t *testing.T) {
 	waitForOutput(t, "reflector --asn 65001 --router-id 10.255.0.1 --allow 127.0.0.0/8 --data-dir reflector-data --listen "+settings.Listen.String(),
 		result.ExitCouldNotRun, "belongs to another fabric: its asn is 65000, expected 65001")
 	startNode(t, "reflector.yaml", config.LoadReflector, daemon.Runner{}.RunReflector)
-	// A switch without links ends the recovery, and has no address to add to those of the store.
-	startNode(t, "switch.yaml", func(path string) (config.Switch, error) {
-		withoutLinks, err := config.LoadSwitch(path)
-		withoutLinks.Links = nil
-		return withoutLinks, err
-	}, daemon.Runner{}.RunSwitch)
+	startSwitchWithoutLinks(t)
 	waitForOutput(t, "show mac 02:00:00:00:00:0a --vni 100 --admin reflector.sock", result.ExitSuccess, `192\.168\.0\.10`)
 }

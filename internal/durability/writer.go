@@ -67,6 +67,11 @@ func (w *Writer) GetSavedAt() fabric.Timestamp { return w.metadata.SavedAt }
 // HasFailed reports whether the last commit has failed.
 func (w *Writer) HasFailed() bool { return w.hasFailed }
 
+// IsFailing reports whether the last commit has failed, or the one in progress has taken node.CommitStallTimeout.
+func (w *Writer) IsFailing(now fabric.Instant) bool {
+	return w.hasFailed || w.isCommitting && now.Sub(w.lastCommitAt) >= node.CommitStallTimeout
+}
+
 // IsCommitting reports whether a commit is in progress.
 func (w *Writer) IsCommitting() bool { return w.isCommitting }
 

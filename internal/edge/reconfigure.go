@@ -40,6 +40,7 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 		}
 		s.tenants.CountLocalAddresses(now, s.addLink(now, configured, true), 1)
 	}
+	s.tenants.ReviewDenied(now)
 	s.feeds.Reconfigure(now)
 	return nil
 }

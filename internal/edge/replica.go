@@ -29,7 +29,10 @@ func (host replicaHost) ListImports() iter.Seq[*replica.Import] {
 }
 
 func (host replicaHost) JoinSegment(now fabric.Instant, vni fabric.VNI) *replica.Import {
-	return &host.tenants.Join(now, vni).Import
+	if tenant := host.tenants.JoinIfPermitted(now, vni); tenant != nil {
+		return &tenant.Import
+	}
+	return nil
 }
 
 func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Import) {

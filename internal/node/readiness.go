@@ -1,6 +1,12 @@
 package node
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 // ErrNotReady means that a table may lack records, so that a query of it could be answered wrongly.
 var ErrNotReady = errors.New("not ready")
+
+// CommitStallTimeout is the duration of a commit from which its disk counts as failing.
+const CommitStallTimeout = 10 * time.Second

@@ -37,6 +37,7 @@ type Peering struct {
 	interval time.Duration
 	// heardAt is the last input of any kind.
 	heardAt     fabric.Instant
+	timersRunAt fabric.Instant
 	isBFDActive bool
 	hasBeenUp   bool
 	suspension  suspension
@@ -160,6 +161,11 @@ func (p *Peering) Fail(code bgp.ErrorCode, format string, arguments ...any) erro
 // waits for isInPhase, so that a node can send all of its packets in one wake-up. An error has
 // closed the connection.
 func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase bool) (fabric.Instant, error) {
+	if p.IsSuspended() || p.IsStarted() && now.Sub(p.timersRunAt) > maxProbeGapIntervals*p.interval {
+		// The peer or this process may be paused. testTransport ends a session whose path is broken.
+		p.RestartHoldTimer(now)
+	}
+	p.timersRunAt = now
 	deadline, err := p.Advance(now)
 	if p.isBFDActive = p.isBFDActive || isInPhase && p.IsStarted(); err != nil || !p.isBFDActive {
 		return deadline, err

@@ -46,6 +46,8 @@ type group struct {
 	replicaID    uint64
 	askedAt      fabric.Instant
 	attemptCount int
+	// asked holds the reflectors that have been asked since each candidate last was.
+	asked        []*peer
 	isReplicated bool
 }
 
@@ -172,8 +174,12 @@ func (r *Reflector) replicate(now fabric.Instant, g *group) {
 		return
 	}
 	r.barriers.lastID++
-	g.replica, g.replicaID, g.askedAt = candidates[g.attemptCount%len(candidates)], r.barriers.lastID, now
-	g.attemptCount++
+	index := slices.IndexFunc(candidates, func(p *peer) bool { return !slices.Contains(g.asked, p) })
+	if index < 0 {
+		index, g.asked = 0, nil
+	}
+	g.replica, g.replicaID, g.askedAt = candidates[index], r.barriers.lastID, now
+	g.attemptCount, g.asked = g.attemptCount+1, append(g.asked, g.replica)
 	var claims []fabric.Key
 	for _, w := range g.waiters {
 		if !w.peer.isClosed {

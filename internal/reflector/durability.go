@@ -17,9 +17,6 @@ func (r *Reflector) HandleCommit(_ fabric.Instant, err error) {
 	} else if err != nil && !r.disk.HasFailed() {
 		r.logger.Error("commit failed; acknowledgements are suspended", "error", err)
 	}
-	if r.disk.HasFailed() != (err != nil) {
-		r.announceStatus()
-	}
 	if r.disk.FinishCommit(err != nil); err != nil {
 		r.counters.CommitFailures++
 	} else {

@@ -63,6 +63,8 @@ type feed struct {
 	isResumptionDue bool
 	// isMeshComplete is the result of Reflector.isMeshComplete that the peers are told.
 	isMeshComplete bool
+	// isDiskFailing is the result of durability.Writer.IsFailing that the peers are told.
+	isDiskFailing bool
 	// unmerged is the result of Reflector.listUnmerged that the switches are told.
 	unmerged []fabric.RouterID
 }
@@ -98,8 +100,8 @@ func (r *Reflector) flushFeeds(now fabric.Instant) fabric.Instant {
 		f.isMeshComplete = isComplete
 		r.announceStatus()
 	}
-	if unmerged := r.listUnmerged(); !slices.Equal(unmerged, f.unmerged) {
-		f.unmerged = unmerged
+	if unmerged, isDiskFailing := r.listUnmerged(), r.disk.IsFailing(now); !slices.Equal(unmerged, f.unmerged) || isDiskFailing != f.isDiskFailing {
+		f.unmerged, f.isDiskFailing = unmerged, isDiskFailing
 		r.announceStatus()
 	}
 	if isTopologyCurrent {
@@ -247,7 +249,7 @@ func (r *Reflector) listUnmerged() (ids []fabric.RouterID) {
 func (r *Reflector) sendStatus(p *peer) {
 	status := wire.Status{
 		IsServing: r.recovery.isServing, HasView: r.view.isValid, IsMeshComplete: r.feed.isMeshComplete,
-		HistoryLostAt: r.getHistoryLostAt(p), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.disk.HasFailed(), Component: r.topology.Component,
+		HistoryLostAt: r.getHistoryLostAt(p), IsDrained: r.isDrained && p.neighbor == nil, IsDiskFailing: r.feed.isDiskFailing, Component: r.topology.Component,
 	}
 	if p.neighbor == nil && len(r.feed.unmerged) > 0 {
 		// A switch takes this reflector's answer for that of each listed one.

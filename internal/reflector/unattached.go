@@ -14,6 +14,8 @@ import (
 // unattachedDelay leaves a serving reflector the time to publish its placeholders.
 const unattachedDelay = 2 * orphanDelay
 
+const placeholderSequence fabric.Sequence = 1
+
 // unattachedState has the racks with addresses and without an attachment.
 type unattachedState struct {
 	since   map[fabric.RackID]fabric.Instant
@@ -28,8 +30,9 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 	previous, budget := state.since, orphanBudget
 	state.since, state.checkAt = nil, now.Add(orphanDelay/2)
 	isEveryReflectorServing := r.isMeshComplete() && len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.status.IsServing })
+	isConfigured := r.replaceLostAttachments(now)
 	for _, rack := range r.addresses.byRack.ListKeys() {
-		if r.addresses.getRack(rack).addressCount == 0 || len(r.attachments[rack]) > 0 || r.publishPlaceholders(rack) || !isEveryReflectorServing {
+		if r.addresses.getRack(rack).addressCount == 0 || len(r.attachments[rack]) > 0 || isConfigured[rack] || !isEveryReflectorServing {
 			continue
 		}
 		if state.since == nil {
@@ -47,19 +50,33 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 	}
 }
 
-// publishPlaceholders writes a record, below any of a switch, for each configured link of rack to an absent switch. It reports whether rack is configured.
-func (r *Reflector) publishPlaceholders(rack fabric.RackID) (isConfigured bool) {
+// replaceLostAttachments writes a record for each configured link that has none, if its rack has addresses. The reflectors
+// have then lost it together, while other switches may still hold it. It returns the racks that are configured.
+func (r *Reflector) replaceLostAttachments(now fabric.Instant) map[fabric.RackID]bool {
+	isConfigured := map[fabric.RackID]bool{}
 	for _, client := range r.config.Switches {
-		if slices.Contains(client.Racks, rack) {
-			// A switch that is ready has sent a record of each link that it has.
-			if isConfigured = true; !slices.ContainsFunc(r.clients, func(p *peer) bool { return p.id == client.RouterID && p.isReady }) {
+		p := r.byAddress[client.Address].session
+		for _, rack := range client.Racks {
+			isConfigured[rack] = true
+			index := slices.IndexFunc(r.attachments[rack], func(known fabric.Attachment) bool { return known.Switch == client.RouterID })
+			switch {
+			case index >= 0 && r.attachments[rack][index].IsRemoved && r.attachments[rack][index].Sequence == placeholderSequence+1:
+				// The switch has removed only the placeholder, and no record from before it.
+				removal := r.attachments[rack][index]
+				removal.Sequence = fabric.Sequence(r.clock.Read(now))
+				r.applyAttachment(nil, &removal)
+			case index >= 0 || r.addresses.getRack(rack).addressCount == 0:
+			case p == nil || !p.isReady:
 				r.applyAttachment(nil, newPlaceholder(rack, client))
+			case !slices.Contains(p.requestedRacks, rack):
+				r.RemoveAttachment(now, rack, client.RouterID)
 			}
 		}
 	}
 	return isConfigured
 }
 
+// newPlaceholder returns a record below any of a switch. It makes the link one that may work, and that a path search tries.
 func newPlaceholder(rack fabric.RackID, client config.Client) *fabric.Attachment {
-	return &fabric.Attachment{Rack: rack, Switch: client.RouterID, Sequence: 1, Endpoint: client.Address, IsUntested: true}
+	return &fabric.Attachment{Rack: rack, Switch: client.RouterID, Sequence: placeholderSequence, Endpoint: client.Address, IsUntested: true}
 }

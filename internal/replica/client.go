@@ -18,7 +18,7 @@ type ClientHost interface {
 	FindImport(vni fabric.VNI) *Import
 	// ListImports yields every import, in any order.
 	ListImports() iter.Seq[*Import]
-	// JoinSegment imports vni by Client.Join.
+	// JoinSegment imports vni by Client.Join, or returns nil if it may not.
 	JoinSegment(now fabric.Instant, vni fabric.VNI) *Import
 	// InstallTable follows the replacement of a joining import's empty table by its complete one.
 	InstallTable(now fabric.Instant, imported *Import)

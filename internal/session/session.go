@@ -194,6 +194,13 @@ func (session *Session) Advance(now fabric.Instant) (fabric.Instant, error) {
 	return min(session.holdDeadline, session.keepaliveDeadline), nil
 }
 
+// RestartHoldTimer follows other evidence than a message that the peer of an established session is alive.
+func (session *Session) RestartHoldTimer(now fabric.Instant) {
+	if session.state == Established && session.holdTime != 0 {
+		session.holdDeadline = now.Add(session.holdTime)
+	}
+}
+
 // SendKeepalive sends a KEEPALIVE, and restarts its timer.
 func (session *Session) SendKeepalive(now fabric.Instant) {
 	session.write(bgp.AppendKeepalive(session.config.Buffers.output[:0]))

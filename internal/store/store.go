@@ -34,7 +34,7 @@ const (
 	// defaultCheckInterval is how often an idle store looks for its files, or retries a disk that has failed.
 	defaultCheckInterval = time.Second
 	// defaultStallTimeout is the duration of a commit from which the disk is reported as failing. The commit continues.
-	defaultStallTimeout = 10 * time.Second
+	defaultStallTimeout = node.CommitStallTimeout
 )
 
 var (

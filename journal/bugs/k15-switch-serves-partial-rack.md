@@ -14,6 +14,15 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 A faster host may need a higher `vm_count`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k15_switch_serves_partial_rack.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/known/k15_switch_serves_partial_rack.py` shows it.
+
+There were two causes.
+
+- The switch answered the marker 375 ms after it, whatever its racks were doing. Every 32 new routes now extend that by 375 ms, and likewise the 750 ms for probes, which a budget of 500 a second outlasts too.
+  The reflector's exclusion bounds the wait.
+- The switch ignored a managed VM that may have expired until it had a table, and the table waited for those VMs. It now has the rack raise the revision at once.
+
+An end marker from the rack would be exact, but needs a new datagram, and racks that do not send it. Not repaired: a rack that announces fewer than 32 VMs in 375 ms before it has finished, as when it is paused.
+Cost: after the loss of every table, a recovery takes as long as the largest rack's announcements, about 2 s for 20,000 VMs.

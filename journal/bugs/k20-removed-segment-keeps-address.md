@@ -14,6 +14,11 @@ cause not traced; see the row in KNOWN_BUGS.md.
 
 The row's lost refusal is not tested.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/known/k20_removed_segment_keeps_address.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/known/k20_removed_segment_keeps_address.py` shows it.
+
+The rack announced no deletion of a refused VM, and the switch would have dropped it. The rack now announces it if the VM was accepted before its refusal. A switch takes a deletion outside `segments`
+only for a record of that same rack, under no higher number (`tenants/denied.go`), so the rack gains no power over other addresses.
+
+Refusing the configuration was rejected: an operator must be able to shut a rack out. Tests: the script, `TestRackDeletesOnlyItsOwnAddressInADeniedSegment`.

@@ -16,6 +16,11 @@
 
 **Elsewhere (from the code, not run):** `ReconfigureLink` (internal/edge/tenants/admission.go) leaves no tenant segment after `config apply`.
 
-## Status
+## Fix
 
-Found by an independent tester (a model). `test/bugs/guards/removed_segment_stays_imported.py` shows it. Open.
+Found by an independent tester (a model). `test/bugs/guards/removed_segment_stays_imported.py` shows it.
+
+RackSegments, and each change that points to a rack of the switch, caused a join without a look at `segments`. Both now go through `JoinIfPermitted`. The switch remembers such a tenant segment, and imports
+it when a link permits it again, or for [a deletion](k20-removed-segment-keeps-address.md).
+
+A running switch keeps the import while its racks have addresses there, so that they age. Cost: after its restart, the address of an unmanaged VM in a denied tenant segment no longer ages.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -32,12 +33,16 @@ type advertiser struct {
 	sentCount     int
 	batches       []batch
 	lastBarrierID uint64
-	nextBarrierAt fabric.Instant
+	// acknowledgedID is the highest that has been acknowledged.
+	acknowledgedID uint64
+	nextBarrierAt  fabric.Instant
 	// progressAt is when the oldest batch was first sent, resent or acknowledged.
 	progressAt  fabric.Instant
 	resendDelay time.Duration
 	// retryAt is when the refused batches are sent again, or zero.
 	retryAt fabric.Instant
+	// recentCount counts the new routes since the last replica.Client.ExtendVerification.
+	recentCount int
 }
 
 type batch struct {
@@ -47,6 +52,7 @@ type batch struct {
 	closedAt fabric.Timestamp
 	// refusedBy has the bit of each feed whose reflector found the lease expired.
 	refusedBy uint64
+	isResent  bool
 }
 
 // listRecords returns the records of the routes that are not canceled.
@@ -65,6 +71,10 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	a := &s.advertiser
 	s.abandonExpiredBatches(now)
 	if records := listRecords(a.open[a.sentCount:]); len(records) > 0 {
+		if a.recentCount += len(records); a.recentCount >= replica.VerificationRouteCount {
+			a.recentCount = 0
+			s.client.ExtendVerification(now)
+		}
 		for _, f := range s.list {
 			if f.isActive {
 				f.sendRoutes(&wire.Addresses{Records: records}, false)
@@ -115,13 +125,31 @@ func (s *Set) resendOldest(now fabric.Instant) {
 	for index := range a.batches {
 		b := &a.batches[index]
 		if b.routes = slices.DeleteFunc(b.routes, func(route *Route) bool { return route.isCanceled }); sentCount < resendWindow {
-			sentCount += len(b.routes)
+			sentCount, b.isResent = sentCount+len(b.routes), true
 			for _, f := range s.list {
 				s.sendBatch(f, b)
 			}
 		}
 	}
 	a.batches = slices.DeleteFunc(a.batches, func(b batch) bool { return len(b.routes) == 0 })
+}
+
+// resendOvertaken sends about routeCount routes of the batches that a later one has overtaken, to the active feeds. A reflector forgets
+// the oldest Barriers during a long stall. Each acknowledgement of a resent batch releases twice its size, so the reflector sets the pace.
+func (s *Set) resendOvertaken(routeCount int) {
+	a := &s.advertiser
+	for index := 0; index < len(a.batches) && a.batches[index].id < a.acknowledgedID && routeCount > 0; index++ {
+		b := &a.batches[index]
+		if b.isResent {
+			continue
+		}
+		b.isResent, routeCount = true, routeCount-len(b.routes)
+		for _, f := range s.list {
+			if f.isActive {
+				s.sendBatch(f, b)
+			}
+		}
+	}
 }
 
 // closeBatch turns the routes that have been sent into a batch.
@@ -195,8 +223,10 @@ func (s *Set) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.Barr
 	if index == 0 {
 		a.progressAt, a.resendDelay = now, 0
 	}
-	routes := a.batches[index].routes
-	a.batches = slices.Delete(a.batches, index, index+1)
+	routes, wasResent := a.batches[index].routes, a.batches[index].isResent
+	if a.batches, a.acknowledgedID = slices.Delete(a.batches, index, index+1), max(a.acknowledgedID, ack.ID); wasResent {
+		s.resendOvertaken(2 * len(routes))
+	}
 	for _, route := range routes {
 		if !route.isCanceled {
 			s.origin.HandleAcknowledgement(now, &route.Record)

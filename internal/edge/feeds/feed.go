@@ -215,7 +215,7 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		s.receiveStatus(now, f, message)
 	case *wire.RackSegments:
 		for _, vni := range message.VNIs {
-			s.tenants.Join(now, vni)
+			s.tenants.JoinIfPermitted(now, vni)
 		}
 		f.awaitsRackSegments = f.awaitsRackSegments && !message.IsFinal
 	case *wire.BarrierAck:

@@ -242,8 +242,7 @@ func (learner *Learner) ReceiveAnnouncements(now fabric.Instant, l *links.Link, 
 		switch announcement := &p.Announcements[index]; {
 		case announcement.IsQuery:
 			learner.tenants.AnswerQuery(now, l, announcement.Key)
-		case !learner.links.AdmitSegment(now, l, announcement.VNI):
-			learner.tenants.ReportRefusal(l, announcement.Key)
+		case !learner.tenants.AdmitAnnouncement(now, l, announcement):
 		case isCurrent && learner.IsOnline:
 			learner.receiveAnnouncement(now, l, announcement)
 		default:

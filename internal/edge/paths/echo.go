@@ -126,8 +126,10 @@ func (s *Selector) ReceiveEchoReply(now fabric.Instant, r *Remote, token uint64)
 		s.Drops[node.DropMalformed]++
 		return
 	}
+	// A reply counts at least until a tunnel to the most distant site would fail.
+	maxRoundTrip := max(tuning.MaxRoundTrip, s.DefaultRoundTrip+bfd.DetectMultiplier*config.DefaultBFDInterval)
 	// An idle switch reads the liveness channel only once per BFD interval, at either end.
-	if now.Sub(sentAt) > tuning.MaxRoundTrip+2*max(0, s.Config.BFDInterval-config.DefaultBFDInterval) {
+	if now.Sub(sentAt) > maxRoundTrip+2*max(0, s.Config.BFDInterval-config.DefaultBFDInterval) {
 		// A pause of either end has delayed the reply.
 		return
 	}

@@ -28,6 +28,8 @@ type Set struct {
 	replica   *replica.Client
 	// idle holds the tenant segments that may have no local address, in the order of checkAt.
 	idle []idleSegment
+	// denied holds the tenant segments that JoinIfPermitted has not imported.
+	denied map[fabric.VNI]bool
 	// seenRacks has one bit per rack ID, and is all zero between uses.
 	seenRacks []uint64
 	// collectAt is when a collection that is due starts, or zero.
@@ -69,6 +71,7 @@ func (s *Set) Join(now fabric.Instant, vni fabric.VNI) *Segment {
 	}
 	tenant.TrackRacks(s.links.GetRacks())
 	s.segments.Set(vni, tenant)
+	delete(s.denied, vni)
 	s.queueIdle(now, tenant)
 	s.Observer.ObserveSegment(now, vni, tenant.state)
 	return tenant

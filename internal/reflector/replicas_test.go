@@ -1,0 +1,58 @@
+package reflector
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestSecondReplicaIsInAnotherSiteToo(t *testing.T) {
+	mesh := []config.Peer{meshPeer, peeringtest.NewIdentity(6), peeringtest.NewIdentity(7)}
+	f := newFixtureWithMesh(mesh)
+	f.RunFor(100 * time.Millisecond)
+	var peers []*peeringtest.Peer
+	var asked []int
+	for index, identity := range mesh {
+		p := f.Connect(identity, wire.RoleReflector)
+		p.OnMessage = func(message wire.Message) {
+			if _, isBarrier := message.(*wire.Barrier); isBarrier {
+				asked = append(asked, index)
+			}
+		}
+		if peers = append(peers, p); index > 0 {
+			f.reflector.findNeighbor(identity.RouterID).connection.Peer().Capability.Site = 1
+		}
+	}
+	f.send(f.connectSwitch(firstSwitch, 1), newUpdate(newAddress(100, 1, 1, 5)), &wire.Barrier{ID: 1})
+	if len(asked) != 1 {
+		t.Fatalf("the reflectors %v were asked, expected one", asked)
+	}
+	f.Disconnect(peers[asked[0]])
+	f.RunFor(100 * time.Millisecond)
+	if slices.Sort(asked); !slices.Equal(asked, []int{1, 2}) {
+		t.Errorf("the reflectors %v were asked, expected the two of the other site", asked)
+	}
+}
+
+func TestStalledCommitIsReportedToSwitches(t *testing.T) {
+	f, isFailing := newFixture(t), false
+	f.first.OnMessage = func(message wire.Message) {
+		if status, isStatus := message.(*wire.Status); isStatus {
+			isFailing = status.IsDiskFailing
+		}
+	}
+	f.isDiskHeld = true
+	f.send(f.first, newUpdate(newAddress(100, 1, 1, 5)))
+	if f.RunFor(node.CommitStallTimeout + time.Second); !isFailing {
+		t.Fatalf("the switch is not told of a commit of over %v", node.CommitStallTimeout)
+	}
+	f.isDiskHeld = false
+	if f.RunFor(time.Second); isFailing {
+		t.Error("the switch is not told that the commit has ended")
+	}
+}
