@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
@@ -13,25 +14,57 @@ import (
 	"bilvane.example/evpn/internal/table"
 )
 
+// withdrawalCommitTimeout bounds the wait of a repair for the disk. A repair must also work on one that is failing.
+const withdrawalCommitTimeout = time.Second
+
 func (process *process) handleRetirement(machine *reflector.Reflector) {
 	admin.Retire.Handle(process.admin, func(ctx context.Context, request admin.RetireRequest) (admin.RetireResult, error) {
-		return process.retire(ctx, machine, request)
-	})
-	handleCommand(process, admin.ForgetAddress, func(now fabric.Instant, request admin.ForgetRequest) error {
-		info, isKnown := machine.GetAddress(request.Key)
-		if isKnown && !info.IsWithdrawn() {
-			if info.Sequence > request.Sequence {
-				return fmt.Errorf("%v has a later record in rack %d, with sequence %d", request.MAC, info.Rack, info.Sequence)
-			}
-			process.environment.Logger.Info("address forgotten", "vni", request.VNI, "mac", request.MAC, "rack", info.Rack)
-			machine.WithdrawAddress(now, info.Address)
-			// A switch of the rack keeps the bindings if the VM still answers, and otherwise lets them time out.
-			if !slices.ContainsFunc(info.Members, func(member node.MemberInfo) bool { return member.IsReachable }) {
-				machine.WithdrawUnusedBindings(now, machine.GetTable(info.VNI), func(binding *fabric.Binding) bool { return binding.MAC == info.MAC })
-			}
+		result, err := process.retire(ctx, machine, request)
+		if err == nil && !request.IsDryRun {
+			process.commitWithdrawals(ctx, machine)
 		}
-		return nil
+		return result, err
 	})
+	admin.ForgetAddress.Handle(process.admin, func(ctx context.Context, request admin.ForgetRequest) (admin.Empty, error) {
+		_, err := callOnLoop(process, func(now fabric.Instant) (admin.Empty, error) {
+			return admin.Empty{}, process.forgetAddress(now, machine, request)
+		})
+		if err == nil {
+			process.commitWithdrawals(ctx, machine)
+		}
+		return admin.Empty{}, err
+	})
+}
+
+// commitWithdrawals precedes the response, because no switch repeats these withdrawals after a crash.
+func (process *process) commitWithdrawals(ctx context.Context, machine *reflector.Reflector) {
+	ctx, cancel := context.WithTimeout(ctx, withdrawalCommitTimeout)
+	defer cancel()
+	checkpoint, err := callOnLoop(process, func(now fabric.Instant) (*reflector.Checkpoint, error) {
+		return machine.StartCheckpoint(now, true), nil
+	})
+	if err == nil {
+		err = process.waitForCheckpoint(ctx, machine, checkpoint)
+	}
+	if err != nil {
+		process.environment.Logger.Warn("withdrawals not yet on disk", "error", err)
+	}
+}
+
+func (process *process) forgetAddress(now fabric.Instant, machine *reflector.Reflector, request admin.ForgetRequest) error {
+	info, isKnown := machine.GetAddress(request.Key)
+	if isKnown && !info.IsWithdrawn() {
+		if info.Sequence > request.Sequence {
+			return fmt.Errorf("%v has a later record in rack %d, with sequence %d", request.MAC, info.Rack, info.Sequence)
+		}
+		process.environment.Logger.Info("address forgotten", "vni", request.VNI, "mac", request.MAC, "rack", info.Rack)
+		machine.WithdrawAddress(now, info.Address)
+		// A switch of the rack keeps the bindings if the VM still answers, and otherwise lets them time out.
+		if !slices.ContainsFunc(info.Members, func(member node.MemberInfo) bool { return member.IsReachable }) {
+			machine.WithdrawUnusedBindings(now, machine.GetTable(info.VNI), func(binding *fabric.Binding) bool { return binding.MAC == info.MAC })
+		}
+	}
+	return nil
 }
 
 func (process *process) retire(ctx context.Context, machine *reflector.Reflector, request admin.RetireRequest) (result admin.RetireResult, err error) {
