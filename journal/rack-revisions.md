@@ -14,11 +14,12 @@ docs/protocol.md has the rules. These versions of them failed:
 
 - A raise after a timeout took the time. It could then outrank another rack's reclaim under the same number without any evidence, so it adds 1 ns.
 - A reclaim that was too low took the time again at each rejection, and overrode a stay that had begun meanwhile (seed 1635 of `TestLifecycleModel`). It keeps the time of its evidence, also across a restart (seed 64).
+- A number within 1 s of the time had no revision. A reclaim in that second then passed for the later claim (seed 13156).
 - A switch ignored a possibly expired announcement during a join. A join that needs routes waits for just that announcement (`dense` seed 54).
 
 ## Cost
 
-- A record with a revision takes a map entry in each table besides its 24 bytes, 8 more bytes in a stream and 31 more on disk. Numbers within 1 s of the time, as the default, have none.
+- A record with a revision takes a map entry in each table besides its 24 bytes, 8 more bytes in a stream and 31 more on disk. Numbers within 50 ms of the time, as the default, have none.
 - A datagram holds 47 announcements instead of 64, and 34 verdicts instead of 55.
 - Reflectors and switches must be upgraded before rack processes, which is the order of `evpn restart`. An old switch drops announcements with a revision. An old reflector that opens a newer store ignores the revisions.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -11,8 +12,9 @@ import (
 // The version of a managed VM is its sequence number, then its revision. Only the orchestrator raises the sequence
 // number, so whatever a rack does with one stay remains below the next.
 
-// maxSequenceSkew is how far a sequence number may be from the wall clock and still date its claim, without a revision.
-const maxSequenceSkew = time.Second
+// A sequence number dates its claim without a revision only if it is this close to the wall clock, so that it misorders
+// no two stays of a guest, and the wall clock is within clock.MaxHoldoverDelay of fabric time.
+const maxSequenceSkew = minPortStay / 2
 
 // readFabricTime falls back on the wall clock while no switch has given the rack its time.
 func (host *Host) readFabricTime(now fabric.Instant, rack *rack) fabric.Timestamp {
@@ -23,8 +25,9 @@ func (host *Host) readFabricTime(now fabric.Instant, rack *rack) fabric.Timestam
 func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
 	wallClock := host.readWallClock(now)
 	entry.sequence, entry.revision = cmp.Or(entry.sequence, wallClock), 0
-	if time.Duration(entry.sequence-wallClock).Abs() > maxSequenceSkew {
-		entry.revision = host.readFabricTime(now, rack)
+	fabricTime := host.readFabricTime(now, rack)
+	if time.Duration(entry.sequence-wallClock).Abs() > maxSequenceSkew || time.Duration(fabricTime-fabric.Timestamp(wallClock)).Abs() > clock.MaxHoldoverDelay {
+		entry.revision = fabricTime
 	}
 	if index, isFound := rack.vms.deletedByKey[entry.key]; isFound {
 		if deleted := &rack.vms.entries[index]; deleted.sequence >= entry.sequence {
