@@ -12,7 +12,7 @@ That is the number of the next stay if the orchestrator counts, so an old rack d
 
 docs/protocol.md has the rules. These versions of them failed:
 
-- A raise after a timeout took the time. It could then outrank another rack's reclaim under the same number without any evidence, so it adds 1 ns.
+- A raise after a timeout took the time. It could then outrank another rack's reclaim under the same number without any evidence, so it adds 1 ns. So does one after a collection (seed 21554).
 - A reclaim that was too low took the time again at each rejection, and overrode a stay that had begun meanwhile (seed 1635 of `TestLifecycleModel`). It keeps the time of its evidence, also across a restart (seed 64).
 - A number within 1 s of the time had no revision. A reclaim in that second then passed for the later claim (seed 13156).
 - A switch ignored a possibly expired announcement during a join. A join that needs routes waits for just that announcement (`dense` seed 54).

@@ -295,10 +295,10 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 	case isKnown && record.Supersedes(&claim), claim.IsWithdrawn() && record.Rack != l.Rack && (record.CompareVersion(&claim) == 0 || record.IsSticky()):
 		learner.rejectAnnouncement(now, l, current, &claim, &record)
 	case !isKnown && announcement.MayHaveExpired && (tenant.IsComplete() || claim.GetClaimTime() < learner.tenants.GetFloor()):
-		// Other nodes may still hold a collected tombstone of that version. A join may yet bring a later claim of
-		// another rack, so until then the rack is to go just above that tombstone.
+		// Other nodes may still hold a collected tombstone of that version. The rack is to go just above that, and so stay
+		// below any later claim of another rack. Only reflectors that have lost the address need a recent claim time.
 		verdict := newVerdict(&claim, &claim, false)
-		verdict.IsDeleted = !tenant.IsComplete()
+		verdict.IsDeleted = !tenant.IsComplete() || claim.GetClaimTime() < learner.tenants.GetFloor() && learner.feeds.GetHistoryLostAt() == 0
 		learner.links.QueueVerdict(l, verdict)
 	case current != nil && current.purpose == purposeAge && !claim.Supersedes(&record) && current.round > 0:
 		// This answers the probe. If the rack does await a verdict, it announces again.
