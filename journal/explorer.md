@@ -59,23 +59,10 @@ Random walks found these, at rates between about 1 in 3,000 and 1 in 65,000, apa
 | A migrated managed VM had the previous number plus one, so a new record could be below the floor | an acknowledged move was discarded | the API uses the wall clock; see below |
 | A left table was not offered while a reflector that held it seemed connected | a step back across a leave | see below |
 
-## Open
+## Later repairs
 
-- **Old numbers.** `retention.routed` protects a route with an old number only in the process that accepted it. A restart with the kept disk, a relay to a second empty reflector,
-  or a switch with the only copy still loses it. It needs a reflector that has lost its disk and is cut off from every floor, and a rack that announces a number older than the retention.
-  `IncrementsSequence` with `Walk` shows it in about 1 of 30,000 walks. The proposed fix: a switch makes the rack raise such a number.
-- **Left tables.** A switch steps back across a leave while `appendLeftOffers` requires that no holder is connected: it may lose the holder after its answer to the marker.
-  Without that condition, 210,000 walks with leaves passed, and so does this entry for `TestAfterSetup`, which fails after 45 steps today:
-
-  ```go
-  "left-table": {
-  	Sessions: twoInFull, Bounds: Bounds{Partitions: 1, Joins: 1},
-  	Setup: []Step{
-  		{kind: stepMove, node: S2}, {kind: stepLeave, node: S1}, crashS2, {kind: stepPartition, node: R1, peer: R2},
-  		crashReflector(R1, firstDisk), blockOutput(R2, S1),
-  	},
-  },
-  ```
+Old numbers ([K10](bugs/k10-low-sequence-lost-after-restart.md)) are `TestWalks/revisions`, and left tables ([K11](bugs/k11-rejoin-returns-older-location.md)) `TestAfterSetup/left-table`.
+The explorer's reflector does not wait for racks or switches after a loss of every table. Only the simulator and the scripts cover that.
 
 ## Limits, and wrong guesses
 
@@ -112,8 +99,7 @@ Two of these were first read as false alarms. By the promises, only one is.
 
 Each repair of the product has a mutant.
 
-**Open.** If the reachable reflectors really have lost their tables, the switch still keeps the address until the absent one returns. Its answer is the same for a live record, whose removal would be a wrong answer.
-Another switch may know of the deletion, but no message asks for that. `sweep-without-a-reflector` shows it in 56 steps with `Bounds{ReflectorCrashes: 1}` instead of its last step, and a walk may find it too.
+If the reachable reflectors really have lost their tables, they now wait for the absent one ([K12](bugs/k12-deleted-address-stays-without-reflector.md), `TestAfterSetup/sweep-after-lost-table`).
 
 ## The skip of a switch, and revocations
 

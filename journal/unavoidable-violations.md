@@ -38,6 +38,8 @@ which is the defect that markers were introduced to remove.
 
 ## An old disk that has been served
 
+The product now takes the last row of the table below, and waits for the rack: see [K9](bugs/k09-old-disks-discard-live-address.md).
+
 `dense` seeds 1001907 and 3000135: a reflector serves an old disk, because every node that knows of a collection is out of reach. Such a node returns and states the floor.
 The reflector discards its old records, recovers, and serves without an address whose rack is still cut off. Item 7 calls the disk a lost copy, but 83e89df counted every removal from a served table.
 

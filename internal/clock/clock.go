@@ -159,6 +159,14 @@ func (c *Clock) AddHoldover(now fabric.Instant, held fabric.Timestamp) { c.held.
 // IsHoldover reports whether ReadBounds has its time from AddHoldover only.
 func (c *Clock) IsHoldover(now fabric.Instant) bool { return !c.isEstablished && c.held.Read(now) != 0 }
 
+// ReadLostTime returns the time of AddHoldover if an established clock has jumped back from it, and else zero.
+func (c *Clock) ReadLostTime(now fabric.Instant) fabric.Timestamp {
+	if held := c.held.Read(now); c.isEstablished && held > c.Read(now).Add(c.uncertainty+c.lag+MaxHoldoverDelay) {
+		return held
+	}
+	return 0
+}
+
 // ReadBounds returns a time that fabric time has reached at now, and how much later it may be.
 func (c *Clock) ReadBounds(now fabric.Instant) (earliest fabric.Timestamp, width time.Duration) {
 	earliest, latest, held := c.Read(now).Add(-c.uncertainty), c.Read(now).Add(c.uncertainty+c.lag), c.held.Read(now)

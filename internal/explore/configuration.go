@@ -39,8 +39,11 @@ type Configuration struct {
 	// SendsStandbyRoutes sends each route to the standby feeds too.
 	SendsStandbyRoutes bool
 	// IncrementsSequence gives each stay the previous sequence number plus one, as the migration API does, and
-	// not the time. So a new record may be below the floor.
+	// not the time. So only the revision of a new record is above the floor.
 	IncrementsSequence bool
+	// RequiresMesh makes a reflector that has lost its table wait for every other. The product's also stops
+	// waiting once it has flushed a serving one, which differs only with three reflectors.
+	RequiresMesh bool
 	// HasMinimalBounds sets a log of one change, no pending changes, and exclusive pulls.
 	HasMinimalBounds bool
 	// AsksForReceipts makes every relay wait for the peer's receipts.

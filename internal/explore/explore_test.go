@@ -145,6 +145,11 @@ func TestAfterSetup(t *testing.T) {
 				{kind: stepIsolate, node: S2}, {kind: stepDelete}, tick, crashReflector(R2, emptyDisk), tick, crashReflector(R1, collectedDisk),
 			},
 		},
+		// R1 restarts with any disk. If it served one without the deletion, S2 would keep the address until R2 returns.
+		"sweep-after-lost-table": {
+			Sessions: twoInPart, Bounds: Bounds{ReflectorCrashes: 1}, RequiresMesh: true,
+			Setup: []Step{{kind: stepIsolate, node: S2}, {kind: stepDelete}, tick, crashReflector(R2, emptyDisk), tick},
+		},
 		"slow-subscription": {
 			Sessions: oneReflector, Bounds: Bounds{Moves: 2, Deletions: 1, Ticks: 2, Preemptions: 1}, ImportsOnDemand: true,
 			Setup: []Step{{kind: stepMove, node: S2}, crashS1, restartS1},
@@ -221,6 +226,7 @@ func TestWalks(t *testing.T) {
 		"scoped":       {Sessions: twoBridged, Bounds: withoutTime, ImportsOnDemand: true, HasLargeTable: true},
 		"scoped-chain": {Sessions: threeInPart, Bounds: withTime, ImportsOnDemand: true, HasLargeTable: true},
 		"restore":      {Sessions: twoInPart, Bounds: withTime, RestoresOnTimers: true},
+		"revisions":    {Sessions: twoInPart, Bounds: withTime, IncrementsSequence: true, RequiresMesh: true},
 		"one-switch":   {Sessions: oneSwitch, Bounds: withTime, AreCreationsUnlogged: true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -156,10 +156,7 @@ func (f *Fabric) applyEvent(s *State, step Step) {
 	case stepAbort:
 		s.connected &^= s.cut
 	case stepMove:
-		s.vm, s.isAnnouncing = stay{version: s.vm.version&^1 + 2, host: node, tick: s.tick}, true
-		if f.IncrementsSequence {
-			s.vm.tick = 0
-		}
+		s.vm, s.isAnnouncing = stay{version: s.vm.version&^1 + 2, host: node, tick: s.tick, hasRevision: f.IncrementsSequence}, true
 	case stepDelete:
 		s.vm.version, s.isAnnouncing = s.vm.version+1, true
 		if s.truth.deleted = s.vm.version; s.bounds.Repeats > 0 && s.firstDeletion.version == 0 {
@@ -263,7 +260,7 @@ func (f *Fabric) restoreContact(s *State, node, peer nodeIndex) {
 // advanceTime lets one retention pass. No route stays in a stream or unacknowledged for that long: its lease ends.
 func (f *Fabric) advanceTime(s *State) {
 	f.recordAbsences(s)
-	if s.tick++; s.isAnnouncing && s.vm.version.isLive() && !f.IncrementsSequence {
+	if s.tick++; s.isAnnouncing && s.vm.version.isLive() {
 		// The VM is confirmed again, under a new number.
 		s.vm.version, s.vm.tick = s.vm.version+2, s.tick
 	}

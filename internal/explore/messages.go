@@ -35,10 +35,15 @@ type stay struct {
 	// host is the switch of its rack, and tick the time in its sequence number.
 	host nodeIndex
 	tick uint8
+	// hasRevision means that tick is in the revision instead.
+	hasRevision bool
 }
 
 func (s stay) buildRecord() fabric.Address {
 	record := fabric.Address{Key: addressKey, Sequence: fabric.Sequence(getFabricTime(s.tick)) + fabric.Sequence(s.version/2), Rack: s.host.getRack()}
+	if s.hasRevision {
+		record.Sequence, record.Revision = fabric.Sequence(startTime)+fabric.Sequence(s.version/2), fabric.Timestamp(record.Sequence)
+	}
 	if !s.version.isLive() {
 		record.Withdraw(getFabricTime(s.tick), false)
 	}

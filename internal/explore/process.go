@@ -97,6 +97,8 @@ type view struct {
 	// isComplete means that nothing is outstanding from any source that is not skipped.
 	isComplete bool
 	hasTimer   bool
+	// requiresMesh means that a reflector has lost its table, and skips no other.
+	requiresMesh bool
 	// The remaining fields belong to a switch. route is the version that it advertises.
 	isImporting, isOnline bool
 	route                 version

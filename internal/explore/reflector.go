@@ -26,6 +26,8 @@ type reflectorHost struct {
 	// unread is the disk of the start, until its record is restored.
 	stored, unread disk
 	loading        loading
+	// requiresMesh is set only with Configuration.RequiresMesh.
+	requiresMesh bool
 }
 
 type barrier struct {
@@ -40,6 +42,7 @@ func newReflectorHost(p *process, seed uint64, stored disk) *reflectorHost {
 	for _, peer := range p.cache.configuration.peers[p.self] {
 		h.peers[peer], h.switchStartedAt[peer] = h.server.AddPeer(p.now, peer.getRouterID(), peer.isReflector()), 1
 	}
+	h.requiresMesh = p.cache.configuration.RequiresMesh && stored == disk{}
 	h.server.BeginRestore(stored.retention)
 	for h.unread = stored; h.server.IsRestoring() && !p.cache.configuration.RestoresOnTimers; {
 		h.advanceRestore()
@@ -180,6 +183,8 @@ func (h *reflectorHost) advance() (hasWork bool) {
 	for _, peer := range peers {
 		h.peers[peer].SetAbsence(h.now, readiness.Absence{IsSilent: mayRecover && h.sessions[peer].isSilent})
 	}
+	h.requiresMesh = (h.requiresMesh || h.cache.configuration.RequiresMesh && h.server.HasLostRecords()) && !h.server.Tracker.HasRecovered()
+	h.server.Tracker.RequireMesh(h.requiresMesh)
 	hasAnswered := h.answerLargeSegment()
 	hasWork = h.server.Advance(h.now) || hasAnswered
 	h.answerBarriers()
@@ -198,7 +203,7 @@ func (h *reflectorHost) getTable() disk {
 	record, _ := h.server.GetAddress(addressKey)
 	retention, unread := h.server.GetRetention(), &h.unread
 	isBehind := retention.Horizon > max(unread.retention.VerifiedAt, unread.retention.Horizon)
-	isDiscarded := isBehind && !unread.record.IsWithdrawn() && unread.record.Sequence < fabric.Sequence(retention.Horizon)
+	isDiscarded := isBehind && !unread.record.IsWithdrawn() && unread.record.GetClaimTime() < retention.Horizon
 	if !isDiscarded && unread.record.Supersedes(&record) {
 		record = unread.record
 	}
@@ -224,6 +229,7 @@ func (h *reflectorHost) flushPeer(peer nodeIndex) {
 func (h *reflectorHost) fillView(v *view) {
 	awaited, _ := h.server.Tracker.ListUncovered()
 	v.table, v.hasTable = h.getTable(), h.server.Tracker.HasRecovered()
+	v.requiresMesh = h.requiresMesh && !v.hasTable
 	v.isComplete, v.hasTimer = v.hasTable && len(awaited) == 0, h.loading.isActive || h.server.IsRestoring()
 }
 

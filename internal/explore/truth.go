@@ -255,6 +255,10 @@ func (f *Fabric) checkState(s *State) {
 	if s.connected&s.cut != 0 || slices.ContainsFunc(f.scratch, func(step Step) bool { return step.kind != stepRestart && step.kind != stepHeal }) {
 		return
 	}
+	if len(f.scratch) > 0 && slices.ContainsFunc(f.nodes, func(node nodeIndex) bool { return f.getView(s, node).requiresMesh }) {
+		// That reflector serves no switch before the remaining repairs.
+		return
+	}
 	for _, node := range f.nodes {
 		f.checkConvergence(s, node, len(f.scratch) == 0)
 	}

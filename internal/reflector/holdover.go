@@ -1,6 +1,10 @@
 package reflector
 
 import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -9,6 +13,34 @@ import (
 func (p *peer) recordHoldover(now fabric.Instant, reply *wire.ClockReply) {
 	if reply.IsHoldover() && p.neighbor == nil {
 		p.holdover.Add(now, reply.Time)
+		p.reflector.restoreLostTime(now)
+	}
+}
+
+// restoreLostTime steps an established clock forward to a time that more than half of the switches with a working link hold.
+// The clock has then come from a wall clock, while no rack could be asked.
+func (r *Reflector) restoreLostTime(now fabric.Instant) {
+	if !r.clock.IsEstablished() {
+		return
+	}
+	var times []fabric.Timestamp
+	current, voterCount := r.clock.Read(now), 0
+	for _, p := range r.clients {
+		isWorking := func(link fabric.Attachment) bool { return link.Switch == p.id && link.State != fabric.LinkDown }
+		hasLink := func(rack fabric.RackID) bool { return slices.ContainsFunc(r.attachments[rack], isWorking) }
+		switch held := p.holdover.Read(now); {
+		case p.isClosed:
+		case held > current.Add(clock.MaxHoldoverDelay):
+			times, voterCount = append(times, held), voterCount+1
+		case slices.ContainsFunc(p.replica.Racks.List(), hasLink):
+			voterCount++
+		}
+	}
+	if slices.Sort(times); len(times) > voterCount/2 {
+		held := times[len(times)-1-voterCount/2]
+		r.logger.Warn("restoring fabric time from the racks", "step", time.Duration(held-current))
+		r.clock.AdvanceTo(now, held)
+		r.announceClockStep(time.Duration(held - current))
 	}
 }
 

@@ -80,7 +80,7 @@ func (r *Reflector) updateIntactness() {
 	isIntactSource := func(p *peer) bool { return !p.isClosed && p.status.IsServing && p.replica.HasBeenFlushed() }
 	v := &r.recovery
 	v.hasIntactTable = v.hasIntactTable || v.isServing || slices.ContainsFunc(r.mesh, isIntactSource)
-	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun)
+	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !v.isServing && r.server.HasLostRecords())
 }
 
 // isExcluded reports whether the bound on the wait for m has passed. Without an intact table m may have the only

@@ -95,7 +95,7 @@ func TestRecordsRestoredBehindTheFloorAreDiscarded(t *testing.T) {
 	f.restore(old, recent, newAddress(100, 2, 2, 90))
 	f.reflector.FinishRestore(true)
 	f.attachSecondRack()
-	f.RunFor(time.Second)
+	f.RunFor(announcementTime + time.Second)
 	if _, isDeleted := stored[old.Key]; !isDeleted || f.getLocation(old) != fabric.NoRack || f.getLocation(recent) != 2 || f.getLocation(routed) != 1 {
 		t.Errorf("racks %d, %d and %d, expected none, 2 and 1; the commits hold %v", f.getLocation(old), f.getLocation(recent), f.getLocation(routed), stored)
 	}

@@ -15,8 +15,8 @@ import (
 // Without a table that is verified beyond the floor, an old record may be live or deleted, and neither keeping nor
 // discarding it is safe. So a recovery waits until each such record is back, or its rack has had a link to announce it on.
 
-// announcementTime is how long a rack must have had a working link. Its switches probe the old records within that time.
-const announcementTime = 750 * time.Millisecond
+// announcementTime is how long a rack must have had a working link. It exceeds the 1 s after which a rack repeats an announcement without a verdict.
+const announcementTime = 1500 * time.Millisecond
 
 // suspects holds the old records that this reflector has discarded, or that a switch has withheld.
 type suspects struct {
@@ -77,6 +77,7 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 	} else if now >= s.checkAt && s.byRack != nil {
 		r.reviewSuspects(now)
 	}
+	r.updateIntactness()
 	s.areSwitchesAwaited = !r.recovery.isServing && r.server.MayHaveMissedCollection(now)
 	r.server.Tracker.RequireSwitches(s.areSwitchesAwaited)
 	isHeld := !r.recovery.isServing && len(s.awaited) > 0

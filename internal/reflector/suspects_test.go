@@ -110,3 +110,17 @@ func TestLoweredRetentionAppliesWithoutALossOfHistory(t *testing.T) {
 		t.Error("the tombstone is not collected after 10 times the new tombstone_retention")
 	}
 }
+
+// The disk has no record to discard, but the other reflector may have any number that it lacks.
+func TestDiskBehindTheFloorSkipsNoReflector(t *testing.T) {
+	for floor, isAwaited := range map[fabric.Timestamp]bool{40: false, 100: true} {
+		f := newStartingFixture()
+		f.reflector.BeginRestore(node.StoreMetadata{SavedAt: 60, Retention: node.Retention{VerifiedAt: 50}})
+		f.reflector.FinishRestore(true)
+		f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+		f.send(f.first, &wire.Progress{Floor: floor})
+		if f.RunFor(time.Minute); f.isServing() == isAwaited {
+			t.Errorf("with the floor %d the reasons are %q, expected a wait: %t", floor, f.reflector.GetStatus(f.Now).Reasons, isAwaited)
+		}
+	}
+}

@@ -66,8 +66,11 @@ func (s *Server) SetTombstoneRetention(duration time.Duration) {
 // NeedsRoutes reports whether only the racks can tell which old records are live: a floor is known, but no
 // connected reflector has been verified beyond it.
 func (s *Server) NeedsRoutes() bool {
-	return s.retention.floor != 0 && !s.hasVerifiedTable() && !s.Tracker.AreSwitchesDeferred()
+	return s.HasLostRecords() && !s.Tracker.AreSwitchesDeferred()
 }
+
+// HasLostRecords reports whether this table and those of the connected reflectors have all missed a collection.
+func (s *Server) HasLostRecords() bool { return s.retention.floor != 0 && !s.hasVerifiedTable() }
 
 // hasVerifiedTable reports whether this reflector or a connected one has been verified beyond the floor.
 func (s *Server) hasVerifiedTable() bool {

@@ -17,4 +17,8 @@ cause not traced; see the row in KNOWN_BUGS.md.
 Found by an independent tester (a model). The reflector served from a table that it knew to be incomplete, so the switch could not tell a deletion from a loss.
 It now [waits for the other reflector](k08-recovery-skips-source-after-brief-heal.md). The switch is then not served, and forwards on its last state.
 
-Test: `test/bugs/known/k12_deleted_address_stays_without_reflector.py`.
+The explorer found one more case in 56 steps: an old disk that is behind the floor, but has no live record to discard, counted as intact. It now waits too.
+
+Still open: if every reflector has lost its table, and one of them or a switch is absent after their recovery, the switch keeps the deleted address until that node returns. For a switch that is at most an hour.
+
+Tests: `test/bugs/known/k12_deleted_address_stays_without_reflector.py`, `TestAfterSetup/sweep-after-lost-table`, `TestDiskBehindTheFloorSkipsNoReflector`.

@@ -57,6 +57,8 @@ type Service struct {
 	FollowsCompleteMesh bool
 	// IsClockStale means that a reflector's clock has taken a large step since the last sample.
 	IsClockStale bool
+	// IsLostTimeUnreported means that the reflectors have yet to be sent the result of Clock.ReadLostTime.
+	IsLostTimeUnreported bool
 	// IsAnswered means that some reflector answers the switch, though possibly too late for IsOnline.
 	IsAnswered bool
 	// ExchangedAt precedes the current isolation, if there is one: a reflector answered a packet that was sent then.
@@ -92,4 +94,11 @@ func (d *Device) SendPacket(channel node.Channel, to fabric.Endpoint, p *packet.
 // GetAge returns the fabric time that has passed since sequence.
 func (d *Device) GetAge(now fabric.Instant, sequence fabric.Sequence) time.Duration {
 	return time.Duration(d.Clock.Read(now) - fabric.Timestamp(sequence))
+}
+
+// CheckLostTime postpones claims if fabric time has jumped back, until the reflectors have had the chance to restore it.
+func (d *Device) CheckLostTime(now fabric.Instant) {
+	if d.Clock.ReadLostTime(now) != 0 {
+		d.IsClockStale, d.IsLostTimeUnreported = true, true
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
@@ -13,6 +14,9 @@ import (
 // A claim waits out the clock's uncertainty. So a step above maxWidenedStep is not added to it, and
 // claims wait for the next sample instead.
 const maxWidenedStep = 50 * time.Millisecond
+
+// lostTimeTimeout lets the other switches, whose links come up at about the same time, report a lost time too. It ends within the initial samples.
+const lostTimeTimeout = 200 * time.Millisecond
 
 // receiveClockStep samples every reflector again, because the others follow the one that stepped.
 func (s *Set) receiveClockStep(step time.Duration) {
@@ -39,10 +43,19 @@ func (s *Set) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockRe
 		// Every reflector may have restarted from a lower bound of fabric time. A sample over a slow path cannot show that step back.
 		s.estimate.Restart()
 	}
+	previous, _ := s.Clock.ReadBounds(now)
+	wasEstablished, wasSampled := s.Clock.IsEstablished(), f.isClockSampled
 	f.isClockSampled = true
 	s.estimate.Add(sample)
 	s.Clock.Follow(&s.estimate)
-	s.IsClockStale = false
+	s.IsClockStale = s.IsLostTimeUnreported || s.IsClockStale && sample.SentAt < s.lostTimeAwaitedUntil && s.Clock.ReadLostTime(now) != 0
+	hasJumpedBack := wasEstablished && s.Clock.Read(now).Add(clock.MaxHoldoverDelay) < previous
+	if hasJumpedBack {
+		s.followJumpBack(now, previous)
+	}
+	if hasJumpedBack || !wasSampled {
+		s.CheckLostTime(now)
+	}
 	f.clockLag, f.isClockProvisional = reply.Lag, reply.IsProvisional
 	s.Clock.SetProvisional(slices.ContainsFunc(s.list, func(other *feed) bool { return other.isClockProvisional }))
 	s.Clock.SetLag(slices.MaxFunc(s.list, func(left, right *feed) int { return cmp.Compare(left.clockLag, right.clockLag) }).clockLag)
@@ -51,6 +64,33 @@ func (s *Set) receiveClockReply(now fabric.Instant, f *feed, reply *wire.ClockRe
 	}
 	f.farthestRoundTrip = reply.FarthestRoundTrip
 	s.updateDefaultRoundTrip()
+}
+
+// followJumpBack follows the restart of every reflector with a wall clock in the past. The switches that have
+// restarted with them number their attachments below those that this one holds.
+func (s *Set) followJumpBack(now fabric.Instant, previous fabric.Timestamp) {
+	s.Clock.AddHoldover(now, previous)
+	s.paths.OutdateAttachments()
+	for _, f := range s.list {
+		if f.isUsable() {
+			s.requestAttachments(f)
+		}
+	}
+}
+
+// reportLostTime sends the held time and samples the reflectors again, to see whether they have taken it.
+func (s *Set) reportLostTime(now fabric.Instant) {
+	if !s.IsLostTimeUnreported {
+		return
+	}
+	s.IsLostTimeUnreported, s.lostTimeAwaitedUntil = false, now.Add(lostTimeTimeout)
+	for _, f := range s.list {
+		if held := s.Clock.ReadLostTime(now); held != 0 && f.connection != nil && f.isClockSampled {
+			// It answers no request, so it is no sample of a round trip.
+			f.connection.Send(&wire.ClockReply{SentAt: fabric.Never, Time: held})
+			f.connection.RestartClockPolling()
+		}
+	}
 }
 
 // updateDefaultRoundTrip estimates the round trip to the most distant site, which may have none of this

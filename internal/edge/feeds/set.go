@@ -45,6 +45,8 @@ type Set struct {
 	list []*feed
 	// viewMask has the bits of the feeds whose reachable sets count.
 	viewMask uint64
+	// lostTimeAwaitedUntil is how long claims wait for the step that reportLostTime has asked for.
+	lostTimeAwaitedUntil fabric.Instant
 	// leaseEpoch counts the ends of device.Service.IsOnline.
 	leaseEpoch uint32
 	estimate   clock.Estimate

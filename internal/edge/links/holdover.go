@@ -24,8 +24,8 @@ type holdover struct {
 	isAnswered bool
 }
 
-// exchangeHoldover asks the rack for the time until it answers or a reflector has set the clock. Afterwards
-// it gives the rack the time, over a link that has proved fast.
+// exchangeHoldover asks the rack for the time until it answers: the reflectors may have started while no rack could.
+// Afterwards it gives the rack the time, over a link that has proved fast.
 func (s *Set) exchangeHoldover(now fabric.Instant, l *Link) {
 	h, age := &l.holdover, now.Sub(l.holdover.sentAt)
 	switch {
@@ -33,7 +33,11 @@ func (s *Set) exchangeHoldover(now fabric.Instant, l *Link) {
 		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.Config.BFDInterval {
 			return
 		}
-	case l.delay.best != delayFast:
+	case !h.isAnswered:
+		if !l.bfd.IsUp() || h.sentAt != 0 && age < s.Config.BFDInterval {
+			return
+		}
+	case l.delay.best != delayFast || s.IsClockStale:
 		h.sentAt = 0
 		return
 	default:
@@ -53,5 +57,6 @@ func (s *Set) exchangeHoldover(now fabric.Instant, l *Link) {
 func (s *Set) receiveHoldover(now fabric.Instant, l *Link, held fabric.Timestamp) {
 	if l.holdover.isAnswered = true; held != 0 {
 		s.Clock.AddHoldover(now, held)
+		s.CheckLostTime(now)
 	}
 }

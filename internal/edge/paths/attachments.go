@@ -14,6 +14,17 @@ func (s *Selector) hasTimeRegressed(now fabric.Instant, held, received fabric.Se
 	return s.HasTable && held > limit && received <= limit
 }
 
+// OutdateAttachments follows a jump back of fabric time. The next other version of each remote link replaces the held one.
+func (s *Selector) OutdateAttachments() {
+	for _, r := range s.topology.remoteList {
+		for _, rack := range r.racks {
+			for index := range rack.members {
+				rack.members[index].isOutdated = rack.members[index].remote != s.topology.self
+			}
+		}
+	}
+}
+
 // ApplyAttachment merges record by its version, and selects the next hops of its rack again.
 func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment) {
 	if record.IsRemoved {
@@ -33,7 +44,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 		rack.members, r.racks = slices.Insert(rack.members, index, member{remote: r, id: r.ID}), append(r.racks, rack)
 	}
 	m := &rack.members[index]
-	if record.Sequence < m.sequence && !s.hasTimeRegressed(now, m.sequence, record.Sequence) || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
+	if record.Sequence < m.sequence && !m.isOutdated && !s.hasTimeRegressed(now, m.sequence, record.Sequence) || record.Sequence == m.sequence && record.State >= m.state && m.sequence != 0 {
 		return
 	}
 	r := m.remote
@@ -45,7 +56,7 @@ func (s *Selector) ApplyAttachment(now fabric.Instant, record *fabric.Attachment
 	if rack.Link != nil {
 		s.onLocalAttachment(now, rack.ID, r != s.topology.self && m.sequence != 0 && record.State == m.state)
 	}
-	m.sequence, m.state, m.isUntested = record.Sequence, record.State, record.IsUntested
+	m.sequence, m.state, m.isUntested, m.isOutdated = record.Sequence, record.State, record.IsUntested, false
 	if record.Sequence >= r.endpointSequence {
 		r.Endpoint, r.endpointSequence = record.Endpoint, record.Sequence
 	}

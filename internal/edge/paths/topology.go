@@ -62,6 +62,8 @@ type member struct {
 	isUntested bool
 	// hasLossyLink means that the latest PathReply of the switch since its record has called the link lossy or unusable.
 	hasLossyLink bool
+	// isOutdated means that sequence is from before a jump back of fabric time, and orders no later record.
+	isOutdated bool
 }
 
 // Remote is a switch, which may be this one. Other packages write only its CopyIndex.
