@@ -48,8 +48,11 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 }
 
 // expectedLateMoves names the saved scenarios in which joins wait, because every reflector in reach has lost its
-// table, and another reflector or a rack is absent. Every other counter must be zero.
-var expectedLateMoves = []string{"empty-import-compared-with-recovering-reflector.yaml", "sweep-after-discarded-tables.yaml"}
+// table, and another reflector or a rack is absent. In the last, a join waits for each side of a partition of the mesh.
+// Every other counter must be zero.
+var expectedLateMoves = []string{
+	"empty-import-compared-with-recovering-reflector.yaml", "sweep-after-discarded-tables.yaml", "join-waits-for-lossy-side.yaml",
+}
 
 // Each file in testdata once violated a promise. Its first line names the defect.
 func TestSavedScenariosKeepEveryPromise(t *testing.T) {
