@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
 )
@@ -86,4 +88,24 @@ func TestRemovedIPv4LeavesTheRoute(t *testing.T) {
 		}
 	}
 	checkRoutes(1)
+}
+
+// Such requests are flooded, so the owners must get them.
+func TestIPsResolveWithoutReflectors(t *testing.T) {
+	t.Parallel()
+	s := startGuestScript(t, 0)
+	s.runGuests(moveDeadline)
+	for count := 1; count <= len(s.layout.Switches); count++ {
+		undo := s.addCondition(conditions.Fault{Kind: conditions.Partition, Plane: conditions.ControlPlane}, s.layout.Switches[:count]...)
+		s.runGuests(5 * time.Second)
+		s.checkAnswers(fmt.Sprintf("with %d switches cut off", count))
+		undo()
+		s.runGuests(5 * time.Second)
+	}
+	s.killNodes(s.layout.Reflectors...)
+	s.runGuests(5 * time.Second)
+	s.checkAnswers("without reflectors")
+	s.moveVirtualIPs(s.servers[1])
+	s.runGuests(moveDeadline)
+	s.checkAnswers("after a failover without reflectors")
 }

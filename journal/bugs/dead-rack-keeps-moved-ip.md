@@ -20,4 +20,4 @@ ARP and neighbor solicitations share the code. A third-party rack needs a next h
 
 **Cost:** in those cases requests count against `broadcast_rate`, and a paused guest gets no answer on its behalf.
 
-**Tests:** `edge.TestOwnerThatCannotBeVerifiedIsNotAnswered` (IPv4 and IPv6) and `edge.TestRequestPastVerificationRateIsFlooded`.
+**Tests:** `edge.TestOwnerThatCannotBeVerifiedIsNotAnswered` (IPv4 and IPv6), `edge.TestRequestPastVerificationRateIsFlooded` and `sim.TestIPsResolveWithoutReflectors`.
