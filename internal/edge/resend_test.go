@@ -59,3 +59,26 @@ func TestRackDeletesOnlyItsOwnAddressInADeniedSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestStandbyReflectorTakesOverTheRoutesOfAStalledOne(t *testing.T) {
+	const batchSize, batchCount = 64, 30
+	f, route := newFixture(t), localAddress
+	second := f.addReflector(t)
+	second.Send(newServingStatus(reflectorPeer, standbyPeer))
+	f.send(newServingStatus(reflectorPeer, standbyPeer))
+	second.OnMessage = func(message wire.Message) {
+		if barrier, isBarrier := message.(*wire.Barrier); isBarrier {
+			second.Send(&wire.BarrierAck{ID: barrier.ID})
+		}
+	}
+	for range batchCount {
+		for range batchSize {
+			route.MAC++
+			f.announceRoute(&route)
+		}
+		f.RunFor(30 * time.Millisecond)
+	}
+	if f.RunFor(2 * time.Second); len(f.edge.feeds.ListAwaited()) > 0 {
+		t.Errorf("%d of %d routes are still unacknowledged", len(f.edge.feeds.ListAwaited()), batchSize*batchCount)
+	}
+}

@@ -28,6 +28,18 @@ func (f *Feed) SetComponent(isServing bool, component []fabric.RouterID) {
 	}
 }
 
+// SetRedundant records that the session is bad, and that the reflector's switches all reach a good one too. Loss
+// takes such a reflector out of the component again and again, while their routes reach the other.
+func (f *Feed) SetRedundant(isRedundant bool) {
+	if isRedundant == f.isRedundant {
+		return
+	}
+	f.isRedundant, f.client.isReviewDue = isRedundant, true
+	for _, other := range f.client.feeds {
+		other.updateDiverged()
+	}
+}
+
 func (f *Feed) hasCurrentComponent() bool { return f.hasComponent && !f.isSuspended }
 
 // updateDiverged takes the word of both reflectors, because a failed one also leaves the other's component.
@@ -41,7 +53,7 @@ func (f *Feed) updateDiverged() {
 			// A reflector that recovers is listed before its table is merged.
 		case slices.Contains(f.component, other.id):
 			f.diverged &^= other.bit
-		case isCurrent && !slices.Contains(other.component, f.id) && other.rank != Lagging:
+		case isCurrent && !slices.Contains(other.component, f.id) && other.rank != Lagging && !other.isRedundant:
 			// The component of a lagging feed may be outdated.
 			f.diverged |= other.bit
 		}
@@ -51,7 +63,7 @@ func (f *Feed) updateDiverged() {
 // findSeparated returns the reflectors in reach of the switch that may have records which this one lacks, whatever its Readiness says.
 func (f *Feed) findSeparated() (separated feedMask) {
 	for _, other := range f.client.feeds {
-		isOutside := f.hasComponent && other.hasCurrentComponent() && !slices.Contains(f.component, other.id)
+		isOutside := f.hasComponent && other.hasCurrentComponent() && !other.isRedundant && !slices.Contains(f.component, other.id)
 		if isOutside || f.diverged&other.bit != 0 && !other.isSilent {
 			separated |= other.bit
 		}

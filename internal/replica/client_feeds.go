@@ -56,6 +56,8 @@ type feedSession struct {
 	// isServing and component are from the last SetComponent, if hasComponent.
 	hasComponent, isServing bool
 	component               []fabric.RouterID
+	// isRedundant is the last value of SetRedundant.
+	isRedundant bool
 	// acceptsPartialAnswers means that the reflector has been told so.
 	acceptsPartialAnswers bool
 	// joinCount counts the answers to joins.

@@ -30,6 +30,7 @@ just after a heal asks both sides too. The switch remembers that two reflectors 
 |---|---|
 | Wait for a reflector that has served apart until its skip | a one-way partition delivers both Status messages, and delays joins by 3 s. 12 of 400 `dense` seeds miss deadlines, against 6. The wait now ends at silence |
 | Wait until a recovering reflector is complete | it waits for the other side's skip, whose answer the join has: `late_moves` in 2 saved scenarios. It now gives a partial answer, which also repairs K48 |
+| Wait for every connected reflector outside the component | one reflector with 50% loss leaves it again and again, and delays joins: 5 of 800 `loss` seeds from 31000000, against 0. A lagging reflector is now awaited only if it hears a switch that no prompt one does: 2 of 800 |
 | Remember a partition that a lagging feed reports | `join-waits-for-lossy-side` is late. A lagging feed is awaited only while its session works |
 
 **Cost.** In a partition of the mesh a join takes an answer from each side. A reflector of 0e3c786 ignores the request for partial answers, and the join then waits for its recovery.

@@ -134,20 +134,14 @@ func (s *Set) resendOldest(now fabric.Instant) {
 	a.batches = slices.DeleteFunc(a.batches, func(b batch) bool { return len(b.routes) == 0 })
 }
 
-// resendOvertaken sends about routeCount routes of the batches that a later one has overtaken, to the active feeds. A reflector forgets
-// the oldest Barriers during a long stall. Each acknowledgement of a resent batch releases twice its size, so the reflector sets the pace.
-func (s *Set) resendOvertaken(routeCount int) {
+// continueResending follows the acknowledgement of a resent batch by f, and sends f about routeCount more routes: a standby
+// feed any, and an active one those that a later batch has overtaken. A reflector forgets the oldest Barriers during a long stall.
+func (s *Set) continueResending(f *feed, routeCount int) {
 	a := &s.advertiser
-	for index := 0; index < len(a.batches) && a.batches[index].id < a.acknowledgedID && routeCount > 0; index++ {
-		b := &a.batches[index]
-		if b.isResent {
-			continue
-		}
-		b.isResent, routeCount = true, routeCount-len(b.routes)
-		for _, f := range s.list {
-			if f.isActive {
-				s.sendBatch(f, b)
-			}
+	for index := 0; index < len(a.batches) && (!f.isActive || a.batches[index].id < a.acknowledgedID) && routeCount > 0; index++ {
+		if b := &a.batches[index]; !b.isResent {
+			b.isResent, routeCount = true, routeCount-len(b.routes)
+			s.sendBatch(f, b)
 		}
 	}
 }
@@ -225,7 +219,7 @@ func (s *Set) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.Barr
 	}
 	routes, wasResent := a.batches[index].routes, a.batches[index].isResent
 	if a.batches, a.acknowledgedID = slices.Delete(a.batches, index, index+1), max(a.acknowledgedID, ack.ID); wasResent {
-		s.resendOvertaken(2 * len(routes))
+		s.continueResending(f, 2*len(routes))
 	}
 	for _, route := range routes {
 		if !route.isCanceled {

@@ -231,7 +231,6 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 
 func (s *Set) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 	f.replica.SetHistoryLost(status.HistoryLostAt)
-	f.replica.SetComponent(status.IsServing, status.Component)
 	isFirst := f.stage == stageOpening
 	if !isFirst && status.IsServing && !f.status.IsServing {
 		// A reflector that is catching up passes on only the attachments that are news.
@@ -244,4 +243,5 @@ func (s *Set) receiveStatus(now fabric.Instant, f *feed, status *wire.Status) {
 		f.connection.SendSignal(wire.Ready)
 	}
 	s.selectFeeds(now)
+	f.replica.SetComponent(status.IsServing, status.Component)
 }

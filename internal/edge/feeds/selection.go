@@ -42,6 +42,7 @@ func (s *Set) selectFeeds(now fabric.Instant) {
 		isServing = isServing || f.isFollowed()
 		followsCompleteMesh = followsCompleteMesh || f.isFollowed() && f.status.IsMeshComplete
 	}
+	s.updateRedundancy()
 	s.FollowsCompleteMesh = followsCompleteMesh
 	s.setViewMask(now, cmp.Or(viewMask&^laggingMask, viewMask))
 	if isServing != s.IsServing {
@@ -49,6 +50,16 @@ func (s *Set) selectFeeds(now fabric.Instant) {
 		s.Observer.ObserveServing(now, isServing)
 	}
 	s.updateOnline(now)
+}
+
+// updateRedundancy finds the lagging feeds whose reflector hears no switch that a prompt one does not.
+func (s *Set) updateRedundancy() {
+	hasView := func(f *feed) bool { return f.isUsable() && f.status.IsServing && f.status.HasView }
+	for _, f := range s.list {
+		f.replica.SetRedundant(f.lag != peering.NoLag && hasView(f) && slices.ContainsFunc(s.list, func(other *feed) bool {
+			return other.lag == peering.NoLag && hasView(other) && len(fabric.SubtractSorted(f.heard, other.heard)) == 0
+		}))
+	}
 }
 
 func (f *feed) getRank() replica.Rank {
@@ -104,6 +115,7 @@ func (s *Set) receiveReachability(now fabric.Instant, f *feed, change *wire.Reac
 	if f.heard = fabric.SubtractSorted(fabric.MergeSorted(f.heard, slices.Compact(added)), removed); s.viewMask&f.bit != 0 {
 		s.publishView(now)
 	}
+	s.updateRedundancy()
 }
 
 func (s *Set) setViewMask(now fabric.Instant, mask uint64) {
