@@ -30,6 +30,7 @@ const (
 	AttributeTunnelEncapsulation AttributeType = 23
 	AttributeIPv6Communities     AttributeType = 25
 	AttributeLargeCommunities    AttributeType = 32
+	AttributePrefixSID           AttributeType = 40
 	AttributeSet                 AttributeType = 128
 	// AttributeDevelopment is reserved for development (RFC 2042). Its value is not validated.
 	AttributeDevelopment AttributeType = 255

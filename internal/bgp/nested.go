@@ -36,3 +36,16 @@ func checkAttributeSet(value []byte) error {
 	}
 	return nil
 }
+
+// isPrefixSIDValid checks the lengths of the TLVs (RFC 8669 section 3).
+func isPrefixSIDValid(value []byte) bool {
+	const labelIndexType, labelIndexLength, rangesType, rangeLength = 1, 7, 3, 6
+	for len(value) > 0 {
+		content, rest, isValid := splitTLV(value, 2)
+		if !isValid || value[0] == labelIndexType && len(content) != labelIndexLength || value[0] == rangesType && (len(content) < 2+rangeLength || len(content)%rangeLength != 2) {
+			return false
+		}
+		value = rest
+	}
+	return true
+}

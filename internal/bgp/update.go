@@ -107,7 +107,8 @@ func (update *Update) parseAttribute(attribute Attribute) error {
 	switch length := len(attribute.Value); {
 	case attribute.Type == AttributeAS4Path, attribute.Type == AttributeAS4Aggregator, // RFC 6793 section 4.1.
 		attribute.Type == AttributeAtomicAggregate && length != 0,
-		attribute.Type == AttributeAggregator && length != 8:
+		attribute.Type == AttributeAggregator && length != 8,
+		attribute.Type == AttributePrefixSID && !isPrefixSIDValid(attribute.Value): // RFC 8669 section 6.
 		update.DiscardedType = attribute.Type
 		return nil
 	case !attribute.IsKnown():

@@ -107,14 +107,17 @@ func (check *validator) requireGateway(reflector *Reflector) {
 	}
 	check.require(len(reflector.Allow) > 0, "allow", "required with gateway: expected the prefixes of the standard speakers")
 	check.requireSharedSegments(gateway.Segments, reflector.ASN)
-	sharingSpeakers := map[fabric.RouterID]bool{}
+	speakers := map[fabric.RouterID]bool{}
 	for _, vtep := range gateway.VTEPs {
-		for index := 0; len(vtep.Speakers) > 1 && index < len(vtep.Speakers); index++ {
-			sharingSpeakers[vtep.Speakers[index]] = true
+		if vtep.Speakers == nil {
+			speakers[vtep.Address] = true
+		}
+		for _, speaker := range vtep.Speakers {
+			speakers[speaker] = true
 		}
 	}
-	peerCount := len(reflector.Switches) + len(gateway.VTEPs) + len(sharingSpeakers)
-	check.require(peerCount <= MaxListLength, "gateway.vteps", "switches and gateway.vteps have %d entries, the limit is %d", peerCount, MaxListLength)
+	peerCount := len(reflector.Switches) + len(gateway.VTEPs) + len(speakers)
+	check.require(peerCount <= MaxListLength, "gateway.vteps", "switches, gateway.vteps and their speakers have %d entries, the limit is %d", peerCount, MaxListLength)
 	for index, client := range reflector.Switches {
 		for _, rack := range client.Racks {
 			check.firstPaths[[2]any{"gateway", rack}] = fmt.Sprintf("switches[%d].racks", index)

@@ -40,6 +40,6 @@ func (esi ESI) IsReserved() bool {
 // FirstSpeakerMarker is above every valid router ID.
 const FirstSpeakerMarker RouterID = 0xe0000000
 
-// GetSpeakerMarker returns what a gateway lists among the switches that it hears while it has a route of speaker, if that is
-// one of several speakers of a VTEP. The router ID itself may be the address of a VTEP.
+// GetSpeakerMarker returns what a gateway lists among the switches that it hears while it has a session with
+// speaker, and a route of it. The router ID itself may be the address of a VTEP.
 func GetSpeakerMarker(speaker RouterID) RouterID { return FirstSpeakerMarker | speaker }

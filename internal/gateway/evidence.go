@@ -2,32 +2,65 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/rib"
 )
 
-// An open session may have been broken for up to its hold time, while another gateway gets the speaker's changes. So
-// this gateway contradicts another node's record only with what it has heard since that record arrived.
+// An open session may have been broken for up to its hold time, or may lag, while another gateway gets the speaker's changes. So
+// this gateway contradicts a record only with what it has heard since that record arrived.
 
-// getContradictionTime returns when another node wrote record, or zero if none did or the paths explain it.
+// maxSpeakerLag is how much later than another gateway this one may get an UPDATE on an open session. Only then does the lack of a
+// path contradict another node's record. The gateway that wrote it withdraws it at once, so this delay matters only if that one fails.
+const maxSpeakerLag = 20 * time.Second
+
+// noteEvidence records what a change of the record of key from previous to location says about its paths.
+func (g *Gateway) noteEvidence(now fabric.Instant, key fabric.Key, previous, location fabric.RackID) {
+	im, record := &g.importer, fabric.Address{Key: key}
+	// A deletion is reported while the table changes.
+	if location != fabric.NoRack {
+		record = g.getRecord(key)
+	}
+	for _, candidate := range im.paths[key.VNI][key.MAC] {
+		// The speaker of an outranked path withdraws it (RFC 7432 section 15.1).
+		if candidate.rack != location && (candidate.getMobility() < record.Mobility || candidate.rack == previous && !im.isWriting) {
+			candidate.doubtedAt = now
+		}
+	}
+	if !im.isWriting && im.racks[location] != nil {
+		im.overwrittenAt[key] = now
+		g.getContradictionTime(&record)
+	} else if im.racks[location] == nil {
+		delete(im.overwrittenAt, key)
+	}
+}
+
+// getContradictionTime returns when another gateway wrote the live record, or zero if none did or the paths explain it.
 func (g *Gateway) getContradictionTime(record *fabric.Address) fabric.Instant {
-	since := g.importer.overwrittenAt[record.Key]
+	im := &g.importer
+	since := im.overwrittenAt[record.Key]
 	if since == 0 {
 		return 0
 	}
-	if best := g.selectPath(record, 0); best != nil && g.matchesPath(record, best) {
-		delete(g.importer.overwrittenAt, record.Key)
-		return 0
+	if best := g.selectPath(record, func(candidate *path) bool { return candidate.vtep.session != rib.SourceDisconnected }); best == nil || !g.matchesPath(record, best) {
+		return since
 	}
-	return since
+	delete(im.overwrittenAt, record.Key)
+	for _, candidate := range im.paths[record.VNI][record.MAC] {
+		// It has only lost a tie.
+		if candidate.getMobility() == record.Mobility {
+			candidate.doubtedAt = 0
+		}
+	}
+	return 0
 }
 
-// getSessionSince returns the state of the sessions of v, or SourceDisconnected if one has had no message from the time since.
-func (g *Gateway) getSessionSince(v *vtep, since fabric.Instant) rib.SourceState {
+// getSessionSince returns the state of the sessions of v, or SourceDisconnected if one that is older than since has had no message from lag after that.
+func (g *Gateway) getSessionSince(v *vtep, since fabric.Instant, lag time.Duration) rib.SourceState {
 	isSilent := func(speaker fabric.RouterID) bool {
-		state, heardAt := g.speakers.GetSourceState(g.now, speaker)
-		return state != rib.SourceDisconnected && heardAt < since
+		session := g.speakers.GetSourceSession(g.now, speaker)
+		return session.State != rib.SourceDisconnected && session.EstablishedAt < since && session.HeardAt < since.Add(lag)
 	}
 	if since != 0 && slices.ContainsFunc(v.Speakers, isSilent) {
 		return rib.SourceDisconnected
@@ -35,18 +68,18 @@ func (g *Gateway) getSessionSince(v *vtep, since fabric.Instant) rib.SourceState
 	return v.session
 }
 
-// isConfirmed reports whether a speaker had candidate at some time from since. Before its End-of-RIB, the path may be a retained one.
-func (g *Gateway) isConfirmed(candidate *path, since fabric.Instant) bool {
+// isConfirmed reports whether the speaker of candidate is connected, and has kept it since any doubt. Before its End-of-RIB, the path may be a retained one.
+func (g *Gateway) isConfirmed(candidate *path) bool {
 	return candidate.vtep.session != rib.SourceDisconnected &&
-		(candidate.receivedAt >= since || g.getSessionSince(candidate.vtep, since) == rib.SourceSynchronized)
+		(candidate.doubtedAt == 0 || g.getSessionSince(candidate.vtep, candidate.doubtedAt, correctionDelay) == rib.SourceSynchronized)
 }
 
 // hasEveryRoute reports whether this reflector would know of any path to rack from the time since. sender, unless it is nil, has just sent an UPDATE for
 // the address. An unreachable VTEP may be beyond a partition, so it counts until it is gone, unless the address or the rack has an alternative.
 func (g *Gateway) hasEveryRoute(rack *importedRack, since fabric.Instant, sender *vtep, hasOtherPath bool) bool {
 	isComplete := func(a *attachment) bool {
-		state := g.getSessionSince(a.vtep, since)
-		return state == rib.SourceSynchronized || state == rib.SourceSynchronizing && a.vtep == sender
+		state := g.getSessionSince(a.vtep, since, maxSpeakerLag)
+		return state == rib.SourceSynchronized || state == rib.SourceSynchronizing && a.vtep == sender && !sender.lacksSpeaker
 	}
 	hasAlternative := hasOtherPath || slices.ContainsFunc(rack.attachments, isComplete)
 	return !slices.ContainsFunc(rack.attachments, func(a *attachment) bool {
@@ -54,10 +87,12 @@ func (g *Gateway) hasEveryRoute(rack *importedRack, since fabric.Instant, sender
 	})
 }
 
-// isAwaitingSpeaker reports whether a VTEP that has a path of record, or is attached to its rack, has yet to confirm its table from the time since.
+// isAwaitingSpeaker reports whether a speaker's next message may confirm a doubted path of record, or contradict the record from the time since.
 func (g *Gateway) isAwaitingSpeaker(record *fabric.Address, since fabric.Instant) bool {
-	isAwaited := func(v *vtep) bool { return !v.isGone && g.getSessionSince(v, since) != rib.SourceSynchronized }
 	rack := g.importer.racks[record.Location()]
-	return slices.ContainsFunc(g.importer.paths[record.VNI][record.MAC], func(candidate *path) bool { return isAwaited(candidate.vtep) }) ||
-		rack != nil && slices.ContainsFunc(rack.attachments, func(a *attachment) bool { return isAwaited(a.vtep) })
+	return slices.ContainsFunc(g.importer.paths[record.VNI][record.MAC], func(candidate *path) bool {
+		return candidate.vtep.session != rib.SourceDisconnected && !g.isConfirmed(candidate)
+	}) || since != 0 && rack != nil && slices.ContainsFunc(rack.attachments, func(a *attachment) bool {
+		return !a.vtep.isGone && g.getSessionSince(a.vtep, since, maxSpeakerLag) != rib.SourceSynchronized
+	})
 }

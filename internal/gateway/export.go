@@ -292,5 +292,5 @@ func (g *Gateway) isOutranked(record *fabric.Address, rival *path) bool {
 	rack := exportedRack{id: record.Rack}
 	rack.nextHops, _, _ = g.classifyAttachments(record.Rack)
 	return len(rack.nextHops) == 0 ||
-		cmp.Or(cmp.Compare(rival.mobility, record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
+		cmp.Or(cmp.Compare(rival.getMobility(), record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
 }

@@ -44,7 +44,7 @@ type Table interface {
 // Speakers is the side of the standard speakers, a *rib.RIB.
 type Speakers interface {
 	ApplyLocalUpdate(now fabric.Instant, body []byte) error
-	GetSourceState(now fabric.Instant, routerID fabric.RouterID) (state rib.SourceState, heardAt fabric.Instant)
+	GetSourceSession(now fabric.Instant, routerID fabric.RouterID) rib.SourceSession
 }
 
 // Status summarizes a gateway.
@@ -92,10 +92,9 @@ func (g *Gateway) NoteAddress(now fabric.Instant, key fabric.Key, previous, loca
 		return
 	}
 	im.scheduleCorrection(now, key)
-	// The records before the first Advance are from a disk or a copy, and the end of a VM's stay in one of
-	// the fabric's own racks says nothing about a third party.
-	if g.now != 0 && !im.isWriting && (location != fabric.NoRack || im.racks[previous] != nil) {
-		im.overwrittenAt[key] = now
+	// The records before the first Advance are from a disk or a copy.
+	if g.now != 0 {
+		g.noteEvidence(now, key, previous, location)
 	}
 }
 

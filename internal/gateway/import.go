@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // importer writes the records of third-party racks.
@@ -28,7 +29,7 @@ type importer struct {
 	// corrections holds each key of correctAt once. A key is compared when it has been unchanged for correctionDelay.
 	corrections []correction
 	correctAt   map[fabric.Key]fabric.Instant
-	// overwrittenAt holds when another node changed a record, until the paths explain it or the speakers have
+	// overwrittenAt holds when another gateway wrote a live record, until the paths explain it or the speakers have
 	// been heard since. isWriting is true while this gateway changes one.
 	overwrittenAt map[fabric.Key]fabric.Instant
 	isWriting     bool
@@ -54,6 +55,19 @@ type path struct {
 	// receivedAt and isStale are those of rib.PathChange.
 	receivedAt fabric.Instant
 	isStale    bool
+	// doubtedAt is when a record last outranked it, or another node moved the record away from its rack. It is zero if none did.
+	doubtedAt fabric.Instant
+}
+
+// isExpired reports whether the path has LLGR_STALE, and not only because this reflector has lost its session.
+func (p *path) isExpired() bool { return p.isStale && !p.vtep.isConnectedElsewhere }
+
+// getMobility does not let an expired path of a host keep its MAC from a live VM.
+func (p *path) getMobility() uint32 {
+	if p.isExpired() && p.mobility == fabric.StickyMobility && packet.IsValidKey(p.key) {
+		return 0
+	}
+	return p.mobility
 }
 
 // change says that a path of key to rack has been added or removed.
@@ -94,12 +108,12 @@ func newImporter(settings *config.Gateway) importer {
 // comparePaths is negative if left is the better one (RFC 9494 section 4.4, then RFC 7432 section 15).
 func comparePaths(left, right *path) int {
 	switch {
-	case left.isStale && !right.isStale:
+	case left.isExpired() && !right.isExpired():
 		return 1
-	case right.isStale && !left.isStale:
+	case right.isExpired() && !left.isExpired():
 		return -1
 	}
-	return cmp.Or(cmp.Compare(right.mobility, left.mobility), cmp.Compare(left.vtep.Address, right.vtep.Address), cmp.Compare(left.rack, right.rack))
+	return cmp.Or(cmp.Compare(right.getMobility(), left.getMobility()), cmp.Compare(left.vtep.Address, right.vtep.Address), cmp.Compare(left.rack, right.rack))
 }
 
 func (im *importer) addPath(id *routeKey, added *path) {
@@ -177,7 +191,7 @@ func (g *Gateway) importChanges() fabric.Instant {
 func (g *Gateway) importChange(news change) {
 	record := g.getRecord(news.key)
 	since := g.getContradictionTime(&record)
-	best, rack := g.selectPath(&record, since), g.importer.racks[record.Location()]
+	best, rack := g.selectPath(&record, g.isConfirmed), g.importer.racks[record.Location()]
 	isProven := record.Location() == news.rack && g.hasEveryRoute(rack, since, news.sender, best != nil)
 	if news.sender != nil && (isProven || best != nil && !news.isWithdrawal && g.isLaterLocation(best, &record, since)) {
 		g.writeAddress(&record, best)
@@ -200,11 +214,11 @@ func (g *Gateway) correctFirst() {
 func (g *Gateway) correctAddress(key fabric.Key) {
 	im, record := &g.importer, g.getRecord(key)
 	since := g.getContradictionTime(&record)
-	best, rack := g.selectPath(&record, since), im.racks[record.Location()]
+	best, rack := g.selectPath(&record, g.isConfirmed), im.racks[record.Location()]
 	if best != nil && g.isLaterLocation(best, &record, since) || rack != nil && g.hasEveryRoute(rack, since, nil, best != nil) {
 		g.writeAddress(&record, best)
 	}
-	if since != 0 && g.isAwaitingSpeaker(&record, since) {
+	if g.isAwaitingSpeaker(&record, since) {
 		im.scheduleCorrection(g.now, key)
 	} else {
 		delete(im.overwrittenAt, key)
@@ -234,10 +248,10 @@ func (g *Gateway) auditSegment(vni fabric.VNI) int {
 }
 
 // selectPath returns the best path of the address, or nil. A path that graceful restart retains, or whose speaker has been
-// silent since the record changed, may have been withdrawn at another reflector. It can keep the record where it is, but not move it.
-func (g *Gateway) selectPath(record *fabric.Address, since fabric.Instant) (best *path) {
+// silent since it was doubted, may have been withdrawn at another reflector. It can keep the record where it is, but not move it.
+func (g *Gateway) selectPath(record *fabric.Address, canMove func(*path) bool) (best *path) {
 	for _, candidate := range g.importer.paths[record.VNI][record.MAC] {
-		isUsable := candidate.rack == record.Location() || g.isConfirmed(candidate, since)
+		isUsable := candidate.rack == record.Location() || canMove(candidate)
 		if isUsable && (best == nil || comparePaths(candidate, best) < 0) {
 			best = candidate
 		}
@@ -252,17 +266,19 @@ func (g *Gateway) isLaterLocation(best *path, record *fabric.Address, since fabr
 		return true
 	case g.importer.racks[record.Rack] == nil:
 		return g.isOutranked(record, best)
-	case best.rack == record.Rack && !g.isConfirmed(best, since):
+	case best.rack == record.Rack && best.isExpired():
+		return since == 0 && record.IsSticky() && best.getMobility() != record.Mobility
+	case best.rack == record.Rack && (since != 0 && best.receivedAt < since || !g.isConfirmed(best)):
 		return false
 	}
-	return best.mobility > record.Mobility && !best.isStale || since == 0 && !best.isStale && g.importer.hasOnlyStalePaths(record)
+	return best.getMobility() > record.Mobility && !best.isExpired() || since == 0 && !best.isExpired() && g.importer.hasOnlyStalePaths(record)
 }
 
 // hasOnlyStalePaths reports whether there are paths to the rack of record, and each has LLGR_STALE.
 func (im *importer) hasOnlyStalePaths(record *fabric.Address) (hasPath bool) {
 	for _, candidate := range im.paths[record.VNI][record.MAC] {
 		if candidate.rack == record.Rack {
-			if hasPath = true; !candidate.isStale {
+			if hasPath = true; !candidate.isExpired() {
 				return false
 			}
 		}
@@ -272,7 +288,7 @@ func (im *importer) hasOnlyStalePaths(record *fabric.Address) (hasPath bool) {
 
 // matchesPath reports whether record is what best gives.
 func (g *Gateway) matchesPath(record *fabric.Address, best *path) bool {
-	return record.Location() == best.rack && record.Mobility == best.mobility && record.IP == g.selectIP(record, best)
+	return record.Location() == best.rack && record.Mobility == best.getMobility() && record.IP == g.selectIP(record, best)
 }
 
 // writeAddress makes the record agree with best, or withdraws it if best is nil.
@@ -284,7 +300,7 @@ func (g *Gateway) writeAddress(record *fabric.Address, best *path) {
 	case g.matchesPath(record, best):
 		return
 	default:
-		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.rack, best.mobility, g.selectIP(record, best), 0
+		expected.Rack, expected.Mobility, expected.IP, expected.WithdrawnAt = best.rack, best.getMobility(), g.selectIP(record, best), 0
 		// The version is the time of the advertisement. A later one would let the withdrawal of another
 		// path, at a reflector in a partition, override a move that it has not heard of.
 		claimedAt := g.table.GetFabricTime(g.now)

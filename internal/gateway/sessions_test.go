@@ -39,7 +39,13 @@ func TestVTEPReturnsWithOnlyTheLinksThatItAdvertises(t *testing.T) {
 		f.reflectors[0].disconnect(lowVTEP)
 		f.runFor(5 * time.Second)
 		f.reflectors[0].connect(lowVTEP, false)
-		f.advertiseRoutes(newMulticastRoute(lowVTEP))
+		if f.advertiseRoutes(newMulticastRoute(lowVTEP)); isPartitioned {
+			if f.IsReachable(lowVTEP) || f.attachments[sharedSegmentRack][0].State != fabric.LinkUp {
+				t.Errorf("before End-of-RIB the links are %+v, expected them unchanged and the VTEP unreachable", f.attachments[sharedSegmentRack])
+			}
+			f.reflectors[0].receive(lowVTEP, bgp.AppendEndOfRIB(nil, bgp.FamilyEVPN))
+			f.runFor(correctionDelay)
+		}
 		if used := (&model{fixture: f}).listSwitches(sharedSegmentRack, fabric.LinkUp); !f.IsReachable(lowVTEP) || !slices.Equal(used, []fabric.RouterID{highVTEP}) {
 			t.Errorf("partitioned: %t; the Ethernet segment uses %v, expected only %v", isPartitioned, used, highVTEP)
 		}

@@ -14,13 +14,16 @@ type vtep struct {
 	config.VTEP
 	// routeCount counts its imported routes. This reflector hears it while there is one.
 	routeCount int
-	// session is the result of getSession.
+	// session is set by updateSession.
 	session rib.SourceState
 	// isGone means that no reflector hears it, and that every reflector could say so.
 	isGone      bool
 	isReachable bool
 	// hasReturned means that this reflector is about to make it reachable.
 	hasReturned bool
+	// lacksSpeaker means that one of several speakers may have routes that this reflector has not received.
+	// isConnectedElsewhere means that only other reflectors have a session with a speaker.
+	lacksSpeaker, isConnectedElsewhere bool
 }
 
 // importedRack stands for the single-homed hosts of a VTEP, or for an Ethernet segment.
@@ -36,9 +39,9 @@ type importedRack struct {
 type attachment struct {
 	rack *importedRack
 	vtep *vtep
-	// routeCount counts the per-ES routes. hasChanged means that one is news.
-	routeCount int
-	hasChanged bool
+	// routeCount counts the per-ES routes. The flags mean that an UPDATE has just added or removed one.
+	routeCount                      int
+	hasAdvertisement, hasWithdrawal bool
 	// correctAt is when a record that contradicts the routes is replaced, or zero.
 	correctAt fabric.Instant
 	// sequence is that of the last record seen, and overwrittenAt is when another node wrote one that contradicts the routes.
@@ -70,7 +73,8 @@ func (im *importer) countRoute(from *vtep, speaker fabric.RouterID, delta int) {
 
 func (im *importer) countSegmentRoute(a *attachment, speaker fabric.RouterID, delta int, isFromUpdate bool) {
 	im.countRoute(a.vtep, speaker, delta)
-	a.routeCount, a.hasChanged, im.isTopologyStale = a.routeCount+delta, a.hasChanged || isFromUpdate, true
+	a.routeCount, im.isTopologyStale = a.routeCount+delta, true
+	a.hasAdvertisement, a.hasWithdrawal = a.hasAdvertisement || isFromUpdate && delta > 0, a.hasWithdrawal || isFromUpdate && delta < 0
 }
 
 // NoteSession reports that a standard speaker's session has opened or closed.
@@ -82,20 +86,18 @@ func (g *Gateway) importTopology() fabric.Instant {
 	var heard, markers []fabric.RouterID
 	for _, v := range im.vtepList {
 		previous := *v
-		v.session, v.isReachable = g.getSession(v), g.table.IsReachable(v.Address)
-		for _, speaker := range v.Speakers {
-			if len(v.Speakers) > 1 && im.speakerRouteCounts[speaker] > 0 {
-				markers = append(markers, fabric.GetSpeakerMarker(speaker))
-			}
-		}
+		v.isReachable = g.table.IsReachable(v.Address)
+		markers = g.updateSession(v, markers)
 		if v.session == rib.SourceSynchronizing {
 			deadline = g.now.Add(correctionDelay)
 		}
-		if v.hasReturned = v.routeCount > 0 && !v.isReachable; v.routeCount > 0 {
+		isHeard := v.routeCount > 0 && !g.isReturnInDoubt(v)
+		if v.hasReturned = isHeard && !v.isReachable; isHeard {
 			heard = append(heard, v.Address)
 		}
 		v.isGone = !v.isReachable && v.routeCount == 0 && v.session == rib.SourceDisconnected && g.table.IsMeshComplete()
-		im.needsAudit = im.needsAudit || v.session > previous.session || v.isGone && !previous.isGone || previous.isReachable && !v.isReachable
+		im.needsAudit = im.needsAudit || v.session > previous.session || v.isGone && !previous.isGone || previous.isReachable && !v.isReachable ||
+			previous.isConnectedElsewhere != v.isConnectedElsewhere
 	}
 	for _, a := range im.attachments {
 		deadline = min(deadline, g.importAttachment(a))
@@ -106,18 +108,42 @@ func (g *Gateway) importTopology() fabric.Instant {
 	return deadline
 }
 
-// getSession returns the best state of the speakers of v. It is at most SourceSynchronizing
-// while this reflector lacks the table of a speaker that some reflector may have routes of.
-func (g *Gateway) getSession(v *vtep) rib.SourceState {
-	best, limit := rib.SourceDisconnected, rib.SourceSynchronized
+// updateSession sets the session of v to the best state of its speakers, and appends the markers of those that this reflector hears.
+// The state is at most SourceSynchronizing while this reflector lacks the table of a speaker that some reflector may have routes of.
+func (g *Gateway) updateSession(v *vtep, markers []fabric.RouterID) []fabric.RouterID {
+	best, isAnyHeardElsewhere, incompleteCount, isAnyAbsent := rib.SourceDisconnected, false, 0, false
 	for _, speaker := range v.Speakers {
-		state, _ := g.speakers.GetSourceState(g.now, speaker)
-		if state == rib.SourceSynchronizing || state == rib.SourceDisconnected && (g.table.IsReachable(fabric.GetSpeakerMarker(speaker)) || !g.table.IsMeshComplete()) {
-			limit = rib.SourceSynchronizing
+		state, marker := g.speakers.GetSourceSession(g.now, speaker).State, fabric.GetSpeakerMarker(speaker)
+		isHeardElsewhere := state == rib.SourceDisconnected && g.table.IsReachable(marker)
+		if state == rib.SourceSynchronizing || isHeardElsewhere {
+			incompleteCount++
 		}
-		best = max(best, state)
+		if state != rib.SourceDisconnected && g.importer.speakerRouteCounts[speaker] > 0 {
+			markers = append(markers, marker)
+		}
+		best, isAnyHeardElsewhere, isAnyAbsent = max(best, state), isAnyHeardElsewhere || isHeardElsewhere, isAnyAbsent || state == rib.SourceDisconnected
 	}
-	return min(best, limit)
+	// One incomplete table is that of the sender, unless another speaker's is complete.
+	v.lacksSpeaker = isAnyHeardElsewhere || incompleteCount > 1 || incompleteCount == 1 && best == rib.SourceSynchronized
+	v.isConnectedElsewhere = isAnyHeardElsewhere && best == rib.SourceDisconnected
+	if v.session = best; incompleteCount > 0 || isAnyAbsent && !g.table.IsMeshComplete() {
+		v.session = min(best, rib.SourceSynchronizing)
+	}
+	return markers
+}
+
+// isReturnInDoubt reports whether v has yet to repeat the per-ES route of a link that is up, and may be reachable beyond a
+// partition. Making it reachable would then either use a failed link, or take down a working one.
+func (g *Gateway) isReturnInDoubt(v *vtep) bool {
+	isSynchronizing := func(speaker fabric.RouterID) bool {
+		return g.speakers.GetSourceSession(g.now, speaker).State == rib.SourceSynchronizing
+	}
+	return !v.isReachable && !g.table.IsMeshComplete() && slices.ContainsFunc(v.Speakers, isSynchronizing) && slices.ContainsFunc(g.importer.attachments, func(a *attachment) bool {
+		return a.vtep == v && a.routeCount == 0 && a.rack.esi != (fabric.ESI{}) &&
+			slices.ContainsFunc(g.table.GetAttachments(a.rack.id), func(record fabric.Attachment) bool {
+				return record.Switch == v.Address && record.State != fabric.LinkDown
+			})
+	})
 }
 
 // importAttachment withdraws nothing at the end of a session, because another reflector may still have
@@ -127,8 +153,10 @@ func (g *Gateway) importAttachment(a *attachment) fabric.Instant {
 	if a.routeCount > 0 || a.rack.esi == (fabric.ESI{}) {
 		expected.State = fabric.LinkUp
 	}
-	isDue := a.hasChanged && a.vtep.session != rib.SourceDisconnected || a.vtep.hasReturned
-	a.hasChanged = false
+	// A withdrawal does not show that the remaining routes are current.
+	isNews := a.hasAdvertisement || a.hasWithdrawal && a.routeCount == 0 && !a.vtep.lacksSpeaker
+	isDue := isNews && a.vtep.session != rib.SourceDisconnected || a.vtep.hasReturned
+	a.hasAdvertisement, a.hasWithdrawal = false, false
 	records := g.table.GetAttachments(a.rack.id)
 	if index := slices.IndexFunc(records, func(record fabric.Attachment) bool { return record.Switch == expected.Switch }); index >= 0 {
 		current := records[index]
@@ -158,7 +186,7 @@ func (g *Gateway) importAttachment(a *attachment) fabric.Instant {
 
 // getCorrectionTime returns when to replace, or to look again at, a record of a that contradicts the routes.
 func (g *Gateway) getCorrectionTime(a *attachment) fabric.Instant {
-	if !a.vtep.isGone && g.getSessionSince(a.vtep, a.overwrittenAt) != rib.SourceSynchronized {
+	if !a.vtep.isGone && g.getSessionSince(a.vtep, a.overwrittenAt, maxSpeakerLag) != rib.SourceSynchronized {
 		if a.correctAt = 0; a.vtep.session == rib.SourceSynchronized {
 			return g.now.Add(correctionDelay)
 		}

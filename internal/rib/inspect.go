@@ -71,16 +71,23 @@ const (
 // endOfRIBTimeout is when the table of a speaker that sends no End-of-RIB is taken to be complete, unless it has retained paths.
 const endOfRIBTimeout = 30 * time.Second
 
-// GetSourceState returns the state of the speaker with routerID, and the time of the last message of its session.
-func (rib *RIB) GetSourceState(now fabric.Instant, routerID fabric.RouterID) (_ SourceState, heardAt fabric.Instant) {
+// SourceSession describes a speaker's session. It is the zero value if there is none.
+type SourceSession struct {
+	State SourceState
+	// HeardAt is the time of the last message.
+	EstablishedAt, HeardAt fabric.Instant
+}
+
+// GetSourceSession returns the session of the speaker with routerID.
+func (rib *RIB) GetSourceSession(now fabric.Instant, routerID fabric.RouterID) SourceSession {
 	for _, candidate := range rib.peers {
 		switch {
 		case candidate.RouterID != routerID:
 		case candidate.hasReceivedEnd || now.Sub(candidate.establishedAt) >= endOfRIBTimeout && candidate.source.pathCount == candidate.source.currentPathCount:
-			return SourceSynchronized, candidate.heardAt
+			return SourceSession{SourceSynchronized, candidate.establishedAt, candidate.heardAt}
 		default:
-			return SourceSynchronizing, candidate.heardAt
+			return SourceSession{SourceSynchronizing, candidate.establishedAt, candidate.heardAt}
 		}
 	}
-	return SourceDisconnected, 0
+	return SourceSession{}
 }

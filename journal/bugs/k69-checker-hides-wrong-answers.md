@@ -21,3 +21,6 @@
 
 Not taken: the audit also proposed to require that the peer's tombstone was certainly committed. A tombstone that may have been stored can rightly remove the address, so that would raise false alarms. A peer that lost
 the write shows the live address again after its restart, which the rule already sees.
+
+An independent review (a model) found no rule wider than at 0e3c786 in 2,500 seeds under both checkers. It found two new false alarms, both repaired and now tests: a tombstone can travel through a switch over time,
+and a recovery's 5 s start again after a pause. It also showed that one withdrawal from two switches counted twice. Still accepted: under scaled timers or starvation, a restarted node may apply a withdrawal again, since a lagging peer can resend it.

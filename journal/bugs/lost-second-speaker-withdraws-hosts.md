@@ -6,6 +6,6 @@
 
 ## Fix
 
-A gateway lists, among the switches that it hears, a marker for each such speaker that it has routes of (`fabric.GetSpeakerMarker`, above every valid router ID). A gateway that lacks a speaker concludes nothing
+A gateway lists, among the switches that it hears, a marker for each connected speaker that it has routes of (`fabric.GetSpeakerMarker`, above every valid router ID). A gateway that lacks a speaker concludes nothing
 from absence while some reflector lists its marker, or the mesh is incomplete. The speaker's own ID would not do, since it may be a VTEP's address. Never concluding would have kept a dead speaker's hosts for ever.
-The script shows it. Cost: one entry per speaker in the adjacency record, only for VTEPs with several.
+The script shows it. Cost: one entry per speaker in the adjacency record.

@@ -39,3 +39,6 @@ right record at every step, fails at 0e3c786, and passed 10,000 seeds. `TestTwoG
 
 Cost: a correction waits for the speaker's next message, up to 30 s with default timers and 1 s with the documented ones. A speaker with a hold time of 0 sends none, so a correction waits for its next UPDATE.
 Changes that a speaker sends take effect at once, as before.
+
+That first version kept one time per address, and a tester broke it in seven ways, one without any fault. Each time a gateway with a partial view wrote a wrong record at once, and the rule then made the right one wait for a KEEPALIVE.
+[Doubt now belongs to each path](withdrawal-deletes-host-with-remaining-route.md), and [absence needs 20 s](delayed-session-reverts-move.md). The model had missed them: its hosts never had two paths at once, and its second gateway never wrote first.

@@ -105,17 +105,10 @@ func (c *routerCheck) mayHaveArrivedUnlogged(sent routeMessage, at fabric.Instan
 	})
 }
 
-// mayHavePassedOn reports whether reflector has kept its disk throughout span, or reached another reflector before it lost that.
-func (c *checker) mayHavePassedOn(reflector *router, span interval) bool {
-	if !c.hasErasedDisk(reflector, span) {
-		return true
-	}
-	for _, f := range c.faults {
-		if f.isTarget[reflector.index] && f.erasesDisk() && f.possible.overlaps(span) {
-			span.end = min(span.end, max(f.AppliedAt, f.StartedAt))
-		}
-	}
-	return slices.ContainsFunc(c.reflectors, func(other *router) bool { return other != reflector && c.mayHaveMet(reflector, other, span) })
+// mayHavePassedOn reports whether reflector has kept its disk throughout span, or what it held may have reached another.
+func (c *routerCheck) mayHavePassedOn(reflector *router, span interval) bool {
+	return !c.hasErasedDisk(reflector, span) ||
+		slices.ContainsFunc(c.reflectors, func(other *router) bool { return other != reflector && c.mayHaveReached(reflector, other, span, false) })
 }
 
 // findUnservedChange returns when reflector first logs location after sentAt while it does not serve, or Never.

@@ -20,26 +20,50 @@ func (c *routerCheck) hasStoredCopy(source *router, index int, at fabric.Instant
 		return at.Sub(c.run.LoadStart) < c.truth.TombstoneRetention && c.hasLoadedAddress(source, index, at) && c.isDurable(at, 0) &&
 			isCopy(heldRecord{source: source, rack: c.vm.stays[0].rack}) && !slices.ContainsFunc(c.reflectors, func(peer *router) bool {
 			return c.hasStoredTimeout(peer, c.vm.stays[0].rack, interval{c.run.LoadStart, at}) &&
-				c.mayHaveMet(peer, source, interval{process.start, at})
+				c.mayHaveReached(peer, source, interval{c.findLastRemoval(peer, at), at}, true)
 		})
 	}
 	return c.hasKeptCopy(source, source.incarnations[index-1].end, process.start, isCopy)
 }
 
-// mayHaveMet reports whether two reflectors both ran, with a path between them or through others, at some time in span.
-func (c *checker) mayHaveMet(first, second *router, span interval) bool {
-	return c.physical.current.findFirst(span, func(state *network, _ fabric.Instant) bool {
-		met := []*router{first}
-		for index := 0; index < len(met); index++ {
-			for _, other := range slices.Concat(c.reflectors, c.switches) {
-				isSession := met[index].isReflector && other.isReflector || slices.Contains(met[index].reflectors, other) || slices.Contains(other.reflectors, met[index])
-				if isSession && !slices.Contains(met, other) && state.mayExchange(met[index], other) {
-					met = append(met, other)
+// findLastRemoval returns when reflector last removed the address from a table before at.
+func (c *routerCheck) findLastRemoval(reflector *router, at fabric.Instant) (removedAt fabric.Instant) {
+	for _, current := range reflector.getTable().appendEntries(nil, c.vmIndex, c.vm) {
+		if current.start < at && current.cause == causeChange && current.rack == fabric.NoRack {
+			removedAt = current.start
+		}
+	}
+	return removedAt
+}
+
+// mayHaveReached reports whether a record that the reflector first holds from the start of span may have reached the reflector second within
+// span, directly or through nodes that kept it in between. With isKept, second must not have lost it since.
+func (c *routerCheck) mayHaveReached(first, second *router, span interval, isKept bool) bool {
+	heldSince := map[*router]fabric.Instant{first: span.start}
+	isHolder := func(r *router, now fabric.Instant) bool {
+		since, hasHeld := heldSince[r]
+		if r.isReflector {
+			return hasHeld && !c.hasErasedDisk(r, interval{since, now + 1})
+		}
+		return hasHeld && slices.ContainsFunc(r.incarnations, func(process *incarnation) bool { return process.start <= since && now < process.end })
+	}
+	routers := slices.Concat(c.reflectors, c.switches)
+	c.physical.current.findFirst(span, func(state *network, now fabric.Instant) bool {
+		senders := slices.DeleteFunc(slices.Clone(routers), func(r *router) bool { return !isHolder(r, now) })
+		for index := 0; index < len(senders); index++ {
+			for _, other := range routers {
+				from := senders[index]
+				isSession := from.isReflector && other.isReflector || slices.Contains(from.reflectors, other) || slices.Contains(other.reflectors, from)
+				if isSession && !slices.Contains(senders, other) && !state.hasFlags(from, flagStopped) && !state.hasFlags(other, flagStopped) &&
+					!c.isPartitionBlocking(from, other, now) && (other.isReflector || len(other.getTable().imports[c.vm.segment.index]) > 0) {
+					senders, heldSince[other] = append(senders, other), now
 				}
 			}
 		}
-		return slices.Contains(met, second)
-	}) != fabric.Never
+		return false
+	})
+	_, hasHeld := heldSince[second]
+	return hasHeld && (!isKept || isHolder(second, span.end-1))
 }
 
 // hasKeptCopy reports whether the disk of the reflector source, which was killed at killedAt, has a copy at at:

@@ -92,6 +92,11 @@ var unexcusedHistories = []struct {
 		s.removeRelearnedAddress()
 		s.run.Starvation = []history.Period{{Start: milliseconds(4000).toInstant(), End: milliseconds(14500).toInstant()}}
 	}},
+	{"removal after a timeout that both switches sent, during CPU starvation", report.LostAddresses, func(s *script) {
+		s.removeRelearnedAddress()
+		s.advertise(2200, switch4, vmInRack2, 2, true)
+		s.run.Starvation = []history.Period{{Start: milliseconds(4000).toInstant(), End: milliseconds(14500).toInstant()}}
+	}},
 	{"removal after a timeout, control: no CPU starvation", report.LostAddresses, (*script).removeRelearnedAddress},
 	{"removal after a timeout, with scaled timers instead of CPU starvation", report.LostAddresses, func(s *script) {
 		s.removeRelearnedAddress()
@@ -158,5 +163,34 @@ func TestExcusedWithdrawalGivesNoOrdinarySample(t *testing.T) {
 	result := s.check(t)
 	if figures := result.Faults[1]; result.Withdrawal.Count != 0 || figures.Withdrawal != nil || figures.ExcusedWithdrawal == nil || *figures.ExcusedWithdrawal < 1900 {
 		t.Errorf("the figures of the failure are %+v, expected only an excused one of about 2,000 ms:\n%s", figures, result.FormatVerdict())
+	}
+}
+
+func TestTombstoneThatASwitchKeptDisqualifiesAnOldDisk(t *testing.T) {
+	s := newScript()
+	s.detachRack2()
+	s.addFault(3000, 20000, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+	s.isolate(2900, 5000, switch1)
+	s.setAddress(3100, exclude(exclude(holders, reflector1), switch1), vmInRack2, 2)
+	s.acknowledge(3110, reflector2, vmInRack2, 2)
+	for _, id := range exclude(importers, switch1) {
+		s.restartWithLoss(5000, id, "")
+	}
+	s.restartWithOldDisk(5000, reflector2)
+	s.setAddress(5250, list(reflector2), vmInRack2, fabric.NoRack)
+	s.setAddress(5400, exclude(holders, reflector1), vmInRack2, 2)
+	s.setAddress(20100, list(reflector1), vmInRack2, 2)
+	if result := s.check(t); result.Violations[report.LostAddresses] != 0 {
+		t.Errorf("expected no lost address:\n%s", result.FormatVerdict())
+	}
+}
+
+func TestImpairmentAfterAPauseExtendsARecovery(t *testing.T) {
+	s := newScript()
+	s.joinAfterSlowRecovery()
+	s.addFault(1200, 4200, history.Fault{Action: history.ActionPause, Nodes: reflectors})
+	s.addFault(6500, 10800, history.Fault{Action: history.ActionImpair, Loss: 0.5, Nodes: list(switch1)})
+	if result := s.check(t); result.Violations[report.LateMoves] != 0 {
+		t.Errorf("expected no late move:\n%s", result.FormatVerdict())
 	}
 }

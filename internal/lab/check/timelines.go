@@ -190,7 +190,11 @@ func (c *checker) listImpairedRecoveries() (conditions []condition) {
 			for previous := fabric.Instant(0); previous != deadline; {
 				previous = deadline
 				for _, f := range c.faults {
-					if f.impairsSource(reflector, interval{recovering.start, min(recovering.end, deadline)}) {
+					window := interval{recovering.start, min(recovering.end, deadline)}
+					if (f.stopsRouters() || f.Action == history.ActionPartition) && f.possible.overlaps(window) {
+						// The deadline of a join starts again when a path returns.
+						deadline = max(deadline, f.possible.extend(joinDeadline).end)
+					} else if f.impairsSource(reflector, window) {
 						deadline = max(deadline, f.possible.extend(joinDeadline).end)
 						span := interval{recovering.start, min(recovering.end, deadline)}
 						conditions = append(conditions, condition{interval: span, router: reflector, phase: flagUnsynchronized | flagCatchingUp, isExcuse: true})

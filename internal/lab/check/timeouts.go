@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -98,11 +99,15 @@ func (c *routerCheck) mayHaveTimedOut(at fabric.Instant, known int) bool {
 // hasUnappliedWithdrawal reports whether the switches of the rack id have sent more withdrawals during span than the
 // checked router's present process has removed the address in it.
 func (c *routerCheck) hasUnappliedWithdrawal(id fabric.RackID, span interval) bool {
-	unappliedCount := 0
-	for _, sent := range c.vm.advertisements {
-		if sent.Flag != 0 && sent.Rack == id && span.contains(sent.Time) {
+	unappliedCount, isWithdrawn := 0, false
+	sent := slices.DeleteFunc(slices.Clone(c.vm.advertisements), func(sent routeMessage) bool { return sent.Rack != id || !span.contains(sent.Time) })
+	slices.SortStableFunc(sent, func(left, right routeMessage) int { return cmp.Compare(left.Time, right.Time) })
+	for _, current := range sent {
+		// Withdrawals without a route in between are one.
+		if current.Flag != 0 && !isWithdrawn {
 			unappliedCount++
 		}
+		isWithdrawn = current.Flag != 0
 	}
 	for index := findEntry(c.entries, span.end-1); index > 0 && c.entries[index].start >= span.start && c.entries[index].cause != causeKill; index-- {
 		if current := c.entries[index]; current.cause == causeChange && current.rack == fabric.NoRack && c.entries[index-1].rack == id {
