@@ -1,0 +1,32 @@
+package edge
+
+import (
+	"testing"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func TestCopyForItsSourceRackFollowsNewerRecord(t *testing.T) {
+	const nextRack = remoteRack + 100
+	f, attachment, moved := newConvergedFixture(t), remoteAttachment, remoteAddress
+	attachment.Rack, moved.Rack, moved.Sequence = nextRack, nextRack, remoteAddress.Sequence+1
+	f.send(&wire.Attachments{Records: []fabric.Attachment{attachment}})
+	f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{Kind: packet.KindMigration, Rack: localRack, Target: localRack, Key: moved.Key}))
+	f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
+	sent := f.listSentPackets(packet.KindUnicast)
+	if len(sent) != 1 || sent[0].CopyID.Switch != self.RouterID {
+		t.Fatalf("sent %+v, expected one frame with a retained copy", sent)
+	}
+	f.send(&wire.Addresses{Records: []fabric.Address{moved}})
+	nack := packet.Append(nil, &packet.Packet{Kind: packet.KindNack, Sender: remoteSwitch.RouterID, CopyID: sent[0].CopyID, Target: localRack, ExcludedRack: remoteRack})
+	f.injectDatagram(node.DataChannel, remoteSwitch.Address, nack)
+	if sent = f.listSentPackets(packet.KindUnicast); len(sent) != 1 || sent[0].Rack != nextRack {
+		t.Errorf("sent %+v, expected the copy for rack %d", sent, nextRack)
+	}
+	if destinations := f.injectDatagram(node.DataChannel, remoteSwitch.Address, nack); len(destinations) > 0 {
+		t.Errorf("a repeated Nack sent to %v, expected nothing", destinations)
+	}
+}
