@@ -184,3 +184,17 @@ func TestSweepDoesNotStepBackToAnEarlierClaim(t *testing.T) {
 		t.Errorf("the address is in rack %d after the earlier claim has timed out", info.Location())
 	}
 }
+
+// serveBehindFloor states a verified time of 2 minutes from now.
+func TestSweepKeepsRecordsFromBeforeANewHistory(t *testing.T) {
+	for lostAfter, isKept := range map[time.Duration]bool{90 * time.Second: true, time.Hour: false} {
+		f := newConvergedFixture(t)
+		status := newServingStatus()
+		status.HistoryLostAt = f.edge.device.Clock.Read(f.Now).Add(lostAfter)
+		f.send(status)
+		f.serveBehindFloor(localAddress)
+		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown != isKept {
+			t.Errorf("with HistoryLostAt in %v the address is known: %t, expected %t", lostAfter, isKnown, isKept)
+		}
+	}
+}

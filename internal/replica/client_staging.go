@@ -299,12 +299,15 @@ func (c *Client) mayRestoreLacking(imported *Import) bool {
 }
 
 // postponeSweep reports whether the answers lack a record that the reflectors may have lost, and then schedules another check.
-// That is one of which they have an earlier claim, or one from before a loss of their history.
+// That is one of which they have an earlier claim, or one from before they started a new history.
 func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
 	st := imported.staging
 	var historyLostAt fabric.Timestamp
 	for _, f := range c.feeds {
-		historyLostAt = max(historyLostAt, f.historyLostAt)
+		// A disk that was verified only before that time has outlasted an outage, and lacks no old record.
+		if f.verifiedAt >= f.historyLostAt {
+			historyLostAt = max(historyLostAt, f.historyLostAt)
+		}
 	}
 	mayBeLost := func(record fabric.Address) bool {
 		current, isKnown := st.table.Get(record.MAC)

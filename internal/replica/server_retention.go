@@ -204,8 +204,13 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 	}
 	r.isContinuous = r.continuity.value != 0 && r.continuity.value >= s.host.ReadClock(r.continuity.at)
 	r.isNewHistory = r.isNewHistory && !hasMeshHeardSwitches
-	if r.proposal.value <= r.verifiedAt && clock/step*step > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches || r.isNewHistory) {
-		r.proposal = timedValue{clock / step * step, now}
+	proposed := clock / step * step
+	if r.isNewHistory && r.verifiedAt <= r.floor {
+		// A table that is verified after its loss of history tells a switch that it never had the earlier records.
+		proposed = clock
+	}
+	if r.proposal.value <= r.verifiedAt && proposed > r.verifiedAt && (r.isContinuous || hasMeshHeardSwitches || r.isNewHistory) {
+		r.proposal = timedValue{proposed, now}
 		s.Tracker.FlushMesh(now)
 	}
 	if r.proposal.value > r.verifiedAt && s.Tracker.GetMeshFlushTime() >= r.proposal.at {
