@@ -84,7 +84,7 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 	r.server.SetRacksAwaited(len(s.awaited) > 0)
 	if r.server.Tracker.SetHeld(now, isHeld); isHeld && !r.clock.IsEstablished() {
 		// Restarted switches need fabric time to raise their links, and no further source will tell it.
-		if awaited, _ := r.server.Tracker.ListUncovered(); len(awaited) == 0 {
+		if r.server.Tracker.HasFlushedEverySource() {
 			r.establishClock(now)
 		}
 	}
