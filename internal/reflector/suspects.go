@@ -80,13 +80,12 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 	r.updateIntactness()
 	s.areSwitchesAwaited = !r.recovery.isServing && r.server.MayHaveMissedCollection(now)
 	r.server.Tracker.RequireSwitches(s.areSwitchesAwaited)
-	isHeld := !r.recovery.isServing && len(s.awaited) > 0
 	r.server.SetRacksAwaited(len(s.awaited) > 0)
-	if r.server.Tracker.SetHeld(now, isHeld); isHeld && !r.clock.IsEstablished() {
-		// Restarted switches need fabric time to raise their links, and no further source will tell it.
-		if r.server.Tracker.HasFlushedEverySource() {
-			r.establishClock(now)
-		}
+	r.server.Tracker.SetHeld(now, !r.recovery.isServing && len(s.awaited) > 0)
+	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
+	isAwaited := func(m *member) bool { return !m.replica.HasBeenFlushed() && !m.replica.IsSkipped() }
+	if !r.clock.IsEstablished() && r.server.NeedsRoutes() && !slices.ContainsFunc(r.members, isAwaited) {
+		r.establishClock(now)
 	}
 }
 

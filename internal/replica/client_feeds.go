@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -153,7 +154,9 @@ func (f *Feed) IsSkipped() bool { return f.isSkipped }
 func (f *Feed) SetHistoryLost(lostAt fabric.Timestamp) {
 	for _, imported := range f.client.staged {
 		if f.historyLostAt != 0 && lostAt == 0 && imported.isComplete && imported.staging.answered&f.bit != 0 {
+			sweepAt := cmp.Or(imported.staging.sweepAt, imported.staging.priorSweepAt)
 			f.client.restartStaging(imported)
+			imported.staging.priorSweepAt = sweepAt
 		}
 	}
 	f.historyLostAt = lostAt

@@ -35,6 +35,8 @@ type staging struct {
 	contributedAt fabric.Timestamp
 	// sweepAt is when the old records that the answers lack are deleted, or zero before they cover every reflector.
 	sweepAt fabric.Instant
+	// priorSweepAt is that of the staging which the end of a lost history has replaced, or zero. The reflectors have waited for the racks meanwhile.
+	priorSweepAt fabric.Instant
 	// isVerified means that the switch has begun to advertise its racks' old records again.
 	isVerified bool
 }
@@ -267,7 +269,7 @@ func (c *Client) isSweepDue(now fabric.Instant, imported *Import) bool {
 	if st.sweepAt == 0 {
 		st.sweepAt = now
 		for _, record := range c.listLacking(imported, &st.table) {
-			if st.sweepAt = now.Add(sweepDelay); c.config.Racks.Contains(record.Rack) {
+			if st.sweepAt = cmp.Or(st.priorSweepAt, now.Add(sweepDelay)); c.config.Racks.Contains(record.Rack) {
 				c.host.VerifyAddress(now, imported, &record)
 			}
 		}
@@ -298,8 +300,8 @@ func (c *Client) mayRestoreLacking(imported *Import) bool {
 	return st.verifiedAt <= c.floor && !slices.ContainsFunc(c.feeds, hasReachedAll) && len(c.listLacking(imported, &st.table)) > 0
 }
 
-// postponeSweep reports whether the answers lack a record that the reflectors may have lost, and then schedules another check.
-// That is one of which they have an earlier claim, or one from before they started a new history.
+// postponeSweep reports whether the answers lack a record that the reflectors may have lost, and then sweeps only the
+// others, and schedules another check. That is one of which they have an earlier claim, or one from before they started a new history.
 func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
 	st := imported.staging
 	var historyLostAt fabric.Timestamp
@@ -313,17 +315,18 @@ func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
 		current, isKnown := st.table.Get(record.MAC)
 		return isLaterClaim(&record, &current) && record.Location() != current.Location() || !isKnown && record.GetClaimTime() < historyLostAt
 	}
-	if !slices.ContainsFunc(c.listLacking(imported, &st.table), mayBeLost) {
+	lacking := c.listLacking(imported, &st.table)
+	if !slices.ContainsFunc(lacking, mayBeLost) {
 		return false
 	}
-	c.sweepAt = min(cmp.Or(c.sweepAt, fabric.Never), now.Add(sweepDelay))
+	c.sweepAddresses(now, imported, &st.table, slices.DeleteFunc(lacking, mayBeLost))
+	c.sweepAt = min(cmp.Or(c.sweepAt, fabric.Never), now.Add(announcementTime))
 	return true
 }
 
 // sweep deletes the old records that current lacks. The import has merged its others on their arrival.
 func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segment) {
-	records := c.listLacking(imported, current)
-	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return c.isLacking(current, record) })
+	lacking := c.listLacking(imported, current)
 	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool {
 		staged, isKnown := current.Bindings.Get(record.IP)
 		return (!isKnown || record.Supersedes(&staged)) && isOldBinding(record, c.floor)
@@ -331,6 +334,16 @@ func (c *Client) sweep(now fabric.Instant, imported *Import, current *table.Segm
 	for _, record := range current.Bindings.List() {
 		c.host.MergeBinding(now, imported, &record)
 	}
+	c.sweepAddresses(now, imported, current, lacking)
+}
+
+// sweepAddresses replaces records by those that current has of their addresses, if any.
+func (c *Client) sweepAddresses(now fabric.Instant, imported *Import, current *table.Segment, records []fabric.Address) {
+	isSwept := make(map[fabric.MAC]bool, len(records))
+	for index := range records {
+		isSwept[records[index].MAC] = true
+	}
+	imported.DeleteFunc(func(record *fabric.Address, _ bool) bool { return isSwept[record.MAC] })
 	for index := range records {
 		removed := &records[index]
 		older, isKnown := current.Get(removed.MAC)

@@ -20,9 +20,9 @@ Found by an independent tester (a model). The script's record looked old because
 The rule that broke: a switch that is behind took the reflectors' lack of a record for its deletion, although they held an earlier claim of that address. The tombstone would have replaced that claim too.
 
 - The switch now sends its old records in a Withheld message. A reflector merges one over an earlier live claim, so restarted switches get it too.
-- The sweep waits while the staged copy has an earlier claim in another rack. That ends when the address is claimed again or times out.
+- The sweep keeps a record while the staged copy has an earlier claim in another rack. That ends when the address is claimed again or times out.
 - The order of the claims decides, and not that of the numbers, because a VM that was created again may have a lower number. `admitAddress` had that mistake too.
 
-Cost: one new message, which 0e3c786 ignores. A switch that is behind sends its old records instead of omitting them. Other deletions in that tenant segment wait with the sweep.
+Cost: one new message, which 0e3c786 ignores. A switch that is behind sends its old records instead of omitting them.
 
 Tests: the script, the scenario (0 of 30), `TestSweepDoesNotStepBackToAnEarlierClaim`, `TestWithheldRecordReplacesOnlyAnEarlierLiveClaim`.

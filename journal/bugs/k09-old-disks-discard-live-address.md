@@ -25,6 +25,7 @@ A reflector that already serves does not stop. It postpones its verification ins
 | Hold the floor until every switch has confirmed it | Not built. One dead switch would stop collection, against C34, and old disks would still be behind |
 | Keep the suspects in the table | Not built. Switches that know of a deletion would take the address again from a stream that states the floor |
 | Wait for every configured rack | Not built. It needs no state, but a dead rack would stop a recovery that running switches can complete |
+| Take fabric time only once no round lacks a source | Never served in 1 of 700 `dense` seeds: the held round lacked the other reflector, and restarted switches raise no link without the time. See `held-recovery-needs-fabric-time.yaml` |
 | Forget a rack once it has had its link | Never served: each repeated round withheld the same records, and began another wait |
 
 Cost: after the loss of every current table, one rack without a link can stop joins and acknowledgements in the whole fabric for up to an hour. A suspect that was deleted adds about 1.5 s to such a recovery.
