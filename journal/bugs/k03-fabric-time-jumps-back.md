@@ -8,13 +8,13 @@ Every node restarts while the racks' links are down, and a reflector's wall cloc
 
 The racks still held the time, but a switch asked only until a reflector had set its clock, and then overwrote it.
 
-- A switch now asks each rack before it first gives it the time. If the rack's time, or its own earlier one, is over 1 s ahead, it reports that and claims nothing for up to 200 ms.
+- A switch now asks each rack before it first gives it the time, as soon as the link has carrier. Asking once BFD was up let a claim precede the answer in 1 of 60 timing streams. If the rack's time, or its own earlier one, is over 1 s ahead, it reports that and claims nothing for up to 200 ms.
 - A running reflector steps forward to a time that more than half of its switches with a working link report. Without the 200 ms, claims preceded that majority in 1 of 30 timing streams.
 - A switch whose clock has jumped back lets the next version of each attachment replace the one that it holds, and requests them again.
 
 Waiting for a rack before the first number was not built: an empty disk looks like a first start, which may have no rack.
 
-Cost: racks that reach more than half of a reflector's switches with a working link can now advance fabric time at any moment, and not only at a total restart. No message is new, and 0e3c786 ignores the report.
+Cost: racks that reach more than half of a reflector's switches with a working link can now advance fabric time at any moment, and not only at a total restart. A link with carrier whose rack has never answered carries one more datagram per BFD interval. No message is new, and 0e3c786 ignores the report.
 
 Still open: if the racks have restarted too, or were without a link for 15 minutes, no node has the time. An old disk that returns later then has the higher numbers until its VMs are claimed again.
 

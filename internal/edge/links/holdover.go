@@ -29,12 +29,8 @@ type holdover struct {
 func (s *Set) exchangeHoldover(now fabric.Instant, l *Link) {
 	h, age := &l.holdover, now.Sub(l.holdover.sentAt)
 	switch {
-	case !s.Clock.IsEstablished():
+	case !s.Clock.IsEstablished() || !h.isAnswered:
 		if h.isAnswered || !l.hasCarrier || h.sentAt != 0 && age < s.Config.BFDInterval {
-			return
-		}
-	case !h.isAnswered:
-		if !l.bfd.IsUp() || h.sentAt != 0 && age < s.Config.BFDInterval {
 			return
 		}
 	case l.delay.best != delayFast || s.IsClockStale:
