@@ -243,13 +243,6 @@ func (t *Tracker) ListUncovered() (awaited, skipped []fabric.RouterID) {
 	return awaited, skipped
 }
 
-// HasFlushedEverySource reports whether each source that a round needs has been flushed since the start. Unlike an empty
-// result of ListUncovered, that does not wait for the round which a later start of a switch requires.
-func (t *Tracker) HasFlushedEverySource() bool {
-	isAwaited := func(s *Source) bool { return !s.HasEverBeenFlushed() && (!s.isSkipped || t.isRequired(s)) }
-	return !slices.ContainsFunc(t.reflectors, isAwaited) && !slices.ContainsFunc(t.switches, isAwaited)
-}
-
 // NeedsCopies reports whether the switch s may hold records that no connected reflector has.
 func (t *Tracker) NeedsCopies(s *Source) bool {
 	return !t.isMeshComplete || s.flushedAt < t.meshChangedAt

@@ -77,10 +77,15 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 // updateIntactness makes a reflector that has lost its table wait for every other, until it reaches an intact one. The
 // absent one is likely to have the only copy. At a fabric's first start no node has fabric time, and nothing is lost.
 func (r *Reflector) updateIntactness() {
-	isIntactSource := func(p *peer) bool { return !p.isClosed && p.status.IsServing && p.replica.HasBeenFlushed() }
 	v := &r.recovery
-	v.hasIntactTable = v.hasIntactTable || v.isServing || slices.ContainsFunc(r.mesh, isIntactSource)
-	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !v.isServing && r.server.HasLostRecords())
+	v.hasIntactTable = v.hasIntactTable || v.isServing || r.hasServingSource()
+	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !v.isServing && r.server.HasLostRecords() && !r.hasServingSource())
+}
+
+// hasServingSource reports whether this reflector has the table of one that serves. That one has ended every wait for an
+// absent node, and switches get its answers anyway.
+func (r *Reflector) hasServingSource() bool {
+	return slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.isClosed && p.status.IsServing && p.replica.HasBeenFlushed() })
 }
 
 // isExcluded reports whether the bound on the wait for m has passed. Without an intact table m may have the only

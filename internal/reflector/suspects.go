@@ -78,7 +78,7 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 		r.reviewSuspects(now)
 	}
 	r.updateIntactness()
-	s.areSwitchesAwaited = !r.recovery.isServing && r.server.MayHaveMissedCollection(now)
+	s.areSwitchesAwaited = !r.recovery.isServing && r.server.MayHaveMissedCollection(now) && !r.hasServingSource()
 	r.server.Tracker.RequireSwitches(s.areSwitchesAwaited)
 	r.server.SetRacksAwaited(len(s.awaited) > 0)
 	r.server.Tracker.SetHeld(now, !r.recovery.isServing && len(s.awaited) > 0)
