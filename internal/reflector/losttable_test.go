@@ -48,3 +48,21 @@ func TestFirstStartSkipsAnAbsentReflectorAndRecordsItsRecovery(t *testing.T) {
 		t.Errorf("serving is %t and the disk was saved at %d, expected a recovery that a restart finds", f.isServing(), f.reflector.disk.GetSavedAt())
 	}
 }
+
+func TestDiskThatHasServedAtTheFloorSkipsAnAbsentReflector(t *testing.T) {
+	for _, hasServed := range []bool{false, true} {
+		f := newStartingFixture()
+		floor := f.GetFabricTime().Add(-time.Minute)
+		metadata := node.StoreMetadata{Retention: node.Retention{VerifiedAt: floor, Horizon: floor}, SavedAt: floor.Add(-time.Second)}
+		if hasServed {
+			metadata.SavedAt = f.GetFabricTime()
+		}
+		f.reflector.BeginRestore(metadata)
+		f.reflector.FinishRestore(true)
+		f.connectSwitch(firstSwitch, 1)
+		f.connectSwitch(secondSwitch, 2)
+		if f.RunFor(2 * config.DefaultRecoveryTimeout); f.isServing() != hasServed {
+			t.Errorf("serving is %t, with a disk that has served at the floor: %t", f.isServing(), hasServed)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type recovery struct {
 	isServing bool
 	// hasIntactTable means that the table descends from one that has recovered, by the disk or by another reflector.
 	hasIntactTable bool
+	// servedFloor is the floor on the disk, if an earlier process has served since that time.
+	servedFloor fabric.Timestamp
 	// hasFabricRun means that a peer has had fabric time, or that this reflector has lost records.
 	hasFabricRun bool
 	startedAt    fabric.Instant
@@ -79,7 +81,8 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 func (r *Reflector) updateIntactness() {
 	v := &r.recovery
 	v.hasIntactTable = v.hasIntactTable || v.isServing || r.hasServingSource()
-	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !v.isServing && r.server.HasLostRecords() && !r.hasServingSource())
+	hasRecoveredAtFloor := v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedFloor == r.server.GetRetention().Horizon
+	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !hasRecoveredAtFloor && r.server.HasLostRecords())
 }
 
 // hasServingSource reports whether this reflector has the table of one that serves. That one has ended every wait for an

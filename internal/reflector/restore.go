@@ -20,6 +20,9 @@ type restoration struct {
 // BeginRestore precedes the first Advance. The reflector relays changes from then on, and recovers after FinishRestore.
 func (r *Reflector) BeginRestore(metadata node.StoreMetadata) {
 	r.disk.RestoreMetadata(metadata)
+	if metadata.SavedAt > metadata.Retention.Horizon {
+		r.recovery.servedFloor = metadata.Retention.Horizon
+	}
 	r.server.BeginRestore(metadata.Retention)
 	r.clock.AdvanceTo(r.recovery.startedAt, metadata.SavedAt)
 }
