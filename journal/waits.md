@@ -11,6 +11,7 @@ and delivered nothing for 2 T on a prompt path, or 10 T on any. A wait for a pee
 | own round | each connected reflector's MarkerAck | that one's forwarded round; or its exclusion after 10 T, if it does not even answer the direct marker |
 | own round | the skip of the sources that an answer omits | T. A Revocation repeats it; a source that keeps returning is excluded by its own reflector |
 | own round | each switch's flush | bounded. Without an intact table only 10 T excludes a peer |
+| own and forwarded rounds, and commits, of reflectors without a verified table | the racks of suspect records; every switch | their return, the flush of a serving reflector, `retire`, or an hour |
 | own round | any working session | none: such a reflector has nobody to serve, and nobody waits for it beyond a bound |
 | forwarded round | unlisted reflectors, and the switches | their flush, 5 intervals of silence, or exclusion. The list grows along a chain, so there is no cycle |
 | scoped round | the same, within its scope | bounded; a skipped reflector abandons it |

@@ -81,12 +81,17 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 	s.areSwitchesAwaited = !r.recovery.isServing && r.server.MayHaveMissedCollection(now) && !r.hasServingSource()
 	r.server.Tracker.RequireSwitches(s.areSwitchesAwaited)
 	r.server.SetRacksAwaited(len(s.awaited) > 0)
-	r.server.Tracker.SetHeld(now, !r.recovery.isServing && len(s.awaited) > 0)
+	r.server.Tracker.SetHeld(now, r.isRecoveryHeld())
 	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
 	isAwaited := func(m *member) bool { return !m.replica.HasBeenFlushed() && !m.replica.IsSkipped() }
 	if !r.clock.IsEstablished() && r.server.NeedsRoutes() && !slices.ContainsFunc(r.members, isAwaited) {
 		r.establishClock(now)
 	}
+}
+
+// isRecoveryHeld is false beside a serving reflector, whose rounds and acknowledgements would wait too.
+func (r *Reflector) isRecoveryHeld() bool {
+	return !r.recovery.isServing && len(r.suspects.awaited) > 0 && !r.hasServingSource()
 }
 
 func (r *Reflector) reviewSuspects(now fabric.Instant) {

@@ -5,4 +5,4 @@ Found by the simulator: `final_mismatches` in `dense` seed 20001340. No reflecto
 ## Fix
 
 A reflector that waits for the VMs of a rack establishes its clock once no source is awaited, so that the rack's switch can raise its link. A switch that started after the round had begun made
-every reflector count as awaited until the next round, which cannot start while the first is held. The clock now waits only for the first flush of each source. Test: the scenario `held-recovery-without-fabric-time`.
+every reflector count as awaited until the next round, which cannot start while the first is held. The clock now waits only until each source is flushed or skipped. Test: the scenario `held-recovery-without-fabric-time`.
