@@ -12,7 +12,6 @@ from harness import Guest, Speaker, encode_attribute, encode_mac_route, pack_hex
 from thirdparty import BridgedHost, Flow, FRRSwitch, build_underlay, send_gratuitous_arp
 
 
-
 def check_product(fabric):
     fabric.build_configs({1: [1, 2]}, gateway={"segments": [100], "vteps": [{"address": "192.0.2.20", "rack": 900}]})
     build_underlay(fabric)
