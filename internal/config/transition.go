@@ -49,9 +49,24 @@ func (reflector Reflector) KeepRemoved(running Reflector) Reflector {
 }
 
 // KeepRemoved returns host with the racks and links that only running has. A rack with too many links
-// keeps the running ones, which carry its traffic.
+// keeps the running ones, which carry its traffic. A kept rack gives up the VMs whose MAC or IP host lists elsewhere.
 func (host RackHost) KeepRemoved(running RackHost) RackHost {
+	type ipKey struct {
+		vni fabric.VNI
+		ip  fabric.IPv4
+	}
+	listedMACs, listedIPs, listedRackCount := map[fabric.Key]bool{}, map[ipKey]bool{}, len(host.Racks)
+	for _, rack := range host.Racks {
+		for _, vm := range rack.VMs {
+			listedMACs[fabric.Key{VNI: vm.VNI, MAC: vm.MAC}], listedIPs[ipKey{vm.VNI, vm.IP}] = true, true
+		}
+	}
 	host.Racks = appendMissing(host.Racks, running.Racks, func(rack, other Rack) bool { return rack.ID == other.ID })
+	for index := listedRackCount; index < len(host.Racks); index++ {
+		host.Racks[index].VMs = slices.DeleteFunc(slices.Clone(host.Racks[index].VMs), func(vm VM) bool {
+			return listedMACs[fabric.Key{VNI: vm.VNI, MAC: vm.MAC}] || listedIPs[ipKey{vm.VNI, vm.IP}]
+		})
+	}
 	runningSwitches := map[fabric.RackID][]Peer{}
 	for _, rack := range running.Racks {
 		runningSwitches[rack.ID] = rack.Switches

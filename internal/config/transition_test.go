@@ -31,3 +31,13 @@ func TestRackKeepsRunningLinksDuringChange(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptRackGivesUpVMsThatAreListedElsewhere(t *testing.T) {
+	moved, renumbered, remaining := VM{VNI: 1, MAC: 1, IP: 1}, VM{VNI: 1, MAC: 2, IP: 2}, VM{VNI: 2, MAC: 1, IP: 1}
+	running := RackHost{Racks: []Rack{{ID: 1}, {ID: 2, VMs: []VM{moved, renumbered, remaining}}}}
+	next := RackHost{Racks: []Rack{{ID: 1, VMs: []VM{moved, {VNI: 1, MAC: 3, IP: renumbered.IP}}}}}
+	racks := next.KeepRemoved(running).Racks
+	if len(racks[0].VMs) != 2 || !slices.Equal(racks[1].VMs, []VM{remaining}) || running.Racks[1].VMs[0] != moved {
+		t.Errorf("the racks are %v and the running ones %v, expected that only the kept copy of rack 2 loses two VMs", racks, running.Racks)
+	}
+}

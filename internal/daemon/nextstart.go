@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 )
@@ -21,7 +21,8 @@ type resources struct {
 	datagram, stream []fabric.Endpoint
 	directories      []string
 	// vmDirectory is where a rack process finds the VMs of its predecessor.
-	vmDirectory string
+	vmDirectory   string
+	configuredVMs map[admin.VMName]bool
 }
 
 // listResources takes a config.Reflector, config.Switch or config.RackHost.
@@ -35,7 +36,7 @@ func listResources(settings any) (used resources) {
 			used.datagram = append(used.datagram, fabric.Endpoint{IP: fabric.IPv4(settings.RouterID), Port: fabric.VXLANPort})
 		}
 	case config.RackHost:
-		process, used.vmDirectory = settings.Process, newVMFiles(settings.Admin).directory
+		process, used.vmDirectory, used.configuredVMs = settings.Process, newVMFiles(settings.Admin).directory, listConfiguredVMs(settings)
 	}
 	used.datagram = append(used.datagram, process.Listen, fabric.Endpoint{IP: process.Listen.IP, Port: process.Listen.Port + 1})
 	if process.HasAdminListen() {
@@ -49,10 +50,22 @@ func listResources(settings any) (used resources) {
 
 // checkVMsKept refuses a successor that would not find the VMs of the running process.
 func (running resources) checkVMsKept(next resources) error {
-	if entries, _ := os.ReadDir(running.vmDirectory); len(entries) > 0 && next.vmDirectory != running.vmDirectory {
-		return fmt.Errorf("with another admin, the next start would not find the VMs in %s: migrate or detach them first", running.vmDirectory)
+	if next.vmDirectory == running.vmDirectory {
+		return nil
 	}
-	return nil
+	paths, err := (&vmFiles{directory: running.vmDirectory}).listPaths()
+	for _, path := range paths {
+		switch file, err := readVMFile(path); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil || file.Detached == nil:
+			return fmt.Errorf("with another admin, the next start would not find the VMs in %s: migrate or detach them first", running.vmDirectory)
+		case file.Detached.getDeletion() != nil || file.Detached.Offer != nil:
+			return fmt.Errorf("with another admin, the next start would not finish the deletion or migration in %s: wait for its end", path)
+		case next.configuredVMs[file.Detached.Last.GetName()]:
+			return fmt.Errorf("with another admin, the next start would attach the departed VM of %s again: remove it from vms", path)
+		}
+	}
+	return err
 }
 
 // checkAvailable tries what next needs, as far as the running process does not hold it.

@@ -62,15 +62,22 @@ func (files *vmFiles) listPaths() (paths []string, _ error) {
 	return paths, nil
 }
 
-func (service *vmService) restoreVM(path string) error {
-	var file struct {
-		savedVM
-		detachedFile
-	}
+// decodedVMFile is a detachedFile if Detached is not nil, and otherwise a savedVM.
+type decodedVMFile struct {
+	savedVM
+	detachedFile
+}
+
+func readVMFile(path string) (file decodedVMFile, err error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &file)
 	}
+	return file, err
+}
+
+func (service *vmService) restoreVM(path string) error {
+	file, err := readVMFile(path)
 	switch {
 	case err != nil:
 		return err

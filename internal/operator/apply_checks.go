@@ -29,11 +29,19 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 		targets, differences[difference.target] = append(targets, difference.target), difference
 	}
 	links, err := rollout.nodes.listLinks(ctx, targets)
+	// checkRackLink asks the rack process about each rack that leaves it. Its answer is exact, whereas the address of a
+	// detached VM stays until its timeout.
+	departingRacks := map[fabric.RackID]bool{}
+	for _, link := range links {
+		if link.reporter.Role == admin.RoleRack && link.isWorking && !slices.Contains(link.reporter.Racks, link.Rack) {
+			departingRacks[link.Rack] = true
+		}
+	}
 	for index := 0; err == nil && index < len(links); index++ {
 		if link := links[index]; link.reporter.Role == admin.RoleRack {
 			err = rollout.checkRackLink(ctx, link)
 		} else {
-			err = rollout.checkSwitchLink(ctx, link, differences[link.reporter].Changes)
+			err = rollout.checkSwitchLink(ctx, link, differences[link.reporter].Changes, departingRacks[link.Rack])
 		}
 	}
 	rollout.isChecked = err == nil
@@ -102,10 +110,11 @@ func (rollout *Rollout) requireNoAddress(ctx context.Context, source *Node, rack
 }
 
 // checkSwitchLink takes the changes of the link's switch. A link has one address, so a new one cannot be added beside the old.
-func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, changes []config.Change) error {
+func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, changes []config.Change, isHostChecked bool) error {
 	addressKey := fmt.Sprintf("links[%d].address", link.Rack)
-	if link.isWorking && slices.ContainsFunc(changes, func(change config.Change) bool { return change.Key == addressKey && change.To != "" }) {
-		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, "the inventory moves it to another rack process; migrate or detach its VMs first")
+	if link.isWorking && !isHostChecked && slices.ContainsFunc(changes, func(change config.Change) bool { return change.Key == addressKey && change.To != "" }) {
+		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, fmt.Sprintf(
+			"the inventory moves it to another rack process; migrate or detach its VMs, and wait until 'evpn show mac --rack %d' is empty", link.Rack))
 	}
 	if rollout.survey.source == nil && slices.Contains(rollout.changedRacks, link.Rack) {
 		return rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
