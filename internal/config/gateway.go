@@ -130,10 +130,7 @@ func (check *validator) requireGateway(reflector *Reflector) {
 		check.requireRackID(path+".rack", vtep.Rack)
 		check.requireUnique("gateway", path+".rack", vtep.Rack)
 		check.requireVNIRanges(path+".segments", vtep.Segments)
-		check.require(vtep.Sources == nil || len(vtep.Sources) > 0, path+".sources", "empty list: expected IPv4 prefixes, or no key for the default")
-		for sourceIndex, prefix := range vtep.Sources {
-			check.require(prefix.Addr().Is4(), fmt.Sprintf("%s.sources[%d]", path, sourceIndex), "expected an IPv4 prefix")
-		}
+		check.requireSources(path+".sources", vtep.Sources)
 		check.require(vtep.Speakers == nil || len(vtep.Speakers) > 0, path+".speakers", "empty list: expected router IDs, or no key for %v", vtep.Address)
 	}
 	for index, segment := range gateway.EthernetSegments {

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -71,12 +70,6 @@ type Reflector struct {
 	Gateway *Gateway `yaml:"gateway,omitempty"`
 	// TombstoneRetention is the minimum time for which a withdrawal is remembered.
 	TombstoneRetention time.Duration `yaml:"tombstone_retention,omitempty"`
-}
-
-// Filter makes a reflector send a standard speaker only the routes with one of RouteTargets.
-type Filter struct {
-	RouterID     fabric.RouterID   `yaml:"router_id"`
-	RouteTargets []bgp.RouteTarget `yaml:"route_targets"`
 }
 
 // Client is a switch as its reflector knows it.

@@ -3,10 +3,12 @@ package config
 import (
 	"fmt"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -55,6 +57,32 @@ func TestVTEPsOfOneEthernetSegmentNeedEqualSegments(t *testing.T) {
 		}})
 		if (check.err == nil) != test.isValid || check.err != nil && !strings.Contains(check.err.Error(), "differ in gateway.vteps[].segments") {
 			t.Errorf("%s: the error is %v, expected a valid configuration: %t", name, check.err, test.isValid)
+		}
+	}
+}
+
+func TestAnotherRouterIDAvoidsNoFilter(t *testing.T) {
+	const sharedSource = 10 << 24
+	settings := Reflector{Filters: []Filter{
+		{RouterID: 1, RouteTargets: []bgp.RouteTarget{1, 2}},
+		{RouterID: 2, Sources: parsePrefixes("10.0.0.0/8"), RouteTargets: []bgp.RouteTarget{2, 3}},
+		{RouterID: 3, Sources: parsePrefixes("10.0.0.0/8"), RouteTargets: []bgp.RouteTarget{3, 4}},
+	}}
+	for name, test := range map[string]struct {
+		routerID fabric.RouterID
+		source   fabric.IPv4
+		expected []bgp.RouteTarget
+	}{
+		"no filter":                     {9, 9, nil},
+		"router ID only":                {1, 9, []bgp.RouteTarget{1, 2}},
+		"default source only":           {9, 1, []bgp.RouteTarget{1, 2}},
+		"router ID of another filter":   {2, 1, []bgp.RouteTarget{2}},
+		"no common target":              {3, 1, []bgp.RouteTarget{}},
+		"shared source":                 {2, sharedSource, []bgp.RouteTarget{2, 3}},
+		"unknown ID at a shared source": {9, sharedSource, []bgp.RouteTarget{3}},
+	} {
+		if targets := settings.GetRouteTargets(test.routerID, test.source); !reflect.DeepEqual(targets, test.expected) {
+			t.Errorf("%s: the route targets are %#v, expected %#v", name, targets, test.expected)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math"
+	"net/netip"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -126,6 +127,7 @@ func (reflector *Reflector) Validate(newError ErrorFunc) error {
 		path := fmt.Sprintf("filters[%d]", index)
 		check.require(filter.RouterID != 0, path+".router_id", "required: expected the BGP identifier of a standard speaker")
 		check.requireUnique("filters", path+".router_id", filter.RouterID)
+		check.requireSources(path+".sources", filter.Sources)
 		check.require(len(filter.RouteTargets) > 0, path+".route_targets", "required: expected a list such as [\"65000:100\"]")
 	}
 	for index, prefix := range reflector.Allow {
@@ -192,4 +194,11 @@ func (check *validator) requireVM(path string, vm VM) {
 	scope := fmt.Sprint("VNI ", vm.VNI)
 	check.requireUnique(scope, path+".mac", vm.MAC)
 	check.requireUnique(scope, path+".ip", vm.IP)
+}
+
+func (check *validator) requireSources(path string, sources []netip.Prefix) {
+	check.require(sources == nil || len(sources) > 0, path, "empty list: expected IPv4 prefixes, or no key for the default")
+	for index, prefix := range sources {
+		check.require(prefix.Addr().Is4(), fmt.Sprintf("%s[%d]", path, index), "expected an IPv4 prefix")
+	}
 }

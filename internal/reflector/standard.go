@@ -41,12 +41,10 @@ func (p *peer) isStandard() bool { return p.id != 0 && p.Peer().Capability == ni
 
 func (r *Reflector) addStandardPeer(now fabric.Instant, p *peer) {
 	description := rib.Peer{Connection: p.Connection, RouterID: p.id, Address: p.remote.IP, Capabilities: p.Peer().Standard}
-	for _, filter := range r.config.Filters {
-		if filter.RouterID == p.id {
-			description.RouteTargets = make([]bgp.ExtendedCommunity, len(filter.RouteTargets))
-			for index, target := range filter.RouteTargets {
-				description.RouteTargets[index] = bgp.ExtendedCommunity(target)
-			}
+	if targets := r.config.GetRouteTargets(p.id, p.remote.IP); targets != nil {
+		description.RouteTargets = make([]bgp.ExtendedCommunity, len(targets))
+		for index, target := range targets {
+			description.RouteTargets[index] = bgp.ExtendedCommunity(target)
 		}
 	}
 	p.standardSince = now
