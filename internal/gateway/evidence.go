@@ -31,7 +31,7 @@ func (g *Gateway) noteEvidence(now fabric.Instant, key fabric.Key, previous, loc
 	if !im.isWriting && im.racks[location] != nil {
 		im.overwrittenAt[key] = now
 		g.getContradictionTime(&record)
-	} else if im.racks[location] == nil {
+	} else {
 		delete(im.overwrittenAt, key)
 	}
 }

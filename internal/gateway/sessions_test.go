@@ -91,3 +91,16 @@ func TestRefusedPathHidesNoOtherPathOfItsRoute(t *testing.T) {
 	f.runFor(time.Minute)
 	f.expectLocation(t, lowRack)
 }
+
+func TestGatewayWithdrawsItsOwnRecordThatReplacedAnothers(t *testing.T) {
+	f := newConnectedFixture(t, 2)
+	first, moved := newMACRoute(lowVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0)), newMACRoute(highVTEP, testKey, fabric.ESI{}, bgp.NewMobility(1))
+	f.reflectors[1].receive(lowVTEP, first.encodeAdvertisement())
+	f.runFor(time.Millisecond)
+	f.reflectors[0].receive(highVTEP, moved.encodeAdvertisement())
+	f.runFor(time.Millisecond)
+	f.expectLocation(t, highRack)
+	f.reflectors[0].receive(highVTEP, moved.encodeWithdrawal())
+	f.runFor(time.Millisecond)
+	f.expectLocation(t, fabric.NoRack)
+}
