@@ -37,6 +37,7 @@ func (g *Gateway) HandlePathChange(update rib.PathChange) {
 	}
 	id := routeKey{speaker: update.Source}
 	update.NLRI.AppendKey(id.nlri[:0])
+	replaced := g.importer.macRoutes[id]
 	if g.importer.removeRoute(&id, update.ReceivedAt != 0); update.IsWithdrawn {
 		return
 	}
@@ -46,6 +47,10 @@ func (g *Gateway) HandlePathChange(update rib.PathChange) {
 		err = g.addMACRoute(&id, &route, &update)
 	} else if route.Tag == bgp.MaxEthernetTag {
 		err = g.addSegmentRoute(&id, &route, &update)
+	}
+	if added := g.importer.macRoutes[id]; added != nil && replaced != nil && update.ReceivedAt == 0 {
+		// The speaker has not repeated the route.
+		added.doubtedAt = replaced.doubtedAt
 	}
 	if err != nil && !errors.Is(err, errNotShared) {
 		g.refuseRoute(fmt.Errorf("type %d from speaker %v: %w", route.Type, update.Source, err))

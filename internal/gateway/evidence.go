@@ -25,6 +25,7 @@ func (g *Gateway) noteEvidence(now fabric.Instant, key fabric.Key, previous, loc
 	for _, candidate := range im.paths[key.VNI][key.MAC] {
 		// The speaker of an outranked path withdraws it (RFC 7432 section 15.1).
 		if candidate.rack != location && (candidate.getMobility() < record.Mobility || candidate.rack == previous && !im.isWriting) {
+			candidate.mayHaveLostTie = im.racks[location] != nil && candidate.getMobility() == record.Mobility && (candidate.mayHaveLostTie || g.isConfirmed(candidate))
 			candidate.doubtedAt = now
 		}
 	}
@@ -43,14 +44,15 @@ func (g *Gateway) getContradictionTime(record *fabric.Address) fabric.Instant {
 	if since == 0 {
 		return 0
 	}
-	if best := g.selectPath(record, func(candidate *path) bool { return candidate.vtep.session != rib.SourceDisconnected }); best == nil || !g.matchesPath(record, best) {
+	best := g.selectPath(record, func(candidate *path) bool { return candidate.vtep.session != rib.SourceDisconnected })
+	if best == nil || !g.matchesPath(record, best) {
 		return since
 	}
 	delete(im.overwrittenAt, record.Key)
 	for _, candidate := range im.paths[record.VNI][record.MAC] {
-		// It has only lost a tie.
-		if candidate.getMobility() == record.Mobility {
-			candidate.doubtedAt = 0
+		// The record confirms it, or it has only lost a tie.
+		if candidate.getMobility() == record.Mobility && (candidate.vtep == best.vtep && candidate.rack == best.rack || candidate.mayHaveLostTie && comparePaths(best, candidate) < 0) {
+			candidate.doubtedAt, candidate.mayHaveLostTie = 0, false
 		}
 	}
 	return 0

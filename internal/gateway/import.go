@@ -57,6 +57,8 @@ type path struct {
 	isStale    bool
 	// doubtedAt is when a record last outranked it, or another node moved the record away from its rack. It is zero if none did.
 	doubtedAt fabric.Instant
+	// mayHaveLostTie means that the only cause of the doubt is a third party's record with equal mobility.
+	mayHaveLostTie bool
 }
 
 // isExpired reports whether the path has LLGR_STALE, and not only because this reflector has lost its session.

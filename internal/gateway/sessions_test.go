@@ -104,3 +104,37 @@ func TestGatewayWithdrawsItsOwnRecordThatReplacedAnothers(t *testing.T) {
 	f.runFor(time.Millisecond)
 	f.expectLocation(t, fabric.NoRack)
 }
+
+func TestRetainedPathStaysDoubtedAfterMoveWithEqualMobility(t *testing.T) {
+	for _, test := range []struct {
+		from, to     fabric.RouterID
+		expectedRack fabric.RackID
+	}{{lowVTEP, highVTEP, highRack}, {highVTEP, lowVTEP, fabric.NoRack}} {
+		f := newConnectedFixture(t, 2)
+		stale, current := f.reflectors[0], f.reflectors[1]
+		stale.disconnect(test.from)
+		stale.connect(test.from, true)
+		stale.receive(test.from, bgp.AppendEndOfRIB(nil, bgp.FamilyEVPN))
+		old, moved := newMACRoute(test.from, testKey, fabric.ESI{}, bgp.NewMobility(0)), newMACRoute(test.to, testKey, fabric.ESI{}, bgp.NewMobility(0))
+		current.receive(test.from, old.encodeAdvertisement())
+		f.runFor(time.Millisecond)
+		stale.receive(test.from, old.encodeAdvertisement())
+		f.runFor(2 * correctionDelay)
+		stale.disconnect(test.from)
+		current.receive(test.from, old.encodeWithdrawal())
+		f.runFor(2 * correctionDelay)
+		for _, r := range []*testReflector{current, stale} {
+			r.receive(test.to, moved.encodeAdvertisement())
+			f.runFor(time.Millisecond)
+		}
+		stale.connect(test.from, true)
+		if test.expectedRack == fabric.NoRack {
+			// The retained path has the lower priority, so it could win only after this withdrawal.
+			for _, r := range f.reflectors {
+				r.receive(test.to, moved.encodeWithdrawal())
+			}
+		}
+		f.runFor(3 * correctionDelay)
+		f.expectLocation(t, test.expectedRack)
+	}
+}
