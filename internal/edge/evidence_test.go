@@ -41,6 +41,31 @@ func TestSparseFlowAvoidsLinkReportedUnusable(t *testing.T) {
 	}
 }
 
+func TestFailedTunnelIsTheLastResort(t *testing.T) {
+	const frameCount = 4
+	for kind, destination := range map[packet.Kind]fabric.MAC{packet.KindUnicast: remoteMAC, packet.KindBroadcast: fabric.BroadcastMAC} {
+		// The only switch of remoteRack answers no echo.
+		attachment := remoteAttachment
+		attachment.Switch, attachment.Endpoint = stranger.RouterID, stranger.Address
+		f := newFixture(t, &wire.Addresses{Records: []fabric.Address{remoteAddress}},
+			&wire.Attachments{Records: []fabric.Attachment{attachment}}, &wire.Reachability{Added: []fabric.RouterID{stranger.RouterID}})
+		for range frameCount {
+			f.receiveFrame(newFrame(localMAC, destination))
+			f.RunFor(tuning.PathHoldDown + time.Second)
+		}
+		sentCount := 0
+		for _, datagram := range f.output {
+			var sent packet.Packet
+			if packet.Decode(datagram.Payload, &sent) == nil && sent.Kind == kind && datagram.To == stranger.Address {
+				sentCount++
+			}
+		}
+		if hasFailed := f.edge.paths.FindRemote(stranger.RouterID).HasFailed(); !hasFailed || sentCount != frameCount {
+			t.Errorf("kind %v: sent %d frames while hasFailed is %t, expected %d on a failed tunnel", kind, sentCount, hasFailed, frameCount)
+		}
+	}
+}
+
 func TestProbeFitsLoweredUnderlayMTU(t *testing.T) {
 	f := newConvergedFixture(t)
 	frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: remoteMAC, DestinationMAC: localMAC, Payload: make([]byte, 1350)})

@@ -75,8 +75,8 @@ func TestOwnerThatCannotBeVerifiedIsNotAnswered(t *testing.T) {
 	}
 }
 
-func TestRequestPastVerificationRateIsFlooded(t *testing.T) {
-	const requestCount = 150
+func TestEachRequestOfBurstIsAnsweredAndVerified(t *testing.T) {
+	const requestCount = 5000
 	f := newConvergedFixture(t)
 	f.send(newAddressUpdate(remoteMAC, serviceIPv4, 2))
 	for range requestCount {
@@ -91,8 +91,60 @@ func TestRequestPastVerificationRateIsFlooded(t *testing.T) {
 			verificationCount++
 		}
 	}
-	if answerCount := f.edge.device.Counters.ARPAnswered; answerCount == 0 || answerCount != verificationCount || answerCount+floodCount != requestCount {
+	if answerCount := f.edge.device.Counters.ARPAnswered; answerCount != requestCount || verificationCount != requestCount || floodCount != 0 {
 		t.Errorf("of %d requests %d were answered, %d verified and %d flooded", requestCount, answerCount, verificationCount, floodCount)
+	}
+}
+
+// countProbes passes request to the switch every millisecond for duration, and counts the probes that the rack gets for destination.
+func (f *fixture) countProbes(request []byte, duration time.Duration, destination fabric.MAC) (probeCount int) {
+	for end := f.Now.Add(duration); f.Now < end; f.RunFor(time.Millisecond) {
+		f.receiveFrame(request)
+	}
+	for _, frame := range f.takeFrames(rackHost.Address) {
+		if _, isProbe := packet.DecodeProbeMAC(packet.GetSource(frame)); isProbe && packet.GetDestination(frame) == destination {
+			probeCount++
+		}
+	}
+	return probeCount
+}
+
+func TestRequestsForSilentOwnerShareItsProbes(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1))
+	request := packet.AppendARPRequest(nil, otherMAC, serviceIPv4+1, serviceIPv4)
+	if probeCount := f.countProbes(request, 3*time.Second, fabric.BroadcastMAC); probeCount == 0 || probeCount > 60 {
+		t.Errorf("3,000 requests in 3 s caused %d broadcast probes, expected 1 to 60", probeCount)
+	}
+}
+
+func TestClaimDoesNotPreventVerification(t *testing.T) {
+	ip := serviceIPv4.ToIP()
+	for name, startClaim := range map[string]func(*fixture){
+		"finished reclaim": func(f *fixture) {
+			f.send(newBindingUpdate(ip, remoteMAC, remoteRack, 2))
+			f.answerProbes(time.Second, func(frame []byte) []byte {
+				probe, _ := packet.DecodeARP(frame)
+				return packet.AppendARPReply(nil, &probe, localMAC)
+			})
+		},
+		"unanswered announcement": func(f *fixture) { f.receiveFrame(packet.AppendGratuitousARP(nil, localMAC, serviceIPv4)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newConvergedFixture(t)
+			f.send(newBindingUpdate(ip, localMAC, localRack, 1))
+			f.echoBindings()
+			startClaim(f)
+			bindings := f.edge.tenants.Find(testVNI).Bindings
+			if binding, _ := bindings.Get(ip); binding.MAC != localMAC || binding.IsWithdrawn() || f.edge.prober.CountBindingTasks() != 1 {
+				t.Fatalf("the binding is %+v with %d tasks, expected a live one of %v with 1", binding, f.edge.prober.CountBindingTasks(), localMAC)
+			}
+			f.receiveFrame(packet.AppendARPRequest(nil, otherMAC, serviceIPv4+1, serviceIPv4))
+			f.RunFor(time.Second)
+			if binding, _ := bindings.Get(ip); !binding.IsWithdrawn() {
+				t.Errorf("1 s after a request the binding of a silent owner is %+v, expected a tombstone", binding)
+			}
+		})
 	}
 }
 

@@ -16,8 +16,8 @@ Found by an independent tester (a model). `test/bugs/reports/dead_rack_keeps_mov
 
 An answer is safe only because a verification follows it. So `requestVerification` now reports whether one can, and the request is flooded otherwise:
 the owner's rack has no next hop that a reflector hears, this switch has no reflector from which a withdrawal could arrive, or the 100 verifications per second are used up.
-ARP and neighbor solicitations share the code. A third-party rack needs a next hop.
+ARP and neighbor solicitations share the code. The last condition [was removed](arp-burst-for-known-ips-is-dropped.md). A third-party rack needs a next hop.
 
 **Cost:** in those cases requests count against `broadcast_rate`, and a paused guest gets no answer on its behalf.
 
-**Tests:** `edge.TestOwnerThatCannotBeVerifiedIsNotAnswered` (IPv4 and IPv6), `edge.TestRequestPastVerificationRateIsFlooded` and `sim.TestIPsResolveWithoutReflectors`.
+**Tests:** `edge.TestOwnerThatCannotBeVerifiedIsNotAnswered` (IPv4 and IPv6) and `sim.TestIPsResolveWithoutReflectors`.

@@ -82,9 +82,12 @@ func (f *Forwarder) routeBroadcast(now fabric.Instant, p *packet.Packet, rack *p
 		f.flood.waiting = append(f.flood.waiting, rack.ID)
 		return
 	}
-	if selected.IsRelay {
+	switch {
+	case selected.Via == nil:
+		selected.Via = f.selectLastKnownForwarder(now, rack, p)
+	case selected.IsRelay:
 		f.Counters.Detours++
-	} else if selected.Via != nil {
+	default:
 		selected.Via = f.paths.SteerFrame(now, rack, p, selected.Via)
 	}
 	f.nameRack(now, p, rack, selected.Via, selected.Via != elected && !selected.IsRelay)
@@ -98,19 +101,24 @@ func (f *Forwarder) electForwarder(rack *paths.Rack, p *packet.Packet) *paths.Re
 	return rack.Elect(p.VNI, p.Ingress)
 }
 
-// holdWaitingRacks holds p for the racks that routeBroadcast has not named. If it cannot, it names each for its
-// designated forwarder, whose answer may only be late.
+// selectLastKnownForwarder returns the remote member that gets p although rack has no path, or nil. That is the designated
+// forwarder, whose answer may only be late, unless its tunnel has failed.
+func (f *Forwarder) selectLastKnownForwarder(now fabric.Instant, rack *paths.Rack, p *packet.Packet) *paths.Remote {
+	if elected := f.electForwarder(rack, p); elected != nil && elected != f.paths.GetSelf() && !elected.HasFailed() {
+		return elected
+	}
+	return f.paths.SelectLastKnown(now, rack, p)
+}
+
+// holdWaitingRacks holds p for the racks that routeBroadcast has not named. If it cannot, it names each for its last known forwarder.
 func (f *Forwarder) holdWaitingRacks(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) {
 	if len(f.flood.waiting) == 0 {
 		return
 	}
 	for _, id := range f.holdBroadcast(now, p, f.flood.waiting, arrivedAt) {
 		rack := f.paths.FindRack(id)
-		elected := f.electForwarder(rack, p)
-		if elected != nil && (elected == f.paths.GetSelf() || elected.HasFailed()) {
-			elected = nil
-		}
-		f.nameRack(now, p, rack, elected, false)
+		forwarder := f.selectLastKnownForwarder(now, rack, p)
+		f.nameRack(now, p, rack, forwarder, forwarder != f.electForwarder(rack, p))
 	}
 	f.flood.waiting = f.flood.waiting[:0]
 }

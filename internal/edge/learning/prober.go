@@ -37,7 +37,11 @@ const (
 	bindingVerify
 )
 
-// bindingTask is the work in progress on one IP of one localKey.
+// isClaim reports whether the task may take an IP for its MAC. The others check a record that exists.
+func (purpose bindingPurpose) isClaim() bool { return purpose < bindingRefresh }
+
+// bindingTask is the work in progress on one IP of one localKey. That has at most one claim and one check:
+// an unanswered claim withdraws nothing, so it cannot stand in for a verification.
 type bindingTask struct {
 	localKey
 	ip      fabric.IP
@@ -56,6 +60,8 @@ type bindingTask struct {
 	// advertised is the first number that the task advertised, or zero.
 	advertised       fabric.Sequence
 	dueAt, expiresAt fabric.Instant
+	// nextSearchAt is the earliest time at which a request may cause another broadcast probe.
+	nextSearchAt fabric.Instant
 	// A finished reclaim stays until expiresAt, so that two MACs with one IP do not take turns forever.
 	isFinished bool
 }
@@ -92,20 +98,31 @@ func MakeProber(learner *Learner, forwarder *forwarding.Forwarder) Prober {
 	return Prober{components: learner.components, forwarder: forwarder, addresses: learner}
 }
 
-func (prober *Prober) findTask(key localKey, ip fabric.IP) *bindingTask {
+// findTasks returns the tasks on ip. Either may be nil.
+func (prober *Prober) findTasks(key localKey, ip fabric.IP) (claim, check *bindingTask) {
 	for _, t := range prober.byMAC[key] {
-		if t.ip == ip {
-			return t
+		switch {
+		case t.ip != ip:
+		case t.purpose.isClaim():
+			claim = t
+		default:
+			check = t
 		}
 	}
-	return nil
+	return claim, check
 }
 
-// startBindingTask replaces any task on the same IP and MAC. It returns nil if there are too many.
+// startBindingTask replaces any check on the same IP and MAC, and for a claim also any claim. It returns nil if there are too many.
 // Only a guest's claims are limited per MAC, because the other purposes follow records, which have that limit.
 func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP, purpose bindingPurpose) *bindingTask {
 	key := localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}
-	t := prober.findTask(key, ip)
+	claim, t := prober.findTasks(key, ip)
+	if purpose.isClaim() && claim != nil {
+		if t != nil {
+			t.isFinished = true
+		}
+		t = claim
+	}
 	if t == nil {
 		if len(prober.tasks)+int(tenant.BindingTaskCount) >= maxBindingTasks || purpose == bindingConfirm && len(prober.byMAC[key]) >= 2*fabric.MaxBindingsPerMAC {
 			prober.Counters.LearningRefused++
@@ -125,7 +142,7 @@ func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant
 }
 
 func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
-	t := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+	t, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
 		if !ip.IsUnicast() {
 			return
@@ -146,7 +163,7 @@ func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *
 
 // reclaimBinding probes the former owner, in case the IP came back before the record arrived.
 func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
-	current := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+	current, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
 	switch {
 	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
 	case current == nil || current.purpose != bindingReclaim || current.advertised == 0:
@@ -220,7 +237,7 @@ func (prober *Prober) refreshBindings(now fabric.Instant) {
 }
 
 func (prober *Prober) startRefresh(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
-	if ip.IsUnicast() && prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip) == nil {
+	if claim, check := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip); ip.IsUnicast() && claim == nil && check == nil {
 		prober.startBindingTask(now, l, tenant, mac, ip, bindingRefresh)
 	}
 }
@@ -323,10 +340,13 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 	} else if ip.ToIPv4() == 0 {
 		prober.refreshAddressIP(now, l, key.Key)
 	}
-	t := prober.findTask(key, ip)
-	if t == nil || t.isFinished || t.isNumbered || t.sequence == 0 || probe.Nonce&nonceBaseMask != t.nonce {
+	index := slices.IndexFunc(prober.byMAC[key], func(t *bindingTask) bool {
+		return t.ip == ip && !t.isFinished && !t.isNumbered && t.sequence != 0 && probe.Nonce&nonceBaseMask == t.nonce
+	})
+	if index < 0 {
 		return
 	}
+	t := prober.byMAC[key][index]
 	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter}
 	current, isKnown := t.segment.Bindings.Get(ip)
 	isBound := current.MAC == t.MAC && !current.IsWithdrawn()

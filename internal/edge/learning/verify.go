@@ -24,7 +24,8 @@ var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
 func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
 // requestVerification follows a frame from the rack of l about an ip that the table resolves to owner. It reports false
-// if a wrong record would stay: no switch can probe owner, its withdrawal would not arrive, or the rate is exceeded.
+// if a wrong record would stay: no switch can probe owner, or its withdrawal would not arrive.
+// It has no rate limit: it costs one unicast frame, and the owner's switch merges the requests for one IP into one task.
 func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) bool {
 	rack := prober.paths.GetOrCreateRack(location)
 	ownerLink := rack.GetWorkingLink()
@@ -38,8 +39,6 @@ func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, ten
 	case ownerLink == nil && (location == l.Rack || !prober.hasReachableNextHop(rack)):
 		return false
 	case prober.IsTracing:
-	case !tenant.AdmitVerification(now, l):
-		return false
 	case ownerLink != nil:
 		prober.startVerification(now, ownerLink, tenant, owner, ip)
 	default:
@@ -92,13 +91,14 @@ func (prober *Prober) ReceiveVerificationRequest(now fabric.Instant, p *packet.P
 }
 
 func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
-	current := prober.findTask(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
+	_, current := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
 	switch {
-	case !ip.IsUnicast() || current != nil && current.purpose < bindingRefresh:
+	case !ip.IsUnicast():
 	case current == nil || current.isFinished || current.purpose == bindingRefresh && current.round < unicastVerificationRounds:
 		prober.startBindingTask(now, l, tenant, owner, ip, bindingVerify)
-	case current.purpose == bindingRefresh:
+	case current.purpose == bindingRefresh && now >= current.nextSearchAt:
 		// The owner has missed probes, and its address timeout keeps running.
+		current.nextSearchAt = now.Add(getProbeTimeout(0))
 		prober.searchOwner(now, current)
 	}
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // RateBuckets belongs to a link or a tenant segment.
-type RateBuckets struct{ Learning, Broadcast, Verification fabric.TokenBucket }
+type RateBuckets struct{ Learning, Broadcast fabric.TokenBucket }
 
 // Usage is what a rack has used of its limits.
 type Usage struct {

@@ -31,13 +31,13 @@ func (s *Selector) SelectDrainBypass(rack *Rack, p *packet.Packet) *Remote {
 }
 
 // SelectLastKnown returns a remote member of rack for p, or nil. Echoes and path replies that show no path may only be
-// late. A switch that is cut off, or whose host is saturated, also tries the attachments behind a failed tunnel.
+// late, or lost on their way back. So it includes the attachments behind a failed tunnel that the records call usable.
 func (s *Selector) SelectLastKnown(now fabric.Instant, rack *Rack, p *packet.Packet) *Remote {
 	flow := packet.HashFlow(p.Frame)
 	var best *member
 	for offset := range uint64(len(rack.members)) {
 		m := &rack.members[(flow+offset)%uint64(len(rack.members))]
-		isCandidate := s.isLastKnownPath(m) || m.getRank() >= rankStandby && (!s.IsOnline || node.IsSaturated(s.Stall.Host, now))
+		isCandidate := s.isLastKnownPath(m) || m.getRank() >= rankStandby && (m.remote.tunnel.hasFailed() || !s.IsOnline || node.IsSaturated(s.Stall.Host, now))
 		if m.id != p.Ingress && m.remote != s.topology.self && isCandidate && (best == nil || m.getRank() > best.getRank()) {
 			best = m
 		}

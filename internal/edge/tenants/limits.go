@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// verificationRate bounds the verifications per second that one tenant segment causes at one ingress.
-	verificationRate = 100
 	// rackShare is a rack's rate and burst as a multiple of a tenant segment's.
 	rackShare = 2
 	// A tenant segment is small while it has less than this fraction of a full rack in all of the switch's racks.
@@ -66,11 +64,6 @@ func (s *Set) AdmitBroadcast(now fabric.Instant, l *links.Link, tenant *Segment)
 	}
 	s.links.Refuse(now, l, tenant.VNI(), links.RefusedBroadcast)
 	return false
-}
-
-// AdmitVerification charges one verification of an IP address that a request from the rack of l causes.
-func (tenant *Segment) AdmitVerification(now fabric.Instant, l *links.Link) bool {
-	return takeTokens(now, &tenant.buckets.Verification, &l.Usage.Verification, verificationRate, verificationRate)
 }
 
 // AdmitThirdPartyBroadcast is AdmitBroadcast for a frame that has come from no link.
