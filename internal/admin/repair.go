@@ -43,6 +43,8 @@ type ForgetRequest struct {
 type BackupRequest struct {
 	// IsForced takes the table as it is, even if nodes that are out of reach may have further addresses.
 	IsForced bool `json:"force,omitempty"`
+	// Racks lists every rack of the fabric, if the client knows them.
+	Racks []fabric.RackID `json:"racks,omitempty"`
 }
 
 // The operations that repair and upgrade a fabric.
@@ -59,7 +61,7 @@ const (
 // so that a client cannot take a part for the whole.
 func (server *Server) HandleBackup(write func(context.Context, BackupRequest, io.Writer) error) {
 	server.mux.HandleFunc("POST "+backupPath, func(writer http.ResponseWriter, httpRequest *http.Request) {
-		request, isValid := readRequest[BackupRequest](writer, httpRequest, maxRequestSize)
+		request, isValid := readRequest[BackupRequest](writer, httpRequest, maxInstallSize)
 		if !isValid {
 			return
 		}

@@ -29,7 +29,7 @@ func (process *process) handleBackup(machine *reflector.Reflector, disk *store.S
 		}
 		defer mutex.Unlock()
 		checkpoint, err := callOnLoop(process, func(now fabric.Instant) (*reflector.Checkpoint, error) {
-			return machine.StartCheckpoint(now, request.IsForced), nil
+			return machine.StartCheckpoint(now, request.IsForced, request.Racks), nil
 		})
 		if err != nil {
 			return err

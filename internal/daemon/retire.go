@@ -41,7 +41,7 @@ func (process *process) commitWithdrawals(ctx context.Context, machine *reflecto
 	ctx, cancel := context.WithTimeout(ctx, withdrawalCommitTimeout)
 	defer cancel()
 	checkpoint, err := callOnLoop(process, func(now fabric.Instant) (*reflector.Checkpoint, error) {
-		return machine.StartCheckpoint(now, true), nil
+		return machine.StartCheckpoint(now, true, nil), nil
 	})
 	if err == nil {
 		err = process.waitForCheckpoint(ctx, machine, checkpoint)

@@ -18,7 +18,9 @@ type PeerInfo struct {
 	// IsActive marks a feed that sends changes at once.
 	IsActive bool `json:"active"`
 	// IsLagging marks a peer whose messages arrive late although BFD is up.
-	IsLagging        bool    `json:"lagging"`
+	IsLagging bool `json:"lagging"`
+	// IsReceiving marks a standard speaker whose table has not arrived in full.
+	IsReceiving      bool    `json:"receiving,omitempty"`
 	UptimeSeconds    float64 `json:"uptime_s"`
 	MessagesReceived uint64  `json:"messages_received"`
 	Malformed        uint64  `json:"malformed"`

@@ -33,6 +33,9 @@ func (f *Fabric) ListBackupSources(ctx context.Context) (sources []*Node, err er
 
 // CopyBackup writes an archive of the store of source to output. It takes any time while data keeps arriving.
 func (f *Fabric) CopyBackup(ctx context.Context, source *Node, request admin.BackupRequest, output io.Writer) error {
+	for _, process := range f.ListNodes(admin.RoleRack) {
+		request.Racks = append(request.Racks, process.Racks...)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watched := idleWatcher{output: output, timeout: max(f.Timeout, minBackupIdleTimeout)}

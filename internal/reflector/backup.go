@@ -17,6 +17,8 @@ type Checkpoint struct {
 	startedAt fabric.Instant
 	// isForced accepts the table as it is.
 	isForced bool
+	// racks lists every rack of the fabric, unless it is empty.
+	racks []fabric.RackID
 	// recoveryStartedAt and rewriteCount change when the table or the store loses records.
 	recoveryStartedAt fabric.Instant
 	rewriteCount      uint64
@@ -25,12 +27,12 @@ type Checkpoint struct {
 	isTableComplete bool
 }
 
-// StartCheckpoint asks the sources of the table for their records.
-func (r *Reflector) StartCheckpoint(now fabric.Instant, isForced bool) *Checkpoint {
+// StartCheckpoint asks the sources of the table for their records. racks is empty, or lists every rack of the fabric.
+func (r *Reflector) StartCheckpoint(now fabric.Instant, isForced bool, racks []fabric.RackID) *Checkpoint {
 	if r.recovery.isServing && !isForced {
 		r.server.Tracker.Require(now)
 	}
-	return &Checkpoint{reflector: r, startedAt: now, isForced: isForced, recoveryStartedAt: r.recovery.startedAt, rewriteCount: r.counters.StoreRewrites}
+	return &Checkpoint{reflector: r, startedAt: now, isForced: isForced, racks: racks, recoveryStartedAt: r.recovery.startedAt, rewriteCount: r.counters.StoreRewrites}
 }
 
 // CheckStored reports whether the disk has the addresses. After an error it never will.
@@ -47,7 +49,7 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 			if !r.server.Tracker.IsComplete(c.startedAt) {
 				return false, nil
 			}
-			if err := r.checkUnreachedRacks(c.startedAt); err != nil {
+			if err := r.checkUnreachedRacks(c.startedAt, c.racks); err != nil {
 				return false, err
 			}
 		}
@@ -58,14 +60,21 @@ func (c *Checkpoint) CheckStored() (isStored bool, err error) {
 
 // checkUnreachedRacks returns an error if an address may be only on nodes that are out of reach. A durable address
 // is on a reflector, and on the switches of its rack. So both must be missing.
-func (r *Reflector) checkUnreachedRacks(since fabric.Instant) error {
+func (r *Reflector) checkUnreachedRacks(since fabric.Instant, racks []fabric.RackID) error {
 	cause := "the reflectors have lost their tables"
 	if unreached := r.server.Tracker.ListUnreached(since); len(unreached) > 0 {
 		cause = fmt.Sprintf("reflector %v is out of reach", unreached[0])
 	} else if r.server.IsContinuous() {
 		return nil
 	}
+	// Attachments are not stored, so only a peer can tell of the racks that are not in this reflector's file.
+	if unreached := r.server.Tracker.ListUnreached(0); len(unreached) > 0 && len(racks) == 0 {
+		return fmt.Errorf("the store may lack addresses: reflector %v has been out of reach since the start, and its racks are unknown without an inventory", unreached[0])
+	}
 	isReached := map[fabric.RackID]bool{}
+	for _, rack := range racks {
+		isReached[rack] = false
+	}
 	recordLink := func(rack fabric.RackID, id fabric.RouterID) {
 		isReached[rack] = isReached[rack] || r.IsSwitchReachable(id)
 	}

@@ -83,6 +83,7 @@ func (r *Reflector) appendStandardPeers(now fabric.Instant, peers []node.PeerInf
 		if r.standard.GetPeerStatus(p.Connection).IsSynchronized {
 			info.State = "synchronized"
 		}
+		info.IsReceiving = r.standard.GetSourceSession(now, p.id).State != rib.SourceSynchronized
 		p.Describe(now, &info)
 		info.Address, info.BFD, info.UptimeSeconds = p.remote, "none", now.Sub(p.standardSince).Seconds()
 		peers = append(peers, info)

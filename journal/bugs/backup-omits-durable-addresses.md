@@ -21,7 +21,7 @@ some rack is heard, and either a reflector was skipped or all reflectors have lo
 Without an argument the command tries each serving reflector in turn, so one with a full disk does not stop it either.
 
 Cost: a backup waits for one round, which takes up to `recovery_timeout` after the death of a reflector. There is none while a site is dead or cut off, until
-it is retired or `--force` is given. A reflector that has restarted during a partition knows only the racks of its own configuration and its own side.
+it is retired or `--force` is given. For a reflector that has restarted meanwhile, see [the next find](backup-accepts-restarted-side-of-partition.md).
 
 `backups_under_faults.py` takes 100 backups under moves, churn and restarts: with the release, 10 lacked durable stays. `backup_across_partition.py` covers the refusal.
 
