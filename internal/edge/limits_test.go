@@ -155,3 +155,22 @@ func TestFullRackAdmitsSmallTenantSegmentsUpToTwiceItsLimit(t *testing.T) {
 	fixture.announceVMs(13, 101, 1)
 	fixture.expectState(1, node.DropAddressLimit, 2)
 }
+
+func TestSeveralTenantsAtTheirRateSpareAnother(t *testing.T) {
+	const rate, floodingCount, quietVNI, stepCount = 1600, 8, 99, 1000
+	fixture := newLimitFixture(t, config.SwitchLimits{BroadcastRate: rate})
+	for step := range stepCount {
+		for vni := range fabric.VNI(floodingCount) {
+			fixture.sendBroadcasts(1+vni, rate/100)
+		}
+		dropCount := fixture.device.Drops[node.DropRateLimit]
+		if fixture.sendBroadcasts(quietVNI, 1); fixture.device.Drops[node.DropRateLimit] != dropCount {
+			t.Fatalf("step %d: a tenant segment is refused at 100 broadcasts per second", step)
+		}
+		fixture.now = fixture.now.Add(10 * time.Millisecond)
+	}
+	// The rack's rate for 10 s, and its burst with the reserve.
+	if flooded, limit := fixture.device.Counters.Flooded, uint64(2*rate*10+3*rate); flooded > limit {
+		t.Errorf("flooded %d frames, expected at most %d", flooded, limit)
+	}
+}

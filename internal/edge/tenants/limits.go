@@ -11,17 +11,26 @@ const (
 	rackShare = 2
 	// A tenant segment is small while it has less than this fraction of a full rack in all of the switch's racks.
 	smallSegmentDivisor = 4
+	// reserveDivisor gives the fraction of its rate and burst that a tenant segment keeps in a rack whose rate is used up.
+	reserveDivisor = 16
 )
 
 // takeTokens charges both buckets or neither, so that refused input of one tenant segment costs the
-// others of its rack nothing.
-func takeTokens(now fabric.Instant, tenant, rack *fabric.TokenBucket, rate, burst int) bool {
+// others of its rack nothing. With a token of reserve, the tenant segment overdraws the rack's bucket, which
+// the others repay. So the rack's rate holds.
+func takeTokens(now fabric.Instant, tenant, reserve, rack *fabric.TokenBucket, rate, burst int) bool {
 	tenantAfter, hasTenantToken := tenant.Take(now, rate, burst)
 	rackAfter, hasRackToken := rack.Take(now, rackShare*rate, rackShare*burst)
+	reserveAfter := *reserve
+	if hasTenantToken && !hasRackToken {
+		if reserveAfter, hasRackToken = reserve.Take(now, max(1, rate/reserveDivisor), burst/reserveDivisor); hasRackToken {
+			rackAfter, hasRackToken = rack.Take(now, rackShare*rate, (rackShare+1)*burst)
+		}
+	}
 	if !hasTenantToken || !hasRackToken {
 		return false
 	}
-	*tenant, *rack = tenantAfter, rackAfter
+	*tenant, *reserve, *rack = tenantAfter, reserveAfter, rackAfter
 	return true
 }
 
@@ -49,7 +58,7 @@ func (s *Set) getAddressLimit(tenant *Segment) int {
 
 // AdmitLearning charges one address to limits.learning_rate, or counts a drop.
 func (s *Set) AdmitLearning(now fabric.Instant, l *links.Link, tenant *Segment) bool {
-	if takeTokens(now, &tenant.buckets.Learning, &l.Usage.Learning, s.Config.Limits.LearningRate, s.Config.Limits.AddressesPerRack) {
+	if takeTokens(now, &tenant.buckets.Learning, &tenant.reserve.Learning, &l.Usage.Learning, s.Config.Limits.LearningRate, s.Config.Limits.AddressesPerRack) {
 		return true
 	}
 	s.links.Refuse(now, l, tenant.VNI(), links.RefusedLearning)
@@ -59,7 +68,7 @@ func (s *Set) AdmitLearning(now fabric.Instant, l *links.Link, tenant *Segment) 
 // AdmitBroadcast charges one frame to limits.broadcast_rate, or counts a drop.
 func (s *Set) AdmitBroadcast(now fabric.Instant, l *links.Link, tenant *Segment) bool {
 	rate := s.Config.Limits.BroadcastRate
-	if takeTokens(now, &tenant.buckets.Broadcast, &l.Usage.Broadcast, rate, rate) {
+	if takeTokens(now, &tenant.buckets.Broadcast, &tenant.reserve.Broadcast, &l.Usage.Broadcast, rate, rate) {
 		return true
 	}
 	s.links.Refuse(now, l, tenant.VNI(), links.RefusedBroadcast)

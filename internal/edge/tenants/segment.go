@@ -27,6 +27,7 @@ type Segment struct {
 	hostingRacks []*paths.Rack
 	owners       map[fabric.IPv4]ipv4Owner
 	buckets      links.RateBuckets
+	reserve      links.RateBuckets
 }
 
 // GetState returns the progress of the join.
