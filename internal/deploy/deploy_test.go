@@ -84,6 +84,11 @@ func TestRenderChangesOnlyAffectedAndGeneratedFiles(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(directory, "192.0.2.13/leaf-3.yaml"), []byte("asn: 1"), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	for original, duplicate := range map[string]string{"rr-2.yaml": "rr-2-edited.yaml", "evpn-rr-2.service": "evpn-edited.service"} {
+		if err := os.Link(filepath.Join(directory, "192.0.2.2", original), filepath.Join(directory, "192.0.2.2", duplicate)); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if changes, err := renderText(t, directory, testInventory); err != nil || changes != "[]" {
 		t.Errorf("error %v, changes %s: expected the user's file to stay", err, changes)
 	}

@@ -21,7 +21,7 @@ type memberConfig struct {
 }
 
 func (source *Inventory) getAdminPath(member Member) string {
-	return filepath.Join(source.RuntimeDirectory, member.Name, "admin.sock")
+	return filepath.Join(source.RuntimeDirectory, member.Name, adminSocketName)
 }
 
 func (source *Inventory) getDataDirectory(member Member) string {
