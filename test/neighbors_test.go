@@ -41,8 +41,10 @@ func (nodes *testFabric) waitForIP(ip string, expected fabric.MAC) {
 		client := admin.NewClient(filepath.Join(nodes.directory, node+".sock"))
 		waitUntil(nodes.t, fmt.Sprintf("%s has %s for %v", node, ip, expected), func() bool {
 			info, err := client.GetAddress(nodes.t.Context(), fabric.Key{VNI: 100, MAC: expected})
-			return err == nil && info != nil && info.IP.String() == ip ||
-				slices.ContainsFunc(nodes.listBindings(node), func(binding fabric.Binding) bool { return binding.IP.String() == ip && binding.MAC == expected })
+			return err == nil && info != nil && !info.IsWithdrawn() && info.IP.String() == ip ||
+				slices.ContainsFunc(nodes.listBindings(node), func(binding fabric.Binding) bool {
+					return !binding.IsWithdrawn() && binding.IP.String() == ip && binding.MAC == expected
+				})
 		})
 	}
 }

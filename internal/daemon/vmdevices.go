@@ -83,7 +83,7 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	arrival.State, arrival.IsRestored, arrival.Revision = added.origin.State, added.isRestored, added.origin.Revision
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
-		arrival.Port = added.device
+		arrival.Port, arrival.GuestIP = added.device, added.origin.GuestIP
 	}
 	if err := service.host.ValidateArrival(now, &arrival); err != nil {
 		return wrapVMError(name, err)
@@ -120,9 +120,15 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 // removeVM needs the VM's lock. It ends the hosting of the VM of snapshot, and returns its device for the caller to release.
 func (service *vmService) removeVM(snapshot *vmSnapshot, detached *detachment) (*tap.Device, error) {
 	name := snapshot.saved.GetName()
-	if err := service.saveAndApply(name, newDetachedFile(detached, snapshot.isConfigured), func(now fabric.Instant) error {
-		return service.applyDetachment(now, detached)
-	}); err != nil {
+	apply := func(now fabric.Instant) error { return service.applyDetachment(now, detached) }
+	err := service.saveAndApply(name, newDetachedFile(detached, snapshot.isConfigured), apply)
+	if isDiskFull(err) && detached.Offer == nil {
+		// A copy-on-write file system refuses even the overwrite, and a configured VM has no file. Without one, a restart
+		// does not attach the VM again.
+		err = service.saveAndApply(name, nil, apply)
+		service.markChanged(name)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// A failed save is repeated.

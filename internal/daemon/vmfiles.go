@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
@@ -28,6 +31,8 @@ type savedVM struct {
 	admin.VMStatus
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
+	// GuestIP is rack.VMStatus.GuestIP.
+	GuestIP fabric.IPv4 `json:"guest_ip,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`
 	// Identity is zero without a device, and in the files of older builds.
@@ -129,10 +134,37 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	if err == nil {
 		err = os.Rename(path+".new", path)
 	}
+	if isDiskFull(err) {
+		// The file may not exist.
+		_ = os.Remove(path + ".new")
+		if overwriteFile(path, content) == nil {
+			return nil
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("save the VM for a restart: %w", err)
 	}
 	return nil
+}
+
+func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+// overwriteFile replaces the JSON of an existing file in its allocated block. It is one write within one page, which
+// the end of the process cannot interrupt, and pads content with spaces instead of truncating.
+func overwriteFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		if size := max(len(content), int(info.Size())); size > os.Getpagesize() {
+			err = fmt.Errorf("%s has %d bytes, expected at most one page", path, size)
+		} else {
+			_, err = file.Write(append(content, bytes.Repeat([]byte{' '}, size-len(content))...))
+		}
+	}
+	return errors.Join(err, file.Close())
 }
 
 func (files *vmFiles) remove(name admin.VMName) error {

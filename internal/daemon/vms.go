@@ -121,7 +121,7 @@ func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
 	if snapshot.hostErr = err; err != nil {
 		return snapshot
 	}
-	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision}
+	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIP: status.GuestIP}
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
 		if service.host.IsDeletionPending(name.Rack, name.GetKey()) {
@@ -172,7 +172,7 @@ func (service *vmService) detachVM(_ context.Context, request admin.DetachReques
 		return admin.VM{}, err
 	}
 	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
-	switch vm.IsMigration, vm.IsInactive = request.IsMigration, request.IsMigration && !snapshot.saved.State.IsActive(); {
+	switch vm.IsMigration, vm.IsInactive = request.IsMigration, request.IsMigration && snapshot.saved.State == node.VMInactive; {
 	case !request.IsMigration:
 		if vm.Sequence = 0; snapshot.saved.State.IsActive() && vm.IsManaged {
 			detached.IsDeleting = true
@@ -183,10 +183,6 @@ func (service *vmService) detachVM(_ context.Context, request admin.DetachReques
 		vm.Sequence = getNextSequence(vm.Sequence)
 	}
 	device, err := service.removeVM(&snapshot, detached)
-	if err != nil && !detached.SilentSince.IsZero() {
-		// On a full disk, the file can still be deleted. A restart then only delays the address's timeout.
-		device, err = service.removeVM(&snapshot, &detachment{Last: snapshot.saved})
-	}
 	switch {
 	case device == nil:
 	case request.IsMigration:

@@ -6,6 +6,7 @@ import "encoding/binary"
 const (
 	protocolHopByHop           = 0
 	protocolICMP               = 1
+	protocolIGMP               = 2
 	protocolTCP                = 6
 	protocolDCCP               = 33
 	protocolRouting            = 43

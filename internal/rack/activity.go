@@ -16,7 +16,7 @@ type activity uint8
 
 const (
 	activityActive activity = iota
-	// activityPrepared is the destination of a migration, until ActivateVM or the guest's first RARP.
+	// activityPrepared is the destination of a migration, until ActivateVM or a frame for which isActivatedBy holds.
 	activityPrepared
 	// activitySuperseded has lost its address to another rack, until its guest sends another frame.
 	activitySuperseded
@@ -38,7 +38,8 @@ func (host *Host) SetChangeObserver(observeChange func(id fabric.RackID, key fab
 	host.observeChange = observeChange
 }
 
-// ActivateVM moves the address of an inactive VM to rack id. For an active one it only cancels PrepareDeparture.
+// ActivateVM moves the address of an inactive VM to rack id. For an active one it cancels PrepareDeparture, and
+// outranks a claim that the target has made, of which the rack may not know yet.
 func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
 	rack, index, err := host.findVM(id, key)
 	if err != nil {
@@ -50,9 +51,23 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityPrepared, activitySuperseded:
 		host.beginStay(now, now, rack, index)
 	case activityActive:
+		if rack.migrations.departures[key] != nil {
+			host.renewClaim(now, rack, index)
+		}
 		host.resetMigrations(now, rack, key)
 	}
 	return nil
+}
+
+// renewClaim follows the orchestrator's word that the active VM at index has stayed here, although it was to migrate.
+func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
+	if entry := &rack.vms.entries[index]; entry.isManaged {
+		host.raiseRevision(now, rack, entry)
+		host.activate(now, rack, index)
+		entry.isClaimRenewed = true
+	}
+	host.beginStay(now, now, rack, index)
+	host.observeChange(rack.id, rack.vms.entries[index].key)
 }
 
 // FailVM stops announcing a VM whose device is gone, so its address ages out unless another rack takes it.
@@ -74,7 +89,8 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 }
 
 func (rack *rack) deactivate(entry *vm, reason activity) {
-	entry.activity, entry.announcement, entry.senderIP, entry.isAccepted, entry.isReclaiming = reason, 0, 0, false, false
+	entry.activity, entry.announcement, entry.senderIP = reason, 0, 0
+	entry.isAccepted, entry.isReclaiming, entry.isClaimRenewed = false, false, false
 	rack.vms.setPending(entry, false)
 	rack.discardAnnouncements(entry.key)
 }
@@ -130,11 +146,18 @@ func (host *Host) announceGuest(now fabric.Instant, rack *rack, index slot) {
 	}
 }
 
+// isActivatedBy reports whether frame shows that the guest of a prepared VM has arrived. The guest of a restored one
+// may have sent its RARP while no process read the device.
+func (entry *vm) isActivatedBy(frame []byte) bool {
+	return packet.GetSource(frame) == entry.key.MAC &&
+		(packet.GetEtherType(frame) == packet.EtherTypeRARP || entry.isRestored && !packet.IsAutoconfiguration(frame))
+}
+
 // admitPortFrame records that the guest of port has sent frame. It returns the source VM, or nil if it drops frame.
 func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) *vm {
 	index, entry := rack.vms.findHosted(port.key)
 	mac, isRARP := packet.GetSource(frame), packet.GetEtherType(frame) == packet.EtherTypeRARP
-	if entry.activity == activityFailed || entry.activity == activityPrepared && (mac != port.key.MAC || !isRARP) {
+	if entry.activity == activityFailed || entry.activity == activityPrepared && !entry.isActivatedBy(frame) {
 		host.counters.PortInactive++
 		return nil
 	}
@@ -145,6 +168,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 		}
 	} else if ip := packet.GetClaimedIP(frame); ip.IsUnicast() {
 		port.lastIP = ip
+		host.recordGuestIP(now, rack, port, entry, ip.ToIPv4())
 	}
 	switch {
 	case entry.activity == activitySuperseded && sentAfter < port.supersededAt && !isProbeReply(frame):

@@ -51,6 +51,49 @@ func TestPreparedPortWaitsForRARP(t *testing.T) {
 	f.expectState(vm, node.VMDurable)
 }
 
+func TestRestoredPreparedPortIsActivatedByRunningGuest(t *testing.T) {
+	vm, ip := makeVM(1, true), fabric.IP{0: 0xfe, 1: 0x80, 15: 1}
+	newSolicitation := func(source fabric.IP) []byte {
+		return packet.AppendND(nil, 0x3333_ff00_0002, vm.MAC, &packet.ND{SourceIP: source, DestinationIP: fabric.IP{0: 0xff, 1: 2, 11: 1, 12: 0xff, 15: 2}, TargetIP: fabric.IP{0: 0xfe, 1: 0x80, 15: 2}})
+	}
+	for _, test := range []struct {
+		frame    []byte
+		expected node.VMState
+	}{
+		{newSolicitation(fabric.IP{}), node.VMInactive},
+		{newDataFrame(0x0000_5e00_0101), node.VMInactive},
+		{newSolicitation(ip), node.VMPending},
+		{packet.AppendARPRequest(nil, vm.MAC, vm.IP, vm.IP+1), node.VMPending},
+		{newDataFrame(vm.MAC), node.VMPending},
+	} {
+		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, State: node.VMInactive, IsRestored: true})
+		if isActivating := f.host.IsActivatingFrame(testRack, getKey(vm), test.frame); isActivating != (test.expected == node.VMPending) {
+			t.Errorf("IsActivatingFrame returns %t for %x, expected the state %s", isActivating, test.frame, test.expected)
+		}
+		f.sendFromPort(vm, test.frame)
+		f.expectState(vm, test.expected)
+	}
+}
+
+func TestProbeWithoutIPUsesGuestIPAlsoAfterRestart(t *testing.T) {
+	vm, ip := makeVM(1, false), makeVM(1, false).IP
+	vm.IP = 0
+	f, port := newPortFixture(t, Arrival{VM: vm})
+	f.sendFromPort(vm, packet.AppendGratuitousARP(nil, vm.MAC, ip))
+	status, err := f.host.GetVM(testRack, getKey(vm))
+	f.requireNoError(err)
+	restarted, restoredPort := newPortFixture(t, Arrival{VM: vm, IsRestored: true, GuestIP: status.GuestIP})
+	for current, currentPort := range map[*fixture]*recordingPort{f: port, restarted: restoredPort} {
+		current.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, vm.MAC, 0))
+		if len(currentPort.frames) != 1 {
+			t.Fatalf("the guest got %d probes, expected 1", len(currentPort.frames))
+		}
+		if probe, _ := packet.DecodeARP(currentPort.frames[0]); probe.TargetIP != ip {
+			t.Errorf("the probe is for %v, expected %v", probe.TargetIP, ip)
+		}
+	}
+}
+
 func TestSupersededPortNeedsLaterFrameToReclaim(t *testing.T) {
 	vm := makeVM(1, true)
 	f, port := newPortFixture(t, Arrival{VM: vm, Sequence: 100})

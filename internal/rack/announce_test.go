@@ -167,6 +167,13 @@ func TestDeletionEndsOnlyWithItsOwnVerdict(t *testing.T) {
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
 	f.deliverVerdicts(lateAcceptance)
 	f.expectOutputs(100*time.Millisecond, "0s #10 deleted", "100ms #10 deleted")
+
+	// The acceptance of one deletion does not end the next one, under the same sequence number.
+	lateAcceptance = f.newVerdict(vm, 10, 10, true)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10}))
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.deliverVerdicts(lateAcceptance)
+	f.expectOutputs(100*time.Millisecond, "0s #10 deleted", "100ms #10 deleted")
 	f.deliverVerdict(vm, 10, 50, false)
 	f.expectOutputs(2 * time.Second)
 	f.expectPendingCount(0)

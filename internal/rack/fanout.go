@@ -63,8 +63,7 @@ func (host *Host) continueFanOuts(now fabric.Instant) fabric.Instant {
 
 func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 	source := packet.GetSource(current.frame)
-	_, isProbe := packet.DecodeProbeMAC(source)
-	if isProbe && current.ingress == nil {
+	if _, isProbe := packet.DecodeProbeMAC(source); isProbe && current.ingress == nil {
 		if request, _ := packet.DecodeARP(current.frame); request.Operation == packet.ARPRequest {
 			host.searchIP(now, rack, current.vni, &request)
 			return
@@ -72,9 +71,6 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 	}
 	// A port that has a floating MAC must get the frames that another rack sends from it: they end its role as VRRP master.
 	for _, port := range rack.ports.byVNI[current.vni] {
-		if current.ingress == nil && !isProbe && current.arrivedAt < port.multicastAt {
-			continue
-		}
 		owner := rack.vms.findActive(port.key)
 		// A guest that has migrated here since arrivedAt may have had the frame in its previous rack.
 		if owner != nil && port != current.ingress && port.key.MAC != source && (!owner.isMigration || owner.presentAt <= current.arrivedAt) {

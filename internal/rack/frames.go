@@ -152,10 +152,15 @@ func (host *Host) deliverLocally(now fabric.Instant, rack *rack, vni fabric.VNI,
 
 // answerARP answers request for target if that is emulated and has the IP, and reports whether it did.
 func (host *Host) answerARP(now fabric.Instant, rack *rack, target *vm, request *packet.ARP) bool {
-	if request.TargetIP != target.ip || target.hasPort || target.activity != activityActive || target.isUnverified() {
+	if request.TargetIP != target.ip || target.hasPort || target.activity != activityActive {
 		return false
 	}
-	target.seenAt, host.frame = now, packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
+	if !target.isUnverified() {
+		target.seenAt = now
+	} else if _, isProbe := packet.DecodeProbeMAC(request.SenderMAC); isProbe {
+		return false
+	}
+	host.frame = packet.AppendARPReply(host.frame[:0], request, target.key.MAC)
 	if requester := rack.vms.findActive(fabric.Key{VNI: target.key.VNI, MAC: request.SenderMAC}); requester == nil || !host.writeToDestination(rack, target.key.VNI, nil, host.frame) {
 		host.sendFrame(now, rack, target, host.frame)
 	}

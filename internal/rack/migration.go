@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
@@ -20,10 +19,6 @@ const maxQueuedFrames = 1000
 // minPreparationTime exceeds the round trip between any two racks. By then each frame has arrived that was sent
 // before the switches and the destination rack retained copies.
 const minPreparationTime = packet.MigrationInterval
-
-// maxBroadcastSkew exceeds the one-way delay between any two sites. The copy of a broadcast for a guest's new rack
-// can be that much later than the one which it has read in its old rack.
-const maxBroadcastSkew = 200 * time.Millisecond
 
 // The errors of PrepareDeparture and PauseVM, besides ErrUnknownRack and ErrUnknownVM.
 var (
@@ -179,11 +174,8 @@ func (rack *rack) findReceiver(key fabric.Key) *vm {
 
 // resetMigrations follows the start of a stay of the VM with key, or its preparation.
 func (host *Host) resetMigrations(now fabric.Instant, rack *rack, key fabric.Key) {
-	if entry := rack.vms.findActive(key); entry != nil {
+	if rack.vms.findActive(key) != nil {
 		host.cancelDeparture(now, rack, key)
-		if port := rack.ports.byKey[key]; port != nil && port.key == key && entry.isMigration && !entry.isRestored && entry.arrivedAt == now {
-			port.multicastAt = now.Add(maxBroadcastSkew)
-		}
 	}
 	if host.finishArrival(now, rack, key); rack.isPrepared(key) {
 		host.startMigration(now, rack, &rack.migrations.arrivals, key, rack.id)

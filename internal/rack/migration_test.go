@@ -99,20 +99,30 @@ func TestRepeatedNackReleasesOneCopy(t *testing.T) {
 	}
 }
 
-func TestMigratedGuestGetsNoBroadcastThatItMayHaveRead(t *testing.T) {
+func TestMigratedGuestGetsBroadcastsFromItsArrival(t *testing.T) {
 	vm, broadcast := makeVM(1, true), packet.AppendRARP(nil, 2)
 	for name, arrival := range map[string]Arrival{"prepared": {VM: vm, State: node.VMInactive}, "moved": {VM: vm, IsMigration: true}, "booted": {VM: vm}} {
 		f, port := newPortFixture(t, arrival)
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
-		f.RunFor(maxBroadcastSkew - time.Millisecond)
-		if f.deliverFrame(0, testVNI, broadcast); (len(port.frames) == 1) != (name == "booted") {
-			t.Errorf("%s: the port got %d early broadcasts, expected one only after a boot", name, len(port.frames))
-		}
-		port.frames = nil
-		f.RunFor(time.Millisecond)
 		if f.deliverFrame(0, testVNI, broadcast); len(port.frames) != 1 {
-			t.Errorf("%s: the port got %d later broadcasts, expected 1", name, len(port.frames))
+			t.Errorf("%s: the port got %d broadcasts, expected 1", name, len(port.frames))
 		}
+	}
+}
+
+func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
+	for offset, expected := range map[time.Duration]node.VMState{-time.Millisecond: node.VMPending, time.Millisecond: node.VMSuperseded} {
+		vm := makeVM(1, true)
+		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
+		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+		f.RunFor(time.Second)
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+		// The switches accept the cancellation before they have the target's claim.
+		f.deliverVerdict(vm, 10, 10, true)
+		rejection := f.newVerdict(vm, 10, 11, false)
+		rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(time.Second+offset), true
+		f.deliverVerdicts(rejection)
+		f.expectState(vm, expected)
 	}
 }
 

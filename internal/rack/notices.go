@@ -46,6 +46,6 @@ func (entry *vm) hasMovedAt(now, claimedAt fabric.Instant) bool {
 	return !entry.isManaged && (entry.hasPort || entry.isRestored) && claimedAt > entry.presentAt && !isSeen
 }
 
-// isUnverified reports whether entry is an emulated, unmanaged VM of an earlier process. Any frame would claim its
-// address, so it shows no sign of life until a switch has stated that it has not moved.
+// isUnverified reports whether entry is an emulated, unmanaged VM of an earlier process. So that it claims nothing
+// until a switch has stated that it has not moved, its frames have no date, and it answers no probe.
 func (entry *vm) isUnverified() bool { return entry.isRestored && !entry.hasPort && !entry.isManaged }

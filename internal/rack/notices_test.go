@@ -49,6 +49,19 @@ func TestRestoredEmulatedVMClaimsNothingBeforeNotice(t *testing.T) {
 	}
 }
 
+func TestRestoredEmulatedVMAnswersGuestWithoutClaim(t *testing.T) {
+	f, vm, requester := newFixture(t, nil), makeVM(1, false), makeVM(2, false)
+	for _, link := range f.Links {
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	}
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true}))
+	f.takeKind(packet.KindLinkFrame)
+	f.deliverFrame(0, testVNI, packet.AppendARPRequest(nil, requester.MAC, requester.IP, vm.IP))
+	if replies := f.takeKind(packet.KindLinkFrame); len(replies) != 1 || packet.GetDestination(replies[0].Frame) != requester.MAC || replies[0].Presence.SeenAt != 0 {
+		t.Errorf("the VM has sent %+v, expected one reply without a date", replies)
+	}
+}
+
 func TestInactiveVMKeepsPendingDeletion(t *testing.T) {
 	f, vm := newManagedFixture(t)
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))

@@ -23,12 +23,13 @@ type attachedPort struct {
 	allowedMACs, floatingMACs []fabric.MAC
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
+	// guestIP is VMStatus.GuestIP, which last changed at guestIPChangedAt.
+	guestIP          fabric.IPv4
+	guestIPChangedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant
-	// multicastAt is from when the port gets multicast frames from links, after a migration.
-	multicastAt fabric.Instant
-	prober      guestProber
-	oversize    mtu.SenderLimits
+	prober       guestProber
+	oversize     mtu.SenderLimits
 }
 
 // portTable holds the ports of one rack.

@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	probeLifetime = time.Second
 	// maxUnansweredProbes ends the resending of an announcement whose guest has stopped.
 	maxUnansweredProbes = 32
+	// minGuestIPInterval bounds the rate at which a guest with several IPs makes its process write the VM's file.
+	minGuestIPInterval = time.Second
 )
 
 type openProbe struct {
@@ -104,9 +107,18 @@ func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, reque
 	}
 }
 
+// recordGuestIP follows a frame in which owner, the VM of port, claims ip. That is zero for IPv6.
+func (host *Host) recordGuestIP(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IPv4) {
+	if ip != 0 && ip != port.guestIP && !owner.isManaged && (port.guestIP == 0 || now.Sub(port.guestIPChangedAt) >= minGuestIPInterval) {
+		port.guestIP, port.guestIPChangedAt = ip, now
+		host.observeChange(rack.id, port.key)
+	}
+}
+
+// probeGuest completes a request without an IP. A switch has none once the IP or the whole address has timed out.
 func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort, target *vm, request *packet.ARP) {
-	if request.TargetIP == 0 {
-		request.TargetIP = target.ip
+	if request.TargetIP = cmp.Or(request.TargetIP, target.ip); request.TargetIP == 0 && target.key == port.key {
+		request.TargetIP = port.guestIP
 	}
 	if request.TargetMAC == 0 && target.seenAt < now {
 		rack.vms.silences.recordProbe(now, target.key)

@@ -23,11 +23,12 @@ func (host *Host) FixSequence(now fabric.Instant, id fabric.RackID, key fabric.K
 
 // IsActivatingFrame reports whether HandlePortFrame would activate the inactive VM with key for frame.
 func (host *Host) IsActivatingFrame(id fabric.RackID, key fabric.Key, frame []byte) bool {
-	if len(frame) < packet.EthernetHeaderSize || packet.GetEtherType(frame) != packet.EtherTypeRARP || packet.GetSource(frame) != key.MAC {
+	rack := host.racksByID[id]
+	if rack == nil || len(frame) < packet.EthernetHeaderSize {
 		return false
 	}
-	rack := host.racksByID[id]
-	return rack != nil && rack.isPrepared(key)
+	_, entry := rack.vms.findHosted(key)
+	return entry != nil && entry.activity == activityPrepared && entry.isActivatedBy(frame)
 }
 
 // IsDeletionPending reports whether rack id announces the deletion of the VM with key, and no switch has answered.

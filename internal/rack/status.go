@@ -19,6 +19,8 @@ type VMStatus struct {
 	Sequence fabric.Sequence
 	// Revision is what a later process needs in Arrival.Revision, besides Sequence. It is opaque to the caller.
 	Revision fabric.Timestamp
+	// GuestIP is an IPv4 address that the guest of an unmanaged port has used recently in ARP, or zero.
+	GuestIP fabric.IPv4
 	// MACs is Arrival.MACs for the VM's next rack.
 	MACs  []fabric.MAC
 	State node.VMState
@@ -75,7 +77,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 		status.State = node.VMPending
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
-		status.MACs = slices.Clone(port.allowedMACs)
+		status.GuestIP, status.MACs = port.guestIP, slices.Clone(port.allowedMACs)
 		for _, mac := range port.floatingMACs {
 			if floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
 				status.MACs = append(status.MACs, mac)

@@ -39,16 +39,16 @@ func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
 }
 
 func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
-	entry.revision = max(entry.revision+1, host.readFabricTime(now, rack))
+	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack)), false
 }
 
-// getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while its reclaim awaits a
-// verdict, and for an unmanaged VM the wall clock at the start of its stay.
+// getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
+// claims under a higher number, and for an unmanaged VM the wall clock at the start of its stay.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	switch {
 	case !entry.isManaged:
 		return fabric.Timestamp(host.readWallClock(entry.presentAt))
-	case entry.isReclaiming:
+	case entry.isReclaiming || entry.isClaimRenewed:
 		return -entry.revision
 	}
 	return entry.revision
@@ -71,6 +71,7 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
 	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
 	claimedAt := entry.revision
+	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay
 	isLatestClaim := entry.isReclaiming && winner.GetClaimTime() < claimedAt
 	host.counters.Rejections++
 	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false

@@ -91,6 +91,9 @@ type vm struct {
 	isResumed bool
 	// isReclaiming is set from the activation of a superseded VM until a switch accepts it.
 	isReclaiming bool
+	// isClaimRenewed means that revision dates the cancellation of a migration. Unlike isReclaiming it outlasts an
+	// acceptance, because the claim of the migration's target may still be on its way.
+	isClaimRenewed bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
@@ -223,6 +226,8 @@ type Arrival struct {
 	Sequence fabric.Sequence
 	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
 	Revision fabric.Timestamp
+	// GuestIP is VMStatus.GuestIP in the earlier process.
+	GuestIP fabric.IPv4
 	// Port is nil for a VM that the rack emulates.
 	Port Port
 	// MACs holds the further source addresses that Port may use. The rack announces them when the guest arrives.
@@ -249,7 +254,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
 	if entry.hasPort {
-		port := &attachedPort{device: arrival.Port, key: entry.key, allowedMACs: slices.Clone(arrival.MACs)}
+		port := &attachedPort{device: arrival.Port, key: entry.key, guestIP: arrival.GuestIP, allowedMACs: slices.Clone(arrival.MACs)}
 		if rack.ports.add(port); entry.activity == activityActive {
 			host.announceFloatingMACs(now, rack, port)
 		}

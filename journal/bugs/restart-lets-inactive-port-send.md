@@ -16,6 +16,6 @@ Found by an independent tester (a model).
 
 An activation is saved before it takes effect ([crash-forgets-durable-activation](crash-forgets-durable-activation.md)), so only RARP activates a restored port too.
 
-Cost: if the process is stopped during all of a guest's RARP frames, the port stays `inactive` until `vm activate`.
+That left a guest inactive whose RARP no process had read, and [was narrowed](destination-crash-leaves-guest-inactive.md) to the frames of an idle interface.
 
 Tests: `test/bugs/guests/restart_lets_inactive_port_send.py`, `TestEveryOperationInEveryVMState`.

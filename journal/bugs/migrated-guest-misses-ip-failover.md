@@ -1,0 +1,13 @@
+# A migrated guest misses the gratuitous ARP of an IP's new owner
+
+- **Promise:** H18. A regression against 0e3c786.
+- **How it showed:** An IP fails over just after the guest's migration. The guest keeps the old owner's MAC.
+- **Cause:** The first fix of [K23](migrating-guest-gets-broadcast-twice.md) dropped every multicast frame from a link for 200 ms after an arrival, whenever it had been sent.
+
+## Fix
+
+Found by an independent tester (a model); the script was written again from its report.
+
+That filter is removed. A lost broadcast can leave a lasting wrong neighbor entry, which is worse than a repeated one.
+
+Tests: `test/bugs/guests/migrated_guest_misses_ip_failover.py`, `TestMigratedGuestGetsBroadcastsFromItsArrival`.
