@@ -1,7 +1,6 @@
 package test
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"os/exec"
@@ -22,20 +21,15 @@ const (
 
 // buildPreviousRelease skips the test without the repository's history, also in CI, whose clone may be shallow.
 func buildPreviousRelease(t *testing.T) string {
-	archive, err := exec.Command("git", "-C", "..", "archive", previousRelease, "go.mod", "go.sum", "cmd", "internal", "scenarios").Output()
-	if err != nil {
-		t.Skipf("git archive %s: %v; the test needs a clone with the full history", previousRelease, err)
+	const missingCommitExitCode = 3
+	path := filepath.Join(t.TempDir(), "evpn")
+	build := exec.Command("../scripts/build-release", previousRelease, path)
+	if output, err := build.CombinedOutput(); build.ProcessState.ExitCode() == missingCommitExitCode {
+		t.Skipf("%s", output)
+	} else if err != nil {
+		t.Fatalf("%v: %v\n%s", build.Args, err, output)
 	}
-	directory := t.TempDir()
-	extract, build := exec.Command("tar", "-x"), exec.Command("go", "build", "-buildvcs=false", "-trimpath", "-o", "evpn", "./cmd/evpn")
-	extract.Stdin = bytes.NewReader(archive)
-	for _, command := range []*exec.Cmd{extract, build} {
-		command.Dir = directory
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", command.Args, err, output)
-		}
-	}
-	return filepath.Join(directory, "evpn")
+	return path
 }
 
 // upgrade is a deployment of previousRelease with traffic between one guest per rack.

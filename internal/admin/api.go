@@ -22,18 +22,23 @@ const (
 	RoleRack      Role = "rack"
 )
 
+// FeatureLevel is Status.FeatureLevel in this build. Level 1 has revisions, BeginMigration, and the handover of an interface.
+const FeatureLevel = 1
+
 // Status is the state of one process.
 type Status struct {
 	Role Role `json:"role"`
 	// Name is the node's name in a lab, and otherwise its router ID or endpoint.
 	Name string `json:"name"`
 	// RouterID and Site are zero for a rack process.
-	RouterID       fabric.RouterID `json:"router_id,omitzero"`
-	Site           fabric.SiteID   `json:"site"`
-	Version        string          `json:"version"`
-	PID            int             `json:"pid"`
-	UptimeSeconds  float64         `json:"uptime_s"`
-	GoroutineCount int             `json:"goroutines"`
+	RouterID fabric.RouterID `json:"router_id,omitzero"`
+	Site     fabric.SiteID   `json:"site"`
+	Version  string          `json:"version"`
+	// FeatureLevel is that of the node's build, or zero for the release 0e3c786.
+	FeatureLevel   int     `json:"feature_level"`
+	PID            int     `json:"pid"`
+	UptimeSeconds  float64 `json:"uptime_s"`
+	GoroutineCount int     `json:"goroutines"`
 	// IsServing is true for a reflector that has caught up, a switch with a synchronized reflector,
 	// and a rack process whose racks each have a link that is up.
 	IsServing bool `json:"serving"`

@@ -81,6 +81,8 @@ type DetachRequest struct {
 type DepartureRequest struct {
 	VMName
 	TargetRack fabric.RackID `json:"to_rack"`
+	// ShouldCloseDevice makes BeginMigration close the VM's device, for a destination that cannot take it over open.
+	ShouldCloseDevice bool `json:"close_device,omitempty"`
 }
 
 // The operations of a rack process outside a lab.

@@ -75,7 +75,9 @@ func (service *vmService) beginMigration(_ context.Context, request admin.Depart
 	if err != nil {
 		return admin.VM{}, err
 	}
-	if device != nil {
+	if device != nil && request.ShouldCloseDevice {
+		device.Release(false)
+	} else if device != nil {
 		device.HandOver()
 	}
 	service.scheduleExpiry(name, &offer)

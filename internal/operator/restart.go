@@ -101,10 +101,13 @@ func (plan *RollingRestart) EndInterruptedDrains(ctx context.Context) error {
 // and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
 func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
 	var group errgroup.Group
+	refusals := plan.checkUpgradeOrder(ctx, batch)
 	results := make([]error, len(batch))
 	for index, target := range batch {
 		group.Go(func() error {
-			results[index] = plan.restartNode(ctx, target)
+			if results[index] = refusals[target]; results[index] == nil {
+				results[index] = plan.restartNode(ctx, target)
+			}
 			return nil
 		})
 	}
@@ -158,14 +161,14 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 func (plan *RollingRestart) drainNode(ctx context.Context, target *Node) error {
 	// The switches may still be synchronizing with the reflector that restarted before target.
 	feedTimeout := plan.SettleTimeout
-	if plan.IsForced {
+	if plan.isForcedFor(target) {
 		feedTimeout = plan.nodes.Timeout
 	} else if target.Role == admin.RoleReflector {
 		if err := plan.requireOtherReflectors(ctx, target); err != nil {
 			return err
 		}
 	}
-	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced, IsTemporary: true}, feedTimeout)
+	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.isForcedFor(target), IsTemporary: true}, feedTimeout)
 	return err
 }
 
@@ -220,12 +223,13 @@ func (known damage) contains(reason node.Reason) bool {
 }
 
 func isLostSession(reason node.Reason) bool {
-	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended || reason.Kind == node.ReasonSourceSkipped
+	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended || reason.Kind == node.ReasonSourceSkipped ||
+		reason.Kind == node.ReasonPeerOutdated
 }
 
 // isLasting reports whether reason ends only with a repair, so that there is no point in waiting for that.
 func (survey *Survey) isLasting(reason node.Reason) bool {
-	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]node.ReasonKind{
+	return isLostSession(reason) && (!survey.liveRouters[reason.Peer] || survey.outdatedRouters[reason.Peer]) || slices.Contains([]node.ReasonKind{
 		node.ReasonDrained, node.ReasonLinkDrained, node.ReasonLinkDown, node.ReasonLinkSlow, node.ReasonLinkStandby,
 		node.ReasonRackUnattached, node.ReasonDiskFailing, node.ReasonVMsRefused, node.ReasonDevicesFailed,
 	}, reason.Kind)
@@ -234,7 +238,7 @@ func (survey *Survey) isLasting(reason node.Reason) bool {
 // waitUntilStable waits until target has only lasting reasons, and returns them. A forced restart waits
 // briefly, and then takes any.
 func (plan *RollingRestart) waitUntilStable(ctx context.Context, target *Node) (damage, error) {
-	if !plan.IsForced {
+	if !plan.isForcedFor(target) {
 		return plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, plan.survey.isLasting)
 	}
 	if reasons, err := plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, plan.survey.isLasting); err == nil {

@@ -25,6 +25,8 @@ type Survey struct {
 	// drained has the nodes with a drain of the node or of a link.
 	drained         []*Node
 	temporaryDrains map[*Node][]fabric.RackID
+	// outdatedRouters has the switches and reflectors that a peer refuses until they are upgraded.
+	outdatedRouters map[fabric.RouterID]bool
 	// err is set if no node answered.
 	err error
 }
@@ -38,6 +40,7 @@ func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}, temporaryDrains: map[*Node][]fabric.RackID{}}
+	survey.outdatedRouters = map[fabric.RouterID]bool{}
 	candidates := f.listSourceCandidates()
 	var candidateAnswers []Answer[admin.Status]
 	longestUptime := -1.0
@@ -47,6 +50,11 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 		}
 		if hasDrain(answer.Result.Reasons) {
 			survey.drained = append(survey.drained, f.Nodes[index])
+		}
+		for _, reason := range answer.Result.Reasons {
+			if reason.Kind == node.ReasonPeerOutdated {
+				survey.outdatedRouters[reason.Peer] = true
+			}
 		}
 		survey.temporaryDrains[f.Nodes[index]] = answer.Result.TemporaryDrains
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {

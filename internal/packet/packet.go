@@ -64,7 +64,7 @@ const (
 	// KindVerdicts answers announcements, from a switch to a rack: Rack, Verdicts.
 	KindVerdicts
 	// KindPathRequest asks whether the receiver can deliver into Rack: Sender, Rack, Ingress,
-	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has Presence.Epoch
+	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has HasRevisions, and Presence.Epoch
 	// instead of Sender and Ingress.
 	KindPathRequest
 	// KindPathReply returns the fields of a request, Quality and IsLossy. With a RequestedAt of zero it
@@ -142,8 +142,9 @@ const (
 	flagSuperseded = 0x40
 	flagOptional   = 0x80
 	// These reuse a bit that their kind does not otherwise define.
-	flagFromPort = flagForced
-	flagLossy    = flagAlert
+	flagFromPort  = flagForced
+	flagLossy     = flagAlert
+	flagRevisions = flagManaged
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -216,9 +217,11 @@ type Packet struct {
 	IsAlert bool
 	// IsLossy marks a path reply for a link that loses packets.
 	IsLossy bool
-	Quality LinkQuality
-	Stamp   Stamp
-	VNI     fabric.VNI
+	// HasRevisions marks the path request on a link of a switch that decodes Announcement.Revision.
+	HasRevisions bool
+	Quality      LinkQuality
+	Stamp        Stamp
+	VNI          fabric.VNI
 	// Rack is the rack of the link, or the destination of KindUnicast.
 	Rack       fabric.RackID
 	SourceRack fabric.RackID
@@ -338,6 +341,8 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	switch packet.Kind {
 	case KindLinkFrame:
 		flags = flags&^flagFromPort | selectFlag(packet.IsFromPort, flagFromPort)
+	case KindPathRequest:
+		flags = flags&^flagRevisions | selectFlag(packet.HasRevisions, flagRevisions)
 	case KindPathReply:
 		flags = flags&^flagLossy | selectFlag(packet.IsLossy, flagLossy)
 	default:
@@ -354,7 +359,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 var flagMasks = [len(headerSizes)]byte{
 	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded | flagFromPort, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
 	KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
-	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed, KindPathReply: flagRelayed | flagLossy,
+	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy,
 }
 
 func getFlagMask(kind Kind) byte { return flagMasks[kind] }
@@ -506,8 +511,9 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	if packet.Kind, packet.Stamp = kind, 0; kind.hasStamp() {
 		packet.Stamp = Stamp(binary.BigEndian.Uint16(payload[14:]))
 	}
-	packet.IsManaged, packet.IsRedirected, packet.IsForced = flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
+	packet.IsManaged, packet.IsRedirected, packet.IsForced = kind != KindPathRequest && flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
 	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
+	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0

@@ -14,17 +14,26 @@ type admission map[fabric.RouterID]packet.Refusal
 // QueryAdmission asks the switches that have not answered yet whether rack id may host its VM with key.
 // VMStatus has the result.
 func (host *Host) QueryAdmission(now fabric.Instant, id fabric.RackID, key fabric.Key) {
-	rack, _, err := host.findVM(id, key)
+	rack, index, err := host.findVM(id, key)
 	if err != nil {
 		return
 	}
-	host.sendQueries(now, rack, key, rack.getAdmission(key))
+	query := packet.Announcement{Key: key, IsQuery: true}
+	switch entry := &rack.vms.entries[index]; {
+	case !entry.isManaged || entry.isAccepted:
+	case entry.activity == activityPrepared && entry.sequence != 0:
+		// Its activation will add a revision.
+		query.Revision = host.readFabricTime(now, rack)
+	default:
+		query.Revision = entry.revision
+	}
+	host.sendQueries(now, rack, query, rack.getAdmission(key))
 }
 
-func (host *Host) sendQueries(now fabric.Instant, rack *rack, key fabric.Key, answers admission) {
+func (host *Host) sendQueries(now fabric.Instant, rack *rack, query packet.Announcement, answers admission) {
 	for index := range rack.links {
 		if link := &rack.links[index]; link.isAwaited(answers) {
-			host.queueEntry(now, rack, link, packet.Announcement{Key: key, IsQuery: true})
+			host.queueEntry(now, rack, link, query)
 		}
 	}
 }
@@ -42,7 +51,7 @@ func (host *Host) QueryCandidate(now fabric.Instant, id fabric.RackID, key fabri
 	if rack.migrations.candidates[key] == nil {
 		rack.migrations.candidates[key] = admission{}
 	}
-	host.sendQueries(now, rack, key, rack.migrations.candidates[key])
+	host.sendQueries(now, rack, packet.Announcement{Key: key, IsQuery: true}, rack.migrations.candidates[key])
 	return rack.describeAnswers(key, rack.migrations.candidates[key])
 }
 
@@ -84,6 +93,13 @@ func (rack *rack) recordAdmission(source *link, verdict *packet.Verdict) {
 	}
 }
 
+// recordRevisionRefusal ignores a deleted VM, whose withdrawal waits for another switch or for the upgrade, and an accepted one.
+func (rack *rack) recordRevisionRefusal(source *link, key fabric.Key) {
+	if _, entry := rack.vms.findHosted(key); entry != nil && !entry.isAccepted {
+		rack.getAdmission(key)[source.peer.RouterID] = packet.RefusedRevision
+	}
+}
+
 // isRefusedByAll reports whether no switch that is up would take an announcement of key.
 func (rack *rack) isRefusedByAll(key fabric.Key) bool {
 	for index := range rack.links {
@@ -109,6 +125,11 @@ func (rack *rack) describeAnswers(key fabric.Key, answers admission) (cause stri
 			cause = fmt.Sprintf("VNI %d is not in the segments of the link of switch %v to rack %d", key.VNI, link.peer.RouterID, rack.id)
 		case packet.RefusedAddressLimit:
 			cause = fmt.Sprintf("rack %d is at limits.addresses_per_rack of switch %v", rack.id, link.peer.RouterID)
+		case packet.RefusedRevision:
+			// One upgraded switch serves the VM, because the reflectors then refuse the other.
+			if cause == "" && link.session.IsUp() && rack.isRefusedByAll(key) {
+				cause = fmt.Sprintf("switch %v or its reflectors run an older release than rack %d: upgrade them", link.peer.RouterID, rack.id)
+			}
 		case packet.NotRefused:
 		}
 	}

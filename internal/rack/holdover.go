@@ -19,6 +19,8 @@ func (host *Host) handleHoldover(now fabric.Instant, rack *rack, source *link, s
 type token struct {
 	epoch uint32
 	clock clock.Holdover
+	// isSwitchOutdated means that the switch would drop a whole datagram with a revision.
+	isSwitchOutdated bool
 }
 
 func (t *token) update(now fabric.Instant, request *packet.Packet) {
@@ -26,6 +28,7 @@ func (t *token) update(now fabric.Instant, request *packet.Packet) {
 		*t = token{epoch: request.Presence.Epoch}
 	}
 	t.clock.Add(now, fabric.Timestamp(request.RequestedAt))
+	t.isSwitchOutdated = !request.HasRevisions
 }
 
 // getPresence dates an event at seenAt, unless that is zero.

@@ -163,6 +163,8 @@ func (p *peer) admit(open session.Peer) error {
 		p.refusal = fmt.Errorf("router ID %v from %v matches no entry of mesh or switches, and is not a standard speaker in allow", open.RouterID, p.remote.IP)
 	case capability == nil && r.isAtSpeakerLimit():
 		p.refusal = fmt.Errorf("the limit of %d sessions with standard speakers is reached", maxSpeakerCount)
+	case capability != nil && !open.HasRevisions && r.byAddress[capability.Endpoint].isOutdated:
+		p.refusal = fmt.Errorf("router ID %v: %w", open.RouterID, session.ErrOutdatedPeer)
 	default:
 		p.refusal = p.authenticate(open.RouterID, capability)
 	}
@@ -189,7 +191,7 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	r.byEndpoint[p.Endpoint] = p
 	r.recordStall(now, r.stall.GetLateness(now)-r.feed.slack)
 	p.member = r.byAddress[p.Endpoint]
-	p.member.session, p.replica = p, p.member.replica
+	p.member.session, p.member.isOutdated, p.replica = p, false, p.member.replica
 	p.member.dialer.RecordOutcome(false)
 	p.replica.OpenSession(p)
 	r.logger.Debug("session established", "peer", p.id)
@@ -406,7 +408,7 @@ func (r *Reflector) closePeer(now fabric.Instant, p *peer, cause error) {
 	}
 	delete(r.byEndpoint, p.Endpoint)
 	r.topology.isLocalStale = true
-	p.member.session = nil
+	p.member.session, p.member.isOutdated = nil, p.IsPeerOutdated()
 	p.member.contact.RecordClosure(r.config.BFDInterval, r.config.RecoveryTimeout)
 	p.replica.CloseSession(now)
 }

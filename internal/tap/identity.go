@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -115,7 +116,8 @@ func readIdentity(index int) (identity Identity, err error) {
 }
 
 // RecoverIdentity is for a device whose Identity was not saved. It returns that of the device at location if this
-// shows that it belongs to the guest with mac: an interface still has the tc filter, or the guest's namespace has mac.
+// shows that it belongs to the guest with mac: an interface still has the tc filter, the guest's namespace has mac,
+// or a TAP device that only passes on the guest's frames has been open before.
 func RecoverIdentity(location Location, mac fabric.MAC) (Identity, error) {
 	identity, err := openInNamespace(location.NamespacePath, func() (Identity, error) {
 		description, err := inspectDevice(location)
@@ -138,10 +140,46 @@ func RecoverIdentity(location Location, mac fabric.MAC) (Identity, error) {
 		if slices.ContainsFunc(links, func(link netlink.Link) bool { return link.Attrs().HardwareAddr.String() == mac.String() }) {
 			return description.Identity, nil
 		}
-		return Identity{}, errors.Join(ErrOtherDevice, err)
+		if err == nil {
+			err = checkUsedUplink(handle, description.Identity.Index)
+		}
+		return description.Identity, err
 	})
 	if err != nil {
 		return Identity{}, fmt.Errorf("open %v: %w", location, err)
 	}
 	return identity, nil
+}
+
+// checkUsedUplink returns ErrOtherDevice unless the TAP device with index is an uplink that has had carrier. An uplink,
+// such as a port of a bridge, has no IP address, and its guest may be in another namespace. A device that has been
+// created again has had no carrier, unless it was attached since; the file of that VM is then newer, and opens it first.
+func checkUsedUplink(handle *netlink.Handle, index int) error {
+	addresses, err := handle.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index}}, netlink.FAMILY_ALL)
+	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
+		return err
+	}
+	carrierUpCount, err := readCarrierUpCount(index)
+	if err == nil && (carrierUpCount == 0 || slices.ContainsFunc(addresses, func(address netlink.Addr) bool { return !address.IP.IsLinkLocalUnicast() })) {
+		return ErrOtherDevice
+	}
+	return err
+}
+
+// readCarrierUpCount returns how often the interface with index in the thread's network namespace has regained carrier.
+func readCarrierUpCount(index int) (uint32, error) {
+	request, header := nl.NewNetlinkRequest(unix.RTM_GETLINK, unix.NLM_F_ACK), nl.NewIfInfomsg(unix.AF_UNSPEC)
+	header.Index = int32(index)
+	request.AddData(header)
+	messages, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWLINK)
+	if err != nil || len(messages) != 1 {
+		return 0, err
+	}
+	attributes, err := nl.ParseRouteAttr(messages[0][header.Len():])
+	for _, attribute := range attributes {
+		if attribute.Attr.Type == unix.IFLA_CARRIER_UP_COUNT {
+			return nl.NativeEndian().Uint32(attribute.Value), nil
+		}
+	}
+	return 0, err
 }

@@ -14,6 +14,8 @@ import (
 const (
 	scriptDirectory = "test/bugs/"
 	scriptTimeout   = 15 * time.Minute
+	// The scripts of upgradeGroup in INDEX.tsv need the binary of previousRelease, in releaseVariable.
+	upgradeGroup, previousRelease, releaseVariable = "upgrade", "0e3c786", "EVPN_RELEASE"
 )
 
 // listScripts returns the paths of the scripts in INDEX.tsv, relative to repositoryRoot.
@@ -26,11 +28,29 @@ func listScripts(t *testing.T) (paths []string) {
 	return paths
 }
 
+// buildRelease returns the path in releaseVariable, or else that of a new build. A clone without the history gives a skipReason.
+func buildRelease(t *testing.T) (path, skipReason string) {
+	t.Helper()
+	const missingCommitExitCode = 3
+	if path = os.Getenv(releaseVariable); path != "" {
+		return path, ""
+	}
+	path = filepath.Join(t.TempDir(), "evpn")
+	build := exec.Command(repositoryRoot+"/scripts/build-release", previousRelease, path)
+	if output, err := build.CombinedOutput(); build.ProcessState.ExitCode() == missingCommitExitCode {
+		return "", string(output)
+	} else if err != nil {
+		t.Fatalf("%v: %v\n%s", build.Args, err, output)
+	}
+	return path, ""
+}
+
 // runScript returns the exit code: 0 if the product is right, 1 if the bug shows, and any other after a setup error.
-func runScript(ctx context.Context, path, binaryPath string) (output string, exitCode int) {
+func runScript(ctx context.Context, path, binaryPath, releasePath string) (output string, exitCode int) {
 	ctx, cancel := context.WithTimeout(ctx, scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "python3", "-B", filepath.Join(repositoryRoot, path), binaryPath)
+	command.Env = append(os.Environ(), releaseVariable+"="+releasePath)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	command.WaitDelay = time.Second
@@ -53,11 +73,15 @@ func TestScripts(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binaryPath, repositoryRoot+"/cmd/evpn").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
-	failures := readExpectedFailures(t)
-	for _, path := range listScripts(t) {
+	failures, rows := readExpectedFailures(t), readRows(t, "INDEX.tsv")
+	releasePath, skipReason := buildRelease(t)
+	for index, path := range listScripts(t) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
 			t.Parallel()
-			output, exitCode := runScript(t.Context(), path, binaryPath)
+			if rows[index][0] == upgradeGroup && skipReason != "" {
+				t.Skip(skipReason)
+			}
+			output, exitCode := runScript(t.Context(), path, binaryPath, releasePath)
 			if exitCode != 0 && exitCode != 1 {
 				t.Fatalf("%s has a setup error, exit code %d:\n%s", path, exitCode, output)
 			}

@@ -49,35 +49,52 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
 	request := admin.DepartureRequest{VMName: name, TargetRack: destination.rack}
+	if request.ShouldCloseDevice, err = destination.needsClosedDevice(ctx, source, name); err != nil {
+		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
+	}
 	offer, err := callUninterrupted(ctx, admin.BeginMigration, source, request)
-	if admin.IsRefusal(err) || errors.Is(err, admin.ErrUnsupported) || isDialError(err) {
+	switch {
+	case errors.Is(err, admin.ErrUnsupported):
+		return destination.migrateFromOutdatedRack(ctx, source, name, previous)
+	case admin.IsRefusal(err) || isDialError(err):
 		return offer, err
-	} else if err != nil {
+	case err != nil:
 		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
 	}
 	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
-	if err == nil && !vm.IsManaged && previous != nil && previous.State == node.VMSuperseded {
-		// Without a sequence number, the attach has counted as a repetition.
-		if _, err := callUninterrupted(ctx, admin.ActivateVM, destination.client, destinationName); err != nil {
+	if err == nil {
+		if err := destination.activateRepeatedVM(ctx, &vm, previous); err != nil {
 			return vm, fmt.Errorf("rack %d did not activate the VM, so repeat the command: %w", destination.rack, err)
 		}
-	}
-	if err == nil {
 		if _, err := callUninterrupted(ctx, admin.CommitMigration, source, request); err != nil {
 			return vm, fmt.Errorf("the VM is in rack %d, but rack %d did not confirm its departure, so repeat the command: %w", vm.Rack, name.Rack, err)
 		}
 		return vm, nil
 	}
-	// Without an answer, the destination may have the VM. A device cannot be open in both racks, and a destination
-	// that restarts yields to a higher sequence number. One that was only slow does not.
-	isExcluded := offer.TAP != "" || offer.Interface != "" || offer.IsManaged && !errors.Is(err, context.DeadlineExceeded)
-	if !admin.IsRefusal(err) && !isDialError(err) && !isExcluded {
+	if !canReturnToSource(&offer, err) {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, so repeat the command: %w", destination.rack, err)
 	}
 	if _, abortErr := callUninterrupted(ctx, admin.AbortMigration, source, request); abortErr != nil {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so repeat the command: %w", destination.rack, name.Rack, errors.Join(err, abortErr))
 	}
 	return vm, fmt.Errorf("the VM stays in rack %d: %w", name.Rack, err)
+}
+
+// activateRepeatedVM follows the attach of vm, whose port at the destination was previous.
+func (destination *vmDestination) activateRepeatedVM(ctx context.Context, vm *admin.VM, previous *admin.VMStatus) (err error) {
+	if !vm.IsManaged && previous != nil && previous.State == node.VMSuperseded {
+		// Without a sequence number, the attach has counted as a repetition.
+		_, err = callUninterrupted(ctx, admin.ActivateVM, destination.client, vm.GetName())
+	}
+	return err
+}
+
+// canReturnToSource reports whether the source may host offer again after its attach has failed with attachErr.
+func canReturnToSource(offer *admin.VM, attachErr error) bool {
+	// Without an answer, the destination may have the VM. A device cannot be open in both racks, and a destination
+	// that restarts yields to a higher sequence number. One that was only slow does not.
+	isExcluded := offer.TAP != "" || offer.Interface != "" || offer.IsManaged && !errors.Is(attachErr, context.DeadlineExceeded)
+	return admin.IsRefusal(attachErr) || isDialError(attachErr) || isExcluded
 }
 
 // isDialError reports whether a call has failed before its request was sent.
@@ -143,8 +160,8 @@ func newPrepareCommand() *cobra.Command {
 			return admin.VM{}, fmt.Errorf("the VM is %s in rack %d, expected one that runs there", source.State, name.Rack)
 		}
 		vm := source.VM
-		if vm.Sequence != 0 {
-			vm.Sequence++
+		if vm.Sequence, err = getPreparedSequence(ctx, options.client, vm.Sequence); err != nil {
+			return vm, err
 		}
 		if device.TAP != "" || device.Interface != "" {
 			vm.TAP, vm.Interface = device.TAP, device.Interface

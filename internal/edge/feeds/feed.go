@@ -37,6 +37,8 @@ type feed struct {
 	laggedUntil fabric.Instant
 	// lastFailure keeps a refused session from filling the log.
 	lastFailure string
+	// isOutdated means that the last session has ended with session.ErrOutdatedPeer.
+	isOutdated bool
 	feedSession
 }
 
@@ -53,6 +55,17 @@ const (
 
 // isUsable reports whether the session carries routes.
 func (f *feed) isUsable() bool { return f.stage != stageOpening && !f.isSuspended }
+
+// AreAllOutdated reports whether the switch has reflectors in use, and none of them decodes a revision.
+func (s *Set) AreAllOutdated() (areAllOutdated bool) {
+	for _, f := range s.list {
+		if f.isUsable() && f.connection.Peer().HasRevisions {
+			return false
+		}
+		areAllOutdated = areAllOutdated || f.isUsable()
+	}
+	return areAllOutdated
+}
 
 // feedSession is the part of a feed that ends with its connection.
 type feedSession struct {
@@ -92,6 +105,9 @@ func (f *feed) admit(open session.Peer) error {
 	if open.RouterID != f.RouterID || open.Capability == nil || open.Capability.Role != wire.RoleReflector {
 		return fmt.Errorf("expected reflector %v at %v, found router ID %v", f.RouterID, f.Address, open.RouterID)
 	}
+	if f.isOutdated && !open.HasRevisions {
+		return session.ErrOutdatedPeer
+	}
 	return node.CheckIdentity(f.set.authenticator, f.connection.Connection, node.Identity{Role: node.CertifiedReflector, RouterID: f.RouterID})
 }
 
@@ -109,6 +125,7 @@ func (s *Set) closeFeed(now fabric.Instant, f *feed, cause error) {
 	f.connection.Close(nil)
 	s.Counters.MalformedMessages += f.connection.Counters().Malformed
 	if f.connection.IsStarted() {
+		f.isOutdated = f.connection.IsPeerOutdated()
 		s.Logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
 		if !f.isSuspended {
 			s.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
@@ -183,6 +200,7 @@ func (f *feed) HandleEstablished(now fabric.Instant) {
 	f.connection.Start(now, f.Address, s.Config.BFDInterval, s.seed)
 	f.connection.Lease.SetEpoch(s.leaseEpoch)
 	f.dialer.RecordOutcome(false)
+	f.isOutdated = false
 	s.Counters.Resyncs++
 	f.racks = s.links.ListConfirmedRacks()
 	s.requestAttachments(f)

@@ -11,7 +11,9 @@ import (
 // sendLinkEcho measures the round trip of l, and gives the rack the token by which it dates its datagrams.
 func (s *Set) sendLinkEcho(now fabric.Instant, l *Link) {
 	l.echoRequestedAt = now
-	s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, Presence: packet.Presence{Epoch: s.epoch}})
+	s.SendPacket(node.DataChannel, l.Address, &packet.Packet{
+		Kind: packet.KindPathRequest, Rack: l.Rack, RequestedAt: now, HasRevisions: true, Presence: packet.Presence{Epoch: s.epoch},
+	})
 }
 
 // IsDateRecent reports whether date, from the rack of l, is at most MaxPresenceAge old. Otherwise the rack

@@ -82,3 +82,17 @@ class Flow:
             first_lost_at = None if count else first_lost_at or sent_at
             longest_outage = max(longest_outage, sent_at - (first_lost_at or sent_at))
         return {"sent": len(counts), "lost": counts.count(0), "duplicated": sum(count > 1 for count in counts), "outage_ms": round(longest_outage * 1000)}
+
+
+class InterfaceGuest(Guest):
+    """A Guest whose eth0 is a veth. The other end, vmNUMBER, is in the namespace of the nodes."""
+
+    def __init__(self, number):
+        super().__init__(number)
+        self.interface = f"vm{number}"
+        self.run_command("ip link delete eth0")
+        self.run_command(f"ip link add eth0 address {self.mac} mtu 1390 up type veth peer name {self.interface} mtu 1390 netns {os.getpid()}")
+        self.run_command(f"ip address add {self.ip}/24 dev eth0")
+
+    def attach_device(self, deployment, rack, process_name=None, **settings):
+        return super().attach_device(deployment, rack, process_name, tap="", netns="", interface=self.interface, **settings)

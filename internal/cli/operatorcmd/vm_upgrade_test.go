@@ -1,0 +1,62 @@
+package operatorcmd
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
+)
+
+// startRackProcess serves the status and the list of a rack process with vms, and what register adds.
+func startRackProcess(t *testing.T, featureLevel int, vms []admin.VMStatus, register func(*admin.Server)) *admin.Client {
+	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "rack.sock")
+	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) {
+		return admin.Status{FeatureLevel: featureLevel}, nil
+	})
+	admin.ListVMs.Handle(server, func(context.Context, admin.VMFilter) ([]admin.VMStatus, error) { return vms, nil })
+	register(server)
+	if err := server.Start(path); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Close() })
+	return admin.NewClient(path)
+}
+
+var runningVM = admin.VMStatus{State: node.VMDurable, VM: admin.VM{Rack: 1, VNI: 1, MAC: 2, Interface: "vm", IsManaged: true, Sequence: 5}}
+
+func TestRefusedVMReturnsToOutdatedSource(t *testing.T) {
+	returned := make(chan admin.VM, 1)
+	source := startRackProcess(t, 0, []admin.VMStatus{runningVM}, func(server *admin.Server) {
+		admin.DetachVM.Handle(server, func(context.Context, admin.DetachRequest) (admin.VM, error) { return runningVM.VM, nil })
+		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
+			returned <- vm
+			return vm, nil
+		})
+	})
+	destination := vmDestination{rack: 2, client: startRackProcess(t, admin.FeatureLevel, nil, func(server *admin.Server) {
+		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) { return vm, errors.New("the rack is full") })
+	})}
+	if _, err := destination.migrateVM(t.Context(), source, runningVM.GetName()); !admin.IsRefusal(err) || len(returned) != 1 {
+		t.Fatalf("error is %v after %d attaches at the source, expected the refusal after one", err, len(returned))
+	}
+	if vm := <-returned; vm.Rack != 1 || vm.Sequence != 6 {
+		t.Errorf("the source got %+v, expected rack 1 and sequence 6", vm)
+	}
+	if sequence, err := getPreparedSequence(t.Context(), source, 5); sequence != 7 {
+		t.Errorf("the prepared sequence is %d with error %v, expected 7", sequence, err)
+	}
+}
+
+func TestInterfaceIsClosedForOutdatedDestination(t *testing.T) {
+	source := startRackProcess(t, admin.FeatureLevel, []admin.VMStatus{runningVM}, func(*admin.Server) {})
+	for featureLevel, expected := range map[int]bool{0: true, admin.FeatureLevel: false} {
+		destination := vmDestination{rack: 2, client: startRackProcess(t, featureLevel, nil, func(*admin.Server) {})}
+		if actual, err := destination.needsClosedDevice(t.Context(), source, runningVM.GetName()); actual != expected || err != nil {
+			t.Errorf("feature level %d gives %t with error %v, expected %t", featureLevel, actual, err, expected)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+
+	"bilvane.example/evpn/internal/admin"
+)
+
+// checkUpgradeOrder returns ErrRefused for each rack process of batch that would be upgraded before a switch or
+// reflector that answers. Its first revision would make the other nodes refuse that one.
+func (plan *RollingRestart) checkUpgradeOrder(ctx context.Context, batch []*Node) map[*Node]error {
+	if plan.IsForced || batch[0].Role != admin.RoleRack {
+		return nil
+	}
+	nodes := plan.survey.withoutSilent(plan.nodes).withTimeout(plan.nodes.Timeout)
+	outdated := nodes.listOutdatedNodes(ctx, batch)
+	if len(outdated) == 0 {
+		return nil
+	}
+	var names []string
+	for _, router := range nodes.listOutdatedNodes(ctx, nodes.ListNodes(admin.RoleReflector, admin.RoleSwitch)) {
+		// One that is refused already has nothing to lose.
+		if !plan.survey.outdatedRouters[router.RouterID] {
+			names = append(names, router.Name)
+		}
+	}
+	refusals := map[*Node]error{}
+	for _, target := range outdated {
+		if len(names) > 0 {
+			refusals[target] = fmt.Errorf("%w: upgrade %s before %s; --force restarts it anyway", ErrRefused, JoinNames(names), target.Name)
+		}
+	}
+	return refusals
+}
+
+// listOutdatedNodes returns those of targets that answer with a lower feature level than this build's.
+func (f *Fabric) listOutdatedNodes(ctx context.Context, targets []*Node) (outdated []*Node) {
+	answers, _ := AskNodes(ctx, f, targets, (*admin.Client).GetStatus)
+	for index, answer := range answers {
+		if answer.Error == "" && answer.Result.FeatureLevel < admin.FeatureLevel {
+			outdated = append(outdated, targets[index])
+		}
+	}
+	return outdated
+}
+
+// isForcedFor also holds for a node that its peers refuse. That cannot settle or be drained before its upgrade.
+func (plan *RollingRestart) isForcedFor(target *Node) bool {
+	return plan.IsForced || plan.survey.outdatedRouters[target.RouterID]
+}
