@@ -21,7 +21,7 @@ docs/protocol.md has the rules. These versions of them failed:
 
 - A record with a revision takes a map entry in each table besides its 24 bytes, 8 more bytes in a stream and 31 more on disk. Numbers within 50 ms of the time, as the default, have none.
 - A datagram holds 47 announcements instead of 64, and 34 verdicts instead of 55.
-- Reflectors and switches must be upgraded before rack processes, which is the order of `evpn restart`. An old switch drops announcements with a revision. An old reflector that opens a newer store ignores the revisions.
+- Reflectors and switches must be upgraded before rack processes, which `evpn restart` enforces. An old node that would get a revision is [refused](bugs/old-reflector-counts-as-second-replica.md). An old reflector that opens a newer store ignores the revisions.
 
 ## Limits
 

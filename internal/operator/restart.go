@@ -254,7 +254,7 @@ func (plan *RollingRestart) waitForReasons(
 	err = waitUntil(ctx, timeout, func(ctx context.Context) error {
 		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
 		reasons = damage(status.Reasons)
-		switch remaining := slices.DeleteFunc(slices.Clone(status.Reasons), isTolerated); {
+		switch remaining := slices.DeleteFunc(omitOutdatedPeers(status.Reasons), isTolerated); {
 		case err != nil:
 			return err
 		case status.UptimeSeconds > time.Since(startedAfter).Seconds():

@@ -203,11 +203,11 @@ func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error 
 			return err
 		}
 		isKnown := listMemberLinks(segments)
-		query := admin.Retire.Bind(admin.RetireRequest{
-			Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun,
-			Links: slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool { return isKnown[link] }),
-		})
-		counts, err := AskNode(ctx, plan.nodes, target, query)
+		request := admin.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun}
+		if len(plan.nodes.listOutdatedNodes(ctx, []*Node{target})) == 0 {
+			request.Links = slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool { return isKnown[link] })
+		}
+		counts, err := AskNode(ctx, plan.nodes, target, admin.Retire.Bind(request))
 		if err != nil {
 			return markRefusal(err)
 		}

@@ -3,8 +3,10 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
 )
 
 // checkUpgradeOrder returns ErrRefused for each rack process of batch that would be upgraded before a switch or
@@ -43,6 +45,13 @@ func (f *Fabric) listOutdatedNodes(ctx context.Context, targets []*Node) (outdat
 		}
 	}
 	return outdated
+}
+
+// omitOutdatedPeers returns a copy of reasons without the sessions that the node refuses. They return only after the peer's own restart.
+func omitOutdatedPeers(reasons node.Reasons) node.Reasons {
+	return slices.DeleteFunc(slices.Clone(reasons), func(reason node.Reason) bool {
+		return isLostSession(reason) && slices.Contains(reasons, node.Reason{Kind: node.ReasonPeerOutdated, Peer: reason.Peer})
+	})
 }
 
 // isForcedFor also holds for a node that its peers refuse. That cannot settle or be drained before its upgrade.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
 )
 
 func TestRackProcessIsUpgradedLast(t *testing.T) {
@@ -21,5 +22,15 @@ func TestRackProcessIsUpgradedLast(t *testing.T) {
 		if err := plan.checkUpgradeOrder(t.Context(), f.Nodes[1:])[f.Nodes[1]]; errors.Is(err, ErrRefused) != testCase.isRefused {
 			t.Errorf("%+v: error is %v", testCase, err)
 		}
+	}
+}
+
+func TestRestartAwaitsNoRefusedPeer(t *testing.T) {
+	f, status := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}, newServingStatus(1, 7)
+	status.Reasons = append(status.Reasons, node.Reason{Kind: node.ReasonPeerOutdated, Peer: 7})
+	f.addReflector(t, 0, status)
+	plan := &RollingRestart{nodes: f}
+	if _, err := plan.waitForReasons(t.Context(), f.Nodes[0], f.Timeout, time.Time{}, damage(nil).contains); err != nil {
+		t.Error(err)
 	}
 }

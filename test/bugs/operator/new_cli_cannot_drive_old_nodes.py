@@ -46,5 +46,11 @@ def check_product(deployment, is_control):
     wait_and_check_equal(deployment, "leaf-1 has lost rack 3", lambda: "link_down" in deployment.list_reason_kinds("leaf-1"), True)
     check_commands(deployment, "retire racks-3", "deploy ready --settled")
 
+    # Reflectors store no attachments, so these do not know the link of leaf-3.
+    deployment.stop_nodes("leaf-3", "rr-1", "rr-2")
+    start_installed(deployment, "rr-1", "rr-2")
+    require_condition(lambda: all(deployment.get_status(name).get("serving") for name in ("rr-1", "rr-2")), "the reflectors serve")
+    check_commands(deployment, "retire leaf-3")
+
 
 run_scenario(check_product)
