@@ -255,10 +255,6 @@ func (f *Fabric) checkState(s *State) {
 	if s.connected&s.cut != 0 || slices.ContainsFunc(f.scratch, func(step Step) bool { return step.kind != stepRestart && step.kind != stepHeal }) {
 		return
 	}
-	if len(f.scratch) > 0 && slices.ContainsFunc(f.nodes, func(node nodeIndex) bool { return f.getView(s, node).requiresMesh }) {
-		// That reflector serves no switch before the remaining repairs.
-		return
-	}
 	for _, node := range f.nodes {
 		f.checkConvergence(s, node, len(f.scratch) == 0)
 	}
@@ -277,8 +273,18 @@ func (f *Fabric) checkState(s *State) {
 	}
 }
 
-// checkConvergence requires that node is complete, and has the record of each of its reflectors. In a final
-// state it must have the latest of any node.
+// awaitsAbsentReflector reports whether node is a reflector that has lost its table and lacks a session with another, or
+// a switch that has a session with such a reflector.
+func (f *Fabric) awaitsAbsentReflector(s *State, node nodeIndex) bool {
+	v := f.getView(s, node)
+	if node.isReflector() {
+		return v.requiresMesh && slices.ContainsFunc(f.peers[node], func(peer nodeIndex) bool { return peer.isReflector() && !v.sessions[peer].isWorking() })
+	}
+	return slices.ContainsFunc(f.peers[node], func(peer nodeIndex) bool { return v.sessions[peer].isWorking() && f.awaitsAbsentReflector(s, peer) })
+}
+
+// checkConvergence requires that node is complete, and has the record of each of its reflectors, apart from the
+// waits for an absent one. In a final state it must be complete, and have the latest of any node.
 func (f *Fabric) checkConvergence(s *State, node nodeIndex, isFinal bool) {
 	v := f.getView(s, node)
 	actual := getVersion(&v.table.record)
@@ -289,11 +295,11 @@ func (f *Fabric) checkConvergence(s *State, node nodeIndex, isFinal bool) {
 		var expected version
 		if isFinal {
 			expected = f.getLatestCopy(s, 0)
-		} else if peer.isReflector() {
+		} else if peer.isReflector() && (node.isReflector() || !f.awaitsAbsentReflector(s, peer)) {
 			expected = f.getKnowledge(s, peer)
 		}
 		switch {
-		case !v.isComplete:
+		case !v.isComplete && (isFinal || !f.awaitsAbsentReflector(s, node)):
 			f.reportViolation("deadlock: %v never becomes complete", node)
 		case !v.hasTable && isFinal && expected.isLive() && f.getView(s, peer).table.record.Rack == node.getRack():
 			f.reportViolation("no convergence: %v does not import %v of its rack", node, expected)

@@ -332,6 +332,7 @@ func TestSnapshotHoldsEarlierCommitsOnly(t *testing.T) {
 
 func FuzzDecodeRecord(f *testing.F) {
 	f.Add(appendSegmentKey(nil, 1), appendDeletion(appendChange(nil, &fabric.Address{Rack: 3}), 0))
+	f.Add(appendSegmentKey(nil, 1), appendChange(appendChange(nil, &fabric.Address{Rack: 3, Revision: 4}), &fabric.Address{Key: fabric.Key{MAC: 5}, Rack: 6}))
 	f.Add(encodeMetadataKey(1), encodeMetadataValue(node.StoreMetadata{SavedAt: 2}))
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		if vni, err := decodeSegmentKey(key); err == nil && !slices.Equal(appendSegmentKey(nil, vni), key) {
@@ -342,7 +343,14 @@ func FuzzDecodeRecord(f *testing.F) {
 			requireNoError(t, err)
 			for change := range splitChanges(merged) {
 				address := decodeChange(0, change)
-				if !bytes.Contains(value, appendChange(nil, &address)[:changeSize]) {
+				// The decoder ignores the MAC and the padding of a revision, and zero is none.
+				expected := slices.Clone(change[:changeSize])
+				if len(change) > changeSize {
+					if revision := change[changeSize+changeHeaderSize:][:8]; !bytes.Equal(revision, make([]byte, 8)) {
+						expected = slices.Concat(expected, []byte{revisionFlag}, change[1:changeHeaderSize], revision, make([]byte, addressValueSize-8))
+					}
+				}
+				if !bytes.Equal(appendChange(nil, &address), expected) || !bytes.Contains(value, change) {
 					t.Errorf("address %+v does not encode to its input", address)
 				}
 			}
