@@ -12,6 +12,7 @@ and delivered nothing for 2 T on a prompt path, or 10 T on any. A wait for a pee
 | own round | the skip of the sources that an answer omits | T. A Revocation repeats it; a source that keeps returning is excluded by its own reflector |
 | own round | each switch's flush | bounded. Without an intact table only 10 T excludes a peer |
 | own and forwarded rounds, and commits, of reflectors without a verified table | the racks of suspect records; every switch | their return, the flush of a serving reflector, `retire`, or an hour |
+| own and forwarded rounds, without an intact table in reach | fabric time, which restarted switches need for routes | the flush or skip of every source |
 | own round | any working session | none: such a reflector has nobody to serve, and nobody waits for it beyond a bound |
 | forwarded round | unlisted reflectors, and the switches | their flush, 5 intervals of silence, or exclusion. The list grows along a chain, so there is no cycle |
 | scoped round | the same, within its scope | bounded; a skipped reflector abandons it |
@@ -31,7 +32,7 @@ and delivered nothing for 2 T on a prompt path, or 10 T on any. A wait for a pee
 | relays | receipts | the next MarkerAck, answer, offer or floor, or the end of the session |
 | a join, and a starting switch | one complete reflector | none: without one there is no table to take |
 | a join, and a starting switch | each reflector that the answers do not cover | its answer, which for a join may be partial; or bounded |
-| a switch's MarkerAck | probes and announcements of its racks | 750 ms and 375 ms, extended while they announce; the reflector excludes the switch after 10 T |
+| a switch's MarkerAck | probes and announcements of its racks | 750 ms and 375 ms, extended while they announce VMs from before that; the reflector excludes the switch after 10 T |
 | a sweep | the probes of its racks; a reflector that has reached every other | 1.5 s; that reflector's return. The switch forwards meanwhile |
 | leaving a tenant segment | every reflector | their return. It costs only memory |
 

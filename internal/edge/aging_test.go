@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/edge/learning"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -96,5 +97,15 @@ func TestRecordFromBeforeALossOfHistoryDoesNotTimeOut(t *testing.T) {
 		if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
 			t.Errorf("no timeout after HistoryLostAt %d has ended", lostAt)
 		}
+	}
+}
+
+func TestAddressTimesOutAfterAnOutageThatHasLostNoDisk(t *testing.T) {
+	status := newServingStatus(reflectorPeer)
+	status.HistoryLostAt = peeringtest.WallClock
+	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}}, &wire.Progress{VerifiedAt: status.HistoryLostAt.Add(-time.Hour)}, status)
+	f.edge.device.Config.AddressTimeout = time.Second
+	if f.RunFor(10 * time.Second); f.edge.device.Counters.Expired == 0 {
+		t.Error("no timeout, although the reflector's disk was verified before its outage")
 	}
 }

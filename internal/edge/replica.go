@@ -46,7 +46,7 @@ func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, reco
 	s := host.Switch
 	isApplied := s.mergeRecord(now, s.tenants.Find(record.VNI), record)
 	if isApplied && !isBulk && !record.IsWithdrawn() {
-		s.device.AddressLatency.AddSample(s.device.Clock.Read(now), record.Sequence)
+		s.device.AddressLatency.AddSample(s.device.Clock.Read(now), fabric.Sequence(record.GetClaimTime()))
 	}
 	return isApplied
 }
@@ -59,6 +59,10 @@ func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Impor
 
 func (host replicaHost) VerifyAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address) {
 	host.learner.VerifyAddress(now, record)
+}
+
+func (host replicaHost) VerifyJoinRoutes(now fabric.Instant) bool {
+	return host.learner.VerifyJoinRoutes(now)
 }
 
 func (host replicaHost) RecordDeletion(now fabric.Instant, _ *replica.Import, record *fabric.Address) {

@@ -86,6 +86,8 @@ func (*switchHost) MergeBinding(fabric.Instant, *replica.Import, *fabric.Binding
 // VerifyAddress does nothing. A new advertisement would be a move, and would hide the loss of the record.
 func (*switchHost) VerifyAddress(fabric.Instant, *replica.Import, *fabric.Address) {}
 
+func (*switchHost) VerifyJoinRoutes(fabric.Instant) bool { return false }
+
 func (h *switchHost) RecordDeletion(fabric.Instant, *replica.Import, *fabric.Address) {
 	h.recordLocation()
 }

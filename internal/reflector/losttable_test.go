@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/wire"
@@ -63,6 +64,35 @@ func TestDiskThatHasServedAtTheFloorSkipsAnAbsentReflector(t *testing.T) {
 		f.connectSwitch(secondSwitch, 2)
 		if f.RunFor(2 * config.DefaultRecoveryTimeout); f.isServing() != hasServed {
 			t.Errorf("serving is %t, with a disk that has served at the floor: %t", f.isServing(), hasServed)
+		}
+	}
+}
+
+// No node knows a floor, and the switches have restarted: only the time that their racks hold shows that the fabric has run.
+func TestReflectorAsksForRoutesOnceEveryTableIsLost(t *testing.T) {
+	for _, hasFabricRun := range []bool{false, true} {
+		f := newFixtureWithMesh(nil)
+		f.IsFirstStart = true
+		// connectSwitch returns whether a marker has asked for routes, while the reflector served and before.
+		connectSwitch := func(identity config.Peer, rack fabric.RackID) map[bool]bool {
+			p, needsRoutes := f.OpenSession(identity, wire.RoleSwitch), map[bool]bool{}
+			p.OnMessage = func(message wire.Message) {
+				if marker, isMarker := message.(*wire.Marker); isMarker && marker.NeedsRoutes {
+					needsRoutes[f.isServing()] = true
+				}
+			}
+			if hasFabricRun {
+				p.Send(&wire.ClockReply{SentAt: fabric.Never, Time: f.GetFabricTime()})
+			}
+			f.introduceSwitch(p, rack, peeringtest.NewIntroduction())
+			f.RunFor(2 * config.DefaultRecoveryTimeout)
+			return needsRoutes
+		}
+		if needsRoutes := connectSwitch(firstSwitch, 1); !f.isServing() || needsRoutes[false] != hasFabricRun {
+			t.Errorf("hasFabricRun=%t: serving is %t, and a marker of the recovery needs routes: %t", hasFabricRun, f.isServing(), needsRoutes[false])
+		}
+		if needsRoutes := connectSwitch(secondSwitch, 2); needsRoutes[true] != hasFabricRun {
+			t.Errorf("hasFabricRun=%t: a marker to the skipped switch needs routes: %t", hasFabricRun, needsRoutes[true])
 		}
 	}
 }

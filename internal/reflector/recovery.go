@@ -83,8 +83,7 @@ func (r *Reflector) probeMembers(now fabric.Instant) {
 func (r *Reflector) updateIntactness() {
 	v := &r.recovery
 	v.hasIntactTable = v.hasIntactTable || v.isServing || r.hasServingSource()
-	hasRecoveredAtFloor := v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedFloor == r.server.GetRetention().Horizon
-	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !hasRecoveredAtFloor && r.server.HasLostRecords())
+	r.server.Tracker.RequireMesh(!v.hasIntactTable && v.hasFabricRun || !r.hasRecoveredAtFloor() && r.server.HasLostRecords())
 }
 
 // hasServingSource reports whether this reflector has the table of one that serves. That one has ended every wait for an

@@ -78,15 +78,31 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 		r.reviewSuspects(now)
 	}
 	r.updateIntactness()
-	s.areSwitchesAwaited = !r.recovery.isServing && r.server.MayHaveMissedCollection(now) && !r.hasServingSource()
+	s.areSwitchesAwaited = !r.hasRecoveredAtFloor() && r.server.MayHaveMissedCollection(now)
 	r.server.Tracker.RequireSwitches(s.areSwitchesAwaited)
 	r.server.SetRacksAwaited(len(s.awaited) > 0)
-	r.server.Tracker.SetHeld(now, r.isRecoveryHeld())
 	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
 	isAwaited := func(m *member) bool { return !m.replica.HasBeenFlushed() && !m.replica.IsSkipped() }
-	if !r.clock.IsEstablished() && r.server.NeedsRoutes() && !slices.ContainsFunc(r.members, isAwaited) {
+	isLost := r.isEveryTableLost()
+	if !r.clock.IsEstablished() && (isLost && !r.clock.IsProvisional() || (isLost || r.server.NeedsRoutes()) && !slices.ContainsFunc(r.members, isAwaited)) {
 		r.establishClock(now)
 	}
+	if !r.recovery.isServing {
+		r.server.SetEveryTableLost(now, isLost && r.clock.IsEstablished())
+	}
+	r.server.Tracker.SetHeld(now, r.isRecoveryHeld() || isLost && !r.clock.IsEstablished())
+}
+
+// hasRecoveredAtFloor reports whether the table descends from one that has ended every wait under the present floor.
+func (r *Reflector) hasRecoveredAtFloor() bool {
+	v := &r.recovery
+	return v.isServing || r.hasServingSource() || v.hasIntactTable && v.servedFloor == r.server.GetRetention().Horizon
+}
+
+// isEveryTableLost reports whether the racks may have VMs that no reflector in reach knows. Their switches may have restarted too.
+func (r *Reflector) isEveryTableLost() bool {
+	isServing := func(p *peer) bool { return !p.isClosed && p.status.IsServing }
+	return r.recovery.hasFabricRun && !r.recovery.hasIntactTable && !r.server.IsRestoring() && r.server.MayLackOldRecords() && !slices.ContainsFunc(r.mesh, isServing)
 }
 
 // isRecoveryHeld is false beside a serving reflector, whose rounds and acknowledgements would wait too.

@@ -27,6 +27,8 @@ type ClientHost interface {
 	MergeBinding(now fabric.Instant, imported *Import, record *fabric.Binding) bool
 	// VerifyAddress advertises the VM of record again if it is in its rack, which is one of this switch's.
 	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
+	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import, and reports whether there is one.
+	VerifyJoinRoutes(now fabric.Instant) bool
 	// RecordDeletion follows the removal of a live record whose tombstone the switch has missed.
 	RecordDeletion(now fabric.Instant, imported *Import, record *fabric.Address)
 }
@@ -56,16 +58,17 @@ type Client struct {
 	// unasked holds the imports that wait for room in a JoinWindow.
 	unasked []*Import
 	// sweepAt is the earliest staging.sweepAt, or zero.
-	sweepAt fabric.Instant
-	// verifyingUntil is zero unless the answers to markers wait for the routes of this switch's racks.
-	verifyingUntil fabric.Instant
+	sweepAt      fabric.Instant
+	verification verification
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool
-	pending         pendingTable
-	left            leftTables
-	collection      collection
-	chunk           chunk
+	// isLearning follows StartLearning.
+	isLearning bool
+	pending    pendingTable
+	left       leftTables
+	collection collection
+	chunk      chunk
 }
 
 // Import is one imported tenant segment. Its table is empty until it is complete.
@@ -247,16 +250,21 @@ func (c *Client) CollectTombstones() {
 		return vnis
 	}
 	c.collection.advance(c.floor, c.config.Parameters.CollectionBudget, listVNIs, func(vni fabric.VNI) int {
-		imported, floor := c.host.FindImport(vni), c.collection.floor
-		if imported == nil || c.isBehind(imported) {
-			// A table that is behind may have the only tombstone of an address that the reflectors have restored.
-			return 0
-		}
-		cost := getScanCost(&imported.Segment)
-		imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(floor) })
-		imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return imported.IsBindingCollectable(record, floor) })
-		return cost
+		return c.collectSegment(vni, c.collection.floor)
 	})
+}
+
+// collectSegment returns the size of the table that it has scanned.
+func (c *Client) collectSegment(vni fabric.VNI, floor fabric.Timestamp) (cost int) {
+	imported := c.host.FindImport(vni)
+	if imported == nil || c.isBehind(imported) {
+		// A table that is behind may have the only tombstone of an address that the reflectors have restored.
+		return 0
+	}
+	cost = getScanCost(&imported.Segment)
+	imported.DeleteTombstonesFunc(func(record *fabric.Address, _ bool) bool { return record.IsCollectable(floor) })
+	imported.DeleteBindingsFunc(func(record *fabric.Binding) bool { return imported.IsBindingCollectable(record, floor) })
+	return cost
 }
 
 func (c *Client) getIncarnation() wire.Incarnation { return wire.Incarnation(c.config.Seed<<16 | 1) }

@@ -123,7 +123,7 @@ func (f *Feed) Flush() {
 	f.markerIDs = nil
 }
 
-func (f *Feed) isMarkerDue() bool { return len(f.markerIDs) > 0 && f.client.verifyingUntil == 0 }
+func (f *Feed) isMarkerDue() bool { return len(f.markerIDs) > 0 && f.client.verification.endAt == 0 }
 
 func (f *Feed) stateFloor() {
 	if floor := f.client.floor; floor != f.statedFloor {

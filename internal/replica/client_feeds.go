@@ -52,6 +52,8 @@ type feedSession struct {
 	flushed feedMask
 	// needsRoutes is wire.Marker.NeedsRoutes of any marker before the switch was complete.
 	needsRoutes bool
+	// hasVerifiedJoins follows the first marker that needs routes, at any time.
+	hasVerifiedJoins bool
 	// historyLostAt is zero unless the reflectors have not heard every switch since they lost their tables at that time.
 	historyLostAt fabric.Timestamp
 	// isServing and component are from the last SetComponent, if hasComponent.
@@ -162,6 +164,11 @@ func (f *Feed) SetHistoryLost(lostAt fabric.Timestamp) {
 	f.historyLostAt = lostAt
 }
 
+// HasOutlastedOutage reports whether the reflector's history is lost only because its intact disk was last verified too long before its start.
+func (f *Feed) HasOutlastedOutage() bool {
+	return f.client.floor < f.verifiedAt && f.verifiedAt < f.historyLostAt
+}
+
 // SetRank sets the preference for joins.
 func (f *Feed) SetRank(rank Rank) {
 	f.rank, f.client.isReviewDue = rank, f.client.isReviewDue || rank != f.rank
@@ -250,8 +257,14 @@ func (f *Feed) receiveMarker(now fabric.Instant, marker *wire.Marker) error {
 	if !f.readiness.IsComplete {
 		f.client.verifyWithheld(now)
 	}
-	if marker.NeedsRoutes && !f.needsRoutes && !f.client.hasBeenComplete {
-		f.needsRoutes, f.client.verifyingUntil = true, now.Add(announcementTime)
+	if marker.NeedsRoutes && (!f.needsRoutes || !f.client.isLearning) && !f.client.hasBeenComplete {
+		f.needsRoutes = true
+		f.client.verification.waitUntil(now.Add(announcementTime))
+	}
+	if marker.NeedsRoutes && !f.hasVerifiedJoins {
+		if f.hasVerifiedJoins = true; f.client.host.VerifyJoinRoutes(now) {
+			f.client.verification.waitUntil(now.Add(verificationTime))
+		}
 	}
 	f.flushed = f.bit
 	for _, other := range f.client.feeds {
@@ -395,6 +408,8 @@ func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 		}
 		if imported.isComplete && f.admitAddress(&imported.Segment, record, c.floor) && c.host.MergeAddress(now, imported, record, false) {
 			f.addPending(imported, record)
+		} else if !c.isBehind(imported) {
+			f.recordLoser(&imported.Segment, record)
 		}
 	}
 }
@@ -421,6 +436,8 @@ func (f *Feed) mergeCopy(now fabric.Instant, imported *Import, records []fabric.
 	for index := range records {
 		if record := &records[index]; f.admitAddress(&imported.Segment, record, c.floor) && c.host.MergeAddress(now, imported, record, true) {
 			hasChanged = true
+		} else if !c.isBehind(imported) {
+			f.recordLoser(&imported.Segment, record)
 		}
 	}
 	return hasChanged

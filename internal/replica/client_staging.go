@@ -89,8 +89,11 @@ func (st *staging) recordContribution(f *Feed) {
 
 // Advance asks for the copies that are due, and commits those that are complete.
 func (c *Client) Advance(now fabric.Instant) {
-	if now >= c.verifyingUntil {
-		c.verifyingUntil = 0
+	if now >= c.verification.endAt {
+		c.verification = verification{}
+	}
+	for _, f := range c.feeds {
+		f.requestHidden(c.floor, func(vni fabric.VNI) { c.collectSegment(vni, c.floor) })
 	}
 	if window := c.config.Parameters.JoinWindow; len(c.unasked) > 0 && c.findFeedBelowWindow(2) != nil {
 		count := min(len(c.unasked), window*len(c.feeds))
@@ -257,7 +260,7 @@ func (c *Client) verifyWithheld(now fabric.Instant) {
 			for _, record := range imported.AppendAtRacks(nil, c.config.Racks) {
 				if isOldAddress(&record, c.floor) {
 					c.host.VerifyAddress(now, imported, &record)
-					c.verifyingUntil = now.Add(verificationTime)
+					c.verification.waitUntil(now.Add(verificationTime))
 				}
 			}
 		}

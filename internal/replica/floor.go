@@ -36,7 +36,7 @@ func (l *link) admitAddress(s *table.Segment, record *fabric.Address, floor fabr
 		l.repeatPull(record.VNI)
 		return false
 	}
-	return isKnown
+	return isKnown && !isEarlierWithdrawal(record, &current, floor)
 }
 
 // admitBinding is admitAddress for a binding.

@@ -63,6 +63,7 @@ type link struct {
 	queue, urgentQueue []fabric.VNI
 	// generation counts the peer's answers to markers.
 	generation uint64
+	hiding     hidingTombstones
 	linkSession
 }
 

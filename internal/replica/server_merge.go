@@ -41,6 +41,9 @@ func (s *Server) mergeAddress(now fabric.Instant, segment *serverSegment, record
 	digest := segment.GetDigest()
 	previous, isApplied := segment.Merge(record)
 	if !isApplied {
+		if origin != nil {
+			origin.recordLoser(&segment.Segment, record)
+		}
 		return
 	}
 	s.host.RecordAddress(now, &segment.Segment, record, previous, answered.isLoad && previous == fabric.NoRack)
@@ -83,10 +86,16 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 				answered.isLoad = answered.isLoad && len(records) > wire.MaxAddressCount/minRowsPerWideRow
 			}
 		}
+		if isRoute && record.IsWithdrawn() {
+			// A rack that has had no link deletes its VM late. The switch gets the winning record with the acknowledgement.
+			if current, _ := segment.Get(record.MAC); isEarlierWithdrawal(record, &current, s.retention.floor) {
+				continue
+			}
+		}
 		if isRoute {
 			s.recordRoute(now, record)
-		} else if !s.Tracker.HasRecovered() {
-			s.retention.recordCopy(record)
+		} else if message.IsBulk && (!s.Tracker.HasRecovered() || s.retention.verifiedAt == 0) {
+			s.retention.recordCopy(&segment.Segment, record)
 		}
 		if isRoute || p.admitAddress(&segment.Segment, record, s.retention.floor) {
 			if s.mergeAddress(now, segment, record, p.getOrigin(), serial{first.incarnation, first.number + uint64(index)}, &answered); isRoute {

@@ -38,6 +38,7 @@ func (s *Server) IsRestoring() bool { return s.restore.isActive }
 // RestoreTable takes over the disk's addresses of one tenant segment, without a call of the host. discarded
 // holds those that are behind the floor.
 func (s *Server) RestoreTable(loaded table.Segment) (conflicts []Conflict, discarded []fabric.Address) {
+	s.retention.hasStoredRecord = true
 	if floor := s.retention.floor; floor > s.restore.verifiedAt {
 		loaded.DeleteFunc(func(record *fabric.Address, _ bool) bool {
 			if isOldAddress(record, floor) {

@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -31,9 +32,13 @@ type retention struct {
 	isContinuous, hasHeardSwitches bool
 	// isNewHistory means that no source had a record or a floor, as at a fabric's first start, and that some switch is
 	// unheard. The table is verified meanwhile, because it has nothing that such a switch could show to be deleted.
-	isNewHistory, hasEarlierRecord bool
-	areRacksAwaited                bool
-	// oldestCopy is the earliest claim time of a live record that a copy has supplied during the recovery, or zero.
+	isNewHistory bool
+	// hasStoredRecord means that the disk had an address at the start.
+	hasStoredRecord bool
+	areRacksAwaited bool
+	// isEveryTableLost is the last value of SetEveryTableLost.
+	isEveryTableLost bool
+	// oldestCopy is the earliest claim time of a live record that a copy has supplied before the recovery and the first verification, or zero.
 	oldestCopy fabric.Timestamp
 	// continuity is the end of the retention of the last verifiedAt that was within it at its instant. A clock that
 	// steps forward shows that it was older.
@@ -63,10 +68,19 @@ func (s *Server) SetTombstoneRetention(duration time.Duration) {
 	s.config.TombstoneRetention = duration
 }
 
-// NeedsRoutes reports whether only the racks can tell which old records are live: a floor is known, but no
-// connected reflector has been verified beyond it.
+// NeedsRoutes reports whether only the racks can tell which records are live: by HasLostRecords, or by SetEveryTableLost.
 func (s *Server) NeedsRoutes() bool {
-	return s.HasLostRecords() && !s.Tracker.AreSwitchesDeferred()
+	return (s.HasLostRecords() || s.retention.isEveryTableLost && s.MayLackOldRecords()) && !s.Tracker.AreSwitchesDeferred()
+}
+
+// SetEveryTableLost records whether the fabric has run before, and no reflector in reach has a table from then.
+// The last value of a recovery applies to the switches that it has skipped.
+func (s *Server) SetEveryTableLost(now fabric.Instant, isLost bool) {
+	if isLost && !s.retention.isEveryTableLost {
+		// The earlier markers did not ask for routes.
+		s.Tracker.RepeatMarkers(now)
+	}
+	s.retention.isEveryTableLost = isLost
 }
 
 // HasLostRecords reports whether this table and those of the connected reflectors have all missed a collection.
@@ -94,10 +108,12 @@ func (s *Server) MayHaveMissedCollection(now fabric.Instant) bool {
 		!s.hasVerifiedTable() && !s.hasMeshHeardSwitches() && now.Sub(r.startedAt) < MaxSwitchAbsence
 }
 
-// recordCopy follows the arrival of a record that is no route.
-func (r *retention) recordCopy(record *fabric.Address) {
+// recordCopy precedes the merge of a copy into segment. A record that the table has may be a route, which a rack has just confirmed.
+func (r *retention) recordCopy(segment *table.Segment, record *fabric.Address) {
 	if claimedAt := record.GetClaimTime(); !record.IsWithdrawn() && (r.oldestCopy == 0 || claimedAt < r.oldestCopy) {
-		r.oldestCopy = claimedAt
+		if current, isKnown := segment.Get(record.MAC); !isKnown || record.Supersedes(&current) {
+			r.oldestCopy = claimedAt
+		}
 	}
 }
 
@@ -219,18 +235,14 @@ func (s *Server) advanceVerification(now fabric.Instant) {
 }
 
 // startNewHistory lets a table that was never verified go on without an unheard switch, if no reflector has anything
-// from before this one's start. It sets the highest floor that such a switch can know.
+// from before this one's start, apart from what the racks have announced since. It sets the highest floor that such a switch can know.
 func (s *Server) startNewHistory(clock fabric.Timestamp) {
 	r := &s.retention
 	isUnknown := func(p *Peer) bool { return !p.HasBeenFlushed() || !p.IsReconciled() }
-	if r.verifiedAt != 0 || r.hasEarlierRecord || slices.ContainsFunc(s.reflectors, isUnknown) {
+	if r.verifiedAt != 0 || r.hasStoredRecord || slices.ContainsFunc(s.reflectors, isUnknown) {
 		return
 	}
-	startedAt := s.host.ReadClock(r.startedAt)
-	r.hasEarlierRecord = slices.ContainsFunc(s.ListVNIs(), func(vni fabric.VNI) bool {
-		return s.GetTable(vni).ContainsFunc(func(record *fabric.Address) bool { return record.GetClaimTime() < startedAt })
-	})
-	if !r.hasEarlierRecord {
+	if startedAt := s.host.ReadClock(r.startedAt); r.oldestCopy == 0 || r.oldestCopy >= startedAt {
 		r.floor = max(1, min(clock.Add(-s.config.TombstoneRetention-1), startedAt))
 		r.verifiedAt, r.isNewHistory = r.floor, true
 	}
@@ -262,13 +274,22 @@ func (s *Server) advanceFloor(now fabric.Instant) {
 }
 
 func (s *Server) collectTombstones(now fabric.Instant) (hasWork bool) {
-	c := &s.retention.collection
-	return c.advance(s.retention.floor, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
+	c, floor := &s.retention.collection, s.retention.floor
+	for _, p := range s.reflectors {
+		if p.requestHidden(floor, func(vni fabric.VNI) { s.collectSegment(now, s.segments.Get(vni), floor) }) {
+			s.hasRequests, hasWork = true, true
+		}
+	}
+	return c.advance(floor, s.config.Parameters.CollectionBudget, s.ListVNIs, func(vni fabric.VNI) int {
 		segment := s.segments.Get(vni)
 		cost := getScanCost(&segment.Segment)
-		segment.DeleteTombstonesFunc(s.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(c.floor) }))
-		segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, c.floor) }))
+		s.collectSegment(now, segment, c.floor)
 		s.deleteIfUnused(segment)
 		return cost
-	})
+	}) || hasWork
+}
+
+func (s *Server) collectSegment(now fabric.Instant, segment *serverSegment, floor fabric.Timestamp) {
+	segment.DeleteTombstonesFunc(s.makeDeleter(now, func(record *fabric.Address) bool { return record.IsCollectable(floor) }))
+	segment.DeleteBindingsFunc(s.makeBindingDeleter(func(record *fabric.Binding) bool { return segment.IsBindingCollectable(record, floor) }))
 }

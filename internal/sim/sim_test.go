@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/lab/chaos"
-	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
 )
 
@@ -47,13 +46,6 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 	}
 }
 
-// expectedLateMoves names the saved scenarios in which joins wait, because every reflector in reach has lost its
-// table, and another reflector or a rack is absent. In the last, a join waits for each side of a partition of the mesh.
-// Every other counter must be zero.
-var expectedLateMoves = []string{
-	"empty-import-compared-with-recovering-reflector.yaml", "sweep-after-discarded-tables.yaml", "join-waits-for-lossy-side.yaml",
-}
-
 // Each file in testdata once violated a promise. Its first line names the defect.
 func TestSavedScenariosKeepEveryPromise(t *testing.T) {
 	t.Parallel()
@@ -68,10 +60,7 @@ func TestSavedScenariosKeepEveryPromise(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			result := Run(source, nil)
-			if !slices.Contains(expectedLateMoves, filepath.Base(path)) || !slices.Equal(result.ListFailures(), []report.Violation{report.LateMoves}) {
-				checkResult(t, result)
-			}
+			checkResult(t, Run(source, nil))
 		})
 	}
 }

@@ -12,8 +12,8 @@ Promise: B3, B4. Found by random simulation of 0e3c786. Each seed is saved unshr
 | 9503806 | `heal-of-20-ms-with-an-empty-disk` | K8 | no wrong answer; `late_moves` in 30, as before |
 | 9502356 | `heal-of-15-ms-with-intact-disks` | K8 with intact disks | **open:** `lost_addresses` in 30 |
 | 730000578 | `heal-of-1-ms-before-every-switch-is-skipped` | K8 with skipped switches | **open:** `lost_addresses` in 30 |
-| 9503940 | `new-route-follows-the-first-answer` | K7 | **open:** `lost_addresses` in 1, `stale_overrides` in 1 |
-| 9502784 | `old-disk-after-every-copy-is-lost` | [K77](k77-restarted-switch-takes-older-location.md) | **open:** `stale_overrides` in 30 |
+| 9503940 | `new-route-follows-the-first-answer` | [K7](restart-of-all-nodes-serves-empty-table.md) | 0 |
+| 9502784 | `old-disk-after-every-copy-is-lost` | [K77](k77-restarted-switch-takes-older-location.md) | 0 since the repair of K7, which does not remove its cause |
 | 9500565 | `late-timeout-precedes-the-next-claim` | the records arrive in their true order; the checker takes an earlier timeout for the later deletion | 0, by timing alone |
 | 730000289 | `unlogged-deletion-before-isolation-is-detected` | probably K67: the route is within its lease, and a reflector without the address logs no tombstone | **open:** `isolated_advertisements` in 7 |
 

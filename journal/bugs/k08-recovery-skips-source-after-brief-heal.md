@@ -27,7 +27,7 @@ A first start looks the same, and must not need every reflector. It is told apar
 
 **Cost.** Such a reflector acknowledges nothing and answers no join until the absent one returns or is retired. Of 400 `dense` seeds, 8 miss deadlines instead of 6.
 The saved scenario `empty-import-compared-with-recovering-reflector` has `late_moves`: all six reflectors lose their tables, and five never reach the sixth. Narrowing the wait from
-an answer in the round to any flush did not help it. `expectedLateMoves` in `internal/sim` lists it.
+an answer in the round to any flush did not help it. `test/bugs/EXPECTED_FAILURES.tsv` lists it.
 
 **Not repaired.** A reflector with an intact or an old disk still skips the far side, as it must when that side is dead. So does one whose racks and switches have all restarted with it, which looks like a first start.
 

@@ -1,20 +1,13 @@
 # Open scenarios
 
-Each file here fails `evpn lab sim FILE` under its own seed. Once it passes, move it to `internal/sim/testdata`, where the tests run it.
+`go test ./test/bugs -bugs -run TestScenarios` runs each file here under 30 timing streams. `test/bugs/EXPECTED_FAILURES.tsv` lists those that fail, with their counters. The others are repaired, and must pass.
 
-| scenario | counters | kind |
-|---|---|---|
-| `attachment-after-time-jumps-back` | `final_mismatches` | defect |
-| `join-omits-restarted-reflector` | `lost_addresses` | defect |
-| `newer-record-behind-floor` | `stale_overrides` | defect |
-| `old-disk-after-time-jumps-back` | `lost_addresses`, `stale_overrides` | defect |
-| `switch-completes-after-heal-to-slow-reflector` | `lost_addresses` | not traced |
-| `join-answer-precedes-mesh-route`, `join-answer-read-late` | `lost_addresses` | see below |
-| `brief-heal-during-recovery`, `only-copy-behind-floor-links-down`, `only-copy-behind-floor-rack-cut-off` | `lost_addresses` | [unavoidable](../unavoidable-violations.md) |
-| `earlier-stay-from-reflector-copy` | `isolated_advertisements` | error of the checker |
-| `dial-behind-ended-delay` | `late_withdrawals` | |
-| `route-lost-during-join`, `siblings-restart-in-control-partition` | `late_moves` | |
-| `sparse-broadcasts-in-partial-partition` | `late_broadcasts` | |
-
-The two `join-answer` scenarios resemble [a new copy behind a lagging stream](../unavoidable-violations.md#a-new-copy-behind-a-lagging-stream): the route is newer than the join's request, and follows the answer.
-Only a limit on the duration of a join, `site_rtt` + 50 ms, would exclude them. A saturated switch might then complete no join.
+| scenario | cause |
+|---|---|
+| `brief-heal-during-recovery`, `heal-of-1-ms-before-every-switch-is-skipped`, `heal-of-15-ms-with-intact-disks` | [K8](../bugs/k08-recovery-skips-source-after-brief-heal.md): a recovery skips a source after a heal that no probe has seen |
+| `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | joins wait for an absent reflector, after the others have [lost their tables](../bugs/k08-recovery-skips-source-after-brief-heal.md) |
+| `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables` | joins wait for a rack, after [old disks were discarded](../bugs/k09-old-disks-discard-live-address.md) |
+| `join-waits-for-lossy-side` | a join waits for [each side of a partition](../bugs/join-in-mesh-partition-uses-old-location.md) of the mesh |
+| `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
+| `unlogged-deletion-before-isolation-is-detected` | [K67](../bugs/k01-wrong-answers-of-dense-seeds.md), probably a false alarm |
+| `discard-taken-for-isolated-*`, `mesh-copy-taken-for-old-disk` | [false alarms](../bugs/checker-false-alarms-after-restarts.md) of the checker |

@@ -4,9 +4,11 @@ package bugs
 import (
 	"encoding/csv"
 	"flag"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -21,8 +23,8 @@ var isEnabled = flag.Bool("bugs", false, "run the scripts and scenarios, which n
 type expectedFailure struct {
 	// isIntermittent permits a pass.
 	isIntermittent bool
-	// violations lists the counters of a scenario that may be above zero.
-	violations []report.Violation
+	// maxCounts has the counters of a scenario that may be above zero, each with its limit in one run.
+	maxCounts map[report.Violation]int
 }
 
 func requireEnabled(t *testing.T) {
@@ -57,9 +59,16 @@ func readExpectedFailures(t *testing.T) map[string]expectedFailure {
 		if frequency != "always" && frequency != "intermittent" {
 			t.Fatalf("%s has the frequency %q, expected always or intermittent", path, frequency)
 		}
-		failure := expectedFailure{isIntermittent: frequency == "intermittent"}
+		failure := expectedFailure{isIntermittent: frequency == "intermittent", maxCounts: map[report.Violation]int{}}
 		for counter := range strings.FieldsSeq(strings.TrimPrefix(counters, "-")) {
-			failure.violations = append(failure.violations, report.Violation(counter))
+			name, limit, hasLimit := strings.Cut(counter, "<=")
+			maxCount, err := strconv.Atoi(limit)
+			if !hasLimit {
+				maxCount = math.MaxInt
+			} else if err != nil {
+				t.Fatalf("%s has the counter %q, expected NAME or NAME<=COUNT", path, counter)
+			}
+			failure.maxCounts[report.Violation(name)] = maxCount
 		}
 		failures[path] = failure
 	}

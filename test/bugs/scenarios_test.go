@@ -3,7 +3,6 @@ package bugs
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -54,9 +53,10 @@ func TestScenarios(t *testing.T) {
 					t.Fatalf("timing stream %d: %v", stream, result.Err)
 				}
 				for _, violation := range result.ListFailures() {
-					failedRuns = append(failedRuns, fmt.Sprintf("%d: %s", stream, violation))
-					if !slices.Contains(failures[path].violations, violation) {
-						t.Errorf("timing stream %d has %s, expected only %v", stream, violation, failures[path].violations)
+					count, maxCount := result.Report.Violations[violation], failures[path].maxCounts[violation]
+					failedRuns = append(failedRuns, fmt.Sprintf("%d: %s=%d", stream, violation, count))
+					if count > maxCount {
+						t.Errorf("timing stream %d has %s=%d, expected at most %d", stream, violation, count, maxCount)
 					}
 				}
 			}

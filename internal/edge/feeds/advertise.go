@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -41,8 +40,6 @@ type advertiser struct {
 	resendDelay time.Duration
 	// retryAt is when the refused batches are sent again, or zero.
 	retryAt fabric.Instant
-	// recentCount counts the new routes since the last replica.Client.ExtendVerification.
-	recentCount int
 }
 
 type batch struct {
@@ -71,10 +68,6 @@ func (s *Set) FlushAdvertisements(now fabric.Instant) {
 	a := &s.advertiser
 	s.abandonExpiredBatches(now)
 	if records := listRecords(a.open[a.sentCount:]); len(records) > 0 {
-		if a.recentCount += len(records); a.recentCount >= replica.VerificationRouteCount {
-			a.recentCount = 0
-			s.client.ExtendVerification(now)
-		}
 		for _, f := range s.list {
 			if f.isActive {
 				f.sendRoutes(&wire.Addresses{Records: records}, false)
@@ -228,8 +221,12 @@ func (s *Set) receiveAcknowledgement(now fabric.Instant, f *feed, ack *wire.Barr
 	}
 }
 
-// AdvertiseRoute queues route, whose record must not change afterwards.
-func (s *Set) AdvertiseRoute(route *Route) { s.advertiser.open = append(s.advertiser.open, route) }
+// AdvertiseRoute queues route, whose record must not change afterwards. Its VM has been in the rack for stayLength.
+func (s *Set) AdvertiseRoute(now fabric.Instant, route *Route, stayLength time.Duration) {
+	if s.advertiser.open = append(s.advertiser.open, route); !route.Record.IsWithdrawn() {
+		s.client.RecordRoute(now, stayLength)
+	}
+}
 
 // IsAcknowledgementOverdue reports whether the oldest routes have had to be resent.
 func (s *Set) IsAcknowledgementOverdue() bool { return s.advertiser.resendDelay != 0 }

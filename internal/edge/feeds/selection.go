@@ -152,10 +152,10 @@ func (s *Set) IsHeardOnEverySide(sibling fabric.RouterID) bool {
 	return isHeard
 }
 
-// GetHistoryLostAt returns the latest wire.Status.HistoryLostAt of an active feed.
+// GetHistoryLostAt returns the latest wire.Status.HistoryLostAt of an active feed whose reflector has lost records.
 func (s *Set) GetHistoryLostAt() (lostAt fabric.Timestamp) {
 	for _, f := range s.list {
-		if f.isActive {
+		if f.isActive && !f.replica.HasOutlastedOutage() {
 			lostAt = max(lostAt, f.status.HistoryLostAt)
 		}
 	}

@@ -36,8 +36,8 @@ func (s *Set) AdvanceReplica(now fabric.Instant) {
 	}
 	for _, f := range s.list {
 		if !s.IsLearning && s.Clock.IsEstablished() && f.replica.NeedsRoutes() {
-			s.IsLearning, hasChanged = true, true
-			s.Logger.Info("learning before the table is complete", "reflector", f.RouterID)
+			s.startLearning(now, f)
+			hasChanged = true
 		}
 		if f.stage != stageSynchronized && s.HasTable && f.status.IsServing && f.replica.IsSynchronized() {
 			f.stage, hasChanged = stageSynchronized, true
@@ -46,6 +46,19 @@ func (s *Set) AdvanceReplica(now fabric.Instant) {
 	s.AreLinksEnabled = s.AreLinksEnabled || s.IsLearning || s.Clock.IsEstablished() && s.paths.HasView() && s.isLastSwitchOfRack()
 	if hasChanged {
 		s.selectFeeds(now)
+	}
+}
+
+// startLearning follows the request of f for routes, before the first table.
+func (s *Set) startLearning(now fabric.Instant, f *feed) {
+	s.IsLearning = true
+	s.client.StartLearning(now)
+	s.Logger.Info("learning before the table is complete", "reflector", f.RouterID)
+	if s.AreLinksEnabled {
+		// The racks count these links as synchronized, although this switch has ignored their announcements.
+		for _, l := range s.links.List() {
+			l.RequestAnnouncements()
+		}
 	}
 }
 

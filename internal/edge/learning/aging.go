@@ -237,7 +237,7 @@ func (learner *Learner) withdraw(now fabric.Instant, l *links.Link, tenant *tena
 	tombstone := *record
 	tombstone.Withdraw(learner.Clock.Read(now), true)
 	learner.Counters.Expired++
-	learner.advertise(now, l, tenant, &tombstone, false)
+	learner.advertise(now, l, tenant, &tombstone, false, 0)
 	if t := learner.tasks[localKey{record.Key, l.Rack}]; t != nil {
 		t.ip = record.IP
 	}

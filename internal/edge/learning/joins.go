@@ -1,6 +1,7 @@
 package learning
 
 import (
+	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -26,6 +27,20 @@ func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segm
 	for _, t := range tasks {
 		learner.resumeJoinTask(now, t)
 	}
+}
+
+// VerifyJoinRoutes confirms the VMs again whose routes were acknowledged during a join, and reports whether there are any.
+// Only reflectors have those routes, and their racks announce them no more.
+func (learner *Learner) VerifyJoinRoutes(now fabric.Instant) (hasRoutes bool) {
+	for _, vni := range slices.Sorted(maps.Keys(learner.joinTasks)) {
+		for _, t := range slices.Clone(learner.joinTasks[vni]) {
+			if learner.isCurrent(t) && t.isAcknowledged && !t.route.Record.IsWithdrawn() {
+				learner.abandonRoute(now, t)
+				hasRoutes = true
+			}
+		}
+	}
+	return hasRoutes
 }
 
 func (learner *Learner) forgetJoinTasks(vni fabric.VNI) {

@@ -152,7 +152,7 @@ func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence
 	}
 	sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)
 	claim := fabric.Address{Key: t.Key, Sequence: sequence, Revision: record.GetSuccessorRevision(seen.seenAt), Rack: t.rack, IP: ip}
-	learner.advertiseStay(now, t.link, t.segment, &claim, t.announcement)
+	learner.advertiseStay(now, t.link, t.segment, &claim, t.announcement, seen.stay)
 }
 
 // confirmStay handles a frame of a VM whose stay is in the table. Its rack gets the verdict on a new stay
@@ -166,13 +166,13 @@ func (learner *Learner) confirmStay(now fabric.Instant, l *links.Link, tenant *t
 	case p.IsRepeat:
 		learner.acceptAnnouncement(l, record.Key, announcement)
 	case p.Kind == packet.KindLinkFrame && packet.GetDestination(p.Frame).IsMulticast():
-		learner.advertiseStay(now, l, tenant, record, announcement)
+		learner.advertiseStay(now, l, tenant, record, announcement, p.Presence.Stay)
 	}
 }
 
-func (learner *Learner) advertiseStay(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, announcement uint32) {
+func (learner *Learner) advertiseStay(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, announcement uint32, stayLength time.Duration) {
 	learner.Observer.ObserveConfirmation(now, record.Key, l.Rack)
-	learner.advertise(now, l, tenant, record, false)
+	learner.advertise(now, l, tenant, record, false, stayLength)
 	if t := learner.tasks[localKey{record.Key, l.Rack}]; t != nil && t.purpose == purposeAdvertise {
 		t.announcement = announcement
 	} else if t != nil {
@@ -310,7 +310,7 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		if claim.Sequence > record.Sequence+1 {
 			delete(learner.conflicts, local)
 		}
-		learner.advertise(now, l, tenant, &claim, true)
+		learner.advertise(now, l, tenant, &claim, true, learner.getManagedStayLength(now, &claim))
 	}
 }
 

@@ -1,6 +1,10 @@
 package learning
 
 import (
+	"math"
+	"time"
+
+	"bilvane.example/evpn/internal/clock"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
@@ -12,7 +16,8 @@ const (
 	maxRepeatTasks, releaseTaskCount = MaxTasks / 2, MaxTasks * 3 / 4
 )
 
-func (learner *Learner) advertise(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, isManaged bool) {
+// advertise starts the route of record, whose VM has been in the rack for stayLength.
+func (learner *Learner) advertise(now fabric.Instant, l *links.Link, tenant *tenants.Segment, record *fabric.Address, isManaged bool, stayLength time.Duration) {
 	if _, isFrozen := learner.frozen[localKey{record.Key, l.Rack}]; !record.IsWithdrawn() && (isFrozen || learner.tenants.RefuseStickyAddress(now, l, tenant, record.MAC)) {
 		return
 	}
@@ -24,9 +29,17 @@ func (learner *Learner) advertise(now fabric.Instant, l *links.Link, tenant *ten
 		return
 	}
 	t.route.Record, t.isManaged = *record, isManaged
-	learner.feeds.AdvertiseRoute(&t.route)
+	learner.feeds.AdvertiseRoute(now, &t.route, stayLength)
 	learner.Counters.Advertised++
 	learner.Observer.ObserveAdvertisement(now, record.Key, record.Rack, record.IsWithdrawn())
+}
+
+// getManagedStayLength returns the time since the claim of a managed VM. One from the future precedes a jump back of fabric time.
+func (learner *Learner) getManagedStayLength(now fabric.Instant, claim *fabric.Address) time.Duration {
+	if age := learner.GetAge(now, fabric.Sequence(claim.GetClaimTime())); age >= -2*clock.MaxHoldoverDelay {
+		return age
+	}
+	return math.MaxInt64
 }
 
 // ReleaseReturnedRoutes ends the advertisements that wait only for disks, if there are too many tasks. Their racks have

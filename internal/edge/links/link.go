@@ -57,7 +57,7 @@ type Link struct {
 // IsWorking reports whether the attachment is up or standby.
 func (l *Link) IsWorking() bool { return l.attachment.State != fabric.LinkDown }
 
-// RequestAnnouncements makes the rack announce its VMs again when l, which does not work, has come up, unless another
+// RequestAnnouncements makes the rack announce its VMs again once l is up, unless another
 // switch has served it meanwhile. Every BFD packet carries the request, as a discriminator that looks like a restart.
 func (l *Link) RequestAnnouncements() { l.needsAnnouncements = true }
 

@@ -1,0 +1,43 @@
+package reflector
+
+import (
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
+)
+
+// newOldAddress returns a record of rack 1 that was claimed three retentions before the reflector's start.
+func newOldAddress() fabric.Address {
+	return newAddress(100, 0, 1, fabric.Sequence(peeringtest.WallClock.Add(-3*config.DefaultTombstoneRetention)))
+}
+
+func TestIntactTableThatWasNeverVerifiedSkipsADeadSwitch(t *testing.T) {
+	f, copied := newRestartedFixture(), newOldAddress()
+	f.first = f.connectSwitch(firstSwitch, 1)
+	f.send(f.first, newOffer(copied))
+	f.answerRequest(f.first, copied)
+	if f.RunFor(2 * config.DefaultRecoveryTimeout); !f.isServing() || f.getLocation(copied) != 1 {
+		t.Errorf("the copy is in rack %d with the status %+v, expected a serving reflector", f.getLocation(copied), f.reflector.GetStatus(f.Now))
+	}
+}
+
+// A rack has just confirmed a route, whatever its claim time is. That holds for one that the mesh relays too.
+func TestOldRoutesStopNeitherRecoveryNorVerification(t *testing.T) {
+	for _, isRelayed := range []bool{false, true} {
+		f, route := newStartingFixture(), newOldAddress()
+		f.first = f.connectSwitch(firstSwitch, 1)
+		source, neighbor := f.first, f.Connect(meshPeer, wire.RoleReflector)
+		if isRelayed {
+			source = neighbor
+		}
+		f.send(source, newUpdate(route))
+		f.RunFor(2*config.DefaultRecoveryTimeout + time.Second)
+		if retention := f.reflector.server.GetRetention(); !f.isServing() || retention.VerifiedAt == 0 || f.getLocation(route) != 1 {
+			t.Errorf("isRelayed=%t: serving is %t with %+v and the route in rack %d", isRelayed, f.isServing(), retention, f.getLocation(route))
+		}
+	}
+}
