@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // attachDetachResponse moves the VM with index from rack 1 to rack 2, as an orchestrator does. tap is its device there.
@@ -39,6 +41,47 @@ func TestDetachResponseOfSupersededVMKeepsItActive(t *testing.T) {
 	nodes.waitForState(1, 1, node.VMSuperseded)
 	nodes.attachDetachResponse(1, "eth1")
 	nodes.waitForState(2, 1, node.VMDurable)
+}
+
+func TestDetachResponseActivatesPortWithHigherSequence(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	const attach = "vm attach --ip 192.168.0.1 --managed"
+	nodes.expectCommand(attach+" --sequence 10"+formatVMFlags(1, 1), 0, "attached")
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.expectCommand(attach+" --sequence 20 --inactive"+formatVMFlags(2, 1), 0, "attached")
+	startedAt := time.Now()
+	if _, err := admin.PrepareDeparture.Call(t.Context(), nodes.getRackClient(1), admin.DepartureRequest{VMName: getVMName(1, 1), TargetRack: 2}); err != nil {
+		t.Fatal(err)
+	}
+	if elapsed := time.Since(startedAt); elapsed < packet.MigrationInterval {
+		t.Errorf("prepare returned after %v, expected %v for the frames in flight", elapsed, packet.MigrationInterval)
+	}
+	late := nodes.getVMStatus(getVMName(2, 1)).VM
+	late.Sequence, late.IsInactive, late.IsMigration = 9, false, true
+	if _, err := nodes.getRackClient(2).AttachVM(t.Context(), late); err == nil {
+		t.Fatal("the attach of an earlier stay succeeded, expected an error")
+	}
+	nodes.attachDetachResponse(1, "")
+	nodes.waitForState(2, 1, node.VMDurable)
+	if record := nodes.expectStableLocation(getGuestMAC(1), 2); record.Sequence != 20 {
+		t.Errorf("the sequence number is %d, expected 20", record.Sequence)
+	}
+}
+
+func TestRefusedMigrationsTakeNoSequenceNumber(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.expectCommand("vm attach --ip 192.168.0.1 --managed --sequence 1"+formatVMFlags(1, 1), 0, "attached")
+	for range 2 {
+		nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 3"+formatVMFlags(1, 1), 2, "the VM stays in rack 1")
+	}
+	nodes.waitForState(1, 1, node.VMDurable)
+	if record := nodes.expectStableLocation(getGuestMAC(1), 1); record.Sequence != 1 {
+		t.Errorf("the sequence number is %d, expected 1", record.Sequence)
+	}
 }
 
 func TestVMsLeaveRackWithFullDisk(t *testing.T) {

@@ -83,6 +83,8 @@ type DepartureRequest struct {
 	TargetRack fabric.RackID `json:"to_rack"`
 	// ShouldCloseDevice makes BeginMigration close the VM's device, for a destination that cannot take it over open.
 	ShouldCloseDevice bool `json:"close_device,omitempty"`
+	// IsRefused tells AbortMigration that the destination has refused the VM, or has not received it.
+	IsRefused bool `json:"refused,omitempty"`
 }
 
 // The operations of a rack process outside a lab.

@@ -140,11 +140,16 @@ func (service *vmService) addOrRepeat(ctx context.Context, request *attachReques
 			return nil, err
 		}
 	}
-	// A migration does not wait for the switches, because its guest is in no rack meanwhile.
-	if !request.IsInactive && !request.IsMigration {
-		if err := service.checkAdmission(ctx, request); err != nil {
-			return nil, err
-		}
+	// A migration does not otherwise wait for the switches, because its guest is in no rack meanwhile.
+	switch {
+	case request.IsInactive:
+	case !request.IsMigration:
+		err = service.checkAdmission(ctx, request)
+	case previous.state == node.VMInactive && request.Sequence != 0 && request.Sequence < previous.saved.Sequence:
+		err = service.checkLaterStay(ctx, request)
+	}
+	if err != nil {
+		return nil, err
 	}
 	added, err := service.newAttachment(request, &previous)
 	switch {
@@ -201,7 +206,7 @@ func compareRequest(previous *vmSnapshot, request *attachRequest) (isRepeat bool
 	case request.Sequence > current.Sequence:
 		return false, nil
 	case previous.state == node.VMInactive && !request.IsInactive:
-		if request.IsMigration && (request.Sequence == 0 || request.Sequence == current.Sequence) {
+		if request.IsMigration {
 			return false, nil
 		}
 		return false, wrapVMError(name, fmt.Errorf("%w, inactive: activate it", rack.ErrDuplicateVM))
@@ -223,12 +228,28 @@ func hasSameSettings(left, right *admin.VM) bool {
 func (service *vmService) checkAdmission(ctx context.Context, request *attachRequest) error {
 	name, refusal := request.GetName(), ""
 	err := service.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (isAnswered bool, _ error) {
-		refusal, isAnswered = service.host.QueryCandidate(now, name.Rack, name.GetKey())
+		refusal, isAnswered = service.host.QueryCandidate(now, name.Rack, name.GetKey(), request.Sequence)
 		return isAnswered || refusal != "", nil
 	})
 	err = cmp.Or(err, service.process.driver.Do(func(fabric.Instant) { service.host.ForgetCandidate(name.Rack, name.GetKey()) }))
 	if err == nil && refusal != "" {
 		return newRefusalError(&request.VM, refusal)
+	}
+	return err
+}
+
+// checkLaterStay precedes the activation of a port that was prepared under a higher number than request has. The source
+// cannot know that number, so only the table distinguishes its request from a late repetition of an earlier migration.
+func (service *vmService) checkLaterStay(ctx context.Context, request *attachRequest) error {
+	if err := service.checkAdmission(ctx, request); err != nil {
+		return err
+	}
+	name := request.GetName()
+	current, err := callOnLoop(service.process, func(fabric.Instant) (fabric.Sequence, error) {
+		return service.host.GetTableSequence(name.Rack, name.GetKey()), nil
+	})
+	if err == nil && request.Sequence <= current {
+		return wrapVMError(name, fmt.Errorf("sequence is %d, expected one above the %d of its current location", request.Sequence, current))
 	}
 	return err
 }
@@ -244,7 +265,7 @@ func (service *vmService) newAttachment(request *attachRequest, previous *vmSnap
 		return added, nil
 	}
 	err := service.process.driver.Do(func(now fabric.Instant) { service.markActive(now, origin) })
-	if previous.state == node.VMInactive && request.Sequence == 0 {
+	if previous.state == node.VMInactive {
 		origin.Sequence = max(origin.Sequence, previous.saved.Sequence)
 	}
 	return added, err

@@ -24,8 +24,8 @@ const (
 type attachment struct {
 	// origin is the VM as the rack has received it. It does not change after that.
 	origin savedVM
-	// isRestored is rack.Arrival.IsRestored.
-	isRestored bool
+	// isRestored and isReturn are those of rack.Arrival.
+	isRestored, isReturn bool
 	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
 	device *tap.Device
 	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
@@ -80,7 +80,7 @@ func (service *vmService) addVM(added, previous *attachment) error {
 // hostVM runs on the loop, or before it. It replaces what the rack has of the VM.
 func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
-	arrival.State, arrival.IsRestored, arrival.Revision = added.origin.State, added.isRestored, added.origin.Revision
+	arrival.State, arrival.IsRestored, arrival.IsReturn, arrival.Revision = added.origin.State, added.isRestored, added.isReturn, added.origin.Revision
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
 		arrival.Port, arrival.GuestIP = added.device, added.origin.GuestIP

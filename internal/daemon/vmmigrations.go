@@ -24,25 +24,37 @@ const (
 	maxRestoredOfferAge = 10 * time.Second
 )
 
-func (service *vmService) prepareDeparture(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
-	defer service.locks.lockVM(request.VMName)()
-	return service.changeVM(request.VMName, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+// prepareDeparture returns once the port may stop, which a detach or the deletion of its device does without a pause.
+func (service *vmService) prepareDeparture(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
+	unlock := service.locks.lockVM(request.VMName)
+	vm, err := service.changeVM(request.VMName, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
 		return service.host.PrepareDeparture(now, id, key, request.TargetRack)
 	})
+	if unlock(); err != nil {
+		return vm, err
+	}
+	return vm, service.callWhenPausable(ctx, request.VMName, func(fabric.Instant) error { return nil })
 }
 
-// pauseVM waits until no frame is in flight that was sent before its sender's rack knew of the migration. Only the
-// source's switch has a copy of such a frame, and may not send it back into the rack that it came from.
+// pauseVM waits only if it overlaps prepareDeparture, or follows a restart.
 func (service *vmService) pauseVM(ctx context.Context, name admin.VMName) (vm admin.VM, _ error) {
+	err := service.callWhenPausable(ctx, name, func(now fabric.Instant) error {
+		vm = service.takeSnapshot(name).saved.VM
+		return service.host.PauseVM(now, name.Rack, name.GetKey())
+	})
+	return vm, err
+}
+
+// callWhenPausable calls apply on the loop once no frame is in flight that was sent before its sender's rack knew of the
+// migration. Only the source's switch has a copy of such a frame, and may not send it back into the rack that it came from.
+func (service *vmService) callWhenPausable(ctx context.Context, name admin.VMName, apply func(fabric.Instant) error) error {
 	// The request's context bounds the wait.
-	err := service.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
+	return service.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
 		if _, pausableAt := service.host.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
 			return false, nil
 		}
-		vm = service.takeSnapshot(name).saved.VM
-		return true, service.host.PauseVM(now, name.Rack, name.GetKey())
+		return true, apply(now)
 	})
-	return vm, err
 }
 
 func (service *vmService) beginMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
@@ -162,7 +174,8 @@ func (service *vmService) commitMigration(_ context.Context, request admin.Depar
 	return admin.Empty{}, err
 }
 
-// abortMigration returns the VM under a number above the offer's, which the destination may have announced or saved.
+// abortMigration returns the VM under a renewed claim, which outranks one that the destination has announced. A destination
+// that has not answered may announce the offer after its restart, so the VM then takes that number at once.
 func (service *vmService) abortMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
 	name := request.VMName
 	defer service.locks.lockVM(name)()
@@ -176,12 +189,14 @@ func (service *vmService) abortMigration(_ context.Context, request admin.Depart
 	case offer == nil:
 		return snapshot.saved.VM, snapshot.hostErr
 	}
-	resumed := &attachment{origin: snapshot.saved}
+	resumed := &attachment{origin: snapshot.saved, isReturn: true}
 	if snapshot.detached != nil {
 		resumed.origin = snapshot.detached.Last
 	}
 	origin := &resumed.origin
-	origin.State, origin.IsMigration, origin.Sequence = node.VMPending, true, getNextSequence(max(offer.Sequence, origin.Sequence))
+	if origin.State, origin.IsMigration = node.VMPending, true; !request.IsRefused {
+		origin.Sequence = max(offer.Sequence, origin.Sequence)
+	}
 	if snapshot.attached == nil {
 		return origin.VM, service.resumeVM(resumed)
 	}

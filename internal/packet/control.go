@@ -43,7 +43,7 @@ type Announcement struct {
 	IsDeleted bool
 	// MayHaveExpired means that the rack has restarted or been without links since it first announced this version.
 	MayHaveExpired bool
-	// IsQuery claims nothing, and only asks for Verdict.Refusal.
+	// IsQuery claims nothing, and only asks for Verdict.Refusal, and with a Sequence for Verdict.WinningSequence.
 	IsQuery bool
 }
 

@@ -40,7 +40,8 @@ func (host *Host) sendQueries(now fabric.Instant, rack *rack, query packet.Annou
 
 // QueryCandidate is QueryAdmission for a VM that rack id is about to host. It returns why a switch refuses it, or "",
 // and whether every switch that is up has answered. The rack keeps the answers until ForgetCandidate.
-func (host *Host) QueryCandidate(now fabric.Instant, id fabric.RackID, key fabric.Key) (refusal string, isComplete bool) {
+// With a sequence other than zero, the answers also update GetTableSequence.
+func (host *Host) QueryCandidate(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence) (refusal string, isComplete bool) {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return "", true
@@ -51,7 +52,7 @@ func (host *Host) QueryCandidate(now fabric.Instant, id fabric.RackID, key fabri
 	if rack.migrations.candidates[key] == nil {
 		rack.migrations.candidates[key] = admission{}
 	}
-	host.sendQueries(now, rack, packet.Announcement{Key: key, IsQuery: true}, rack.migrations.candidates[key])
+	host.sendQueries(now, rack, packet.Announcement{Key: key, Sequence: sequence, IsQuery: true}, rack.migrations.candidates[key])
 	return rack.describeAnswers(key, rack.migrations.candidates[key])
 }
 
@@ -66,6 +67,17 @@ func (rack *rack) recordCandidateAnswer(source *link, verdict *packet.Verdict) {
 	if answers := rack.migrations.candidates[verdict.Key]; answers != nil {
 		answers[source.peer.RouterID] = verdict.Refusal
 	}
+	if arrival := rack.migrations.arrivals[verdict.Key]; arrival != nil {
+		arrival.tableSequence = max(arrival.tableSequence, verdict.WinningSequence)
+	}
+}
+
+// GetTableSequence returns the highest number that a switch has reported for the inactive VM with key, or zero.
+func (host *Host) GetTableSequence(id fabric.RackID, key fabric.Key) fabric.Sequence {
+	if rack := host.racksByID[id]; rack != nil && rack.migrations.arrivals[key] != nil {
+		return rack.migrations.arrivals[key].tableSequence
+	}
+	return 0
 }
 
 // isAwaited reports whether the switch of link can answer, and is not in answers.

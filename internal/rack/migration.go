@@ -35,6 +35,8 @@ type migration struct {
 	preparedAt, dueAt fabric.Instant
 	// stoppedAt is zero while the source's port takes frames.
 	stoppedAt fabric.Instant
+	// tableSequence is the result of GetTableSequence at the destination.
+	tableSequence fabric.Sequence
 	// queue holds the frames that wait at the destination, oldest first.
 	queue []queuedFrame
 }

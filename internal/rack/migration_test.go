@@ -126,6 +126,17 @@ func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
 	}
 }
 
+func TestReturnedVMOutranksClaimOfTargetWithoutTakingAnotherNumber(t *testing.T) {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, IsMigration: true, IsReturn: true})
+	f.expectOutputs(0, "0s #10")
+	rejection := f.newVerdict(vm, 10, 11, false)
+	// The clock of the target is ahead.
+	rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(10*time.Millisecond), true
+	f.deliverVerdicts(rejection)
+	f.expectRaisedRevision(11, rejection.WinningRevision)
+}
+
 func TestDeliveredFrameIsNotSentToTargetOfCanceledMigration(t *testing.T) {
 	vm, sender := makeVM(1, true), makeVM(99, true)
 	f, port := newPortFixture(t, Arrival{VM: vm})

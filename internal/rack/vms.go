@@ -91,8 +91,8 @@ type vm struct {
 	isResumed bool
 	// isReclaiming is set from the activation of a superseded VM until a switch accepts it.
 	isReclaiming bool
-	// isClaimRenewed means that revision dates the cancellation of a migration. Unlike isReclaiming it outlasts an
-	// acceptance, because the claim of the migration's target may still be on its way.
+	// isClaimRenewed means that revision dates the cancellation or failure of a migration. Unlike isReclaiming it
+	// outlasts an acceptance, because the claim of the migration's target may still be on its way.
 	isClaimRenewed bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
@@ -237,6 +237,8 @@ type Arrival struct {
 	State node.VMState
 	// IsRestored means that an earlier process hosted the VM, which may have moved since.
 	IsRestored bool
+	// IsReturn means that the VM's migration has failed. It outranks the target's claim, also under a higher number.
+	IsReturn bool
 }
 
 // AddVM starts to host a VM in rack id and announces it. Once it is active, it replaces an unanswered deletion
@@ -309,6 +311,9 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 	}
 	if arrival.IsRestored {
 		host.restoreRevision(now, &entry, arrival.Revision)
+	} else if arrival.IsReturn && entry.isManaged {
+		// The target has made its claim only a moment ago, by another clock.
+		entry.revision, entry.isClaimRenewed = max(entry.revision, host.readFabricTime(now, rack)).Add(maxSequenceSkew), true
 	}
 	return rack.vms.insert(entry), nil
 }

@@ -22,6 +22,8 @@ Found by an independent tester (a model).
 
 `pause` takes effect, and returns, no earlier than 500 ms after `prepare`, which exceeds any round trip between sites. The frames in flight cannot be saved otherwise: no switch may send one into the rack that it came from.
 
+The wait [has since moved](early-detach-loses-frames.md) into `prepare`.
+
 Cost: that wait, during which the guest still gets its frames.
 
 Tests: `test/bugs/history/early-pause-loses-frames.py`.

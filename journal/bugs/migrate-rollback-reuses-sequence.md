@@ -20,6 +20,9 @@
 
 Found by an independent tester (a model).
 
-`/v1/vm/migration/abort` returns the VM under a number above the destination's ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)). The destination's restored VM is then superseded, and its deletion loses.
+`/v1/vm/migration/abort` returns the VM under a version above the destination's ([interrupted-migrate-loses-vm](interrupted-migrate-loses-vm.md)). The destination's restored VM is then superseded, and its deletion loses.
+
+The first form added 2 to the number, so an orchestrator that counts lost its next stay (found by a review). After a refusal the VM now keeps its number, and adopts the offer's only if the destination has announced that.
+Without an answer it takes the offer's, under a later revision, so that a destination which restarts never wins. `TestRefusedMigrationsTakeNoSequenceNumber` shows it.
 
 Tests: `test/bugs/history/migrate-rollback-reuses-sequence.py`, `TestKilledMigrationsLeaveVMInOneRack`.

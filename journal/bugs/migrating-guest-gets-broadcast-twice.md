@@ -5,11 +5,14 @@
 - **Got:** It reads the old rack's copy before it stops, and the new rack's after it has resumed.
 - **Cause:** Each rack gets one copy, and the new one cannot know what the old one has delivered.
 
-## Fix
+## Open
 
-Found by an independent tester (a model). For 200 ms after a migration, the port gets no multicast frame from a link. That exceeds the one-way delay between sites. Frames from its own rack, unicast and probes are not affected.
+Found by an independent tester (a model). Each rack still gets one copy, as promise 1 requires.
 
-Cost: the guest misses those frames. It already missed them during its downtime and, in a rack that is new to the tenant segment, until the senders' switches knew the move.
-A path that a fault delays by more than 200 ms can still cause a duplicate. An exact fix needs a sending time in each broadcast, so a new datagram format, and was not built.
+| attempt | result |
+|---|---|
+| No multicast from a link for 200 ms after an arrival (68c3eea) | undone. It [dropped frames](migrated-guest-misses-multicast.md) that the guest never got, such as [a gratuitous ARP](migrated-guest-misses-ip-failover.md), and [a longer queue](queued-broadcasts-reach-migrated-guest-twice.md) still caused duplicates |
+| A sending time in each broadcast, and none from before the arrival | not built. It also drops each broadcast that was in flight to both racks. With equal delays that is a loss in every migration, where there is no duplicate to prevent |
+| The old rack tells the new one what it has delivered | not built. It needs an ID in each broadcast and a protocol between racks, and a rack cannot see which frames in a hypervisor's device the guest has read |
 
-Test: `TestMigratedGuestGetsNoBroadcastThatItMayHaveRead`.
+Test: `test/bugs/history/queued-broadcasts-reach-migrated-guest-twice.py`, an expected failure. `test/blackbox` counts it in `migrant_duplicates`.

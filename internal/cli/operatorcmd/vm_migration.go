@@ -74,6 +74,7 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 	if !canReturnToSource(&offer, err) {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, so repeat the command: %w", destination.rack, err)
 	}
+	request.IsRefused = admin.IsRefusal(err) || isDialError(err)
 	if _, abortErr := callUninterrupted(ctx, admin.AbortMigration, source, request); abortErr != nil {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so repeat the command: %w", destination.rack, name.Rack, errors.Join(err, abortErr))
 	}

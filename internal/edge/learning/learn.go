@@ -244,7 +244,7 @@ func (learner *Learner) ReceiveAnnouncements(now fabric.Instant, l *links.Link, 
 			// Its route would end every session of this switch.
 			learner.links.QueueVerdict(l, packet.Verdict{Key: announcement.Key, Refusal: packet.RefusedRevision})
 		case announcement.IsQuery:
-			learner.tenants.AnswerQuery(now, l, announcement.Key)
+			learner.tenants.AnswerQuery(now, l, announcement)
 		case !learner.tenants.AdmitAnnouncement(now, l, announcement):
 		case isCurrent && learner.IsOnline:
 			learner.receiveAnnouncement(now, l, announcement)

@@ -34,17 +34,22 @@ func (s *Set) ReportFrameRefusal(l *links.Link, p *packet.Packet) {
 	}
 }
 
-// AnswerQuery joins the tenant segment, so that its table is there when the VM arrives.
-func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, key fabric.Key) {
+// AnswerQuery joins the tenant segment, so that its table is there when the VM arrives. The answer to a query
+// with a sequence number has that of the table.
+func (s *Set) AnswerQuery(now fabric.Instant, l *links.Link, query *packet.Announcement) {
+	key, record := query.Key, fabric.Address{}
 	if s.links.AdmitSegment(now, l, key.VNI) {
-		s.Join(now, key.VNI)
+		record, _ = s.Join(now, key.VNI).Get(key.MAC)
 	}
-	refusal := s.getRefusal(l, key)
-	if refusal == packet.RefusedAddressLimit {
+	verdict := packet.Verdict{Key: key, Refusal: s.getRefusal(l, key)}
+	if verdict.Refusal == packet.NotRefused && query.Sequence != 0 {
+		verdict.WinningSequence = record.Sequence
+	}
+	if verdict.Refusal == packet.RefusedAddressLimit {
 		// The rack will not announce the VM, so this is the only refusal to count and log.
 		s.links.Refuse(now, l, key.VNI, links.RefusedAddress)
 	}
-	s.links.QueueVerdict(l, packet.Verdict{Key: key, Refusal: refusal})
+	s.links.QueueVerdict(l, verdict)
 }
 
 // ReconfigureLink tells the rack of l about each of its addresses whose tenant segment configured permits or forbids anew.
