@@ -62,9 +62,8 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 // renewClaim follows the orchestrator's word that the active VM at index has stayed here, although it was to migrate.
 func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
 	if entry := &rack.vms.entries[index]; entry.isManaged {
-		host.raiseRevision(now, rack, entry)
+		host.renewRevision(now, rack, entry)
 		host.activate(now, rack, index)
-		entry.isClaimRenewed = true
 	}
 	host.beginStay(now, now, rack, index)
 	host.observeChange(rack.id, rack.vms.entries[index].key)

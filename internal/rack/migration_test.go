@@ -111,7 +111,7 @@ func TestMigratedGuestGetsBroadcastsFromItsArrival(t *testing.T) {
 }
 
 func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
-	for offset, expected := range map[time.Duration]node.VMState{-time.Millisecond: node.VMPending, time.Millisecond: node.VMSuperseded} {
+	for offset, expected := range map[time.Duration]node.VMState{10 * time.Millisecond: node.VMPending, minPortStay: node.VMSuperseded} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
 		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
@@ -124,6 +124,21 @@ func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
 		f.deliverVerdicts(rejection)
 		f.expectState(vm, expected)
 	}
+}
+
+func TestCancellationOutlastsRestartAndAcceptance(t *testing.T) {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
+	f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	saved, err := f.host.GetVM(testRack, getKey(vm))
+	f.requireNoError(err)
+	f, _ = newPortFixture(t, Arrival{VM: vm, Sequence: saved.Sequence, Revision: saved.Revision, IsRestored: true})
+	f.deliverVerdict(vm, 10, 10, true)
+	rejection := f.newVerdict(vm, 10, 11, false)
+	rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(-time.Millisecond), true
+	f.deliverVerdicts(rejection)
+	f.expectState(vm, node.VMPending)
 }
 
 func TestReturnedVMOutranksClaimOfTargetWithoutTakingAnotherNumber(t *testing.T) {

@@ -42,6 +42,11 @@ func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
 	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack)), false
 }
 
+// renewRevision outranks the target of a migration that has ended here. That may have made its claim a moment ago, by another clock.
+func (host *Host) renewRevision(now fabric.Instant, rack *rack, entry *vm) {
+	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack).Add(maxSequenceSkew)), true
+}
+
 // getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
 // claims under a higher number, and for an unmanaged VM the wall clock at the start of its stay.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
@@ -57,7 +62,7 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 // restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
-		entry.revision, entry.isReclaiming = max(saved, -saved), saved < 0
+		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
 	} else {
 		entry.presentAt = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now)))))
 	}

@@ -312,8 +312,7 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 	if arrival.IsRestored {
 		host.restoreRevision(now, &entry, arrival.Revision)
 	} else if arrival.IsReturn && entry.isManaged {
-		// The target has made its claim only a moment ago, by another clock.
-		entry.revision, entry.isClaimRenewed = max(entry.revision, host.readFabricTime(now, rack)).Add(maxSequenceSkew), true
+		host.renewRevision(now, rack, &entry)
 	}
 	return rack.vms.insert(entry), nil
 }
