@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/peering/peeringtest"
 	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
 )
@@ -93,6 +94,26 @@ func TestFrameFollowsTimeoutButNotDeletion(t *testing.T) {
 		destinations := f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC)))
 		if slices.Contains(destinations, remoteSwitch.Address) != isTimeout {
 			t.Errorf("sent to %v after a tombstone with isTimeout %t", destinations, isTimeout)
+		}
+	}
+}
+
+func TestCutOffSwitchDoesNotHoldRedirectedFrameForItsFailedLink(t *testing.T) {
+	for _, isCutOff := range []bool{true, false} {
+		f := newConvergedFixture(t)
+		f.reflector.IsClosed = isCutOff
+		f.RunFor(time.Second)
+		// The rack stops answering, so BFD fails on a link that has carrier.
+		f.BeforeStep = func() {}
+		f.RunFor(time.Second)
+		f.Datagrams = nil
+		f.edge.HandleDatagram(f.Now, node.DataChannel, remoteSwitch.Address, encodeUnicast(remoteSwitch.RouterID, remoteRack, localRack, true))
+		isSent := slices.ContainsFunc(f.Datagrams, func(datagram peeringtest.Datagram) bool {
+			var sent packet.Packet
+			return datagram.To == rackHost.Address && packet.Decode(datagram.Payload, &sent) == nil && sent.Kind == packet.KindLinkFrame
+		})
+		if isHeld := f.edge.GetStatus(f.Now).HeldCount == 1; isSent != isCutOff || isHeld == isCutOff {
+			t.Errorf("isSent is %t and isHeld %t while isCutOff is %t", isSent, isHeld, isCutOff)
 		}
 	}
 }

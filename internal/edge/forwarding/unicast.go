@@ -79,7 +79,8 @@ func (f *Forwarder) forwardOnRoute(now fabric.Instant, p *packet.Packet, r *rout
 		f.forwardToMember(now, rack, p, f.paths.SteerFrame(now, rack, p, cmp.Or(f.paths.SelectDrainBypass(rack, p), f.paths.GetSelf())))
 		return
 	case p.IsRedirected:
-		if rack.Link == nil || !rack.Link.HasCarrier() || !f.holdPacket(now, p, rack, arrivedAt) {
+		// No search can find another path for p, and a hold would move the last resort past the failover deadline.
+		if rack.Link == nil || !rack.Link.HasCarrier() || f.isLinkLastResort(rack) || !f.holdPacket(now, p, rack, arrivedAt) {
 			f.revertDestination(now, p, node.DropAlreadyRedirected)
 		}
 		return
@@ -132,14 +133,17 @@ func (f *Forwarder) revertDestination(now fabric.Instant, p *packet.Packet, reas
 			return
 		}
 	}
-	if l := f.links.Find(p.Rack); !f.IsOnline && !f.IsAnswered && l != nil && l.MayDeliver() && p.Rack != p.SourceRack {
-		// A long delay fails BFD too, but the link still delivers.
-		if rack := f.paths.FindRack(l.Rack); f.paths.IsLinkLastKnown(rack) {
-			f.forwardToMember(now, rack, p, f.paths.GetSelf())
-			return
-		}
+	if rack := f.paths.FindRack(p.Rack); rack != nil && p.Rack != p.SourceRack && f.isLinkLastResort(rack) {
+		f.forwardToMember(now, rack, p, f.paths.GetSelf())
+		return
 	}
 	f.dropUnicast(now, p, reason)
+}
+
+// isLinkLastResort reports whether the switch is cut off, and so sends on its failed link to rack instead of dropping.
+// A long delay fails BFD too, but the link still delivers.
+func (f *Forwarder) isLinkLastResort(rack *paths.Rack) bool {
+	return !f.IsOnline && !f.IsAnswered && rack.Link != nil && rack.Link.MayDeliver() && f.paths.IsLinkLastKnown(rack)
 }
 
 func (f *Forwarder) dropUnicast(now fabric.Instant, p *packet.Packet, reason node.DropReason) {
