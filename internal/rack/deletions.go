@@ -42,7 +42,8 @@ func (rack *rack) handleDeletionVerdict(now fabric.Instant, index slot, verdict 
 			rack.vms.release(index)
 		}
 	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
-	case verdict.IsAccepted:
+	case verdict.IsAccepted, entry.isRetained && verdict.IsDeleted && !verdict.IsElsewhere && verdict.WinningSequence == entry.sequence:
+		// A sibling that has the tombstone already may reject the deletion. Every table can still lose that.
 		rack.vms.retainDeletion(now, index)
 	case verdict.WinningSequence == entry.sequence && !verdict.IsElsewhere && !entry.isRetained:
 		// An earlier process has not saved its last revision. Any nonzero one makes the next verdict name that.

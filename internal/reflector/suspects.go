@@ -82,13 +82,16 @@ func (r *Reflector) holdRecovery(now fabric.Instant) {
 	r.server.Tracker.RequireSwitches(s.areSwitchesAwaited)
 	r.server.SetRacksAwaited(len(s.awaited) > 0)
 	// Restarted switches need fabric time to raise their links, which this reflector or another may wait for.
-	isAwaited := func(m *member) bool { return !m.replica.HasBeenFlushed() && !m.replica.IsSkipped() }
+	isAwaited := func(m *member) bool { return !m.replica.HasEverBeenFlushed() && !m.replica.IsSkipped() }
 	isLost := r.isEveryTableLost()
 	if !r.clock.IsEstablished() && (isLost && !r.clock.IsProvisional() || (isLost || r.server.NeedsRoutes()) && !slices.ContainsFunc(r.members, isAwaited)) {
 		r.establishClock(now)
 	}
 	if !r.recovery.isServing {
 		r.server.SetEveryTableLost(now, isLost && r.clock.IsEstablished())
+	} else if len(s.byRack) > 0 {
+		// A recovery that has reached no switch may have taken the loss for a first start.
+		r.server.SetEveryTableLost(now, true)
 	}
 	r.server.Tracker.SetHeld(now, r.isRecoveryHeld() || isLost && !r.clock.IsEstablished())
 }

@@ -141,6 +141,9 @@ func (p *Peer) IsSkipped() bool { return p.source.IsSkipped() }
 // HasBeenFlushed reports whether a marker of this session has returned.
 func (p *Peer) HasBeenFlushed() bool { return p.source.IsFlushed() }
 
+// HasEverBeenFlushed is HasBeenFlushed for any session. A switch's next session need not get a marker.
+func (p *Peer) HasEverBeenFlushed() bool { return p.source.HasEverBeenFlushed() }
+
 // AcceptsCopies reports whether the switch may send a copy of another rack's record in vni.
 func (p *Peer) AcceptsCopies(vni fabric.VNI) bool {
 	return p.server.Tracker.NeedsCopies(p.source) || p.pulls[vni].sent != noRequest

@@ -15,6 +15,6 @@ Promise: B3, B4. Found by random simulation of 0e3c786. Each seed is saved unshr
 | 9503940 | `new-route-follows-the-first-answer` | [K7](restart-of-all-nodes-serves-empty-table.md) | 0 |
 | 9502784 | `old-disk-after-every-copy-is-lost` | [K77](k77-restarted-switch-takes-older-location.md) | 0 since the repair of K7, which does not remove its cause |
 | 9500565 | `late-timeout-precedes-the-next-claim` | the records arrive in their true order; the checker takes an earlier timeout for the later deletion | 0, by timing alone |
-| 730000289 | `unlogged-deletion-before-isolation-is-detected` | probably K67: the route is within its lease, and a reflector without the address logs no tombstone | **open:** `isolated_advertisements` in 7 |
+| 730000289 | `unlogged-deletion-before-isolation-is-detected` | K67, a [false alarm](checker-false-alarms-after-restarts.md) | **open:** `isolated_advertisements` in 7 |
 
 In the two open cases of K8 a node cannot have seen the heal, so only a reflector that never skips would be right. With an intact table that would let one dead node stop every recovery.

@@ -32,3 +32,7 @@ an answer in the round to any flush did not help it. `test/bugs/EXPECTED_FAILURE
 **Not repaired.** A reflector with an intact or an old disk still skips the far side, as it must when that side is dead. So does one whose racks and switches have all restarted with it, which looks like a first start.
 
 **Tests.** The script, `TestReflectorThatLostItsTableSkipsNoReflector`, `TestFirstStartSkipsAnAbsentReflectorAndRecordsItsRecovery`.
+
+**A second attempt.** A starting reflector skips nobody until some reflector hears a switch. `heal-of-1-ms-before-every-switch-is-skipped.yaml` went from 30 of 30 wrong timing streams to 0 of 10, and `internal/sim` passed.
+It was not kept. One switch in reach ends that wait, and the wrong answer is then the same. Reflectors with intact disks would also wait without bound for a fabric's only switch, and answer no operator's query meanwhile.
+`TestJointStartFetchesEachTenantSegmentFromOneSwitch` failed with it. The other two open scenarios skip reflectors beside an intact table, and only never skipping one would repair them.

@@ -4,7 +4,7 @@ Promise: B3 ("even after restarts"). Found by an audit of the checker, which exc
 
 ## Status
 
-Open. A switch keeps nothing across a restart, and no reachable node has the newer location. `journal/open/old-disk-after-every-copy-is-lost.yaml` has a case that the checker counts.
+Open. A switch keeps nothing across a restart, and no reachable node has the newer location. `journal/open/old-disk-after-every-copy-is-lost.yaml` had a case that the checker counts. It passes under 30 timing streams since the reflectors [ask for routes](restart-of-all-nodes-serves-empty-table.md), which does not remove this cause.
 
 One attempt, the cheapest form of saving whom to wait for: a starting switch skips none of its reflectors. The excuse applied in 68 of 100 `dense` seeds, with it and without it.
 So the missing copy is rarely on a skipped reflector of that switch. The attempt would also let one dead reflector stop every restart of its switches, and was not kept.

@@ -11,12 +11,14 @@ Found by random simulation (`dense` seeds 600983 and 31000916), and the cause of
 ## Fix
 
 A marker also needs routes if the fabric has run, which the racks' time shows, and no reflector in reach is intact (`isEveryTableLost`). The round is held until the reflector has fabric time, which the switches need.
-That lasts for the switches that the recovery has skipped. Two further gaps in the same wait showed in the simulator:
+That lasts for the switches that the recovery has skipped. Further gaps in the same wait showed in the simulator:
 
 | seed | cause | change |
 |---|---|---|
 | 31001147 | A route was acknowledged to a switch without a table, and the reflectors then lost it. The switch took each announcement for a repeat | `VerifyJoinRoutes` probes those VMs at the first such marker of a session |
 | 7000197 | The link was up before the switch learned, so the rack counted it as synchronized, and announced nothing | The switch requests the announcements when it starts to learn |
+| 33000248 | A defect of this fix: the reflector took fabric time only once each open session was flushed. A switch that restarts after its flush gets no marker, so nothing ever served | A flush in any session counts. `switches-restart-before-fabric-time.yaml` |
+| 33000441 | The reflectors reached no switch, and so had no evidence that the fabric had run | A withheld record is such evidence too. `empty-reflectors-skip-every-switch.yaml` |
 
 | scenario in `journal/open` | wrong timing streams before | after, of 30 |
 |---|---|---|
@@ -26,6 +28,7 @@ That lasts for the switches that the recovery has skipped. Two further gaps in t
 
 Cost: such a recovery takes 375 ms longer, or as long as the largest rack's announcements: 0.9 s instead of 0.15 s in the script.
 Not repaired: if the racks restart too, nothing tells it from a first start. A rack without a link is not awaited, because no record names it.
+An old disk counts as intact, so its reflector can still serve just before the route of a later VM whose every copy is lost (`dense` seed 33001197).
 
 Tests: `test/bugs/known/restart_of_all_nodes_serves_empty_table.py`, `TestReflectorAsksForRoutesOnceEveryTableIsLost`, `discard-taken-for-isolated-withdrawal.yaml` in `journal/open`,
 and `switch-skipped-after-every-table-is-lost.yaml` and `acknowledged-route-of-a-starting-switch.yaml` in `internal/sim/testdata`.

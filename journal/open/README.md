@@ -10,5 +10,4 @@
 | `join-waits-for-lossy-side` | a join waits for [each side of a partition](../bugs/join-in-mesh-partition-uses-old-location.md) of the mesh |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `burst-of-new-addresses`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
-| `unlogged-deletion-before-isolation-is-detected` | [K67](../bugs/k01-wrong-answers-of-dense-seeds.md), probably a false alarm |
-| `discard-taken-for-isolated-*`, `mesh-copy-taken-for-old-disk` | [false alarms](../bugs/checker-false-alarms-after-restarts.md) of the checker |
+| `discard-taken-for-isolated-*`, `mesh-copy-taken-for-old-disk`, `unlogged-deletion-before-isolation-is-detected` | [false alarms](../bugs/checker-false-alarms-after-restarts.md) of the checker |
