@@ -38,7 +38,7 @@ func (lease *floodLease) applyGrant(now, requestedAt fabric.Instant) {
 }
 
 // RequestFloodLeases returns its next deadline. A switch that a partition separates from every gateway gets no
-// copies, so it leaves the leases to its siblings.
+// copies, so it leaves the leases to its siblings. So does one whose damped link the gateways still know as down.
 func (s *Set) RequestFloodLeases(now fabric.Instant) fabric.Instant {
 	if !s.Config.HasVXLAN {
 		return fabric.Never
@@ -49,7 +49,7 @@ func (s *Set) RequestFloodLeases(now fabric.Instant) fabric.Instant {
 	s.nextLeaseRequestAt = now.Add(floodLeaseRenewalInterval)
 	hasThirdParty := s.topology.ReachesThirdParty()
 	for _, l := range s.list {
-		if hasThirdParty && l.IsWorking() {
+		if hasThirdParty && l.IsWorking() && (l.damping.sentState != fabric.LinkDown || !s.topology.HasSibling(l.Rack, l.attachment.State)) {
 			s.SendPacket(node.DataChannel, l.Address, &packet.Packet{Kind: packet.KindFloodLease, Rack: l.Rack, RequestedAt: now})
 		}
 	}
