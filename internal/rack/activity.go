@@ -176,6 +176,11 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 		return nil
 	case entry.seenAt == 0 && !entry.isResumed || isRARP && now.Sub(entry.presentAt) > announcementPeriod:
 		host.beginStay(now, sentAfter, rack, index)
+	case entry.seenAt == 0 && entry.isAccepted:
+		// The switches have confirmed the stay since the restart, so it remains durable.
+		if port.key == entry.key {
+			host.announceFloatingMACs(now, rack, port)
+		}
 	case entry.seenAt == 0:
 		// The guest has not just arrived, so it may leave within minPortStay.
 		host.announceGuest(now, rack, index)

@@ -75,6 +75,18 @@ func TestRestoredPreparedPortIsActivatedByRunningGuest(t *testing.T) {
 	}
 }
 
+func TestRestoredGuestStaysDurableAtItsFirstFrame(t *testing.T) {
+	vm := makeVM(1, false)
+	f, _ := newPortFixture(t, Arrival{VM: vm, IsRestored: true})
+	for _, link := range f.Links {
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	}
+	f.acceptFrames(f.takeKind(packet.KindLinkFrame)...)
+	f.expectState(vm, node.VMDurable)
+	f.sendFromPort(vm, newDataFrame(vm.MAC))
+	f.expectState(vm, node.VMDurable)
+}
+
 func TestProbeWithoutIPUsesGuestIPAlsoAfterRestart(t *testing.T) {
 	vm, ip := makeVM(1, false), makeVM(1, false).IP
 	vm.IP = 0

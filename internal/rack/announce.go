@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -94,6 +95,17 @@ func (rack *rack) markExpiry() {
 	for index := range rack.vms.entries {
 		rack.vms.entries[index].mayHaveExpired = true
 	}
+}
+
+// detectPause is markExpiry for a process that has not run. Its switches have seen all links down, but it may see
+// them fail and return one by one.
+func (host *Host) detectPause(now fabric.Instant) {
+	if host.ranAt != 0 && now.Sub(host.ranAt) >= max(minExpiryTime, bfd.DetectMultiplier*host.bfdInterval) {
+		for index := range host.racks {
+			host.racks[index].markExpiry()
+		}
+	}
+	host.ranAt = now
 }
 
 // markUnconfirmed follows an outage in which any address may have timed out or moved.

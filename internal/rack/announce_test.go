@@ -478,3 +478,15 @@ func TestAnswerWithoutLinksSaysThatTheAddressMayHaveExpired(t *testing.T) {
 		f.deliverVerdict(vm, 10, 10, true)
 	}
 }
+
+func TestAnswerAfterPauseSaysThatTheAddressMayHaveExpired(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.deliverVerdict(vm, 10, 10, true)
+	f.RunFor(2 * time.Second)
+	f.TakeOutputs()
+	f.Now = f.Now.Add(minExpiryTime)
+	f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP))
+	if outputs := f.takeKind(packet.KindAnnouncements); len(outputs) == 0 || !outputs[0].Announcements[0].MayHaveExpired {
+		t.Errorf("the rack sent %+v, expected an announcement with MayHaveExpired", outputs)
+	}
+}

@@ -32,6 +32,8 @@ type Host struct {
 	fanOuts       fanOutQueue
 	copies        packet.CopyBuffer
 
+	// ranAt is the time of the last datagram or Advance, or zero.
+	ranAt fabric.Instant
 	// linksDueAt is the earliest deadline of any BFD session.
 	linksDueAt fabric.Instant
 	isHeld     bool
@@ -111,6 +113,7 @@ var linkKinds = [...]packet.Kind{
 
 // HandleDatagram implements node.Machine.
 func (host *Host) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
+	host.detectPause(now)
 	var control bfd.Packet
 	if channel == node.LivenessChannel && bfd.Decode(payload, &control) == nil {
 		host.handleBFD(now, from, &control)
@@ -166,6 +169,7 @@ func (host *Host) HandleDisconnect(fabric.Instant, node.ConnectionID) {}
 
 // Advance implements node.Machine.
 func (host *Host) Advance(now fabric.Instant) fabric.Instant {
+	host.detectPause(now)
 	allowance := host.stall.Measure(now, host.bfdInterval)
 	// A host is nearly always awake, so running BFD at every chance would send a third more packets.
 	areLinksDue := now >= host.linksDueAt || allowance.Until != 0
