@@ -29,6 +29,9 @@ type PeerInfo struct {
 	BacklogBytes  int    `json:"backlog_bytes"`
 }
 
+// StandardRole is the PeerInfo.Role of a standard speaker.
+const StandardRole = "standard"
+
 // IsConnected reports whether there is a session whose BFD has not failed.
 func (info *PeerInfo) IsConnected() bool {
 	return info.State != "connecting" && info.State != "suspended"

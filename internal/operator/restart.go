@@ -136,6 +136,10 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 	if target.Role == admin.RoleRack {
 		return plan.replaceProcess(ctx, target, damage.contains)
 	}
+	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
+	if err != nil {
+		return err
+	}
 	if hasDrain(damage) {
 		plan.mutex.Lock()
 		plan.StillDrained = append(plan.StillDrained, target.Name)
@@ -154,6 +158,9 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 	}
 	if err == nil {
 		_, err = plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, damage.contains)
+	}
+	if err == nil {
+		err = plan.waitForSpeakers(ctx, target, speakers)
 	}
 	return err
 }

@@ -79,7 +79,7 @@ func (r *Reflector) appendStandardPeers(now fabric.Instant, peers []node.PeerInf
 		if p.isClosed || !p.isStandard() {
 			continue
 		}
-		info := node.PeerInfo{Role: "standard", State: "syncing", IsActive: true}
+		info := node.PeerInfo{Role: node.StandardRole, State: "syncing", IsActive: true}
 		if r.standard.GetPeerStatus(p.Connection).IsSynchronized {
 			info.State = "synchronized"
 		}

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""O32, O33: 'vm migrate' of a VM with the default sequence number adds no false sample to evpn_address_convergence_seconds.
+
+--control migrates unmanaged VMs.
+"""
+import contextlib
+import time
+import urllib.request
+
+from deployment import require_condition, run_scenario
+
+METRIC = "evpn_address_convergence_seconds"
+
+
+def fetch_metrics():
+    """Return an empty dictionary if the server does not answer."""
+    with contextlib.suppress(OSError), urllib.request.urlopen("http://127.0.0.1:8179/metrics") as response:
+        return dict(line.rsplit(" ", 1) for line in response.read().decode().splitlines() if not line.startswith("#"))
+    return {}
+
+
+def check_product(deployment, is_control):
+    deployment.build_inventory({1: [1, 2], 2: [3, 4]})
+    deployment.start_fabric()
+    server = deployment.start_evpn("web -i inventory.yaml")
+    deployment.cleanups.callback(server.kill)
+    require_condition(fetch_metrics, "evpn web answers")
+    deployment.attach_vm(2, 100)
+    macs = [deployment.attach_vm(1, number, managed=not is_control) for number in range(1, 6)]
+    time.sleep(5)
+    for mac in macs:
+        deployment.migrate_vm(mac, 1, 2)
+        require_condition(lambda: all(deployment.get_rack(mac, name) == 2 for name in deployment.list_nodes("switches")), "every switch has the move", 0.5)
+    time.sleep(1)
+    metrics = fetch_metrics()
+    sample_count, fast_count = int(metrics[METRIC + "_count"]), int(metrics[METRIC + '_bucket{le="1"}'])
+    deployment.check_equal(f"samples above 1 s, of {sample_count}", sample_count - fast_count, 0)
+
+
+run_scenario(check_product)
