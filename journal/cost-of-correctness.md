@@ -1,0 +1,29 @@
+# What the fixes since 0e3c786 cost
+
+Each comparison alternates the two commits on a 32-core VM that runs nothing else. Each tree is judged by its own checker, and the newer one is stricter.
+The file of each bug in `journal/bugs` has the cost of its own fix.
+
+## The reference scenario
+
+`evpn lab run scenarios/bilvane.yaml`. No run had a violation. The host stole CPU time during the first pair.
+
+| | 0e3c786 | 12790cf |
+|---|---|---|
+| move p99, ms | 180, 88, 78 | 139, 82, 80 |
+| the same during a resync | 171, 107, 96 | 193, 110, 110 |
+| withdrawal, max, ms | 126, 112, 73 | 418, 109, 83 |
+| outage, max, ms | 56, 59, 58 | 58, 56, 58 |
+| cores | 18.1, 17.4, 15.7 | 18.1, 16.6, 16.0 |
+
+## Outages of all reflectors
+
+docs/performance.md has the figures. Neither commit gives a wrong answer. The ranges of late moves overlap, but without stolen time the newer commit had more: 648 and 2,765 against 211 and 1,014.
+The likely cause is that a recovery after the loss of every table now waits for the racks' announcements. That was not traced at full size.
+
+## Missed deadlines in the simulator
+
+Of the `dense` seeds 20000000 to 20001499, 29 miss a deadline at 0e3c786, 47 at be62fae, and 43 at d937aaa. The rise is in `late_moves`, and remains with the forwarding fixes reverted. Late withdrawals are in 3, 7 and 2 seeds.
+
+## Gateways
+
+`TestTwoGatewaysConvergeToModel` now sends keepalives, which is a weaker input than before: a gateway corrects a record only after a speaker's next message, so it no longer converges beside a speaker that stays silent.
