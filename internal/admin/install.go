@@ -16,13 +16,15 @@ const (
 	PhaseCompare InstallPhase = "compare"
 	// PhaseAdd applies and saves the file, but keeps the peers and links that it removes.
 	PhaseAdd InstallPhase = "add"
+	// PhaseDropReflectors is PhaseAdd, except that a switch keeps no reflector that the file removes.
+	PhaseDropReflectors InstallPhase = "drop_reflectors"
 	// PhaseFinish applies the file, and replaces the one that the node starts with.
 	PhaseFinish InstallPhase = "finish"
 )
 
 // Validate refuses an unknown or empty phase.
 func (phase InstallPhase) Validate() error {
-	if phases := []InstallPhase{PhaseCompare, PhaseAdd, PhaseFinish}; !slices.Contains(phases, phase) {
+	if phases := []InstallPhase{PhaseCompare, PhaseAdd, PhaseDropReflectors, PhaseFinish}; !slices.Contains(phases, phase) {
 		return fmt.Errorf("phase is %q: expected one of %v", phase, phases)
 	}
 	return nil

@@ -119,8 +119,13 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if err := listResources(service.running).checkVMsKept(listResources(next)); err != nil {
 		return result, err
 	}
-	if request.Phase == admin.PhaseAdd {
-		next = next.KeepRemoved(service.running)
+	isTransition := request.Phase == admin.PhaseAdd || request.Phase == admin.PhaseDropReflectors
+	if isTransition {
+		kept := service.running
+		if edge, isSwitch := any(&kept).(*config.Switch); isSwitch && request.Phase == admin.PhaseDropReflectors {
+			edge.Reflectors = nil
+		}
+		next = next.KeepRemoved(kept)
 	}
 	// A file that cannot be read is one that differs.
 	current, _ := os.ReadFile(path)
@@ -128,11 +133,11 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if result.Changes, err = service.listChanges(next); err != nil || request.Phase == admin.PhaseCompare {
 		return result, err
 	}
-	if request.Phase == admin.PhaseAdd && len(result.Changes) == 0 {
+	if isTransition && len(result.Changes) == 0 {
 		result.IsApplied = true
 		return result, nil
 	}
-	if request.Phase == admin.PhaseAdd {
+	if isTransition {
 		// Other nodes rely on the additions before this one finishes, so a restart must keep them.
 		if err := service.rewriteFile(pending, next); err != nil {
 			return result, fmt.Errorf("the configuration with both the old and the new peers: %w", err)

@@ -39,6 +39,8 @@ type Difference struct {
 
 	target *Node
 	file   deploy.ConfigFile
+	// additionContent, unless empty, replaces the content of file in admin.PhaseAdd.
+	additionContent string
 }
 
 // NeedsRestart reports whether a change takes effect only at the node's next start.
@@ -55,7 +57,12 @@ type Rollout struct {
 
 	nodes     *Fabric
 	survey    *Survey
+	files     map[string]deploy.ConfigFile
 	isChecked bool
+	// links holds those of the nodes that differ, before any change.
+	links []linkReport
+	// oldRacks is the result of listOldRacks.
+	oldRacks map[fabric.RouterID][]fabric.RackID
 	// changedRacks is the result of listChangedRacks.
 	changedRacks []fabric.RackID
 	// segments holds the attachments before the first removal.
@@ -70,7 +77,7 @@ func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (
 	if err := errors.Join(err, survey.err); err != nil {
 		return nil, err
 	}
-	rollout := &Rollout{Apply: apply, nodes: f, survey: survey, Differences: []*Difference{}}
+	rollout := &Rollout{Apply: apply, nodes: f, survey: survey, files: files, Differences: []*Difference{}}
 	targets, skipped := survey.splitNodes(f.Nodes)
 	rollout.Skipped = append([]Skip{}, skipped...)
 	answers, err := askEach(ctx, f.withTimeout(apply.SettleTimeout), targets, func(index int) Query[admin.ConfigResult] {
@@ -90,6 +97,9 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 	if err := rollout.CheckRemovals(ctx); err != nil {
 		return err
 	}
+	if err := rollout.planOldRacks(); err != nil {
+		return err
+	}
 	// Only a rollout drains single links temporarily.
 	if err := rollout.survey.endTemporaryDrains(ctx, rollout.nodes, func(_ *Node, rack fabric.RackID) bool { return rack != fabric.NoRack }); err != nil {
 		return err
@@ -107,7 +117,8 @@ func (rollout *Rollout) Run(ctx context.Context) error {
 	}
 	// A reflector refuses to drop a rack that its switch still has.
 	return rollout.runSteps(ctx, []rolloutStep{
-		{admin.RoleSwitch, rollout.finishSwitch}, {admin.RoleRack, rollout.finishRackProcess}, {admin.RoleReflector, rollout.finishNode},
+		{admin.RoleSwitch, rollout.dropReflectors}, {admin.RoleSwitch, rollout.finishSwitch},
+		{admin.RoleRack, rollout.finishRackProcess}, {admin.RoleReflector, rollout.finishNode},
 	})
 }
 
@@ -160,7 +171,11 @@ func (rollout *Rollout) changeNodes(ctx context.Context, role admin.Role, change
 }
 
 func (rollout *Rollout) installFile(ctx context.Context, difference *Difference, phase admin.InstallPhase) error {
-	query := admin.InstallConfig.Bind(admin.InstallRequest{Content: difference.file.Content, Phase: phase})
+	request := admin.InstallRequest{Content: difference.file.Content, Phase: phase}
+	if phase == admin.PhaseAdd && difference.additionContent != "" {
+		request.Content = difference.additionContent
+	}
+	query := admin.InstallConfig.Bind(request)
 	// A refusal may be due to a change of another node that has not arrived yet.
 	for deadline := time.Now().Add(rollout.nodes.Timeout); ; {
 		outcome, err := AskNode(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), difference.target, query)
@@ -219,6 +234,45 @@ func (rollout *Rollout) waitForReflectors(ctx context.Context, difference *Diffe
 	})
 }
 
+// hasOldSession reports whether one of peers is connected, and is not a reflector of the new file.
+func (difference *Difference) hasOldSession(peers []node.PeerInfo) bool {
+	return slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
+		return isConnected(peer) && !slices.Contains(difference.file.Reflectors, peer.RouterID)
+	})
+}
+
+// dropReflectors precedes the removal of any link, which waits for the new link of another switch. That link stays
+// down while its switch has a session with an old reflector, which does not permit it.
+func (rollout *Rollout) dropReflectors(ctx context.Context, difference *Difference) error {
+	if len(rollout.oldRacks) == 0 {
+		return nil
+	}
+	peers, err := AskNode(ctx, rollout.nodes, difference.target, (*admin.Client).GetPeers)
+	if err != nil || !difference.hasOldSession(peers) || len(rollout.nodes.listOutdatedNodes(ctx, []*Node{difference.target})) > 0 {
+		return err
+	}
+	if err := rollout.waitForReflectors(ctx, difference, difference.hasOldSession); err != nil {
+		return err
+	}
+	return rollout.installFile(ctx, difference, admin.PhaseDropReflectors)
+}
+
+// waitForReadmission lets a switch synchronize that no reflector heard, as when each refused its old racks. It returns
+// the attachments that tell which of its links are in use.
+func (rollout *Rollout) waitForReadmission(ctx context.Context, difference *Difference) ([]node.EthernetSegmentInfo, error) {
+	id := difference.target.RouterID
+	if len(rollout.oldRacks[id]) == 0 || rollout.survey.source == nil || slices.ContainsFunc(rollout.segments, func(segment node.EthernetSegmentInfo) bool {
+		return slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool { return member.Switch == id && member.IsReachable })
+	}) {
+		return rollout.segments, nil
+	}
+	// A switch that stays cut off may still drop a link. It refuses if that is unsafe.
+	if err := rollout.waitForReflectors(ctx, difference, func([]node.PeerInfo) bool { return true }); err != nil {
+		return rollout.segments, ctx.Err()
+	}
+	return AskNode(ctx, rollout.nodes, difference.target, admin.ListRacks(rollout.oldRacks[id]...))
+}
+
 // finishSwitch first moves the traffic off each working session and link that the switch loses. After an error
 // it ends the drains that it has started.
 func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference) (err error) {
@@ -229,14 +283,14 @@ func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference
 			err = errors.Join(err, rollout.undrainLinks(context.WithoutCancel(ctx), target, drainedRacks))
 		}
 	}()
-	if err := rollout.waitForReflectors(ctx, difference, func(peers []node.PeerInfo) bool {
-		return slices.ContainsFunc(peers, func(peer node.PeerInfo) bool {
-			return isConnected(peer) && !slices.Contains(difference.file.Reflectors, peer.RouterID)
-		})
-	}); err != nil {
+	if err := rollout.waitForReflectors(ctx, difference, difference.hasOldSession); err != nil {
 		return err
 	}
-	for _, segment := range rollout.segments {
+	segments, err := rollout.waitForReadmission(ctx, difference)
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
 		isUsed := slices.ContainsFunc(segment.Members, func(member node.MemberInfo) bool { return member.Switch == target.RouterID && isWorking(member) })
 		if isUsed && !slices.Contains(target.Racks, segment.Rack) && len(rollout.nodes.ListRackProcesses(segment.Rack)) > 0 {
 			wasDrained, err := rollout.nodes.isDrained(ctx, target, segment.Rack)

@@ -18,7 +18,7 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 	if rollout.isChecked || len(rollout.Differences) == 0 {
 		return nil
 	}
-	if rollout.changedRacks = rollout.listChangedRacks(); rollout.survey.source != nil {
+	if rollout.changedRacks = rollout.listChangedRacks("switches["); rollout.survey.source != nil {
 		if err := rollout.checkAttachments(ctx); err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 			err = rollout.checkSwitchLink(ctx, link, differences[link.reporter].Changes, departingRacks[link.Rack])
 		}
 	}
-	rollout.isChecked = err == nil
+	rollout.links, rollout.isChecked = links, err == nil
 	return err
 }
 
@@ -75,12 +75,12 @@ func (rollout *Rollout) checkAttachments(ctx context.Context) (refusal error) {
 	return refusal
 }
 
-// listChangedRacks returns the racks of each switch whose entry in a reflector changes. A reflector that has restarted
-// has no attachment of a dead switch, but still has the addresses of its racks.
-func (rollout *Rollout) listChangedRacks() (racks []fabric.RackID) {
+// listChangedRacks returns the racks of each switch whose entry in a reflector changes, under a key with keyPrefix.
+// A reflector that has restarted has no attachment of a dead switch, but still has the addresses of its racks.
+func (rollout *Rollout) listChangedRacks(keyPrefix string) (racks []fabric.RackID) {
 	for _, difference := range rollout.Differences {
 		for _, change := range difference.Changes {
-			if !strings.HasPrefix(change.Key, "switches[") || !strings.HasSuffix(change.Key, "].racks") {
+			if !strings.HasPrefix(change.Key, keyPrefix) || !strings.HasSuffix(change.Key, "].racks") {
 				continue
 			}
 			for text := range strings.SplitSeq(change.From, ",") {

@@ -42,6 +42,8 @@ type Fabric struct {
 	// Inventory and credentials are nil unless the nodes are those of an inventory.
 	Inventory   *deploy.Inventory
 	credentials *pki.Credentials
+	// retiredLinks holds the links that a retirement has removed from Inventory.
+	retiredLinks []admin.LinkID
 	Timeouts
 }
 

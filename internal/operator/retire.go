@@ -75,7 +75,12 @@ func (plan *Retirement) openRemaining(removal deploy.Removal) (*Fabric, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	return OpenInventory(inventory, plan.nodes.credentials, plan.nodes.Timeouts), nil
+	remaining := OpenInventory(inventory, plan.nodes.credentials, plan.nodes.Timeouts)
+	remaining.retiredLinks = slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool {
+		member := plan.nodes.FindRouter(link.Switch)
+		return member == nil || !slices.Contains(member.Racks, link.Rack)
+	})
+	return remaining, nil
 }
 
 // NeedsRecovery reports whether the plan has records to remove, and no reflector serves. The reflectors may be waiting

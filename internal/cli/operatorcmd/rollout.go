@@ -108,7 +108,9 @@ func (options *rolloutOptions) planRollout(command *cobra.Command, nodes *operat
 	catchBrokenPipe()
 	options.ReportStep = func(name string, phase admin.InstallPhase) {
 		if !result.IsJSON(command) {
-			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[admin.InstallPhase]string{admin.PhaseAdd: "additions applied", admin.PhaseFinish: "applied and saved"}[phase])
+			fmt.Fprintf(command.OutOrStdout(), "%s: %s\n", name, map[admin.InstallPhase]string{
+				admin.PhaseAdd: "additions applied", admin.PhaseDropReflectors: "old reflectors dropped", admin.PhaseFinish: "applied and saved",
+			}[phase])
 		}
 	}
 	return nodes.PlanRollout(command.Context(), nodes.SurveyNodes(command.Context()), options.Apply)

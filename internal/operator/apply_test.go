@@ -1,0 +1,30 @@
+package operator
+
+import (
+	"reflect"
+	"testing"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+func TestOldRackNeedsConfirmationByAnotherSource(t *testing.T) {
+	edge, host := &Node{Role: admin.RoleSwitch, RouterID: 1, Racks: []fabric.RackID{1}}, &Node{Role: admin.RoleRack}
+	rollout := &Rollout{
+		nodes:    &Fabric{retiredLinks: []admin.LinkID{{Rack: 2, Switch: 1}}},
+		segments: []node.EthernetSegmentInfo{{Rack: 3, Members: []node.MemberInfo{{Switch: 1}}}, {Rack: 6, Members: []node.MemberInfo{{Switch: 10}}}},
+		Differences: []*Difference{{Changes: []config.Change{
+			{Key: "switches[0.0.0.1].racks", From: "1,4", To: "1"}, {Key: "switches[0.0.0.10].racks", From: "6"},
+		}}},
+		links: []linkReport{{LinkID: admin.LinkID{Rack: 5, Switch: 1}, reporter: host}, {LinkID: admin.LinkID{Rack: 6, Switch: 10}, reporter: host}},
+	}
+	// Rack 1 stays, rack 6 belongs to another switch, and only the switch reports rack 7.
+	for rack := fabric.RackID(1); rack <= 7; rack++ {
+		rollout.links = append(rollout.links, linkReport{LinkID: admin.LinkID{Rack: rack, Switch: 1}, reporter: edge})
+	}
+	if actual, expected := rollout.listOldRacks(), (map[fabric.RouterID][]fabric.RackID{1: {2, 3, 4, 5}}); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("old racks: %v, expected %v", actual, expected)
+	}
+}
