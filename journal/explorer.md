@@ -110,3 +110,6 @@ A Revocation repeats the round in most orders in which the skip of a switch does
 3. R1 loses its own path and skips the switch, to which a chain has always existed.
 
 Without `skipCount`, R1 then serves an empty table. `TestAfterSetup/switch-skipped-in-turn` finds that in 41 steps. A mutant that ignores revocations survived `TestAfterSetup`, and is not listed.
+
+The mutant `answer-outlives-its-readiness` had stopped compiling. Repaired, it survives `TestAfterSetup/outdated-answer` and every other test of the explorer; why was not traced.
+`TestJoinIsRepeatedAfterAChangeOfReadiness` in `internal/edge` fails with it.

@@ -158,7 +158,7 @@
 - name: answer-outlives-its-readiness
   file: internal/replica/client_feeds.go
   old: "if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {"
-  new: "if c.isReviewDue = true; c.isReviewDue {"
+  new: "if f.client.isReviewDue = true; f.client.isReviewDue {"
   explore: TestAfterSetup/outdated-answer
 - name: staged-record-outlives-a-collection
   file: internal/replica/client.go
