@@ -41,3 +41,14 @@ func TestOldRoutesStopNeitherRecoveryNorVerification(t *testing.T) {
 		}
 	}
 }
+
+func TestNewHistoryNeedsASwitchThatSomeReflectorHasHeard(t *testing.T) {
+	for _, hasHeardSwitches := range []bool{false, true} {
+		f := newFirstStartFixture()
+		f.send(f.Connect(meshPeer, wire.RoleReflector), &wire.Progress{HasHeardSwitches: hasHeardSwitches})
+		f.RunFor(2 * config.DefaultRecoveryTimeout)
+		if retention := f.reflector.server.GetRetention(); !f.isServing() || (retention.VerifiedAt != 0) != hasHeardSwitches {
+			t.Errorf("hasHeardSwitches=%t: serving is %t with %+v", hasHeardSwitches, f.isServing(), retention)
+		}
+	}
+}

@@ -240,8 +240,10 @@ func (s *Server) startNewHistory(clock fabric.Timestamp) {
 	r := &s.retention
 	isUnknown := func(p *Peer) bool { return !p.HasBeenFlushed() || !p.IsReconciled() }
 	// Without any switch an empty table is no evidence, and the floor would make every switch withhold its records.
-	isHeardSwitch := func(p *Peer) bool { return !p.isReflector && p.source.HasEverBeenFlushed() }
-	if r.verifiedAt != 0 || r.hasStoredRecord || slices.ContainsFunc(s.reflectors, isUnknown) || !slices.ContainsFunc(s.peers, isHeardSwitch) {
+	showsSwitch := func(p *Peer) bool {
+		return p.isReflector && p.hasHeardSwitches || !p.isReflector && p.source.HasEverBeenFlushed()
+	}
+	if r.verifiedAt != 0 || r.hasStoredRecord || slices.ContainsFunc(s.reflectors, isUnknown) || !slices.ContainsFunc(s.peers, showsSwitch) {
 		return
 	}
 	if startedAt := s.host.ReadClock(r.startedAt); r.oldestCopy == 0 || r.oldestCopy >= startedAt {
