@@ -189,7 +189,8 @@ func (driver *Driver) runTasks() {
 		next := driver.tasks[0]
 		driver.tasks[0], driver.tasks = task{}, driver.tasks[1:]
 		driver.mutex.Unlock()
-		next.run(Now())
+		// A task can judge a path as a frame does, so it too follows the acknowledgements that have arrived.
+		next.run(driver.drainLiveness())
 		next.result <- nil
 	}
 }

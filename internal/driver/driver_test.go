@@ -85,6 +85,22 @@ func TestLivenessIsDrainedBeforeTheDeadline(t *testing.T) {
 	}
 }
 
+func TestLivenessIsDrainedBeforeTask(t *testing.T) {
+	sender, receiver := openDriver(t), openDriver(t)
+	receivedCount := 0
+	startDriver(t, receiver, &scriptedMachine{onDatagram: func(node.Channel, fabric.Endpoint, []byte) { receivedCount++ }})
+	runOnLoop(t, receiver, func() {})
+	time.Sleep(10 * maxLivenessAge)
+	sender.Send(node.LivenessChannel, receiver.local, []byte{1})
+	sender.flushDatagrams()
+	time.Sleep(10 * maxLivenessAge)
+	runOnLoop(t, receiver, func() {
+		if receivedCount != 1 {
+			t.Errorf("the task ran after %d datagrams, expected 1", receivedCount)
+		}
+	})
+}
+
 func TestTimerFiresDuringADatagramFlood(t *testing.T) {
 	driver := openDriver(t)
 	deadline, expiryCount := Now(), 0
