@@ -29,6 +29,20 @@ func (f *Fabric) listLinks(ctx context.Context, targets []*Node) (reports []link
 	return reports, err
 }
 
+// ListLinkIDs returns the links in the running configuration of each of targets, in order.
+func (f *Fabric) ListLinkIDs(ctx context.Context, targets []*Node) []Answer[[]admin.LinkID] {
+	answers, _ := askEach(ctx, f, targets, func(index int) Query[[]admin.LinkID] {
+		return func(_ *admin.Client, ctx context.Context) (links []admin.LinkID, err error) {
+			reports, err := fetchLinks(ctx, targets[index])
+			for _, report := range reports {
+				links = append(links, report.LinkID)
+			}
+			return links, err
+		}
+	})
+	return answers
+}
+
 func fetchLinks(ctx context.Context, target *Node) (reports []linkReport, err error) {
 	switch target.Role {
 	case admin.RoleRack:

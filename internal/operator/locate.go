@@ -31,7 +31,7 @@ type Location struct {
 	// AskedCount counts the nodes that were asked, and HolderCount those that should hold the address.
 	AskedCount  int `json:"asked"`
 	HolderCount int `json:"holders"`
-	// Disagreements holds the nodes that have another location, or did not answer.
+	// Disagreements holds the nodes that have another location or another owner of the IP, or did not answer.
 	Disagreements []Answer[*node.AddressInfo] `json:"disagreements"`
 }
 
@@ -76,30 +76,62 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 		records = slices.Concat(
 			slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return !isLive(record) }), slices.DeleteFunc(records, isLive))
 	}
+	filter, _ := ParseAddress(text, vni)
 	locations := make([]Location, min(len(records), maxMatches))
 	for index := 0; err == nil && index < len(locations); index++ {
-		locations[index], err = f.locateRecord(ctx, source, records[index], isExhaustive)
+		locations[index], err = f.locateRecord(ctx, source, records[index], filter.IP, isExhaustive)
 	}
-	if err == nil && len(records) > len(locations) {
+	// Two records with one IP can lead to the same newest owner.
+	locations = slices.CompactFunc(locations, func(left, right Location) bool { return left.Key == right.Key })
+	if err == nil && len(records) > maxMatches {
 		err = fmt.Errorf("%w: %q has records in %d tenant segments; give --vni", ErrIncomplete, text, len(records))
 	}
 	return locations, err
 }
 
-func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.Address, isExhaustive bool) (location Location, err error) {
+// locateRecord compares the nodes' versions of record. Unless ip is zero, it also compares their owners of ip, and locates the newest.
+func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.Address, ip fabric.IP, isExhaustive bool) (Location, error) {
+	location, answers, err := f.findNewestRecord(ctx, source, record, isExhaustive)
+	if err == nil && ip != (fabric.IP{}) {
+		filter := admin.AddressFilter{VNI: record.VNI, IP: ip, Limit: admin.MaxListedAddresses}
+		views := f.askOwners(ctx, answers, filter)
+		if newest := f.findNewerOwner(ctx, views, filter, record.MAC); newest != nil {
+			location, answers, err = f.findNewestRecord(ctx, newest.node, newest.owners[0], isExhaustive)
+			views = f.askOwners(ctx, answers, filter)
+		}
+		for _, view := range views {
+			view.replaceRecord(location.MAC)
+		}
+	}
+	if err != nil {
+		return location, err
+	}
+	location.AskedCount = len(answers)
+	location.Disagreements = slices.DeleteFunc(answers, func(answer Answer[*node.AddressInfo]) bool {
+		if answer.Result == nil {
+			return answer.Error == "" && location.IsWithdrawn()
+		}
+		return answer.Result.MAC == location.MAC && answer.Result.Location() == location.Location()
+	})
+	return location, nil
+}
+
+// findNewestRecord returns the highest version of record, and the version of each node that was asked.
+func (f *Fabric) findNewestRecord(
+	ctx context.Context, source *Node, record fabric.Address, isExhaustive bool,
+) (location Location, answers []Answer[*node.AddressInfo], err error) {
 	location.Address = record
 	if source.Role == admin.RoleReflector {
 		if location.Changes, err = AskNode(ctx, f, source, admin.ListChanges.Bind(record.Key)); err != nil {
-			return location, err
+			return location, nil, err
 		}
 	}
 	summaries, err := AskNode(ctx, f, source, admin.ListTenantSegments.Bind(admin.TenantSegmentFilter{VNI: record.VNI}))
 	if err != nil || len(summaries) == 0 {
-		return location, err
+		return location, nil, err
 	}
-	answers, err := f.askHolders(ctx, source, &location, summaries[0].Racks, isExhaustive)
-	if err != nil {
-		return location, err
+	if answers, err = f.askHolders(ctx, source, &location, summaries[0].Racks, isExhaustive); err != nil {
+		return location, nil, err
 	}
 	for _, answer := range answers {
 		if info := answer.Result; info != nil && (info.Supersedes(&location.Address) || location.Members == nil && info.Address == location.Address) {
@@ -115,14 +147,7 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 			location.ESI = cmp.Or(location.ESI, info.ESI)
 		}
 	}
-	location.AskedCount = len(answers)
-	location.Disagreements = slices.DeleteFunc(answers, func(answer Answer[*node.AddressInfo]) bool {
-		if answer.Result == nil {
-			return answer.Error == "" && location.IsWithdrawn()
-		}
-		return answer.Result.Location() == location.Location()
-	})
-	return location, nil
+	return location, answers, nil
 }
 
 // listChangesOfNewest returns the changes of a reflector that has the record of location, or none. Those of a stale one would contradict it.

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,7 +20,7 @@ const maxHeldTime = 700 * time.Millisecond
 
 // Flow is the UDP datagram to trace.
 type Flow struct {
-	// Source and Destination are MAC or IPv4 addresses. An empty Destination is a broadcast.
+	// Source and Destination are MAC or IP addresses. An empty Destination is a broadcast.
 	Source, Destination         string
 	VNI                         fabric.VNI
 	SourcePort, DestinationPort uint16
@@ -62,20 +61,12 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	udp := packet.UDP{
-		SourceMAC: origin.MAC, SourceIP: origin.IP, DestinationMAC: fabric.BroadcastMAC,
-		SourcePort: flow.SourcePort, DestinationPort: flow.DestinationPort,
+	frame, err := f.buildFrame(ctx, source, &flow, origin)
+	if err != nil {
+		return nil, err
 	}
-	if flow.Destination != "" {
-		// An unknown MAC is traced, to show the drop. An unknown IP has no frame.
-		target, err := f.findLiveRecord(ctx, source, flow.Destination, origin.VNI)
-		filter, _ := ParseAddress(flow.Destination, origin.VNI)
-		if udp.DestinationMAC, udp.DestinationIP = cmp.Or(target.MAC, filter.MAC), target.IP; udp.DestinationMAC == 0 {
-			return nil, fmt.Errorf("tenant segment %d: %w", origin.VNI, err)
-		}
-	}
-	datagram := packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: origin.Rack, VNI: origin.VNI, Frame: packet.AppendUDP(nil, &udp)})
-	trace := &Trace{Source: origin, Destination: udp.DestinationMAC, IsComplete: true}
+	datagram := packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: origin.Rack, VNI: origin.VNI, Frame: frame})
+	trace := &Trace{Source: origin, Destination: packet.GetDestination(frame), IsComplete: true}
 	ingresses, err := f.selectIngresses(ctx, source, &flow, trace, datagram)
 	if err != nil {
 		return nil, err

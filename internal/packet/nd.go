@@ -79,8 +79,7 @@ func (nd *ND) getLinkOptionType() byte {
 
 // computeICMPv6Checksum takes an IPv6 packet without extension headers or trailing bytes.
 func computeICMPv6Checksum(ip []byte) uint16 {
-	// The addresses and the message are adjacent, and the rest of the pseudo-header is the initial sum.
-	return computeChecksum(uint32(len(ip)-ipv6HeaderSize+protocolICMPv6), ip[8:])
+	return computeIPv6Checksum(ip, protocolICMPv6)
 }
 
 // DecodeND parses a frame that passes the checks of RFC 4861 sections 7.1.1 and 7.1.2.
@@ -136,8 +135,7 @@ func AppendND(buffer []byte, destination, source fabric.MAC, nd *ND) []byte {
 	if nd.IsAdvertisement {
 		messageType = ndAdvertisement
 	}
-	buffer = append(buffer, 6<<4, 0, 0, 0, 0, 0, protocolICMPv6, ndHopLimit)
-	buffer = append(append(buffer, nd.SourceIP[:]...), nd.DestinationIP[:]...)
+	buffer = appendIPv6Header(buffer, protocolICMPv6, ndHopLimit, nd.SourceIP, nd.DestinationIP)
 	flags := selectFlag(nd.IsRouter, ndFlagRouter) | selectFlag(nd.IsSolicited, ndFlagSolicited) | selectFlag(nd.IsOverride, ndFlagOverride)
 	buffer = append(append(buffer, messageType, 0, 0, 0, flags, 0, 0, 0), nd.TargetIP[:]...)
 	if nd.LinkMAC != 0 {

@@ -35,15 +35,17 @@ func (member *observedNode) hasAnswered() bool { return member.failure == "" }
 type observation struct {
 	startedAt time.Time
 	// revision is that of the Source from which fabric was read.
-	revision  string
-	fabric    *operator.Fabric
-	nodes     []observedNode
-	routers   map[fabric.RouterID]*observedNode
-	mesh      mesh
-	racks     rackTable
-	latencies latencies
-	faults    []control.ActiveFault
-	errors    []error
+	revision string
+	fabric   *operator.Fabric
+	nodes    []observedNode
+	routers  map[fabric.RouterID]*observedNode
+	mesh     mesh
+	racks    rackTable
+	// missingLinks has the links of racks that their switch does not have.
+	missingLinks map[admin.LinkID]bool
+	latencies    latencies
+	faults       []control.ActiveFault
+	errors       []error
 }
 
 // getName is operator.Fabric.GetName in constant time.
@@ -124,6 +126,7 @@ func (observer *observer) observeFabric(ctx context.Context) *observation {
 	}
 	var racksError error
 	o.racks, racksError = o.queryRacks(ctx, previous)
+	o.missingLinks = o.findMissingLinks(ctx)
 	o.errors = slices.DeleteFunc([]error{observer.members.openError, faultsError, racksError}, func(err error) bool { return err == nil })
 	return o
 }

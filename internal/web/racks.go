@@ -121,13 +121,41 @@ const (
 	linkDown   linkState = "down"
 )
 
+// findMissingLinks returns the links that their switch does not have: those only in the inventory, and those that were removed.
+// A status has no reason for such a link, as for one that is up. So a switch is asked unless a current attachment confirms its status.
+func (o *observation) findMissingLinks(ctx context.Context) map[admin.LinkID]bool {
+	isMissing, unconfirmed := map[admin.LinkID]bool{}, map[*operator.Node][]admin.LinkID{}
+	for _, segment := range o.racks.segments {
+		for _, attachment := range segment.Members {
+			owner, isAdvertisedDown := o.routers[attachment.Switch], attachment.State == string(linkDown)
+			if owner == nil || !owner.hasAnswered() || o.getLinkState(segment.Rack, attachment) == linkDown {
+				continue
+			}
+			if isAdvertisedDown || !o.isHeard(attachment.Switch) {
+				link := admin.LinkID{Rack: segment.Rack, Switch: attachment.Switch}
+				// The attachment decides if the query fails.
+				isMissing[link], unconfirmed[owner.Node] = isAdvertisedDown, append(unconfirmed[owner.Node], link)
+			}
+		}
+	}
+	targets := slices.Collect(maps.Keys(unconfirmed))
+	for index, answer := range o.fabric.ListLinkIDs(ctx, targets) {
+		if answer.Error == "" {
+			for _, link := range unconfirmed[targets[index]] {
+				isMissing[link] = !slices.Contains(answer.Result, link)
+			}
+		}
+	}
+	return isMissing
+}
+
 // getLinkState trusts the switch itself if it answers, and otherwise the attachment for as long as the switch is heard.
 func (o *observation) getLinkState(rack fabric.RackID, attachment node.MemberInfo) linkState {
 	owner := o.routers[attachment.Switch]
 	switch {
 	case owner == nil && attachment.IsReachable, owner != nil && !owner.hasAnswered() && o.isHeard(owner.RouterID):
 		return linkState(attachment.State)
-	case owner == nil || !owner.hasAnswered():
+	case owner == nil || !owner.hasAnswered(), o.missingLinks[admin.LinkID{Rack: rack, Switch: attachment.Switch}]:
 		return linkDown
 	}
 	state := linkUp

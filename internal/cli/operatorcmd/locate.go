@@ -77,9 +77,12 @@ func writeLocation(output io.Writer, nodes *operator.Fabric, location *operator.
 	}
 	for _, answer := range location.Disagreements {
 		text := "DISAGREES " + answer.Node + " has no record"
-		if answer.Error != "" {
+		switch {
+		case answer.Error != "":
 			text = "NO ANSWER " + answer.Error
-		} else if answer.Result != nil {
+		case answer.Result != nil && answer.Result.MAC != location.MAC:
+			text = fmt.Sprintf("DISAGREES %s has the IP at %v, %s", answer.Node, answer.Result.MAC, describeLocation(&answer.Result.Address))
+		case answer.Result != nil:
 			text = fmt.Sprintf("DISAGREES %s has it %s, sequence %d", answer.Node, describeLocation(&answer.Result.Address), answer.Result.Sequence)
 		}
 		lines = append(lines, "  "+text)

@@ -27,6 +27,7 @@ func newTraceCommand() *cobra.Command {
 		Short: "Follow a unicast or a broadcast through the switches' live tables",
 		Long: `Follow a UDP datagram between two VMs, given by MAC or IP address, through the forwarding code
 and the live tables of each switch. Without DESTINATION it is a broadcast. No frame is sent.
+The IP addresses select among equal paths, so give those of the real flow, both of one IP version.
 
 Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if no reflector answers.`,
 		Example: "  evpn trace 10.0.0.1 10.0.0.7 --source-port 40000\n  evpn trace 10.0.0.1",

@@ -178,7 +178,8 @@ function describeLocation(location) {
   const describeRecord = (record) => `${record.withdrawn_at ? "withdrawn from" : "in"} rack ${record.rack}`;
   const findName = (routerID) => overview?.elements.find((element) => element.router_id === routerID)?.name ?? routerID;
   const silentNames = location.disagreements.filter(({ error }) => error).map(({ node }) => node);
-  const disagreements = Map.groupBy(location.disagreements.filter(({ error }) => !error), ({ result }) => (result ? describeRecord(result) : "no record"));
+  const describeOwner = (record) => (record.mac === location.mac ? "" : `the IP is at ${record.mac}, `);
+  const disagreements = Map.groupBy(location.disagreements.filter(({ error }) => !error), ({ result }) => (result ? describeOwner(result) + describeRecord(result) : "no record"));
   return [
     `${location.mac} (IP ${location.ip}, VNI ${location.vni}) is ${describeRecord(location)}`,
     `switches: ${(location.members ?? []).map((member) => `${findName(member.switch)} ${member.reachable ? member.state : "unreachable"}`).join(", ")}`,

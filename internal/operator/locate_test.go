@@ -1,0 +1,101 @@
+package operator
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+)
+
+var (
+	firstVM  = fabric.Address{Key: fabric.Key{VNI: 1, MAC: 0x0200_0000_0001}, Rack: 1, Sequence: 1, IP: 10<<24 | 1}
+	secondVM = fabric.Address{Key: fabric.Key{VNI: 1, MAC: 0x0200_0000_0002}, Rack: 2, Sequence: 1, IP: 10<<24 | 2}
+)
+
+func parseIP(t *testing.T, text string) (ip fabric.IP) {
+	if err := ip.UnmarshalText([]byte(text)); err != nil {
+		t.Fatal(err)
+	}
+	return ip
+}
+
+func newBinding(t *testing.T, ip string, owner fabric.Address, sequence fabric.Sequence) fabric.Binding {
+	return fabric.Binding{BindingKey: fabric.BindingKey{VNI: owner.VNI, IP: parseIP(t, ip)}, MAC: owner.MAC, Rack: owner.Rack, Sequence: sequence}
+}
+
+// addTableNode adds a node that has firstVM, secondVM and bindings. It passes each traced datagram to onTrace.
+func (f *Fabric) addTableNode(t *testing.T, name string, role admin.Role, bindings []fabric.Binding, onTrace func([]byte)) *Node {
+	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "node.sock")
+	records := []fabric.Address{firstVM, secondVM}
+	listBindings := func(filter admin.AddressFilter) []fabric.Binding {
+		return slices.DeleteFunc(slices.Clone(bindings), func(binding fabric.Binding) bool { return binding.IP != filter.IP && binding.MAC != filter.MAC })
+	}
+	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) {
+		return admin.Status{IsServing: true, AddressCount: len(records)}, nil
+	})
+	admin.ListBindings.Handle(server, func(_ context.Context, filter admin.AddressFilter) ([]fabric.Binding, error) {
+		return listBindings(filter), nil
+	})
+	admin.ListAddresses.Handle(server, func(_ context.Context, filter admin.AddressFilter) ([]fabric.Address, error) {
+		if matches := listBindings(filter); len(matches) > 0 && !matches[0].IsWithdrawn() {
+			filter.MAC = matches[0].MAC
+		}
+		return slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return record.MAC != filter.MAC && record.IP.ToIP() != filter.IP }), nil
+	})
+	admin.GetAddress.Handle(server, func(_ context.Context, key fabric.Key) (*node.AddressInfo, error) {
+		return &node.AddressInfo{Address: records[slices.IndexFunc(records, func(record fabric.Address) bool { return record.Key == key })]}, nil
+	})
+	admin.ListChanges.Handle(server, func(context.Context, fabric.Key) ([]node.AddressChange, error) { return nil, nil })
+	admin.GetEthernetSegments.Handle(server, func(context.Context, admin.RackFilter) ([]node.EthernetSegmentInfo, error) { return nil, nil })
+	admin.ListTenantSegments.Handle(server, func(context.Context, admin.TenantSegmentFilter) ([]admin.TenantSegment, error) {
+		return []admin.TenantSegment{{VNI: 1}}, nil
+	})
+	admin.TracePacket.Handle(server, func(_ context.Context, request admin.TraceRequest) (node.TraceStep, error) {
+		onTrace(request.Datagram)
+		return node.TraceStep{}, nil
+	})
+	if err := server.Start(path); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Close() })
+	f.Nodes = append(f.Nodes, &Node{Name: name, Role: role, RouterID: fabric.RouterID(len(f.Nodes) + 1), Client: admin.NewClient(path)})
+	return f.Nodes[len(f.Nodes)-1]
+}
+
+func TestLocateComparesOwnersOfIP(t *testing.T) {
+	const ip = "10.0.0.22"
+	withdrawn := newBinding(t, ip, firstVM, 2)
+	withdrawn.WithdrawnAt = 1
+	for name, test := range map[string]struct {
+		switchBindings        []fabric.Binding
+		expectedOwner         fabric.Address
+		expectedDisagreements []string
+	}{
+		"equal binding":     {[]fabric.Binding{newBinding(t, ip, firstVM, 2)}, firstVM, nil},
+		"newer owner":       {[]fabric.Binding{newBinding(t, ip, secondVM, 3)}, secondVM, []string{"rr-1"}},
+		"older owner":       {[]fabric.Binding{newBinding(t, ip, secondVM, 1)}, firstVM, []string{"leaf-1"}},
+		"withdrawn binding": {[]fabric.Binding{withdrawn}, firstVM, []string{"leaf-1"}},
+		"no binding":        {nil, firstVM, []string{"leaf-1"}},
+	} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
+		f.addTableNode(t, "rr-1", admin.RoleReflector, []fabric.Binding{newBinding(t, ip, firstVM, 2)}, nil)
+		f.addTableNode(t, "leaf-1", admin.RoleSwitch, test.switchBindings, nil)
+		locations, err := f.Locate(t.Context(), ip, 0, true)
+		if err != nil || len(locations) != 1 {
+			t.Fatalf("%s: Locate = %+v, %v", name, locations, err)
+		}
+		var disagreements []string
+		for _, answer := range locations[0].Disagreements {
+			disagreements = append(disagreements, answer.Node+answer.Error)
+		}
+		if locations[0].Address != test.expectedOwner || !slices.Equal(disagreements, test.expectedDisagreements) {
+			t.Errorf("%s: owner %v and disagreements %q, expected %v and %q", name, locations[0].MAC, disagreements, test.expectedOwner.MAC, test.expectedDisagreements)
+		}
+	}
+}
