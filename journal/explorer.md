@@ -113,3 +113,5 @@ Without `skipCount`, R1 then serves an empty table. `TestAfterSetup/switch-skipp
 
 The mutant `answer-outlives-its-readiness` had stopped compiling. Repaired, it survives `TestAfterSetup/outdated-answer` and every other test of the explorer; why was not traced.
 `TestJoinIsRepeatedAfterAChangeOfReadiness` in `internal/edge` fails with it.
+Of the other 57 mutants, 56 are caught within 800 seeds. `timeout-ignores-lost-history` survives its scenario, and `TestRecordFromBeforeALossOfHistoryDoesNotTimeOut` fails with it.
+`restarted-switch-answers-without-routes` needed another scenario: its former one showed nothing in 400 seeds.

@@ -295,7 +295,7 @@
   file: internal/replica/server_stream.go
   old: "marker.NeedsRoutes = p.server.NeedsRoutes()"
   new: "marker.NeedsRoutes = false"
-  scenario: internal/sim/testdata/routes-before-first-table.yaml
+  scenario: journal/open/join-answer-precedes-mesh-route.yaml
   violation: lost_addresses
 - name: offer-outlives-its-incarnation
   file: internal/replica/client_feeds.go

@@ -1,0 +1,24 @@
+# A late deletion that a cut-off reflector accepts withdraws a later VM with that MAC
+
+Found by an independent tester (a model). A gap in the fix of [late-deletion-withdraws-recreated-vm](late-deletion-withdraws-recreated-vm.md).
+
+**Promise:** C16, C18. docs/hosts.md permits the numbers: "Counting 1, 2, 3 is enough".
+
+**Trigger:** a rack has no link, and its managed VM with sequence 5 is detached. The address times out, and the tombstone is collected. Two sites are then partitioned.
+A new VM with that MAC and sequence 1 becomes `durable` on the other side. The first rack's link returns, and then the partition heals.
+
+**Expected:** the new location stays.
+
+**Got:** every node withdraws the address, and the new VM's port is `superseded` 5 s after the heal. The guest sends nothing; one that answers probes was not run.
+
+**Runs:** 3 of 3 exit 1. The control heals the partition before the link returns, and exits 0 (2 of 2).
+
+**Cause:** the cut-off reflector has no later claim, so it merges the deletion with a new withdrawal time. Across the mesh that tombstone is neither a route nor collectable,
+so neither `receiveAddresses` (internal/replica/server_merge.go) nor `admitAddress` (internal/replica/floor.go) applies `isEarlierWithdrawal`. It wins by its sequence, although its claim time is below the floor and below the later claim.
+
+**0e3c786:** has it (1 run).
+
+## Status
+
+Open, and not attempted. If the other reflectors refused that tombstone too, the one that has accepted it would lack the address until its collection. It would have to delete the tombstone at the later claim.
+Test: `test/bugs/known/late_deletion_crosses_mesh_partition.py`.
