@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
@@ -72,6 +73,13 @@ func readVMFile(path string) (file decodedVMFile, err error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &file)
+	}
+	if err == nil && file.Detached == nil && !file.IsManaged && file.Revision == 0 {
+		// The previous release saved no start of the stay, but wrote the file then.
+		var info fs.FileInfo
+		if info, err = os.Stat(path); err == nil {
+			file.Revision = fabric.Timestamp(info.ModTime().UnixNano())
+		}
 	}
 	return file, err
 }

@@ -89,6 +89,11 @@ func TestRenderChangesOnlyAffectedAndGeneratedFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	for _, duplicate := range []string{"192.0.2.2-edited", "192.0.2.99"} {
+		if err := os.CopyFS(filepath.Join(directory, duplicate), os.DirFS(filepath.Join(directory, "192.0.2.2"))); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if changes, err := renderText(t, directory, testInventory); err != nil || changes != "[]" {
 		t.Errorf("error %v, changes %s: expected the user's file to stay", err, changes)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -107,7 +108,7 @@ func Render(inventoryPath, outputDirectory string) (changes []Change, err error)
 		changes = append(changes, change)
 	}
 	for _, name := range slices.Sorted(maps.Keys(previous)) {
-		if files[name] == nil && hasOwnName(name, previous[name]) {
+		if files[name] == nil && hasOwnName(name, previous[name]) && hasOwnDirectory(name, previous) {
 			path := filepath.Join(outputDirectory, name)
 			if err := os.Remove(path); err != nil {
 				return changes, err
@@ -120,13 +121,29 @@ func Render(inventoryPath, outputDirectory string) (changes []Change, err error)
 
 // hasOwnName reports whether the generated file at path belongs to the node that path names, unlike a user's copy of it.
 func hasOwnName(path string, content []byte) bool {
-	name, isUnit := strings.CutSuffix(filepath.Base(path), ".service")
-	if isUnit {
-		name = strings.TrimPrefix(name, "evpn-")
-	} else {
-		name = strings.TrimSuffix(name, ".yaml")
+	return bytes.Contains(content, []byte(filepath.Join("/", getNodeName(path), adminSocketName)))
+}
+
+// hasOwnDirectory reports whether the generated file at path is in the directory of its node's machine, unlike one in a
+// user's copy of that. A unit has no address, so its configuration file in generated decides, if that exists.
+func hasOwnDirectory(path string, generated map[string][]byte) bool {
+	machine := filepath.Dir(path)
+	if address, err := netip.ParseAddr(machine); err != nil || !address.Is4() {
+		return false
 	}
-	return bytes.Contains(content, []byte(filepath.Join("/", name, adminSocketName)))
+	content, hasConfig := generated[filepath.Join(machine, getNodeName(path)+".yaml")]
+	var settings struct {
+		Listen string `yaml:"listen"`
+	}
+	return !hasConfig || yaml.Unmarshal(content, &settings) == nil && strings.HasPrefix(settings.Listen, machine+":")
+}
+
+// getNodeName returns the node that the name of the generated file at path has.
+func getNodeName(path string) string {
+	if name, isUnit := strings.CutSuffix(filepath.Base(path), ".service"); isUnit {
+		return strings.TrimPrefix(name, "evpn-")
+	}
+	return strings.TrimSuffix(filepath.Base(path), ".yaml")
 }
 
 // readGeneratedFiles returns what an earlier Render wrote. It fails if one of files would replace

@@ -8,12 +8,25 @@ import (
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/wire"
 )
 
 func TestRevisionIsRefusedWhileEveryReflectorIsOutdated(t *testing.T) {
 	f := newUnconnectedFixture()
 	f.OutdatedPeer = reflectorPeer.Address
 	f.connectReflector()
+	expectRevisionRefusal(t, f)
+}
+
+func TestRevisionIsRefusedWhileReflectorForbidsIt(t *testing.T) {
+	f := newUnconnectedFixture()
+	f.connectReflector()
+	f.reflector.SendSignal(wire.RevisionsForbidden)
+	expectRevisionRefusal(t, f)
+}
+
+func expectRevisionRefusal(t *testing.T, f *fixture) {
+	t.Helper()
 	f.RunFor(time.Second)
 	f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
 		Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{{Key: localAddress.Key, Sequence: 2, Revision: f.GetFabricTime()}},

@@ -27,6 +27,9 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 	if err == nil {
 		result, err = f.requestDrain(ctx, target, request)
 	}
+	if err == nil && !request.IsTemporary {
+		f.removeDrainMarker(target, request.Rack)
+	}
 	switch {
 	case err != nil:
 		return result, err
@@ -60,9 +63,11 @@ func (f *Fabric) isDrained(ctx context.Context, target *Node, rack fabric.RackID
 }
 
 func hasDrain(reasons []node.Reason) bool {
-	return slices.ContainsFunc(reasons, func(reason node.Reason) bool {
-		return reason.Kind == node.ReasonDrained || reason.Kind == node.ReasonLinkDrained
-	})
+	return slices.ContainsFunc(reasons, isDrainReason)
+}
+
+func isDrainReason(reason node.Reason) bool {
+	return reason.Kind == node.ReasonDrained || reason.Kind == node.ReasonLinkDrained
 }
 
 // undoDrain also runs once ctx has ended, and repeats its request while target restarts.
@@ -73,6 +78,7 @@ func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID
 	})
 	switch {
 	case err == nil:
+		f.removeDrainMarker(target, rack)
 		return nil
 	case rack == fabric.NoRack:
 		return fmt.Errorf("%s may stay drained until 'evpn undrain %[1]s': %w", target.Name, err)
@@ -106,6 +112,11 @@ func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.D
 		}
 		if request.IsTemporary && strings.Contains(err.Error(), `unknown field "temporary"`) {
 			// A restart must be able to upgrade a node of the previous release.
+			if wasDrained, err := f.isDrained(ctx, target, request.Rack); err != nil {
+				return result, err
+			} else if !wasDrained {
+				f.createDrainMarker(target, request.Rack)
+			}
 			request.IsTemporary = false
 			continue
 		}
@@ -134,7 +145,9 @@ func (f *Fabric) waitForFeeds(ctx context.Context, target *Node, isForced bool, 
 			return err
 		}
 		peers, err := AskNode(ctx, f, target, (*admin.Client).GetPeers)
-		index := slices.IndexFunc(peers, func(peer node.PeerInfo) bool { return peer.Role == string(admin.RoleSwitch) && peer.IsActive })
+		index := slices.IndexFunc(peers, func(peer node.PeerInfo) bool {
+			return peer.Role == string(admin.RoleSwitch) && peer.IsActive && !f.isPeerDead(ctx, peer)
+		})
 		switch isLate := time.Now().After(deadline); {
 		case index < 0 || isLate && isForced:
 			return err
@@ -142,6 +155,19 @@ func (f *Fabric) waitForFeeds(ctx context.Context, target *Node, isForced bool, 
 			return newLastReflectorError(f.GetName(peers[index].RouterID), target)
 		}
 	}
+}
+
+// isPeerDead reports whether the session of peer is suspended and its admin API is out of reach, as for a paused process.
+func (f *Fabric) isPeerDead(ctx context.Context, peer node.PeerInfo) bool {
+	if peer.IsConnected() {
+		return false
+	}
+	member := f.FindRouter(peer.RouterID)
+	if member == nil {
+		return true
+	}
+	_, err := AskNode(ctx, f, member, (*admin.Client).GetStatus)
+	return err != nil && ctx.Err() == nil
 }
 
 // waitForSwitches ends with propagationTime, for the packets in flight and the nodes that are not in f.

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -49,5 +50,25 @@ func TestDrainWaitsForEverySwitchThatIsHeard(t *testing.T) {
 	_, err := f.Drain(t.Context(), f.Nodes[1], admin.DrainRequest{IsDrained: true}, f.Timeout)
 	if count := answerCount.Load(); err != nil || count <= staleAnswerCount {
 		t.Errorf("Drain returned %v after %d answers of the late switch, expected nil after more than %d", err, count, staleAnswerCount)
+	}
+}
+
+func TestReflectorDrainAwaitsNoPausedSwitch(t *testing.T) {
+	for _, testCase := range []struct {
+		state               string
+		isSilent, isRefused bool
+	}{{"suspended", true, false}, {"suspended", false, true}, {"synchronized", true, true}} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+		target := f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) {
+			admin.GetPeers.Handle(server, func(context.Context, admin.Empty) ([]node.PeerInfo, error) {
+				return []node.PeerInfo{{RouterID: 2, Role: string(admin.RoleSwitch), State: testCase.state, IsActive: true}}, nil
+			})
+		})
+		if member := f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(*admin.Server) {}); testCase.isSilent {
+			member.Client = admin.NewClient(filepath.Join(t.TempDir(), "missing.sock"))
+		}
+		if err := f.waitForFeeds(t.Context(), target, false, 0); errors.Is(err, ErrRefused) != testCase.isRefused {
+			t.Errorf("%+v: error is %v", testCase, err)
+		}
 	}
 }

@@ -100,18 +100,16 @@ func (plan *RollingRestart) EndInterruptedDrains(ctx context.Context) error {
 // RunBatch drains and restarts the nodes of batch together, and returns the names of those that are back
 // and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
 func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
-	var group errgroup.Group
-	refusals := plan.checkUpgradeOrder(ctx, batch)
-	results := make([]error, len(batch))
-	for index, target := range batch {
-		group.Go(func() error {
-			if results[index] = refusals[target]; results[index] == nil {
+	plan.updateOutdatedRouters(ctx, batch)
+	results := plan.restartNodes(ctx, batch)
+	if errors.Join(results...) != nil {
+		// A node that its peers have refused during this batch could not settle.
+		for _, target := range plan.updateOutdatedRouters(ctx, batch) {
+			if index := slices.Index(batch, target); results[index] != nil {
 				results[index] = plan.restartNode(ctx, target)
 			}
-			return nil
-		})
+		}
 	}
-	_ = group.Wait() // Each error is in results.
 	for index, result := range results {
 		switch name := batch[index].Name; {
 		case result == nil:
@@ -128,13 +126,30 @@ func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restar
 	return restarted, sleepFor(ctx, propagationTime)
 }
 
+// restartNodes returns the result of each node of batch.
+func (plan *RollingRestart) restartNodes(ctx context.Context, batch []*Node) []error {
+	var group errgroup.Group
+	refusals := plan.checkUpgradeOrder(ctx, batch)
+	results := make([]error, len(batch))
+	for index, target := range batch {
+		group.Go(func() error {
+			if results[index] = refusals[target]; results[index] == nil {
+				results[index] = plan.restartNode(ctx, target)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Each error is in results.
+	return results
+}
+
 func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error {
 	damage, err := plan.waitUntilStable(ctx, target)
 	if err != nil {
 		return err
 	}
 	if target.Role == admin.RoleRack {
-		return plan.replaceProcess(ctx, target, damage.contains)
+		return plan.replaceRackProcess(ctx, target, damage.contains)
 	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
 	if err != nil {

@@ -51,12 +51,8 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 		if hasDrain(answer.Result.Reasons) {
 			survey.drained = append(survey.drained, f.Nodes[index])
 		}
-		for _, reason := range answer.Result.Reasons {
-			if reason.Kind == node.ReasonPeerOutdated {
-				survey.outdatedRouters[reason.Peer] = true
-			}
-		}
-		survey.temporaryDrains[f.Nodes[index]] = answer.Result.TemporaryDrains
+		survey.addOutdatedRouters(answer.Result.Reasons)
+		survey.temporaryDrains[f.Nodes[index]] = append(answer.Result.TemporaryDrains, f.listMarkedDrains(f.Nodes[index], answer.Result.Reasons)...)
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
 		}

@@ -58,3 +58,23 @@ func omitOutdatedPeers(reasons node.Reasons) node.Reasons {
 func (plan *RollingRestart) isForcedFor(target *Node) bool {
 	return plan.IsForced || plan.survey.outdatedRouters[target.RouterID]
 }
+
+func (survey *Survey) addOutdatedRouters(reasons node.Reasons) {
+	for _, reason := range reasons {
+		if reason.Kind == node.ReasonPeerOutdated {
+			survey.outdatedRouters[reason.Peer] = true
+		}
+	}
+}
+
+// updateOutdatedRouters adds the nodes that the reflectors have refused since the survey, and returns those of batch.
+// It must not overlap the restart of a node.
+func (plan *RollingRestart) updateOutdatedRouters(ctx context.Context, batch []*Node) (refused []*Node) {
+	refused = slices.DeleteFunc(slices.Clone(batch), plan.isForcedFor)
+	nodes := plan.survey.withoutSilent(plan.nodes)
+	answers, _ := AskNodes(ctx, nodes, nodes.ListNodes(admin.RoleReflector), (*admin.Client).GetStatus)
+	for _, answer := range answers {
+		plan.survey.addOutdatedRouters(answer.Result.Reasons)
+	}
+	return slices.DeleteFunc(refused, func(target *Node) bool { return !plan.isForcedFor(target) })
+}

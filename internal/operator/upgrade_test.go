@@ -1,11 +1,19 @@
 package operator
 
 import (
+	"context"
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/deploy"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 )
 
@@ -32,5 +40,134 @@ func TestRestartAwaitsNoRefusedPeer(t *testing.T) {
 	plan := &RollingRestart{nodes: f}
 	if _, err := plan.waitForReasons(t.Context(), f.Nodes[0], f.Timeout, time.Time{}, damage(nil).contains); err != nil {
 		t.Error(err)
+	}
+}
+
+const upgradeInventory = `
+asn: 65000
+insecure: true
+reflectors: [{name: rr-1, router_id: 10.0.1.1, listen: "192.0.2.1:4789"}]
+switches: [{name: leaf-1, router_id: 10.0.0.1, listen: "192.0.2.11:4789"}]
+rack_processes:
+  - name: racks-1
+    listen: "192.0.2.21:4789"
+    racks:
+      - id: 1
+        switches: [leaf-1]
+        vms: [{vni: 1, mac: "00:00:00:00:00:01", ip: 10.1.0.1}, {vni: 1, mac: "00:00:00:00:00:02", ip: 10.1.0.2}]
+`
+
+// newUpgradeFabric has upgradeInventory, and no node yet.
+func newUpgradeFabric(t *testing.T) *Fabric {
+	path := filepath.Join(t.TempDir(), "inventory.yaml")
+	if err := os.WriteFile(path, []byte(upgradeInventory), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	inventory, err := deploy.LoadInventory(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Fabric{Inventory: inventory, Timeouts: Timeouts{Timeout: 10 * time.Second}}
+}
+
+// addMockNode adds a node that serves the result of getStatus, and what register adds.
+func (f *Fabric) addMockNode(t *testing.T, name string, role admin.Role, getStatus func() admin.Status, register func(*admin.Server)) *Node {
+	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "node.sock")
+	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) { return getStatus(), nil })
+	register(server)
+	if err := server.Start(path); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Close() })
+	f.Nodes = append(f.Nodes, &Node{Name: name, Role: role, RouterID: fabric.RouterID(len(f.Nodes) + 1), Client: admin.NewClient(path)})
+	return f.Nodes[len(f.Nodes)-1]
+}
+
+func getSettledStatus() admin.Status { return admin.Status{IsServing: true, IsSettled: true} }
+
+func TestRestartForcesNodeThatIsRefusedAfterSurvey(t *testing.T) {
+	f := newUpgradeFabric(t)
+	var isRefused atomic.Bool
+	f.addMockNode(t, "rr-1", admin.RoleReflector, func() (status admin.Status) {
+		status.Reasons.AddIf(isRefused.Load(), node.Reason{Kind: node.ReasonPeerOutdated, Peer: 2})
+		return status
+	}, func(*admin.Server) {})
+	target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(*admin.Server) {})
+	plan := &RollingRestart{nodes: f, survey: f.SurveyNodes(t.Context())}
+	isRefused.Store(true)
+	if refused := plan.updateOutdatedRouters(t.Context(), []*Node{target}); len(refused) != 1 || !plan.isForcedFor(target) {
+		t.Errorf("%d nodes are newly refused, expected leaf-1 and a forced restart of it", len(refused))
+	}
+}
+
+func TestTemporaryDrainOfOutdatedNodeIsEnded(t *testing.T) {
+	for _, wasDrained := range []bool{false, true} {
+		f := newUpgradeFabric(t)
+		var isDrained atomic.Bool
+		isDrained.Store(wasDrained)
+		target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, func() (status admin.Status) {
+			status.Reasons.AddIf(isDrained.Load(), node.Reason{Kind: node.ReasonDrained})
+			return status
+		}, func(server *admin.Server) {
+			admin.SetDrain.Handle(server, func(_ context.Context, request admin.DrainRequest) (admin.DrainResult, error) {
+				if request.IsTemporary {
+					return admin.DrainResult{}, errors.New(`unknown field "temporary"`)
+				}
+				isDrained.Store(request.IsDrained)
+				return admin.DrainResult{}, nil
+			})
+		})
+		if _, err := f.requestDrain(t.Context(), target, admin.DrainRequest{IsDrained: true, IsTemporary: true}); err != nil {
+			t.Fatal(err)
+		}
+		plan := &RollingRestart{Batches: [][]*Node{{target}}, nodes: f, survey: f.SurveyNodes(t.Context())}
+		if err := plan.EndInterruptedDrains(t.Context()); err != nil || isDrained.Load() != wasDrained {
+			t.Errorf("drained is %t with error %v, expected %t", isDrained.Load(), err, wasDrained)
+		}
+		if _, err := os.Stat(f.getDrainMarkerPath(target, fabric.NoRack)); err == nil {
+			t.Error("the marker remains")
+		}
+	}
+}
+
+func TestMigratedConfiguredVMIsInactiveDuringUpgrade(t *testing.T) {
+	f, events, ports := newUpgradeFabric(t), make(chan string, 8), make(chan admin.VM, 2)
+	f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) {
+		admin.GetAddress.Handle(server, func(_ context.Context, key fabric.Key) (address *node.AddressInfo, _ error) {
+			if key.MAC == 1 {
+				address = &node.AddressInfo{Address: fabric.Address{Key: key, Sequence: 1, Rack: 2}}
+			}
+			return address, nil
+		})
+	})
+	target := f.addMockNode(t, "racks-1", admin.RoleRack, getSettledStatus, func(server *admin.Server) {
+		admin.ListVMs.Handle(server, func(context.Context, admin.VMFilter) (list []admin.VMStatus, _ error) {
+			if len(ports) > 0 {
+				list = append(list, admin.VMStatus{State: node.VMInactive, VM: <-ports})
+			}
+			return list, nil
+		})
+		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
+			if ports <- vm; vm.IsInactive {
+				events <- "attach " + vm.MAC.String()
+			}
+			return vm, nil
+		})
+		admin.DetachVM.Handle(server, func(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
+			events <- "detach " + request.MAC.String()
+			return admin.VM{}, nil
+		})
+	})
+	plan := &RollingRestart{nodes: f, survey: f.SurveyNodes(t.Context()), Restart: Restart{SettleTimeout: f.Timeout, RestartNode: func(context.Context, *Node) error {
+		events <- "restart"
+		return nil
+	}}}
+	err := plan.restartNode(t.Context(), target)
+	var actual []string
+	for len(events) > 0 {
+		actual = append(actual, <-events)
+	}
+	if expected := []string{"attach 00:00:00:00:00:01", "restart", "detach 00:00:00:00:00:01"}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("the events are %q with error %v, expected %q", actual, err, expected)
 	}
 }

@@ -55,7 +55,7 @@ const (
 	NotRefused Refusal = iota
 	RefusedSegment
 	RefusedAddressLimit
-	// RefusedRevision means that the switch, or each of its reflectors, runs a release without revisions.
+	// RefusedRevision means that the switch, each of its reflectors, or each switch of some rack, runs a release without revisions.
 	RefusedRevision
 )
 

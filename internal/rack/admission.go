@@ -140,7 +140,7 @@ func (rack *rack) describeAnswers(key fabric.Key, answers admission) (cause stri
 		case packet.RefusedRevision:
 			// One upgraded switch serves the VM, because the reflectors then refuse the other.
 			if cause == "" && link.session.IsUp() && rack.isRefusedByAll(key) {
-				cause = fmt.Sprintf("switch %v or its reflectors run an older release than rack %d: upgrade them", link.peer.RouterID, rack.id)
+				cause = fmt.Sprintf("switch %v, its reflectors or the switches of another rack run an older release than rack %d: upgrade them", link.peer.RouterID, rack.id)
 			}
 		case packet.NotRefused:
 		}

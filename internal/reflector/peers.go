@@ -57,6 +57,8 @@ type peer struct {
 	// sentStatus is the last Status sent, once hasSentStatus is set.
 	sentStatus    wire.Status
 	hasSentStatus bool
+	// isRevisionForbidden is what the peer has been told, and forbidsRevisions what a reflector has signaled.
+	isRevisionForbidden, forbidsRevisions bool
 
 	// standardSince is when the session with a standard speaker was established.
 	standardSince fabric.Instant
@@ -260,6 +262,8 @@ func (r *Reflector) handleMeshMessage(now fabric.Instant, p *peer, message wire.
 	switch message := message.(type) {
 	case *wire.Status:
 		p.status, p.hasStatus = message.Clone(), true
+	case *wire.Signal:
+		message.UpdateForbidden(&p.forbidsRevisions)
 	case *wire.Adjacency:
 		r.receiveAdjacency(p, message)
 	case *wire.ClockStep:
@@ -296,7 +300,7 @@ func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello)
 			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
 			return
 		}
-		p.requestedRacks, p.isOwedRackSegments = racks, true
+		p.requestedRacks, p.isOwedRackSegments, r.upgrade.isStale = racks, true, true
 		r.grantRacks(p)
 	}
 	if p.hasSentHello {

@@ -85,6 +85,7 @@ type Reflector struct {
 	standard *rib.RIB
 	gateway  *gatewayLink
 	orphans  orphanState
+	upgrade  upgradeState
 }
 
 // New returns a reflector that is catching up, with an empty disk unless BeginRestore follows.

@@ -33,3 +33,36 @@ func TestOutdatedReflectorIsRefusedUntilItsUpgrade(t *testing.T) {
 		t.Error("the upgraded reflector is still refused")
 	}
 }
+
+func TestRevisionsAreForbiddenBesideOutdatedRack(t *testing.T) {
+	f, isForbidden := newFixture(t), false
+	f.first.OnMessage = func(message wire.Message) {
+		if signal, isSignal := message.(*wire.Signal); isSignal {
+			signal.UpdateForbidden(&isForbidden)
+		}
+	}
+	expectForbidden := func(state string, expected bool) {
+		t.Helper()
+		if f.RunFor(time.Second); isForbidden != expected {
+			t.Fatalf("%s: forbidden is %t, expected %t", state, isForbidden, expected)
+		}
+	}
+	f.Disconnect(f.second)
+	f.OutdatedPeer = secondSwitch.Address
+	outdated := f.connectSwitch(secondSwitch, 2)
+	expectForbidden("rack 2 has only an outdated switch", true)
+	f.Disconnect(outdated)
+	expectForbidden("that switch is down", false)
+
+	mesh := f.Connect(meshPeer, wire.RoleReflector)
+	f.send(mesh, &wire.Signal{Kind: wire.RevisionsForbidden})
+	expectForbidden("another reflector forbids them", true)
+	f.send(mesh, &wire.Signal{Kind: wire.RevisionsPermitted})
+	expectForbidden("that reflector permits them", false)
+
+	record := newAddress(1, 1, 1, 1)
+	record.Revision = f.GetFabricTime()
+	f.send(f.first, newUpdate(record))
+	f.connectSwitch(secondSwitch, 2)
+	expectForbidden("the outdated switch returns after the first revision", false)
+}

@@ -83,8 +83,8 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 
 // activateRepeatedVM follows the attach of vm, whose port at the destination was previous.
 func (destination *vmDestination) activateRepeatedVM(ctx context.Context, vm *admin.VM, previous *admin.VMStatus) (err error) {
-	if !vm.IsManaged && previous != nil && previous.State == node.VMSuperseded {
-		// Without a sequence number, the attach has counted as a repetition.
+	if !vm.IsManaged && previous != nil && (previous.State == node.VMSuperseded || previous.State == node.VMInactive) {
+		// Without a sequence number, the attach may have counted as a repetition.
 		_, err = callUninterrupted(ctx, admin.ActivateVM, destination.client, vm.GetName())
 	}
 	return err

@@ -2,10 +2,14 @@ package operatorcmd
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -38,31 +42,99 @@ func getPreparedSequence(ctx context.Context, source *admin.Client, sequence fab
 	return sequence + 1, err
 }
 
-// migrateFromOutdatedRack is migrateVM for a source without admin.BeginMigration, which keeps nothing of a VM that has left.
-func (destination *vmDestination) migrateFromOutdatedRack(ctx context.Context, source *admin.Client, name admin.VMName, previous *admin.VMStatus) (admin.VM, error) {
-	if current, err := findVM(ctx, source, name); err != nil {
+// restartPollInterval is the pause between the calls to a rack process that restarts.
+const restartPollInterval = 20 * time.Millisecond
+
+// isFinalResult reports whether err is nil or a refusal, but not that of a process that is stopping.
+func isFinalResult(err error) bool {
+	return err == nil || admin.IsRefusal(err) && !strings.Contains(err.Error(), driver.ErrStopped.Error()) && !strings.Contains(err.Error(), context.Canceled.Error())
+}
+
+// callAcrossRestart is callUninterrupted for an idempotent operation, which it repeats until the process answers or
+// vmCallTimeout has passed. It returns a dial error only if no request was sent.
+func callAcrossRestart[Request, Response any](
+	ctx context.Context, operation admin.Operation[Request, Response], client *admin.Client, request Request,
+) (response Response, lastErr error) {
+	for deadline := time.Now().Add(vmCallTimeout); time.Now().Before(deadline); time.Sleep(restartPollInterval) {
+		var err error
+		if response, err = callUninterrupted(ctx, operation, client, request); isFinalResult(err) {
+			return response, err
+		}
+		if lastErr == nil || !isDialError(err) {
+			lastErr = err
+		}
+	}
+	return response, lastErr
+}
+
+// detachFromOutdatedRack returns the request that attaches the VM elsewhere, also if source restarts before it responds.
+func detachFromOutdatedRack(ctx context.Context, source *admin.Client, name admin.VMName) (admin.VM, error) {
+	current, err := findVM(ctx, source, name)
+	if err != nil {
 		return admin.VM{}, err
 	} else if current != nil && !current.State.IsActive() {
 		return admin.VM{}, fmt.Errorf("the VM is %s in rack %d, expected one that runs there", current.State, name.Rack)
 	}
 	offer, err := callUninterrupted(ctx, admin.DetachVM, source, admin.DetachRequest{VMName: name, IsMigration: true})
+	if err == nil || current == nil || isDialError(err) {
+		return offer, err
+	}
+	if offer, offer.IsMigration = current.VM, true; offer.Sequence != 0 {
+		// An outdated process responds with this number.
+		offer.Sequence = min(max(offer.Sequence+1, fabric.Sequence(time.Now().UnixNano())), fabric.MaxSequence)
+	}
+	switch remaining, listErr := callAcrossRestart(ctx, admin.ListVMs, source, admin.VMFilter(name)); {
+	case listErr != nil:
+		return offer, fmt.Errorf("the VM may have left rack %d; if so, attach it again with %s: %w", name.Rack, formatAttachRequest(&offer), errors.Join(err, listErr))
+	case len(remaining) > 0:
+		return offer, fmt.Errorf("the VM stays in rack %d: %w", name.Rack, err)
+	case isFinalResult(err):
+		// Another caller has detached it.
+		return offer, err
+	}
+	return offer, nil
+}
+
+func formatAttachRequest(vm *admin.VM) []byte {
+	text, _ := json.Marshal(vm) // Each field has an encoding.
+	return text
+}
+
+// attachAcrossRestart repeats only a request that may have arrived. After a dial error, the VM returns to its source at once.
+func (destination *vmDestination) attachAcrossRestart(ctx context.Context, offer admin.VM) (admin.VM, error) {
+	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	if isFinalResult(err) || isDialError(err) || errors.Is(err, context.DeadlineExceeded) {
+		return vm, err
+	}
+	if vm, repeatErr := callAcrossRestart(ctx, admin.AttachVM, destination.client, offer); !isDialError(repeatErr) {
+		return vm, repeatErr
+	}
+	return vm, err
+}
+
+// migrateFromOutdatedRack is migrateVM for a source without admin.BeginMigration, which keeps nothing of a VM that has left.
+// This command then has the only copy of the VM's settings, so it outlasts a restart of either process.
+func (destination *vmDestination) migrateFromOutdatedRack(ctx context.Context, source *admin.Client, name admin.VMName, previous *admin.VMStatus) (admin.VM, error) {
+	offer, err := detachFromOutdatedRack(ctx, source, name)
 	if err != nil {
 		return offer, err
 	}
 	offer.Rack = destination.rack
-	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	vm, err := destination.attachAcrossRestart(ctx, offer)
 	switch {
 	case err == nil:
 		return vm, destination.activateRepeatedVM(ctx, &vm, previous)
 	case !canReturnToSource(&offer, err):
-		return vm, fmt.Errorf("the VM has left rack %d, and rack %d did not confirm it, so attach it there: %w", name.Rack, destination.rack, err)
+		return vm, fmt.Errorf("the VM has left rack %d, and rack %d did not confirm it, so attach it there with %s: %w",
+			name.Rack, destination.rack, formatAttachRequest(&offer), err)
 	}
 	// The destination may have announced the number of offer.
 	if offer.Rack = name.Rack; offer.Sequence != 0 {
 		offer.Sequence = min(offer.Sequence+1, fabric.MaxSequence)
 	}
-	if _, returnErr := callUninterrupted(ctx, admin.AttachVM, source, offer); returnErr != nil {
-		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so attach it again: %w", destination.rack, name.Rack, errors.Join(err, returnErr))
+	if _, returnErr := callAcrossRestart(ctx, admin.AttachVM, source, offer); returnErr != nil {
+		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so attach it again with %s: %w",
+			destination.rack, name.Rack, formatAttachRequest(&offer), errors.Join(err, returnErr))
 	}
 	return vm, fmt.Errorf("the VM stays in rack %d: %w", name.Rack, err)
 }

@@ -4,20 +4,27 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/node"
 )
 
 // startRackProcess serves the status and the list of a rack process with vms, and what register adds.
 func startRackProcess(t *testing.T, featureLevel int, vms []admin.VMStatus, register func(*admin.Server)) *admin.Client {
+	return startRackProcessWithList(t, featureLevel, func() []admin.VMStatus { return vms }, register)
+}
+
+func startRackProcessWithList(t *testing.T, featureLevel int, listVMs func() []admin.VMStatus, register func(*admin.Server)) *admin.Client {
 	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "rack.sock")
 	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) {
 		return admin.Status{FeatureLevel: featureLevel}, nil
 	})
-	admin.ListVMs.Handle(server, func(context.Context, admin.VMFilter) ([]admin.VMStatus, error) { return vms, nil })
+	admin.ListVMs.Handle(server, func(context.Context, admin.VMFilter) ([]admin.VMStatus, error) { return listVMs(), nil })
 	register(server)
 	if err := server.Start(path); err != nil {
 		t.Fatal(err)
@@ -58,5 +65,33 @@ func TestInterfaceIsClosedForOutdatedDestination(t *testing.T) {
 		if actual, err := destination.needsClosedDevice(t.Context(), source, runningVM.GetName()); actual != expected || err != nil {
 			t.Errorf("feature level %d gives %t with error %v, expected %t", featureLevel, actual, err, expected)
 		}
+	}
+}
+
+func TestMigrationOutlastsRestartOfOutdatedProcesses(t *testing.T) {
+	var isDetached atomic.Bool
+	source := startRackProcessWithList(t, 0, func() []admin.VMStatus {
+		if isDetached.Load() {
+			return nil
+		}
+		return []admin.VMStatus{runningVM}
+	}, func(server *admin.Server) {
+		admin.DetachVM.Handle(server, func(context.Context, admin.DetachRequest) (admin.VM, error) {
+			isDetached.Store(true)
+			panic(http.ErrAbortHandler)
+		})
+	})
+	var attachCount atomic.Int32
+	destination := vmDestination{rack: 2, client: startRackProcess(t, 0, nil, func(server *admin.Server) {
+		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
+			if attachCount.Add(1) <= 2 {
+				return vm, driver.ErrStopped
+			}
+			return vm, nil
+		})
+	})}
+	vm, err := destination.migrateVM(t.Context(), source, runningVM.GetName())
+	if err != nil || vm.Rack != 2 || vm.Interface != runningVM.Interface || vm.Sequence <= runningVM.Sequence {
+		t.Errorf("the result is %+v with error %v, expected the same interface in rack 2 under a higher sequence", vm, err)
 	}
 }

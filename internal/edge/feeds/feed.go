@@ -56,19 +56,28 @@ const (
 // isUsable reports whether the session carries routes.
 func (f *feed) isUsable() bool { return f.stage != stageOpening && !f.isSuspended }
 
-// AreAllOutdated reports whether the switch has reflectors in use, and none of them decodes a revision.
-func (s *Set) AreAllOutdated() (areAllOutdated bool) {
+// AreRevisionsForbidden reports whether a reflector in use forbids revisions, or there are some and none decodes one.
+func (s *Set) AreRevisionsForbidden() bool {
+	hasOutdated, hasUpgraded := false, false
 	for _, f := range s.list {
-		if f.isUsable() && f.connection.Peer().HasRevisions {
-			return false
+		switch {
+		case !f.isUsable():
+		case f.forbidsRevisions:
+			return true
+		case f.connection.Peer().HasRevisions:
+			hasUpgraded = true
+		default:
+			hasOutdated = true
 		}
-		areAllOutdated = areAllOutdated || f.isUsable()
 	}
-	return areAllOutdated
+	return hasOutdated && !hasUpgraded
 }
 
 // feedSession is the part of a feed that ends with its connection.
 type feedSession struct {
+	// forbidsRevisions follows wire.RevisionsForbidden.
+	forbidsRevisions bool
+
 	connection *peering.Peering
 	openedAt   fabric.Instant
 	status     wire.Status
@@ -231,6 +240,8 @@ func (f *feed) HandleMessage(now fabric.Instant, message wire.Message) {
 		s.receiveReachability(now, f, message)
 	case *wire.Status:
 		s.receiveStatus(now, f, message)
+	case *wire.Signal:
+		message.UpdateForbidden(&f.forbidsRevisions)
 	case *wire.RackSegments:
 		for _, vni := range message.VNIs {
 			s.tenants.JoinIfPermitted(now, vni)
