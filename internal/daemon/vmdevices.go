@@ -24,8 +24,8 @@ const (
 type attachment struct {
 	// origin is the VM as the rack has received it. It does not change after that.
 	origin savedVM
-	// isRestored and isReturn are those of rack.Arrival.
-	isRestored, isReturn bool
+	// isRestored, isReturn and hasTargetSequence are those of rack.Arrival.
+	isRestored, isReturn, hasTargetSequence bool
 	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
 	device *tap.Device
 	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
@@ -81,9 +81,10 @@ func (service *vmService) addVM(added, previous *attachment) error {
 func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
 	arrival.State, arrival.IsRestored, arrival.IsReturn, arrival.Revision = added.origin.State, added.isRestored, added.isReturn, added.origin.Revision
+	arrival.HasTargetSequence, arrival.HasExpiredDeparture = added.hasTargetSequence, added.origin.HasExpiredDeparture
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
-		arrival.Port, arrival.GuestIP = added.device, added.origin.GuestIP
+		arrival.Port, arrival.GuestIPs = added.device, added.origin.GuestIPs
 	}
 	if err := service.host.ValidateArrival(now, &arrival); err != nil {
 		return wrapVMError(name, err)
@@ -121,14 +122,7 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 func (service *vmService) removeVM(snapshot *vmSnapshot, detached *detachment) (*tap.Device, error) {
 	name := snapshot.saved.GetName()
 	apply := func(now fabric.Instant) error { return service.applyDetachment(now, detached) }
-	err := service.saveAndApply(name, newDetachedFile(detached, snapshot.isConfigured), apply)
-	if isDiskFull(err) && detached.Offer == nil {
-		// A copy-on-write file system refuses even the overwrite, and a configured VM has no file. Without one, a restart
-		// does not attach the VM again.
-		err = service.saveAndApply(name, nil, apply)
-		service.markChanged(name)
-	}
-	if err != nil {
+	if err := service.saveDetachment(detached, snapshot.isConfigured, apply); err != nil {
 		return nil, err
 	}
 	// A failed save is repeated.

@@ -31,8 +31,8 @@ type savedVM struct {
 	admin.VMStatus
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
-	// GuestIP is rack.VMStatus.GuestIP.
-	GuestIP fabric.IPv4 `json:"guest_ip,omitempty"`
+	// GuestIPs is rack.VMStatus.GuestIPs.
+	GuestIPs []fabric.IPv4 `json:"guest_ips,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`
 	// Identity is zero without a device, and in the files of older builds.
@@ -40,6 +40,8 @@ type savedVM struct {
 	WasAttachedInactive bool         `json:"attached_inactive,omitempty"`
 	// TargetRack is the destination of a prepared migration.
 	TargetRack fabric.RackID `json:"to_rack,omitempty"`
+	// HasExpiredDeparture is rack.VMStatus.HasExpiredDeparture.
+	HasExpiredDeparture bool `json:"departure_expired,omitempty"`
 	// Deletion is an earlier VM with this address, whose withdrawal no switch has answered. Only an inactive VM has one.
 	Deletion *savedVM `json:"deletion,omitempty"`
 }
@@ -134,6 +136,10 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	if err == nil {
 		err = os.Rename(path+".new", path)
 	}
+	if err == nil {
+		// The file takes precedence over a marker that remains.
+		_ = os.Remove(files.getMarkerPath(name))
+	}
 	if isDiskFull(err) {
 		// The file may not exist.
 		_ = os.Remove(path + ".new")
@@ -171,7 +177,11 @@ func (files *vmFiles) remove(name admin.VMName) error {
 	if files.directory == "" {
 		return nil
 	}
-	if err := os.Remove(files.getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	return errors.Join(removeVMFile(files.getMarkerPath(name)), removeVMFile(files.getPath(name)))
+}
+
+func removeVMFile(path string) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("a restart would attach the VM again: %w", err)
 	}
 	return nil
@@ -250,6 +260,11 @@ func (service *vmService) saveAndApply(name admin.VMName, file vmFile, apply fun
 	if err := service.files.write(name, file); err != nil {
 		return err
 	}
+	return service.applyChange(name, apply)
+}
+
+// applyChange calls apply on the loop. If that fails, the VM's file is saved again.
+func (service *vmService) applyChange(name admin.VMName, apply func(fabric.Instant) error) error {
 	_, err := callOnLoop(service.process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, apply(now) })
 	if err != nil {
 		service.markChanged(name)

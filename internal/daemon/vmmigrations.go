@@ -137,7 +137,11 @@ func (service *vmService) resumeVM(resumed *attachment) error {
 			return err
 		}
 	}
-	return service.addVM(resumed, nil)
+	err := service.addVM(resumed, nil)
+	if isDiskFull(err) {
+		return service.returnMarkedVM(resumed, err)
+	}
+	return err
 }
 
 // findOffer returns the offer of the VM's open migration to target, or nil.
@@ -166,7 +170,7 @@ func (service *vmService) commitMigration(_ context.Context, request admin.Depar
 		}
 	default:
 		committed := detachment{Last: snapshot.detached.Last}
-		err = service.saveAndApply(name, newDetachedFile(&committed, snapshot.isConfigured), func(fabric.Instant) error {
+		err = service.saveDetachment(&committed, snapshot.isConfigured, func(fabric.Instant) error {
 			service.setDetachment(committed)
 			return nil
 		})
@@ -189,7 +193,7 @@ func (service *vmService) abortMigration(_ context.Context, request admin.Depart
 	case offer == nil:
 		return snapshot.saved.VM, snapshot.hostErr
 	}
-	resumed := &attachment{origin: snapshot.saved, isReturn: true}
+	resumed := &attachment{origin: snapshot.saved, isReturn: true, hasTargetSequence: !request.IsRefused}
 	if snapshot.detached != nil {
 		resumed.origin = snapshot.detached.Last
 	}

@@ -47,6 +47,9 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	if err := service.restoreVMs(); err != nil {
 		return nil, err
 	}
+	if err := service.restoreMarkers(); err != nil {
+		return nil, err
+	}
 	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost)
 	admin.AttachVM.Handle(process.admin, service.attachVM)
 	admin.DetachVM.Handle(process.admin, service.detachVM)
@@ -121,7 +124,8 @@ func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
 	if snapshot.hostErr = err; err != nil {
 		return snapshot
 	}
-	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIP: status.GuestIP}
+	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs}
+	snapshot.saved.HasExpiredDeparture = status.HasExpiredDeparture
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
 		if service.host.IsDeletionPending(name.Rack, name.GetKey()) {

@@ -51,7 +51,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityPrepared, activitySuperseded:
 		host.beginStay(now, now, rack, index)
 	case activityActive:
-		if rack.migrations.departures[key] != nil {
+		if rack.migrations.departures[key] != nil || rack.vms.entries[index].hasExpiredDeparture {
 			host.renewClaim(now, rack, index)
 		}
 		host.resetMigrations(now, rack, key)
@@ -61,7 +61,8 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 
 // renewClaim follows the orchestrator's word that the active VM at index has stayed here, although it was to migrate.
 func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
-	if entry := &rack.vms.entries[index]; entry.isManaged {
+	entry := &rack.vms.entries[index]
+	if entry.hasExpiredDeparture = false; entry.isManaged {
 		host.renewRevision(now, rack, entry)
 		host.activate(now, rack, index)
 	}
@@ -89,7 +90,7 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 
 func (rack *rack) deactivate(entry *vm, reason activity) {
 	entry.activity, entry.announcement, entry.senderIP = reason, 0, 0
-	entry.isAccepted, entry.isReclaiming, entry.isClaimRenewed = false, false, false
+	entry.isAccepted, entry.isReclaiming, entry.isClaimRenewed, entry.hasExpiredDeparture = false, false, false, false
 	rack.vms.setPending(entry, false)
 	rack.discardAnnouncements(entry.key)
 }
@@ -115,6 +116,7 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	case activityActive, activityFailed:
 	}
 	entry.activity, entry.isAccepted, entry.isRestored, entry.isReclaiming = activityActive, false, false, previous == activitySuperseded
+	entry.isStayRestored = false
 	delete(rack.vms.silences.byKey, entry.key)
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)

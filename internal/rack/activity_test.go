@@ -94,7 +94,7 @@ func TestProbeWithoutIPUsesGuestIPAlsoAfterRestart(t *testing.T) {
 	f.sendFromPort(vm, packet.AppendGratuitousARP(nil, vm.MAC, ip))
 	status, err := f.host.GetVM(testRack, getKey(vm))
 	f.requireNoError(err)
-	restarted, restoredPort := newPortFixture(t, Arrival{VM: vm, IsRestored: true, GuestIP: status.GuestIP})
+	restarted, restoredPort := newPortFixture(t, Arrival{VM: vm, IsRestored: true, GuestIPs: status.GuestIPs})
 	for current, currentPort := range map[*fixture]*recordingPort{f: port, restarted: restoredPort} {
 		current.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, vm.MAC, 0))
 		if len(currentPort.frames) != 1 {
@@ -233,5 +233,24 @@ func TestRefusedDeletionIsDropped(t *testing.T) {
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
 	if refuse(); !f.getStatus().IsSettled {
 		t.Errorf("the rack is not settled: %v", f.getStatus().Reasons)
+	}
+}
+
+func TestProbeWithoutIPUsesFirstAndLatestGuestIPs(t *testing.T) {
+	vm, firstIP := makeVM(1, false), makeVM(1, false).IP
+	vm.IP = 0
+	f, port := newPortFixture(t, Arrival{VM: vm})
+	for offset := range fabric.IPv4(6) {
+		f.sendFromPort(vm, packet.AppendGratuitousARP(nil, vm.MAC, firstIP+offset))
+		f.RunFor(minGuestIPInterval)
+	}
+	f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, vm.MAC, 0))
+	var actual []fabric.IPv4
+	for _, frame := range port.frames {
+		probe, _ := packet.DecodeARP(frame)
+		actual = append(actual, probe.TargetIP)
+	}
+	if expected := []fabric.IPv4{firstIP, firstIP + 3, firstIP + 4, firstIP + 5}; !slices.Equal(actual, expected) {
+		t.Errorf("the probes are for %v, expected %v", actual, expected)
 	}
 }

@@ -151,6 +151,9 @@ func (host *Host) advanceMigrations(now fabric.Instant, rack *rack) {
 		switch {
 		case due != table.departures[due.key] && due != table.arrivals[due.key]:
 		case due.stoppedAt != 0 && now.Sub(due.stoppedAt) >= packet.MaxDowntime:
+			if entry := rack.vms.findActive(due.key); entry != nil {
+				entry.hasExpiredDeparture = true
+			}
 			host.cancelDeparture(now, rack, due.key)
 		case due.target == rack.id && !rack.isPrepared(due.key):
 			host.finishArrival(now, rack, due.key)

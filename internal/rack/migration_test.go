@@ -165,3 +165,46 @@ func TestDeliveredFrameIsNotSentToTargetOfCanceledMigration(t *testing.T) {
 		t.Errorf("the links got %d frames and the port %d, expected 0 and 1", len(sent), len(port.frames))
 	}
 }
+
+func TestCancellationDoesNotOutrankNextMove(t *testing.T) {
+	const canceledAt = time.Second
+	soonAfter := racktest.WallClock.Add(canceledAt + 10*time.Millisecond)
+	for name, winners := range map[string][]fabric.Address{
+		"number above the target's":   {{Sequence: 12, Revision: soonAfter}},
+		"after the target's claim":    {{Sequence: 11, Revision: racktest.WallClock}, {Sequence: 12, Revision: soonAfter}},
+		"rack that sends no revision": {{Sequence: 11}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			vm, sequence := makeVM(1, true), fabric.Sequence(10)
+			f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: sequence})
+			f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+			f.RunFor(canceledAt)
+			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+			for _, winner := range winners {
+				f.expectState(vm, node.VMPending)
+				rejection := f.newVerdict(vm, sequence, winner.Sequence, false)
+				rejection.WinningRevision, rejection.IsElsewhere, sequence = winner.Revision, true, winner.Sequence
+				f.deliverVerdicts(rejection)
+			}
+			f.expectState(vm, node.VMSuperseded)
+		})
+	}
+}
+
+func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.T) {
+	vm := makeVM(1, true)
+	original, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
+	original.requireNoError(original.host.PrepareDeparture(original.Now, testRack, getKey(vm), targetRack))
+	original.requireNoError(original.host.PauseVM(original.Now, testRack, getKey(vm)))
+	original.RunFor(packet.MaxDowntime + time.Second)
+	saved, err := original.host.GetVM(testRack, getKey(vm))
+	original.requireNoError(err)
+	restarted, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10, Revision: saved.Revision, IsRestored: true, HasExpiredDeparture: saved.HasExpiredDeparture})
+	for _, f := range []*fixture{original, restarted} {
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+		rejection := f.newVerdict(vm, 10, 11, false)
+		rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(time.Millisecond), true
+		f.deliverVerdicts(rejection)
+		f.expectState(vm, node.VMPending)
+	}
+}

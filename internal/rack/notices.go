@@ -42,8 +42,8 @@ func (link *link) dateClaim(now fabric.Instant, request *packet.Packet) fabric.I
 // hasMovedAt reports whether another rack's claim at claimedAt ends the stay of an unmanaged VM. It does not if the
 // guest has sent a later frame, with which a switch can still take the address back.
 func (entry *vm) hasMovedAt(now, claimedAt fabric.Instant) bool {
-	isSeen := entry.seenAt > claimedAt && entry.seenAt != 0 && now.Sub(entry.seenAt) < learningTime
-	return !entry.isManaged && (entry.hasPort || entry.isRestored) && claimedAt > entry.presentAt && !isSeen
+	isSeen := entry.hasPort && entry.seenAt > claimedAt && entry.seenAt != 0 && now.Sub(entry.seenAt) < learningTime
+	return !entry.isManaged && entry.canBeSuperseded() && claimedAt > entry.presentAt && !isSeen
 }
 
 // isUnverified reports whether entry is an emulated, unmanaged VM of an earlier process. So that it claims nothing

@@ -104,3 +104,21 @@ func TestSharedIPKeepsAnOwnerUntilTheLastLeaves(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredManagedVMIsSupersededAfterAcceptance(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, true)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10, IsRestored: true}))
+	f.deliverVerdict(vm, 10, 10, true)
+	f.deliverVerdict(vm, 10, 11, false)
+	f.expectState(vm, node.VMSuperseded)
+}
+
+func TestRestoredUnmanagedVMIsSupersededAfterVerification(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, false)
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.RunFor(time.Second)
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: 10 * time.Second})
+	f.expectState(vm, node.VMSuperseded)
+}

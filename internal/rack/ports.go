@@ -23,8 +23,8 @@ type attachedPort struct {
 	allowedMACs, floatingMACs []fabric.MAC
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
-	// guestIP is VMStatus.GuestIP, which last changed at guestIPChangedAt.
-	guestIP          fabric.IPv4
+	// guestIPs is VMStatus.GuestIPs, which last changed at guestIPChangedAt.
+	guestIPs         []fabric.IPv4
 	guestIPChangedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant

@@ -19,7 +19,8 @@ const (
 	probeLifetime = time.Second
 	// maxUnansweredProbes ends the resending of an announcement whose guest has stopped.
 	maxUnansweredProbes = 32
-	// minGuestIPInterval bounds the rate at which a guest with several IPs makes its process write the VM's file.
+	maxGuestIPs         = 4
+	// minGuestIPInterval bounds the rate at which a guest with more than maxGuestIPs makes its process write the VM's file.
 	minGuestIPInterval = time.Second
 )
 
@@ -62,6 +63,10 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	port := rack.ports.byKey[target.key]
 	if port == nil {
+		if isSuperseded && target.isStayRestored && target.isAccepted && !target.isManaged {
+			// An answer would take the address back. The notice with the next probe tells which stay is the later one.
+			return
+		}
 		if request.TargetIP == 0 {
 			request.TargetIP = target.ip
 		}
@@ -109,16 +114,30 @@ func (host *Host) searchIP(now fabric.Instant, rack *rack, vni fabric.VNI, reque
 
 // recordGuestIP follows a frame in which owner, the VM of port, claims ip. That is zero for IPv6.
 func (host *Host) recordGuestIP(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IPv4) {
-	if ip != 0 && ip != port.guestIP && !owner.isManaged && (port.guestIP == 0 || now.Sub(port.guestIPChangedAt) >= minGuestIPInterval) {
-		port.guestIP, port.guestIPChangedAt = ip, now
-		host.observeChange(rack.id, port.key)
+	if ip == 0 || owner.isManaged || slices.Contains(port.guestIPs, ip) {
+		return
 	}
+	if len(port.guestIPs) >= maxGuestIPs {
+		if now.Sub(port.guestIPChangedAt) < minGuestIPInterval {
+			return
+		}
+		// The first IP is kept, because service IPs follow the guest's own.
+		port.guestIPs = slices.Delete(port.guestIPs, 1, 2)
+	}
+	port.guestIPs, port.guestIPChangedAt = append(port.guestIPs, ip), now
+	host.observeChange(rack.id, port.key)
 }
 
 // probeGuest completes a request without an IP. A switch has none once the IP or the whole address has timed out.
 func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort, target *vm, request *packet.ARP) {
 	if request.TargetIP = cmp.Or(request.TargetIP, target.ip); request.TargetIP == 0 && target.key == port.key {
-		request.TargetIP = port.guestIP
+		// The guest may have removed any of them. The last is left in request.
+		for _, ip := range port.guestIPs {
+			if request.TargetIP != 0 {
+				host.writeProbe(now, port, target.key.MAC, request)
+			}
+			request.TargetIP = ip
+		}
 	}
 	if request.TargetMAC == 0 && target.seenAt < now {
 		rack.vms.silences.recordProbe(now, target.key)

@@ -19,8 +19,11 @@ type VMStatus struct {
 	Sequence fabric.Sequence
 	// Revision is what a later process needs in Arrival.Revision, besides Sequence. It is opaque to the caller.
 	Revision fabric.Timestamp
-	// GuestIP is an IPv4 address that the guest of an unmanaged port has used recently in ARP, or zero.
-	GuestIP fabric.IPv4
+	// GuestIPs holds the first and the latest IPv4 addresses that the guest of an unmanaged port has used in ARP.
+	GuestIPs []fabric.IPv4
+	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
+	// all the same, so ActivateVM is still a cancellation.
+	HasExpiredDeparture bool
 	// MACs is Arrival.MACs for the VM's next rack.
 	MACs  []fabric.MAC
 	State node.VMState
@@ -57,6 +60,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
+	status.HasExpiredDeparture = entry.hasExpiredDeparture
 	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
 		status.Sequence = entry.sequence
 	}
@@ -77,7 +81,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 		status.State = node.VMPending
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
-		status.GuestIP, status.MACs = port.guestIP, slices.Clone(port.allowedMACs)
+		status.GuestIPs, status.MACs = slices.Clone(port.guestIPs), slices.Clone(port.allowedMACs)
 		for _, mac := range port.floatingMACs {
 			if floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
 				status.MACs = append(status.MACs, mac)

@@ -45,6 +45,24 @@ func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
 // renewRevision outranks the target of a migration that has ended here. That may have made its claim a moment ago, by another clock.
 func (host *Host) renewRevision(now fabric.Instant, rack *rack, entry *vm) {
 	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack).Add(maxSequenceSkew)), true
+	entry.hasTargetSequence = false
+}
+
+// isLaterClaim reports whether the reclaim or renewed claim of entry was made after that of winner.
+func (entry *vm) isLaterClaim(winner *fabric.Address) bool {
+	claimedAt := entry.revision
+	if entry.isClaimRenewed && winner.Sequence > entry.sequence {
+		increment := winner.Sequence - entry.sequence
+		if winner.Revision == 0 && increment <= fabric.Sequence(maxSequenceSkew) {
+			// A rack of 0e3c786 sends no revision, and a number that was incremented does not date its claim.
+			return false
+		}
+		if increment > 1 || entry.hasTargetSequence {
+			// The margin of renewRevision applies only to the target's number, because another may be that of the next move.
+			claimedAt = claimedAt.Add(-maxSequenceSkew)
+		}
+	}
+	return winner.GetClaimTime() < claimedAt
 }
 
 // getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
@@ -77,10 +95,11 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
 	claimedAt := entry.revision
 	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay
-	isLatestClaim := entry.isReclaiming && winner.GetClaimTime() < claimedAt
+	isLatestClaim := entry.isReclaiming && entry.isLaterClaim(&winner)
+	entry.hasTargetSequence = entry.hasTargetSequence || winner.Sequence > entry.sequence
 	host.counters.Rejections++
 	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false
-	if isOtherStay && !isLatestClaim && (entry.hasPort || entry.isRestored) {
+	if isOtherStay && !isLatestClaim && entry.canBeSuperseded() {
 		host.supersedeVM(now, rack, entry)
 		if port := rack.ports.byKey[entry.key]; port != nil {
 			host.probeOwner(now, port, entry)
@@ -100,6 +119,9 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	rack.startTimer(now, index, true)
 	host.observeChange(rack.id, entry.key)
 }
+
+// canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its stay.
+func (entry *vm) canBeSuperseded() bool { return entry.hasPort || entry.isStayRestored }
 
 // hasVersionOf reports whether verdict answers the current version of entry.
 func (entry *vm) hasVersionOf(verdict *packet.Verdict) bool {

@@ -69,6 +69,9 @@ type vm struct {
 	hasPort       bool
 	// isRestored is Arrival.IsRestored, until a switch accepts the VM.
 	isRestored bool
+	// isStayRestored is Arrival.IsRestored, until the VM is activated. An acceptance does not end it, because the
+	// switch may be partitioned from the rack to which the VM has moved.
+	isStayRestored bool
 	// hasLeft means that the VM was inactive when its device failed.
 	hasLeft bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM awaits one or has rounds left.
@@ -94,6 +97,10 @@ type vm struct {
 	// isClaimRenewed means that revision dates the cancellation or failure of a migration. Unlike isReclaiming it
 	// outlasts an acceptance, because the claim of the migration's target may still be on its way.
 	isClaimRenewed bool
+	// hasTargetSequence means that a renewed claim has taken the number of the migration's target.
+	hasTargetSequence bool
+	// hasExpiredDeparture is VMStatus.HasExpiredDeparture.
+	hasExpiredDeparture bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
@@ -226,8 +233,8 @@ type Arrival struct {
 	Sequence fabric.Sequence
 	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
 	Revision fabric.Timestamp
-	// GuestIP is VMStatus.GuestIP in the earlier process.
-	GuestIP fabric.IPv4
+	// GuestIPs is VMStatus.GuestIPs in the earlier process.
+	GuestIPs []fabric.IPv4
 	// Port is nil for a VM that the rack emulates.
 	Port Port
 	// MACs holds the further source addresses that Port may use. The rack announces them when the guest arrives.
@@ -239,6 +246,10 @@ type Arrival struct {
 	IsRestored bool
 	// IsReturn means that the VM's migration has failed. It outranks the target's claim, also under a higher number.
 	IsReturn bool
+	// HasTargetSequence means that Sequence is the number that the target was given. It is ignored without IsReturn.
+	HasTargetSequence bool
+	// HasExpiredDeparture is VMStatus.HasExpiredDeparture in the earlier process. It is ignored without IsRestored.
+	HasExpiredDeparture bool
 }
 
 // AddVM starts to host a VM in rack id and announces it. Once it is active, it replaces an unanswered deletion
@@ -256,7 +267,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
 	if entry.hasPort {
-		port := &attachedPort{device: arrival.Port, key: entry.key, guestIP: arrival.GuestIP, allowedMACs: slices.Clone(arrival.MACs)}
+		port := &attachedPort{device: arrival.Port, key: entry.key, guestIPs: slices.Clone(arrival.GuestIPs), allowedMACs: slices.Clone(arrival.MACs)}
 		if rack.ports.add(port); entry.activity == activityActive {
 			host.announceFloatingMACs(now, rack, port)
 		}
@@ -310,9 +321,11 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 		host.numberStay(now, rack, &entry)
 	}
 	if arrival.IsRestored {
+		entry.isStayRestored, entry.hasExpiredDeparture = true, arrival.HasExpiredDeparture
 		host.restoreRevision(now, &entry, arrival.Revision)
 	} else if arrival.IsReturn && entry.isManaged {
 		host.renewRevision(now, rack, &entry)
+		entry.hasTargetSequence = arrival.HasTargetSequence
 	}
 	return rack.vms.insert(entry), nil
 }

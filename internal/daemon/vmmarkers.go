@@ -1,0 +1,88 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// A configured VM without a file is hosted, and a full disk has no block for a new file. So an empty file, its
+// marker, records that it has left, until the VM's file can be written.
+
+const markerSuffix = ".detached"
+
+func (files *vmFiles) getMarkerPath(name admin.VMName) string {
+	return strings.TrimSuffix(files.getPath(name), vmFileSuffix) + markerSuffix
+}
+
+// saveDetachment is saveAndApply for a VM that leaves, or has left. If the disk is full, and a copy-on-write file
+// system refuses even the overwrite or the VM has no file, it saves only that a restart must not host the VM.
+func (service *vmService) saveDetachment(detached *detachment, isConfigured bool, apply func(fabric.Instant) error) error {
+	name := detached.Last.GetName()
+	err := service.saveAndApply(name, newDetachedFile(detached, isConfigured), apply)
+	switch {
+	case !isDiskFull(err):
+		return err
+	case isConfigured && (detached.Offer == nil || !hasDevice(detached.Offer)):
+		if err = os.WriteFile(service.files.getMarkerPath(name), nil, 0o600); err != nil {
+			return fmt.Errorf("save the detach for a restart: %w", err)
+		}
+		if err = removeVMFile(service.files.getPath(name)); err == nil {
+			err = service.applyChange(name, apply)
+		}
+	case detached.Offer == nil:
+		err = service.saveAndApply(name, nil, apply)
+	default:
+		// The VM's return could not be saved.
+		return err
+	}
+	service.markChanged(name)
+	return err
+}
+
+// returnMarkedVM needs the VM's lock. It follows a failure to save resumed on a full disk, and returns saveErr unless
+// the VM has a marker. Without that, a restart hosts the VM from the configuration.
+func (service *vmService) returnMarkedVM(resumed *attachment, saveErr error) error {
+	name := resumed.origin.GetName()
+	if _, err := os.Stat(service.files.getMarkerPath(name)); err != nil || hasDevice(&resumed.origin.VM) {
+		return saveErr
+	}
+	defer service.markChanged(name)
+	return service.saveAndApply(name, nil, func(now fabric.Instant) error { return service.hostVM(now, resumed) })
+}
+
+// restoreMarkers follows restoreVMs, because a VM's file is newer than its marker.
+func (service *vmService) restoreMarkers() error {
+	// restoreVMs has reported an error of the directory.
+	entries, _ := os.ReadDir(service.files.directory)
+	paths := map[string]bool{}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), markerSuffix) {
+			paths[filepath.Join(service.files.directory, entry.Name())] = true
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	for name := range service.configured {
+		path := service.files.getMarkerPath(name)
+		hasMarker := paths[path]
+		if delete(paths, path); hasMarker && service.attachments[name] == nil && service.detachments[name] == nil {
+			detached := &detachment{}
+			detached.Last.VM = admin.VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
+			if err := service.restoreDetachment(detached); err != nil {
+				return err
+			}
+			service.markChanged(name)
+		}
+	}
+	for path := range paths {
+		// Its VM is no longer configured. If this fails, the next start tries again.
+		_ = os.Remove(path)
+	}
+	return nil
+}
