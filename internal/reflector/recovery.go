@@ -41,6 +41,8 @@ type recovery struct {
 	startedAt    fabric.Instant
 	// servingSince is the fabric time at which isServing was set.
 	servingSince fabric.Timestamp
+	// meshStartedAt is the fabric time by which this reflector, and each that it had reached at servingSince, had started.
+	meshStartedAt fabric.Timestamp
 }
 
 func (r *Reflector) addMember(now fabric.Instant, configured config.Peer, isReflector bool) *member {
@@ -113,7 +115,7 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 	if !v.isServing && r.server.Tracker.HasRecovered() {
 		v.isServing = true
 		r.establishClock(now)
-		v.servingSince = r.clock.Read(now)
+		v.servingSince, v.meshStartedAt = r.clock.Read(now), r.clock.Read(max(v.startedAt, r.server.GetLatestPeerStart()))
 		r.updateClockError(false)
 		r.announceStatus()
 		_, skipped := r.server.Tracker.ListUncovered()
@@ -127,6 +129,10 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 // getHistoryLostAt returns wire.Status.HistoryLostAt for receiver, which is zero during the recovery too. A switch is
 // also told that of another reflector, whose verification this one may have inherited.
 func (r *Reflector) getHistoryLostAt(receiver *peer) (lostAt fabric.Timestamp) {
+	if r.server.IsNewHistory() {
+		// Only an earlier incarnation can have lost a record. The racks' first claims may precede servingSince.
+		return r.recovery.meshStartedAt
+	}
 	if !r.server.IsContinuous() {
 		return r.recovery.servingSince
 	}

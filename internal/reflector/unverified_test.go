@@ -52,3 +52,23 @@ func TestNewHistoryNeedsASwitchThatSomeReflectorHasHeard(t *testing.T) {
 		}
 	}
 }
+
+// Only an earlier process can have lost a record, so the claims from the time of the recovery may time out.
+func TestNewHistoryIsLostAtTheStartOfTheLastReflector(t *testing.T) {
+	f := newFirstStartFixture()
+	f.first = f.connectSwitch(firstSwitch, 1)
+	var lostAt fabric.Timestamp
+	f.first.OnMessage = func(message wire.Message) {
+		if status, isStatus := message.(*wire.Status); isStatus {
+			lostAt = status.HistoryLostAt
+		}
+	}
+	f.RunFor(time.Second)
+	beforeSession := f.Now
+	f.send(f.OpenSession(meshPeer, wire.RoleReflector), &wire.Introduction{Incarnation: 1})
+	afterSession := f.Now
+	f.RunFor(2 * config.DefaultRecoveryTimeout)
+	if earliest, latest := f.reflector.clock.Read(beforeSession), f.reflector.clock.Read(afterSession); lostAt < earliest || lostAt > latest {
+		t.Errorf("HistoryLostAt is %d, expected %d to %d", lostAt, earliest, latest)
+	}
+}

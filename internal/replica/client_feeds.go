@@ -80,6 +80,7 @@ func (f *Feed) Remove() {
 	for imported := range c.host.ListImports() {
 		c.setConfirmed(imported, f.bit, false)
 		imported.subscribed, imported.hasLostSource = imported.subscribed&^f.bit, true
+		imported.everConfirmed &^= f.bit
 	}
 }
 
@@ -318,6 +319,7 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		for imported := range f.client.host.ListImports() {
 			f.client.setConfirmed(imported, f.bit, false)
 			imported.hasLostSource = imported.hasLostSource || isKnown
+			imported.everConfirmed &^= f.bit
 		}
 	}
 	f.client.isReviewDue = true

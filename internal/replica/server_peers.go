@@ -32,7 +32,7 @@ type Peer struct {
 	server      *Server
 	source      *readiness.Source
 	isReflector bool
-	// startedAt is an instant at or after the switch's start.
+	// startedAt is an instant at or after the peer's start.
 	startedAt fabric.Instant
 	// storedAt and hasHeardSwitches are from a reflector's last Progress.
 	storedAt         fabric.Timestamp

@@ -63,6 +63,17 @@ func (s *Server) GetRetention() node.Retention {
 // the reflectors have lost their tables together, and some switch has not been heard since.
 func (s *Server) IsContinuous() bool { return s.retention.isContinuous && !s.retention.isNewHistory }
 
+// IsNewHistory reports whether this table was verified without some switch, because no source had an earlier record.
+func (s *Server) IsNewHistory() bool { return s.retention.isNewHistory }
+
+// GetLatestPeerStart returns an instant at or after the start of every other reflector that has had a session, or zero.
+func (s *Server) GetLatestPeerStart() (startedAt fabric.Instant) {
+	for _, p := range s.reflectors {
+		startedAt = max(startedAt, p.startedAt)
+	}
+	return startedAt
+}
+
 // SetTombstoneRetention replaces ServerConfig.TombstoneRetention, also for the tombstones that wait for their collection.
 func (s *Server) SetTombstoneRetention(duration time.Duration) {
 	s.config.TombstoneRetention = duration

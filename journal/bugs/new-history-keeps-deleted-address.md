@@ -19,7 +19,12 @@ Another switch loses its reflectors. The VM is detached, its tombstone is collec
 
 **0e3c786:** does not have it, because it does not collect in this state. The script exits 2 there (1 run).
 
-## Status
+## Fix
 
-Open, and not attempted. A first start could report no lost history. But a loss of every disk can look like one, and that report then keeps a switch from sweeping the only copy.
-Retiring or starting the absent switch should end it. Test: `test/bugs/known/new_history_keeps_deleted_address.py`.
+A reflector that has held a switch's whole table in its present incarnation has lost none of it, whatever the claim times are. `Import.everConfirmed` records those reflectors,
+and the switch sweeps if one of them answers.
+
+Rejected: a first start could report no lost history. But a loss of every disk can look like one, and that report keeps a switch from sweeping the only copy.
+
+Tests: `test/bugs/known/new_history_keeps_deleted_address.py`, `TestSweepDeletesARecordThatTheNewHistoryHasHeld`.
+`TestSweepKeepsRecordsFromBeforeANewHistory` now restarts its reflector, because one incarnation cannot lose a table. Its assertion is unchanged.

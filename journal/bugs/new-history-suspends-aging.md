@@ -18,7 +18,13 @@ so `hasLatestNumber` (internal/edge/learning/aging.go) permits no timeout. `HasO
 
 **0e3c786:** has it (1 run).
 
-## Status
+## Fix
 
-Open, and not attempted. A first start could report no lost history. But a loss of every disk can look like one, and that report then keeps a switch from sweeping the only copy.
-Retiring or starting the absent switch should end it. Test: `test/bugs/known/new_history_suspends_aging.py`.
+Only an earlier incarnation can have lost a record. A new history is now reported as lost at the start of the last reflector, and not at the end of the recovery.
+
+Tests: `test/bugs/known/new_history_suspends_aging.py`, `TestNewHistoryIsLostAtTheStartOfTheLastReflector`.
+
+## Still open
+
+A managed VM has the claim time of its rack, which can precede every reflector's start. If that rack fails, the address stays for up to an hour.
+Test: `test/bugs/known/new_history_keeps_managed_vm_of_dead_rack.py`.
