@@ -8,6 +8,7 @@ import (
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -224,4 +225,27 @@ func (f *fixture) restartReflector() {
 	f.reflector = f.OpenSession(reflectorPeer, wire.RoleReflector)
 	answerSubscriptions(f.reflector)
 	f.send(&wire.Introduction{Incarnation: 3}, newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
+}
+
+func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {
+	unknownKey := fabric.Key{VNI: testVNI, MAC: localMAC + 8}
+	for name, step := range map[string]struct {
+		key                          fabric.Key
+		mayHaveExpired, isAdvertised bool
+	}{"collected": {unknownKey, true, false}, "no outage": {unknownKey, false, true}, "live": {localAddress.Key, true, true}} {
+		f := newConvergedFixture(t)
+		floor := f.edge.device.Clock.Read(f.Now)
+		f.send(&wire.Progress{VerifiedAt: floor}, &wire.Progress{VerifiedAt: floor, Floor: floor})
+		advertisedCount, verdictCount := f.edge.device.Counters.Advertised, len(f.listSentPackets(packet.KindVerdicts))
+		deletion := packet.Announcement{Key: step.key, Sequence: 1, IsDeleted: true, MayHaveExpired: step.mayHaveExpired}
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{deletion},
+		}))
+		if isAdvertised := f.edge.device.Counters.Advertised > advertisedCount; isAdvertised != step.isAdvertised {
+			t.Errorf("%s: the deletion is advertised: %t, expected %t", name, isAdvertised, step.isAdvertised)
+		}
+		if sent := f.listSentPackets(packet.KindVerdicts)[verdictCount:]; !step.isAdvertised && (len(sent) != 1 || !sent[0].Verdicts[0].IsAccepted) {
+			t.Errorf("%s: the verdicts are %+v, expected one acceptance", name, sent)
+		}
+	}
 }

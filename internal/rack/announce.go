@@ -301,7 +301,8 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 		}
 	}
 	rack.vms.setInFlight(entry, false)
-	entry.mayHaveExpired = rack.bestPreference == preferenceDown
+	// An accepted deletion may have left no record, and is repeated on other links.
+	entry.mayHaveExpired = rack.bestPreference == preferenceDown || entry.mayHaveExpired && entry.state == vmDeleted
 	entry.isAccepted, entry.hasBeenAccepted, entry.isRestored, entry.isUnconfirmed, entry.isReclaiming = true, true, false, false, false
 	if isComplete || entry.arrivalOrder == 0 {
 		rack.vms.setPending(entry, false)
@@ -357,7 +358,7 @@ func (rack *rack) acceptUnmanaged(entry *vm) {
 func (host *Host) queueAnnouncement(now fabric.Instant, rack *rack, link *link, entry *vm) {
 	host.queueEntry(now, rack, link, packet.Announcement{
 		Key: entry.key, Sequence: entry.sequence, Revision: entry.revision, IP: entry.ip,
-		IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired && entry.state == vmHosted,
+		IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired,
 	})
 }
 

@@ -490,3 +490,21 @@ func TestAnswerAfterPauseSaysThatTheAddressMayHaveExpired(t *testing.T) {
 		t.Errorf("the rack sent %+v, expected an announcement with MayHaveExpired", outputs)
 	}
 }
+
+func TestRepeatedDeletionSaysThatTheAddressMayHaveExpired(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	f.deliverVerdict(vm, 10, 10, true)
+	f.RunFor(2 * time.Second)
+	f.host.racks[0].markExpiry()
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	for _, step := range []string{"before", "after"} {
+		f.TakeOutputs()
+		f.host.AnnounceAll(f.Now)
+		f.RunFor(time.Second)
+		if outputs := f.takeKind(packet.KindAnnouncements); len(outputs) == 0 || !outputs[0].Announcements[0].IsDeleted || !outputs[0].Announcements[0].MayHaveExpired {
+			t.Errorf("%s the acceptance the rack sent %+v, expected a deletion with MayHaveExpired", step, outputs)
+		}
+		rack := &f.host.racks[0]
+		rack.recordAcceptance(&rack.vms.entries[rack.vms.deletedByKey[getKey(vm)]], &rack.links[0])
+	}
+}

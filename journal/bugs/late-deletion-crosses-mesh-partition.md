@@ -18,7 +18,17 @@ so neither `receiveAddresses` (internal/replica/server_merge.go) nor `admitAddre
 
 **0e3c786:** has it (1 run).
 
-## Status
+## Fix
 
-Open, and not attempted. If the other reflectors refused that tombstone too, the one that has accepted it would lack the address until its collection. It would have to delete the tombstone at the later claim.
-Test: `test/bugs/known/late_deletion_crosses_mesh_partition.py`.
+The broken rule: a collected address gets no new tombstone. A rack's deletion now says that the address may have expired, as its announcements do.
+If its claim time is below the floor and the switch's complete table lacks it, the switch accepts it without a route.
+
+| rejected option | why |
+|---|---|
+| Every replica refuses that tombstone | the one that has accepted it would have to replace it by a lower version, and merging would no longer be monotonic |
+| The same rule without the rack's flag | a sibling may just have advertised the expired address again, with its old claim time |
+| The later VM's rack goes above a tombstone with an earlier claim | the address is still withdrawn for a moment, and the rack takes a number that the orchestrator has not given |
+
+**Cost:** such a deletion waits for the switch's join. An address that was announced again only beyond a partition, before a second outage of its rack, stays there until it times out.
+
+Tests: `test/bugs/known/late_deletion_crosses_mesh_partition.py`, `TestDeletionOfACollectedAddressIsAcceptedWithoutARoute`, `TestRepeatedDeletionSaysThatTheAddressMayHaveExpired`.

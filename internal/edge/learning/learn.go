@@ -297,7 +297,13 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		learner.repeatVerdict(now, current)
 	case isKnown && record.Supersedes(&claim), claim.IsWithdrawn() && record.Rack != l.Rack && (record.CompareVersion(&claim) == 0 || record.IsSticky()):
 		learner.rejectAnnouncement(now, l, current, &claim, &record)
-	case !isKnown && announcement.MayHaveExpired && (tenant.IsComplete() || claim.GetClaimTime() < learner.tenants.GetFloor()):
+	case !isKnown && current == nil && announcement.MayHaveExpired && learner.isOldDeletion(&claim):
+		// The address is collected, unless the join finds it. A new tombstone could only withdraw a later VM with a lower
+		// sequence number, which a partition hides. Without a verdict the rack repeats the deletion.
+		if tenant.IsComplete() {
+			learner.links.QueueVerdict(l, newVerdict(&claim, &claim, true))
+		}
+	case !isKnown && announcement.MayHaveExpired && !claim.IsWithdrawn() && (tenant.IsComplete() || claim.GetClaimTime() < learner.tenants.GetFloor()):
 		// Other nodes may still hold a collected tombstone of that version. The rack is to go just above that, and so stay
 		// below any later claim of another rack. Only reflectors that have lost the address need a recent claim time.
 		verdict := newVerdict(&claim, &claim, false)
@@ -312,6 +318,11 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		}
 		learner.advertise(now, l, tenant, &claim, true, learner.getManagedStayLength(now, &claim))
 	}
+}
+
+// isOldDeletion reports whether claim withdraws a location from before the floor, which the reflectors cannot have lost.
+func (learner *Learner) isOldDeletion(claim *fabric.Address) bool {
+	return claim.IsWithdrawn() && claim.GetClaimTime() < learner.tenants.GetFloor() && learner.feeds.GetHistoryLostAt() == 0
 }
 
 // deferAnnouncement probes the VM once there is a reflector. The rack stops announcing at the verdict
