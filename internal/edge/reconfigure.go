@@ -17,6 +17,10 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 		return slices.ContainsFunc(settings.Links, func(configured config.Link) bool { return configured.Rack == l.Rack })
 	})
 	for _, l := range removed {
+		if !l.IsWorking() && s.feeds.IsRackRejected(l.Rack) {
+			// This switch may not withdraw the rack's addresses, and gets no withdrawal while it has the link.
+			continue
+		}
 		// Only a switch of the rack can withdraw its addresses.
 		if count := l.Usage.AddressCount; count > 0 && (s.paths.FindRack(l.Rack).CountMembers() == 1 || slices.Contains(s.paths.ListLastLinks(), l.Rack)) {
 			return fmt.Errorf("rack %d has %d addresses and no other link: move or delete its VMs first", l.Rack, count)

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/bfd"
 	"bilvane.example/evpn/internal/config"
@@ -55,6 +56,21 @@ func TestLinkIsRemovedOnlyIfItsAddressesKeepAnother(t *testing.T) {
 	}
 	if last := f.reflector.Attachments[len(f.reflector.Attachments)-1]; !last.IsRemoved || last.Rack != localRack || f.rackBFD.IsUp() {
 		t.Errorf("the last attachment sent is %+v, and the rack's BFD is %v", last, f.rackBFD.GetState())
+	}
+}
+
+func TestFailedLinkIsRemovedIfTheReflectorsRejectItsRack(t *testing.T) {
+	for _, rejectedRack := range []fabric.RackID{localRack, remoteRack} {
+		f := newConvergedFixture(t)
+		f.rackBFD.SetAdminDown(true)
+		f.RunFor(time.Second)
+		_ = f.reflector.RejectRacks([]fabric.RackID{otherRack, rejectedRack})
+		// The harness delivers the NOTIFICATION only on an open connection.
+		f.reflector.IsClosed = false
+		f.RunFor(settleTime)
+		if err := f.reconfigureLinks(); (err == nil) != (rejectedRack == localRack) {
+			t.Errorf("after the rejection of rack %d, the removal of rack %d returned %v", rejectedRack, localRack, err)
+		}
 	}
 }
 

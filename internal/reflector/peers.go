@@ -295,9 +295,9 @@ func (r *Reflector) handleClientMessage(now fabric.Instant, p *peer, message wir
 func (r *Reflector) receiveHello(now fabric.Instant, p *peer, hello *wire.Hello) {
 	p.replica.ImportsAll = hello.ImportsAll
 	if racks := slices.Compact(slices.Sorted(slices.Values(hello.Racks))); !slices.Equal(racks, p.requestedRacks) {
-		if rack := r.findForbiddenRack(p, racks); rack != fabric.NoRack && !p.hasSentHello {
+		if forbidden := r.listForbiddenRacks(p, racks); len(forbidden) > 0 && !p.hasSentHello {
 			p.member.isRefused = true
-			r.closePeer(now, p, p.Fail(bgp.CeaseRejected, "rack %d is not among the racks of switch %v", rack, p.id))
+			r.closePeer(now, p, p.RejectRacks(forbidden))
 			return
 		}
 		p.requestedRacks, p.isOwedRackSegments, r.upgrade.isStale = racks, true, true

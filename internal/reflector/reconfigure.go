@@ -16,9 +16,9 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 	previous := r.config
 	r.config = settings
 	for _, p := range r.clients {
-		if rack := r.findForbiddenRack(p, p.replica.Racks.List()); rack != fabric.NoRack && !p.isClosed {
+		if forbidden := r.listForbiddenRacks(p, p.replica.Racks.List()); len(forbidden) > 0 && !p.isClosed {
 			r.config = previous
-			return fmt.Errorf("switch %v still has a link to rack %d: remove it there first", p.id, rack)
+			return fmt.Errorf("switch %v still has a link to rack %d: remove it there first", p.id, forbidden[0])
 		}
 	}
 	for _, p := range r.connections {
@@ -81,15 +81,15 @@ func (r *Reflector) replaceMembers(now fabric.Instant) {
 	}
 }
 
-// findForbiddenRack returns one of racks for which the switch p may not advertise, or fabric.NoRack.
-func (r *Reflector) findForbiddenRack(p *peer, racks []fabric.RackID) fabric.RackID {
+// listForbiddenRacks returns those of racks for which the switch p may not advertise.
+func (r *Reflector) listForbiddenRacks(p *peer, racks []fabric.RackID) (forbidden []fabric.RackID) {
 	client := r.findSwitch(p.id)
 	for _, rack := range racks {
 		if client != nil && !slices.Contains(client.Racks, rack) {
-			return rack
+			forbidden = append(forbidden, rack)
 		}
 	}
-	return fabric.NoRack
+	return forbidden
 }
 
 // grantRacks gives the switch p those racks of its last Hello that are permitted. It confirms them by
@@ -100,7 +100,7 @@ func (r *Reflector) grantRacks(p *peer) {
 	}
 	p.replica.Racks = table.RackSet{}
 	for _, rack := range p.requestedRacks {
-		if r.findForbiddenRack(p, []fabric.RackID{rack}) == fabric.NoRack {
+		if len(r.listForbiddenRacks(p, []fabric.RackID{rack})) == 0 {
 			p.replica.Racks.Add(rack)
 		} else {
 			r.logger.Warn("rack is not among the racks of the switch", "switch", p.id, "rack", rack)

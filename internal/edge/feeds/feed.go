@@ -39,6 +39,8 @@ type feed struct {
 	lastFailure string
 	// isOutdated means that the last session has ended with session.ErrOutdatedPeer.
 	isOutdated bool
+	// rejectedRacks are the racks for which the reflector has ended the last established session.
+	rejectedRacks []fabric.RackID
 	feedSession
 }
 
@@ -71,6 +73,11 @@ func (s *Set) AreRevisionsForbidden() bool {
 		}
 	}
 	return hasOutdated && !hasUpgraded
+}
+
+// IsRackRejected reports whether a reflector refuses this switch because of rack, and no other is in use.
+func (s *Set) IsRackRejected(rack fabric.RackID) bool {
+	return !slices.ContainsFunc(s.list, (*feed).isUsable) && slices.ContainsFunc(s.list, func(f *feed) bool { return slices.Contains(f.rejectedRacks, rack) })
 }
 
 // feedSession is the part of a feed that ends with its connection.
@@ -134,7 +141,7 @@ func (s *Set) closeFeed(now fabric.Instant, f *feed, cause error) {
 	f.connection.Close(nil)
 	s.Counters.MalformedMessages += f.connection.Counters().Malformed
 	if f.connection.IsStarted() {
-		f.isOutdated = f.connection.IsPeerOutdated()
+		f.isOutdated, f.rejectedRacks = f.connection.IsPeerOutdated(), peering.ListRejectedRacks(cause)
 		s.Logger.Info("session closed", "reflector", f.RouterID, "cause", cause)
 		if !f.isSuspended {
 			s.Observer.ObserveDetection(now, node.Detection{Kind: node.SessionFailure, Peer: f.RouterID})
