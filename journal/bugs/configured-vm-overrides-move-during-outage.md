@@ -1,0 +1,17 @@
+# A configured VM that has moved while its rack process was down takes its address back
+
+Found by an independent tester (a model).
+
+- **Promise:** B3 ("even after restarts"), H12, and docs/hosts.md (Restarts): "One that has moved meanwhile becomes `superseded`".
+- **Trigger:** A rack process with VMs in `vms` is killed. The VMs are attached in another rack, and become `durable`. The first process starts again.
+- **Expected:** Its VMs become `superseded`, as they do if the API has attached them.
+- **Got:** The managed and the unmanaged VM take their addresses back. The locations still alternate after 8 s, and no VM is superseded. If the new rack's process has restarted too, the newer stays become `superseded`, and the old rack keeps the addresses (1 run).
+- **Runs:** 3 of 3 fail. `--control`, which attaches the VMs through the API, passes.
+- **Cause:** `initializeRack` (internal/rack/reconfigure.go) inserts each configured VM as a new stay, dated by the start of the process. Only a detach leaves a file, and a process that is down cannot take one.
+- **0e3c786:** fails too.
+
+## Proposed fix
+
+Save when the process first hosted each rack's `vms`, in one file per rack. A later start inserts those VMs as restored, with that time as the sequence number or the start of the stay.
+
+Test: `test/bugs/guests/configured_vm_overrides_move_during_outage.py`.
