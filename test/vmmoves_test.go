@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,6 +104,36 @@ func TestVMsLeaveRackWithFullDisk(t *testing.T) {
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 2), 0, "detached")
 	nodes.waitForLocation(getGuestMAC(1), 2)
 	nodes.waitForLocation(getGuestMAC(2), fabric.NoRack)
+}
+
+func TestRestartContinuesTheStaysOfConfiguredVMs(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	startSource := func(indexes ...int) {
+		var vms []string
+		for _, index := range indexes {
+			vms = append(vms, fmt.Sprintf(`{vni: 100, mac: "%v", ip: 192.168.0.%d, managed: true}`, getGuestMAC(index), index))
+		}
+		nodes.startNode("rack", "rack1", fmt.Sprintf(`
+listen: HOST:1900
+racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}], vms: [%s]}]`, strings.Join(vms, ", ")))
+		nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
+	}
+	nodes.killNode("rack1")
+	startSource(1, 2)
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.expectCommand("vm prepare --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 2), 0, "")
+	nodes.killNode("rack1")
+	nodes.attachEmulatedVM(2, 100, 1)
+	nodes.waitForState(2, 1, node.VMDurable)
+
+	startSource(1, 2)
+	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.expectCommand("vm pause"+formatVMFlags(1, 2), 0, "")
+	nodes.killNode("rack1")
+	startSource(1)
+	nodes.expectCommand("vm detach"+formatVMFlags(1, 2), 2, "does not host")
 }
 
 func TestConfiguredVMLeavesRackWithFullDisk(t *testing.T) {

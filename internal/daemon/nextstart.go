@@ -22,7 +22,7 @@ type resources struct {
 	directories      []string
 	// vmDirectory is where a rack process finds the VMs of its predecessor.
 	vmDirectory   string
-	configuredVMs map[admin.VMName]bool
+	configuredVMs map[admin.VMName]config.VM
 }
 
 // listResources takes a config.Reflector, config.Switch or config.RackHost.
@@ -56,12 +56,12 @@ func (running resources) checkVMsKept(next resources) error {
 	paths, err := (&vmFiles{directory: running.vmDirectory}).listPaths()
 	for _, path := range paths {
 		switch file, err := readVMFile(path); {
-		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, fs.ErrNotExist), err == nil && file.IsConfigured && file.State.IsActive():
 		case err != nil || file.Detached == nil:
 			return fmt.Errorf("with another admin, the next start would not find the VMs in %s: migrate or detach them first", running.vmDirectory)
 		case file.Detached.getDeletion() != nil || file.Detached.Offer != nil:
 			return fmt.Errorf("with another admin, the next start would not finish the deletion or migration in %s: wait for its end", path)
-		case next.configuredVMs[file.Detached.Last.GetName()]:
+		case next.configuredVMs[file.Detached.Last.GetName()] != config.VM{}:
 			return fmt.Errorf("with another admin, the next start would attach the departed VM of %s again: remove it from vms", path)
 		}
 	}

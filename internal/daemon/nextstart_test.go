@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
 )
 
 func TestAnotherAdminIsRefusedOnlyForFilesThatTheNextStartNeeds(t *testing.T) {
@@ -26,7 +27,10 @@ func TestAnotherAdminIsRefusedOnlyForFilesThatTheNextStartNeeds(t *testing.T) {
 		if err := files.write(vm.GetName(), test.file); err != nil {
 			t.Fatal(err)
 		}
-		next := resources{vmDirectory: t.TempDir(), configuredVMs: map[admin.VMName]bool{vm.GetName(): test.isConfigured}}
+		next := resources{vmDirectory: t.TempDir()}
+		if test.isConfigured {
+			next.configuredVMs = map[admin.VMName]config.VM{vm.GetName(): newArrival(&vm.VM).VM}
+		}
 		if err := (resources{vmDirectory: files.directory}).checkVMsKept(next); (err != nil) != test.isRefused {
 			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -84,12 +85,12 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	arrival.HasTargetSequence, arrival.HasExpiredDeparture = added.hasTargetSequence, added.origin.HasExpiredDeparture
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
-		arrival.Port, arrival.GuestIPs = added.device, added.origin.GuestIPs
+		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = added.device, added.origin.GuestIPs, added.origin.FurtherIPs
 	}
 	if err := service.host.ValidateArrival(now, &arrival); err != nil {
 		return wrapVMError(name, err)
 	}
-	if service.attachments[name] != nil || service.configured[name] {
+	if _, isConfigured := service.configured[name]; isConfigured || service.attachments[name] != nil {
 		service.forgetAttachment(name)
 		// A configured VM may have left already.
 		_, _ = service.host.RemoveVM(name.Rack, name.GetKey())
@@ -150,7 +151,7 @@ func (service *vmService) applyDetachment(now fabric.Instant, detached *detachme
 // setDetachment runs on the loop, or before it. It keeps only what a restart needs.
 func (service *vmService) setDetachment(detached detachment) {
 	name := detached.Last.GetName()
-	if delete(service.detachments, name); newDetachedFile(&detached, service.configured[name]) != nil {
+	if delete(service.detachments, name); newDetachedFile(&detached, service.configured[name] != config.VM{}) != nil {
 		service.detachments[name] = &detached
 	}
 }

@@ -31,13 +31,16 @@ type savedVM struct {
 	admin.VMStatus
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
-	// GuestIPs is rack.VMStatus.GuestIPs.
-	GuestIPs []fabric.IPv4 `json:"guest_ips,omitempty"`
+	// FurtherIPs and GuestIPs are those of rack.VMStatus.
+	FurtherIPs map[fabric.MAC]fabric.IPv4 `json:"further_ips,omitempty"`
+	GuestIPs   []fabric.IPv4              `json:"guest_ips,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`
 	// Identity is zero without a device, and in the files of older builds.
 	Identity            tap.Identity `json:"identity,omitzero"`
 	WasAttachedInactive bool         `json:"attached_inactive,omitempty"`
+	// IsConfigured means that the configuration has begun this stay, which ends if that no longer has the VM.
+	IsConfigured bool `json:"configured,omitempty"`
 	// TargetRack is the destination of a prepared migration.
 	TargetRack fabric.RackID `json:"to_rack,omitempty"`
 	// HasExpiredDeparture is rack.VMStatus.HasExpiredDeparture.
@@ -74,11 +77,15 @@ type detachedFile struct {
 	Detached *detachment `json:"detached"`
 }
 
-// vmFile is a *savedVM or a *detachedFile. nil stands for no file.
+// staysFile is the file of the configured VMs.
+type staysFile []savedStay
+
+// vmFile is a *savedVM, a *detachedFile or a staysFile. nil stands for no file.
 type vmFile interface{ isVMFile() }
 
 func (*savedVM) isVMFile()      {}
 func (*detachedFile) isVMFile() {}
+func (staysFile) isVMFile()     {}
 
 // newDetachedFile returns nil if a restart needs to know nothing of detached, which may be nil.
 func newDetachedFile(detached *detachment, isConfigured bool) vmFile {
@@ -88,8 +95,13 @@ func newDetachedFile(detached *detachment, isConfigured bool) vmFile {
 	return &detachedFile{detached}
 }
 
+// isOnlyConfigured reports whether the rack hosts the VM from its configuration, without an attachment.
+func (snapshot *vmSnapshot) isOnlyConfigured() bool {
+	return snapshot.attached == nil && snapshot.saved.IsConfigured
+}
+
 func (snapshot *vmSnapshot) getFile() vmFile {
-	if snapshot.attached != nil {
+	if snapshot.attached != nil || snapshot.isOnlyConfigured() {
 		return &snapshot.saved
 	}
 	return newDetachedFile(snapshot.detached, snapshot.isConfigured)
@@ -117,6 +129,15 @@ func (files *vmFiles) getPath(name admin.VMName) string {
 	return filepath.Join(files.directory, fmt.Sprintf("%d-%d-%012x%s", name.Rack, name.VNI, uint64(name.MAC), vmFileSuffix))
 }
 
+// writeSnapshot needs the VM's lock. A configured VM changes also without a file, because a restart hosts it anyway.
+func (files *vmFiles) writeSnapshot(name admin.VMName, snapshot *vmSnapshot) error {
+	err := files.write(name, snapshot.getFile())
+	if snapshot.isOnlyConfigured() && (files.directory == "" || isDiskFull(err)) {
+		return nil
+	}
+	return err
+}
+
 // write needs the VM's lock.
 func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	if file == nil {
@@ -125,7 +146,15 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	if files.directory == "" {
 		return errors.New("a rack process keeps its VMs beside its admin socket: set admin")
 	}
-	path := files.getPath(name)
+	if err := files.writePath(files.getPath(name), file); err != nil {
+		return fmt.Errorf("save the VM for a restart: %w", err)
+	}
+	// The file takes precedence over a marker that remains.
+	_ = os.Remove(files.getMarkerPath(name))
+	return nil
+}
+
+func (files *vmFiles) writePath(path string, file vmFile) error {
 	content, err := json.Marshal(file)
 	if err == nil {
 		err = os.MkdirAll(files.directory, 0o700)
@@ -136,10 +165,6 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	if err == nil {
 		err = os.Rename(path+".new", path)
 	}
-	if err == nil {
-		// The file takes precedence over a marker that remains.
-		_ = os.Remove(files.getMarkerPath(name))
-	}
 	if isDiskFull(err) {
 		// The file may not exist.
 		_ = os.Remove(path + ".new")
@@ -147,10 +172,7 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 			return nil
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("save the VM for a restart: %w", err)
-	}
-	return nil
+	return err
 }
 
 func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
@@ -247,7 +269,7 @@ func (service *vmService) saveChange(name admin.VMName) error {
 	}
 	snapshot, err := callOnLoop(service.process, func(fabric.Instant) (vmSnapshot, error) { return service.takeSnapshot(name), nil })
 	if err == nil {
-		err = service.files.write(name, snapshot.getFile())
+		err = service.files.writeSnapshot(name, &snapshot)
 	}
 	if err == nil {
 		service.files.clearChanges(name, changeCount)
@@ -291,6 +313,7 @@ func (service *vmService) markActive(now fabric.Instant, saved *savedVM) {
 	wallClock := service.host.GetDefaultSequence(now)
 	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
 		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
+		saved.Revision = service.host.GetStayRevision(now, saved.Rack, saved.Sequence)
 	} else {
 		saved.Revision = fabric.Timestamp(wallClock)
 	}
@@ -316,7 +339,7 @@ func (service *vmService) close() {
 	}
 	for _, name := range service.files.listChanged() {
 		snapshot := service.takeSnapshot(name)
-		service.logSaveError(name, service.files.write(name, snapshot.getFile()))
+		service.logSaveError(name, service.files.writeSnapshot(name, &snapshot))
 	}
 	for _, attached := range service.attachments {
 		if device := attached.takeDevice(); device != nil {

@@ -91,6 +91,8 @@ func (service *vmService) restoreVM(path string) error {
 		return err
 	case file.Detached != nil:
 		return service.restoreDetachment(file.Detached)
+	case file.IsConfigured && !service.matchesConfiguration(&file.VM):
+		return os.Remove(path)
 	}
 	if err := validateVM(&file.VM); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -32,7 +33,9 @@ type vmService struct {
 	attachments map[admin.VMName]*attachment
 	detachments map[admin.VMName]*detachment
 	// configured holds the VMs of the configuration, which each start of the process hosts.
-	configured map[admin.VMName]bool
+	configured map[admin.VMName]config.VM
+	// staysMutex orders the calls of saveStays.
+	staysMutex sync.Mutex
 }
 
 // startVMService restores the VMs of the previous process. It precedes the loop, and stop follows it.
@@ -50,6 +53,7 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	if err := service.restoreMarkers(); err != nil {
 		return nil, err
 	}
+	service.restoreStays()
 	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost)
 	admin.AttachVM.Handle(process.admin, service.attachVM)
 	admin.DetachVM.Handle(process.admin, service.detachVM)
@@ -74,11 +78,11 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	}, nil
 }
 
-func listConfiguredVMs(settings config.RackHost) map[admin.VMName]bool {
-	names := map[admin.VMName]bool{}
+func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
+	names := map[admin.VMName]config.VM{}
 	for _, configured := range settings.Racks {
 		for _, vm := range configured.VMs {
-			names[admin.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = true
+			names[admin.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = vm
 		}
 	}
 	return names
@@ -89,7 +93,10 @@ func (service *vmService) reconfigureHost(now fabric.Instant, settings config.Ra
 	if err := service.host.Reconfigure(now, settings); err != nil {
 		return err
 	}
-	service.configured = listConfiguredVMs(settings)
+	if configured := listConfiguredVMs(settings); !maps.Equal(configured, service.configured) {
+		service.configured = configured
+		go service.saveStays()
+	}
 	forgetIfRemoved := func(name admin.VMName) {
 		if _, err := service.host.GetVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
 			delete(service.attachments, name)
@@ -119,14 +126,16 @@ type vmSnapshot struct {
 
 // takeSnapshot runs on the loop, or while that does not run.
 func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
-	snapshot := vmSnapshot{attached: service.attachments[name], detached: service.detachments[name], isConfigured: service.configured[name]}
+	snapshot := vmSnapshot{attached: service.attachments[name], detached: service.detachments[name]}
+	_, snapshot.isConfigured = service.configured[name]
 	status, err := service.host.GetVM(name.Rack, name.GetKey())
 	if snapshot.hostErr = err; err != nil {
 		return snapshot
 	}
-	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs}
-	snapshot.saved.HasExpiredDeparture = status.HasExpiredDeparture
+	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
+	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
+		snapshot.saved.IsConfigured = attached.origin.IsConfigured
 		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
 		if service.host.IsDeletionPending(name.Rack, name.GetKey()) {
 			snapshot.saved.Deletion = attached.origin.Deletion

@@ -167,6 +167,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 			host.counters.PortSource++
 			return nil
 		}
+		host.recordFurtherIP(now, rack, port, mac, packet.GetClaimedIP(frame))
 	} else if ip := packet.GetClaimedIP(frame); ip.IsUnicast() {
 		port.lastIP = ip
 		host.recordGuestIP(now, rack, port, entry, ip.ToIPv4())

@@ -21,6 +21,10 @@ func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, requ
 	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {
 		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key})
 	}
+	if request.Silence.Location == packet.LocationElsewhere && source.dateClaim(now, request) > host.environment.Now {
+		// The claim follows the start of this process, so it is no move that the restart has missed.
+		entry.recordDuplicate()
+	}
 	switch location := request.Silence.Location; {
 	case location == packet.LocationElsewhere && entry.hasMovedAt(now, source.dateClaim(now, request)):
 		host.supersedeVM(now, rack, entry)

@@ -122,3 +122,23 @@ func TestRestoredUnmanagedVMIsSupersededAfterVerification(t *testing.T) {
 	f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: 10 * time.Second})
 	f.expectState(vm, node.VMSuperseded)
 }
+
+func TestRestoredManagedVMCompetesWithADuplicate(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, true)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 10, IsRestored: true}))
+	f.deliverVerdict(vm, 10, 10, true)
+	rejection := f.newVerdict(vm, 10, 10, false)
+	rejection.IsElsewhere = true
+	f.deliverVerdicts(rejection)
+	f.expectState(vm, node.VMPending)
+}
+
+func TestRestoredUnmanagedVMCompetesWithADuplicate(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, false)
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.RunFor(time.Second)
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: time.Millisecond})
+	f.expectState(vm, node.VMPending)
+}

@@ -23,7 +23,8 @@ type attachedPort struct {
 	allowedMACs, floatingMACs []fabric.MAC
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
-	// guestIPs is VMStatus.GuestIPs, which last changed at guestIPChangedAt.
+	// guestIPs and furtherIPs are those of VMStatus. One of them last changed at guestIPChangedAt.
+	furtherIPs       map[fabric.MAC]fabric.IPv4
 	guestIPs         []fabric.IPv4
 	guestIPChangedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.

@@ -128,9 +128,24 @@ func (host *Host) recordGuestIP(now fabric.Instant, rack *rack, port *attachedPo
 	host.observeChange(rack.id, port.key)
 }
 
+// recordFurtherIP follows a frame in which mac, a further MAC of port, claims ip. A VRRP master is never silent.
+func (host *Host) recordFurtherIP(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC, ip fabric.IP) {
+	if !ip.IsUnicast() || ip.ToIPv4() == 0 || packet.IsVRRPMAC(mac) {
+		return
+	}
+	if current := port.furtherIPs[mac]; current == ip.ToIPv4() || current != 0 && now.Sub(port.guestIPChangedAt) < minGuestIPInterval {
+		return
+	}
+	if port.furtherIPs == nil {
+		port.furtherIPs = map[fabric.MAC]fabric.IPv4{}
+	}
+	port.furtherIPs[mac], port.guestIPChangedAt = ip.ToIPv4(), now
+	host.observeChange(rack.id, port.key)
+}
+
 // probeGuest completes a request without an IP. A switch has none once the IP or the whole address has timed out.
 func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort, target *vm, request *packet.ARP) {
-	if request.TargetIP = cmp.Or(request.TargetIP, target.ip); request.TargetIP == 0 && target.key == port.key {
+	if request.TargetIP = cmp.Or(request.TargetIP, target.ip, port.furtherIPs[target.key.MAC]); request.TargetIP == 0 && target.key == port.key {
 		// The guest may have removed any of them. The last is left in request.
 		for _, ip := range port.guestIPs {
 			if request.TargetIP != 0 {

@@ -14,6 +14,14 @@ func (host *Host) GetDefaultSequence(now fabric.Instant) fabric.Sequence {
 	return host.readWallClock(now)
 }
 
+// GetStayRevision returns the VMStatus.Revision of a managed VM with sequence whose stay in rack id begins now.
+func (host *Host) GetStayRevision(now fabric.Instant, id fabric.RackID, sequence fabric.Sequence) fabric.Timestamp {
+	if rack := host.racksByID[id]; rack != nil {
+		return host.getFirstRevision(now, rack, sequence)
+	}
+	return 0
+}
+
 // FixSequence gives an inactive VM the number that it will take at its activation, unless it has one.
 func (host *Host) FixSequence(now fabric.Instant, id fabric.RackID, key fabric.Key) {
 	if rack, index, err := host.findVM(id, key); err == nil && rack.isPrepared(key) && rack.vms.entries[index].sequence == 0 {

@@ -2,6 +2,7 @@ package rack
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/config"
@@ -21,6 +22,8 @@ type VMStatus struct {
 	Revision fabric.Timestamp
 	// GuestIPs holds the first and the latest IPv4 addresses that the guest of an unmanaged port has used in ARP.
 	GuestIPs []fabric.IPv4
+	// FurtherIPs holds the latest IPv4 address that each further MAC has used in ARP.
+	FurtherIPs map[fabric.MAC]fabric.IPv4
 	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
 	// all the same, so ActivateVM is still a cancellation.
 	HasExpiredDeparture bool
@@ -81,7 +84,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 		status.State = node.VMPending
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
-		status.GuestIPs, status.MACs = slices.Clone(port.guestIPs), slices.Clone(port.allowedMACs)
+		status.GuestIPs, status.FurtherIPs, status.MACs = slices.Clone(port.guestIPs), maps.Clone(port.furtherIPs), slices.Clone(port.allowedMACs)
 		for _, mac := range port.floatingMACs {
 			if floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
 				status.MACs = append(status.MACs, mac)

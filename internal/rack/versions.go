@@ -21,14 +21,19 @@ func (host *Host) readFabricTime(now fabric.Instant, rack *rack) fabric.Timestam
 	return cmp.Or(rack.holdover.Read(now), fabric.Timestamp(host.readWallClock(now)))
 }
 
+// getFirstRevision returns the revision of a stay with sequence that begins now.
+func (host *Host) getFirstRevision(now fabric.Instant, rack *rack, sequence fabric.Sequence) fabric.Timestamp {
+	wallClock, fabricTime := host.readWallClock(now), host.readFabricTime(now, rack)
+	if time.Duration(sequence-wallClock).Abs() > maxSequenceSkew || time.Duration(fabricTime-fabric.Timestamp(wallClock)).Abs() > clock.MaxHoldoverDelay {
+		return fabricTime
+	}
+	return 0
+}
+
 // numberStay sets the version of a VM that becomes active for the first time, above any deletion of it in rack.
 func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
-	wallClock := host.readWallClock(now)
-	entry.sequence, entry.revision = cmp.Or(entry.sequence, wallClock), 0
-	fabricTime := host.readFabricTime(now, rack)
-	if time.Duration(entry.sequence-wallClock).Abs() > maxSequenceSkew || time.Duration(fabricTime-fabric.Timestamp(wallClock)).Abs() > clock.MaxHoldoverDelay {
-		entry.revision = fabricTime
-	}
+	entry.sequence = cmp.Or(entry.sequence, host.readWallClock(now))
+	entry.revision = host.getFirstRevision(now, rack, entry.sequence)
 	if index, isFound := rack.vms.deletedByKey[entry.key]; isFound {
 		if deleted := &rack.vms.entries[index]; deleted.sequence >= entry.sequence {
 			entry.sequence, entry.revision = deleted.sequence, deleted.revision
@@ -77,6 +82,16 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	return entry.revision
 }
 
+// RestoreStay gives a configured VM the VMStatus.Sequence and VMStatus.Revision that it had in an earlier process.
+// It precedes the VM's first announcement.
+func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp) {
+	if rack, index, err := host.findVM(id, key); err == nil {
+		entry := &rack.vms.entries[index]
+		entry.sequence, entry.isRestored, entry.isStayRestored = cmp.Or(sequence, entry.sequence), true, true
+		host.restoreRevision(now, entry, revision)
+	}
+}
+
 // restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
@@ -97,6 +112,9 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay
 	isLatestClaim := entry.isReclaiming && entry.isLaterClaim(&winner)
 	entry.hasTargetSequence = entry.hasTargetSequence || winner.Sequence > entry.sequence
+	if verdict.IsElsewhere && !verdict.IsDeleted && winner.Sequence == entry.sequence {
+		entry.recordDuplicate()
+	}
 	host.counters.Rejections++
 	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false
 	if isOtherStay && !isLatestClaim && entry.canBeSuperseded() {
@@ -122,6 +140,10 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 
 // canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its stay.
 func (entry *vm) canBeSuperseded() bool { return entry.hasPort || entry.isStayRestored }
+
+// recordDuplicate follows a claim of another rack that need not be a later stay. A restored VM that a switch has
+// accepted then competes for its address as before the restart, because no frame of a guest would activate it again.
+func (entry *vm) recordDuplicate() { entry.isStayRestored = entry.isStayRestored && entry.isRestored }
 
 // hasVersionOf reports whether verdict answers the current version of entry.
 func (entry *vm) hasVersionOf(verdict *packet.Verdict) bool {

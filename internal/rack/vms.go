@@ -3,6 +3,7 @@ package rack
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/config"
@@ -69,7 +70,7 @@ type vm struct {
 	hasPort       bool
 	// isRestored is Arrival.IsRestored, until a switch accepts the VM.
 	isRestored bool
-	// isStayRestored is Arrival.IsRestored, until the VM is activated. An acceptance does not end it, because the
+	// isStayRestored is Arrival.IsRestored, until the VM is activated or has a duplicate. An acceptance does not end it, because the
 	// switch may be partitioned from the rack to which the VM has moved.
 	isStayRestored bool
 	// hasLeft means that the VM was inactive when its device failed.
@@ -233,8 +234,9 @@ type Arrival struct {
 	Sequence fabric.Sequence
 	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
 	Revision fabric.Timestamp
-	// GuestIPs is VMStatus.GuestIPs in the earlier process.
-	GuestIPs []fabric.IPv4
+	// GuestIPs and FurtherIPs are those of VMStatus in the earlier process.
+	GuestIPs   []fabric.IPv4
+	FurtherIPs map[fabric.MAC]fabric.IPv4
 	// Port is nil for a VM that the rack emulates.
 	Port Port
 	// MACs holds the further source addresses that Port may use. The rack announces them when the guest arrives.
@@ -268,6 +270,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	rack.startTimer(now, index, true)
 	if entry.hasPort {
 		port := &attachedPort{device: arrival.Port, key: entry.key, guestIPs: slices.Clone(arrival.GuestIPs), allowedMACs: slices.Clone(arrival.MACs)}
+		port.furtherIPs = maps.Clone(arrival.FurtherIPs)
 		if rack.ports.add(port); entry.activity == activityActive {
 			host.announceFloatingMACs(now, rack, port)
 		}

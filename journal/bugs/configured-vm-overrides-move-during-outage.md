@@ -10,8 +10,9 @@ Found by an independent tester (a model).
 - **Cause:** `initializeRack` (internal/rack/reconfigure.go) inserts each configured VM as a new stay, dated by the start of the process. Only a detach leaves a file, and a process that is down cannot take one.
 - **0e3c786:** fails too.
 
-## Proposed fix
+## Fix
 
-Save when the process first hosted each rack's `vms`, in one file per rack. A later start inserts those VMs as restored, with that time as the sequence number or the start of the stay.
+A restart continues each stay. The process saves the versions of all configured VMs in one file, and the next start restores those whose settings are unchanged.
+A file per VM would take 75,000 writes at the first start of a reference rack process. The first start after an upgrade or a reboot has no file, and begins new stays.
 
-Test: `test/bugs/guests/configured_vm_overrides_move_during_outage.py`.
+Tests: `test/bugs/guests/configured_vm_overrides_move_during_outage.py`, `TestRestartContinuesTheStaysOfConfiguredVMs`.

@@ -10,8 +10,8 @@ Found by an independent tester (a model).
 - **Cause:** `markActive` (internal/daemon/vmfiles.go) saves the active VM with the source's number plus 1 and no revision, and `insertVM` gives a restored VM none. Since 78f5f3b, `isLaterClaim` takes such a claim for one of 0e3c786, which wins over any cancellation. By the code, an activation by RARP does the same.
 - **0e3c786:** passes, as does the parent of 78f5f3b, so this is a regression.
 
-## Proposed fix
+## Fix
 
-Let `markActive` save the revision that `numberStay` will assign.
+`markActive` saves the revision that the activation will assign.
 
-Test: `test/bugs/guests/crashed_destination_outranks_cancellation.py`.
+Tests: `test/bugs/guests/crashed_destination_outranks_cancellation.py`.

@@ -10,8 +10,8 @@ Found by an independent tester (a model). It is the remainder of [a detach on a 
 - **Cause:** After 1.5 s, `expireOffer` calls `returnMarkedVM` (internal/daemon/vmmarkers.go), which removes the marker. The VM is then superseded, but that cannot be saved. Without a file or a marker, the next start hosts it as a new stay.
 - **0e3c786:** has no `/v1/vm/migration/begin`. The parent of 78f5f3b refuses it for this VM on a full disk.
 
-## Proposed fix
+## Fix
 
-Keep the marker when an offer expires, or write it again when the file of a superseded configured VM cannot be saved.
+A configured VM without a file now [continues its stay](configured-vm-overrides-move-during-outage.md), so the later one supersedes it. That needs a free block at an earlier start of the process.
 
-Test: `test/bugs/guests/expired_offer_removes_marker_of_moved_vm.py`.
+Tests: `test/bugs/guests/expired_offer_removes_marker_of_moved_vm.py`.

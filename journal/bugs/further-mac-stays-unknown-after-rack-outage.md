@@ -10,8 +10,8 @@ Found by an independent tester (a model). It is the remainder of [a silent guest
 - **Cause:** `admitPortFrame` records IPs only for the port's own MAC, and `probeGuest` completes only its probes. A probe without an IP is not written to the port.
 - **0e3c786:** fails too.
 
-## Proposed fix
+## Fix
 
-Save one IPv4 address per further MAC, or document that it is learned again at its next frame.
+The rack saves the last IPv4 address of each further MAC, and probes with it. One list for all MACs of a port was rejected: Linux would answer for the VM's own IP from the macvlan.
 
-Test: `test/bugs/guests/further_mac_stays_unknown_after_rack_outage.py`.
+Tests: `test/bugs/guests/further_mac_stays_unknown_after_rack_outage.py`.

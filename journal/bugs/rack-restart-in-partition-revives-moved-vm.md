@@ -22,6 +22,8 @@ treats the VM as one that was never restored, and raises its revision. For an un
 
 A restored VM can be superseded until it is activated or attached again, whatever a switch has accepted. An unmanaged one also leaves a probe with the superseded flag unanswered, and the next notice decides by the start of its stay.
 
-Cost: a restored VM without a device does not reclaim its address after a mistaken attach elsewhere. It needs `vm activate`.
+That made it [yield to an older stay](restored-vm-yields-to-older-stay.md) too, which was then fixed.
+
+Cost: a restored, managed VM without a device does not reclaim its address after a mistaken attach elsewhere. It needs `vm activate`.
 
 Tests: `TestRestoredManagedVMIsSupersededAfterAcceptance`, `TestRestoredUnmanagedVMIsSupersededAfterVerification`, `test/bugs/known/rack_restart_in_partition_revives_moved_vm.py`.

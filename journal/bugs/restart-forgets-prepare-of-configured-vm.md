@@ -10,8 +10,8 @@ Found by an independent tester (a model). It has a low priority.
 - **Cause:** `vmSnapshot.getFile` (internal/daemon/vmfiles.go) returns no file for a hosted VM without an attachment, so `to_rack` is not saved. By the code, neither is the revision of a cancellation, nor `departure_expired`.
 - **0e3c786:** fails too.
 
-## Proposed fix
+## Fix
 
-Write the file of a configured VM once it has a departure or a renewed claim.
+A configured VM gets a file at its first change. The file is marked, so that the VM still leaves when the configuration drops it.
 
-Test: `test/bugs/guests/restart_forgets_prepare_of_configured_vm.py`.
+Tests: `test/bugs/guests/restart_forgets_prepare_of_configured_vm.py`, `TestRestartContinuesTheStaysOfConfiguredVMs`.

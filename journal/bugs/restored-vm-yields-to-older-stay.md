@@ -11,8 +11,9 @@ Found by an independent tester (a model). It affects only VMs without a device.
 - **Cause:** An emulated VM that its process has not restored adopts a higher sequence number and takes the address back, which is the documented duplicate. Since 78f5f3b, `isStayRestored` makes the newer stay yield to that claim, however long ago its process restarted. It has no guest whose frame would activate it. So the older stay wins, and the detach no longer ends the duplicate. The [documented cost](rack-restart-in-partition-revives-moved-vm.md) covers only a mistaken later attach.
 - **0e3c786:** passes, as does the parent of 78f5f3b, so this is a regression.
 
-## Proposed fix
+## Fix
 
-Supersede any emulated VM by a higher sequence number, or by a claim from a stay that began later, whether or not it was restored. Alternatively, let a restored VM that has been accepted yield only to those claims.
+A restart must not change how a VM meets a duplicate. Once a switch has accepted it, a restored VM yields only to a higher number or, if it is unmanaged, to a claim from before its process started.
+Any other claim is a duplicate, with which it competes as before. To supersede every emulated VM would end the documented report of duplicates.
 
-Test: `test/bugs/guests/restored_vm_yields_to_older_stay.py`.
+Tests: `test/bugs/guests/restored_vm_yields_to_older_stay.py`, `TestRestoredManagedVMCompetesWithADuplicate`, `TestRestoredUnmanagedVMCompetesWithADuplicate`.
