@@ -1,0 +1,22 @@
+# A rack whose switches are all cut off from the reflectors gets no third-party traffic
+
+Found by an independent tester (a model). `test/bugs/connectors/cut_off_rack_loses_third_party_traffic.py` shows it.
+
+- **Promise:** B5 and C27 (a cut-off switch keeps forwarding), with X9. The Routes table of docs/third-party-switches.md implies the loss ("and a reflector hears it"). Its Failures table and the README do not state it.
+- **Trigger:** every switch with a working link to a rack loses its reflectors. Links and tunnels have no fault. One cut-off switch and a failed link of its sibling suffice (one run).
+- **Expected:** FRR's frames arrive, as those of the fabric's other racks do.
+- **Got:** all unicast and broadcasts from FRR are lost until the heal: 2.8 to 2.9 s of a 3 s fault. A flow from another rack loses nothing.
+- **Runs:** 2 of 2, and 15 of 15 in exploration. **Control** (one switch is cut off): no loss, 2 of 2.
+- **Released build (0e3c786):** fails too, 2 of 2.
+- **Cause:** `classifyAttachments` (internal/gateway/export.go) drops unreachable switches, so the rack's last type 1 and type 3 routes are withdrawn. Our own switches use such a switch as a last resort.
+
+## Duplicates
+
+At the start of 3 of 12 such faults, one datagram of a unicast flow of about 1,600 a second arrived twice. No broadcast did. A capture on FRR's uplink shows one VXLAN copy to each switch.
+`ip monitor` shows the order: the next hop group and the VXLAN device's entry for the MAC are deleted first, and the flood list some tens of microseconds later. The bridge keeps its own entry, so `flood off` does not apply, and the VXLAN device floods in between.
+One run in which both links of a rack flapped had one duplicate too. No promise covers these.
+
+## Proposed fix
+
+If a rack has no reachable switch, keep the routes of its unreachable switches whose link was last up. That also removes these duplicates. The cost is that a third party sends to dead switches of a rack that has no other,
+so B2 needs that exception. Otherwise, add the loss and the duplicates to the Failures table and the README.
