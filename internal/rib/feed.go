@@ -59,8 +59,8 @@ func (rib *RIB) sendRoutes() {
 		}
 	})
 	rib.visitPeers(&rib.bulkTurn, func(to *peer) {
-		if to.isStarted && rib.sendLog(to, classBulk, false, bulkWindow) &&
-			rib.sendLog(to, classChange, true, bulkWindow) && rib.sendLog(to, classBulk, true, bulkWindow) {
+		if to.isStarted && rib.sendLog(to, classBurst, false, bulkWindow) && rib.sendLog(to, classBulk, false, bulkWindow) &&
+			rib.sendLog(to, classChange, true, bulkWindow) && rib.sendLog(to, classBurst, true, bulkWindow) && rib.sendLog(to, classBulk, true, bulkWindow) {
 			rib.finishScan(to)
 		}
 	})

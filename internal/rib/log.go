@@ -9,6 +9,8 @@ const (
 	// classSegment holds type 1 per-ES and type 4 routes.
 	classSegment class = iota
 	classChange
+	// classBurst holds the changes of one source beyond maxChangeBurst, and those after the loss of its session.
+	classBurst
 	classBulk
 	classCount
 )

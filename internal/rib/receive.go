@@ -156,16 +156,16 @@ func (rib *RIB) checkLimits(from *source) error {
 	return nil
 }
 
-// classifyChange treats a peer's initial table, and the excess of a burst, as bulk.
+// classifyChange treats a peer's initial table as bulk.
 func (rib *RIB) classifyChange(from *source, isNewRoute bool) class {
-	if isNewRoute && from.peer != nil && !from.peer.hasReceivedEnd {
+	if isNewRoute && from.peer != nil && !from.peer.hasReceivedEnd && rib.now.Sub(from.peer.establishedAt) < endOfRIBTimeout {
 		return classBulk
 	}
 	if from.changeRound != rib.round {
 		from.changeRound, from.changeCount = rib.round, 0
 	}
 	if from.changeCount++; from.changeCount > maxChangeBurst {
-		return classBulk
+		return classBurst
 	}
 	return classChange
 }

@@ -58,14 +58,14 @@ func (rib *RIB) sweepRoute(id routeID) {
 		from := rib.sources[stored.source]
 		switch {
 		case stored.epoch < from.deletedBelow:
-			rib.replacePath(id, link, 0, classBulk)
+			rib.replacePath(id, link, 0, classBurst)
 		case stored.epoch < from.demotedBelow && rib.getPathAttributes(*link).requirements&requiresLongLived == 0:
 			var added pathID
 			if attributes := rib.addStaleAttributes(stored.attributes); attributes != 0 {
 				added = rib.addPath(from, rib.getNLRI(stored), attributes, stored.epoch)
 				rib.releaseAttributes(attributes)
 			}
-			rib.replacePath(id, link, added, classBulk)
+			rib.replacePath(id, link, added, classBurst)
 		default:
 			link = &stored.next
 			continue

@@ -14,6 +14,6 @@ Found by an independent tester (a model). `test/bugs/connectors/changes_wait_beh
   1. for each new route of a peer that has sent no End-of-RIB, without a time limit. GoBGP sends none without graceful restart. A move to its VTEP is a new route, because the RD differs.
   2. for a source's changes beyond 256 per `Advance`. That is deliberate, and not documented. By the code, the withdrawals after a lost session are bulk too.
 
-## Proposed fix
+## Fix
 
-End the initial table after `endOfRIBTimeout`, as `GetSourceSession` does. State the limit of 256, and the lost session, in the Priority row of docs/standard-speakers.md.
+An initial table ends after `endOfRIBTimeout`. Bursts, and the changes after a lost session, have a log of their own between changes and initial tables.

@@ -16,7 +16,9 @@ At the start of 3 of 12 such faults, one datagram of a unicast flow of about 1,6
 `ip monitor` shows the order: the next hop group and the VXLAN device's entry for the MAC are deleted first, and the flood list some tens of microseconds later. The bridge keeps its own entry, so `flood off` does not apply, and the VXLAN device floods in between.
 One run in which both links of a rack flapped had one duplicate too. No promise covers these.
 
-## Proposed fix
+## Status
 
-If a rack has no reachable switch, keep the routes of its unreachable switches whose link was last up. That also removes these duplicates. The cost is that a third party sends to dead switches of a rack that has no other,
-so B2 needs that exception. Otherwise, add the loss and the duplicates to the Failures table and the README.
+Open. One attempt kept the routes of a rack's unreachable switches while it had no reachable one. The script then passes, but the routes of dead switches stay too, which breaks B2 and X9:
+`TestTwoGatewaysConvergeToModel` failed after 8 seeds, and `TestThirdPartyRouteAgainstOwnRack` showed a dead rack winning a tie. It was undone.
+
+A gateway cannot distinguish a dead switch from one that is cut off. Our own switches do so by probing the tunnel. A fix needs them to probe on a gateway's behalf, and report to it.

@@ -11,6 +11,7 @@ Found by an independent tester (a model). `test/bugs/connectors/filter_drops_eth
 - **Released build (0e3c786):** fails too, 2 of 2.
 - **Cause:** `buildFilter` (internal/rib/filter.go) keeps only configured targets. A type 4 route has only an ES-Import target, for which `route_targets` has no syntax.
 
-## Proposed fix
+## Status
 
-Accept an ES-Import value in `route_targets`, and say that multihomed speakers need it. Or exempt type 4 routes from `filters`, since they belong to no tenant segment.
+Open, and not attempted. To exempt type 4 routes from `filters` would send a speaker routes that X4 withholds today. A syntax for ES-Import in `route_targets` would be a new setting.
+Multihomed speakers can use RT constraint without a filter.
