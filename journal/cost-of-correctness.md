@@ -15,6 +15,8 @@ The file of each bug in `journal/bugs` has the cost of its own fix.
 | outage, max, ms | 56, 59, 58 | 58, 56, 58 |
 | cores | 18.1, 17.4, 15.7 | 18.1, 16.6, 16.0 |
 
+docs/performance.md has the later comparison with f247144. Without stolen time, the fixes cost about 4 ms of the move p99, 0.6 cores, 1 MB per switch and 3 s of the cold start.
+
 ## Outages of all reflectors
 
 docs/performance.md has the figures. Neither commit gives a wrong answer. The ranges of late moves overlap, but without stolen time the newer commit had more: 648 and 2,765 against 211 and 1,014.

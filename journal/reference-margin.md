@@ -105,3 +105,36 @@ It still fails, with 154,597 late moves and 66,887 final mismatches. It had no s
 | cold start, 45 s | 51, 35, 38 s | The first run on a guest is usually the slow one. During the tables' transfer, page faults take 6.5 of the switches' 22.7 cores, and 5.3 of those are the first touch of a page. Before it, the store takes 4.0 of the reflectors' 16 |
 | switch RSS, 50 MB | 50.0 to 50.2 MB | One executable gave 49.3 MB when just built, and 45.7 MB as a copy with TLS on. A smaller lab showed 21 MB of it resident, 12 MB in huge pages |
 | reflector restart with its disk, 2 s | 2.3 s, one run | Not profiled. Opening the store takes 1.4 to 1.5 s in `BenchmarkTableSize` |
+
+## 83e89df against 4485a41
+
+Commits 83e89df and 4485a41 ran alternately on one guest that ran nothing else, with `seed` 63001, 63002 and 63003, which no tuning has used:
+
+```sh
+sed 's/^seed: .*/seed: 63001/' scenarios/bilvane.yaml > seed.yaml
+evpn lab run seed.yaml --report report.json
+```
+
+Each tree was judged by its own checker. The guest's host stole CPU time during the first two pairs, so only the third shows the speed of a free machine. A bold cell is worse than 83e89df there.
+The newer lab also sends the flows of `move_blackout_ms`, which take about 1 core.
+
+| figure | limit | 83e89df | 4485a41 | second pair | first pair |
+|---|---|---|---|---|---|
+| steal time, cores | | 0 | 0 | 6.6; 4.6 | 7.3; 7.9 |
+| missed deadlines | 0 | 0 | 0 | 0; 96 | 10,669; 42,183 |
+| final mismatches | 0 | 0 | 0 | 0; 0 | 0; 3,037,614 |
+| false detections | | 0 | 0 | 1,239; 1,611 | 6,374; 8,906 |
+| outage, max, ms | 500 | 188 | 60 | 297; 1,002 | 2,285; 3,767 |
+| outage: carrier loss, ms | 500 | 22 | 16 | 131; 107 | 558; 322 |
+| the same during a resync, ms | 500 | 29 | 24 | 147; 95 | 1,114; 2,817 |
+| detection to last switch, max, ms | 500 | 56 | **102** | 409; 1,542 | 1,646; 4,656 |
+| move to last switch, p50, ms | | 54 | 55 | 133; 72 | 751; 18,770 |
+| p99, ms | 1,000 | 74 | **78** | 517; 662 | 2,317; 44,900 |
+| p99 during a resync, ms | 1,000 | 77 | **121** | 539; 273 | 1,897; 45,760 |
+| broadcast gap, max, ms | 1,000 | 160 | 50 | 320; 249 | 1,898; 3,835 |
+| reflector restart, empty disk, s | 10 | 2.1 | **4.3** | 3.5; 4.6 | 22.6; never |
+| switch restart, s | 10 | 0.27 | 0.23 | 2.0; 0.67 | 8.5; never |
+| cold start, s | | 38 | 32 | 72; 59 | 66; 43 |
+| RSS, median switch, MB | | 49.9 | **52.5** | 50.1; 52.9 | 50.0; 54.1 |
+| RSS, median reflector, MB | | 246 | 202 | 248; 213 | 247; 242 |
+| cores | | 14.7 | **15.8** | 18.1; 17.9 | 16.1; 18.1 |
