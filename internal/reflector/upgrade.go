@@ -34,6 +34,7 @@ func (r *Reflector) updateUpgradeState() {
 }
 
 // hasOutdatedRack reports whether a rack of a connected switch without revisions has no link that is up to one with them.
+// A rack that has an upgraded switch does not count while its links to the others are down, because it would lose no link.
 func (r *Reflector) hasOutdatedRack() bool {
 	var racks []fabric.RackID
 	for _, p := range r.clients {
@@ -44,14 +45,24 @@ func (r *Reflector) hasOutdatedRack() bool {
 	if len(racks) == 0 {
 		return false
 	}
-	isUpgraded := map[fabric.RouterID]bool{}
+	isUpgraded, hasUpgradedSwitch, hasOutdatedLink := map[fabric.RouterID]bool{}, map[fabric.RackID]bool{}, map[fabric.RackID]bool{}
 	for _, p := range r.clients {
-		if !p.isClosed && !p.isAbsent {
-			isUpgraded[p.id] = p.Peer().HasRevisions
+		if p.isClosed || p.isAbsent {
+			continue
+		}
+		isUpgraded[p.id] = p.Peer().HasRevisions
+		isDown := func(link fabric.Attachment) bool { return link.Switch == p.id && link.State == fabric.LinkDown }
+		for _, rack := range p.requestedRacks {
+			if isUpgraded[p.id] {
+				hasUpgradedSwitch[rack] = true
+			} else if !slices.ContainsFunc(r.attachments[rack], isDown) {
+				hasOutdatedLink[rack] = true
+			}
 		}
 	}
 	return slices.ContainsFunc(racks, func(rack fabric.RackID) bool {
-		return !slices.ContainsFunc(r.attachments[rack], func(link fabric.Attachment) bool { return link.State == fabric.LinkUp && isUpgraded[link.Switch] })
+		return (hasOutdatedLink[rack] || !hasUpgradedSwitch[rack]) &&
+			!slices.ContainsFunc(r.attachments[rack], func(link fabric.Attachment) bool { return link.State == fabric.LinkUp && isUpgraded[link.Switch] })
 	})
 }
 

@@ -66,3 +66,30 @@ func TestRevisionsAreForbiddenBesideOutdatedRack(t *testing.T) {
 	f.connectSwitch(secondSwitch, 2)
 	expectForbidden("the outdated switch returns after the first revision", false)
 }
+
+func TestRackWithoutOutdatedLinkPermitsRevisions(t *testing.T) {
+	for _, test := range []struct {
+		state                          fabric.LinkState
+		hasUpgradedSwitch, isForbidden bool
+	}{{fabric.LinkDown, true, false}, {fabric.LinkStandby, true, true}, {fabric.LinkUp, true, true}, {fabric.LinkDown, false, true}} {
+		f := newFixture(t)
+		settings := f.reflector.config
+		settings.Switches = slices.Clone(settings.Switches)
+		settings.Switches[1].Racks = []fabric.RackID{1, 2}
+		if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+			t.Fatal(err)
+		}
+		rack := fabric.RackID(2)
+		if test.hasUpgradedSwitch {
+			rack = 1
+		}
+		f.Disconnect(f.second)
+		f.OutdatedPeer = secondSwitch.Address
+		f.send(f.connectSwitch(secondSwitch, rack), &wire.Attachments{Records: []fabric.Attachment{
+			{Rack: rack, Switch: secondSwitch.RouterID, Sequence: 1, Endpoint: secondSwitch.Address, State: test.state},
+		}})
+		if f.RunFor(time.Second); f.reflector.upgrade.isForbidden != test.isForbidden {
+			t.Errorf("%+v: forbidden is %t", test, f.reflector.upgrade.isForbidden)
+		}
+	}
+}

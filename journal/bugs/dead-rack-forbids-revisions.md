@@ -9,4 +9,11 @@
 - **Cause:** `hasOutdatedRack` (internal/reflector/upgrade.go) takes every rack in the old switch's Hello, also one whose link to that switch is down. Such a rack has nothing to lose.
 - **Proposed fix:** count a rack only if its link to an old switch is not down.
 
+## Fix
+
+Revisions are forbidden only for a rack that they would disconnect. A rack with a connected upgraded switch no longer counts while its links to old switches are down.
+One with only old switches still counts, because its process may be restarting, and would return to switches that are cut off.
+
+Go test: `TestRackWithoutOutdatedLinkPermitsRevisions`.
+
 Found by an independent tester (a model). `test/bugs/operator/dead_rack_forbids_revisions.py` shows it.

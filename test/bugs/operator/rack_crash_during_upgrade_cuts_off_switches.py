@@ -44,6 +44,8 @@ def check_product(deployment, is_control):
 
     flags = f"-i inventory.yaml --vni {VNI} --mac {mac}"
     has_migrated = migrate_live(deployment, flags)
+    if is_control:
+        deployment.check_true("the first VM migrates during the command", has_migrated)
     time.sleep(2)
     deployment.check_equal("rack of the first VM at rr-1", deployment.get_rack(mac), 1 if has_migrated else 2)
     deployment.migrate_vm(receiver.mac, 3, 2)
