@@ -34,6 +34,18 @@ type VM struct {
 // GetName returns what identifies vm.
 func (vm *VM) GetName() VMName { return VMName{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC} }
 
+// placeholderIP is the broadcast address, which no VM has. Only a rack process of the release 0e3c786 attaches a port with it.
+const placeholderIP fabric.IPv4 = 0xffff_ffff
+
+// NewPlaceholder returns the inactive port that keeps a configured VM out of its rack during an upgrade. Its settings
+// differ from those of any VM, so no attach counts as its repetition.
+func NewPlaceholder(name VMName) VM {
+	return VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC, IP: placeholderIP, IsInactive: true}
+}
+
+// IsPlaceholder reports whether vm is a port of NewPlaceholder.
+func (vm *VM) IsPlaceholder() bool { return vm.IsInactive && vm.IP == placeholderIP }
+
 // VMName identifies a VM in a rack.
 type VMName struct {
 	Rack fabric.RackID `json:"rack"`

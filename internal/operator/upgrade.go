@@ -47,6 +47,13 @@ func (f *Fabric) listOutdatedNodes(ctx context.Context, targets []*Node) (outdat
 	return outdated
 }
 
+// isRefusedAsOutdated reports whether a node in answers refuses the sessions of target until that is upgraded.
+func isRefusedAsOutdated(target *Node, answers []Answer[admin.Status]) bool {
+	return slices.ContainsFunc(answers, func(answer Answer[admin.Status]) bool {
+		return slices.Contains(answer.Result.Reasons, node.Reason{Kind: node.ReasonPeerOutdated, Peer: target.RouterID})
+	})
+}
+
 // omitOutdatedPeers returns a copy of reasons without the sessions that the node refuses. They return only after the peer's own restart.
 func omitOutdatedPeers(reasons node.Reasons) node.Reasons {
 	return slices.DeleteFunc(slices.Clone(reasons), func(reason node.Reason) bool {

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -148,7 +149,7 @@ func TestMigratedConfiguredVMIsInactiveDuringUpgrade(t *testing.T) {
 			return list, nil
 		})
 		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
-			if ports <- vm; vm.IsInactive {
+			if ports <- vm; vm.IsPlaceholder() {
 				events <- "attach " + vm.MAC.String()
 			}
 			return vm, nil
@@ -169,5 +170,61 @@ func TestMigratedConfiguredVMIsInactiveDuringUpgrade(t *testing.T) {
 	}
 	if expected := []string{"attach 00:00:00:00:00:01", "restart", "detach 00:00:00:00:00:01"}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("the events are %q with error %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestRestartDetachesOnlyPlaceholders(t *testing.T) {
+	prepared := admin.VM{Rack: 1, VNI: 1, MAC: 1, IP: 0x0a01_0001, IsInactive: true}
+	for name, port := range map[string]admin.VM{"prepared during the restart": prepared, "left by a killed restart": admin.NewPlaceholder(prepared.GetName())} {
+		f := newUpgradeFabric(t)
+		var isAttached atomic.Bool
+		isAttached.Store(port.IsPlaceholder())
+		f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) {
+			admin.GetAddress.Handle(server, func(_ context.Context, key fabric.Key) (*node.AddressInfo, error) {
+				return &node.AddressInfo{Address: fabric.Address{Key: key, Sequence: 1, Rack: 2}}, nil
+			})
+		})
+		target := f.addMockNode(t, "racks-1", admin.RoleRack, getSettledStatus, func(server *admin.Server) {
+			admin.ListVMs.Handle(server, func(context.Context, admin.VMFilter) (list []admin.VMStatus, _ error) {
+				if isAttached.Load() {
+					list = append(list, admin.VMStatus{State: node.VMInactive, VM: port})
+				}
+				return list, nil
+			})
+			admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) { return vm, nil })
+			admin.DetachVM.Handle(server, func(context.Context, admin.DetachRequest) (admin.VM, error) {
+				isAttached.Store(false)
+				return port, nil
+			})
+		})
+		plan := &RollingRestart{nodes: f, survey: f.SurveyNodes(t.Context()), Restart: Restart{SettleTimeout: f.Timeout, RestartNode: func(context.Context, *Node) error {
+			isAttached.Store(true)
+			return nil
+		}}}
+		if err := plan.restartNode(t.Context(), target); err != nil || isAttached.Load() == port.IsPlaceholder() {
+			t.Errorf("port %s: attached is %t with error %v, expected %t", name, isAttached.Load(), err, !port.IsPlaceholder())
+		}
+	}
+}
+
+func TestBackupAvoidsOutdatedReflector(t *testing.T) {
+	for _, peerLevel := range []int{0, admin.FeatureLevel} {
+		f := newUpgradeFabric(t)
+		addReflector := func(name string, featureLevel, addressCount int) *Node {
+			return f.addMockNode(t, name, admin.RoleReflector, func() admin.Status {
+				return admin.Status{Role: admin.RoleReflector, IsServing: true, FeatureLevel: featureLevel, AddressCount: addressCount}
+			}, func(server *admin.Server) {
+				server.HandleBackup(func(context.Context, admin.BackupRequest, io.Writer) error { return nil })
+			})
+		}
+		outdated, peer, isMixed := addReflector("rr-1", 0, 3), addReflector("rr-2", peerLevel, 2), peerLevel > 0
+		if sources, err := f.ListBackupSources(t.Context()); err != nil || (sources[0] == peer) != isMixed {
+			t.Errorf("peer level %d: rr-2 is first only if upgraded, but ListBackupSources = %v, %v", peerLevel, sources, err)
+		}
+		for _, isForced := range []bool{false, true} {
+			if err := f.CopyBackup(t.Context(), outdated, admin.BackupRequest{IsForced: isForced}, io.Discard); (err != nil) != (isMixed && !isForced) {
+				t.Errorf("peer level %d, forced %t: CopyBackup = %v", peerLevel, isForced, err)
+			}
+		}
 	}
 }

@@ -16,60 +16,75 @@ import (
 
 // replaceRackProcess is replaceProcess, after which the configured VMs that have migrated stay away from target.
 func (plan *RollingRestart) replaceRackProcess(ctx context.Context, target *Node, isTolerated func(node.Reason) bool) error {
-	departed, err := plan.listDepartedVMs(ctx, target)
-	var attached []admin.VMName
+	departed, placeholders, err := plan.listDepartedVMs(ctx, target)
 	for index := 0; err == nil && index < len(departed); index++ {
-		_, err = AskNode(ctx, plan.nodes, target, admin.AttachVM.Bind(departed[index]))
-		attached = append(attached, departed[index].GetName())
+		err = plan.attachPlaceholder(ctx, target, departed[index])
+		placeholders = append(placeholders, departed[index])
 	}
 	if err == nil {
 		err = plan.replaceProcess(ctx, target, isTolerated)
 	}
-	for _, name := range attached {
-		err = errors.Join(err, plan.detachInactiveVM(context.WithoutCancel(ctx), target, name))
+	for _, name := range placeholders {
+		err = errors.Join(err, plan.detachPlaceholder(context.WithoutCancel(ctx), target, name))
 	}
 	return err
 }
 
-// listDepartedVMs returns an inactive port for each VM that the inventory configures in target and that runs in another
-// rack, if target runs the previous release.
-func (plan *RollingRestart) listDepartedVMs(ctx context.Context, target *Node) (departed []admin.VM, _ error) {
+// listDepartedVMs returns each VM that the inventory configures in target and that runs in another rack, if target runs
+// the previous release. It also returns the placeholders that an interrupted restart has left in target.
+func (plan *RollingRestart) listDepartedVMs(ctx context.Context, target *Node) (departed, placeholders []admin.VMName, _ error) {
 	if plan.nodes.Inventory == nil {
-		return nil, nil
+		return nil, nil, nil
 	}
 	configured := plan.nodes.Inventory.ListConfiguredVMs(target.Name)
-	if len(configured) == 0 || len(plan.nodes.listOutdatedNodes(ctx, []*Node{target})) == 0 {
-		return nil, nil
+	if len(configured) == 0 {
+		return nil, nil, nil
 	}
 	hosted, err := AskNode(ctx, plan.nodes, target, admin.ListVMs.Bind(admin.VMFilter{}))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isHosted := map[admin.VMName]bool{}
 	for _, vm := range hosted {
 		isHosted[vm.GetName()] = true
+		if vm.IsPlaceholder() {
+			placeholders = append(placeholders, vm.GetName())
+		}
+	}
+	if len(plan.nodes.listOutdatedNodes(ctx, []*Node{target})) == 0 {
+		return nil, placeholders, nil
 	}
 	for _, vm := range slices.DeleteFunc(configured, func(vm admin.VM) bool { return isHosted[vm.GetName()] }) {
 		if plan.survey.source == nil {
-			return nil, plan.survey.sourceErr
+			return nil, nil, plan.survey.sourceErr
 		}
 		// A VM without an address may have been added to the configuration since the start of target.
 		address, err := AskNode(ctx, plan.nodes, plan.survey.source, admin.GetAddress.Bind(fabric.Key{VNI: vm.VNI, MAC: vm.MAC}))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if address != nil && address.Location() != fabric.NoRack && address.Location() != vm.Rack {
-			vm.IsInactive = true
-			departed = append(departed, vm)
+			departed = append(departed, vm.GetName())
 		}
 	}
-	return departed, nil
+	return departed, placeholders, nil
 }
 
-// detachInactiveVM leaves a VM that has returned to target meanwhile.
-func (plan *RollingRestart) detachInactiveVM(ctx context.Context, target *Node, name admin.VMName) error {
+// attachPlaceholder succeeds without a change if the VM has got a port in target meanwhile.
+func (plan *RollingRestart) attachPlaceholder(ctx context.Context, target *Node, name admin.VMName) error {
+	_, err := AskNode(ctx, plan.nodes, target, admin.AttachVM.Bind(admin.NewPlaceholder(name)))
+	if admin.IsRefusal(err) {
+		if list, _ := AskNode(ctx, plan.nodes, target, admin.ListVMs.Bind(admin.VMFilter(name))); len(list) == 1 {
+			return nil
+		}
+	}
+	return err
+}
+
+// detachPlaceholder leaves a port that has replaced the placeholder meanwhile.
+func (plan *RollingRestart) detachPlaceholder(ctx context.Context, target *Node, name admin.VMName) error {
 	list, err := AskNode(ctx, plan.nodes, target, admin.ListVMs.Bind(admin.VMFilter(name)))
-	if err == nil && len(list) == 1 && list[0].State == node.VMInactive {
+	if err == nil && len(list) == 1 && list[0].IsPlaceholder() {
 		_, err = AskNode(ctx, plan.nodes, target, admin.DetachVM.Bind(admin.DetachRequest{VMName: name, IsMigration: true}))
 	}
 	if err != nil {

@@ -10,4 +10,13 @@
 - **Same mistake (not run):** with equal counts, an old reflector that is first in the inventory. It is also the fallback after the upgraded ones have rightly refused.
 - **Proposed fix:** leave out reflectors below `admin.FeatureLevel` if an upgraded one answers, unless `--force` is given. Warn if all are old.
 
+## Fix
+
+Only a reflector that checks its store can vouch for a backup. Upgraded reflectors come first. Without `--force`, an old one is refused, also by name and as a fallback,
+if an upgraded reflector answers or a peer refuses it. A fabric of only old reflectors is copied as in 0e3c786.
+
+`forget` had the same mistake through `SelectSource`, which now ranks a refused reflector last. `retire` asks every serving reflector, so a refused one can only raise the printed counts.
+
+Go tests: `TestBackupAvoidsOutdatedReflector`, `TestIsolatedReflectorIsNoSource`.
+
 Found by an independent tester (a model). `test/bugs/operator/backup_copies_refused_old_reflector.py` shows it.

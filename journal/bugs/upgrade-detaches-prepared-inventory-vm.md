@@ -9,4 +9,12 @@
 - **Cause:** `detachInactiveVM` (internal/operator/upgrade_vms.go) takes any inactive port of that name for the placeholder that `replaceRackProcess` has attached. The window lasts until the new process has settled.
 - **Proposed fix:** detach a port only if its settings and `sequence` equal the response to the placeholder's attach. An unmanaged VM without a device needs a distinct placeholder, such as a managed one with the lowest number.
 
+## Fix
+
+`restart` may detach only a placeholder, which [its IP now identifies](upgrade-loses-returning-inventory-vm.md). It also detaches those that a killed `restart` has left.
+
+**Open (not reproduced):** the API has no conditional detach. A port that replaces the placeholder between the list and the detach of `restart`, one round trip, is still detached.
+
+Go test: `TestRestartDetachesOnlyPlaceholders`.
+
 Found by an independent tester (a model). `test/bugs/operator/upgrade_detaches_prepared_inventory_vm.py` shows it.

@@ -10,4 +10,13 @@
 - **Same mistake:** an orchestrator that calls `/v1/vm/attach` itself never activates, so its window is the whole restart. That lost the VM in 1 of 1 runs, without a pause.
 - **Proposed fix:** make the placeholder differ from any real attach, so that this replaces it or fails. In `vm migrate`, read the port's state after the attach.
 
+## Fix
+
+A placeholder must differ from every real port. It now has the IP 255.255.255.255, so no attach counts as its repetition.
+`vm attach`, `vm migrate` and `vm prepare` detach it and attach again, and restore it if that fails. A direct `/v1/vm/attach` is refused, also for a managed VM.
+
+**Open (not reproduced):** the replacement takes separate calls. If the old process stops between them, the configured VM returns as [after a crash](upgrade-revives-migrated-inventory-vm.md).
+
+Go test: `TestReturningVMReplacesPlaceholder`.
+
 Found by an independent tester (a model). `test/bugs/operator/upgrade_loses_returning_inventory_vm.py` shows it.

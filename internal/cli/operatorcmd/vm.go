@@ -118,7 +118,7 @@ func newAttachCommand() *cobra.Command {
 				return *vm, fmt.Errorf("--macs: %w", err)
 			}
 		}
-		return options.client.AttachVM(ctx, *vm)
+		return attachOverPlaceholder(ctx, options.client, *vm)
 	})
 	command.Long = "Attach a VM to a tenant segment. Repeating the command changes nothing. With --tap, --mac defaults to the device's address."
 	command.Example = `  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20

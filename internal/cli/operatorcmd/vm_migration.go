@@ -61,7 +61,7 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 	case err != nil:
 		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
 	}
-	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	vm, err := destination.attachOffer(ctx, offer)
 	if err == nil {
 		if err := destination.activateRepeatedVM(ctx, &vm, previous); err != nil {
 			return vm, fmt.Errorf("rack %d did not activate the VM, so repeat the command: %w", destination.rack, err)
@@ -83,7 +83,7 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 
 // activateRepeatedVM follows the attach of vm, whose port at the destination was previous.
 func (destination *vmDestination) activateRepeatedVM(ctx context.Context, vm *admin.VM, previous *admin.VMStatus) (err error) {
-	if !vm.IsManaged && previous != nil && (previous.State == node.VMSuperseded || previous.State == node.VMInactive) {
+	if !vm.IsManaged && previous != nil && !previous.IsPlaceholder() && (previous.State == node.VMSuperseded || previous.State == node.VMInactive) {
 		// Without a sequence number, the attach may have counted as a repetition.
 		_, err = callUninterrupted(ctx, admin.ActivateVM, destination.client, vm.GetName())
 	}
@@ -129,7 +129,7 @@ func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin
 			return vm, err
 		}
 	}
-	return destination.client.AttachVM(ctx, vm)
+	return attachOverPlaceholder(ctx, destination.client, vm)
 }
 
 func newMigrateCommand() *cobra.Command {

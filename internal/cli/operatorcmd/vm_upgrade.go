@@ -42,6 +42,40 @@ func getPreparedSequence(ctx context.Context, source *admin.Client, sequence fab
 	return sequence + 1, err
 }
 
+// isSettingsConflict reports whether err is the refusal of an attach because the VM has a port with other settings.
+func isSettingsConflict(err error) bool {
+	return admin.IsRefusal(err) && strings.Contains(err.Error(), "with other settings")
+}
+
+// attachOverPlaceholder is admin.AttachVM, and replaces a port of admin.NewPlaceholder that makes the rack refuse vm.
+func attachOverPlaceholder(ctx context.Context, client *admin.Client, vm admin.VM) (admin.VM, error) {
+	attached, err := client.AttachVM(ctx, vm)
+	if !isSettingsConflict(err) {
+		return attached, err
+	}
+	port, findErr := findVM(ctx, client, vm.GetName())
+	switch {
+	case findErr != nil || port != nil && !port.IsPlaceholder():
+		return attached, err
+	case port == nil:
+		return client.AttachVM(ctx, vm)
+	}
+	// The restart may detach it first. If it remains, the attach fails.
+	_, _ = client.DetachVM(ctx, admin.DetachRequest{VMName: vm.GetName(), IsMigration: true})
+	if attached, err = client.AttachVM(ctx, vm); err != nil {
+		// An outdated process still needs the placeholder. An upgraded one refuses it, as does one that has attached vm.
+		_, _ = callUninterrupted(ctx, admin.AttachVM, client, admin.NewPlaceholder(vm.GetName()))
+	}
+	return attached, err
+}
+
+// attachOffer is attachOverPlaceholder, and ignores the end of ctx as callUninterrupted does.
+func (destination *vmDestination) attachOffer(ctx context.Context, offer admin.VM) (admin.VM, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vmCallTimeout)
+	defer cancel()
+	return attachOverPlaceholder(ctx, destination.client, offer)
+}
+
 // restartPollInterval is the pause between the calls to a rack process that restarts.
 const restartPollInterval = 20 * time.Millisecond
 
@@ -102,11 +136,14 @@ func formatAttachRequest(vm *admin.VM) []byte {
 
 // attachAcrossRestart repeats only a request that may have arrived. After a dial error, the VM returns to its source at once.
 func (destination *vmDestination) attachAcrossRestart(ctx context.Context, offer admin.VM) (admin.VM, error) {
-	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
+	vm, err := destination.attachOffer(ctx, offer)
 	if isFinalResult(err) || isDialError(err) || errors.Is(err, context.DeadlineExceeded) {
 		return vm, err
 	}
 	if vm, repeatErr := callAcrossRestart(ctx, admin.AttachVM, destination.client, offer); !isDialError(repeatErr) {
+		if isSettingsConflict(repeatErr) {
+			return destination.attachOffer(ctx, offer)
+		}
 		return vm, repeatErr
 	}
 	return vm, err

@@ -95,3 +95,42 @@ func TestMigrationOutlastsRestartOfOutdatedProcesses(t *testing.T) {
 		t.Errorf("the result is %+v with error %v, expected the same interface in rack 2 under a higher sequence", vm, err)
 	}
 }
+
+func TestReturningVMReplacesPlaceholder(t *testing.T) {
+	offer := admin.VM{Rack: 2, VNI: 1, MAC: 2, IP: 1, IsMigration: true}
+	source := startRackProcess(t, admin.FeatureLevel, nil, func(server *admin.Server) {
+		admin.BeginMigration.Handle(server, func(context.Context, admin.DepartureRequest) (admin.VM, error) { return offer, nil })
+		admin.CommitMigration.Handle(server, func(context.Context, admin.DepartureRequest) (admin.Empty, error) { return admin.Empty{}, nil })
+	})
+	var port atomic.Pointer[admin.VM]
+	destination := vmDestination{rack: 2, client: startRackProcessWithList(t, 0, func() []admin.VMStatus {
+		return []admin.VMStatus{{VM: *port.Load(), State: node.VMInactive}}
+	}, func(server *admin.Server) {
+		admin.DetachVM.Handle(server, func(context.Context, admin.DetachRequest) (admin.VM, error) { return *port.Swap(nil), nil })
+		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
+			if port.Load() != nil {
+				return vm, errors.New("the rack already hosts the VM, with other settings")
+			} else if vm.TAP != "" {
+				return vm, errors.New("no such device")
+			}
+			port.Store(&vm)
+			return vm, nil
+		})
+	})}
+	placeholder, invalid := admin.NewPlaceholder(offer.GetName()), offer
+	invalid.TAP = "missing"
+	port.Store(&placeholder)
+	if _, err := destination.migrateVM(t.Context(), source, runningVM.GetName()); err != nil || port.Load().IsInactive {
+		t.Errorf("after the migration, the port is %+v with error %v, expected the offer", port.Load(), err)
+	}
+	port.Store(&placeholder)
+	if _, err := destination.attachInactiveVM(t.Context(), invalid); err == nil || port.Load() == nil {
+		t.Fatalf("after a refused attach, the port is %+v with error %v, expected the placeholder", port.Load(), err)
+	}
+	if _, err := destination.attachInactiveVM(t.Context(), offer); err != nil || port.Load().IP != offer.IP {
+		t.Errorf("after the preparation, the port is %+v with error %v, expected the VM's", port.Load(), err)
+	}
+	if _, err := destination.attachOffer(t.Context(), invalid); !isSettingsConflict(err) || port.Load().IP != offer.IP {
+		t.Errorf("after a conflicting attach, the port is %+v with error %v, expected the prepared one", port.Load(), err)
+	}
+}
