@@ -71,12 +71,20 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 		return nil, err
 	}
 	records, err := f.findRecords(ctx, source, text, vni)
+	filter, _ := ParseAddress(text, vni)
+	if errors.Is(err, ErrNotFound) {
+		// Another reflector may be on the other side of a partition.
+		others := slices.DeleteFunc(f.ListNodes(admin.RoleReflector), func(other *Node) bool { return other == source })
+		answers, _ := AskNodes(ctx, f, others, admin.ListAddresses.Bind(filter))
+		if index := slices.IndexFunc(answers, func(answer Answer[[]fabric.Address]) bool { return len(answer.Result) > 0 }); index >= 0 {
+			source, records, err = others[index], answers[index].Result, nil
+		}
+	}
 	if len(records) > maxMatches {
 		isLive := func(record fabric.Address) bool { return !record.IsWithdrawn() }
 		records = slices.Concat(
 			slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return !isLive(record) }), slices.DeleteFunc(records, isLive))
 	}
-	filter, _ := ParseAddress(text, vni)
 	locations := make([]Location, min(len(records), maxMatches))
 	for index := 0; err == nil && index < len(locations); index++ {
 		locations[index], err = f.locateRecord(ctx, source, records[index], filter.IP, isExhaustive)
@@ -98,6 +106,12 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 		if newest := f.findNewerOwner(ctx, views, filter, record.MAC); newest != nil {
 			location, answers, err = f.findNewestRecord(ctx, newest.node, newest.owners[0], isExhaustive)
 			views = f.askOwners(ctx, answers, filter)
+		}
+		if location.IsWithdrawn() {
+			if live, liveAnswers := f.findLiveOwner(ctx, views, location.MAC, isExhaustive); live != nil {
+				location, answers = *live, liveAnswers
+				views = f.askOwners(ctx, answers, filter)
+			}
 		}
 		for _, view := range views {
 			view.replaceRecord(location.MAC)

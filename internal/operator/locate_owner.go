@@ -81,3 +81,22 @@ func (f *Fabric) findNewerOwner(ctx context.Context, views []ownerView, filter a
 	}
 	return newest
 }
+
+// findLiveOwner returns the result of findNewestRecord for the first owner in views that no node has withdrawn, or nil.
+// It skips withdrawnMAC. A VM's first IP has no binding, so findNewerOwner misses its reuse.
+func (f *Fabric) findLiveOwner(ctx context.Context, views []ownerView, withdrawnMAC fabric.MAC, isExhaustive bool) (*Location, []Answer[*node.AddressInfo]) {
+	isChecked := map[fabric.MAC]bool{withdrawnMAC: true}
+	// The reflectors are last in views, and only they have the changes.
+	for _, view := range slices.Backward(views) {
+		for _, owner := range view.owners {
+			if isChecked[owner.MAC] {
+				continue
+			}
+			isChecked[owner.MAC] = true
+			if location, answers, err := f.findNewestRecord(ctx, view.node, owner, isExhaustive); err == nil && !location.IsWithdrawn() {
+				return &location, answers
+			}
+		}
+	}
+	return nil, nil
+}

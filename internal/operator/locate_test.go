@@ -31,8 +31,11 @@ func newBinding(t *testing.T, ip string, owner fabric.Address, sequence fabric.S
 
 // addTableNode adds a node that has firstVM, secondVM and bindings. It passes each traced datagram to onTrace.
 func (f *Fabric) addTableNode(t *testing.T, name string, role admin.Role, bindings []fabric.Binding, onTrace func([]byte)) *Node {
+	return f.addNodeWithRecords(t, name, role, []fabric.Address{firstVM, secondVM}, bindings, onTrace)
+}
+
+func (f *Fabric) addNodeWithRecords(t *testing.T, name string, role admin.Role, records []fabric.Address, bindings []fabric.Binding, onTrace func([]byte)) *Node {
 	server, path := admin.NewServer(slog.New(slog.DiscardHandler)), filepath.Join(t.TempDir(), "node.sock")
-	records := []fabric.Address{firstVM, secondVM}
 	listBindings := func(filter admin.AddressFilter) []fabric.Binding {
 		return slices.DeleteFunc(slices.Clone(bindings), func(binding fabric.Binding) bool { return binding.IP != filter.IP && binding.MAC != filter.MAC })
 	}
@@ -48,8 +51,11 @@ func (f *Fabric) addTableNode(t *testing.T, name string, role admin.Role, bindin
 		}
 		return slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return record.MAC != filter.MAC && record.IP.ToIP() != filter.IP }), nil
 	})
-	admin.GetAddress.Handle(server, func(_ context.Context, key fabric.Key) (*node.AddressInfo, error) {
-		return &node.AddressInfo{Address: records[slices.IndexFunc(records, func(record fabric.Address) bool { return record.Key == key })]}, nil
+	admin.GetAddress.Handle(server, func(_ context.Context, key fabric.Key) (info *node.AddressInfo, _ error) {
+		if index := slices.IndexFunc(records, func(record fabric.Address) bool { return record.Key == key }); index >= 0 {
+			info = &node.AddressInfo{Address: records[index]}
+		}
+		return info, nil
 	})
 	admin.ListChanges.Handle(server, func(context.Context, fabric.Key) ([]node.AddressChange, error) { return nil, nil })
 	admin.GetEthernetSegments.Handle(server, func(context.Context, admin.RackFilter) ([]node.EthernetSegmentInfo, error) { return nil, nil })
@@ -96,6 +102,23 @@ func TestLocateComparesOwnersOfIP(t *testing.T) {
 		}
 		if locations[0].Address != test.expectedOwner || !slices.Equal(disagreements, test.expectedDisagreements) {
 			t.Errorf("%s: owner %v and disagreements %q, expected %v and %q", name, locations[0].MAC, disagreements, test.expectedOwner.MAC, test.expectedDisagreements)
+		}
+	}
+}
+
+func TestLocateFindsVMThatSourceLacks(t *testing.T) {
+	deleted, successor := firstVM, secondVM
+	deleted.Withdraw(1, false)
+	successor.IP = firstVM.IP
+	f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
+	// rr-1 is the source, because it has the most addresses.
+	stale := []fabric.Address{firstVM, {Key: fabric.Key{VNI: 1, MAC: 8}, IP: 8}, {Key: fabric.Key{VNI: 1, MAC: 9}, IP: 9}}
+	f.addNodeWithRecords(t, "rr-1", admin.RoleReflector, stale, nil, nil)
+	f.addNodeWithRecords(t, "rr-2", admin.RoleReflector, []fabric.Address{successor, deleted}, nil, nil)
+	for _, text := range []string{"10.0.0.1", successor.MAC.String()} {
+		locations, err := f.Locate(t.Context(), text, 0, true)
+		if err != nil || locations[0].Address != successor || len(locations[0].Disagreements) != 1 || locations[0].Disagreements[0].Node != "rr-1" {
+			t.Errorf("Locate(%s) = %+v, %v, expected %v and a disagreement of rr-1", text, locations, err, successor.MAC)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/pki"
+	"bilvane.example/evpn/internal/reflector"
 )
 
 // addReflector adds a node that answers with status after delay.
@@ -29,7 +31,7 @@ func (f *Fabric) addReflector(t *testing.T, delay time.Duration, status admin.St
 }
 
 func newServingStatus(addressCount int, lostPeers ...fabric.RouterID) admin.Status {
-	status := admin.Status{IsServing: true, AddressCount: addressCount}
+	status := admin.Status{IsServing: true, AddressCount: addressCount, FeatureLevel: admin.FeatureLevel}
 	for _, peer := range lostPeers {
 		status.Reasons = append(status.Reasons, node.Reason{Kind: node.ReasonSessionDown, Peer: peer})
 	}
@@ -84,5 +86,24 @@ func TestUnreachableMajorityHoldsUpNoQuery(t *testing.T) {
 	}
 	if text := fmt.Sprint(DescribeUnanswered(answers)); !strings.Contains(text, "leaf-11 and 116 others") || !strings.Contains(text, "within 200ms") {
 		t.Errorf("the unanswered nodes are described as %q", text)
+	}
+}
+
+func TestIsolatedReflectorIsNoSource(t *testing.T) {
+	connected, refusing, outdated := newServingStatus(2, 1), newServingStatus(2, 1, 2), newServingStatus(3, 3)
+	connected.Detail, _ = json.Marshal(reflector.Status{SwitchCount: 4})
+	refusing.Reasons = append(refusing.Reasons, node.Reason{Kind: node.ReasonPeerOutdated, Peer: 1}, node.Reason{Kind: node.ReasonPeerOutdated, Peer: 2})
+	outdated.FeatureLevel = 0
+	for name, statuses := range map[string][]admin.Status{
+		"no reachable switch": {newServingStatus(3, 2), connected},
+		"refused majority":    {outdated, outdated, refusing},
+	} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
+		for _, status := range statuses {
+			f.addReflector(t, 0, status)
+		}
+		if source, err := f.SelectSource(t.Context()); source != f.Nodes[len(f.Nodes)-1] {
+			t.Errorf("%s: SelectSource = %+v, %v, expected the last reflector", name, source, err)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -13,8 +14,8 @@ import (
 var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show status'")
 
 // SelectSource returns a node whose table stands for the fabric's. That is the first serving reflector to
-// answer that has addresses, and sessions with most reflectors. So a paused one costs no timeout, and one
-// that is new or cut off is avoided. Failing that, it is the one with the most addresses.
+// answer that is upgraded, has addresses, and has sessions with most reflectors. So a paused one costs no timeout,
+// and one that is new or cut off is avoided. Failing that, it is the result of selectBestTable.
 func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	candidates := f.listSourceCandidates()
 	candidates = candidates[:min(len(candidates), maxConcurrentQueries)]
@@ -24,7 +25,8 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	answers, _ := askEach(ctx, f, candidates, func(index int) Query[admin.Status] {
 		return func(client *admin.Client, ctx context.Context) (admin.Status, error) {
 			status, err := client.GetStatus(ctx)
-			if err == nil && status.IsServing && status.AddressCount > 0 && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
+			isEligible := err == nil && status.IsServing && status.AddressCount > 0 && status.FeatureLevel >= admin.FeatureLevel
+			if isEligible && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
 				cancel()
 			}
 			return status, err
@@ -33,7 +35,7 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	if source.Load() != nil {
 		return source.Load(), nil
 	}
-	return selectLargestTable(candidates, answers)
+	return selectBestTable(candidates, answers)
 }
 
 // listSourceCandidates returns the reflectors. A fabric that lists none uses its switches, whose tables may be partial.
@@ -55,16 +57,31 @@ func hasMajority(reasons node.Reasons, members []*Node) bool {
 	return 2*lostCount < len(members)
 }
 
-// selectLargestTable takes one answer per candidate.
-func selectLargestTable(candidates []*Node, answers []Answer[admin.Status]) (*Node, error) {
-	best := -1
+// countReachableSwitches returns the number of switches that the reflector with status hears, also through its mesh.
+func countReachableSwitches(status *admin.Status) int {
+	var detail struct {
+		SwitchCount int `json:"reachable_switches"`
+	}
+	_ = json.Unmarshal(status.Detail, &detail) // A status without the field counts as zero.
+	return detail.SwitchCount
+}
+
+// selectBestTable takes one answer per candidate, and returns the serving one that hears the most switches, and then has
+// the most addresses. The switches of one that has no address, or that a peer refuses as outdated, do not count.
+func selectBestTable(candidates []*Node, answers []Answer[admin.Status]) (*Node, error) {
+	var best *Node
+	var bestRank []int
 	for index, answer := range answers {
-		if answer.Result.IsServing && (best < 0 || answer.Result.AddressCount > answers[best].Result.AddressCount) {
-			best = index
+		switchCount := -1
+		if answer.Result.AddressCount > 0 && !isRefusedAsOutdated(candidates[index], answers) {
+			switchCount = countReachableSwitches(&answer.Result)
+		}
+		if rank := []int{switchCount, answer.Result.AddressCount}; answer.Result.IsServing && slices.Compare(rank, bestRank) > 0 {
+			best, bestRank = candidates[index], rank
 		}
 	}
-	if best < 0 {
+	if best == nil {
 		return nil, errors.Join(errNoServingReflector, DescribeUnanswered(answers))
 	}
-	return candidates[best], nil
+	return best, nil
 }

@@ -17,7 +17,7 @@ type Survey struct {
 	liveRouters map[fabric.RouterID]bool
 	// servingReflectors leaves out those that are catching up.
 	servingReflectors []*Node
-	// source has the largest table, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
+	// source is the result of selectBestTable, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
 	source    *Node
 	sourceErr error
 	// oldestSwitch has run the longest, so it has heard of the most attachments. It is nil if no switch answered.
@@ -66,7 +66,7 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 		}
 	}
 	survey.err = RequireAnyAnswer(answers)
-	survey.source, survey.sourceErr = selectLargestTable(candidates, candidateAnswers)
+	survey.source, survey.sourceErr = selectBestTable(candidates, candidateAnswers)
 	return survey
 }
 

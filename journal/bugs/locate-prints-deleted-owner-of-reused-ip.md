@@ -9,4 +9,10 @@
 - **Cause:** `findNewerOwner` (internal/operator/locate_owner.go) compares only bindings. A VM's first IP is in its address record, so it finds none and keeps the source's owner.
 - **Proposed fix:** without a binding, compare the newest record of each owner, and prefer a live one.
 
+## Fix
+
+A withdrawn VM owns no IP. If the newest record of the owner is a tombstone, `locate` takes another node's owner whose newest record is live.
+
+Go test: `TestLocateFindsVMThatSourceLacks`.
+
 Found by an independent tester (a model). `test/bugs/operator/locate_prints_deleted_owner_of_reused_ip.py` shows it.

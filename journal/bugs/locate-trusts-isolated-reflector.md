@@ -10,4 +10,11 @@
 - **Same mistake:** If the new VM reuses the deleted one's IP, `trace` takes the old MAC and reports `DROP unknown_address`. `forget` uses the same lookup (not run).
 - **Proposed fix:** ask every serving reflector before "not found". Without a majority, prefer the reflector that hears the most switches.
 
+## Fix
+
+A table is current only for the switches that its reflector hears. Without a majority, `SelectSource` ranks by reachable switches before addresses, which also serves `trace` and `forget`.
+`locate` asks the other reflectors before it reports "not found". `trace` and `forget` do not, because they would act on a record that may be stale.
+
+Go tests: `TestIsolatedReflectorIsNoSource`, `TestLocateFindsVMThatSourceLacks`.
+
 Found by an independent tester (a model). `test/bugs/operator/locate_trusts_isolated_reflector.py` shows it.
