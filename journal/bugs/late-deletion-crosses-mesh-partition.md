@@ -29,6 +29,9 @@ If its claim time is below the floor and the switch's complete table lacks it, t
 | The same rule without the rack's flag | a sibling may just have advertised the expired address again, with its old claim time |
 | The later VM's rack goes above a tombstone with an earlier claim | the address is still withdrawn for a moment, and the rack takes a number that the orchestrator has not given |
 
+The first version left a deletion that arrived during a join to the rack's next retry. With a `segment_hold_down` below that interval, the switch joined and left without end:
+4 of 10,000 default seeds had `final_mismatches`. The switch now answers at the end of the join (`deletion-awaits-join-with-short-hold-down.yaml`).
+
 **Cost:** such a deletion waits for the switch's join. An address that was announced again only beyond a partition, before a second outage of its rack, stays there until it times out.
 
 Tests: `test/bugs/known/late_deletion_crosses_mesh_partition.py`, `TestDeletionOfACollectedAddressIsAcceptedWithoutARoute`, `TestRepeatedDeletionSaysThatTheAddressMayHaveExpired`.

@@ -1,11 +1,13 @@
 package learning
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 func (learner *Learner) addJoinTask(added *task) {
@@ -19,6 +21,35 @@ func (learner *Learner) addJoinTask(added *task) {
 	learner.joinTasks[added.VNI] = append(tasks, added)
 }
 
+// addJoinDeletion keeps deletion until the join ends, because the switch may leave the tenant segment before the rack repeats it.
+func (learner *Learner) addJoinDeletion(local localKey, deletion *packet.Announcement) {
+	if learner.joinDeletions == nil {
+		learner.joinDeletions = map[localKey]packet.Announcement{}
+	}
+	if len(learner.joinDeletions) < taskBudget {
+		learner.joinDeletions[local] = *deletion
+	}
+}
+
+func (learner *Learner) resumeJoinDeletions(now fabric.Instant, vni fabric.VNI) {
+	var keys []localKey
+	for local := range learner.joinDeletions {
+		if local.VNI == vni {
+			keys = append(keys, local)
+		}
+	}
+	slices.SortFunc(keys, func(left, right localKey) int {
+		return cmp.Or(left.Compare(right.Key), cmp.Compare(left.rack, right.rack))
+	})
+	for _, local := range keys {
+		deletion := learner.joinDeletions[local]
+		delete(learner.joinDeletions, local)
+		if l := learner.links.Find(local.rack); l != nil && learner.IsOnline {
+			learner.receiveAnnouncement(now, l, &deletion)
+		}
+	}
+}
+
 // ResumeJoinTasks follows the arrival of the table of tenant.
 func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segment) {
 	learner.prober.hasBindings = learner.prober.hasBindings || tenant.Bindings != nil
@@ -27,6 +58,7 @@ func (learner *Learner) ResumeJoinTasks(now fabric.Instant, tenant *tenants.Segm
 	for _, t := range tasks {
 		learner.resumeJoinTask(now, t)
 	}
+	learner.resumeJoinDeletions(now, tenant.VNI())
 }
 
 // VerifyJoinRoutes confirms the VMs again whose routes were acknowledged during a join, and reports whether there are any.

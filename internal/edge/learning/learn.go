@@ -299,9 +299,11 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		learner.rejectAnnouncement(now, l, current, &claim, &record)
 	case !isKnown && current == nil && announcement.MayHaveExpired && learner.isOldDeletion(&claim):
 		// The address is collected, unless the join finds it. A new tombstone could only withdraw a later VM with a lower
-		// sequence number, which a partition hides. Without a verdict the rack repeats the deletion.
+		// sequence number, which a partition hides.
 		if tenant.IsComplete() {
 			learner.links.QueueVerdict(l, newVerdict(&claim, &claim, true))
+		} else {
+			learner.addJoinDeletion(local, announcement)
 		}
 	case !isKnown && announcement.MayHaveExpired && !claim.IsWithdrawn() && (tenant.IsComplete() || claim.GetClaimTime() < learner.tenants.GetFloor()):
 		// Other nodes may still hold a collected tombstone of that version. The rack is to go just above that, and so stay

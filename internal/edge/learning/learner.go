@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // components are the other parts of the switch that a Learner and a Prober use.
@@ -32,6 +33,8 @@ type Learner struct {
 	conflicts map[localKey]conflict
 	// joinTasks holds the tasks that started during the join of their tenant segment, among others that have ended.
 	joinTasks map[fabric.VNI][]*task
+	// joinDeletions holds the deletions whose verdict depends on the table of a join.
+	joinDeletions map[localKey]packet.Announcement
 	// resumeAt paces runTasks after it used up its budget.
 	resumeAt fabric.Instant
 	budget   guestProbeBudget
