@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+"""H12: a VM of vms that has migrated and was then deleted returns once its file is deleted and its process restarts.
+
+--control deletes configured.stays too.
+"""
+import glob
+import os
+import signal
+import time
+
+from guest_harness import VNI, run_scenario
+
+VMS = [{"mac": "02:00:00:00:01:14", "ip": "192.168.0.20", "managed": True}, {"mac": "02:00:00:00:01:15", "ip": "192.168.0.21", "managed": False}]
+
+
+def check_product(fabric, is_control):
+    fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-1"]["racks"][0]["vms"] = [{"vni": VNI, **vm} for vm in VMS]
+    fabric.start_nodes()
+    for vm in VMS:
+        fabric.require_vm_state(1, vm["mac"], "durable")
+        fabric.run_vm_command("migrate", 1, vm["mac"], to_rack=2)
+        fabric.require_vm_state(2, vm["mac"], "durable")
+        fabric.run_vm_command("detach", 2, vm["mac"])
+    time.sleep(2)
+    fabric.stop_node("rack-1", signal.SIGTERM)
+    for path in glob.glob(fabric.get_path("rack-1.sock.vms/" + ("*" if is_control else f"1-{VNI}-*"))):
+        os.remove(path)
+    fabric.start_node("rack-1")
+    time.sleep(8)
+    for vm in VMS:
+        fabric.check_equal(f"state of {vm['mac']} in rack 1", fabric.get_vm_state(1, vm["mac"]), "durable")
+        fabric.check_equal(f"rack of {vm['mac']} in VNI {VNI}", fabric.get_rack(vm["mac"]), 1)
+
+
+run_scenario(check_product)
