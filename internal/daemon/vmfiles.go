@@ -341,6 +341,10 @@ func (service *vmService) close() {
 		snapshot := service.takeSnapshot(name)
 		service.logSaveError(name, service.files.writeSnapshot(name, &snapshot))
 	}
+	// A VM that has left begins a new stay if its file is deleted.
+	service.staysMutex.Lock()
+	service.writeStays(service.listStays())
+	service.staysMutex.Unlock()
 	for _, attached := range service.attachments {
 		if device := attached.takeDevice(); device != nil {
 			device.Close()

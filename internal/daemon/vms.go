@@ -93,8 +93,8 @@ func (service *vmService) reconfigureHost(now fabric.Instant, settings config.Ra
 	if err := service.host.Reconfigure(now, settings); err != nil {
 		return err
 	}
-	if configured := listConfiguredVMs(settings); !maps.Equal(configured, service.configured) {
-		service.configured = configured
+	previous := service.configured
+	if service.configured = listConfiguredVMs(settings); !maps.Equal(previous, service.configured) {
 		go service.saveStays()
 	}
 	forgetIfRemoved := func(name admin.VMName) {
@@ -103,6 +103,9 @@ func (service *vmService) reconfigureHost(now fabric.Instant, settings config.Ra
 			delete(service.detachments, name)
 			service.markChanged(name)
 		}
+	}
+	for name := range previous {
+		forgetIfRemoved(name)
 	}
 	for name := range service.attachments {
 		forgetIfRemoved(name)

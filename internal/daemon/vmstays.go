@@ -64,6 +64,7 @@ func (service *vmService) listStays() (stays []savedStay) {
 	return stays
 }
 
+// writeStays needs staysMutex once the loop has started.
 func (service *vmService) writeStays(stays []savedStay) {
 	var err error
 	switch path := service.files.getStaysPath(); {

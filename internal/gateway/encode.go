@@ -26,8 +26,10 @@ func (g *Gateway) getRouteTarget(vni fabric.VNI) bgp.ExtendedCommunity {
 func (g *Gateway) replaceMACRoutes(key fabric.Key, previous, current *advertisement) {
 	route := bgp.Route{Type: bgp.RouteMACIP, RD: bgp.NewASRD(bgp.ConvertToTwoOctetAS(g.asn), uint32(key.VNI)), ESI: current.rack.ESI(), Label: uint32(key.VNI)}
 	key.MAC.AppendTo(route.MAC[:0])
-	// GoBGP numbers the move of a route without MAC Mobility 0 instead of 1, so the number 0 is sent too.
-	communities := []bgp.ExtendedCommunity{g.getRouteTarget(key.VNI), bgp.NewMobility(current.mobility)}
+	communities := []bgp.ExtendedCommunity{g.getRouteTarget(key.VNI)}
+	if current.mobility > 0 {
+		communities = append(communities, bgp.NewMobility(current.mobility))
+	}
 	isUnchanged := previous.hasEqualAttributes(current)
 	for _, former := range previous.ips {
 		if !slices.ContainsFunc(current.ips, func(bound boundIP) bool { return bound.ip == former.ip }) {

@@ -39,3 +39,13 @@ func (t *token) getPresence(now, seenAt fabric.Instant) packet.Presence {
 	}
 	return presence
 }
+
+// hasUpgradedSwitch reports whether a link is up whose switch is not known to be outdated.
+func (rack *rack) hasUpgradedSwitch() bool {
+	for index := range rack.links {
+		if link := &rack.links[index]; link.session.IsUp() && !link.token.isSwitchOutdated {
+			return true
+		}
+	}
+	return false
+}

@@ -87,7 +87,7 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp) {
 	if rack, index, err := host.findVM(id, key); err == nil {
 		entry := &rack.vms.entries[index]
-		entry.sequence, entry.isRestored, entry.isStayRestored = cmp.Or(sequence, entry.sequence), true, true
+		entry.sequence, entry.isRestored, entry.isStayRestored, entry.isConfigured = cmp.Or(sequence, entry.sequence), true, true, true
 		host.restoreRevision(now, entry, revision)
 	}
 }
@@ -114,6 +114,10 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	entry.hasTargetSequence = entry.hasTargetSequence || winner.Sequence > entry.sequence
 	if verdict.IsElsewhere && !verdict.IsDeleted && winner.Sequence == entry.sequence {
 		entry.recordDuplicate()
+	}
+	if entry.isConfigured && !verdict.IsElsewhere {
+		// Another process has hosted this rack meanwhile.
+		isOtherStay = false
 	}
 	host.counters.Rejections++
 	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false

@@ -73,6 +73,8 @@ type vm struct {
 	// isStayRestored is Arrival.IsRestored, until the VM is activated or has a duplicate. An acceptance does not end it, because the
 	// switch may be partitioned from the rack to which the VM has moved.
 	isStayRestored bool
+	// isConfigured is Arrival.IsConfigured.
+	isConfigured bool
 	// hasLeft means that the VM was inactive when its device failed.
 	hasLeft bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM awaits one or has rounds left.
@@ -246,6 +248,8 @@ type Arrival struct {
 	State node.VMState
 	// IsRestored means that an earlier process hosted the VM, which may have moved since.
 	IsRestored bool
+	// IsConfigured means that any process of the rack hosts the VM, under a number of its own. It is ignored without IsRestored.
+	IsConfigured bool
 	// IsReturn means that the VM's migration has failed. It outranks the target's claim, also under a higher number.
 	IsReturn bool
 	// HasTargetSequence means that Sequence is the number that the target was given. It is ignored without IsReturn.
@@ -324,7 +328,7 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 		host.numberStay(now, rack, &entry)
 	}
 	if arrival.IsRestored {
-		entry.isStayRestored, entry.hasExpiredDeparture = true, arrival.HasExpiredDeparture
+		entry.isStayRestored, entry.isConfigured, entry.hasExpiredDeparture = true, arrival.IsConfigured, arrival.HasExpiredDeparture
 		host.restoreRevision(now, &entry, arrival.Revision)
 	} else if arrival.IsReturn && entry.isManaged {
 		host.renewRevision(now, rack, &entry)

@@ -8,4 +8,4 @@ Found by an independent tester (a model). `test/bugs/guests/deleted_file_does_no
 - **Got:** it is `superseded`, managed or not, although no other rack hosts it.
 - **Runs:** 3 of 3. **Control** (`configured.stays` is deleted too): passes. 0e3c786 and 6e0661d pass.
 - **Cause:** `configured.stays` is written at a start and at a reload, so it still has the stay that the migration has ended. `restoreStays` continues that one.
-- **Proposed fix:** write `configured.stays` again, in the background and at a stop, once a configured VM has left.
+- **Fix:** a process writes `configured.stays` when it stops. A write per departure would cost the number of VMs each time. So if the file is deleted between a crash and the next start, the VM needs `vm activate`.

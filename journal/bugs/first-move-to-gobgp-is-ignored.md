@@ -11,6 +11,7 @@ Found by an independent tester (a model). `test/bugs/connectors/first_move_to_go
 - **Released build (0e3c786):** fails too, 2 of 2.
 - **Cause:** `replaceMACRoutes` (internal/gateway/encode.go) omits the MAC Mobility community while the number is 0. GoBGP counts a missing community as -1, and so advertises 0. The tie goes to the lower next hop, which is ours. No switch is asked to probe the VM.
 
-## Fix
+## Status
 
-The community is exported with the number 0 too. RFC 7432 section 15 omits it in a first advertisement, and reads a missing one as 0, so the meaning is the same. The tests with FRR pass.
+Open. 5808967 exported the community with the number 0 too, and the script passed. GoBGP then [deleted its own route](gobgp-withdraws-vm-after-session-outage.md) after a session outage, which is worse, so that was undone.
+Not tried: let the rack's switches probe a VM when a third-party route loses only the tie.

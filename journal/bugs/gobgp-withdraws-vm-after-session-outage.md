@@ -8,4 +8,4 @@ Found by an independent tester (a model). `test/bugs/connectors/gobgp_withdraws_
 - **Got:** gobgpd deletes its own route. The old location ages out, and the VM then has none.
 - **Runs:** 3 of 3. **Control** (the session stays up): passes. 0e3c786 and 6e0661d pass.
 - **Cause:** `replaceMACRoutes` exports MAC Mobility with the number 0, for [first-move-to-gobgp-is-ignored](first-move-to-gobgp-is-ignored.md). GoBGP's route has no such community, which it counts as -1. So it takes the fabric's old route for a later move.
-- **Proposed fix:** omit the community at 0 again, as RFC 7432 section 15 does. Instead, probe the VM when a third party's route loses a tie, and let that route win if the VM is gone.
+- **Fix:** that change is undone.

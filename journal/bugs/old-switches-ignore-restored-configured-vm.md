@@ -8,4 +8,4 @@ Found by an independent tester (a model). `test/bugs/operator/old_switches_ignor
 - **Got:** the VM has no address for all 25 s observed.
 - **Runs:** 3 of 3. **Control** (`configured.stays` is deleted): passes. 0e3c786 and 6e0661d pass.
 - **Probable cause:** `RestoreStay` makes the VM `isUnverified`, so it dates no frame and answers no probe until it has a notice or a verdict. A switch of 0e3c786 sends no notice.
-- **Proposed fix:** end that state when a probe arrives on a link whose token has `isSwitchOutdated`.
+- **Fix:** a probe ends that state while the rack has links only to switches of 0e3c786.

@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/guests/removed_rack_leaves_
 - **Got:** it is `superseded`, and its address ages out.
 - **Runs:** 3 of 3. **Control** (no canceled migration): passes. 0e3c786 and 6e0661d pass.
 - **Cause:** `reconfigureHost` removes only the files of `attachments` and `detachments`, and this VM is in neither. The added rack numbers a new stay, which only `configured.stays` gets. The restart prefers the old file, whose number loses.
-- **Proposed fix:** call `forgetIfRemoved` for the previously configured VMs too.
+- **Fix:** a reload removes the files of a removed rack's configured VMs too.

@@ -8,4 +8,4 @@ Found by an independent tester (a model). `test/bugs/guests/returning_rack_proce
 - **Got:** it is `superseded`, although it has never left the rack, and its address ages out.
 - **Runs:** 3 of 3. **Control** (no spare): passes. 0e3c786 and 6e0661d pass.
 - **Cause:** the spare numbers a new stay by its clock. `restoreStays` gives the first process the older number from `configured.stays`. `handleRejection` takes any higher number for another stay, also in the same rack, and supersedes a restored VM.
-- **Proposed fix:** let a restored, emulated VM adopt a higher number if the verdict is not `IsElsewhere`, at least if it is configured.
+- **Fix:** a configured VM adopts a higher number of its own rack.
