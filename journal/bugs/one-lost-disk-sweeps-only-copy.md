@@ -1,0 +1,19 @@
+# After the loss of one disk, a switch sweeps the only copy of an acknowledged address
+
+Found by an independent tester (a model).
+
+**Promise:** C18: a skipped source is "merged when it returns". The known issues name only the loss of every disk.
+
+**Trigger:** reflector 1 acknowledges a VM while reflector 2 is stopped. The VM's switch fails, switch 3 is cut off, and reflector 1 loses its disk.
+Both reflectors start, reflector 2 with its intact disk. Switch 3 returns after a collection.
+
+**Expected:** switch 3 keeps the address. **Got:** it deletes it 2.3 s after the heal. No node has it until the VM's switch returns.
+
+**Runs:** `test/bugs/known/one_lost_disk_sweeps_only_copy.py` fails 3 of 3. `--control` passes.
+
+**Cause:** the table of reflector 2 is continuous, so `HistoryLostAt` is zero, although no reflector has what reflector 1 has accepted alone.
+`Import.hasLostSource` delays the sweep only by `sweepDelay`.
+
+**0e3c786:** has it (1 run).
+
+**Proposed fix:** postpone the sweep of a record that only feeds with a new incarnation have carried, until its rack has had a working link. Otherwise, list it as a known issue.
