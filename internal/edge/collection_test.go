@@ -190,7 +190,6 @@ func TestSweepDoesNotStepBackToAnEarlierClaim(t *testing.T) {
 func TestSweepKeepsRecordsFromBeforeANewHistory(t *testing.T) {
 	for lostAfter, isKept := range map[time.Duration]bool{90 * time.Second: true, time.Hour: false} {
 		f := newConvergedFixture(t)
-		f.restartReflector()
 		status := newServingStatus()
 		status.HistoryLostAt = f.edge.device.Clock.Read(f.Now).Add(lostAfter)
 		f.send(status)
@@ -199,32 +198,6 @@ func TestSweepKeepsRecordsFromBeforeANewHistory(t *testing.T) {
 			t.Errorf("with HistoryLostAt in %v the address is known: %t, expected %t", lostAfter, isKnown, isKept)
 		}
 	}
-}
-
-// The claim time of remoteAddress precedes HistoryLostAt in both cases.
-func TestSweepDeletesARecordThatTheNewHistoryHasHeld(t *testing.T) {
-	for _, hasRestarted := range []bool{false, true} {
-		f := newConvergedFixture(t)
-		if hasRestarted {
-			f.restartReflector()
-		}
-		status := newServingStatus()
-		status.HistoryLostAt = f.edge.device.Clock.Read(f.Now)
-		f.send(status)
-		f.serveBehindFloor(localAddress)
-		if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown != hasRestarted {
-			t.Errorf("hasRestarted=%t: the address is known: %t, expected %t", hasRestarted, isKnown, hasRestarted)
-		}
-	}
-}
-
-// restartReflector replaces the reflector by a new incarnation with an empty table.
-func (f *fixture) restartReflector() {
-	f.Disconnect(f.reflector)
-	f.RunFor(time.Second)
-	f.reflector = f.OpenSession(reflectorPeer, wire.RoleReflector)
-	answerSubscriptions(f.reflector)
-	f.send(&wire.Introduction{Incarnation: 3}, newServingStatus(reflectorPeer), &wire.Readiness{IsComplete: true})
 }
 
 func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {

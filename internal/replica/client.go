@@ -77,8 +77,6 @@ type Import struct {
 	// subscribed has the feeds that send every change. confirmed has those whose reflector holds this whole
 	// table, apart from Client.pending.
 	subscribed, confirmed feedMask
-	// everConfirmed has the feeds that have answered the join or been confirmed, since their reflector's incarnation began.
-	everConfirmed feedMask
 	// offered has the feeds that were offered the table since it became unconfirmed, and queued those with it in Feed.unsent.
 	offered, queued feedMask
 	// unswept has the feeds that were offered the table since the last sweep.
@@ -112,7 +110,6 @@ func (c *Client) Join(imported *Import, vni fabric.VNI) (isComplete bool) {
 	for _, f := range c.feeds {
 		imported.subscribed, imported.confirmed, imported.verifiedAt = imported.subscribed|f.bit, imported.confirmed|f.bit, max(imported.verifiedAt, f.verifiedAt)
 	}
-	imported.everConfirmed = imported.confirmed
 	return true
 }
 

@@ -46,7 +46,6 @@ func (c *Client) revokeConfirmations(imported *Import, mask feedMask) {
 func (c *Client) setConfirmed(imported *Import, mask feedMask, isConfirmed bool) {
 	if imported.confirmed &^= mask; isConfirmed {
 		imported.confirmed, imported.offered = imported.confirmed|mask, imported.offered&^mask
-		imported.everConfirmed |= mask
 	}
 	for change := range c.pending.listChanges(imported.VNI()) {
 		if change.owed&mask != 0 {

@@ -80,7 +80,6 @@ func (f *Feed) Remove() {
 	for imported := range c.host.ListImports() {
 		c.setConfirmed(imported, f.bit, false)
 		imported.subscribed, imported.hasLostSource = imported.subscribed&^f.bit, true
-		imported.everConfirmed &^= f.bit
 	}
 }
 
@@ -319,7 +318,6 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 		for imported := range f.client.host.ListImports() {
 			f.client.setConfirmed(imported, f.bit, false)
 			imported.hasLostSource = imported.hasLostSource || isKnown
-			imported.everConfirmed &^= f.bit
 		}
 	}
 	f.client.isReviewDue = true
@@ -335,6 +333,9 @@ func (f *Feed) receiveProgress(progress *wire.Progress) {
 			if _, isPulling := f.pulls[imported.VNI()]; imported.subscribed&f.bit != 0 && imported.isComplete && !isPulling && imported.verifiedAt >= max(c.floor, f.floor) {
 				imported.hasLostSource = imported.hasLostSource && f.verifiedAt <= imported.verifiedAt
 				imported.verifiedAt = max(imported.verifiedAt, f.verifiedAt)
+			} else if st := imported.staging; st != nil && imported.isComplete && st.answered&imported.subscribed&f.bit != 0 && st.verifiedAt > max(c.floor, f.floor) {
+				// The stream keeps the copy current, so the floor does not pass it while its sweep waits.
+				st.verifiedAt = max(st.verifiedAt, f.verifiedAt)
 			}
 		}
 	}

@@ -215,7 +215,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	c.staged = slices.Delete(c.staged, len(c.staged)-1, len(c.staged))
 	imported.staging, imported.verifiedAt, imported.isComplete, imported.isUrgent = nil, st.verifiedAt, true, false
 	if isJoin {
-		imported.Segment, imported.confirmed, imported.everConfirmed = st.table, st.equal, st.answered
+		imported.Segment, imported.confirmed = st.table, st.equal
 		c.joiningCount--
 		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
 		c.host.InstallTable(now, imported)
@@ -306,7 +306,14 @@ func (c *Client) mayRestoreLacking(imported *Import) bool {
 // postponeSweep reports whether the answers lack a record that the reflectors may have lost, and then sweeps only the
 // others, and schedules another check. That is one of which they have an earlier claim, or one from before they started a new history.
 func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
-	st, historyLostAt := imported.staging, c.getHistoryLostAt(imported)
+	st := imported.staging
+	var historyLostAt fabric.Timestamp
+	for _, f := range c.feeds {
+		// A disk that was verified only before that time has outlasted an outage, and lacks no old record.
+		if f.verifiedAt >= f.historyLostAt {
+			historyLostAt = max(historyLostAt, f.historyLostAt)
+		}
+	}
 	mayBeLost := func(record fabric.Address) bool {
 		current, isKnown := st.table.Get(record.MAC)
 		return isLaterClaim(&record, &current) && record.Location() != current.Location() || !isKnown && record.GetClaimTime() < historyLostAt
@@ -318,21 +325,6 @@ func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
 	c.sweepAddresses(now, imported, &st.table, slices.DeleteFunc(lacking, mayBeLost))
 	c.sweepAt = min(cmp.Or(c.sweepAt, fabric.Never), now.Add(announcementTime))
 	return true
-}
-
-// getHistoryLostAt returns the time before which the reflectors may have lost records of imported, or zero. A reflector
-// that has held the whole table in its present incarnation has lost none, whatever their claim times are.
-func (c *Client) getHistoryLostAt(imported *Import) (lostAt fabric.Timestamp) {
-	for _, f := range c.feeds {
-		if imported.everConfirmed&f.bit != 0 && f.isAnswering() {
-			return 0
-		}
-		// A disk that was verified only before that time has outlasted an outage, and lacks no old record.
-		if f.verifiedAt >= f.historyLostAt {
-			lostAt = max(lostAt, f.historyLostAt)
-		}
-	}
-	return lostAt
 }
 
 // sweep deletes the old records that current lacks. The import has merged its others on their arrival.

@@ -17,4 +17,4 @@ None reaches rack 3. There is no third visit, and no rack gets two copies.
 
 **0e3c786:** has it (1 run).
 
-**Proposed fix:** never send a released copy to the rack of its first attempt. Use the target of the prepared migration, or drop it.
+**Fix:** the released copy excludes the rack of its first attempt. A check after `updateDestination` did not help: it is `revertDestination` that takes the last known path.

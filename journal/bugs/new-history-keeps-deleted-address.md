@@ -19,12 +19,10 @@ Another switch loses its reflectors. The VM is detached, its tombstone is collec
 
 **0e3c786:** does not have it, because it does not collect in this state. The script exits 2 there (1 run).
 
-## Fix
+## Status
 
-A reflector that has held a switch's whole table in its present incarnation has lost none of it, whatever the claim times are. `Import.everConfirmed` records those reflectors,
-and the switch sweeps if one of them answers.
+Open. 6e0661d let a switch sweep once a reflector had held its whole table in the present incarnation, and the script passed. But that reflector may have missed a later record,
+so the switch [swept the only copy](new-history-sweeps-only-copy.md). It was undone.
 
-Rejected: a first start could report no lost history. But a loss of every disk can look like one, and that report keeps a switch from sweeping the only copy.
-
-Tests: `test/bugs/known/new_history_keeps_deleted_address.py`, `TestSweepDeletesARecordThatTheNewHistoryHasHeld`.
-`TestSweepKeepsRecordsFromBeforeANewHistory` now restarts its reflector, because one incarnation cannot lose a table. Its assertion is unchanged.
+A first start could report no lost history. But a loss of every disk can look like one, and that report keeps a switch from sweeping the only copy.
+Retiring or starting the absent switch should end it. Test: `test/bugs/known/new_history_keeps_deleted_address.py`.

@@ -17,4 +17,4 @@ The bit stays set while that feed owes a pending change, and after `revokeConfir
 
 **0e3c786:** does not have it (1 run).
 
-**Proposed fix:** do not use `everConfirmed` for a record that the feed has never carried. See `one-lost-disk-sweeps-only-copy.md`, whose fix would cover this case.
+**Fix:** `everConfirmed` is removed, because a lost address is worse than the deleted one that it swept.

@@ -16,4 +16,5 @@ Both reflectors start, reflector 2 with its intact disk. Switch 3 returns after 
 
 **0e3c786:** has it (1 run).
 
-**Proposed fix:** postpone the sweep of a record that only feeds with a new incarnation have carried, until its rack has had a working link. Otherwise, list it as a known issue.
+**Open, and not attempted.** The switch could postpone the sweep until the rack has had a working link. But it sees the same new incarnations after a rolling restart with intact disks,
+and would then keep the deleted addresses of every dead rack. So a fix needs the reflectors to report that one has lost what no other had.

@@ -16,4 +16,4 @@ About one reconnection in three fails, so a run can pass by chance.
 
 **0e3c786:** does not collect in this state.
 
-**Proposed fix:** raise `staging.verifiedAt` with the Progress of an answered feed, or restart a staging whose `verifiedAt` the floor has passed.
+**Fix:** the Progress of an answered feed raises `staging.verifiedAt`, unless the floor has already reached it.

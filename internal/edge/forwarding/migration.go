@@ -113,6 +113,10 @@ func (f *Forwarder) isOnlyPathThroughIngress(p *packet.Packet) bool {
 
 // forwardToTarget lets newer records, or a last known path, replace target by any rack but excluded.
 func (f *Forwarder) forwardToTarget(now fabric.Instant, p *packet.Packet, target, excluded fabric.RackID) {
+	if target == p.SourceRack && excluded == p.SourceRack {
+		// Split horizon excludes that rack anyway, and the frame has already visited a switch of p.Rack.
+		excluded = p.Rack
+	}
 	if p.Rack, p.ExcludedRack = target, excluded; target == p.SourceRack {
 		// No egress will correct this target, and the VM may have left it again.
 		f.updateDestination(p)
