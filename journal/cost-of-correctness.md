@@ -29,3 +29,19 @@ Of the `dense` seeds 20000000 to 20001499, 29 miss a deadline at 0e3c786, 47 at 
 ## Gateways
 
 `TestTwoGatewaysConvergeToModel` now sends keepalives, which is a weaker input than before: a gateway corrects a record only after a speaker's next message, so it no longer converges beside a speaker that stays silent.
+
+## Earlier campaigns
+
+| distribution | commit | first seed | seeds | with a wrong answer | with missed deadlines only |
+|---|---|---|---|---|---|
+| default | 363389f | 35000000 | 4,700 | 0 | 1 |
+| default | 3dfbec5 | 38000000 | 3,000 | 0 | 0 |
+| `recovery` | 3dfbec5 | 37000000 | 1,000 | 0 | 0 |
+| `saturation` | 3dfbec5 | 37000000 | 1,000 | 0 | 3 |
+| `dense` | 363389f | 34000000 | 2,800 | 2, of which 1 is an error of the checker | 93 |
+| `dense` | 3dfbec5 | 36000000 | 1,500 | 1 | 49 |
+
+The other distributions last ran at commit 4485a41, before the present waits of a recovery. They had no wrong answer in 10,016 seeds each, or 1,024 of `large`.
+About 1 in 30 `dense` seeds misses a deadline, against 1 in 52 then.
+
+A default campaign from seed 73000000 at 216049a was stopped after at least 22,000 seeds, because the code had changed. It had one wrong answer.

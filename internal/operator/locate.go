@@ -76,8 +76,15 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 		// Another reflector may be on the other side of a partition.
 		others := slices.DeleteFunc(f.ListNodes(admin.RoleReflector), func(other *Node) bool { return other == source })
 		answers, _ := AskNodes(ctx, f, others, admin.ListAddresses.Bind(filter))
-		if index := slices.IndexFunc(answers, func(answer Answer[[]fabric.Address]) bool { return len(answer.Result) > 0 }); index >= 0 {
-			source, records, err = others[index], answers[index].Result, nil
+		isOutdated := func(record fabric.Address) bool {
+			current, _ := AskNode(ctx, f, source, admin.GetAddress.Bind(record.Key))
+			return current != nil && current.Supersedes(&record) && current.IP != record.IP
+		}
+		for index, answer := range answers {
+			if records = slices.DeleteFunc(answer.Result, isOutdated); len(records) > 0 {
+				source, err = others[index], nil
+				break
+			}
 		}
 	}
 	if len(records) > maxMatches {

@@ -63,7 +63,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	port := rack.ports.byKey[target.key]
 	if port == nil {
-		if target.isUnverified() && ingress.token.isSwitchOutdated && !rack.hasUpgradedSwitch() {
+		if target.isUnverified() && target.isConfigured && ingress.token.isSwitchOutdated && !rack.hasUpgradedSwitch() {
 			// A switch of 0e3c786 sends no notice.
 			target.isRestored = false
 		}

@@ -46,6 +46,8 @@ type Source struct {
 	// coveredAt is flushedAt for a switch, or the start of a later round for which it needed no marker. For a
 	// reflector it is the start of the latest own round that it has answered: a direct marker omits its sources.
 	coveredAt fabric.Instant
+	// isMarkerRequested follows RequestMarker, until the session ends.
+	isMarkerRequested bool
 	// markers holds those of this session that have not taken effect.
 	markers []*marker
 }

@@ -135,10 +135,14 @@ func (t *Tracker) OpenSession(now fabric.Instant, s *Source) {
 	t.recordReturn(now, s)
 }
 
+// RequestMarker follows OpenSession. The switch s gets a marker during the first round, even if that needs no copy from it.
+func (t *Tracker) RequestMarker(s *Source) { s.isMarkerRequested, t.isIdle = true, false }
+
 // CloseSession forgets the markers in both directions.
 func (t *Tracker) CloseSession(now fabric.Instant, s *Source) {
 	t.updateMesh(now, s.isReflector && s.hasSession && !s.isExcluded)
 	s.hasSession, s.isSuspended, s.markers, s.offeredAt, t.isIdle = false, false, nil, s.flushedAt, false
+	s.isMarkerRequested = false
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return r.requester == s })
 }
 
@@ -291,7 +295,9 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 	}
 	for _, s := range t.switches {
 		if !t.NeedsCopies(s) {
-			s.coveredAt = max(s.coveredAt, t.completedAt)
+			if s.coveredAt = max(s.coveredAt, t.completedAt); s.isMarkerRequested && !t.HasRecovered() {
+				t.advanceSource(now, s, s.sessionAt)
+			}
 		} else {
 			t.advanceSource(now, s, max(s.sessionAt, t.getSwitchFlushTime(max(requestedAt, t.completedAt))))
 		}

@@ -282,7 +282,10 @@ func (p *Peer) receiveIntroduction(now fabric.Instant, introduction *wire.Introd
 	}
 	p.startedAt, s.hasRequests = startedAt, true
 	if s.Tracker.OpenSession(now, p.source); !p.isReflector {
-		s.Tracker.Require(startedAt)
+		if s.Tracker.Require(startedAt); s.NeedsRoutes() {
+			// A restarted switch raises its links only at a marker that asks for routes, and the recovery may wait for them.
+			s.Tracker.RequestMarker(p.source)
+		}
 	}
 	p.startStream(introduction.Cursor)
 	p.flush(!p.isOfferPremature())

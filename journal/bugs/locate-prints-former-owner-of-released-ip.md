@@ -8,4 +8,4 @@ Found by an independent tester (a model). `test/bugs/operator/locate_prints_form
 - **Got:** `locate 10.1.0.2` prints `(IP 10.1.0.3, VNI 100) is in rack 2`. It lists the six current nodes as `DISAGREES ... has no record`, and only the stale reflector agrees. The exit status is 1 in both cases.
 - **Runs:** 3 of 3. **Control** (no partition): passes. 5808967 and 0e3c786 pass.
 - **Cause:** since cf03937, `Locate` takes the record of any other reflector after `ErrNotFound`. `locateRecord` then finds the newer version, and does not check that it still has the IP.
-- **Proposed fix:** after that fallback, return the source's `ErrNotFound` if the newest record supersedes the one found, and no node with the newest record has an owner of the IP.
+- **Fix:** the fallback ignores a record of which the source has a newer version with another IP.

@@ -8,4 +8,4 @@ Found by an independent tester (a model). `test/bugs/operator/restored_vm_overri
 - **Got:** rack 1 takes it back. Both VMs are `durable`, and the location alternates for all 20 s observed.
 - **Runs:** 3 of 3. **Control** (upgraded switches): passes, as does one upgraded switch of two. 5808967 passes, with the old VM `pending`. 0e3c786 fails.
 - **Cause, from the code:** since 7c11aad, `handleProbe` (internal/rack/probes.go) clears `isRestored` on any probe of an outdated switch, also if that switch has the VM in another rack.
-- **Proposed fix:** clear it only for `isConfigured` VMs, which restores the behavior of 5808967 for attached ones. Those would then not be learned again after an outage beyond `address_timeout`. Or list it as a known issue of the upgrade.
+- **Fix:** only a configured VM leaves that state at such a probe, and so behaves as in 0e3c786. An attached one stays `pending` until a switch of its rack is upgraded.

@@ -1,4 +1,4 @@
-# final_mismatches at 33.8590 s: 02:00:00:00:00:b9 in VNI 22 (managed: true): switch-0 holds no rack, expected rack 10
+# The only reflector has an old disk, and its recovery waits for a rack whose link fails and whose switch restarts.
 seed: 72019750
 topology:
     sites: 1

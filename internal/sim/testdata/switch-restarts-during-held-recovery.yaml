@@ -1,4 +1,4 @@
-# final_mismatches at 38.5500 s: 02:00:00:00:01:18 in VNI 4 (managed: true): switch-2 holds no rack, expected rack 1
+# A switch restarted while a recovery awaited its rack. It got no marker, so it never raised its links.
 seed: 72013884
 topology:
     sites: 1
