@@ -121,7 +121,7 @@ func (c *checker) reportFailures(results *findings, output *report.Report) {
 		}
 		raiseFigure(&figures.Detection, convertToMilliseconds(current.detectedAt.Sub(current.fault.StartedAt)))
 		// The link's own switch needs no message, so alone it says nothing about a withdrawal that the others got late.
-		if result.last != nil && (result.excused == nil || result.last != current.owner) {
+		if result.last != nil && (result.excused == nil || result.last != current.owner || result.late != nil) {
 			latency := max(0, result.lastAt.Sub(current.detectedAt))
 			location.at, location.router = result.lastAt, result.last
 			results.addSlowSample("withdrawal_ms", latency, location, "was last to stop using %s, %v after the first detection", subject, latency)

@@ -191,7 +191,7 @@ func (c *checker) listImpairedRecoveries() (conditions []condition) {
 				previous = deadline
 				for _, f := range c.faults {
 					window := interval{recovering.start, min(recovering.end, deadline)}
-					if (f.stopsRouters() || f.Action == history.ActionPartition) && f.possible.overlaps(window) {
+					if c.interruptsSource(f, reflector, window) {
 						// The deadline of a join starts again when a path returns.
 						deadline = max(deadline, f.possible.extend(joinDeadline).end)
 					} else if f.impairsSource(reflector, window) {
@@ -206,21 +206,42 @@ func (c *checker) listImpairedRecoveries() (conditions []condition) {
 	return conditions
 }
 
-// impairsSource reports whether f heavily impairs, during span, a running node that the recovery of reflector may await: a
-// reflector, or a switch of one that is itself restarting.
-func (f *fault) impairsSource(reflector *router, span interval) bool {
-	isHeavy := f.Loss < 1 && (f.Loss > maxHopLoss || f.Delay+f.Jitter > maxHopDelay)
-	if f.Action != history.ActionImpair || !isHeavy || !f.possible.overlaps(span) {
-		return false
-	}
+// isSourceOf reports whether the recovery of reflector may await r during span: r is a reflector, or a switch of one that is itself restarting.
+func (r *router) isSourceOf(reflector *router, span interval) bool {
 	isRestarting := func(other *router) bool {
 		return other == reflector || slices.ContainsFunc(other.incarnations[1:], func(process *incarnation) bool {
 			return span.overlaps(interval{process.start, min(process.getServingStart(), process.end)})
 		})
 	}
+	return r.isReflector || slices.ContainsFunc(r.reflectors, isRestarting)
+}
+
+// interruptsSource reports whether f stops a source of reflector during span, or separates one from a reflector with which it has a session.
+func (c *checker) interruptsSource(f *fault, reflector *router, span interval) bool {
+	if !f.stopsRouters() && f.Action != history.ActionPartition || !f.possible.overlaps(span) {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(c.reflectors, c.switches), func(source *router) bool {
+		peers, isInterrupted := source.reflectors, f.isTarget[source.index]
+		if source.isReflector {
+			peers = c.reflectors
+		}
+		if f.Action == history.ActionPartition {
+			isInterrupted = slices.ContainsFunc(peers, func(peer *router) bool { return f.separates(source, peer) })
+		}
+		return isInterrupted && source.isSourceOf(reflector, span)
+	})
+}
+
+// impairsSource reports whether f heavily impairs, during span, a running node that the recovery of reflector may await.
+func (f *fault) impairsSource(reflector *router, span interval) bool {
+	isHeavy := f.Loss < 1 && (f.Loss > maxHopLoss || f.Delay+f.Jitter > maxHopDelay)
+	if f.Action != history.ActionImpair || !isHeavy || !f.possible.overlaps(span) {
+		return false
+	}
 	impaired := interval{max(span.start, f.possible.start), min(span.end, f.possible.end)}
 	return slices.ContainsFunc(f.routers, func(source *router) bool {
-		return (source.isReflector || slices.ContainsFunc(source.reflectors, isRestarting)) &&
+		return source.isSourceOf(reflector, span) &&
 			slices.ContainsFunc(source.incarnations, func(process *incarnation) bool { return process.overlaps(impaired) })
 	})
 }
