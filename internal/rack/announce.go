@@ -393,7 +393,7 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 		return
 	}
 	if rack.recordAdmission(source, &verdict); isDeleted {
-		rack.handleDeletionVerdict(now, deletedIndex, &verdict)
+		host.handleDeletionVerdict(now, rack, deletedIndex, &verdict)
 	}
 	switch {
 	case entry == nil || entry.activity != activityActive || verdict.IsAccepted && verdict.IsDeleted:

@@ -35,7 +35,7 @@ func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 }
 
 // handleDeletionVerdict handles an answer about the deleted VM at index.
-func (rack *rack) handleDeletionVerdict(now fabric.Instant, index slot, verdict *packet.Verdict) {
+func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
 	switch entry := &rack.vms.entries[index]; {
 	case verdict.Refusal != packet.NotRefused:
 		if rack.isRefusedByAll(entry.key) {
@@ -47,7 +47,7 @@ func (rack *rack) handleDeletionVerdict(now fabric.Instant, index slot, verdict 
 		rack.vms.retainDeletion(now, index)
 	case verdict.WinningSequence == entry.sequence && !verdict.IsElsewhere && !entry.isRetained:
 		// An earlier process has not saved its last revision. Any nonzero one makes the next verdict name that.
-		entry.revision = max(verdict.WinningRevision, entry.revision+1)
+		entry.revision = max(verdict.WinningRevision, host.getNextRevision(now, rack, entry))
 		rack.startTimer(now, index, true)
 	default:
 		rack.vms.release(index)

@@ -3,6 +3,8 @@ package rack
 import (
 	"testing"
 	"time"
+
+	"bilvane.example/evpn/internal/fabric"
 )
 
 func TestRetainedDeletionOutlastsOnlyItsOwnTombstone(t *testing.T) {
@@ -21,5 +23,21 @@ func TestRetainedDeletionOutlastsOnlyItsOwnTombstone(t *testing.T) {
 		} else {
 			f.expectOutputs(deletionRepeatDelay, "1.999999999s #10 deleted")
 		}
+	}
+}
+
+// A reflector ignores a withdrawal whose claim time is below the floor and below that of the VM's former rack.
+func TestRejectedDeletionWithoutRevisionKeepsItsClaimTime(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, true)
+	sequence := f.host.readWallClock(f.Now)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsMigration: true, Sequence: sequence}))
+	f.RunFor(time.Second)
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+	f.RunFor(time.Second)
+	f.TakeOutputs()
+	f.deliverVerdict(vm, sequence, sequence, false)
+	f.RunFor(time.Millisecond)
+	if repeated := f.TakeOutputs()[0].Announcements[0]; !repeated.IsDeleted || repeated.Revision != fabric.Timestamp(sequence)+1 {
+		t.Errorf("the rack announces %+v, expected a deletion with revision %d", repeated, sequence+1)
 	}
 }

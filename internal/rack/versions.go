@@ -43,6 +43,11 @@ func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
 	}
 }
 
+// getNextRevision returns the lowest revision above that of entry which still dates its claim.
+func (host *Host) getNextRevision(now fabric.Instant, rack *rack, entry *vm) fabric.Timestamp {
+	return cmp.Or(entry.revision, min(fabric.Timestamp(entry.sequence), host.readFabricTime(now, rack))) + 1
+}
+
 func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
 	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack)), false
 }
@@ -134,7 +139,7 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 		entry.revision = max(claimedAt, winner.Revision) + 1
 	case verdict.IsDeleted && !isOtherStay:
 		// Nothing has shown the guest, so the claim stays below a reclaim that another rack has made since the last one.
-		entry.revision = cmp.Or(winner.Revision, min(winner.GetClaimTime(), host.readFabricTime(now, rack))) + 1
+		entry.revision = host.getNextRevision(now, rack, entry)
 	default:
 		host.raiseRevision(now, rack, entry)
 	}
