@@ -5,15 +5,20 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 	"bilvane.example/evpn/internal/wire"
 )
 
 // A start lag above maxIdleStartLag slows moves down, so it is measured continuously and its fall is announced.
 const maxIdleStartLag = 20 * time.Millisecond
 
+// A clock that starts from a lower bound has set fabric time back. A switch on a slow path uses the earlier time until its
+// first sample, and relays dates in it. minStartLagDuration covers that sample and the relay.
+const minStartLagDuration = 2 * tuning.MaxRoundTrip
+
 // updateClockError sets what switches add to the number of an unmanaged move, and wait out. The clock is
 // provisional until it has followed one that is not, or has met every reflector's.
-func (r *Reflector) updateClockError(hasFollowedConfirmedClock bool) {
+func (r *Reflector) updateClockError(now fabric.Instant, hasFollowedConfirmedClock bool) {
 	// One that does not serve yet may end its recovery, with a clock of its own, before it samples this one.
 	isUnmet := func(n *neighbor) bool { return n.connection == nil || !n.connection.HasClockSamples() }
 	// A steady path to another site shows what the bounds of the start have left open. This site's other
@@ -24,7 +29,8 @@ func (r *Reflector) updateClockError(hasFollowedConfirmedClock bool) {
 	mayBeAhead := func(n *neighbor) bool {
 		return n.connection == nil || !n.connection.HasClockSamples() || !r.isLocal(n.connection)
 	}
-	if r.clock.IsEstablished() && (slices.ContainsFunc(r.neighbors, isSteady) || !slices.ContainsFunc(r.neighbors, mayBeAhead)) {
+	isFollowed := r.clock.IsEstablished() && now.Sub(r.clockEstablishedAt) >= minStartLagDuration
+	if isFollowed && (slices.ContainsFunc(r.neighbors, isSteady) || !slices.ContainsFunc(r.neighbors, mayBeAhead)) {
 		r.clock.DiscardBounds()
 	}
 	lag := r.clock.GetStartLag()

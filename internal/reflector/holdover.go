@@ -60,5 +60,5 @@ func (r *Reflector) establishClock(now fabric.Instant) {
 		r.clock.AdvanceTo(now, max(r.disk.GetSavedAt(), r.server.GetRetention().Horizon))
 	}
 	r.clock.Establish()
-	r.announcedStartLag = r.clock.GetStartLag()
+	r.announcedStartLag, r.clockEstablishedAt = r.clock.GetStartLag(), now
 }

@@ -339,7 +339,7 @@ func (r *Reflector) receiveClockReply(now fabric.Instant, p *peer, reply *wire.C
 			r.alignClock(now, p)
 		}
 		// An established clock may be ahead of the peer's, whose switches need time to follow the step.
-		r.updateClockError(!reply.IsProvisional && (!r.clock.IsEstablished() || p.HasClockSamples()))
+		r.updateClockError(now, !reply.IsProvisional && (!r.clock.IsEstablished() || p.HasClockSamples()))
 	}
 }
 

@@ -116,7 +116,7 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 		v.isServing = true
 		r.establishClock(now)
 		v.servingSince, v.meshStartedAt = r.clock.Read(now), r.clock.Read(max(v.startedAt, r.server.GetLatestPeerStart()))
-		r.updateClockError(false)
+		r.updateClockError(now, false)
 		r.announceStatus()
 		_, skipped := r.server.Tracker.ListUncovered()
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(v.startedAt), "skipped", len(skipped))

@@ -78,7 +78,8 @@ type Reflector struct {
 	timersDueAt fabric.Instant
 	saturatedAt fabric.Instant
 	// announcedStartLag is the clock's start lag as the switches last had to sample it.
-	announcedStartLag time.Duration
+	announcedStartLag  time.Duration
+	clockEstablishedAt fabric.Instant
 	// topologyAt is the earliest next recomputation of topology.
 	topologyAt fabric.Instant
 	// standard holds the routes of speakers without the fabric capability.
@@ -204,6 +205,9 @@ func (r *Reflector) runPeerTimers(now fabric.Instant) fabric.Instant {
 	}
 	if len(r.clients) <= maxQuietClients || !r.clock.IsEstablished() {
 		r.pollClocks(now, r.mesh)
+	}
+	if r.recovery.isServing && r.clock.GetStartLag() > 0 {
+		r.updateClockError(now, false)
 	}
 	r.timersDueAt = deadline
 	return deadline

@@ -15,10 +15,6 @@ import (
 // no other path. A rise in its delay fails BFD too, which then needs a round trip to come up.
 const flappingIntervals = 5
 
-// maxUnheardCount BFD packets take about 1 s at the default interval. No supported delay keeps a rack from hearing a switch
-// for as long, and neither does a loss that lets as many of the rack's own packets pass.
-const maxUnheardCount = 24
-
 // Link is this switch's end of the cable to one rack.
 type Link struct {
 	config.Link
@@ -29,8 +25,7 @@ type Link struct {
 	floodLease    floodLease
 	flappingSince fabric.Instant
 	hasCarrier    bool
-	// unheardCount counts the consecutive BFD packets in which the rack does not hear this switch, up to maxUnheardCount.
-	unheardCount uint8
+	oneWay        oneWayDetector
 	// attachment is the record that this switch advertises, and isUnsent whether it has changed.
 	attachment fabric.Attachment
 	isUnsent   bool
@@ -108,7 +103,7 @@ func (l *Link) GetAttachment() fabric.Attachment { return l.attachment }
 func (l *Link) HasCarrier() bool { return l.hasCarrier }
 
 // MayDeliver is false for a link without carrier, and for one whose rack keeps reporting that it hears nothing.
-func (l *Link) MayDeliver() bool { return l.hasCarrier && l.unheardCount < maxUnheardCount }
+func (l *Link) MayDeliver() bool { return l.hasCarrier && !l.oneWay.isDetected() }
 
 // GetHealth returns what the acknowledgements of the link's frames have shown.
 func (l *Link) GetHealth(now fabric.Instant) steering.Health { return l.monitor.GetHealth(now) }
@@ -217,8 +212,10 @@ func (s *Set) ReceiveBFD(now fabric.Instant, l *Link, control *bfd.Packet) {
 	if !l.hasCarrier {
 		return
 	}
-	if l.unheardCount = min(l.unheardCount+1, maxUnheardCount); control.YourDiscriminator != 0 {
-		l.unheardCount = 0
+	if control.YourDiscriminator != 0 {
+		l.oneWay.recordHeard(now, l.delay.isUsable())
+	} else {
+		l.oneWay.recordUnheard(now, bfd.DetectMultiplier*s.Config.BFDInterval)
 	}
 	s.applyTransition(now, l, l.bfd.Receive(now, control))
 }
