@@ -1,0 +1,11 @@
+# Undoing a retirement makes a relocated unmanaged VM a duplicate
+
+- **Promise:** O6 ("A VM started elsewhere keeps its address"), O8, B3. It affects only VMs without a device.
+- **Trigger:** A machine with a reflector, a switch and a rack process dies, and is retired. Its unmanaged VM is attached in another rack. The machine starts again, and the retirement is then undone.
+- **Expected:** The restored VM becomes `superseded`.
+- **Got:** Neither is superseded, and the address still alternates after 10 s. It is right if the inventory is applied before the machine starts (1 run).
+- **Runs:** 3 of 3 fail. `--control`, which uses a managed VM, passes.
+- **Cause:** The machine's own reflector still has the old location, so `applyNotice` (internal/rack/notices.go) verifies the VM. Its record then gets a new number, above that of the later stay. By the code, the other rack's reclaim follows the start of the process, so `recordDuplicate` (internal/rack/versions.go) makes the two compete.
+- **0e3c786:** has it (1 run).
+
+Found by an independent tester (a model). `test/bugs/operator/returning_machine_takes_unmanaged_vm_back.py` shows it.
