@@ -9,8 +9,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"bilvane.example/evpn/internal/atomicfile"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/store"
 )
 
@@ -62,12 +64,18 @@ func Restore(input io.Reader, dataDirectory string, options store.Options) (addr
 	if err := extractArchive(input, stagingPath); err != nil {
 		return 0, fmt.Errorf("not an intact backup: %w", err)
 	}
+	commitResults := make(chan error, 1)
+	options.OnCommit = func(err error) { commitResults <- err }
 	disk, err := store.Lock(stagingPath, options)
-	if err != nil {
+	if mismatch, isMismatch := errors.AsType[*store.FabricMismatchError](err); isMismatch {
+		// The file that it names is temporary.
+		return 0, fmt.Errorf("%w: %s; if this is the same fabric, restore with the reflector's former configuration, and then delete %s in data_dir",
+			store.ErrOtherFabric, mismatch.Conflict, strings.TrimPrefix(mismatch.IdentityPath, stagingPath+string(filepath.Separator)))
+	} else if err != nil {
 		return 0, err
 	}
 	stagedPath := disk.GetDatabasePath()
-	addressCount, err = countAddresses(disk)
+	addressCount, err = markBackup(disk, commitResults)
 	if err := errors.Join(err, disk.Close()); err != nil {
 		return 0, err
 	}
@@ -102,12 +110,15 @@ func extractArchive(input io.Reader, directory string) error {
 	}
 }
 
-func countAddresses(disk *store.Store) (addressCount int, err error) {
+// markBackup reads the whole of disk, and commits node.StoreMetadata.IsBackup.
+func markBackup(disk *store.Store, commitResults <-chan error) (addressCount int, err error) {
 	// Load would create an empty store.
 	if files, _ := os.ReadDir(disk.GetDatabasePath()); len(files) == 0 {
 		return 0, errors.New("the archive holds no store")
 	}
+	var metadata node.StoreMetadata
 	isIntact, err := disk.Load(func(part store.Contents) {
+		metadata = part.Metadata
 		for _, segment := range part.Tables {
 			addressCount += segment.CountLive()
 		}
@@ -115,5 +126,10 @@ func countAddresses(disk *store.Store) (addressCount int, err error) {
 	if err == nil && !isIntact {
 		err = errors.New("the store in the backup is damaged")
 	}
-	return addressCount, err
+	if err != nil {
+		return 0, err
+	}
+	metadata.IsBackup = true
+	disk.Commit(&node.StoreBatch{Metadata: metadata, LiveCount: addressCount})
+	return addressCount, <-commitResults
 }

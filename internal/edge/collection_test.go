@@ -222,3 +222,13 @@ func TestDeletionOfACollectedAddressIsAcceptedWithoutARoute(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryLostBeforeTheFirstJoinPostponesNoSweep(t *testing.T) {
+	f, status := newConvergedFixture(t), newServingStatus()
+	status.HistoryLostAt = f.edge.device.Clock.Read(f.Now).Add(-time.Minute)
+	f.send(status)
+	f.serveBehindFloor(localAddress)
+	if _, isKnown := f.edge.GetAddress(remoteAddress.Key); isKnown {
+		t.Error("the address stays, although the reflector has sent it after the loss of its history")
+	}
+}

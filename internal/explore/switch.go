@@ -86,6 +86,12 @@ func (*switchHost) MergeBinding(fabric.Instant, *replica.Import, *fabric.Binding
 // VerifyAddress does nothing. A new advertisement would be a move, and would hide the loss of the record.
 func (*switchHost) VerifyAddress(fabric.Instant, *replica.Import, *fabric.Address) {}
 
+// ReadClock has no effect, because no reflector of the model reports a lost history.
+func (*switchHost) ReadClock(fabric.Instant) fabric.Timestamp { return 0 }
+
+// IsRackUnheard is false, because the model has no attachments.
+func (*switchHost) IsRackUnheard(fabric.RackID) bool { return false }
+
 func (*switchHost) VerifyJoinRoutes(fabric.Instant) bool { return false }
 
 func (h *switchHost) RecordDeletion(fabric.Instant, *replica.Import, *fabric.Address) {

@@ -124,6 +124,8 @@ type StoreMetadata struct {
 	SavedAt fabric.Timestamp
 	// Retention holds the tombstone collection state.
 	Retention Retention
+	// IsBackup means that an operator has restored the store, and that no reflector has committed a recovered table to it since.
+	IsBackup bool
 }
 
 // Retention tells whether a table may hold an address whose tombstone another node has collected.

@@ -26,7 +26,7 @@ func (host replicaHost) RecordAddress(now fabric.Instant, s *table.Segment, reco
 func (host replicaHost) RecordDeletion(now fabric.Instant, record *fabric.Address, isMarked bool) {
 	host.recordLocation(now, record.Key, record.Location(), fabric.NoRack)
 	host.disk.RecordDeletion(record.Key, isMarked)
-	host.addSuspect(record)
+	host.recordDiscard(record)
 }
 
 func (r *Reflector) recordLocation(now fabric.Instant, key fabric.Key, previous, current fabric.RackID) {

@@ -117,6 +117,7 @@ func (r *Reflector) advanceRecovery(now fabric.Instant) fabric.Instant {
 		r.establishClock(now)
 		v.servingSince, v.meshStartedAt = r.clock.Read(now), r.clock.Read(max(v.startedAt, r.server.GetLatestPeerStart()))
 		r.updateClockError(now, false)
+		r.reinstateBackup(now)
 		r.announceStatus()
 		_, skipped := r.server.Tracker.ListUncovered()
 		r.logger.Info("caught up", "addresses", r.addresses.liveCount, "duration", now.Sub(v.startedAt), "skipped", len(skipped))

@@ -75,8 +75,9 @@ type Reflector struct {
 	view           view
 	topology       topology
 	// timersDueAt is the earliest deadline of any session, or zero after an event that may change it.
-	timersDueAt fabric.Instant
-	saturatedAt fabric.Instant
+	timersDueAt   fabric.Instant
+	saturatedAt   fabric.Instant
+	reinstatement reinstatement
 	// announcedStartLag is the clock's start lag as the switches last had to sample it.
 	announcedStartLag  time.Duration
 	clockEstablishedAt fabric.Instant

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/peering/peeringtest"
+	"bilvane.example/evpn/internal/replica"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -121,6 +122,32 @@ func TestDiskBehindTheFloorSkipsNoReflector(t *testing.T) {
 		f.send(f.first, &wire.Progress{Floor: floor})
 		if f.RunFor(time.Minute); f.isServing() == isAwaited {
 			t.Errorf("with the floor %d the reasons are %q, expected a wait: %t", floor, f.reflector.GetStatus(f.Now).Reasons, isAwaited)
+		}
+	}
+}
+
+func TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		detached, attached, recreated := newAddress(100, 0, 1, 90), newAddress(100, 1, 2, 90), newAddress(100, 2, 1, 90)
+		successor := newAddress(100, 2, 2, 1)
+		successor.Revision = 150
+		f := newFixtureWithMesh(nil)
+		f.reflector.BeginRestore(node.StoreMetadata{Retention: node.Retention{VerifiedAt: 50}, IsBackup: isBackup})
+		f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+		f.send(f.first, &wire.Progress{Floor: 100})
+		f.restore(detached, attached, recreated)
+		f.reflector.FinishRestore(true)
+		f.attachSecondRack()
+		f.send(f.second, newUpdate(successor))
+		f.RunFor(replica.MaxSwitchAbsence + time.Second)
+		expected := map[fabric.Address]fabric.RackID{detached: fabric.NoRack, attached: fabric.NoRack, recreated: 2}
+		if isBackup {
+			expected[detached] = 1
+		}
+		for record, rack := range expected {
+			if actual := f.getLocation(record); actual != rack || !f.isServing() {
+				t.Errorf("with IsBackup %t, %v is in rack %d, expected %d; serving: %t", isBackup, record.Key, actual, rack, f.isServing())
+			}
 		}
 	}
 }

@@ -29,6 +29,10 @@ type ClientHost interface {
 	VerifyAddress(now fabric.Instant, imported *Import, record *fabric.Address)
 	// VerifyJoinRoutes does the same for each acknowledged route of an incomplete import, and reports whether there is one.
 	VerifyJoinRoutes(now fabric.Instant) bool
+	// ReadClock converts an instant to fabric time.
+	ReadClock(at fabric.Instant) fabric.Timestamp
+	// IsRackUnheard reports whether rack has switches, and no reflector hears any of them.
+	IsRackUnheard(rack fabric.RackID) bool
 	// RecordDeletion follows the removal of a live record whose tombstone the switch has missed.
 	RecordDeletion(now fabric.Instant, imported *Import, record *fabric.Address)
 }
@@ -63,6 +67,8 @@ type Client struct {
 	// joiningCount counts the imports that are not complete.
 	joiningCount    int
 	hasBeenComplete bool
+	// firstJoinedAt is when the first table took effect, or zero. Every record has come from a reflector since.
+	firstJoinedAt fabric.Instant
 	// isLearning follows StartLearning.
 	isLearning bool
 	pending    pendingTable
@@ -83,7 +89,9 @@ type Import struct {
 	unswept feedMask
 	// verifiedAt is the time before which the table has had every tombstone.
 	verifiedAt fabric.Timestamp
-	staging    *staging
+	// replicatedUntil applies with hasLostSource. Two reflectors had each record with an earlier claim time when that was set.
+	replicatedUntil fabric.Timestamp
+	staging         *staging
 	// stagedIndex is the position in Client.staged, while staging is set.
 	stagedIndex int32
 	isComplete  bool

@@ -78,8 +78,9 @@ func (f *Feed) Remove() {
 		other.diverged &^= f.bit
 	}
 	for imported := range c.host.ListImports() {
+		c.recordLostSource(imported)
 		c.setConfirmed(imported, f.bit, false)
-		imported.subscribed, imported.hasLostSource = imported.subscribed&^f.bit, true
+		imported.subscribed &^= f.bit
 	}
 }
 
@@ -316,8 +317,10 @@ func (f *Feed) receiveIntroduction(introduction *wire.Introduction) error {
 			f.addRequest(vni, repairRequest)
 		}
 		for imported := range f.client.host.ListImports() {
+			if isKnown {
+				f.client.recordLostSource(imported)
+			}
 			f.client.setConfirmed(imported, f.bit, false)
-			imported.hasLostSource = imported.hasLostSource || isKnown
 		}
 	}
 	f.client.isReviewDue = true

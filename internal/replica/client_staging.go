@@ -37,6 +37,8 @@ type staging struct {
 	sweepAt fabric.Instant
 	// priorSweepAt is that of the staging which the end of a lost history has replaced, or zero. The reflectors have waited for the racks meanwhile.
 	priorSweepAt fabric.Instant
+	// rackAwaitedUntil has the racks for which mayBeOnlyCopy has kept a record.
+	rackAwaitedUntil map[fabric.RackID]fabric.Instant
 	// isVerified means that the switch has begun to advertise its racks' old records again.
 	isVerified bool
 }
@@ -216,7 +218,7 @@ func (c *Client) commitStaging(now fabric.Instant, imported *Import) {
 	imported.staging, imported.verifiedAt, imported.isComplete, imported.isUrgent = nil, st.verifiedAt, true, false
 	if isJoin {
 		imported.Segment, imported.confirmed = st.table, st.equal
-		c.joiningCount--
+		c.joiningCount, c.firstJoinedAt = c.joiningCount-1, cmp.Or(c.firstJoinedAt, now)
 		c.left.deleteFunc(func(kept *leftTable) bool { return kept.VNI() == imported.VNI() })
 		c.host.InstallTable(now, imported)
 	} else {
@@ -314,9 +316,14 @@ func (c *Client) postponeSweep(now fabric.Instant, imported *Import) bool {
 			historyLostAt = max(historyLostAt, f.historyLostAt)
 		}
 	}
+	if c.firstJoinedAt != 0 && c.host.ReadClock(c.firstJoinedAt) > historyLostAt {
+		// The reflectors have had each record of this switch since that loss.
+		historyLostAt = 0
+	}
 	mayBeLost := func(record fabric.Address) bool {
 		current, isKnown := st.table.Get(record.MAC)
-		return isLaterClaim(&record, &current) && record.Location() != current.Location() || !isKnown && record.GetClaimTime() < historyLostAt
+		return isLaterClaim(&record, &current) && record.Location() != current.Location() ||
+			!isKnown && (record.GetClaimTime() < historyLostAt || c.mayBeOnlyCopy(now, imported, &record))
 	}
 	lacking := c.listLacking(imported, &st.table)
 	if !slices.ContainsFunc(lacking, mayBeLost) {

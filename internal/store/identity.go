@@ -20,6 +20,15 @@ const identityFileName = "FABRIC"
 // ErrOtherFabric means that a reflector of another fabric wrote the data directory.
 var ErrOtherFabric = errors.New("the store belongs to another fabric")
 
+// FabricMismatchError is an ErrOtherFabric with its cause, and the file that holds the stored identity.
+type FabricMismatchError struct{ Conflict, IdentityPath string }
+
+func (e *FabricMismatchError) Error() string {
+	return fmt.Sprintf("%v: %s; use another data_dir, or, if this is the same fabric, delete %s", ErrOtherFabric, e.Conflict, e.IdentityPath)
+}
+
+func (*FabricMismatchError) Unwrap() error { return ErrOtherFabric }
+
 // Identity tells one fabric from another (journal/fabric-identity.md).
 type Identity struct {
 	ASN  uint32      `json:"asn"`
@@ -80,7 +89,7 @@ func (identity Identity) checkStore(disk vfs.FS, databasePath string) error {
 		return fmt.Errorf("%w: %s is damaged", ErrCorrupt, path)
 	}
 	if conflict := identity.describeConflict(stored); conflict != "" {
-		return fmt.Errorf("%w: %s; use another data_dir, or, if this is the same fabric, delete %s", ErrOtherFabric, conflict, path)
+		return &FabricMismatchError{Conflict: conflict, IdentityPath: path}
 	}
 	return nil
 }
