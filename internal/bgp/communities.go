@@ -85,6 +85,17 @@ func (list ExtendedCommunities) Find(kind CommunityKind) (ExtendedCommunity, boo
 	return 0, false
 }
 
+// FindSegmentTarget returns the ES-Import target of a route that has no other kind of route target, and so belongs to no
+// tenant segment: a type 4 route (RFC 7432 section 8.1.1).
+func (list ExtendedCommunities) FindSegmentTarget() (target ExtendedCommunity, isFound bool) {
+	for index := range list.Len() {
+		if community := list.At(index); community.IsRouteTarget() && community.Kind() != KindESImport {
+			return 0, false
+		}
+	}
+	return list.Find(KindESImport)
+}
+
 // GetMobility returns the MAC Mobility sequence number, which is zero if absent, and sticky flag.
 func (list ExtendedCommunities) GetMobility() (sequence uint32, isSticky bool) {
 	community, _ := list.Find(KindMobility)

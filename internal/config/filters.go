@@ -8,7 +8,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 )
 
-// Filter makes a reflector send a standard speaker only the routes with one of RouteTargets.
+// Filter makes a reflector send a standard speaker only the routes with one of RouteTargets, and the type 4 routes of its Ethernet segments.
 type Filter struct {
 	RouterID fabric.RouterID `yaml:"router_id"`
 	// Sources lists where the speaker connects from. Nil means RouterID. A speaker chooses its router ID, but not its source.

@@ -90,7 +90,7 @@ func (rib *RIB) storeAttributes(set attributeSet, nextHop []byte, list []bgp.Att
 	}
 	rib.attributeList, rib.attributeBuffer = list, encoded
 	set.block, set.length, set.referenceCount = rib.blocks.add(encoded), uint32(len(encoded)), 1
-	rib.sources[set.source].attributeSetCount++
+	rib.sources[set.source].countAttributeSet(rib.getCommunities(&set), 1)
 	return rib.attributeSets.add(set)
 }
 
@@ -132,7 +132,7 @@ func (rib *RIB) addStaleAttributes(id attributesID) attributesID {
 func (rib *RIB) releaseAttributes(id attributesID) {
 	set := rib.attributeSets.get(id)
 	if set.referenceCount--; set.referenceCount == 0 {
-		rib.sources[set.source].attributeSetCount--
+		rib.sources[set.source].countAttributeSet(rib.getCommunities(set), -1)
 		rib.blocks.remove(set.block, int(set.length))
 		rib.attributeSets.remove(id)
 	}
@@ -172,5 +172,7 @@ func (rib *RIB) keepsReceivers(previousID, nextID pathID) bool {
 			}
 		}
 	}
-	return true
+	previousTarget, isSegmentRoute := previousList.FindSegmentTarget()
+	nextTarget, _ := nextList.FindSegmentTarget()
+	return !isSegmentRoute || nextTarget == previousTarget
 }

@@ -81,8 +81,8 @@ func (rib *RIB) startScan(to *peer) {
 	if !to.needsScan || to.isScanning || rib.now < to.startAt {
 		return
 	}
-	to.filter = buildFilter(to.RouteTargets, to.memberships)
-	rib.budget -= routeCost * len(to.memberships)
+	to.filter = buildFilter(to)
+	rib.budget -= routeCost * (len(to.memberships) + len(to.source.segmentTargetCounts))
 	for priority := range classCount {
 		to.scanCursors[priority], to.scanEnd[priority] = 0, rib.logs[priority].end
 	}

@@ -10,11 +10,15 @@ import (
 type filter struct {
 	targets  map[bgp.ExtendedCommunity]struct{}
 	prefixes []bgp.Constraint
+	// segmentTargets applies only to the result of bgp.ExtendedCommunities.FindSegmentTarget, and only if requested accepts the route.
+	segmentTargets map[bgp.ExtendedCommunity]struct{}
+	requested      *filter
 }
 
-// buildFilter intersects a peer's configured route targets with its RT constraint routes.
-// Either is nil if it does not apply.
-func buildFilter(configured []bgp.ExtendedCommunity, memberships map[bgp.Constraint]struct{}) *filter {
+// buildFilter intersects a peer's configured route targets with its RT constraint routes. Either is nil if it does not
+// apply. The ES-Import targets that the peer advertises count as configured, because its designated forwarder election needs them.
+func buildFilter(to *peer) *filter {
+	configured, memberships := to.RouteTargets, to.memberships
 	var requested *filter
 	if _, hasDefault := memberships[bgp.Constraint{}]; memberships != nil && !hasDefault {
 		requested = &filter{targets: make(map[bgp.ExtendedCommunity]struct{}, len(memberships))}
@@ -29,11 +33,14 @@ func buildFilter(configured []bgp.ExtendedCommunity, memberships map[bgp.Constra
 	if configured == nil {
 		return requested
 	}
-	result := &filter{targets: make(map[bgp.ExtendedCommunity]struct{}, len(configured))}
+	result := &filter{targets: make(map[bgp.ExtendedCommunity]struct{}, len(configured)), segmentTargets: map[bgp.ExtendedCommunity]struct{}{}}
 	for _, target := range configured {
 		if requested == nil || requested.containsTarget(target) {
 			result.targets[target] = struct{}{}
 		}
+	}
+	for target := range to.source.segmentTargetCounts {
+		result.segmentTargets[target], result.requested = struct{}{}, requested
 	}
 	return result
 }
@@ -52,7 +59,12 @@ func (set *filter) acceptsRoute(communities bgp.ExtendedCommunities) bool {
 			return true
 		}
 	}
-	return false
+	if len(set.segmentTargets) == 0 {
+		return false
+	}
+	target, _ := communities.FindSegmentTarget()
+	_, isListed := set.segmentTargets[target]
+	return isListed && set.requested.acceptsRoute(communities)
 }
 
 // getCost returns the work of testing one message.
@@ -60,5 +72,5 @@ func (set *filter) getCost() int {
 	if set == nil {
 		return 0
 	}
-	return routeCost + len(set.prefixes)
+	return routeCost + len(set.prefixes) + set.requested.getCost()
 }

@@ -78,7 +78,7 @@ type Peer struct {
 	RouterID     fabric.RouterID
 	Address      fabric.IPv4
 	Capabilities bgp.Capabilities
-	// RouteTargets, if not nil, limits the peer to routes that carry one of them.
+	// RouteTargets, if not nil, limits the peer to routes that carry one of them, and to the type 4 routes of its Ethernet segments.
 	RouteTargets []bgp.ExtendedCommunity
 }
 

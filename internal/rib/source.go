@@ -1,6 +1,7 @@
 package rib
 
 import (
+	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/bgp/malformed"
 	"bilvane.example/evpn/internal/fabric"
 )
@@ -23,6 +24,8 @@ type source struct {
 	epoch, deletedBelow, demotedBelow uint32
 	pathCount, currentPathCount       int
 	attributeSetCount                 int
+	// segmentTargetCounts counts the attribute sets with each result of bgp.ExtendedCommunities.FindSegmentTarget.
+	segmentTargetCounts map[bgp.ExtendedCommunity]int
 
 	restart      restartTimers
 	malformedLog malformed.Log
@@ -36,6 +39,22 @@ func (from *source) countPath(epoch uint32, delta int) {
 	from.pathCount += delta
 	if epoch == from.epoch {
 		from.currentPathCount += delta
+	}
+}
+
+// countAttributeSet adds delta for a set with communities. It requests a scan if that changes the peer's filter.
+func (from *source) countAttributeSet(communities bgp.ExtendedCommunities, delta int) {
+	from.attributeSetCount += delta
+	target, isFound := communities.FindSegmentTarget()
+	if !isFound {
+		return
+	}
+	counts, previousLength := from.segmentTargetCounts, len(from.segmentTargetCounts)
+	if counts[target] += delta; counts[target] == 0 {
+		delete(counts, target)
+	}
+	if from.peer != nil && from.peer.RouteTargets != nil && len(counts) != previousLength {
+		from.peer.needsScan = true
 	}
 }
 
@@ -53,6 +72,6 @@ func (rib *RIB) findSource(routerID fabric.RouterID) *source {
 	if id == len(rib.sources) {
 		rib.sources = append(rib.sources, nil)
 	}
-	rib.sources[id] = &source{id: sourceID(id), routerID: routerID, restart: stoppedTimers}
+	rib.sources[id] = &source{id: sourceID(id), routerID: routerID, restart: stoppedTimers, segmentTargetCounts: map[bgp.ExtendedCommunity]int{}}
 	return rib.sources[id]
 }

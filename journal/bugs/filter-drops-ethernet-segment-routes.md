@@ -11,7 +11,12 @@ Found by an independent tester (a model). `test/bugs/connectors/filter_drops_eth
 - **Released build (0e3c786):** fails too, 2 of 2.
 - **Cause:** `buildFilter` (internal/rib/filter.go) keeps only configured targets. A type 4 route has only an ES-Import target, for which `route_targets` has no syntax.
 
-## Status
+## Fix
 
-Open, and not attempted. To exempt type 4 routes from `filters` would send a speaker routes that X4 withholds today. A syntax for ES-Import in `route_targets` would be a new setting.
-Multihomed speakers can use RT constraint without a filter.
+A filter also permits each ES-Import target that the speaker advertises itself, for routes that have no other route target. RT constraint still applies.
+To exempt every type 4 route would show a speaker without RT constraint all Ethernet segments, and a syntax in `route_targets` would be a new setting.
+
+**Cost:** a filtered speaker that guesses an ES-Import target gets its type 4 routes, but no route of a tenant segment. Each new target starts a scan of the table, as an RT constraint route does.
+That waits for a scan in progress, such as the initial table.
+
+Go tests: `TestFilteredPeerGetsRoutesOfItsEthernetSegments`, `TestEthernetSegmentRouteNeedsMembershipOfFilteredPeer`.

@@ -1,0 +1,62 @@
+package rib
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/bgp"
+)
+
+func makeEthernetSegmentRoute(originator byte) []byte {
+	return (&bgp.Route{Type: bgp.RouteEthernetSegment, RD: 1, IP: netip.AddrFrom4([4]byte{10, 0, 0, originator})}).AppendTo(nil)
+}
+
+func makeAdvertisementWithTargets(nlri []byte, targets ...bgp.ExtendedCommunity) []byte {
+	return bgp.AppendReach(nil, bgp.FamilyEVPN, []byte{10, 0, 0, 1}, nlri, bgp.AppendExtendedCommunities(bgp.AppendInternalAttributes(nil), targets...))
+}
+
+func TestFilteredPeerGetsRoutesOfItsEthernetSegments(t *testing.T) {
+	setup := newHarness(t, Config{})
+	sender := setup.connect(Peer{RouterID: 1})
+	receiver := setup.connect(Peer{RouterID: 2, RouteTargets: []bgp.ExtendedCommunity{makeTarget(1)}})
+	sharedTarget, otherTarget := bgp.NewExtendedCommunity(bgp.KindESImport, 1), bgp.NewExtendedCommunity(bgp.KindESImport, 2)
+	for _, step := range []struct {
+		from          *client
+		message       []byte
+		expectedCount int
+	}{
+		{sender, makeAdvertisementWithTargets(makeEthernetSegmentRoute(1), sharedTarget), 0},
+		{receiver, makeAdvertisementWithTargets(makeEthernetSegmentRoute(2), sharedTarget), 1},
+		{sender, makeAdvertisementWithTargets(makeEthernetSegmentRoute(3), otherTarget), 1},
+		{sender, makeAdvertisementWithTargets(makeMACRoute(1), sharedTarget, makeTarget(2)), 1},
+		{sender, makeAdvertisementWithTargets(makeEthernetSegmentRoute(1), sharedTarget, makeTarget(2)), 0},
+		{sender, makeAdvertisementWithTargets(makeEthernetSegmentRoute(1), sharedTarget), 1},
+		{sender, makeWithdrawal(makeEthernetSegmentRoute(1)), 0},
+		{sender, makeAdvertisementWithTargets(makeEthernetSegmentRoute(1), sharedTarget), 1},
+		{receiver, makeWithdrawal(makeEthernetSegmentRoute(2)), 0},
+	} {
+		setup.send(step.from, step.message)
+		setup.settle(0)
+		setup.settle(time.Minute)
+		requireRouteCount(t, receiver, step.expectedCount)
+	}
+}
+
+func TestEthernetSegmentRouteNeedsMembershipOfFilteredPeer(t *testing.T) {
+	setup := newHarness(t, Config{})
+	sender := setup.connect(Peer{RouterID: 1})
+	receiver := setup.connect(Peer{
+		RouterID: 2, RouteTargets: []bgp.ExtendedCommunity{makeTarget(1)}, Capabilities: bgp.Capabilities{Families: []bgp.Family{bgp.FamilyConstraint}},
+	})
+	target := bgp.NewExtendedCommunity(bgp.KindESImport, 1)
+	setup.send(receiver, bgp.AppendEndOfRIB(nil, bgp.FamilyConstraint))
+	setup.send(sender, makeAdvertisementWithTargets(makeEthernetSegmentRoute(1), target))
+	setup.send(receiver, makeAdvertisementWithTargets(makeEthernetSegmentRoute(2), target))
+	setup.settle(0)
+	requireRouteCount(t, receiver, 0)
+	membership := bgp.Constraint{Length: bgp.FullConstraintLength, Target: target}.AppendTo(nil)
+	setup.send(receiver, bgp.AppendReach(nil, bgp.FamilyConstraint, []byte{10, 0, 0, 2}, membership, bgp.AppendInternalAttributes(nil)))
+	setup.settle(0)
+	requireRouteCount(t, receiver, 1)
+}
