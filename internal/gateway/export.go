@@ -287,10 +287,11 @@ func (g *Gateway) rescanSegment(vni fabric.VNI) {
 
 // isOutranked reports whether a third-party path replaces record, which is in one of the fabric's own
 // racks (RFC 7432 section 15). A rack without a usable switch always loses, because a third-party switch
-// may have ignored its routes.
+// may have ignored its routes. A record that has never moved is exported without MAC Mobility, and loses to any live
+// move, because GoBGP gives that move the number 0.
 func (g *Gateway) isOutranked(record *fabric.Address, rival *path) bool {
 	rack := exportedRack{id: record.Rack}
 	rack.nextHops, _, _ = g.classifyAttachments(record.Rack)
-	return len(rack.nextHops) == 0 ||
+	return len(rack.nextHops) == 0 || record.Mobility == 0 && rival.isMove && !rival.isExpired() ||
 		cmp.Or(cmp.Compare(rival.getMobility(), record.GetMobilityAt(record.Rack)), cmp.Compare(rack.selectNextHop(record.VNI), rival.vtep.Address)) > 0
 }

@@ -11,7 +11,14 @@ Found by an independent tester (a model). `test/bugs/connectors/first_move_to_go
 - **Released build (0e3c786):** fails too, 2 of 2.
 - **Cause:** `replaceMACRoutes` (internal/gateway/encode.go) omits the MAC Mobility community while the number is 0. GoBGP counts a missing community as -1, and so advertises 0. The tie goes to the lower next hop, which is ours. No switch is asked to probe the VM.
 
-## Status
+## Fix
 
-Open. 5808967 exported the community with the number 0 too, and the script passed. GoBGP then [deleted its own route](gobgp-withdraws-vm-after-session-outage.md) after a session outage, which is worse, so that was undone.
-Not tried: let the rack's switches probe a VM when a third-party route loses only the tie.
+A first advertisement has no MAC Mobility community, so a route with one reports a move. `isOutranked` lets it replace a record that has never moved, whatever the next hops are, as GoBGP's `handleMacMobility` does.
+The old rack's switches then probe the VM. If it answers, they reclaim it with the number 1, which wins.
+
+**Cost:** a speaker that adds the number 0 to first advertisements takes a duplicate MAC until that probe is answered, as one with a lower next hop always did.
+A tie between two third parties still goes to the lower next hop, because nothing can probe their hosts. So does a route without the community, which GoBGP sends if it has not had ours.
+
+**Failed attempt:** 5808967 exported the community with the number 0 too. GoBGP then [deleted its own route](gobgp-withdraws-vm-after-session-outage.md) after a session outage, so that was undone.
+
+Go test: `TestFirstMoveWithNumberZeroTakesAddressOnce`.
