@@ -136,6 +136,9 @@ func (s *Switch) receiveFromTunnel(now fabric.Instant, from fabric.Endpoint, p *
 	if sender == nil && p.Kind == packet.KindEchoReply && s.feeds.ReceiveEchoReply(now, from, p.EchoToken) {
 		return
 	}
+	if sender == nil && s.paths.RelayGatewayRequest(from, p) {
+		return
+	}
 	if sender == nil || sender.Endpoint != from || from.IsThirdParty() {
 		s.device.Drops[node.DropUnknownSource]++
 		return

@@ -111,3 +111,29 @@ func TestFrameForThirdPartyIsSentOnce(t *testing.T) {
 		t.Errorf("a frame of an unreachable VTEP went to %v", destinations)
 	}
 }
+
+func TestPathRequestOfGatewayIsRelayed(t *testing.T) {
+	f := newConvergedFixture(t)
+	request := packet.Packet{Kind: packet.KindPathRequest, Sender: reflectorPeer.RouterID, Ingress: reflectorPeer.RouterID, Rack: remoteRack, RequestedAt: 7, IsRelayed: true}
+	relayPacket := func(from, expected fabric.Endpoint, input *packet.Packet) (output packet.Packet) {
+		t.Helper()
+		if destinations := f.injectDatagram(node.DataChannel, from, packet.Append(nil, input)); !slices.Equal(destinations, []fabric.Endpoint{expected}) {
+			t.Fatalf("the packet from %v went to %v, expected %v", from, destinations, expected)
+		}
+		if err := packet.Decode(f.output[0].Payload, &output); err != nil {
+			t.Fatal(err)
+		}
+		return output
+	}
+	if destinations := f.injectDatagram(node.DataChannel, stranger.Address, packet.Append(nil, &request)); destinations != nil {
+		t.Fatalf("a request from an unknown source went to %v", destinations)
+	}
+	reply := relayPacket(reflectorPeer.Address, remoteSwitch.Address, &request)
+	if reply.Sender != self.RouterID || reply.IsRelayed {
+		t.Fatalf("the relayed request is %+v, expected this switch as Sender and no further relay", reply)
+	}
+	reply.Kind, reply.Sender, reply.Quality = packet.KindPathReply, remoteSwitch.RouterID, packet.LinkGood
+	if relayed := relayPacket(remoteSwitch.Address, reflectorPeer.Address, &reply); relayed.Sender != reply.Sender || relayed.RequestedAt != request.RequestedAt || relayed.Quality != reply.Quality {
+		t.Fatalf("the relayed reply is %+v, expected the fields of %+v", relayed, reply)
+	}
+}

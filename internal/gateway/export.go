@@ -163,6 +163,7 @@ func (g *Gateway) removeFromRack(rack *exportedRack, vni fabric.VNI) {
 	}
 	if g.exportHosting(rack, vni, false); len(rack.addressCounts) == 0 {
 		delete(g.exporter.racks, rack.id)
+		delete(g.cutOff.racks, rack.id)
 	}
 }
 
@@ -190,14 +191,14 @@ func (g *Gateway) countFlooding(key floodKey, isAdded bool) {
 }
 
 // classifyAttachments returns the reachable switches of the best state, those with any working link,
-// and all.
+// and all. A switch of a cutOffRack counts as reachable while it answers path requests.
 func (g *Gateway) classifyAttachments(id fabric.RackID) (best, working, all []fabric.RouterID) {
 	for _, attachment := range g.table.GetAttachments(id) {
 		if attachment.Endpoint.IsThirdParty() {
 			// The rack belongs to a VTEP that this reflector's configuration lacks.
 			continue
 		}
-		if all = append(all, attachment.Switch); attachment.State != fabric.LinkDown && g.table.IsReachable(attachment.Switch) {
+		if all = append(all, attachment.Switch); attachment.State != fabric.LinkDown && (g.table.IsReachable(attachment.Switch) || g.cutOff.hasReply(&attachment)) {
 			if working = append(working, attachment.Switch); attachment.State == fabric.LinkUp {
 				best = append(best, attachment.Switch)
 			}
@@ -210,6 +211,7 @@ func (g *Gateway) classifyAttachments(id fabric.RackID) (best, working, all []fa
 }
 
 func (g *Gateway) exportAttachments(rack *exportedRack) {
+	g.updateCutOffRack(rack.id)
 	aliases, flooders, nextHops := g.classifyAttachments(rack.id)
 	if len(aliases) > 0 {
 		nextHops = aliases

@@ -45,6 +45,9 @@ type fixture struct {
 	reflectors    []*testReflector
 	writeCount    int
 	isPartitioned bool
+	// relays is the result of ListRelays. onPathRequest must be set if it is not empty.
+	relays        []fabric.Endpoint
+	onPathRequest func(relay fabric.Endpoint, rack fabric.RackID)
 }
 
 // testReflector is a gateway and its RIB, whose output is discarded.
@@ -178,6 +181,12 @@ func (f *fixture) GetTable(vni fabric.VNI) *table.Segment                { retur
 func (f *fixture) GetAttachments(rack fabric.RackID) []fabric.Attachment { return f.attachments[rack] }
 func (f *fixture) IsMeshComplete() bool                                  { return !f.isPartitioned }
 func (f *fixture) GetFabricTime(now fabric.Instant) fabric.Timestamp     { return fabric.Timestamp(now) }
+
+func (f *fixture) ListRelays() []fabric.Endpoint { return f.relays }
+
+func (f *fixture) SendPathRequest(_ fabric.Instant, relay fabric.Endpoint, rack fabric.RackID) {
+	f.onPathRequest(relay, rack)
+}
 
 func (f *fixture) IsReachable(id fabric.RouterID) bool {
 	if id == firstSwitch || id == secondSwitch {

@@ -39,6 +39,10 @@ type Table interface {
 	WriteAttachment(record *fabric.Attachment)
 	// SetHeardVTEPs replaces the third-party switches, and the results of fabric.GetSpeakerMarker, that this reflector reports as reachable.
 	SetHeardVTEPs(addresses []fabric.RouterID)
+	// ListRelays returns the switches that this reflector hears.
+	ListRelays() []fabric.Endpoint
+	// SendPathRequest asks the switches of rack, through relay, for the state of their links. Their replies go to Gateway.HandlePathReply.
+	SendPathRequest(now fabric.Instant, relay fabric.Endpoint, rack fabric.RackID)
 }
 
 // Speakers is the side of the standard speakers, a *rib.RIB.
@@ -71,13 +75,14 @@ type Gateway struct {
 
 	importer importer
 	exporter exporter
+	cutOff   cutOffState
 }
 
 // New returns the gateway of settings, whose Gateway is not nil.
 func New(settings *config.Reflector, fabricTable Table, speakers Speakers, logger *slog.Logger) *Gateway {
 	return &Gateway{
 		segments: settings.Gateway.Segments, asn: settings.ASN, routerID: settings.RouterID, table: fabricTable, speakers: speakers, logger: logger,
-		importer: newImporter(settings.Gateway), exporter: newExporter(),
+		importer: newImporter(settings.Gateway), exporter: newExporter(), cutOff: cutOffState{racks: map[fabric.RackID]*cutOffRack{}},
 	}
 }
 
@@ -130,7 +135,8 @@ func (g *Gateway) NoteTopology() {
 func (g *Gateway) Advance(now fabric.Instant) fabric.Instant {
 	g.now = now
 	deadline := g.importChanges()
-	if g.exportChanges(); g.exporter.hasWork() {
+	g.exportChanges()
+	if deadline = min(deadline, g.advanceCutOffRacks()); g.exporter.hasWork() {
 		return now
 	}
 	return deadline

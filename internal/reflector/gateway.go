@@ -6,6 +6,8 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/gateway"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/table"
 )
 
@@ -98,4 +100,32 @@ func (link *gatewayLink) SetHeardVTEPs(addresses []fabric.RouterID) {
 	if !slices.Equal(addresses, link.heardVTEPs) {
 		link.heardVTEPs, link.reflector.topology.isLocalStale = addresses, true
 	}
+}
+
+func (link *gatewayLink) ListRelays() (relays []fabric.Endpoint) {
+	for _, p := range link.reflector.clients {
+		if p.isReady && !p.isClosed && !p.isAbsent && !p.isOverdue {
+			relays = append(relays, p.Endpoint)
+		}
+	}
+	return relays
+}
+
+// SendPathRequest uses the data channel, as the replies do, so a burst of either displaces no BFD packet.
+func (link *gatewayLink) SendPathRequest(now fabric.Instant, relay fabric.Endpoint, rack fabric.RackID) {
+	r := link.reflector
+	request := packet.Packet{Kind: packet.KindPathRequest, Sender: r.config.RouterID, Ingress: r.config.RouterID, Rack: rack, RequestedAt: now, IsRelayed: true}
+	r.network.Send(node.DataChannel, relay, packet.Append(nil, &request))
+}
+
+// receivePathReply reports whether payload is a reply that the switch relay passes on. It is false if link or relay is nil.
+func (link *gatewayLink) receivePathReply(now fabric.Instant, relay *peer, payload []byte) bool {
+	var reply packet.Packet
+	if link == nil || relay == nil || relay.neighbor != nil || packet.Decode(payload, &reply) != nil || reply.Kind != packet.KindPathReply {
+		return false
+	}
+	if reply.Quality > packet.LinkFlapping {
+		link.HandlePathReply(now, reply.RequestedAt, relay.Endpoint, reply.Rack, reply.Sender)
+	}
+	return true
 }

@@ -119,7 +119,7 @@ func New(settings config.Reflector, environment node.Environment, store node.Sto
 	return r
 }
 
-// HandleDatagram implements node.Machine. A reflector receives only BFD, echoes and contact probes.
+// HandleDatagram implements node.Machine. A reflector receives only BFD, echoes, contact probes and a gateway's path replies.
 func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, from fabric.Endpoint, payload []byte) {
 	if peering.IsContactDatagram(payload) {
 		if m := r.byAddress[from]; m != nil {
@@ -128,6 +128,9 @@ func (r *Reflector) HandleDatagram(now fabric.Instant, channel node.Channel, fro
 		}
 	}
 	p := r.byEndpoint[from]
+	if channel == node.DataChannel && r.gateway.receivePathReply(now, p, payload) {
+		return
+	}
 	var packet bfd.Packet
 	if p == nil || channel != node.LivenessChannel || bfd.Decode(payload, &packet) != nil {
 		if channel != node.LivenessChannel || !r.receiveEcho(now, from, payload) {

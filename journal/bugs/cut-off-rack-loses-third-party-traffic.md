@@ -16,9 +16,14 @@ At the start of 3 of 12 such faults, one datagram of a unicast flow of about 1,6
 `ip monitor` shows the order: the next hop group and the VXLAN device's entry for the MAC are deleted first, and the flood list some tens of microseconds later. The bridge keeps its own entry, so `flood off` does not apply, and the VXLAN device floods in between.
 One run in which both links of a rack flapped had one duplicate too. No promise covers these.
 
-## Status
+## Fix
 
-Open. One attempt kept the routes of a rack's unreachable switches while it had no reachable one. The script then passes, but the routes of dead switches stay too, which breaks B2 and X9:
-`TestTwoGatewaysConvergeToModel` failed after 8 seeds, and `TestThirdPartyRouteAgainstOwnRack` showed a dead rack winning a tie. It was undone.
+A gateway sends path requests to such a rack through a switch that it hears, and exports the links that answer (internal/gateway/cutoff.go). The datagrams are the existing ones, so no format changes.
+The routes are still withdrawn at the detection, and return a round trip later. The script's flow loses 0 or 1 of 1,100 datagrams instead of 557.
 
-A gateway cannot distinguish a dead switch from one that is cut off. Our own switches do so by probing the tunnel. A fix needs them to probe on a gateway's behalf, and report to it.
+**Cost:** 10 requests a second and gateway for each dead or cut-off rack with exported addresses, and at most 2,560. Beyond 256 cut-off racks, or without an upgraded switch that reaches both sides, the loss remains.
+
+**Failed attempt:** to keep the routes of a rack's unreachable switches without evidence. The routes of dead switches then stay too, which breaks B2 and X9:
+`TestTwoGatewaysConvergeToModel` failed after 8 seeds, and `TestThirdPartyRouteAgainstOwnRack` showed a dead rack winning a tie.
+
+Go tests: `TestCutOffRackIsExportedWhileItsSwitchesAnswer`, `TestDeadRacksDoNotStarvePathRequests`, `TestPathRequestOfGatewayIsRelayed`.

@@ -150,6 +150,11 @@ func (s *Selector) receivePathRequest(now fabric.Instant, sender *Remote, p *pac
 		return
 	}
 	p.Kind, p.RelayedAt = packet.KindPathRequest, now
+	s.relayPathRequest(rack, sender, p)
+}
+
+// relayPathRequest sends p to each member of rack but this switch and sender.
+func (s *Selector) relayPathRequest(rack *Rack, sender *Remote, p *packet.Packet) {
 	for index := range rack.members {
 		if r := rack.members[index].remote; r != s.topology.self && r != sender {
 			s.SendPacket(node.DataChannel, r.Endpoint, p)
@@ -174,6 +179,9 @@ func (s *Selector) ReportBadLink(now fabric.Instant, sender *Remote, id fabric.R
 
 // receivePathReply records an answer. A relay also passes it on, if it offers a path.
 func (s *Selector) receivePathReply(now fabric.Instant, sender *Remote, p *packet.Packet) {
+	if s.relayGatewayReply(p) {
+		return
+	}
 	rack, isOwn := s.topology.racks.Get(p.Rack), p.Ingress == s.Config.RouterID
 	answer := pathAnswer{from: sender, quality: p.Quality, requestedAt: p.RelayedAt, receivedAt: now, isRelayed: p.IsRelayed}
 	if isOwn {
