@@ -171,3 +171,25 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
 	nodes.expectStableLocation(getGuestMAC(1), 2)
 }
+
+func TestSavedPlaceholderKeepsConfiguredVMAway(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	if err := os.MkdirAll(filepath.Join(nodes.directory, "rack1.sock.vms"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	nodes.writeFile(fmt.Sprintf("rack1.sock.vms/1-100-%012x.json", uint64(getGuestMAC(1))),
+		fmt.Sprintf(`{"rack": 1, "vni": 100, "mac": "%v", "ip": "255.255.255.255", "inactive": true, "state": "inactive"}`, getGuestMAC(1)))
+	for range 2 {
+		nodes.killNode("rack1")
+		nodes.startNode("rack", "rack1", fmt.Sprintf(`
+listen: HOST:1900
+racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}],
+  vms: [{vni: 100, mac: "%v", ip: 192.168.0.1}]}]`, getGuestMAC(1)))
+		nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
+		nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
+	}
+	nodes.attachEmulatedVM(1, 100, 1)
+	nodes.waitForState(1, 1, node.VMDurable)
+}

@@ -22,7 +22,7 @@ func isReadOnly(path string) bool {
 	switch path {
 	case "/healthz", "/readyz", string(GetStatus), string(GetPeers), string(GetEthernetSegments), string(GetAddress), string(GetLinks),
 		string(ListAddresses), string(ListBindings), string(ListTenantSegments), string(ListChanges), string(ListElections),
-		string(ListBFDSessions), string(ListDuplicates), string(TracePacket), string(SelectIngress), string(ListVMs), string(WaitForVM):
+		string(ListBFDSessions), string(ListDuplicates), string(ListDepartures), string(TracePacket), string(SelectIngress), string(ListVMs), string(WaitForVM):
 		return true
 	}
 	return false

@@ -98,6 +98,7 @@ const (
 	ListElections      Operation[ElectionFilter, []node.Election]      = "/v1/elections"
 	ListBFDSessions    Operation[Empty, []node.BFDSessionInfo]         = "/v1/bfd"
 	ListDuplicates     Operation[Empty, []node.Duplicate]              = "/v1/duplicates"
+	ListDepartures     Operation[Empty, []node.Departure]              = "/v1/departures"
 	FreezeAddress      Operation[FreezeRequest, Empty]                 = "/v1/freeze"
 	TracePacket        Operation[TraceRequest, node.TraceStep]         = "/v1/trace"
 	SelectIngress      Operation[TraceRequest, fabric.RouterID]        = "/v1/ingress"

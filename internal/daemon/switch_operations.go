@@ -18,6 +18,7 @@ func (process *process) handleSwitchOperations(machine *edge.Switch) {
 		return append(listPeerSessions(machine.GetPeers(now)), machine.GetLinkSessions()...)
 	})
 	handleQuery(process, admin.ListDuplicates, func(fabric.Instant, admin.Empty) []node.Duplicate { return machine.GetDuplicates() })
+	handleQuery(process, admin.ListDepartures, func(now fabric.Instant, _ admin.Empty) []node.Departure { return machine.ListDepartures(now) })
 	handleCommand(process, admin.FreezeAddress, func(now fabric.Instant, request admin.FreezeRequest) error {
 		if request.VNI > fabric.MaxVNI || !packet.IsValidKey(request.Key) {
 			return fmt.Errorf("vni %d and mac %v are not the address of a VM", request.VNI, request.MAC)

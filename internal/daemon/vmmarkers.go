@@ -72,17 +72,25 @@ func (service *vmService) restoreMarkers() error {
 		path := service.files.getMarkerPath(name)
 		hasMarker := paths[path]
 		if delete(paths, path); hasMarker && service.attachments[name] == nil && service.detachments[name] == nil {
-			detached := &detachment{}
-			detached.Last.VM = admin.VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
-			if err := service.restoreDetachment(detached); err != nil {
+			if err := service.restoreAbsence(name); err != nil {
 				return err
 			}
-			service.markChanged(name)
 		}
 	}
 	for path := range paths {
 		// Its VM is no longer configured. If this fails, the next start tries again.
 		_ = os.Remove(path)
 	}
+	return nil
+}
+
+// restoreAbsence removes a configured VM of which only the departure is known, and saves that as a detachment.
+func (service *vmService) restoreAbsence(name admin.VMName) error {
+	detached := &detachment{}
+	detached.Last.VM = admin.VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
+	if err := service.restoreDetachment(detached); err != nil {
+		return err
+	}
+	service.markChanged(name)
 	return nil
 }

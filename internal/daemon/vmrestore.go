@@ -91,6 +91,8 @@ func (service *vmService) restoreVM(path string) error {
 		return err
 	case file.Detached != nil:
 		return service.restoreDetachment(file.Detached)
+	case file.IsPlaceholder():
+		return service.restoreAbsence(file.GetName())
 	case file.IsConfigured && !service.matchesConfiguration(&file.VM):
 		return os.Remove(path)
 	}

@@ -136,3 +136,8 @@ func (s *Switch) GetTable(vni fabric.VNI) *table.Segment {
 
 // GetDuplicates returns the addresses that are duplicate or frozen, in ascending order.
 func (s *Switch) GetDuplicates() []node.Duplicate { return s.learner.ListDuplicates() }
+
+// ListDepartures returns the prepared migrations from this switch's racks, in no order.
+func (s *Switch) ListDepartures(now fabric.Instant) []node.Departure {
+	return s.forwarder.ListDepartures(now)
+}

@@ -76,6 +76,15 @@ type BFDSessionInfo struct {
 	IsDrained  bool   `json:"drained,omitempty"`
 }
 
+// Departure is a prepared migration that Rack has announced to a switch.
+type Departure struct {
+	fabric.Key
+	Rack       fabric.RackID `json:"rack"`
+	TargetRack fabric.RackID `json:"to_rack"`
+	// AgeSeconds is the time since the last announcement.
+	AgeSeconds float64 `json:"age_seconds"`
+}
+
 // Duplicate is an address whose VM answers in Rack although OtherRack has claimed it.
 type Duplicate struct {
 	fabric.Key

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -168,12 +169,13 @@ func TestMigratedConfiguredVMIsInactiveDuringUpgrade(t *testing.T) {
 	for len(events) > 0 {
 		actual = append(actual, <-events)
 	}
-	if expected := []string{"attach 00:00:00:00:00:01", "restart", "detach 00:00:00:00:00:01"}; err != nil || !slices.Equal(actual, expected) {
+	if expected := []string{"attach 00:00:00:00:00:01", "restart"}; err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("the events are %q with error %v, expected %q", actual, err, expected)
 	}
 }
 
-func TestRestartDetachesOnlyPlaceholders(t *testing.T) {
+// An upgraded process removes its placeholders itself, and one that is still outdated needs them.
+func TestRestartDetachesNoPort(t *testing.T) {
 	prepared := admin.VM{Rack: 1, VNI: 1, MAC: 1, IP: 0x0a01_0001, IsInactive: true}
 	for name, port := range map[string]admin.VM{"prepared during the restart": prepared, "left by a killed restart": admin.NewPlaceholder(prepared.GetName())} {
 		f := newUpgradeFabric(t)
@@ -201,8 +203,8 @@ func TestRestartDetachesOnlyPlaceholders(t *testing.T) {
 			isAttached.Store(true)
 			return nil
 		}}}
-		if err := plan.restartNode(t.Context(), target); err != nil || isAttached.Load() == port.IsPlaceholder() {
-			t.Errorf("port %s: attached is %t with error %v, expected %t", name, isAttached.Load(), err, !port.IsPlaceholder())
+		if err := plan.restartNode(t.Context(), target); err != nil || !isAttached.Load() {
+			t.Errorf("port %s: attached is %t with error %v, expected true", name, isAttached.Load(), err)
 		}
 	}
 }
@@ -226,5 +228,48 @@ func TestBackupAvoidsOutdatedReflector(t *testing.T) {
 				t.Errorf("peer level %d, forced %t: CopyBackup = %v", peerLevel, isForced, err)
 			}
 		}
+	}
+}
+
+func TestUpgradePreparesAnnouncedDeparturesAgain(t *testing.T) {
+	f, prepared := newUpgradeFabric(t), make(chan admin.DepartureRequest, 8)
+	var isRestarted atomic.Bool
+	newDeparture := func(mac fabric.MAC, rack, target fabric.RackID, age time.Duration) node.Departure {
+		return node.Departure{Key: fabric.Key{VNI: 1, MAC: mac}, Rack: rack, TargetRack: target, AgeSeconds: age.Seconds()}
+	}
+	f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) {
+		admin.GetAddress.Handle(server, func(context.Context, fabric.Key) (address *node.AddressInfo, _ error) { return address, nil })
+	})
+	f.addMockNode(t, "sw-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+		admin.ListDepartures.Handle(server, func(context.Context, admin.Empty) ([]node.Departure, error) {
+			if isRestarted.Load() {
+				return []node.Departure{newDeparture(6, 1, 3, 0)}, nil
+			}
+			canceled, foreign := newDeparture(7, 1, 2, 2*time.Second), newDeparture(8, 2, 1, 0)
+			return []node.Departure{newDeparture(5, 1, 2, 0), newDeparture(6, 1, 2, 0), canceled, foreign}, nil
+		})
+	}).Racks = []fabric.RackID{1, 2}
+	target := f.addMockNode(t, "racks-1", admin.RoleRack, getSettledStatus, func(server *admin.Server) {
+		admin.ListVMs.Handle(server, func(context.Context, admin.VMFilter) ([]admin.VMStatus, error) { return nil, nil })
+		admin.PrepareDeparture.Handle(server, func(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+			if isRestarted.Load() {
+				prepared <- request
+			}
+			return admin.VM{}, nil
+		})
+	})
+	target.Racks = []fabric.RackID{1}
+	plan := &RollingRestart{nodes: f, survey: f.SurveyNodes(t.Context()), Restart: Restart{SettleTimeout: f.Timeout, RestartNode: func(context.Context, *Node) error {
+		isRestarted.Store(true)
+		return nil
+	}}}
+	actual := map[fabric.MAC]fabric.RackID{}
+	err := plan.restartNode(t.Context(), target)
+	for len(prepared) > 0 {
+		request := <-prepared
+		actual[request.MAC] = request.TargetRack
+	}
+	if expected := (map[fabric.MAC]fabric.RackID{5: 2, 6: 3}); err != nil || !maps.Equal(actual, expected) {
+		t.Errorf("the prepared targets are %v with error %v, expected %v", actual, err, expected)
 	}
 }

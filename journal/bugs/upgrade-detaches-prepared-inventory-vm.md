@@ -11,10 +11,9 @@
 
 ## Fix
 
-`restart` may detach only a placeholder, which [its IP now identifies](upgrade-loses-returning-inventory-vm.md). It also detaches those that a killed `restart` has left.
+[Its IP now identifies](upgrade-loses-returning-inventory-vm.md) a placeholder, and the upgraded process removes that when it starts. `restart` detaches nothing.
+A first fix let it detach only placeholders, which raced with a port that replaced one between its list and its detach.
 
-**Open (not reproduced):** the API has no conditional detach. A port that replaces the placeholder between the list and the detach of `restart`, one round trip, is still detached.
-
-Go test: `TestRestartDetachesOnlyPlaceholders`.
+Go tests: `TestRestartDetachesNoPort`, `TestSavedPlaceholderKeepsConfiguredVMAway`.
 
 Found by an independent tester (a model). `test/bugs/operator/upgrade_detaches_prepared_inventory_vm.py` shows it.

@@ -11,12 +11,16 @@
 ## Fix
 
 Before it restarts an old rack process, `restart` attaches an inactive port for each VM of its `vms` that it lacks and that a reflector has in another rack.
-The old process saves that port, and the new one restores it in the place of the configured VM. `restart` then detaches it, which saves the departure.
+The old process saves that port, and the new one takes it for a saved departure.
 A detach after the restart alone would be too late, because the new process announces the VM at once.
 
-**Open:** the old process has saved nothing if it crashes, if the VM leaves in the moment of the restart, or if the VM was deleted. The VM then returns, as at each restart of 0e3c786.
-The new process could tell only from the table, and must start without one. `test/bugs/operator/early_upgrade_revives_inventory_vm.py` shows the crash.
+At first only `restart` attached that port, so a crash of the old process still brought the VM back: `test/bugs/operator/early_upgrade_revives_inventory_vm.py`. `vm migrate -i` now attaches it as soon as the VM has left.
 
-Go test: `TestMigratedConfiguredVMIsInactiveDuringUpgrade`.
+**Cost:** the old process lists the port until its upgrade, and refuses a `/v1/vm/attach` of that VM until the port is detached. The commands of this release replace it.
+
+**Open:** the VM still returns if it was deleted, if it leaves in the moment of the restart, or if it left without `vm migrate -i` and the process starts without `restart -i`.
+0e3c786 writes no file for a configured VM, whether that is present or has left, so both cases leave the same disk. Nor does the table tell them from a VM that the operator has just added to `vms`, or moved there.
+
+Go tests: `TestMigratedConfiguredVMIsInactiveDuringUpgrade`, `TestConfiguredVMLeavesPlaceholderInOutdatedSource`, `TestSavedPlaceholderKeepsConfiguredVMAway`.
 
 Found by an independent tester (a model). `test/bugs/operator/upgrade_revives_migrated_inventory_vm.py` shows it.

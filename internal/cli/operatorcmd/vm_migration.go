@@ -19,6 +19,8 @@ type vmDestination struct {
 	rack       fabric.RackID
 	socketPath string
 	client     *admin.Client
+	// isConfiguredInSource means that the inventory lists the VM under the vms of the rack that it leaves.
+	isConfiguredInSource bool
 }
 
 func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOptions) {
@@ -136,6 +138,7 @@ func newMigrateCommand() *cobra.Command {
 	var options vmOptions
 	var destination vmDestination
 	command := options.newCommand("migrate", "Move a VM and its device to another rack", "migrated to", func(ctx context.Context) (admin.VM, error) {
+		destination.isConfiguredInSource = options.isConfigured()
 		return destination.migrateVM(ctx, options.client, options.vm.GetName())
 	})
 	command.Long = `Move a running VM and its device to another rack. If that refuses, the VM stays in its rack. An interrupted

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -149,6 +150,33 @@ func (destination *vmDestination) attachAcrossRestart(ctx context.Context, offer
 	return vm, err
 }
 
+// isConfigured reports whether there is an inventory, and it lists the VM under the vms of its rack.
+func (options *vmOptions) isConfigured() bool {
+	if options.nodes == nil {
+		return false
+	}
+	configured := options.nodes.Inventory.ListConfiguredVMs(options.nodes.ListRackProcesses(options.vm.Rack)[0].Name)
+	return slices.ContainsFunc(configured, func(vm admin.VM) bool { return vm.GetName() == options.vm.GetName() })
+}
+
+// saveAbsence attaches a placeholder for a configured VM that has left the outdated source, whose next start would host it again.
+func (destination *vmDestination) saveAbsence(ctx context.Context, source *admin.Client, name admin.VMName) error {
+	if !destination.isConfiguredInSource || destination.rack == name.Rack {
+		return nil
+	}
+	_, err := callAcrossRestart(ctx, admin.AttachVM, source, admin.NewPlaceholder(name))
+	if admin.IsRefusal(err) {
+		// A process that has been upgraded meanwhile refuses a placeholder, and needs none unless it hosts the VM.
+		if remaining, listErr := callAcrossRestart(ctx, admin.ListVMs, source, admin.VMFilter(name)); listErr == nil && len(remaining) == 0 {
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the VM is in rack %d, but rack %d did not save its departure, so run 'evpn vm detach --migration' there if it lists the VM: %w", destination.rack, name.Rack, err)
+	}
+	return nil
+}
+
 // migrateFromOutdatedRack is migrateVM for a source without admin.BeginMigration, which keeps nothing of a VM that has left.
 // This command then has the only copy of the VM's settings, so it outlasts a restart of either process.
 func (destination *vmDestination) migrateFromOutdatedRack(ctx context.Context, source *admin.Client, name admin.VMName, previous *admin.VMStatus) (admin.VM, error) {
@@ -160,7 +188,7 @@ func (destination *vmDestination) migrateFromOutdatedRack(ctx context.Context, s
 	vm, err := destination.attachAcrossRestart(ctx, offer)
 	switch {
 	case err == nil:
-		return vm, destination.activateRepeatedVM(ctx, &vm, previous)
+		return vm, errors.Join(destination.activateRepeatedVM(ctx, &vm, previous), destination.saveAbsence(ctx, source, name))
 	case !canReturnToSource(&offer, err):
 		return vm, fmt.Errorf("the VM has left rack %d, and rack %d did not confirm it, so attach it there with %s: %w",
 			name.Rack, destination.rack, formatAttachRequest(&offer), err)

@@ -134,3 +134,22 @@ func TestReturningVMReplacesPlaceholder(t *testing.T) {
 		t.Errorf("after a conflicting attach, the port is %+v with error %v, expected the prepared one", port.Load(), err)
 	}
 }
+
+func TestConfiguredVMLeavesPlaceholderInOutdatedSource(t *testing.T) {
+	for _, isConfigured := range []bool{false, true} {
+		var hasPlaceholder atomic.Bool
+		source := startRackProcess(t, 0, []admin.VMStatus{runningVM}, func(server *admin.Server) {
+			admin.DetachVM.Handle(server, func(context.Context, admin.DetachRequest) (admin.VM, error) { return runningVM.VM, nil })
+			admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
+				hasPlaceholder.Store(vm.IsPlaceholder() && vm.GetName() == runningVM.GetName())
+				return vm, nil
+			})
+		})
+		destination := vmDestination{rack: 2, isConfiguredInSource: isConfigured, client: startRackProcess(t, admin.FeatureLevel, nil, func(server *admin.Server) {
+			admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) { return vm, nil })
+		})}
+		if _, err := destination.migrateVM(t.Context(), source, runningVM.GetName()); err != nil || hasPlaceholder.Load() != isConfigured {
+			t.Errorf("placeholder in the source: %t with error %v, expected %t", hasPlaceholder.Load(), err, isConfigured)
+		}
+	}
+}

@@ -46,6 +46,19 @@ func (f *Forwarder) ReceiveMigration(now fabric.Instant, l *links.Link, p *packe
 	t.byKey[p.Key] = append(entries, migration{l.Rack, p.Target, now.Add(packet.MigrationLifetime)})
 }
 
+// ListDepartures returns the migrations that their source racks have announced.
+func (f *Forwarder) ListDepartures(now fabric.Instant) (departures []node.Departure) {
+	for key, entries := range f.migrations.byKey {
+		for _, entry := range entries {
+			if entry.rack != entry.target {
+				age := packet.MigrationLifetime - entry.expiresAt.Sub(now)
+				departures = append(departures, node.Departure{Key: key, Rack: entry.rack, TargetRack: entry.target, AgeSeconds: age.Seconds()})
+			}
+		}
+	}
+	return departures
+}
+
 // ExpireMigrations deletes the migrations and the copies whose time has passed.
 func (f *Forwarder) ExpireMigrations(now fabric.Instant) {
 	t := &f.migrations
