@@ -12,6 +12,7 @@ Found by an independent tester (a model). Each rack still gets one copy, as prom
 | attempt | result |
 |---|---|
 | No multicast from a link for 200 ms after an arrival (68c3eea) | undone. It [dropped frames](migrated-guest-misses-multicast.md) that the guest never got, such as [a gratuitous ARP](migrated-guest-misses-ip-failover.md), and [a longer queue](queued-broadcasts-reach-migrated-guest-twice.md) still caused duplicates |
+| The switch tells the rack how long a broadcast has waited in its socket (`SO_TIMESTAMPNS`), and a guest gets none from before its arrival | built, and discarded. The script passes 3 of 3. But if both racks have the stopped switches, the guest gets 0 of 20 broadcasts in 3 of 3 runs, and without the change each once. The new rack gets the same late frames in both cases, so no rule on their age is right in both |
 | A sending time in each broadcast, and none from before the arrival | not built. It also drops each broadcast that was in flight to both racks. With equal delays that is a loss in every migration, where there is no duplicate to prevent |
 | The old rack tells the new one what it has delivered | not built. It needs an ID in each broadcast and a protocol between racks, and a rack cannot see which frames in a hypervisor's device the guest has read |
 
