@@ -12,6 +12,7 @@ Go test: `TestUpgradePreparesAnnouncedDeparturesAgain`.
 **Cost:** one read-only operation. A migration that is canceled during the restart, or in the 1.2 s before it, is prepared again. Its VM keeps its traffic, and `vm activate` cancels it again.
 
 **Open:** after a start without `restart -i`, or with switches of 0e3c786, `vm prepare` must still be repeated. The old process's disk has no trace of the departure, and a switch forgets it after 6 s.
+`test/bugs/operator/early_upgrade_forgets_prepared_migration.py` shows it.
 
 | other option | why not |
 |---|---|

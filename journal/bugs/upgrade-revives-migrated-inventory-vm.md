@@ -20,6 +20,7 @@ At first only `restart` attached that port, so a crash of the old process still 
 
 **Open:** the VM still returns if it was deleted, if it leaves in the moment of the restart, or if it left without `vm migrate -i` and the process starts without `restart -i`.
 0e3c786 writes no file for a configured VM, whether that is present or has left, so both cases leave the same disk. Nor does the table tell them from a VM that the operator has just added to `vms`, or moved there.
+`test/bugs/operator/upgrade_revives_deleted_inventory_vm.py` shows the deletion.
 
 Go tests: `TestMigratedConfiguredVMIsInactiveDuringUpgrade`, `TestConfiguredVMLeavesPlaceholderInOutdatedSource`, `TestSavedPlaceholderKeepsConfiguredVMAway`.
 
