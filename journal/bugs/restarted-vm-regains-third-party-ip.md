@@ -1,0 +1,15 @@
+# A restarted VM regains an IPv6 address that has failed over to a third party's host
+
+Found by an independent tester (a model).
+
+- **Promise:** H16, H17. docs/hosts.md says that the first neighbor discovery frame of a host behind a third-party switch withdraws the IP. Its limits cover only a host that sends nothing.
+- **Trigger:** No fault. A managed VM with an IPv6 service address is detached. A host behind FRR takes the address, with DAD and an unsolicited advertisement. The VM is attached again without it.
+- **Expected:** Solicitations are still flooded, and the host answers.
+- **Got:** Switches answer 15 of 15 solicitations in 15 s with the VM's MAC. By the code, that lasts until the binding ages out.
+  A randomized run showed the same after a VM had migrated to FRR, lost the address to another host there, and returned.
+- **Runs:** 3 of 3 fail. `--control`, which detaches the VM after the announcement, passes.
+- **Cause:** `SnoopThirdParty` (internal/edge/learning/verify.go) withdraws a binding only while its MAC is in one of the switch's racks. So the binding stays live, and takes effect again with the MAC.
+  `searchOwner` withdraws no IPv6 binding, and a third party's host gets none that would replace it.
+- **0e3c786:** fails too.
+
+Tests: `test/bugs/connectors/restarted_vm_regains_third_party_ip.py`.
