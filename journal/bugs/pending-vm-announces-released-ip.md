@@ -1,0 +1,16 @@
+# A rack announces a pending VM with an IP that has failed over
+
+Found by an independent tester (a model).
+
+- **Promise:** H17, B5, B3.
+- **Trigger:** An unmanaged guest without `--ip` migrates during an outage of the reflectors, and announces a service IP. Another guest then takes and announces that IP.
+  A restart of the rack process instead of the migration also causes the wrong announcements.
+- **Expected:** Clients keep the new owner. The migrated VM is learned when the reflector returns.
+- **Got:** Once a second, a gratuitous ARP with the former owner's MAC overwrites the client's cache: 8 of 40 pings are answered.
+  10 s after the reflector's return, the migrated VM is still located in its old rack, and answers 0 of 10 pings of its own IP.
+- **Runs:** 3 of 3 fail. `--control`, which migrates before the outage, passes.
+- **Cause:** `admitPortFrame` (internal/rack/activity.go) keeps the last ARP sender IP in `senderIP` until a verdict, and `sendUnmanagedRound` (announce.go) repeats it without evidence.
+  `receiveFrame` (internal/edge/ingress.go) floods the rack's frame, because `snoopARP` reports a further IP. `LearnSource` (internal/edge/learning/learn.go) prefers that IP to the record's as the target of its probes.
+- **0e3c786:** fails too.
+
+Tests: `test/bugs/guests/pending_vm_announces_released_ip.py`.
