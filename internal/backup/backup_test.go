@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"errors"
 	"log/slog"
 	"os"
+	"strings"
 	"testing"
 
 	"bilvane.example/evpn/internal/store"
@@ -25,7 +27,22 @@ func TestBackupOfPreviousReleaseOpensWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer disk.Close()
+	if !contents.Metadata.IsBackup || contents.Metadata.SavedAt == 0 {
+		t.Errorf("the metadata is %+v, expected that of the backup with IsBackup", contents.Metadata)
+	}
 	if len(contents.Tables) != 1 || contents.Tables[0].CountTombstones() != 1 || len(contents.Bindings) != expectedBindingCount {
 		t.Errorf("the store has %+v, expected one tenant segment with a tombstone, and %d bindings", contents, expectedBindingCount)
+	}
+}
+
+func TestRefusalOfAnotherFabricNamesNoTemporaryFile(t *testing.T) {
+	input, err := os.Open("testdata/0e3c786.tar.gz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer input.Close()
+	_, err = Restore(input, t.TempDir(), store.Options{Identity: store.Identity{ASN: 65001}, Logger: slog.New(slog.DiscardHandler)})
+	if !errors.Is(err, store.ErrOtherFabric) || strings.Contains(err.Error(), temporaryName) {
+		t.Errorf("Restore = %v, expected store.ErrOtherFabric without %s", err, temporaryName)
 	}
 }

@@ -112,6 +112,24 @@ func TestRouteThatTheJoinLacksIsConfirmedAgain(t *testing.T) {
 	}
 }
 
+func TestDeletionThatTheJoinLacksGetsNoVerdict(t *testing.T) {
+	f, live := newFixture(t), localAddress
+	live.VNI++
+	f.reflector.OnMessage = func(message wire.Message) {
+		if barrier, isBarrier := message.(*wire.Barrier); isBarrier {
+			f.reflector.Send(&wire.BarrierAck{ID: barrier.ID})
+		}
+	}
+	f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+		Kind: packet.KindAnnouncements, Rack: localRack, Announcements: []packet.Announcement{{Key: live.Key, Sequence: live.Sequence, IsDeleted: true}},
+	}))
+	f.RunFor(settleTime)
+	f.send(&wire.Addresses{IsBulk: true, Records: []fabric.Address{live}}, newAnswerEnd(live.VNI))
+	if info, _ := f.edge.GetAddress(live.Key); info.Location() != localRack || len(f.listSentPackets(packet.KindVerdicts)) > 0 {
+		t.Errorf("the address is in rack %d and the verdicts are %+v, expected rack %d and none", info.Location(), f.listSentPackets(packet.KindVerdicts), localRack)
+	}
+}
+
 func TestJoinWaitsForASilentReflectorOnlyIfNoRecoveryHasSkippedIt(t *testing.T) {
 	const vni = testVNI + 1
 	for _, hasRestarted := range []bool{false, true} {

@@ -36,12 +36,17 @@ func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 
 // handleDeletionVerdict handles an answer about the deleted VM at index.
 func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
+	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
 	switch entry := &rack.vms.entries[index]; {
 	case verdict.Refusal != packet.NotRefused:
 		if rack.isRefusedByAll(entry.key) {
 			rack.vms.release(index)
 		}
 	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
+	case verdict.IsElsewhere && !entry.isRetained && winner.Sequence > entry.sequence && (entry.isReclaiming || entry.isClaimRenewed) && entry.isLaterClaim(&winner):
+		// The VM has come back from that stay, and was deleted before its reclaim had adopted the number.
+		entry.sequence, entry.revision, entry.hasTargetSequence = winner.Sequence, max(entry.revision, winner.Revision)+1, true
+		rack.startTimer(now, index, true)
 	case verdict.IsAccepted, entry.isRetained && verdict.IsDeleted && !verdict.IsElsewhere && verdict.WinningSequence == entry.sequence:
 		// A sibling that has the tombstone already may reject the deletion. Every table can still lose that.
 		rack.vms.retainDeletion(now, index)

@@ -208,3 +208,19 @@ func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.
 		f.expectState(vm, node.VMPending)
 	}
 }
+
+func TestDeletionAfterCancellationWithdrawsOnlyEarlierClaimOfTarget(t *testing.T) {
+	for offset, isPending := range map[time.Duration]bool{10 * time.Millisecond: true, minPortStay: false} {
+		vm := makeVM(1, true)
+		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
+		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))
+		f.RunFor(time.Second)
+		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+		f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(vm)))
+		rejection := f.newVerdict(vm, 10, 11, false)
+		rejection.WinningRevision, rejection.IsElsewhere, rejection.IsDeleted = racktest.WallClock.Add(time.Second+offset), true, false
+		if f.deliverVerdicts(rejection); f.host.IsDeletionPending(testRack, getKey(vm)) != isPending {
+			t.Errorf("with a claim %v after the cancellation, expected a pending deletion: %t", offset, isPending)
+		}
+	}
+}

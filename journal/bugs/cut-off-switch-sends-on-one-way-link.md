@@ -12,3 +12,11 @@ The scenario passes under its own seed, and under 60 others.
 
 **Still open:** the first second of such a failure, and a link on which the switch does not hear the rack. A slow link gives the same inputs there, and promise 5 forbids the drop
 ([unavoidable-violations.md](../unavoidable-violations.md)). The frame has no other path in these cases. `--focus paths` seed 31000558 shows it.
+
+## A wrong answer from this fix
+
+The `dense` seeds 76002811 and 72008853 had `isolated_drops`: the link was repaired and then slow, so the rack's reports outlasted the failure.
+They now count only while they arrive without an interruption since the link was measured as prompt (`oneWayDetector`). Tests: `TestOnlyUninterruptedReportsOfAPromptLinkCount`, `late-reports-of-one-way-link.yaml`.
+
+Open: with over 500 ms of delay only towards the rack, which is beyond the supported round trip, the reports are uninterrupted (`one-way-link-behind-long-outbound-delay.yaml`, 5 of 30 streams).
+Undoing the fix would end that, and fails `dial-behind-ended-delay` in 28 of 30 streams. It was kept.

@@ -10,3 +10,6 @@ Found by an independent tester (a model), under random faults. `test/bugs/known/
 - **Runs:** 3 of 3. It also fails with default sequence numbers, and if the switches of rack 1 lose their reflectors instead (1 run each). **Control** (no fault): passes. 0e3c786 passes (1 run), so this is a regression.
 - **Cause, from the code:** a renewed claim adopts the destination's number only in `handleRejection` (internal/rack/versions.go). A VM that is deleted before that verdict withdraws sequence 10.
   `handleDeletionVerdict` (internal/rack/deletions.go) gives up at the higher number, without a test of `isClaimRenewed` or `isLaterClaim`.
+
+**Fix:** a deletion adopts a higher number by the same rule as a live VM, if its reclaim or cancellation is the later claim. That includes an acceptance that names such a winner.
+Test: `TestDeletionAfterCancellationWithdrawsOnlyEarlierClaimOfTarget`.

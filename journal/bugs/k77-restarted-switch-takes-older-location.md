@@ -11,3 +11,5 @@ So the missing copy is rarely on a skipped reflector of that switch. The attempt
 
 Waiting cannot repair a case in which every copy is lost. The switch would have to sync each change of location to a disk of its own before it forwards by it, as a reflector's disk may lose any of them.
 That needs a store on 1,500 switches, and a sync in the path of each move. It was not built, so this is no proof that no fix exists.
+
+`journal/open/source-skipped-during-own-isolation.yaml` and `join-precedes-own-deletion.yaml` are expected failures in which the checker counts it. The second shows K7 too.

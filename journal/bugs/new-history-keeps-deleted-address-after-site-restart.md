@@ -15,4 +15,4 @@ Commit 6e0661d has removed this symptom from the known issues.
 
 **0e3c786:** does not collect in this state. The script exits 2 there (1 run).
 
-**Open,** as is [the bug itself](new-history-keeps-deleted-address.md). Not tried: store the `HistoryLostAt` under which a table was confirmed, and sweep while the reported value is no later.
+**Fixed** with [the bug itself](new-history-keeps-deleted-address.md).

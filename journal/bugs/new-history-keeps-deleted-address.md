@@ -21,8 +21,10 @@ Another switch loses its reflectors. The VM is detached, its tombstone is collec
 
 ## Status
 
-Open. 6e0661d let a switch sweep once a reflector had held its whole table in the present incarnation, and the script passed. But that reflector may have missed a later record,
+A first attempt, 6e0661d, let a switch sweep once a reflector had held its whole table in the present incarnation, and the script passed. But that reflector may have missed a later record,
 so the switch [swept the only copy](new-history-sweeps-only-copy.md). It was undone.
 
 A first start could report no lost history. But a loss of every disk can look like one, and that report keeps a switch from sweeping the only copy.
-Retiring or starting the absent switch should end it. Test: `test/bugs/known/new_history_keeps_deleted_address.py`.
+
+**Fix:** a switch whose first join followed `HistoryLostAt` has every record from reflectors of the new history, so it ignores that time. A record that one of those has lost since is
+[kept by another rule](one-lost-disk-sweeps-only-copy.md). Tests: the script, and `TestHistoryLostBeforeTheFirstJoinPostponesNoSweep`.

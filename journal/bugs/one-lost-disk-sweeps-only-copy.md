@@ -16,5 +16,8 @@ Both reflectors start, reflector 2 with its intact disk. Switch 3 returns after 
 
 **0e3c786:** has it (1 run).
 
-**Open, and not attempted.** The switch could postpone the sweep until the rack has had a working link. But it sees the same new incarnations after a rolling restart with intact disks,
-and would then keep the deleted addresses of every dead rack. So a fix needs the reflectors to report that one has lost what no other had.
+**Fix:** at the first restart of a reflector, the switch notes which of its records fewer than two reflectors had. It sweeps those only once a switch of their rack has been heard for 1.5 s, or after an hour (`mayBeOnlyCopy`).
+A rolling restart with intact disks therefore postpones nothing. Test: `TestRecordOfOneReflectorIsKeptUntilItsRackIsHeard`.
+
+**Cost and remainder:** such a record stays for as long if it was deleted and its rack has then failed. The other nodes still lack a live one until its rack returns.
+Reporting a lost history for every empty disk would repair that, but would stop aging for an hour after each replaced disk, because some switch is always absent.

@@ -9,3 +9,18 @@
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restore_into_restarted_fabric_is_discarded.py` shows it.
+
+## Fix
+
+`restore` marks the store. Its reflector still discards the records behind the floor. At the end of its recovery it merges those again whose address is unknown and whose rack has no working link.
+Tests: `TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink`, and the script.
+
+| option | why not |
+|---|---|
+| keep every record of a backup | in an intact fabric that brings back deleted VMs, and replaces a later VM with a lower number |
+| keep them only if the fabric's history began after the backup | no store or message has that time |
+
+The script first expected the addresses of VMs that had left a working rack. With the default retention those have timed out, and their rack knows that they are gone.
+It now leaves the rack and its switch down, and still fails without the fix.
+
+**Remainder:** bindings are not merged again; their switches learn them when the rack returns.

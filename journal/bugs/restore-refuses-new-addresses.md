@@ -9,3 +9,5 @@
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restore_refuses_new_addresses.py` shows it.
+
+**Fix:** the refusal says to restore with the former configuration, and names the file within `data_dir`. Test: `TestRefusalOfAnotherFabricNamesNoTemporaryFile`.

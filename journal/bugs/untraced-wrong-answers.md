@@ -1,22 +1,32 @@
-# Wrong answers of random seeds that are not traced
+# Wrong answers of random seeds
 
-Found by random simulation. Open. Each has a scenario `journal/open/untraced-seed-N.yaml`. Most of those still have over 20 faults after shrinking, and some may be errors of the checker.
-73022459 is of the default distribution, and the others are `dense`.
+Found by random simulation. Each saved scenario was traced with a build that logs the version of every advertisement and merge of one address; the checker's timelines have no versions.
+73022459 is of the default distribution, and the others are `dense`. The scenarios are in `journal/open`.
 
-| counter | seeds | symptom |
-|---|---|---|
-| `lost_addresses` | 73022459, 72018240 | a reflector serves without a source that was briefly in reach. These look like [K8](k08-recovery-skips-source-after-brief-heal.md), and 0e3c786 has them too |
-| `lost_addresses` | 72003184, 72009774, 72005100 | a reflector serves without an address that has a copy, or removes it |
-| `stale_overrides` | 72003459, 72004844, 72008965 | a switch takes an older location |
-| `stale_overrides` | 72012477, 72018084 | a deleted unmanaged VM returns at a switch |
-| `final_mismatches` | 72001941, 72013296, 72018462 | a reflector keeps a deleted managed VM |
-| `final_mismatches` | 72006855 | a working link stays unused |
-| `isolated_drops` | 72008853, 76002811 | a cut-off switch drops a frame |
-| `isolated_advertisements` | 72016142 | a cut-off switch's route reaches a reflector |
+| seed | scenario | cause | state |
+|---|---|---|---|
+| 72018462, 72001941 | `deletion-with-revision-1*` | [a deletion took the revision 1](deletion-takes-revision-1.md) | fixed |
+| 72013296 | `deletion-lost-during-join` | [a lost deletion was confirmed](deletion-lost-during-join.md) | fixed |
+| 72006855 | `held-recovery-leaves-link-unused` | no reflector ever served: the [hang of a held recovery](switch-restart-hangs-held-recovery.md) | fixed |
+| 72008965 | `move-misordered-after-start-from-slow-switch` | [a start lag ended early](start-lag-ends-before-switches-follow.md) | fixed |
+| 76002811 | `late-reports-of-one-way-link` | [late reports of a one-way link](cut-off-switch-sends-on-one-way-link.md) | fixed |
+| 72008853 | `one-way-link-behind-long-outbound-delay` | the same, with 547 ms towards the rack | open |
+| 72009774, 72018240, 73022459 | `heal-of-11-ms-with-an-old-disk`, `brief-heal-seed-*` | [K8](k08-recovery-skips-source-after-brief-heal.md). Only the first was traced; the others have the same faults | open |
+| 72012477, 72018084, 82001560 | `higher-number-on-*` | [K14](k19-no-aging-without-reflector.md): every reflector restarts without the last number of a stay, an absent switch has it, and the timeout withdraws the lower one | open |
+| 72004844 | `join-precedes-own-deletion` | K7 and [K77](k77-restarted-switch-takes-older-location.md): after old disks, a join ends 12 ms before the switch's own route comes back | open |
+| 72003459 | `source-skipped-during-own-isolation` | K77. Two reflectors skip every source while they are isolated, and after the heal do not wait again for a switch that has failed 1.8 s before. It stays absent beyond any wait | open |
+| 72005100 | `timeout-arrives-after-rack-returns` | a timeout is only on a paused node, and old disks restore the address. The rack returns and keeps its version. The tombstone then removes the address for 0.4 ms | open |
+| 72016142, 82000793 | `earlier-stay-from-paused-reflector` | K67: the record that arrives has the number of an earlier stay in that rack | false alarm |
+| 72003184 | `acknowledged-stay-taken-for-disk-copy` | the acknowledgement is of an earlier stay in that rack, which has timed out. The disk was full or paused for all but 0.5 s of the later one | false alarm |
+| 82000133 | `released-copy-for-its-source-rack` | by the code, a cut-off switch drops the copy of a frame that its only known rack has returned. Sending it there again could visit a switch twice | open |
 
-`earlier-stay-from-reflector-copy.yaml` has the last counter in 13 of 1,000 timing streams, before and after [the fix of a held recovery](switch-restart-hangs-held-recovery.md).
-In stream 29 the route leaves 195 ms before the switch declares its session down.
+`timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
+
+Two of the fixed scenarios, 72013296 and 72006855, already passed 30 timing streams before they were traced. Only the commit at which they had failed showed that the first was still a bug.
+
+`earlier-stay-from-reflector-copy.yaml` has `isolated_advertisements` in 13 of 1,000 timing streams. In stream 29 the route leaves 195 ms before the switch declares its session down. It is not traced.
 
 The `dense` seeds 8810270, 8810111, 20001414, 20002266 and 41006041 failed at earlier commits, and have no saved scenario.
 
-`test/blackbox` with seed 90813 counted 66 `lost_addresses`, 36 `isolated_drops` and 8 `wrong_states` on a saturated host, and none of those with idle cores. That is not traced either.
+`test/blackbox` with seed 90813 counted 66 `lost_addresses`, 36 `isolated_drops` and 8 `wrong_states` on a saturated host, and none of those with idle cores.
+Seed 9101, on four saturated cores, counted 25 `stale_overrides` and 2 `lost_addresses` after old disks and a restart of every node, 3 `final_mismatches` of one broadcast, and a frame and its released copy as one loop. Neither run is traced.

@@ -87,11 +87,11 @@ func (learner *Learner) resumeJoinTask(now fabric.Instant, t *task) {
 	if isKnown && learner.isCurrent(t) {
 		learner.ReviewTasks(now, &record)
 	}
-	switch {
+	switch order := record.CompareVersion(&t.route.Record); {
 	case !learner.isCurrent(t):
 	case !t.isAcknowledged:
 		learner.resumeLookups(now, t.segment, t.MAC)
-	case record.CompareVersion(&t.route.Record) < 0:
+	case order < 0, order == 0 && t.route.Record.IsWithdrawn() && !record.IsWithdrawn():
 		// The reflectors have lost the route during the join, and no table has a copy.
 		learner.abandonRoute(now, t)
 	default:
