@@ -14,6 +14,7 @@ import (
 type exporter struct {
 	advertised map[fabric.Key]advertisement
 	racks      map[fabric.RackID]*exportedRack
+	claims     map[claimKey]ipClaims
 	// floodCounts counts the racks for which a switch has a type 3 route in a tenant segment.
 	floodCounts map[floodKey]int
 
@@ -34,6 +35,8 @@ type advertisement struct {
 	ips      []boundIP
 	// nextHop is zero if the address has no type 2 route, and only makes its rack host the tenant segment.
 	nextHop fabric.RouterID
+	// claimedIP is the Address.IP that exporter.claims counts.
+	claimedIP fabric.IPv4
 }
 
 type boundIP struct {
@@ -66,7 +69,10 @@ type exportedRack struct {
 }
 
 func newExporter() exporter {
-	return exporter{advertised: map[fabric.Key]advertisement{}, racks: map[fabric.RackID]*exportedRack{}, floodCounts: map[floodKey]int{}}
+	return exporter{
+		advertised: map[fabric.Key]advertisement{}, racks: map[fabric.RackID]*exportedRack{},
+		claims: map[claimKey]ipClaims{}, floodCounts: map[floodKey]int{},
+	}
 }
 
 func (e *exporter) hasWork() bool {
@@ -107,16 +113,20 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 	e, record := &g.exporter, g.getRecord(key)
 	previous, current := e.advertised[key], advertisement{}
 	if location := record.Location(); location != fabric.NoRack && g.importer.racks[location] == nil {
-		current = advertisement{rack: location, mobility: record.GetMobilityAt(location)}
+		current = advertisement{rack: location, mobility: record.GetMobilityAt(location), claimedIP: record.IP}
 		if location != previous.rack {
 			g.addToRack(location, key.VNI)
 		}
 		if packet.IsValidKey(key) {
 			current.nextHop = e.racks[location].selectNextHop(key.VNI)
 		}
-		if current.nextHop != 0 {
-			current.ips = listIPs(g.table.GetTable(key.VNI).Bindings, &record)
-		}
+	}
+	if current.claimedIP != previous.claimedIP {
+		e.countClaim(key, previous.claimedIP, -1)
+		e.countClaim(key, current.claimedIP, 1)
+	}
+	if current.nextHop != 0 {
+		current.ips = e.listIPs(g.table.GetTable(key.VNI).Bindings, &record)
 	}
 	g.replaceMACRoutes(key, &previous, &current)
 	if previous.rack != fabric.NoRack && previous.rack != current.rack {
@@ -128,8 +138,8 @@ func (g *Gateway) exportAddress(key fabric.Key) {
 }
 
 // listIPs returns the IPs of a live address. The binding of an IP, if there is one, overrides Address.IP.
-func listIPs(bindings *table.Bindings, record *fabric.Address) (ips []boundIP) {
-	if _, isBound := bindings.Get(record.IP.ToIP()); record.IP != 0 && !isBound {
+func (e *exporter) listIPs(bindings *table.Bindings, record *fabric.Address) (ips []boundIP) {
+	if _, isBound := bindings.Get(record.IP.ToIP()); !isBound && e.claims[claimKey{record.VNI, record.IP}].count == 1 {
 		ips = append(ips, boundIP{ip: record.IP.ToIP()})
 	}
 	for _, ip := range bindings.ListByMAC(record.MAC) {

@@ -182,13 +182,7 @@ func TestBindingsAreExportedWithTheirOwner(t *testing.T) {
 		r.gateway.NoteBinding(&previous)
 		r.gateway.NoteBinding(&binding)
 		f.runFor(0)
-		var pairs []string
-		for _, route := range slices.Sorted(maps.Values(r.exported)) {
-			if fields := strings.Fields(route); fields[0] == "mac" && fields[3] != "invalid" {
-				pairs = append(pairs, strings.TrimPrefix(fields[2], "02:00:00:00:00:")+" "+fields[3])
-			}
-		}
-		if !slices.Equal(pairs, step.expected) {
+		if pairs := r.listExportedIPs(); !slices.Equal(pairs, step.expected) {
 			t.Fatalf("after %+v the routes are %q, expected %q", binding, pairs, step.expected)
 		}
 	}
@@ -229,4 +223,35 @@ func TestRetainedPathDoesNotRestoreWithdrawnAddress(t *testing.T) {
 		f.runFor(correctionDelay / 2)
 		f.expectLocation(t, fabric.NoRack)
 	}
+}
+
+func TestIPOfSeveralAddressesIsNotExported(t *testing.T) {
+	f := newConnectedFixture(t, 1)
+	for _, step := range []struct {
+		mac      fabric.MAC
+		ip       fabric.IPv4
+		expected []string
+	}{
+		{testMAC, 1, []string{"01 0.0.0.1"}},
+		{testMAC + 1, 1, nil},
+		{testMAC + 2, 1, nil},
+		{testMAC, 2, []string{"01 0.0.0.2"}},
+		{testMAC + 2, 0, []string{"01 0.0.0.2", "02 0.0.0.1"}},
+	} {
+		f.claimAddress(fabric.Key{VNI: testVNI, MAC: step.mac}, 1, step.ip)
+		f.runFor(0)
+		if pairs := f.reflectors[0].listExportedIPs(); !slices.Equal(pairs, step.expected) {
+			t.Fatalf("after %v has claimed %v the routes are %q, expected %q", step.mac, step.ip, pairs, step.expected)
+		}
+	}
+}
+
+// listExportedIPs returns the last octet of the MAC, and the IP, of each type 2 route that has an IP.
+func (r *testReflector) listExportedIPs() (pairs []string) {
+	for _, route := range slices.Sorted(maps.Values(r.exported)) {
+		if fields := strings.Fields(route); fields[0] == "mac" && fields[3] != "invalid" {
+			pairs = append(pairs, strings.TrimPrefix(fields[2], "02:00:00:00:00:")+" "+fields[3])
+		}
+	}
+	return pairs
 }
