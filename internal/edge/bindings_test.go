@@ -250,3 +250,33 @@ func (f *fixture) takeIPv6Probe(mac fabric.MAC) bool {
 		return probe.TargetIP == serviceIPv6 && packet.GetDestination(frame) == mac
 	})
 }
+
+// observeWithdrawal returns a flag that is set once the switch has sent a tombstone of ip.
+func (f *fixture) observeWithdrawal(ip fabric.IP) *bool {
+	isWithdrawn, previous := false, f.reflector.OnMessage
+	f.reflector.OnMessage = func(message wire.Message) {
+		if update, isUpdate := message.(*wire.Bindings); isUpdate && update.Records[0].IP == ip && update.Records[0].IsWithdrawn() {
+			isWithdrawn = true
+		}
+		previous(message)
+	}
+	return &isWithdrawn
+}
+
+func TestSearchWithdrawsIPv6UnlessItIsTheLastProbeTarget(t *testing.T) {
+	for _, test := range []struct {
+		ipv4                     fabric.IPv4
+		hasLinkLocal, isExpected bool
+	}{{serviceIPv4, false, true}, {0, true, true}, {0, false, false}} {
+		f, owner := newConvergedFixture(t), newAddressUpdate(otherMAC, test.ipv4, 5)
+		owner.Records[0].Rack = localRack
+		if f.send(owner, newBindingUpdate(serviceIPv6, otherMAC, localRack, 5)); test.hasLinkLocal {
+			f.send(newBindingUpdate(netip.MustParseAddr("fe80::3").As16(), otherMAC, localRack, 5))
+		}
+		isWithdrawn := f.observeWithdrawal(serviceIPv6)
+		f.injectDatagram(node.DataChannel, rackHost.Address, encodeLinkFrame(localRack, newSolicitation(guestIP, localMAC)))
+		if f.RunFor(time.Second); *isWithdrawn != test.isExpected {
+			t.Errorf("%+v: the binding is withdrawn: %t", test, *isWithdrawn)
+		}
+	}
+}

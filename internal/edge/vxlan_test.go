@@ -137,3 +137,17 @@ func TestPathRequestOfGatewayIsRelayed(t *testing.T) {
 		t.Fatalf("the relayed reply is %+v, expected the fields of %+v", relayed, reply)
 	}
 }
+
+func TestThirdPartyClaimWithdrawsBindingOfAbsentMAC(t *testing.T) {
+	const claimant = thirdPartyMAC + 1
+	for owner, isExpected := range map[fabric.MAC]bool{otherMAC: true, thirdPartyMAC: true, localMAC: true, remoteMAC: false, claimant: false} {
+		f := newVXLANFixture(t)
+		f.send(newBindingUpdate(serviceIPv6, owner, remoteRack, 5))
+		isWithdrawn := f.observeWithdrawal(serviceIPv6)
+		frame := packet.AppendBindingAnnouncement(nil, &fabric.Binding{BindingKey: fabric.BindingKey{IP: serviceIPv6}, MAC: claimant})
+		f.injectDatagram(node.VXLANChannel, vtepEndpoint, packet.AppendVXLAN(nil, testVNI, frame))
+		if f.RunFor(settleTime); *isWithdrawn != isExpected {
+			t.Errorf("the binding of %v is withdrawn: %t, expected %t", owner, *isWithdrawn, isExpected)
+		}
+	}
+}

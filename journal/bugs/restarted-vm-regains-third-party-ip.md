@@ -13,3 +13,13 @@ Found by an independent tester (a model).
 - **0e3c786:** fails too.
 
 Tests: `test/bugs/connectors/restarted_vm_regains_third_party_ip.py`.
+
+## Fix
+
+- A binding whose MAC is in none of the fabric's own racks has no responsible switch. So each switch that gets a third party's claim of the IP withdraws it (`SnoopThirdParty`).
+- No switch may get that claim. So `searchOwner` also withdraws an IPv6 binding whose owner misses two probes, if the VM can still be probed at an IPv4 or link-local address.
+
+Cost: each switch that gets the claim may write one tombstone. Solicitations for a paused VM are flooded until it has answered one.
+A link-local address, or the only address of a VM, is still not withdrawn by a search.
+
+`TestThirdPartyClaimWithdrawsBindingOfAbsentMAC` and `TestSearchWithdrawsIPv6UnlessItIsTheLastProbeTarget` fail without the fix.

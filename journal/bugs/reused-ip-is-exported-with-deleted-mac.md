@@ -13,3 +13,12 @@ Found by an independent tester (a model).
 - **0e3c786:** fails too.
 
 Tests: `test/bugs/connectors/reused_ip_is_exported_with_deleted_mac.py`.
+
+## Fix
+
+A gateway exports an IP with at most one MAC. It counts the addresses of the fabric's own racks that have each `Address.IP` (internal/gateway/claims.go).
+While there are several and no binding decides, none is exported with that IP. The speaker then floods requests for it, as the switches do.
+
+The higher sequence number does not decide, because a migration raises it and inherits the IP. Building the index at every switch would cost memory in each tenant segment, and would not cover a managed VM that sends no ARP.
+
+Cost: one map entry per exported IP. `TestIPOfSeveralAddressesIsNotExported` fails without the fix.

@@ -1,6 +1,8 @@
 package learning
 
 import (
+	"slices"
+
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/paths"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -103,10 +105,10 @@ func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenan
 	}
 }
 
-// searchOwner broadcasts a probe for the IP of t. It also ends the answers for an IPv4 address.
-// An IPv6 binding stays, because a paused VM may have no other IP at which it can be probed.
+// searchOwner broadcasts a probe for the IP of t. It also ends the answers for that IP, unless a paused VM
+// could then not be probed any more.
 func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
-	if t.ip.ToIPv4() != 0 {
+	if t.keepsProbeTarget() {
 		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	}
 	if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
@@ -114,6 +116,14 @@ func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
 		prober.links.Deliver(t.link, t.VNI, p.Frame)
 		prober.forwarder.FloodFrame(now, t.segment, p)
 	}
+}
+
+// keepsProbeTarget reports whether the VM of t can be probed without a binding of t.ip: at Address.IP, or at a
+// link-local IPv6 address, which no search withdraws.
+func (t *bindingTask) keepsProbeTarget() bool {
+	isLinkLocal := func(ip fabric.IP) bool { return ip.ToIPv4() == 0 && ip.Addr().IsLinkLocalUnicast() }
+	owner, _ := t.segment.Get(t.MAC)
+	return t.ip.ToIPv4() != 0 || !isLinkLocal(t.ip) && (owner.IP != 0 || slices.ContainsFunc(t.segment.Bindings.ListByMAC(t.MAC), isLinkLocal))
 }
 
 // withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
@@ -136,7 +146,7 @@ func (prober *Prober) sendTombstone(now fabric.Instant, l *links.Link, tenant *t
 	}
 }
 
-// SnoopThirdParty ends the answers for an IP of a local VM that a host behind a third-party switch uses.
+// SnoopThirdParty ends the answers for an IP that a host behind a third-party switch uses.
 // No switch can probe that host, so the IP gets no new binding.
 func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
 	ip, mac := packet.GetNeighborClaim(frame)
@@ -144,7 +154,28 @@ func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segmen
 		return
 	}
 	binding, location := tenant.ResolveIP(ip)
-	if l := prober.links.Find(location); l != nil && binding.MAC != mac && prober.tenants.AdmitLearning(now, l, tenant) {
+	l := prober.links.Find(location)
+	if stored, isBound := tenant.Bindings.Get(ip); isBound && stored.MAC != mac && prober.isUnattached(tenant, &stored) {
+		binding, l = stored, prober.findHostingLink(tenant)
+	}
+	if l != nil && binding.MAC != mac && prober.tenants.AdmitLearning(now, l, tenant) {
 		prober.withdrawIP(now, l, tenant, binding.MAC, ip)
 	}
+}
+
+// isUnattached reports whether binding is live while its MAC is in none of the fabric's own racks. No switch is then
+// responsible for it, but it takes effect again when the MAC returns.
+func (prober *Prober) isUnattached(tenant *tenants.Segment, binding *fabric.Binding) bool {
+	location, _ := tenant.GetLocation(binding.MAC)
+	return !binding.IsWithdrawn() && (location == fabric.NoRack || prober.paths.GetOrCreateRack(location).IsThirdParty())
+}
+
+// findHostingLink returns a link whose rack has an address in tenant, or nil.
+func (prober *Prober) findHostingLink(tenant *tenants.Segment) *links.Link {
+	for _, rack := range prober.tenants.ListHostingRacks(tenant) {
+		if l := prober.links.Find(rack.ID); l != nil {
+			return l
+		}
+	}
+	return nil
 }
