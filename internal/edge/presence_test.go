@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,5 +67,26 @@ func TestPinnedAddressCausesNoProbeStorm(t *testing.T) {
 	}
 	if count := f.edge.device.Counters.Probes; count == 0 || count > learning.MaxProbesPerTask {
 		t.Errorf("%d probes in 1 s, expected at most the rounds of one task", count)
+	}
+}
+
+func TestIPUsedWithoutReflectorIsNotClaimedAfterwards(t *testing.T) {
+	f := newConvergedFixture(t)
+	sendFrame := func(frame []byte) {
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: frame,
+			Presence: packet.Presence{Epoch: f.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: time.Minute, Announcement: 1},
+		}))
+	}
+	f.Disconnect(f.reflector)
+	f.RunFor(time.Second)
+	sendFrame(packet.AppendGratuitousARP(nil, otherMAC, serviceIPv4))
+	f.RunFor(time.Second)
+	f.connectReflector()
+	f.RunFor(time.Second / 2)
+	sendFrame(packet.AppendRARP(nil, otherMAC))
+	index := slices.IndexFunc(f.reflector.Addresses, func(route fabric.Address) bool { return route.MAC == otherMAC })
+	if index < 0 || f.reflector.Addresses[index].IP != 0 {
+		t.Errorf("the routes are %+v, expected one of %v without an IP", f.reflector.Addresses, otherMAC)
 	}
 }

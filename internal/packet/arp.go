@@ -93,7 +93,12 @@ func AppendGratuitousARP(buffer []byte, mac fabric.MAC, ip fabric.IPv4) []byte {
 
 // AppendRARP appends the frame that QEMU sends after a live migration. It carries no IP address.
 func AppendRARP(buffer []byte, mac fabric.MAC) []byte {
-	return appendARP(buffer, fabric.BroadcastMAC, EtherTypeRARP, ARP{Operation: RARPRequest, SenderMAC: mac, TargetMAC: mac})
+	return AppendRARPWithIP(buffer, mac, 0)
+}
+
+// AppendRARPWithIP is AppendRARP with ip as the sender's. A switch reads it like a gratuitous ARP, but it changes no host's cache.
+func AppendRARPWithIP(buffer []byte, mac fabric.MAC, ip fabric.IPv4) []byte {
+	return appendARP(buffer, fabric.BroadcastMAC, EtherTypeRARP, ARP{Operation: RARPRequest, SenderMAC: mac, SenderIP: ip, TargetMAC: mac})
 }
 
 const (

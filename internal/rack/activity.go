@@ -1,7 +1,6 @@
 package rack
 
 import (
-	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -162,15 +161,16 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 		host.counters.PortInactive++
 		return nil
 	}
+	claimedIP := packet.GetClaimedIP(frame)
 	if mac != port.key.MAC {
 		if index, entry = host.claimFloatingMAC(now, rack, port, mac); entry == nil {
 			host.counters.PortSource++
 			return nil
 		}
-		host.recordFurtherIP(now, rack, port, mac, packet.GetClaimedIP(frame))
-	} else if ip := packet.GetClaimedIP(frame); ip.IsUnicast() {
-		port.lastIP = ip
-		host.recordGuestIP(now, rack, port, entry, ip.ToIPv4())
+		host.recordFurtherIP(now, rack, port, mac, claimedIP)
+	} else if claimedIP.IsUnicast() {
+		port.lastIP = claimedIP
+		host.recordGuestIP(now, rack, port, entry, claimedIP.ToIPv4())
 	}
 	switch {
 	case entry.activity == activitySuperseded && sentAfter < port.supersededAt && !isProbeReply(frame):
@@ -195,8 +195,8 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	entry = &rack.vms.entries[index]
 	delete(rack.vms.silences.byKey, entry.key)
 	entry.seenAt, entry.unansweredProbeCount = max(entry.seenAt, sentAfter), 0
-	if entry.announcement != 0 {
-		entry.senderIP = cmp.Or(packet.GetClaimedIP(frame).ToIPv4(), entry.senderIP)
+	if ip := claimedIP.ToIPv4(); entry.announcement != 0 && ip != 0 {
+		entry.senderIP, entry.senderIPAt = ip, now
 	}
 	return entry
 }

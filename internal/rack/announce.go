@@ -1,7 +1,6 @@
 package rack
 
 import (
-	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/bfd"
@@ -258,6 +257,10 @@ func (host *Host) runTimer(now fabric.Instant, rack *rack, due timer) int {
 	if entry.generation != due.generation {
 		return 1
 	}
+	if !entry.isPending {
+		host.probeUnseenGuest(now, rack, due.slot)
+		return datagramCost
+	}
 	if entry.wasAnnouncedOnStandby = rack.bestPreference < preferenceActive; entry.isManaged {
 		host.sendManagedRound(now, rack, due.slot)
 		return len(rack.links)
@@ -319,14 +322,12 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 	if !entry.hasPort && !isResend && !entry.isUnverified() {
 		entry.seenAt = now
 	}
-	ip := cmp.Or(entry.ip, entry.senderIP)
 	isMigration := entry.isMigration && entry.isUrgent && !isResend && entry.senderIP == 0
-	if isMigration || ip == 0 {
-		host.frame = packet.AppendRARP(host.frame[:0], entry.key.MAC)
-		host.sendFrame(now, rack, entry, host.frame)
+	if isMigration || entry.ip == 0 {
+		host.sendRARP(now, rack, entry, entry.getRecentIP(now))
 	}
-	if ip != 0 && (!isMigration || !isFirstRound) {
-		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, ip)
+	if entry.ip != 0 && (!isMigration || !isFirstRound) {
+		host.frame = packet.AppendGratuitousARP(host.frame[:0], entry.key.MAC, entry.ip)
 		host.sendFrame(now, rack, entry, host.frame)
 	}
 	rack.vms.setInFlight(entry, entry.announcement != 0)
@@ -337,14 +338,19 @@ func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot)
 		rack.vms.setPending(entry, false)
 	case int(entry.round) >= len(roundDelays) && (entry.seenAt == 0 && !entry.isRestored && !entry.isAccepted || entry.unansweredProbeCount == maxUnansweredProbes):
 		// The guest may turn up in another rack, which no switch would report. Its next frame here announces it again.
-		entry.isResumed, entry.seenAt, entry.isAccepted = entry.isResumed || entry.seenAt != 0, 0, false
-		rack.vms.setPending(entry, false)
+		rack.suspendAnnouncement(now, index)
 	case entry.isUrgent && entry.isRecent(now) && rack.bestPreference == preferenceActive:
 		rack.scheduleRound(now.Add(recentRetryDelay), index)
 	default:
 		rack.scheduleRound(now.Add(min(firstRetryDelay<<entry.round, maxRetryDelay)), index)
 	}
 	entry.round = min(entry.round+1, uint8(len(roundDelays)+1))
+}
+
+// sendRARP announces entry to a switch. ip may be zero.
+func (host *Host) sendRARP(now fabric.Instant, rack *rack, entry *vm, ip fabric.IPv4) {
+	host.frame = packet.AppendRARPWithIP(host.frame[:0], entry.key.MAC, ip)
+	host.sendFrame(now, rack, entry, host.frame)
 }
 
 // acceptUnmanaged ends the resending of entry. The guest's own rounds continue.
@@ -406,6 +412,7 @@ func (host *Host) handleVerdict(now fabric.Instant, rack *rack, source *link, ve
 		}
 	case !entry.isManaged:
 		if verdict.IsAccepted && entry.announcement != 0 && verdict.Sequence == fabric.Sequence(entry.announcement) {
+			host.verifySenderIP(now, rack, entry)
 			rack.acceptUnmanaged(entry)
 		}
 	case !entry.hasVersionOf(&verdict):

@@ -22,6 +22,12 @@ const (
 	maxGuestIPs         = 4
 	// minGuestIPInterval bounds the rate at which a guest with more than maxGuestIPs makes its process write the VM's file.
 	minGuestIPInterval = time.Second
+	// senderIPLifetime is how long a guest's ARP packet proves that it has vm.senderIP. It covers the first four rounds.
+	senderIPLifetime = 500 * time.Millisecond
+	// arpProbeFormCount is the number of probes after which a guest has had both forms of ARP.
+	arpProbeFormCount = 2
+	// discardPort is that of RFC 863.
+	discardPort = 9
 )
 
 type openProbe struct {
@@ -30,13 +36,24 @@ type openProbe struct {
 	sentAt  fabric.Instant
 	// awaitsFrame means that any frame of target is an answer.
 	awaitsFrame bool
+	// isFromRack means that no switch has sent request, so its answer becomes an announcement.
+	isFromRack bool
 }
 
 // guestProber holds the unanswered ARP probes of one port, oldest first.
 type guestProber struct {
 	open []openProbe
+	// probedIPs holds up to maxGuestIPs at which the switches have probed each MAC during its announcements.
+	probedIPs map[fabric.MAC][]fabric.IP
 	// ignoresSelfProbes is set for a guest that has answered only a probe's original form, as BSD and a macvlan do.
 	ignoresSelfProbes bool
+}
+
+func (prober *guestProber) addProbe(probe openProbe) {
+	if len(prober.open) == maxOpenProbes {
+		prober.open = slices.Delete(prober.open, 0, 1)
+	}
+	prober.open = append(prober.open, probe)
 }
 
 // isProbeReply also recognizes the answer to packet.AppendSelfProbe.
@@ -82,8 +99,15 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	if isSuperseded && !target.isManaged && target.isAccepted {
 		host.supersedeVM(now, rack, target)
 	}
+	if nd, isND := packet.DecodeND(frame); target.announcement != 0 && isND {
+		port.prober.recordProbedIP(destination, nd.TargetIP)
+	} else if target.announcement != 0 {
+		port.prober.recordProbedIP(destination, request.TargetIP.ToIP())
+	}
 	if isARP {
-		host.probeGuest(now, rack, port, target, &request)
+		if host.probeGuest(now, rack, port, target, &request); target.announcement != 0 && target.unansweredProbeCount > arpProbeFormCount {
+			host.writeSubnetProbe(port, destination, &request)
+		}
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
 			host.writeProbe(now, candidate, destination, &request)
 		}
@@ -190,18 +214,56 @@ func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) 
 func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
 	prober := &port.prober
 	isRetry := slices.ContainsFunc(prober.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
-	if len(prober.open) == maxOpenProbes {
-		prober.open = slices.Delete(prober.open, 0, 1)
+	prober.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
+	if request.TargetIP != 0 {
+		host.writeARPProbes(port, target, request, isRetry || prober.ignoresSelfProbes)
 	}
-	prober.open = append(prober.open, openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
-	if request.TargetIP == 0 {
-		return
-	}
+}
+
+func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, request *packet.ARP, includesOriginal bool) {
 	host.frame = packet.AppendSelfProbe(host.frame[:0], request, target)
-	if host.writeToPort(port, host.frame); isRetry || prober.ignoresSelfProbes {
+	if host.writeToPort(port, host.frame); includesOriginal {
 		host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
 		host.writeToPort(port, host.frame)
 	}
+}
+
+// writeSubnetProbe does nothing unless target is a further MAC of port. A macvlan's answer to packet.AppendSelfProbe stays in
+// the guest, and its reverse-path filter may drop the original form. ARP from its own subnet would overwrite a cache entry, so
+// it gets a UDP datagram from there. Its ICMP error, or its ARP request for the source, is a frame from target.
+func (host *Host) writeSubnetProbe(port *attachedPort, target fabric.MAC, request *packet.ARP) {
+	if target == port.key.MAC || request.TargetIP == 0 {
+		return
+	}
+	// The two host addresses of a /30 are host addresses under every shorter prefix too.
+	source := request.TargetIP&^3 | 1
+	if source == request.TargetIP {
+		source++
+	}
+	host.frame = packet.AppendUDP(host.frame[:0], &packet.UDP{
+		SourceMAC: request.SenderMAC, DestinationMAC: target, SourceIP: source, DestinationIP: request.TargetIP, SourcePort: discardPort, DestinationPort: discardPort,
+	})
+	host.writeToPort(port, host.frame)
+}
+
+// getRecentIP returns senderIP, or zero if the guest has not used that within senderIPLifetime.
+func (entry *vm) getRecentIP(now fabric.Instant) fabric.IPv4 {
+	if now.Sub(entry.senderIPAt) > senderIPLifetime {
+		return 0
+	}
+	return entry.senderIP
+}
+
+// verifySenderIP follows an acceptance. If senderIP is not recent the route may lack it, so the rack announces it if the guest answers.
+func (host *Host) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) {
+	if entry.senderIP == entry.getRecentIP(now) {
+		return
+	}
+	port := rack.ports.byKey[entry.key]
+	host.frame = packet.AppendProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
+	request, _ := packet.DecodeARP(host.frame)
+	port.prober.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
+	host.writeARPProbes(port, entry.key.MAC, &request, port.prober.ignoresSelfProbes)
 }
 
 func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {
@@ -216,18 +278,26 @@ func (host *Host) answerProbes(now fabric.Instant, rack *rack, port *attachedPor
 	}
 	reply, _ := packet.DecodeARP(frame)
 	isAnswer := reply.Operation == packet.ARPReply && reply.SenderMAC == source.key.MAC && isProbeReply(frame)
+	isIPVerified := false
 	prober.open = slices.DeleteFunc(prober.open, func(probe openProbe) bool {
 		if !isAnswer || !probe.isFor(source.key.MAC, reply.SenderIP) {
 			return !probe.awaitsFrame && now.Sub(probe.sentAt) > probeLifetime
 		}
 		isConsumed, prober.ignoresSelfProbes = true, prober.ignoresSelfProbes || reply.TargetMAC != source.key.MAC
-		host.sendProbeReply(now, rack, source, probe.request)
+		if probe.isFromRack {
+			isIPVerified = true
+		} else {
+			host.sendProbeReply(now, rack, source, probe.request)
+		}
 		return true
 	})
+	if isIPVerified {
+		host.sendRARP(now, rack, source, reply.SenderIP)
+	}
 	for index := range prober.open {
 		if probe := &prober.open[index]; probe.awaitsFrame && probe.target == source.key.MAC {
 			request := probe.request
-			probe.awaitsFrame, request.TargetIP = false, source.senderIP
+			probe.awaitsFrame, request.TargetIP = false, source.getRecentIP(now)
 			host.sendProbeReply(now, rack, source, request)
 		}
 	}

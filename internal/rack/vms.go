@@ -47,9 +47,11 @@ type vm struct {
 	arrivedAt fabric.Instant
 	// presentAt is the start of the stay, and seenAt the time until which the guest is known to be here, or zero.
 	presentAt, seenAt fabric.Instant
-	ip                fabric.IPv4
+	// senderIPAt is when the guest last used senderIP.
+	senderIPAt fabric.Instant
+	ip         fabric.IPv4
 	// senderIP is the IP that a port's guest has used in ARP while its announcement awaits a verdict. The rack's own
-	// frames repeat it, or a switch that gets only those would replace the route by one without an IP.
+	// frames repeat it while it is recent, or a switch that gets only those would replace the route by one without an IP.
 	senderIP fabric.IPv4
 	// announcement is the number of an unmanaged VM's announcement while that awaits a verdict.
 	announcement uint32

@@ -14,3 +14,10 @@ Found by an independent tester (a model).
 - **0e3c786:** fails too.
 
 Tests: `test/bugs/guests/late_boot_with_ip_is_never_learned.py`.
+
+## Fix
+
+The rack keeps the obligation when it suspends an announcement (internal/rack/unseen.go). Once a second it probes the guest at each IP that the attach, the guest or a switch's probe has given.
+The answer starts the announcement again. The probes stay in the rack, so they claim nothing for a guest that turns up elsewhere.
+
+Cost: two or three frames per second and IP on the port of a pending guest that sends nothing. `TestUnseenGuestIsProbedUntilItAnswers` fails without the fix.

@@ -11,3 +11,13 @@ Found by an independent tester (a model).
 - **0e3c786:** fails too.
 
 Tests: `test/bugs/guests/macvlan_with_rp_filter_stays_in_old_rack.py`.
+
+## Fix
+
+A further MAC whose announcement is pending, and that has ignored both forms of ARP, gets an empty UDP datagram to port 9 from another address of its /30 (`writeSubnetProbe`).
+That passes the filter. Its ICMP error, or its ARP request for that address, is a frame from the MAC.
+
+Two forms of ARP were rejected: one from the subnet overwrites a cache entry, and one from 0.0.0.0 with another sender MAC is an address conflict (RFC 5227).
+
+Cost: the host at that other address may get a stray ICMP error. A macvlan that also drops UDP silently, or has no route to that address, must still send a frame.
+`TestFurtherMACThatIgnoresARPIsProbedFromItsSubnet` fails without the fix.

@@ -14,3 +14,16 @@ Found by an independent tester (a model).
 - **0e3c786:** fails too.
 
 Tests: `test/bugs/guests/pending_vm_announces_released_ip.py`.
+
+## Fix
+
+Neither a rack nor a switch claims an IP for a guest on old evidence.
+
+- The rack repeats `senderIP` in RARP, which changes no host's cache, and only for 500 ms after the guest has used it. A switch of 0e3c786 decodes that field too.
+- If the acceptance comes later, the route may lack the IP. The rack then probes it once, and announces it if the guest answers (`verifySenderIP`).
+- A switch's task that has waited for a reflector or its link neither advertises its own `senderIP` nor prefers it as a probe target (`getProvenIP`).
+
+Cost: after an outage, a new VM may be advertised twice, first without its IP. If the probe is lost, requests for the IP are flooded until the guest's next ARP packet. 8 bytes per VM.
+A rack of 0e3c786 still sends the gratuitous ARP.
+
+`TestPendingAnnouncementRepeatsOnlyProvenIP` and `TestIPUsedWithoutReflectorIsNotClaimedAfterwards` fail without the fix.

@@ -96,12 +96,14 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 	}
 	hadIP := t.ip != 0
 	learner.confirmDisplacedIP(now, l, tenant, key.MAC, t.senderIP, arp.SenderIP)
-	t.senderIP = cmp.Or(arp.SenderIP, t.senderIP)
-	t.ip = cmp.Or(t.senderIP, record.IP, t.ip, packet.GetSourceIP(p.Frame))
+	if arp.SenderIP != 0 {
+		t.senderIP, t.isSenderIPStale = arp.SenderIP, !learner.IsOnline
+	}
+	t.ip = cmp.Or(arp.SenderIP, t.getProvenIP(), record.IP, t.ip, packet.GetSourceIP(p.Frame))
 	learner.noteRecord(now, t, &record)
 	shortfall := t.getShortfall(&seen, &record)
 	canClaim := !p.IsManaged && learner.IsOnline && seen.seenAt != 0 && record.Sequence < fabric.MaxSequence
-	switch ip := cmp.Or(t.senderIP, record.IP); {
+	switch ip := cmp.Or(t.getProvenIP(), record.IP); {
 	case canClaim && shortfall <= 0 && (ip != 0 || t.mayClaimWithoutIP(isReply)):
 		learner.claimAddress(now, t, &seen, &record, ip)
 	case !isNewStay && (hadIP || t.ip == 0) && (!isReply || !canClaim):
@@ -116,6 +118,14 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		learner.runProbeTask(now, t)
 	}
 	return tenant
+}
+
+// getProvenIP returns senderIP, or zero if that is stale.
+func (t *task) getProvenIP() fabric.IPv4 {
+	if t.isSenderIPStale {
+		return 0
+	}
+	return t.senderIP
 }
 
 // correctRepeat precedes a wait for the clock, which an old frame makes long. If p repeats an accepted announcement,

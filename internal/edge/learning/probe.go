@@ -76,7 +76,7 @@ func (learner *Learner) runProbeTask(now fabric.Instant, t *task) {
 		learner.endTask(t)
 	case !learner.IsOnline || !t.link.IsWorking() && t.round > 1:
 		// A link that has just carried a frame is still tried, because a rise of its delay fails BFD too.
-		t.round = 0
+		t.round, t.isSenderIPStale = 0, true
 		learner.schedule(t, fabric.Never)
 	case t.round == 0 && now < learner.getReclaimTime(t):
 		learner.awaitReclaimTime(now, t)

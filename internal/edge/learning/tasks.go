@@ -50,8 +50,10 @@ type task struct {
 	startedAt fabric.Instant
 	round     int
 	nonce     uint32
-	// senderIP is the last IP that the VM has used in ARP during this task. Unlike ip, it is certainly the VM's.
-	senderIP fabric.IPv4
+	// senderIP is the last IP that the VM has used in ARP during this task. Unlike ip, it is certainly the VM's,
+	// unless isSenderIPStale: the task has waited for a reflector or its link since, so the IP may have failed over.
+	senderIP        fabric.IPv4
+	isSenderIPStale bool
 	// expiredIP is an IP of the record that has timed out, and that the next route does not inherit.
 	expiredIP fabric.IPv4
 	// isFromFrame is false for a learning task that must renew the number even if the table has this stay.

@@ -1,0 +1,83 @@
+package rack
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The announcement of a guest that has not started, or has stopped, is suspended, so no switch probes it. The rack
+// does instead. Any answer is a frame of the guest, and starts the announcement again.
+
+// suspendAnnouncement replaces the rounds of the VM at index by probes of its port.
+func (rack *rack) suspendAnnouncement(now fabric.Instant, index slot) {
+	entry := &rack.vms.entries[index]
+	entry.isResumed, entry.seenAt, entry.isAccepted = entry.isResumed || entry.seenAt != 0, 0, false
+	if rack.vms.setPending(entry, false); entry.hasPort {
+		rack.scheduleUnseenProbe(now, index)
+	}
+}
+
+// scheduleUnseenProbe uses rack.urgent, because rack.bulk takes no timer while the rack has no link.
+func (rack *rack) scheduleUnseenProbe(now fabric.Instant, index slot) {
+	rack.urgent.push(timer{at: now.Add(maxRetryDelay), slot: index, generation: rack.vms.entries[index].generation})
+}
+
+// probeUnseenGuest sends one round of probes to the VM at index, and schedules the next unless it has no known IP.
+func (host *Host) probeUnseenGuest(now fabric.Instant, rack *rack, index slot) {
+	entry := &rack.vms.entries[index]
+	port := rack.ports.byKey[entry.key]
+	ips := port.listKnownIPs(entry)
+	for _, receiver := range append(rack.listCandidatePorts(port, entry.key), port) {
+		for _, ip := range ips {
+			host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, ip)
+			if request, isARP := packet.DecodeARP(host.frame); isARP {
+				host.writeARPProbes(receiver, entry.key.MAC, &request, true)
+				host.writeSubnetProbe(receiver, entry.key.MAC, &request)
+			} else {
+				host.writeToPort(receiver, host.frame)
+			}
+		}
+	}
+	if len(ips) > 0 {
+		rack.scheduleUnseenProbe(now, index)
+	}
+}
+
+// listKnownIPs returns the IPs that the orchestrator, the guest or a switch's probe has given for entry, a VM of port.
+func (port *attachedPort) listKnownIPs(entry *vm) (ips []fabric.IP) {
+	addIP := func(ip fabric.IP) {
+		if ip.IsUnicast() && !slices.Contains(ips, ip) {
+			ips = append(ips, ip)
+		}
+	}
+	addIP(entry.ip.ToIP())
+	addIP(port.furtherIPs[entry.key.MAC].ToIP())
+	for _, ip := range port.prober.probedIPs[entry.key.MAC] {
+		addIP(ip)
+	}
+	if entry.key == port.key {
+		addIP(port.lastIP)
+		for _, ip := range port.guestIPs {
+			addIP(ip.ToIP())
+		}
+	}
+	return ips
+}
+
+// recordProbedIP follows a switch's unicast probe of ip at mac. After a migration the rack knows no other IP of the guest.
+func (prober *guestProber) recordProbedIP(mac fabric.MAC, ip fabric.IP) {
+	ips := prober.probedIPs[mac]
+	if !ip.IsUnicast() || slices.Contains(ips, ip) {
+		return
+	}
+	if prober.probedIPs == nil {
+		prober.probedIPs = map[fabric.MAC][]fabric.IP{}
+	}
+	if len(ips) == maxGuestIPs {
+		// The first is that of the route.
+		ips = slices.Delete(ips, 1, 2)
+	}
+	prober.probedIPs[mac] = append(ips, ip)
+}
