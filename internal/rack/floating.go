@@ -22,12 +22,9 @@ func (rack *rack) isFloating(key fabric.Key) bool {
 	return port != nil && port.key != key
 }
 
-// listCandidatePorts returns the other active ports that list key, if that is a floating MAC of holder from which no guest
+// listCandidatePorts returns the other active ports that list key, if that is a MAC of holder from which no guest
 // has sent yet. Any of them may have it, so each gets its frames and probes.
 func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (candidates []*attachedPort) {
-	if holder.key == key {
-		return nil
-	}
 	if entry := rack.vms.findActive(key); entry == nil || entry.seenAt != 0 {
 		return nil
 	}
@@ -37,6 +34,22 @@ func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (cand
 		}
 	}
 	return candidates
+}
+
+// claimPortMAC follows a frame of sender from mac, and returns the port for which it counts. That is sender, unless sender
+// lists mac and it is the own address of another active port, as in an active-backup bond. Unicast to mac then goes to sender.
+func (rack *rack) claimPortMAC(sender *attachedPort, mac fabric.MAC) *attachedPort {
+	if mac == sender.key.MAC {
+		sender.backup = nil
+		return sender
+	}
+	key := fabric.Key{VNI: sender.key.VNI, MAC: mac}
+	owner := rack.ports.byKey[key]
+	if owner == nil || owner.key != key || !slices.Contains(sender.allowedMACs, mac) || rack.vms.findActive(key) == nil || rack.vms.findActive(sender.key) == nil {
+		return sender
+	}
+	owner.backup = sender
+	return owner
 }
 
 // claimFloatingMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address.

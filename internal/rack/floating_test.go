@@ -55,3 +55,29 @@ func TestMACThatMovesWithinRackKeepsItsStay(t *testing.T) {
 		t.Errorf("got %+v, expected one frame of the accepted stay", outputs)
 	}
 }
+
+func TestOwnMACFailsOverToPortThatListsIt(t *testing.T) {
+	f, primary, backup, stranger := newFixture(t, nil), makeVM(1, false), makeVM(2, false), makeVM(3, false)
+	var ports [3]recordingPort
+	for index, arrival := range []Arrival{{VM: primary}, {VM: backup, MACs: []fabric.MAC{primary.MAC}}, {VM: stranger}} {
+		arrival.Port = &ports[index]
+		f.requireNoError(f.host.AddVM(f.Now, testRack, arrival))
+	}
+	expectDelivery := func(description string, expected [3]int) {
+		t.Helper()
+		ports = [3]recordingPort{}
+		f.deliverFrame(0, testVNI, packet.AppendUDP(nil, &packet.UDP{SourceMAC: makeVM(99, false).MAC, DestinationMAC: primary.MAC}))
+		if counts := [3]int{len(ports[0].frames), len(ports[1].frames), len(ports[2].frames)}; counts != expected {
+			t.Errorf("%s: the ports got %v frames, expected %v", description, counts, expected)
+		}
+	}
+	expectDelivery("no sender yet", [3]int{1, 1, 0})
+	f.sendFromPort(backup, newDataFrame(primary.MAC))
+	f.sendFromPort(stranger, newDataFrame(primary.MAC))
+	expectDelivery("failover", [3]int{0, 1, 0})
+	f.sendFromPort(primary, newDataFrame(primary.MAC))
+	expectDelivery("failback", [3]int{1, 0, 0})
+	f.sendFromPort(backup, newDataFrame(primary.MAC))
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(backup)))
+	expectDelivery("deleted backup", [3]int{1, 0, 0})
+}

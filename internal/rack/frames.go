@@ -93,7 +93,11 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 	host.counters.FramesReceived++
 	vni, frame := input.VNI, input.Frame
 	if input.IsFromPort {
-		host.deliverLocally(now, rack, vni, rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}], nil, frame)
+		ingress := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
+		if ingress != nil && ingress.backup != nil {
+			ingress = ingress.backup
+		}
+		host.deliverLocally(now, rack, vni, ingress, nil, frame)
 		return
 	}
 	if len(rack.ports.byKey) > 0 {

@@ -21,6 +21,8 @@ type attachedPort struct {
 	key fabric.Key
 	// allowedMACs may be sources too, as may the virtual MACs of VRRP. floatingMACs holds those that the port has now.
 	allowedMACs, floatingMACs []fabric.MAC
+	// backup is another port that lists key.MAC and has sent from it last, or nil.
+	backup *attachedPort
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
 	// guestIPs and furtherIPs are those of VMStatus. One of them last changed at guestIPChangedAt.
@@ -61,6 +63,11 @@ func (rack *rack) removePort(key fabric.Key) {
 	for _, mac := range slices.Clone(port.floatingMACs) {
 		rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 	}
+	for _, mac := range port.allowedMACs {
+		if owner := ports.byKey[fabric.Key{VNI: key.VNI, MAC: mac}]; owner != nil && owner.backup == port {
+			owner.backup = nil
+		}
+	}
 	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
 		delete(ports.byVNI, key.VNI)
 	}
@@ -82,8 +89,9 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		host.counters.PortSource++
 		return
 	}
-	source := host.admitPortFrame(now, sentAfter, rack, port, frame)
-	if source == nil || host.answerProbes(now, rack, port, source, frame) {
+	sourcePort := rack.claimPortMAC(port, packet.GetSource(frame))
+	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
+	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) {
 		return
 	}
 	if host.isOversize(frame) {
@@ -124,6 +132,9 @@ func (host *Host) writeToDestination(rack *rack, vni fabric.VNI, ingress *attach
 }
 
 func (host *Host) writeToPort(port *attachedPort, frame []byte) {
+	if port.backup != nil && port.backup.device != nil && packet.GetDestination(frame) == port.key.MAC {
+		port = port.backup
+	}
 	if host.fanOuts.writeCount++; port.device == nil || port.device.WriteFrame(frame) != nil {
 		host.counters.PortWrite++
 	}
