@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
@@ -149,5 +150,16 @@ func TestThirdPartyClaimWithdrawsBindingOfAbsentMAC(t *testing.T) {
 		if f.RunFor(settleTime); *isWithdrawn != isExpected {
 			t.Errorf("the binding of %v is withdrawn: %t, expected %t", owner, *isWithdrawn, isExpected)
 		}
+	}
+}
+
+func TestThirdPartyPacketVerifiesItsDestination(t *testing.T) {
+	f := newVXLANFixture(t)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 5))
+	isWithdrawn := f.observeWithdrawal(serviceIPv4.ToIP())
+	frame := packet.AppendUDP(nil, &packet.UDP{SourceMAC: thirdPartyMAC, DestinationMAC: localMAC, DestinationIP: serviceIPv4})
+	f.injectDatagram(node.VXLANChannel, vtepEndpoint, packet.AppendVXLAN(nil, testVNI, frame))
+	if f.RunFor(time.Second); !*isWithdrawn {
+		t.Error("the binding is live 1 s after a packet to an owner that answers no probe")
 	}
 }

@@ -47,6 +47,17 @@ func GetSourceIP(frame []byte) fabric.IPv4 {
 	return 0
 }
 
+// GetDestinationIP returns the destination of an IPv4 or IPv6 packet, and the zero value for any other frame.
+func GetDestinationIP(frame []byte) fabric.IP {
+	if header := getIPv4Packet(frame); header != nil {
+		return fabric.IPv4(binary.BigEndian.Uint32(header[16:])).ToIP()
+	}
+	if header := getIPv6Packet(frame); header != nil {
+		return fabric.IP(header[24:])
+	}
+	return fabric.IP{}
+}
+
 // getIPv4Packet returns the payload of frame if it starts with an IPv4 header, or nil.
 func getIPv4Packet(frame []byte) []byte {
 	if len(frame) < EthernetHeaderSize+ipv4HeaderSize || GetEtherType(frame) != EtherTypeIPv4 || frame[EthernetHeaderSize]>>4 != 4 {

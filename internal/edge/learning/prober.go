@@ -89,6 +89,7 @@ type Prober struct {
 	refreshStep int
 	// nextDuplicateLogAt has an entry for each rack that has had a duplicate IP address.
 	nextDuplicateLogAt map[fabric.RackID]fabric.Instant
+	destinations       destinationChecks
 	// frame is reused for each probe and answer.
 	frame []byte
 }

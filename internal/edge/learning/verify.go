@@ -149,8 +149,12 @@ func (prober *Prober) sendTombstone(now fabric.Instant, l *links.Link, tenant *t
 // SnoopThirdParty ends the answers for an IP that a host behind a third-party switch uses.
 // No switch can probe that host, so the IP gets no new binding.
 func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
+	if prober.IsTracing {
+		return
+	}
 	ip, mac := packet.GetNeighborClaim(frame)
-	if !ip.IsUnicast() || prober.IsTracing {
+	if !ip.IsUnicast() {
+		prober.verifyDestination(now, tenant, frame)
 		return
 	}
 	binding, location := tenant.ResolveIP(ip)
