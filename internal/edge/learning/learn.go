@@ -95,10 +95,7 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		}
 	}
 	hadIP := t.ip != 0
-	learner.confirmDisplacedIP(now, l, tenant, key.MAC, t.senderIP, arp.SenderIP)
-	if arp.SenderIP != 0 {
-		t.senderIP, t.isSenderIPStale = arp.SenderIP, !learner.IsOnline
-	}
+	learner.recordSenderIP(now, t, arp.SenderIP)
 	t.ip = cmp.Or(arp.SenderIP, t.getProvenIP(), record.IP, t.ip, packet.GetSourceIP(p.Frame))
 	learner.noteRecord(now, t, &record)
 	shortfall := t.getShortfall(&seen, &record)
@@ -118,6 +115,14 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		learner.runProbeTask(now, t)
 	}
 	return tenant
+}
+
+// recordSenderIP follows a frame in which the VM of t has used ip, which may be zero.
+func (learner *Learner) recordSenderIP(now fabric.Instant, t *task, ip fabric.IPv4) {
+	if ip != 0 {
+		learner.confirmDisplacedIP(now, t.link, t.segment, t.MAC, t.senderIP, ip)
+		t.senderIP, t.isSenderIPStale = ip, !learner.IsOnline
+	}
 }
 
 // getProvenIP returns senderIP, or zero if that is stale.
