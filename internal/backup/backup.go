@@ -64,8 +64,6 @@ func Restore(input io.Reader, dataDirectory string, options store.Options) (addr
 	if err := extractArchive(input, stagingPath); err != nil {
 		return 0, fmt.Errorf("not an intact backup: %w", err)
 	}
-	commitResults := make(chan error, 1)
-	options.OnCommit = func(err error) { commitResults <- err }
 	disk, err := store.Lock(stagingPath, options)
 	if mismatch, isMismatch := errors.AsType[*store.FabricMismatchError](err); isMismatch {
 		// The file that it names is temporary.
@@ -75,7 +73,7 @@ func Restore(input io.Reader, dataDirectory string, options store.Options) (addr
 		return 0, err
 	}
 	stagedPath := disk.GetDatabasePath()
-	addressCount, err = markBackup(disk, commitResults)
+	addressCount, err = markBackup(disk)
 	if err := errors.Join(err, disk.Close()); err != nil {
 		return 0, err
 	}
@@ -110,8 +108,8 @@ func extractArchive(input io.Reader, directory string) error {
 	}
 }
 
-// markBackup reads the whole of disk, and commits node.StoreMetadata.IsBackup.
-func markBackup(disk *store.Store, commitResults <-chan error) (addressCount int, err error) {
+// markBackup reads the whole of disk, and sets node.StoreMetadata.IsBackup.
+func markBackup(disk *store.Store) (addressCount int, err error) {
 	// Load would create an empty store.
 	if files, _ := os.ReadDir(disk.GetDatabasePath()); len(files) == 0 {
 		return 0, errors.New("the archive holds no store")
@@ -129,7 +127,5 @@ func markBackup(disk *store.Store, commitResults <-chan error) (addressCount int
 	if err != nil {
 		return 0, err
 	}
-	metadata.IsBackup = true
-	disk.Commit(&node.StoreBatch{Metadata: metadata, LiveCount: addressCount})
-	return addressCount, <-commitResults
+	return addressCount, disk.MarkBackup(metadata.SavedAt)
 }

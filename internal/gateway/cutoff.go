@@ -22,7 +22,8 @@ const (
 	maxPathRequests = 256
 )
 
-// cutOffRack is an exported rack whose working links all belong to unreachable switches.
+// cutOffRack is an exported rack that has no working link to a reachable switch, and a link to an unreachable one.
+// The record of that link may be outdated, or a placeholder.
 type cutOffRack struct {
 	id fabric.RackID
 	// replyExpiresAt has an entry for each switch that has reported a working link.
@@ -43,16 +44,18 @@ type cutOffState struct {
 
 func (state *cutOffState) hasReply(attachment *fabric.Attachment) bool {
 	rack := state.racks[attachment.Rack]
-	return rack != nil && rack.replyExpiresAt[attachment.Switch] != 0
+	return rack != nil && !attachment.IsRemoved && rack.replyExpiresAt[attachment.Switch] != 0
 }
 
 // updateCutOffRack starts or ends the path requests for the exported rack with id.
 func (g *Gateway) updateCutOffRack(id fabric.RackID) {
-	isWorking := func(link fabric.Attachment) bool {
-		return link.State != fabric.LinkDown && !link.Endpoint.IsThirdParty()
+	isUnheard := func(link fabric.Attachment) bool {
+		return !link.IsRemoved && !link.Endpoint.IsThirdParty() && !g.table.IsReachable(link.Switch)
 	}
-	isReachable := func(link fabric.Attachment) bool { return isWorking(link) && g.table.IsReachable(link.Switch) }
-	if links := g.table.GetAttachments(id); !slices.ContainsFunc(links, isWorking) || slices.ContainsFunc(links, isReachable) {
+	isUsable := func(link fabric.Attachment) bool {
+		return link.State != fabric.LinkDown && !link.Endpoint.IsThirdParty() && g.table.IsReachable(link.Switch)
+	}
+	if links := g.table.GetAttachments(id); !slices.ContainsFunc(links, isUnheard) || slices.ContainsFunc(links, isUsable) {
 		delete(g.cutOff.racks, id)
 	} else if g.cutOff.racks[id] == nil {
 		g.cutOff.racks[id] = &cutOffRack{id: id, replyExpiresAt: map[fabric.RouterID]fabric.Instant{}}

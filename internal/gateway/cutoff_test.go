@@ -41,6 +41,11 @@ func TestCutOffRackIsExportedWhileItsSwitchesAnswer(t *testing.T) {
 	expectSwitches(0)
 	answering = []fabric.RouterID{firstSwitch}
 	expectSwitches(time.Second, firstSwitch)
+	// A cut-off switch cannot update its record.
+	f.setLink(1, firstSwitch, fabric.LinkDown)
+	f.setLink(1, secondSwitch, fabric.LinkDown)
+	expectSwitches(time.Second, firstSwitch)
+	f.setLink(1, secondSwitch, fabric.LinkUp)
 	f.failed[secondSwitch] = false
 	f.noteTopology()
 	expectSwitches(0, secondSwitch)

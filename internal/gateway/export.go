@@ -208,7 +208,7 @@ func (g *Gateway) classifyAttachments(id fabric.RackID) (best, working, all []fa
 			// The rack belongs to a VTEP that this reflector's configuration lacks.
 			continue
 		}
-		if all = append(all, attachment.Switch); attachment.State != fabric.LinkDown && (g.table.IsReachable(attachment.Switch) || g.cutOff.hasReply(&attachment)) {
+		if all = append(all, attachment.Switch); attachment.State != fabric.LinkDown && g.table.IsReachable(attachment.Switch) || g.cutOff.hasReply(&attachment) {
 			if working = append(working, attachment.Switch); attachment.State == fabric.LinkUp {
 				best = append(best, attachment.Switch)
 			}

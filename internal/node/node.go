@@ -125,6 +125,7 @@ type StoreMetadata struct {
 	// Retention holds the tombstone collection state.
 	Retention Retention
 	// IsBackup means that an operator has restored the store, and that no reflector has committed a recovered table to it since.
+	// A commit ignores it.
 	IsBackup bool
 }
 

@@ -106,6 +106,9 @@ func (c *Contact) LimitSilence(timeout time.Duration) {
 	c.unproven = c.silence
 }
 
+// RecordExchange ends the silence, after a reply or an OPEN exchange. A path that exists only briefly may carry just one of them.
+func (c *Contact) RecordExchange() { c.silence, c.unproven, c.hasReplied = 0, 0, true }
+
 // IsContactDatagram reports whether payload is for Receive.
 func IsContactDatagram(payload []byte) bool {
 	_, isRequest := matchContactDatagram(payload, contactRequest)
@@ -119,7 +122,7 @@ func (c *Contact) Receive(network node.Network, peer fabric.Endpoint, payload []
 		return
 	}
 	if number, isReply := matchContactDatagram(payload, contactReply); isReply {
-		c.silence, c.unproven, c.hasReplied = 0, 0, true
+		c.RecordExchange()
 		c.exclusion.isAnswered = c.exclusion.isAnswered || number != 0 && number == c.exclusion.probeNumber
 	} else if number, isRequest := matchContactDatagram(payload, contactRequest); isRequest {
 		network.Send(node.LivenessChannel, peer, encodeContactReply(number))

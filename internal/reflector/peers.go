@@ -194,7 +194,9 @@ func (p *peer) HandleEstablished(now fabric.Instant) {
 	r.recordStall(now, r.stall.GetLateness(now)-r.feed.slack)
 	p.member = r.byAddress[p.Endpoint]
 	p.member.session, p.member.isOutdated, p.replica = p, false, p.member.replica
-	p.member.dialer.RecordOutcome(false)
+	if p.member.dialer.RecordOutcome(false); !p.member.isRefused {
+		p.member.contact.RecordExchange()
+	}
 	p.replica.OpenSession(p)
 	r.logger.Debug("session established", "peer", p.id)
 	if open.Capability.Role == wire.RoleSwitch {

@@ -139,6 +139,8 @@ func (r *Reflector) reviewSuspects(now fabric.Instant) {
 			*rack = suspectRack{isSettled: true}
 		case len(rack.records) == 0:
 			delete(s.byRack, id)
+		case rack.attachedSince == 0 && r.reinstatement[id] != nil:
+			// The operator has restored these records, so they need no word of their rack.
 		case r.isFabricRack(id):
 			s.awaited = append(s.awaited, id)
 		}

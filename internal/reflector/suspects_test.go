@@ -139,7 +139,9 @@ func TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink(t *tes
 		f.reflector.FinishRestore(true)
 		f.attachSecondRack()
 		f.send(f.second, newUpdate(successor))
-		f.RunFor(replica.MaxSwitchAbsence + time.Second)
+		if f.RunFor(5 * time.Second); !isBackup {
+			f.RunFor(replica.MaxSwitchAbsence)
+		}
 		expected := map[fabric.Address]fabric.RackID{detached: fabric.NoRack, attached: fabric.NoRack, recreated: 2}
 		if isBackup {
 			expected[detached] = 1

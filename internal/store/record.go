@@ -20,7 +20,7 @@ const (
 	format1AddressPrefix = 'a'
 	// bindingPrefix: VNI (4), IP (16) -> MAC (6), sequence (8), rack (4), withdrawn at (4), router flag (1).
 	bindingPrefix = 'b'
-	// metadataPrefix: commit number (8) -> saved at (8), verified at (8), horizon (8), and in a restored backup the byte 1.
+	// metadataPrefix: commit number (8) -> saved at (8), verified at (8), horizon (8).
 	// Commit n deletes the key of commit n-1, so a store that lost commits from the middle of its
 	// history, such as one of two write-ahead logs, has more than one.
 	metadataPrefix = 'm'
@@ -151,15 +151,11 @@ func encodeMetadataKey(commitNumber uint64) []byte {
 func encodeMetadataValue(metadata node.StoreMetadata) []byte {
 	data := binary.BigEndian.AppendUint64(nil, uint64(metadata.SavedAt))
 	data = binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.VerifiedAt))
-	if data = binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.Horizon)); metadata.IsBackup {
-		data = append(data, 1)
-	}
-	return data
+	return binary.BigEndian.AppendUint64(data, uint64(metadata.Retention.Horizon))
 }
 
 func decodeMetadata(key, value []byte) (commitNumber uint64, metadata node.StoreMetadata, err error) {
-	metadata.IsBackup = len(value) == metadataValueSize+1 && value[metadataValueSize] == 1
-	if len(key) != metadataKeySize || len(value) != metadataValueSize && !metadata.IsBackup {
+	if len(key) != metadataKeySize || len(value) != metadataValueSize {
 		return 0, metadata, fmt.Errorf("invalid metadata record: key %x, value %x", key, value)
 	}
 	metadata.SavedAt = fabric.Timestamp(binary.BigEndian.Uint64(value))

@@ -227,6 +227,7 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 	} else if err != nil {
 		return err
 	}
+	db.metadata.IsBackup = isMarkedBackup(store.options.FS, store.databasePath, db.metadata.SavedAt)
 	summary, err := db.scanRecords(deliver)
 	if err := db.closeAfterError(err); err != nil {
 		return err

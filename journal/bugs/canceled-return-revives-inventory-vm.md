@@ -9,3 +9,5 @@
 - **0e3c786:** not run, because it has no placeholder. 31b64c7 has it.
 
 Found by an independent tester (a model). `test/bugs/operator/canceled_return_revives_inventory_vm.py` shows it.
+
+**Open, and not attempted.** `vm detach` would have to attach a placeholder to a process of 0e3c786. An upgrade by `evpn restart -i` does that itself.

@@ -38,3 +38,6 @@ an answer in the round to any flush did not help it. `test/bugs/EXPECTED_FAILURE
 **A second attempt.** A starting reflector skips nobody until some reflector hears a switch. `heal-of-1-ms-before-every-switch-is-skipped.yaml` went from 30 of 30 wrong timing streams to 0 of 10, and `internal/sim` passed.
 It was not kept. One switch in reach ends that wait, and the wrong answer is then the same. Reflectors with intact disks would also wait without bound for a fabric's only switch, and answer no operator's query meanwhile.
 `TestJointStartFetchesEachTenantSegmentFromOneSwitch` failed with it. The other two open scenarios skip reflectors beside an intact table, and only never skipping one would repair them.
+
+**A further fix.** In the default seed 73022459 a heal of 61 ms carried an OPEN exchange, but no probe's reply and no Introduction, and the silence went on counting.
+An established session now ends it at both ends, unless the last one was refused. Test: `journal/open/heal-carries-only-an-open-exchange.yaml`, wrong in 29 of 30 timing streams before and in none after.

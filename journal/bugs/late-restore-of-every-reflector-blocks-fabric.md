@@ -9,3 +9,5 @@
 - **0e3c786:** does not have it. 31b64c7 has it.
 
 Found by an independent tester (a model). `test/bugs/operator/late_restore_of_every_reflector_blocks_fabric.py` shows it.
+
+**Fix:** a recovery waits for no rack without a link whose records the backup will supply. Test: `TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink`.

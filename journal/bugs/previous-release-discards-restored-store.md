@@ -9,3 +9,5 @@
 - **0e3c786:** does not have it, and neither does 31b64c7. 84b3da6 added the byte.
 
 Found by an independent tester (a model). `test/bugs/operator/previous_release_discards_restored_store.py` shows it.
+
+**Fix:** the mark is the sidecar file `RESTORED`, which 0e3c786 ignores. Test: the script.

@@ -9,3 +9,5 @@
 - **0e3c786:** exports no cut-off rack at all, so the script's setup fails there. d7d5128 fixed only that case.
 
 Found by an independent tester (a model). `test/bugs/connectors/restarted_gateway_withdraws_cut_off_rack.py` shows it.
+
+**Fix:** the record of an unreachable switch decides nothing. Its link is asked whatever its state, and a reply exports it. Test: `TestCutOffRackIsExportedWhileItsSwitchesAnswer`.

@@ -20,7 +20,7 @@ Tests: `TestBackupBehindTheFloorKeepsOnlyUnknownAddressesOfRacksWithoutALink`, a
 | keep every record of a backup | in an intact fabric that brings back deleted VMs, and replaces a later VM with a lower number |
 | keep them only if the fabric's history began after the backup | no store or message has that time |
 
-The script first expected the addresses of VMs that had left a working rack. With the default retention those have timed out, and their rack knows that they are gone.
-It now leaves the rack and its switch down, and still fails without the fix.
+The script first expected the addresses of VMs that had left a working rack. A reviewer (a model) did not find that wrong, so it [stays as an expected failure](late-restore-omits-departed-vm.md).
+The present script leaves the rack and its switch down. It fails at 31b64c7, and passes at 0e3c786, which does not collect in that state.
 
 **Remainder:** bindings are not merged again; their switches learn them when the rack returns.

@@ -11,7 +11,8 @@ Found by random simulation. Each saved scenario was traced with a build that log
 | 72008965 | `move-misordered-after-start-from-slow-switch` | [a start lag ended early](start-lag-ends-before-switches-follow.md) | fixed |
 | 76002811 | `late-reports-of-one-way-link` | [late reports of a one-way link](cut-off-switch-sends-on-one-way-link.md) | fixed |
 | 72008853 | `one-way-link-behind-long-outbound-delay` | the same, with 547 ms towards the rack | open |
-| 72009774, 72018240, 73022459 | `heal-of-11-ms-with-an-old-disk`, `brief-heal-seed-*` | [K8](k08-recovery-skips-source-after-brief-heal.md). Only the first was traced; the others have the same faults | open |
+| 73022459 | `heal-carries-only-an-open-exchange` | [K8](k08-recovery-skips-source-after-brief-heal.md), although a session was established | fixed |
+| 72009774, 72018240 | `heal-of-11-ms-with-an-old-disk`, `heal-as-long-as-the-delay` | K8: a heal of 11 ms, and one of 249 ms on a path with 240 ms of delay | open |
 | 72012477, 72018084, 82001560 | `higher-number-on-*` | [K14](k19-no-aging-without-reflector.md): every reflector restarts without the last number of a stay, an absent switch has it, and the timeout withdraws the lower one | open |
 | 72004844 | `join-precedes-own-deletion` | K7 and [K77](k77-restarted-switch-takes-older-location.md): after old disks, a join ends 12 ms before the switch's own route comes back | open |
 | 72003459 | `source-skipped-during-own-isolation` | K77. Two reflectors skip every source while they are isolated, and after the heal do not wait again for a switch that has failed 1.8 s before. It stays absent beyond any wait | open |

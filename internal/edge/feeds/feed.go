@@ -215,6 +215,9 @@ func (f *feed) HandleEstablished(now fabric.Instant) {
 	s := f.set
 	f.connection.Start(now, f.Address, s.Config.BFDInterval, s.seed)
 	f.connection.Lease.SetEpoch(s.leaseEpoch)
+	if !f.dialer.IsRefused() {
+		f.contact.RecordExchange()
+	}
 	f.dialer.RecordOutcome(false)
 	f.isOutdated = false
 	s.Counters.Resyncs++

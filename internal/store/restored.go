@@ -1,0 +1,28 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// restoredFileName is a sidecar file with the node.StoreMetadata.SavedAt of a restored backup. The next commit of a recovered table makes it void.
+const restoredFileName = "RESTORED"
+
+func encodeRestoredFile(savedAt fabric.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(savedAt))
+}
+
+// MarkBackup sets node.StoreMetadata.IsBackup for each later Load that finds savedAt.
+func (store *Store) MarkBackup(savedAt fabric.Timestamp) error {
+	return replaceFile(store.options.FS, filepath.Join(store.databasePath, restoredFileName), encodeRestoredFile(savedAt))
+}
+
+func isMarkedBackup(disk vfs.FS, databasePath string, savedAt fabric.Timestamp) bool {
+	data, err := readFile(disk, filepath.Join(databasePath, restoredFileName))
+	return err == nil && bytes.Equal(data, encodeRestoredFile(savedAt))
+}
