@@ -30,7 +30,7 @@ func newCertCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cert",
 		Short: "Create a certificate authority, and issue certificates for mutual TLS",
-		Long: `Issue a certificate to each named node and user. The authority is created if the directory has none.
+		Long: `Issue a certificate to each named node and user. Without --renew, the authority is created if the directory has none.
 Each needs ca.crt and its own .pem file, which holds its private key. Keep ca.key off the nodes.
 A running node uses a replaced file from its next connection.`,
 		Example: "  evpn cert --dir pki --inventory inventory.yaml --operator alice --reader monitoring\n" +
@@ -100,6 +100,18 @@ func (options *certOptions) listInventoryMembers() ([]deploy.Member, error) {
 	return inventory.ListMembers(), nil
 }
 
+// openAuthority creates none for a renewal, because no node would accept its certificates.
+func (options *certOptions) openAuthority() (*pki.Authority, error) {
+	if !options.shouldRenew {
+		return pki.OpenAuthority(options.directory)
+	}
+	authority, err := pki.LoadAuthority(options.directory)
+	if err != nil {
+		return nil, fmt.Errorf("--renew needs the fabric's authority in --dir: %w", err)
+	}
+	return authority, nil
+}
+
 func (options *certOptions) issueCertificates(command *cobra.Command) error {
 	if options.validity <= 0 {
 		return fmt.Errorf("--validity must be positive, got %v", options.validity)
@@ -110,7 +122,7 @@ func (options *certOptions) issueCertificates(command *cobra.Command) error {
 	if err := errors.Join(nodeErr, userErr, inventoryErr); err != nil {
 		return err
 	}
-	authority, err := pki.OpenAuthority(options.directory)
+	authority, err := options.openAuthority()
 	if err != nil {
 		return err
 	}
