@@ -63,6 +63,8 @@ type CaptureRequest struct {
 	ReaderID uint64        `json:"reader_id"`
 	Rack     fabric.RackID `json:"rack"`
 	VNI      fabric.VNI    `json:"vni"`
+	// ShouldEnd ends the capture of ReaderID instead, so that another can start at once.
+	ShouldEnd bool `json:"end,omitempty"`
 }
 
 // FreezeRequest freezes a duplicate address of Racks at KeptRack, or clears it if KeptRack is zero.

@@ -31,6 +31,10 @@ func (process *process) handleSwitchOperations(machine *edge.Switch) {
 	})
 	admin.ReadCapture.Handle(process.admin, func(_ context.Context, request admin.CaptureRequest) (node.Capture, error) {
 		return callOnLoop(process, func(fabric.Instant) (node.Capture, error) {
+			if request.ShouldEnd {
+				machine.EndCapture(request.ReaderID, request.Rack)
+				return node.Capture{}, nil
+			}
 			return machine.ReadCapture(driver.Now, request.ReaderID, request.Rack, request.VNI)
 		})
 	})

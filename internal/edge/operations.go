@@ -32,6 +32,9 @@ func (s *Switch) ListDrainedLinks() []fabric.RackID { return s.links.ListDrained
 // GetLinkSessions describes the BFD session of each rack link.
 func (s *Switch) GetLinkSessions() []node.BFDSessionInfo { return s.links.DescribeSessions() }
 
+// EndCapture ends a capture, as links.Set.EndCapture describes.
+func (s *Switch) EndCapture(readerID uint64, rack fabric.RackID) { s.links.EndCapture(readerID, rack) }
+
 // ReadCapture starts or renews a capture, as links.Set.ReadCapture describes.
 func (s *Switch) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack fabric.RackID, vni fabric.VNI) (node.Capture, error) {
 	return s.links.ReadCapture(readClock, readerID, rack, vni)

@@ -37,11 +37,16 @@ type CaptureSummary struct {
 func (f *Fabric) CaptureLink(
 	ctx context.Context, target *Node, rack fabric.RackID, vni fabric.VNI, maxFrames int, openOutput func() (io.Writer, error),
 ) (summary CaptureSummary, err error) {
-	query := admin.ReadCapture.Bind(admin.CaptureRequest{ReaderID: rand.Uint64(), Rack: rack, VNI: vni})
-	read := func() (node.Capture, error) { return AskNode(context.WithoutCancel(ctx), f, target, query) }
+	request, uncanceled := admin.CaptureRequest{ReaderID: rand.Uint64(), Rack: rack, VNI: vni}, context.WithoutCancel(ctx)
+	read := func() (node.Capture, error) { return AskNode(uncanceled, f, target, admin.ReadCapture.Bind(request)) }
 	if _, err := read(); err != nil {
 		return summary, err
 	}
+	defer func() {
+		// If this request fails, the capture's lease ends it.
+		request.ShouldEnd = true
+		_, _ = read()
+	}()
 	output, err := openOutput()
 	if err != nil {
 		return summary, err

@@ -9,3 +9,9 @@
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/finished_capture_blocks_next.py` shows it.
+
+## Fix
+
+The command ends its capture by a last request with `end`. After a kill, and on a switch of 0e3c786, the lease still ends it.
+
+Tests: the script, `TestFinishedCaptureIsEnded`.

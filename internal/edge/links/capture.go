@@ -42,6 +42,13 @@ func (s *Set) ReadCapture(readClock func() fabric.Instant, readerID uint64, rack
 	return frames, nil
 }
 
+// EndCapture ends the capture on the link to rack, if it is that of readerID.
+func (s *Set) EndCapture(readerID uint64, rack fabric.RackID) {
+	if l := s.Find(rack); l != nil && l.capture != nil && l.capture.readerID == readerID {
+		l.capture = nil
+	}
+}
+
 // CaptureFrame copies frame if an operator is capturing l.
 func (s *Set) CaptureFrame(l *Link, vni fabric.VNI, frame []byte) {
 	if l.capture != nil {
