@@ -19,7 +19,7 @@ const (
 	SampleSize = 64
 )
 
-// ErrIncomplete is in the error of a search that returns only its first matches.
+// ErrIncomplete is in the error of a search that returns only some of its matches.
 var ErrIncomplete = errors.New("the list is incomplete")
 
 // Location is where the fabric has one address.
@@ -92,19 +92,34 @@ func (f *Fabric) Locate(ctx context.Context, text string, vni fabric.VNI, isExha
 		records = slices.Concat(
 			slices.DeleteFunc(slices.Clone(records), func(record fabric.Address) bool { return !isLive(record) }), slices.DeleteFunc(records, isLive))
 	}
-	locations := make([]Location, min(len(records), maxMatches))
-	for index := 0; err == nil && index < len(locations); index++ {
-		locations[index], err = f.locateRecord(ctx, source, records[index], filter.IP, isExhaustive)
+	var locations []Location
+	var releases error
+	for _, record := range records[:min(len(records), maxMatches)] {
+		switch location, err := f.locateRecord(ctx, source, record, filter.IP, isExhaustive); {
+		case errors.Is(err, ErrNotFound):
+			releases = errors.Join(releases, err)
+		case err != nil:
+			return nil, err
+		default:
+			locations = append(locations, location)
+		}
+	}
+	if len(locations) == 0 {
+		return nil, cmp.Or(err, releases)
 	}
 	// Two records with one IP can lead to the same newest owner.
 	locations = slices.CompactFunc(locations, func(left, right Location) bool { return left.Key == right.Key })
-	if err == nil && len(records) > maxMatches {
+	if len(records) > maxMatches {
 		err = fmt.Errorf("%w: %q has records in %d tenant segments; give --vni", ErrIncomplete, text, len(records))
+	} else if releases != nil {
+		// Without %w, because the search as a whole has a match.
+		err = fmt.Errorf("%w: %s", ErrIncomplete, releases.Error())
 	}
 	return locations, err
 }
 
 // locateRecord compares the nodes' versions of record. Unless ip is zero, it also compares their owners of ip, and locates the newest.
+// It returns ErrNotFound if only stale nodes have an owner.
 func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.Address, ip fabric.IP, isExhaustive bool) (Location, error) {
 	location, answers, err := f.findNewestRecord(ctx, source, record, isExhaustive)
 	if err == nil && ip != (fabric.IP{}) {
@@ -114,10 +129,12 @@ func (f *Fabric) locateRecord(ctx context.Context, source *Node, record fabric.A
 			location, answers, err = f.findNewestRecord(ctx, newest.node, newest.owners[0], isExhaustive)
 			views = f.askOwners(ctx, answers, filter)
 		}
-		if location.IsWithdrawn() {
-			if live, liveAnswers := f.findLiveOwner(ctx, views, location.MAC, isExhaustive); live != nil {
+		if !location.hasIP(ip, views) {
+			if live, liveAnswers := f.findLiveOwner(ctx, views, ip, location.MAC, isExhaustive); live != nil {
 				location, answers = *live, liveAnswers
 				views = f.askOwners(ctx, answers, filter)
+			} else if !location.IsWithdrawn() {
+				return location, cmp.Or(err, newReleasedIPError(&location, ip, views))
 			}
 		}
 		for _, view := range views {

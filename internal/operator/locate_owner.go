@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
@@ -82,10 +83,28 @@ func (f *Fabric) findNewerOwner(ctx context.Context, views []ownerView, filter a
 	return newest
 }
 
-// findLiveOwner returns the result of findNewestRecord for the first owner in views that no node has withdrawn, or nil.
-// It skips withdrawnMAC. A VM's first IP has no binding, so findNewerOwner misses its reuse.
-func (f *Fabric) findLiveOwner(ctx context.Context, views []ownerView, withdrawnMAC fabric.MAC, isExhaustive bool) (*Location, []Answer[*node.AddressInfo]) {
-	isChecked := map[fabric.MAC]bool{withdrawnMAC: true}
+// hasIP reports whether location is live, and has ip in its record or, on a node of views, in a binding.
+func (location *Location) hasIP(ip fabric.IP, views []ownerView) bool {
+	isBound := func(owner fabric.Address) bool { return owner.MAC == location.MAC && owner.IP.ToIP() != ip }
+	return !location.IsWithdrawn() &&
+		(location.IP.ToIP() == ip || slices.ContainsFunc(views, func(view ownerView) bool { return slices.ContainsFunc(view.owners, isBound) }))
+}
+
+// newReleasedIPError names the nodes of views that still resolve ip to the MAC of location.
+func newReleasedIPError(location *Location, ip fabric.IP, views []ownerView) error {
+	var staleNames []string
+	for _, view := range views {
+		if view.hasOwner(location.MAC) {
+			staleNames = append(staleNames, view.node.Name)
+		}
+	}
+	return fmt.Errorf("address %v %w in VNI %d: %v has released it; nodes with a stale record: %s", ip, ErrNotFound, location.VNI, location.MAC, JoinNames(staleNames))
+}
+
+// findLiveOwner returns the result of findNewestRecord for the first owner in views that still has ip, or nil.
+// It skips formerMAC. A VM's first IP has no binding, so findNewerOwner misses its reuse.
+func (f *Fabric) findLiveOwner(ctx context.Context, views []ownerView, ip fabric.IP, formerMAC fabric.MAC, isExhaustive bool) (*Location, []Answer[*node.AddressInfo]) {
+	isChecked := map[fabric.MAC]bool{formerMAC: true}
 	// The reflectors are last in views, and only they have the changes.
 	for _, view := range slices.Backward(views) {
 		for _, owner := range view.owners {
@@ -93,7 +112,7 @@ func (f *Fabric) findLiveOwner(ctx context.Context, views []ownerView, withdrawn
 				continue
 			}
 			isChecked[owner.MAC] = true
-			if location, answers, err := f.findNewestRecord(ctx, view.node, owner, isExhaustive); err == nil && !location.IsWithdrawn() {
+			if location, answers, err := f.findNewestRecord(ctx, view.node, owner, isExhaustive); err == nil && location.hasIP(ip, views) {
 				return &location, answers
 			}
 		}

@@ -2,9 +2,11 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,6 +121,24 @@ func TestLocateFindsVMThatSourceLacks(t *testing.T) {
 		locations, err := f.Locate(t.Context(), text, 0, true)
 		if err != nil || locations[0].Address != successor || len(locations[0].Disagreements) != 1 || locations[0].Disagreements[0].Node != "rr-1" {
 			t.Errorf("Locate(%s) = %+v, %v, expected %v and a disagreement of rr-1", text, locations, err, successor.MAC)
+		}
+	}
+}
+
+func TestLocateFindsNoFormerOwnerOnStaleSource(t *testing.T) {
+	renumbered, successor := firstVM, secondVM
+	renumbered.IP, renumbered.Sequence, successor.IP = 3, 2, firstVM.IP
+	for _, current := range [][]fabric.Address{{renumbered}, {renumbered, successor}} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
+		stale := []fabric.Address{firstVM, {Key: fabric.Key{VNI: 1, MAC: 8}, IP: 8}, {Key: fabric.Key{VNI: 1, MAC: 9}, IP: 9}}
+		f.addNodeWithRecords(t, "rr-1", admin.RoleReflector, stale, nil, nil)
+		f.addNodeWithRecords(t, "rr-2", admin.RoleReflector, current, nil, nil)
+		locations, err := f.Locate(t.Context(), "10.0.0.1", 0, true)
+		if len(current) == 1 && (len(locations) > 0 || !errors.Is(err, ErrNotFound) || !strings.HasSuffix(err.Error(), ": rr-1")) {
+			t.Errorf("Locate = %+v, %v, expected ErrNotFound with the name rr-1", locations, err)
+		}
+		if len(current) == 2 && (err != nil || locations[0].Address != successor) {
+			t.Errorf("Locate = %+v, %v, expected %v", locations, err, successor.MAC)
 		}
 	}
 }
