@@ -91,6 +91,7 @@ type DrainRequest struct {
 	// IsForced also drains the last link of a rack.
 	IsForced bool `json:"force,omitempty"`
 	// IsTemporary marks a drain that the caller means to end itself. It leaves an earlier drain unmarked.
+	// Without IsDrained, it ends only a drain that is still marked.
 	IsTemporary bool `json:"temporary,omitempty"`
 }
 

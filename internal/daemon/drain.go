@@ -66,6 +66,9 @@ func (file *drainFile) getState() drainState {
 // applyRequest runs on the event loop.
 func (file *drainFile) applyRequest(now fabric.Instant, request admin.DrainRequest) error {
 	wasDrained := file.getState().hasDrain(request.Rack)
+	if request.IsTemporary && !request.IsDrained && !slices.Contains(file.temporary, request.Rack) {
+		return nil
+	}
 	if err := file.target.applyDrain(now, request); err != nil {
 		return err
 	}

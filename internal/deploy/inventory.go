@@ -53,6 +53,8 @@ type Inventory struct {
 	document         *config.Document
 	// reflectorIndexes and switchIndexes are keyed by name.
 	reflectorIndexes, switchIndexes map[string]int
+	// limits is keyed by name, and set by KeepLimits.
+	limits map[string]nodeLimits
 }
 
 type router struct {

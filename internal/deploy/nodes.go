@@ -95,7 +95,7 @@ func (source *Inventory) buildNodes() []memberConfig {
 		member := members[len(nodes)]
 		reflectors[index] = config.Reflector{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
-			DataDir: source.getDataDirectory(member), TombstoneRetention: source.TombstoneRetention,
+			DataDir: source.getDataDirectory(member), TombstoneRetention: source.TombstoneRetention, Limits: source.limits[member.Name].reflector,
 		}
 		if settings := &reflectors[index]; current.HasSpeakers {
 			settings.Allow, settings.MD5Keys, settings.Filters, settings.Gateway = source.Allow, source.MD5Keys, source.Filters, source.Gateway
@@ -111,7 +111,7 @@ func (source *Inventory) buildNodes() []memberConfig {
 		switches[index] = config.Switch{
 			Process: source.buildProcess(member), Router: source.buildRouter(member),
 			Import: source.Import, AddressTimeout: source.AddressTimeout, SegmentHoldDown: source.SegmentHoldDown, HasVXLAN: current.HasVXLAN,
-			UnderlayMTU: source.UnderlayMTU,
+			UnderlayMTU: source.UnderlayMTU, Limits: source.limits[member.Name].edge,
 		}
 		switches[index].ApplyDefaults()
 		nodes = append(nodes, memberConfig{Member: member, settings: &switches[index]})

@@ -55,8 +55,10 @@ type Rollout struct {
 	// Skipped holds the nodes that did not answer.
 	Skipped []Skip `json:"skipped"`
 
-	nodes     *Fabric
-	survey    *Survey
+	nodes  *Fabric
+	survey *Survey
+	// inventory is that of nodes, with the limits of each node. It renders files.
+	inventory *deploy.Inventory
 	files     map[string]deploy.ConfigFile
 	isChecked bool
 	// links holds those of the nodes that differ, before any change.
@@ -73,14 +75,30 @@ type Rollout struct {
 // PlanRollout compares each node that answered survey with the fabric's inventory. It fails if one of them
 // rejects its file, or cannot replace it.
 func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (*Rollout, error) {
-	files, err := f.Inventory.RenderConfigs()
-	if err := errors.Join(err, survey.err); err != nil {
+	rollout := &Rollout{Apply: apply, nodes: f, survey: survey}
+	if err := rollout.compareNodes(ctx, f.Inventory); err != nil {
 		return nil, err
 	}
-	rollout := &Rollout{Apply: apply, nodes: f, survey: survey, files: files, Differences: []*Difference{}}
-	targets, skipped := survey.splitNodes(f.Nodes)
-	rollout.Skipped = append([]Skip{}, skipped...)
-	answers, err := askEach(ctx, f.withTimeout(apply.SettleTimeout), targets, func(index int) Query[admin.ConfigResult] {
+	changes := map[string][]config.Change{}
+	for _, difference := range rollout.Differences {
+		changes[difference.Node] = difference.Changes
+	}
+	inventory, err := f.Inventory.KeepLimits(changes)
+	if err == nil && inventory != f.Inventory {
+		err = rollout.compareNodes(ctx, inventory)
+	}
+	return rollout, err
+}
+
+// compareNodes renders inventory, and sets Differences and Skipped.
+func (rollout *Rollout) compareNodes(ctx context.Context, inventory *deploy.Inventory) error {
+	files, err := inventory.RenderConfigs()
+	if err := errors.Join(err, rollout.survey.err); err != nil {
+		return err
+	}
+	targets, skipped := rollout.survey.splitNodes(rollout.nodes.Nodes)
+	rollout.inventory, rollout.files, rollout.Differences, rollout.Skipped = inventory, files, []*Difference{}, append([]Skip{}, skipped...)
+	answers, err := askEach(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), targets, func(index int) Query[admin.ConfigResult] {
 		return admin.InstallConfig.Bind(admin.InstallRequest{Content: files[targets[index].Name].Content, Phase: admin.PhaseCompare})
 	})
 	for index, answer := range answers {
@@ -88,7 +106,7 @@ func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (
 			rollout.Differences = append(rollout.Differences, &Difference{Node: answer.Node, Changes: answer.Result.Changes, target: targets[index], file: files[answer.Node]})
 		}
 	}
-	return rollout, err
+	return err
 }
 
 // Run first gives every node the peers and links that it gains, and then removes the others, each once its
@@ -312,7 +330,7 @@ func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference
 func (rollout *Rollout) undrainLinks(ctx context.Context, target *Node, racks []fabric.RackID) (err error) {
 	for _, rack := range racks {
 		if isDrained, statusErr := rollout.nodes.isDrained(ctx, target, rack); isDrained || statusErr != nil {
-			err = errors.Join(err, rollout.nodes.undoDrain(ctx, target, rack))
+			err = errors.Join(err, rollout.nodes.undoDrain(ctx, target, rack, true))
 		}
 	}
 	return err

@@ -39,7 +39,7 @@ func (rollout *Rollout) listOldRacks() map[fabric.RouterID][]fabric.RackID {
 // one that already has its final file.
 func (rollout *Rollout) planOldRacks() error {
 	rollout.oldRacks = rollout.listOldRacks()
-	contents, err := rollout.nodes.Inventory.RenderWithExtraRacks(rollout.oldRacks)
+	contents, err := rollout.inventory.RenderWithExtraRacks(rollout.oldRacks)
 	reflectors, _ := rollout.survey.splitNodes(rollout.nodes.ListNodes(admin.RoleReflector))
 	for _, target := range reflectors {
 		content, hasOldRacks := contents[target.Name]

@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"context"
 	"reflect"
+	"strings"
 	"testing"
 
 	"bilvane.example/evpn/internal/admin"
@@ -26,5 +28,22 @@ func TestOldRackNeedsConfirmationByAnotherSource(t *testing.T) {
 	}
 	if actual, expected := rollout.listOldRacks(), (map[fabric.RouterID][]fabric.RackID{1: {2, 3, 4, 5}}); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("old racks: %v, expected %v", actual, expected)
+	}
+}
+
+func TestRolloutKeepsLimitsOfNodes(t *testing.T) {
+	f := newUpgradeFabric(t)
+	for name, role := range map[string]admin.Role{"rr-1": admin.RoleReflector, "leaf-1": admin.RoleSwitch} {
+		f.addMockNode(t, name, role, getSettledStatus, func(server *admin.Server) {
+			admin.InstallConfig.Handle(server, func(_ context.Context, request admin.InstallRequest) (result admin.ConfigResult, _ error) {
+				if !strings.Contains(request.Content, "addresses_per_rack: 2\n") {
+					result.Changes = []config.Change{{Key: "limits.addresses_per_rack", From: "2", To: "65536"}}
+				}
+				return result, nil
+			})
+		})
+	}
+	if rollout, err := f.PlanRollout(t.Context(), f.SurveyNodes(t.Context()), Apply{SettleTimeout: f.Timeout}); err != nil || len(rollout.Differences) > 0 {
+		t.Errorf("PlanRollout = %+v, %v, expected no difference", rollout, err)
 	}
 }

@@ -45,7 +45,7 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 	}
 	switch {
 	case errors.Is(err, ErrRefused) && !wasDrained:
-		return result, errors.Join(err, f.undoDrain(ctx, target, request.Rack))
+		return result, errors.Join(err, f.undoDrain(ctx, target, request.Rack, request.IsTemporary))
 	case err != nil && !errors.Is(err, ErrRefused):
 		return result, fmt.Errorf("%s is drained, but other nodes may still use it: %w", target.Name, err)
 	}
@@ -70,10 +70,18 @@ func isDrainReason(reason node.Reason) bool {
 	return reason.Kind == node.ReasonDrained || reason.Kind == node.ReasonLinkDrained
 }
 
-// undoDrain also runs once ctx has ended, and repeats its request while target restarts.
-func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID) error {
+// undoDrain also runs once ctx has ended, and repeats its request while target restarts. With isTemporary,
+// it keeps a drain that an operator has requested since.
+func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID, isTemporary bool) error {
+	isMarked := f.isDrainMarked(target, rack)
+	wasMarked, neededMarker := target.hasDrainMarker[rack]
+	if delete(target.hasDrainMarker, rack); wasMarked && !isMarked {
+		return nil
+	}
+	request := admin.DrainRequest{Rack: rack, IsTemporary: isTemporary && !isMarked && !neededMarker}
 	err := waitUntil(context.WithoutCancel(ctx), f.Timeout, func(ctx context.Context) error {
-		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(admin.DrainRequest{Rack: rack}))
+		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
+		request.IsTemporary = request.IsTemporary && !lacksTemporaryDrains(err)
 		return err
 	})
 	switch {
@@ -92,7 +100,7 @@ func (survey *Survey) endTemporaryDrains(ctx context.Context, f *Fabric, isSelec
 	for member, racks := range survey.temporaryDrains {
 		for _, rack := range racks {
 			if isSelected(member, rack) {
-				hasChanged, err = true, errors.Join(err, f.undoDrain(ctx, member, rack))
+				hasChanged, err = true, errors.Join(err, f.undoDrain(ctx, member, rack, true))
 			}
 		}
 	}
@@ -100,6 +108,10 @@ func (survey *Survey) endTemporaryDrains(ctx context.Context, f *Fabric, isSelec
 		return err
 	}
 	return sleepFor(ctx, propagationTime)
+}
+
+func lacksTemporaryDrains(err error) bool {
+	return err != nil && strings.Contains(err.Error(), `unknown field "temporary"`)
 }
 
 // requestDrain repeats a request that is refused for a rack's last link during propagationTime, because
@@ -110,7 +122,7 @@ func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.D
 		if err == nil {
 			return result, nil
 		}
-		if request.IsTemporary && strings.Contains(err.Error(), `unknown field "temporary"`) {
+		if request.IsTemporary && lacksTemporaryDrains(err) {
 			// A restart must be able to upgrade a node of the previous release.
 			if wasDrained, err := f.isDrained(ctx, target, request.Rack); err != nil {
 				return result, err

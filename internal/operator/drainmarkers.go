@@ -20,7 +20,15 @@ func (f *Fabric) getDrainMarkerPath(target *Node, rack fabric.RackID) string {
 }
 
 func (f *Fabric) createDrainMarker(target *Node, rack fabric.RackID) {
-	_ = os.WriteFile(f.getDrainMarkerPath(target, rack), nil, 0o644)
+	if target.hasDrainMarker == nil {
+		target.hasDrainMarker = map[fabric.RackID]bool{}
+	}
+	target.hasDrainMarker[rack] = os.WriteFile(f.getDrainMarkerPath(target, rack), nil, 0o644) == nil
+}
+
+func (f *Fabric) isDrainMarked(target *Node, rack fabric.RackID) bool {
+	_, err := os.Stat(f.getDrainMarkerPath(target, rack))
+	return err == nil
 }
 
 func (f *Fabric) removeDrainMarker(target *Node, rack fabric.RackID) {
@@ -30,10 +38,7 @@ func (f *Fabric) removeDrainMarker(target *Node, rack fabric.RackID) {
 // listMarkedDrains returns the drains among the reasons of target that have a marker, as in admin.Status.TemporaryDrains.
 func (f *Fabric) listMarkedDrains(target *Node, reasons []node.Reason) (racks []fabric.RackID) {
 	for _, reason := range reasons {
-		if !isDrainReason(reason) {
-			continue
-		}
-		if _, err := os.Stat(f.getDrainMarkerPath(target, reason.Rack)); err == nil {
+		if isDrainReason(reason) && f.isDrainMarked(target, reason.Rack) {
 			racks = append(racks, reason.Rack)
 		}
 	}

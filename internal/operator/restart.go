@@ -34,7 +34,7 @@ type RollingRestart struct {
 	Batches [][]*Node
 	// Skipped holds the targets that did not answer, and those that RunBatch could not safely drain.
 	Skipped []Skip
-	// StillDrained names the restarted nodes that keep an earlier drain of the node or of a link.
+	// StillDrained names the restarted nodes that keep an operator's drain of the node or of a link.
 	StillDrained []string
 
 	mutex  sync.Mutex
@@ -151,28 +151,35 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 	if target.Role == admin.RoleRack {
 		return plan.replaceRackProcess(ctx, target, damage.contains)
 	}
+	if err := plan.requireValidCertificates(ctx, target); err != nil {
+		return err
+	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
 	if err != nil {
 		return err
 	}
-	if hasDrain(damage) {
-		plan.mutex.Lock()
-		plan.StillDrained = append(plan.StillDrained, target.Name)
-		plan.mutex.Unlock()
-	}
+	isTolerated := func(reason node.Reason) bool { return isDrainReason(reason) || damage.contains(reason) }
+	remaining := damage
+	defer func() {
+		if hasDrain(remaining) {
+			plan.mutex.Lock()
+			plan.StillDrained = append(plan.StillDrained, target.Name)
+			plan.mutex.Unlock()
+		}
+	}()
 	if err = plan.drainNode(ctx, target); err == nil {
 		// The new process restores the drain, so it takes no traffic until its sessions are back.
-		err = plan.replaceProcess(ctx, target, func(reason node.Reason) bool { return reason.Kind == node.ReasonDrained || damage.contains(reason) })
+		err = plan.replaceProcess(ctx, target, isTolerated)
 	}
 	if !damage.contains(node.Reason{Kind: node.ReasonDrained}) {
 		// After a failure the old process may still run.
-		if undoErr := plan.nodes.undoDrain(ctx, target, fabric.NoRack); undoErr != nil {
+		if undoErr := plan.nodes.undoDrain(ctx, target, fabric.NoRack, true); undoErr != nil {
 			// Without ErrRefused, the node counts as failed instead of skipped.
 			return errors.New(errors.Join(err, undoErr).Error())
 		}
 	}
 	if err == nil {
-		_, err = plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, damage.contains)
+		remaining, err = plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, isTolerated)
 	}
 	if err == nil {
 		err = plan.waitForSpeakers(ctx, target, speakers)

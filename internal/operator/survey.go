@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
@@ -17,6 +18,8 @@ type Survey struct {
 	liveRouters map[fabric.RouterID]bool
 	// servingReflectors leaves out those that are catching up.
 	servingReflectors []*Node
+	// recoveryReasons has the reasons of the other reflectors, each once.
+	recoveryReasons node.Reasons
 	// source is the result of selectBestTable, since a reflector that is not admitted yet serves an empty one. It is nil with sourceErr.
 	source    *Node
 	sourceErr error
@@ -27,6 +30,8 @@ type Survey struct {
 	temporaryDrains map[*Node][]fabric.RackID
 	// outdatedRouters has the switches and reflectors that a peer refuses until they are upgraded.
 	outdatedRouters map[fabric.RouterID]bool
+	// hasInvalidCertificate has the switches and reflectors that can keep their sessions, but not open one.
+	hasInvalidCertificate map[fabric.RouterID]bool
 	// err is set if no node answered.
 	err error
 }
@@ -40,7 +45,7 @@ func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}, temporaryDrains: map[*Node][]fabric.RackID{}}
-	survey.outdatedRouters = map[fabric.RouterID]bool{}
+	survey.outdatedRouters, survey.hasInvalidCertificate = map[fabric.RouterID]bool{}, map[fabric.RouterID]bool{}
 	candidates := f.listSourceCandidates()
 	var candidateAnswers []Answer[admin.Status]
 	longestUptime := -1.0
@@ -52,12 +57,18 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 			survey.drained = append(survey.drained, f.Nodes[index])
 		}
 		survey.addOutdatedRouters(answer.Result.Reasons)
+		if isCertificateInvalid(&answer) {
+			survey.hasInvalidCertificate[f.Nodes[index].RouterID] = true
+		}
 		survey.temporaryDrains[f.Nodes[index]] = append(answer.Result.TemporaryDrains, f.listMarkedDrains(f.Nodes[index], answer.Result.Reasons)...)
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
 		}
 		if answer.Result.Role == admin.RoleReflector && answer.Result.IsServing {
 			survey.servingReflectors = append(survey.servingReflectors, f.Nodes[index])
+		} else if answer.Result.Role == admin.RoleReflector {
+			isKnown := func(reason node.Reason) bool { return slices.Contains(survey.recoveryReasons, reason) }
+			survey.recoveryReasons = append(survey.recoveryReasons, slices.DeleteFunc(slices.Clone(answer.Result.Reasons), isKnown)...)
 		}
 		if answer.Error != "" {
 			survey.silent[f.Nodes[index]] = answer.Error

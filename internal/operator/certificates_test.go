@@ -1,0 +1,28 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/pki"
+)
+
+func TestRestartKeepsSessionOfExpiredPeer(t *testing.T) {
+	f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+	target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+		admin.GetPeers.Handle(server, func(context.Context, admin.Empty) ([]node.PeerInfo, error) {
+			return []node.PeerInfo{{RouterID: 2, State: "synchronized"}}, nil
+		})
+	})
+	f.addMockNode(t, "rr-1", admin.RoleReflector, func() admin.Status {
+		return admin.Status{Certificate: &pki.CertificateStatus{ExpiresAt: time.Now().Add(-time.Hour)}}
+	}, func(*admin.Server) {})
+	plan := &RollingRestart{Restart: Restart{SettleTimeout: f.Timeout}, nodes: f, survey: f.SurveyNodes(t.Context())}
+	if err := plan.restartNode(t.Context(), target); !errors.Is(err, ErrRefused) {
+		t.Errorf("error is %v, expected ErrRefused", err)
+	}
+}
