@@ -17,6 +17,8 @@ type RetireRequest struct {
 	Switches []fabric.RouterID `json:"switches,omitempty"`
 	// Links adds those of Racks and Switches that the reflector has no record of, but a switch may have.
 	Links []LinkID `json:"links,omitempty"`
+	// KeepsAddresses removes only the attachments. A reflector that is catching up accepts it, since those may be why it waits.
+	KeepsAddresses bool `json:"keep_addresses,omitempty"`
 	// IsDryRun only counts.
 	IsDryRun bool `json:"dry_run,omitempty"`
 }

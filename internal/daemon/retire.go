@@ -76,7 +76,7 @@ func (process *process) retire(ctx context.Context, machine *reflector.Reflector
 		return result, fmt.Errorf("racks is %v: expected IDs from 1 to %d", request.Racks, fabric.MaxRackID)
 	}
 	result.AttachmentCount, err = callOnLoop(process, func(now fabric.Instant) (int, error) {
-		if !machine.GetStatus(now).IsServing {
+		if !machine.GetStatus(now).IsServing && !request.KeepsAddresses {
 			return 0, errors.New("the reflector is catching up, so it cannot tell which switches work")
 		}
 		links, err := listRetiredLinks(addUnrecordedLinks(machine, request.Links), request)
@@ -85,7 +85,7 @@ func (process *process) retire(ctx context.Context, machine *reflector.Reflector
 		}
 		return len(links), err
 	})
-	if err == nil && len(request.Racks) > 0 {
+	if err == nil && len(request.Racks) > 0 && !request.KeepsAddresses {
 		var racks table.RackSet
 		for _, rack := range request.Racks {
 			racks.Add(rack)

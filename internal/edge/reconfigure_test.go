@@ -93,3 +93,27 @@ func TestRemovalAndOlderRecordCommute(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveringReflectorIsToldOfRemovedRack(t *testing.T) {
+	f := newUnconnectedFixture()
+	f.reflector = f.Connect(reflectorPeer, wire.RoleReflector)
+	f.send(&wire.Status{})
+	racks := []fabric.RackID{localRack}
+	f.reflector.OnMessage = func(message wire.Message) {
+		if hello, isHello := message.(*wire.Hello); isHello {
+			racks = slices.Clone(hello.Racks)
+		}
+	}
+	if err := f.reconfigureLinks(otherRack); err != nil || len(racks) > 0 {
+		t.Errorf("the last Hello has the racks %v with error %v, expected neither the removed nor the pending rack", racks, err)
+	}
+}
+
+func TestEndpointBelongsToReachableSwitch(t *testing.T) {
+	f, replaced := newConvergedFixture(t), remoteAttachment
+	replaced.Switch = stranger.RouterID
+	f.send(&wire.Attachments{Records: []fabric.Attachment{replaced}})
+	if actual := f.edge.paths.FindRouterID(remoteSwitch.Address); actual != remoteSwitch.RouterID {
+		t.Errorf("FindRouterID = %v, expected %v", actual, remoteSwitch.RouterID)
+	}
+}

@@ -117,7 +117,11 @@ func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, ch
 			"the inventory moves it to another rack process; migrate or detach its VMs, and wait until 'evpn show mac --rack %d' is empty", link.Rack))
 	}
 	if rollout.survey.source == nil && slices.Contains(rollout.changedRacks, link.Rack) {
-		return rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
+		err := rollout.checkUnlistedRack(ctx, link.reporter, link.Rack)
+		if admin.IsRefusal(err) {
+			return fmt.Errorf("%w: rack %d is not in the inventory, and may have addresses; if it is dead, put it back and use 'evpn retire --rack %[2]d': %w", ErrRefused, link.Rack, err)
+		}
+		return err
 	}
 	if link.isWorking {
 		// The source may be on another side of a partition. A switch without a table has nothing to add to it.

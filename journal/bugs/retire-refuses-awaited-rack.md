@@ -9,3 +9,16 @@
 - **0e3c786:** passes, so this is a regression (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/retire_refuses_awaited_rack.py` shows it.
+
+## Fix
+
+A repair must not need the service that it restores. `retire` now removes a rack from the nodes before the recovery if a reflector reports `rack_awaited` for it, and withdraws its addresses afterwards.
+That alone failed with `switch 10.0.0.2 still has a link to rack 1`, because a switch told only a serving reflector of a changed rack list. It now tells a recovering one of removals.
+The wait also outlasted that if a switch of the rack had died during it, and had left its attachment. `/v1/retire` with `keep_addresses` now removes such attachments during a recovery.
+
+`config apply` without the rack still refuses, because no node can show that the rack is empty, and now names `retire`.
+In the same state `drain`, `undrain`, `config diff` and `restart --force` of a reflector take effect. `forget` needs a table, and refuses.
+
+**Cost:** a switch of 0e3c786 does not report the removal until its next session. Restart it, and retire again.
+
+Tests: the script, `test/bugs/operator/retire_times_out_after_switch_dies_in_recovery.py`, `TestRetirementDropsAwaitedRackBeforeRecovery`, `TestRecoveringReflectorIsToldOfRemovedRack`.

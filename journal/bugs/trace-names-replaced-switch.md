@@ -9,3 +9,9 @@
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/trace_names_replaced_switch.py` shows it.
+
+## Fix
+
+`FindRouterID` prefers a reachable switch. Nothing else in the switch compares a remote's endpoint to find it.
+
+Tests: the script, `TestEndpointBelongsToReachableSwitch`.

@@ -79,7 +79,7 @@ func (options *retireOptions) retireNodes(command *cobra.Command, nodes *operato
 	}
 	if plan.NeedsRecovery() {
 		if plan, rollout, err = options.recoverReflectors(command, nodes, arguments, plan); err != nil {
-			return fmt.Errorf("no record is removed, and the inventory is unchanged, but the nodes may have dropped the retired peers: %w", err)
+			return fmt.Errorf("no record is removed, and the inventory is unchanged, but the nodes may have dropped the retired peers and links: %w", err)
 		}
 	}
 	if err := plan.RemoveRecords(command.Context()); err != nil {
@@ -100,21 +100,18 @@ func (options *retireOptions) retireNodes(command *cobra.Command, nodes *operato
 	}{plan, rollout})
 }
 
-// recoverReflectors ends the reflectors' wait for the nodes of blocked, and plans the rest of the retirement again.
+// recoverReflectors ends the reflectors' wait for the nodes and racks of blocked, and plans the rest of the retirement again.
 func (options *retireOptions) recoverReflectors(
 	command *cobra.Command, nodes *operator.Fabric, arguments []string, blocked *operator.Retirement,
 ) (plan *operator.Retirement, rollout *operator.Rollout, err error) {
 	ctx := command.Context()
-	intermediate, err := blocked.OpenWithoutRouters()
-	if err != nil {
-		return nil, nil, err
-	}
-	if rollout, err = options.planRollout(command, intermediate); err == nil {
-		err = rollout.Run(ctx)
-	}
-	if err == nil {
-		err = blocked.WaitForRecovery(ctx, options.SettleTimeout)
-	}
+	err = blocked.RecoverReflectors(ctx, options.SettleTimeout, func(intermediate *operator.Fabric) error {
+		rollout, err := options.planRollout(command, intermediate)
+		if err != nil {
+			return err
+		}
+		return rollout.Run(ctx)
+	})
 	if err == nil {
 		plan, err = nodes.PlanRetirement(ctx, arguments, options.racks)
 	}

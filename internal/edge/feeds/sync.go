@@ -10,9 +10,14 @@ import (
 // AdvanceRacks tells the reflectors of changed racks. A pending link comes into use once each connected
 // reflector has permitted it, and the tenant segments of its rack are complete.
 func (s *Set) AdvanceRacks() {
+	isRemoved := func(rack fabric.RackID) bool { return s.links.Find(rack) == nil }
 	for _, f := range s.list {
 		if f.status.IsServing && !slices.Equal(f.racks, s.links.GetRacks().List()) {
 			f.racks, f.awaitsRackSegments = slices.Clone(s.links.GetRacks().List()), true
+			s.sendHello(f)
+		} else if !f.status.IsServing && f.connection != nil && f.connection.IsStarted() && slices.ContainsFunc(f.racks, isRemoved) {
+			// A recovering reflector may be waiting for that rack, and cannot drop it while this session has it.
+			f.racks = slices.DeleteFunc(slices.Clone(f.racks), isRemoved)
 			s.sendHello(f)
 		}
 	}

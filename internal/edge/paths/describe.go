@@ -106,11 +106,13 @@ func (s *Selector) AppendReturnReasons(reasons node.Reasons) node.Reasons {
 	return reasons
 }
 
-// FindRouterID returns the latest known switch at endpoint, or zero.
+// FindRouterID returns the switch at endpoint, or zero. A replacement may have the endpoint of a dead switch, so it prefers a reachable one.
 func (s *Selector) FindRouterID(endpoint fabric.Endpoint) (id fabric.RouterID) {
 	for _, r := range s.topology.remoteList {
 		if r.Endpoint == endpoint {
-			id = r.ID
+			if id = r.ID; r.IsReachable() {
+				break
+			}
 		}
 	}
 	return id
