@@ -27,18 +27,21 @@ type reloader[Settings config.Reloadable[Settings]] struct {
 	process *process
 	load    func(path string) (Settings, error)
 	apply   func(fabric.Instant, Settings) error
-	mutex   sync.Mutex
-	running Settings
+	// observeInstall, unless nil, gets the settings of the next start after the node's file is replaced. It runs on the loop.
+	observeInstall func(Settings)
+	mutex          sync.Mutex
+	running        Settings
 }
 
 // handleReload serves admin.LoadConfig and admin.InstallConfig.
 func handleReload[Settings config.Reloadable[Settings]](
 	process *process, running Settings, load func(string) (Settings, error), apply func(fabric.Instant, Settings) error,
-) {
+) *reloader[Settings] {
 	service := &reloader[Settings]{process: process, load: load, apply: apply, running: running}
 	process.checkNextStart = service.checkNextStart
 	admin.LoadConfig.Handle(process.admin, service.loadFile)
 	admin.InstallConfig.Handle(process.admin, service.installContent)
+	return service
 }
 
 // listChanges also compares the contents of the TCP-MD5 key files, which a reflector reads only at its start.
@@ -149,7 +152,10 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if err := pending.Commit(); err != nil {
 		return result, fmt.Errorf("the changes are applied, but a restart would lose them: %w", err)
 	}
-	return result, nil
+	if service.observeInstall != nil {
+		err = service.process.driver.Do(func(fabric.Instant) { service.observeInstall(next) })
+	}
+	return result, err
 }
 
 // rewriteFile replaces the content of pending by settings, and checks that the node can start with it.

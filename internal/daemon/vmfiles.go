@@ -108,10 +108,11 @@ func (snapshot *vmSnapshot) getFile() vmFile {
 }
 
 // vmFiles keeps one file per VM beside the admin socket, for the next process. Nothing is
-// synced, because the VMs and their devices do not outlive the host either.
+// synced, because the attached VMs and their devices do not outlive the host either.
 type vmFiles struct {
 	// directory is "" for a process without an admin socket.
 	directory string
+	copies    vmCopies
 	// mutex guards changeCounts, which has the number of changes of each VM whose file is out of date.
 	mutex        sync.Mutex
 	changeCounts map[admin.VMName]int
@@ -151,6 +152,7 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	}
 	// The file takes precedence over a marker that remains.
 	_ = os.Remove(files.getMarkerPath(name))
+	files.copyVM(name)
 	return nil
 }
 
@@ -199,6 +201,7 @@ func (files *vmFiles) remove(name admin.VMName) error {
 	if files.directory == "" {
 		return nil
 	}
+	defer files.copyVM(name)
 	return errors.Join(removeVMFile(files.getMarkerPath(name)), removeVMFile(files.getPath(name)))
 }
 

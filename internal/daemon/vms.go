@@ -47,6 +47,9 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		service.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
+	if err := service.files.openCopies(process.settings.Path, service.configured, process.environment.Logger); err != nil {
+		return nil, err
+	}
 	if err := service.restoreVMs(); err != nil {
 		return nil, err
 	}
@@ -54,7 +57,8 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 		return nil, err
 	}
 	service.restoreStays()
-	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost)
+	service.files.copyAll(service.configured)
+	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost).observeInstall = service.markUnlisted
 	admin.AttachVM.Handle(process.admin, service.attachVM)
 	admin.DetachVM.Handle(process.admin, service.detachVM)
 	admin.ActivateVM.Handle(process.admin, service.activateVM)
@@ -88,6 +92,16 @@ func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
 	return names
 }
 
+// markUnlisted runs on the loop. A VM that next lacks stays until the restart, but another rack may start it before that.
+func (service *vmService) markUnlisted(next config.RackHost) {
+	listed := listConfiguredVMs(next)
+	for name := range service.configured {
+		if attached := service.attachments[name]; attached == nil || attached.origin.IsConfigured {
+			service.host.SetUnlisted(name.Rack, name.GetKey(), listed[name] == config.VM{})
+		}
+	}
+}
+
 // reconfigureHost runs on the loop. It forgets the VMs of each rack that leaves the process.
 func (service *vmService) reconfigureHost(now fabric.Instant, settings config.RackHost) error {
 	if err := service.host.Reconfigure(now, settings); err != nil {
@@ -95,6 +109,7 @@ func (service *vmService) reconfigureHost(now fabric.Instant, settings config.Ra
 	}
 	previous := service.configured
 	if service.configured = listConfiguredVMs(settings); !maps.Equal(previous, service.configured) {
+		service.files.copies.configured.Store(new(service.configured))
 		go service.saveStays()
 	}
 	forgetIfRemoved := func(name admin.VMName) {

@@ -74,6 +74,7 @@ func (service *vmService) writeStays(stays []savedStay) {
 	default:
 		err = service.files.writePath(path, staysFile(stays))
 	}
+	service.files.copyPath(service.files.getStaysPath())
 	if err != nil {
 		service.process.environment.Logger.Error("cannot save the versions of the configured VMs", "error", err)
 	}

@@ -10,6 +10,10 @@ import (
 // A switch whose table lacks a VM says so in a Silence request, until the rack answers that. From then on the repair is
 // the rack's: the VM is superseded, or announced until it has a verdict.
 
+// restoredStayLength is the Presence.Stay of a restored, emulated VM, so that any record of its rack covers the stay. Fabric time
+// may have jumped since the true start, and a new number would outrank a move that the table does not have yet.
+const restoredStayLength = 10 * 365 * 24 * time.Hour
+
 // applyNotice compares the VM that request names with the table of the switch at source.
 func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
 	index, entry := rack.vms.findHosted(request.Silence.Key)

@@ -142,3 +142,41 @@ func TestRestoredUnmanagedVMCompetesWithADuplicate(t *testing.T) {
 	f.deliverNotice(vm, packet.Silence{Location: packet.LocationElsewhere, Duration: time.Millisecond})
 	f.expectState(vm, node.VMPending)
 }
+
+func TestRestoredUnmanagedVMKeepsItsRecord(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, false)
+	for _, link := range f.Links {
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	}
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
+	f.deliverNotice(vm, packet.Silence{Location: packet.LocationHere})
+	f.RunFor(time.Second)
+	frames := f.takeKind(packet.KindLinkFrame)
+	if len(frames) == 0 || slices.ContainsFunc(frames, func(output racktest.Output) bool { return output.Presence.Stay < time.Hour }) {
+		t.Errorf("the VM has sent %+v, expected frames whose stay covers its record after a jump of fabric time", frames)
+	}
+}
+
+func TestRestoredManagedVMOutranksHigherNumberOfEarlierStay(t *testing.T) {
+	arrivedAt := racktest.WallClock.Add(-time.Minute)
+	// The revision 6 is derived from the number 5, and is no time.
+	for winningRevision, expected := range map[fabric.Timestamp]node.VMState{
+		arrivedAt.Add(-time.Second): node.VMPending, arrivedAt.Add(time.Second): node.VMSuperseded, 0: node.VMSuperseded, 6: node.VMSuperseded,
+	} {
+		f, vm := newFixture(t, nil), makeVM(1, true)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: arrivedAt, IsRestored: true}))
+		rejection := f.newVerdict(vm, 1, 5, false)
+		rejection.WinningRevision, rejection.IsElsewhere = winningRevision, true
+		f.deliverVerdicts(rejection)
+		f.expectState(vm, expected)
+	}
+}
+
+func TestUnlistedVMYieldsToLaterStay(t *testing.T) {
+	for isUnlisted, expected := range map[bool]node.VMState{false: node.VMPending, true: node.VMSuperseded} {
+		f, vm := newManagedFixture(t)
+		f.host.SetUnlisted(testRack, getKey(vm), isUnlisted)
+		f.deliverVerdict(vm, 10, 11, false)
+		f.expectState(vm, expected)
+	}
+}

@@ -84,7 +84,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 			// A switch of 0e3c786 sends no notice.
 			target.isRestored = false
 		}
-		if isSuperseded && target.isStayRestored && target.isAccepted && !target.isManaged {
+		if isSuperseded && target.canBeSuperseded() && target.isAccepted && !target.isManaged {
 			// An answer would take the address back. The notice with the next probe tells which stay is the later one.
 			return
 		}

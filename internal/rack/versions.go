@@ -75,6 +75,14 @@ func (entry *vm) isLaterClaim(winner *fabric.Address) bool {
 	return winner.GetClaimTime() < claimedAt
 }
 
+// followsStayOf reports whether a restored VM without a port has begun its stay after the claim of winner, although that has
+// a higher number. A backup brings such a record of an earlier VM back, and no frame of a guest would correct it.
+func (entry *vm) followsStayOf(winner *fabric.Address) bool {
+	// A revision that getNextRevision has derived from a number dates nothing.
+	isDated := winner.Revision != 0 && time.Duration(fabric.Sequence(winner.Revision)-winner.Sequence).Abs() > maxSequenceSkew
+	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.revision
+}
+
 // getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
 // claims under a higher number, and for an unmanaged VM the wall clock at the start of its stay.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
@@ -114,7 +122,7 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
 	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
 	claimedAt := entry.revision
-	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay
+	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay || entry.followsStayOf(&winner)
 	isLatestClaim := entry.isReclaiming && entry.isLaterClaim(&winner)
 	entry.hasTargetSequence = entry.hasTargetSequence || winner.Sequence > entry.sequence
 	if verdict.IsElsewhere && !verdict.IsDeleted && winner.Sequence == entry.sequence {
@@ -148,7 +156,16 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 }
 
 // canBeSuperseded is false for an emulated VM that is known to be here, because this process has begun its stay.
-func (entry *vm) canBeSuperseded() bool { return entry.hasPort || entry.isStayRestored }
+func (entry *vm) canBeSuperseded() bool {
+	return entry.hasPort || entry.isStayRestored || entry.isUnlisted
+}
+
+// SetUnlisted records whether the file for the next start lacks the configured VM with key. If so, the VM yields to a later stay.
+func (host *Host) SetUnlisted(id fabric.RackID, key fabric.Key, isUnlisted bool) {
+	if rack, index, err := host.findVM(id, key); err == nil {
+		rack.vms.entries[index].isUnlisted = isUnlisted
+	}
+}
 
 // recordDuplicate follows a claim of another rack that need not be a later stay. A restored VM that a switch has
 // accepted then competes for its address as before the restart, because no frame of a guest would activate it again.

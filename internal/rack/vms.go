@@ -77,6 +77,8 @@ type vm struct {
 	isStayRestored bool
 	// isConfigured is Arrival.IsConfigured.
 	isConfigured bool
+	// isUnlisted is set by SetUnlisted.
+	isUnlisted bool
 	// hasLeft means that the VM was inactive when its device failed.
 	hasLeft bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM awaits one or has rounds left.

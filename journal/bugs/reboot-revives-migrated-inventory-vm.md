@@ -9,3 +9,12 @@
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/reboot_revives_migrated_inventory_vm.py` shows it.
+
+## Fix
+
+A configured VM outlives a reboot, so its state must too. Its files and `configured.stays` have synced copies in `FILE.vms`, beside the configuration file, which the unit may already write.
+A start without `ADMIN_SOCKET.vms` restores that directory from them. A new key for a state directory would have made 0e3c786 reject the rendered file.
+
+**Cost:** two `fsync` calls for each change of a configured VM. If the copy fails, the change takes effect with a warning in the log.
+
+Tests: the script, `TestRebootKeepsOnlyFilesOfConfiguredVMs`.

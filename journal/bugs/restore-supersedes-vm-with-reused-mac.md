@@ -9,3 +9,10 @@
 - **0e3c786:** fails too (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restore_supersedes_vm_with_reused_mac.py` shows it.
+
+## Fix
+
+A restored record is no newer than its claim time. A restored VM without a device adopts a higher number whose revision precedes its own by more than 50 ms, and keeps its own claim time.
+It still yields if either record has no revision that is a time, because a number alone may be that of its next stay.
+
+Tests: the script, `TestRestoredManagedVMOutranksHigherNumberOfEarlierStay`.

@@ -9,3 +9,15 @@
 - **0e3c786:** has it (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/returning_machine_takes_unmanaged_vm_back.py` shows it.
+
+## Fix
+
+A restart is no evidence of a guest, so it must not make a location newer. A restored, emulated VM reports a stay that any record of its rack covers, and so keeps its number.
+Once it is accepted, it dates only its answers to probes.
+
+Two attempts failed, in 3 and 2 runs. A margin of 50 ms on the saved start of the stay still let the record get a new number.
+With the number kept, the VM's remaining gratuitous ARPs took the address back before a notice arrived.
+
+A VM whose record the returning side lacks still gets a new number.
+
+Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`.
