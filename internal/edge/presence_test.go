@@ -90,3 +90,23 @@ func TestIPUsedWithoutReflectorIsNotClaimedAfterwards(t *testing.T) {
 		t.Errorf("the routes are %+v, expected one of %v without an IP", f.reflector.Addresses, otherMAC)
 	}
 }
+
+func TestDelayedFirstClaimIsDatedByArrival(t *testing.T) {
+	const stay = time.Minute
+	for _, test := range []struct {
+		isNewStay             bool
+		rivalAge, expectedAge time.Duration
+	}{{true, time.Hour, stay}, {true, stay / 2, 0}, {false, time.Hour, 0}} {
+		f, rival := newConvergedFixture(t), remoteAddress
+		sentAt := f.edge.device.Clock.Read(f.Now)
+		rival.Sequence = fabric.Sequence(sentAt.Add(-test.rivalAge))
+		f.edge.mergeRecord(f.Now, f.edge.tenants.Join(f.Now, testVNI), &rival)
+		f.injectDatagram(node.DataChannel, rackHost.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindLinkFrame, Rack: localRack, VNI: testVNI, Frame: packet.AppendRARP(nil, remoteMAC), IsNewStay: test.isNewStay,
+			Presence: packet.Presence{Epoch: f.epoch, SeenAt: fabric.Timestamp(f.Now), Stay: stay},
+		}))
+		if age := time.Duration(sentAt - fabric.Timestamp(f.reflector.Addresses[0].Sequence)).Round(time.Second); age != test.expectedAge {
+			t.Errorf("%+v: the claim has the age %v", test, age)
+		}
+	}
+}

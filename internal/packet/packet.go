@@ -44,7 +44,7 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, Presence, Stamp, CopyID, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewStay, Presence, Stamp, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, CopyID or ExcludedRack, Frame.
@@ -57,7 +57,7 @@ const (
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
 	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, ReceivedAt,
-	// VNI, IsManaged, IsRepeat, IsOptional, Presence, Frame.
+	// VNI, IsManaged, IsRepeat, IsNewStay, IsOptional, Presence, Frame.
 	KindProbeRelay
 	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Presence, Announcements.
 	KindAnnouncements
@@ -144,6 +144,7 @@ const (
 	// These reuse a bit that their kind does not otherwise define.
 	flagFromPort  = flagForced
 	flagLossy     = flagAlert
+	flagNewStay   = flagAlert
 	flagRevisions = flagManaged
 
 	geneveHeaderSize = 8
@@ -205,6 +206,8 @@ type Packet struct {
 	// IsFromPort marks a frame that a real guest has sent itself, unlike an announcement that its rack sends for it.
 	// From a switch, it marks an announcement on behalf of a VM of that rack, which is to be delivered as if its port had sent it.
 	IsFromPort bool
+	// IsNewStay marks a frame of an emulated VM whose stay no switch has accepted. Only the start of that stay is evidence of the VM.
+	IsNewStay bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
@@ -340,7 +343,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
 	switch packet.Kind {
 	case KindLinkFrame:
-		flags = flags&^flagFromPort | selectFlag(packet.IsFromPort, flagFromPort)
+		flags = flags&^(flagFromPort|flagNewStay) | selectFlag(packet.IsFromPort, flagFromPort) | selectFlag(packet.IsNewStay, flagNewStay)
+	case KindProbeRelay:
+		flags = flags&^flagNewStay | selectFlag(packet.IsNewStay, flagNewStay)
 	case KindPathRequest:
 		flags = flags&^flagRevisions | selectFlag(packet.HasRevisions, flagRevisions)
 	case KindPathReply:
@@ -357,7 +362,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 
 // flagMasks holds the flags that each kind defines.
 var flagMasks = [len(headerSizes)]byte{
-	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded | flagFromPort, KindProbeRelay: flagManaged | flagRepeat | flagOptional,
+	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay, KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewStay,
 	KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy,
 }
@@ -513,6 +518,7 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	}
 	packet.IsManaged, packet.IsRedirected, packet.IsForced = kind != KindPathRequest && flags&flagManaged != 0, flags&flagRedirected != 0, kind == KindBroadcast && flags&flagForced != 0
 	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
+	packet.IsNewStay = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewStay != 0
 	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
 	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0

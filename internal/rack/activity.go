@@ -115,7 +115,7 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	case activityActive, activityFailed:
 	}
 	entry.activity, entry.isAccepted, entry.isRestored, entry.isReclaiming = activityActive, false, false, previous == activitySuperseded
-	entry.isStayRestored = false
+	entry.isStayRestored, entry.awaitsNotice = false, false
 	delete(rack.vms.silences.byKey, entry.key)
 	rack.recordArrival(now, entry)
 	rack.startTimer(now, index, true)
@@ -132,6 +132,7 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 func (host *Host) beginStay(now, seenAt fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	entry.presentAt, entry.seenAt, entry.isMigration = now, seenAt.Add(minPortStay), entry.isMigration || entry.activity != activityActive
+	entry.isStayKnown = false
 	host.announceGuest(now, rack, index)
 }
 

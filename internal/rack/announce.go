@@ -356,6 +356,7 @@ func (host *Host) sendRARP(now fabric.Instant, rack *rack, entry *vm, ip fabric.
 // acceptUnmanaged ends the resending of entry. The guest's own rounds continue.
 func (rack *rack) acceptUnmanaged(entry *vm) {
 	entry.announcement, entry.senderIP, entry.isAccepted, entry.isRestored, entry.isUnconfirmed = 0, 0, true, false, false
+	entry.isStayKnown = true
 	if rack.vms.setInFlight(entry, false); !entry.isUrgent || int(entry.round) > len(roundDelays) {
 		rack.vms.setPending(entry, false)
 	}

@@ -81,13 +81,14 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 	presence := link.token.getPresence(now, source.seenAt)
 	presence.Stay, presence.Announcement = max(0, now.Sub(source.presentAt)), source.announcement
 	if source.isStayRestored && !source.hasPort && !source.isManaged {
-		if presence.Stay = restoredStayLength; source.isAccepted && !isProbeReply(frame) {
-			// A dated frame would take the address back before a notice can tell which stay is the later one.
-			presence.SeenAt = 0
-		}
+		presence.Stay = restoredStayLength
+	}
+	if source.awaitsNotice {
+		presence.SeenAt = 0
 	}
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
+		IsNewStay:  !source.hasPort && !source.isManaged && !source.isStayKnown,
 		IsFromPort: isFromPort, Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
 	host.retainCopy(now, rack, link, &output)

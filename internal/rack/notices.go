@@ -20,6 +20,7 @@ func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, requ
 	if entry == nil || entry.activity != activityActive {
 		return
 	}
+	entry.awaitsNotice = entry.awaitsNotice && request.Silence.Location == packet.LocationUnstated
 	if request.Silence.IsDenied {
 		host.handleVerdict(now, rack, source, packet.Verdict{Key: entry.key, Refusal: packet.RefusedSegment})
 	} else if rack.vms.admissions[entry.key][source.peer.RouterID] == packet.RefusedSegment {

@@ -180,3 +180,21 @@ func TestUnlistedVMYieldsToLaterStay(t *testing.T) {
 		f.expectState(vm, expected)
 	}
 }
+
+func TestRestoredVMDatesNoFrameBetweenProbeAndNotice(t *testing.T) {
+	f, vm := newFixture(t, nil), makeVM(1, false)
+	for _, link := range f.Links {
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, HasRevisions: true, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+	}
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
+	rack := f.host.racksByID[testRack]
+	rack.acceptUnmanaged(rack.vms.findActive(getKey(vm)))
+	f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{}, vm.MAC, vm.IP)})
+	for _, expected := range []bool{false, true} {
+		f.RunFor(time.Second)
+		if actual := slices.ContainsFunc(f.takeKind(packet.KindLinkFrame), func(output racktest.Output) bool { return output.Presence.SeenAt != 0 }); actual != expected {
+			t.Errorf("a frame has a date: %t, expected %t", actual, expected)
+		}
+		f.deliverNotice(vm, packet.Silence{Location: packet.LocationAbsent})
+	}
+}

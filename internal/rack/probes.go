@@ -85,7 +85,8 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 			target.isRestored = false
 		}
 		if isSuperseded && target.canBeSuperseded() && target.isAccepted && !target.isManaged {
-			// An answer would take the address back. The notice with the next probe tells which stay is the later one.
+			// Any dated frame would take the address back. The notice with the next probe tells which stay is the later one.
+			target.awaitsNotice = target.awaitsNotice || !ingress.token.isSwitchOutdated
 			return
 		}
 		if request.TargetIP == 0 {

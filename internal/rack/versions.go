@@ -110,7 +110,7 @@ func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Ti
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
 	} else {
-		entry.presentAt = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now)))))
+		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}
 }
 

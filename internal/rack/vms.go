@@ -79,6 +79,10 @@ type vm struct {
 	isConfigured bool
 	// isUnlisted is set by SetUnlisted.
 	isUnlisted bool
+	// isStayKnown means that a switch has accepted this stay of an unmanaged VM, or that an earlier process has begun it.
+	isStayKnown bool
+	// awaitsNotice means that a probe has reported another rack's claim, whose date is not known yet. Meanwhile no frame has a date.
+	awaitsNotice bool
 	// hasLeft means that the VM was inactive when its device failed.
 	hasLeft bool
 	// isPending is set while a managed VM awaits a verdict, or an unmanaged VM awaits one or has rounds left.

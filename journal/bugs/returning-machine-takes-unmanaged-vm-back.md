@@ -13,11 +13,11 @@ Found by an independent tester (a model). `test/bugs/operator/returning_machine_
 ## Fix
 
 A restart is no evidence of a guest, so it must not make a location newer. A restored, emulated VM reports a stay that any record of its rack covers, and so keeps its number.
-Once it is accepted, it dates only its answers to probes.
+After a probe that reports another rack's claim, it dates no frame until a notice has dated that claim.
 
-Two attempts failed, in 3 and 2 runs. A margin of 50 ms on the saved start of the stay still let the record get a new number.
-With the number kept, the VM's remaining gratuitous ARPs took the address back before a notice arrived.
+Three attempts failed, each in at least 2 runs. A margin of 50 ms on the saved start of the stay still let the record get a new number.
+With the number kept, the VM's remaining gratuitous ARPs took the address back before a notice arrived. With those undated, its answer to the probe that they caused did.
 
 A VM whose record the returning side lacks still gets a new number.
 
-Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`.
+Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`, `TestRestoredVMDatesNoFrameBetweenProbeAndNotice`.

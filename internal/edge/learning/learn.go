@@ -153,7 +153,7 @@ func (t *task) mayClaimWithoutIP(isReply bool) bool {
 	return isReply || t.segment.IsComplete() && (t.ip == 0 || t.round > 1)
 }
 
-// claimAddress advertises the VM of t under the latest time at which seen proves it here.
+// claimAddress advertises the VM of t under a time at which seen proves it here.
 func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence, record *fabric.Address, ip fabric.IPv4) {
 	if fabric.Timestamp(record.Sequence) < seen.getArrival() {
 		// The other stay ended before this one began.
@@ -165,8 +165,9 @@ func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence
 	} else {
 		learner.countConflict(now, t.localKey, record)
 	}
-	sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)
-	claim := fabric.Address{Key: t.Key, Sequence: sequence, Revision: record.GetSuccessorRevision(seen.seenAt), Rack: t.rack, IP: ip}
+	claimedAt := learner.getClaimTime(t, seen, record)
+	sequence := max(fabric.Sequence(claimedAt), record.Sequence+1)
+	claim := fabric.Address{Key: t.Key, Sequence: sequence, Revision: record.GetSuccessorRevision(claimedAt), Rack: t.rack, IP: ip}
 	learner.advertiseStay(now, t.link, t.segment, &claim, t.announcement, seen.stay)
 }
 

@@ -20,6 +20,8 @@ type presence struct {
 	stay   time.Duration
 	// isRepeat means that a switch has accepted an announcement of this stay.
 	isRepeat bool
+	// isNewStay is packet.Packet.IsNewStay.
+	isNewStay bool
 }
 
 // getArrival returns an upper bound of the start of the stay.
@@ -45,7 +47,7 @@ func (learner *Learner) getPresence(now fabric.Instant, l *links.Link, p *packet
 }
 
 func (learner *Learner) convertPresence(now fabric.Instant, l *links.Link, p *packet.Packet) presence {
-	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat}
+	result := presence{stay: p.Presence.Stay, isRepeat: p.IsRepeat, isNewStay: p.IsNewStay}
 	if p.Kind == packet.KindProbeRelay {
 		if result.receivedAt = p.ReceivedAt; learner.GetAge(now, fabric.Sequence(p.Presence.SeenAt)) <= links.MaxPresenceAge {
 			result.seenAt = p.Presence.SeenAt
@@ -57,6 +59,19 @@ func (learner *Learner) convertPresence(now fabric.Instant, l *links.Link, p *pa
 		result.seenAt = latest.Add(fabric.Instant(p.Presence.SeenAt).Sub(passedAt))
 	}
 	return result
+}
+
+// newStayMargin keeps the first number of an emulated VM within its stay, also by the upper bound from another frame.
+const newStayMargin = 100 * time.Millisecond
+
+// getClaimTime dates the first claim of an emulated VM by its arrival. A claim that an outage has delayed would otherwise
+// look like the reclaim of a duplicate. As for a managed VM, it takes the frame's date if a floor could make the route old.
+func (learner *Learner) getClaimTime(t *task, seen *presence, record *fabric.Address) fabric.Timestamp {
+	arrival, isAbsent := seen.getArrival(), record.Rack == fabric.NoRack && t.segment.IsComplete()
+	if !seen.isNewStay || isAbsent || arrival <= fabric.Timestamp(record.Sequence) || arrival < learner.tenants.GetFloor() || learner.feeds.GetHistoryLostAt() != 0 {
+		return seen.seenAt
+	}
+	return min(seen.seenAt, arrival.Add(newStayMargin))
 }
 
 // getShortfall returns how much later a frame must be dated to entitle t to a number above record.
