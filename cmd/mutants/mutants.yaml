@@ -58,7 +58,7 @@
   violation: stale_overrides
 - name: claim-increments-the-known-number
   file: internal/edge/learning/learn.go
-  old: "sequence := max(fabric.Sequence(seen.seenAt), record.Sequence+1)"
+  old: "sequence := max(fabric.Sequence(claimedAt), record.Sequence+1)"
   new: "sequence := record.Sequence + 1"
   violation: stale_overrides
 - name: late-announcement-takes-the-known-number
