@@ -319,7 +319,9 @@ func (rack *rack) recordAcceptance(entry *vm, source *link) {
 func (host *Host) sendUnmanagedRound(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	isResend, isFirstRound := int(entry.round) > len(roundDelays), entry.round == 0
-	if !entry.hasPort && !isResend && !entry.isUnverified() {
+	if entry.isUnverified() {
+		entry.unverifiedAt = now
+	} else if !entry.hasPort && !isResend {
 		entry.seenAt = now
 	}
 	isMigration := entry.isMigration && entry.isUrgent && !isResend && entry.senderIP == 0

@@ -49,7 +49,9 @@ type vm struct {
 	presentAt, seenAt fabric.Instant
 	// senderIPAt is when the guest last used senderIP.
 	senderIPAt fabric.Instant
-	ip         fabric.IPv4
+	// unverifiedAt is the time of the last announcement for which isUnverified held.
+	unverifiedAt fabric.Instant
+	ip           fabric.IPv4
 	// senderIP is the IP that a port's guest has used in ARP while its announcement awaits a verdict. The rack's own
 	// frames repeat it while it is recent, or a switch that gets only those would replace the route by one without an IP.
 	senderIP fabric.IPv4

@@ -18,6 +18,9 @@ After a probe that reports another rack's claim, it dates no frame until a notic
 Three attempts failed, each in at least 2 runs. A margin of 50 ms on the saved start of the stay still let the record get a new number.
 With the number kept, the VM's remaining gratuitous ARPs took the address back before a notice arrived. With those undated, its answer to the probe that they caused did.
 
+The script then still failed in 1 of 5 runs, under load. The other claim precedes the start of the process by only milliseconds, probably less than the clocks of the two sides differ.
+A claim is now a duplicate only if it follows the VM's verification. Before that, any claim after the start of its stay supersedes it anyway.
+
 A VM whose record the returning side lacks still gets a new number.
 
 Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`, `TestRestoredVMDatesNoFrameBetweenProbeAndNotice`.
