@@ -96,3 +96,16 @@ func TestReflectorAsksForRoutesOnceEveryTableIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutCoversAHigherNumberFromBeforeTheStart(t *testing.T) {
+	for claimOffset, expected := range map[time.Duration]fabric.RackID{-time.Second: fabric.NoRack, time.Second: 2} {
+		f := newFixture(t)
+		f.RunFor(3 * time.Second)
+		timeout := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(-time.Minute)))
+		timeout.Withdraw(1, true)
+		copied := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(claimOffset)))
+		if f.send(f.second, newUpdate(timeout), newCopy(copied)); f.getLocation(copied) != expected {
+			t.Errorf("a copy claimed %v after the start is in rack %d, expected %d", claimOffset, f.getLocation(copied), expected)
+		}
+	}
+}

@@ -188,6 +188,9 @@ func (f *Feed) IsComplete() bool { return f.readiness.IsComplete }
 // NeedsRoutes reports whether the reflector has asked for the VMs of the racks although the switch has no table.
 func (f *Feed) NeedsRoutes() bool { return f.needsRoutes }
 
+// HasAskedForRoutes is NeedsRoutes, also for a switch that has a table.
+func (f *Feed) HasAskedForRoutes() bool { return f.hasVerifiedJoins }
+
 // IsSynchronized reports whether the reflector is complete, and every complete import has all of its records.
 func (f *Feed) IsSynchronized() bool { return f.readiness.IsComplete && f.IsReconciled() }
 

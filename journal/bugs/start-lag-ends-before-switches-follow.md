@@ -9,7 +9,10 @@ The slow switch had no new sample yet, and relayed a date in the earlier time.
 
 **Fix:** a reflector keeps its start lag for two of the longest round trips after it has established its clock.
 
-A first guess, that the switch had kept its bounds across a new session, was wrong: a recovering reflector gives no sample at all.
+That passed 30 timing streams, and failed 2 after an unrelated change. The second cause: a switch with a table sampled no recovering reflector, although the restarted switches already used its clock.
+It now does so from the first marker that needs routes.
+
+A first guess, that the switch had kept its bounds across a new session, was wrong.
 
 **Cost:** for 900 ms after a reflector's start, an unmanaged move waits out that lag, which is a round trip to its nearest peer.
 

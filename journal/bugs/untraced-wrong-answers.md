@@ -13,13 +13,14 @@ Found by random simulation. Each saved scenario was traced with a build that log
 | 72008853 | `one-way-link-behind-long-outbound-delay` | the same, with 547 ms towards the rack | open |
 | 73022459 | `heal-carries-only-an-open-exchange` | [K8](k08-recovery-skips-source-after-brief-heal.md), although a session was established | fixed |
 | 72009774, 72018240 | `heal-of-11-ms-with-an-old-disk`, `heal-as-long-as-the-delay` | K8: a heal of 11 ms, and one of 249 ms on a path with 240 ms of delay | open |
-| 72012477, 72018084, 82001560 | `higher-number-on-*` | [K14](k19-no-aging-without-reflector.md): every reflector restarts without the last number of a stay, an absent switch has it, and the timeout withdraws the lower one | open |
+| 72012477, 72018084, 82001560, 83004699 | `higher-number-*` | [an absent switch brings back a higher number](timeout-misses-number-on-absent-switch.md) | fixed |
 | 72004844 | `join-precedes-own-deletion` | K7 and [K77](k77-restarted-switch-takes-older-location.md): after old disks, a join ends 12 ms before the switch's own route comes back | open |
 | 72003459 | `source-skipped-during-own-isolation` | K77. Two reflectors skip every source while they are isolated, and after the heal do not wait again for a switch that has failed 1.8 s before. It stays absent beyond any wait | open |
 | 72005100 | `timeout-arrives-after-rack-returns` | a timeout is only on a paused node, and old disks restore the address. The rack returns and keeps its version. The tombstone then removes the address for 0.4 ms | open |
 | 72016142, 82000793 | `earlier-stay-from-paused-reflector` | K67: the record that arrives has the number of an earlier stay in that rack | false alarm |
 | 72003184 | `acknowledged-stay-taken-for-disk-copy` | the acknowledgement is of an earlier stay in that rack, which has timed out. The disk was full or paused for all but 0.5 s of the later one | false alarm |
-| 82000133 | `released-copy-for-its-source-rack` | by the code, a cut-off switch drops the copy of a frame that its only known rack has returned. Sending it there again could visit a switch twice | open |
+| 83000550 | `mesh-copy-taken-for-old-disk` | the old disk lacked the address, which its reflector got from the mesh afterwards | false alarm |
+| 82000133, 88000243 | `released-copy-for-its-source-rack` | by the code, a cut-off switch drops the copy of a frame that its only known rack has returned. Sending it there again could visit a switch twice | open |
 
 `timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
 

@@ -175,7 +175,8 @@ func (s *Set) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPhase b
 			s.closeFeed(now, f, err)
 			continue
 		}
-		if deadline = min(deadline, next); f.status.IsServing || f.replica.NeedsRoutes() {
+		if deadline = min(deadline, next); f.status.IsServing || f.replica.HasAskedForRoutes() {
+			// Restarted switches number their routes by the clock of a reflector that asks for them, so the others must follow it too.
 			f.connection.PollClock(now)
 		}
 		lag := f.connection.GetLag()

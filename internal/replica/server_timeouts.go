@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
+)
+
+// One stay can have several numbers, and a timeout withdraws only the one that its switch knows. A reflector may
+// have restarted without the last, which an absent switch then brings back.
+
+const (
+	// maxWithdrawalRounding bounds by how much fabric.Address.WithdrawnAt follows the withdrawal.
+	maxWithdrawalRounding = 2 * time.Second
+	// A number that is at most maxSequenceIncrement above another may have been counted up from it, and then dates no claim.
+	maxSequenceIncrement = fabric.Sequence(time.Millisecond)
+)
+
+// hasTimedOut reports whether a switch's copy was claimed before some reflector's start, and its address has timed out in that rack since.
+func (s *Server) hasTimedOut(segment *table.Segment, copied *fabric.Address) bool {
+	if copied.IsWithdrawn() || copied.Revision != 0 || segment.CountTombstones() == 0 {
+		return false
+	}
+	current, _ := segment.Get(copied.MAC)
+	if !current.IsTimeout() || current.Rack != copied.Rack || copied.Sequence <= current.Sequence || copied.Sequence-current.Sequence <= maxSequenceIncrement {
+		return false
+	}
+	isBetween := func(at fabric.Instant) bool {
+		startedAt := s.host.ReadClock(at)
+		return copied.GetClaimTime() < startedAt && startedAt.Add(maxWithdrawalRounding).Seconds() <= current.WithdrawnAt
+	}
+	return isBetween(s.retention.startedAt) || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.startedAt != 0 && isBetween(p.startedAt) })
+}
