@@ -24,6 +24,9 @@ Found by random simulation. Each saved scenario was traced with a build that log
 
 `timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
 
+Two limits of expected failures rose with these fixes, which shift every timing stream. `join-precedes-own-deletion` fails 14 of 30 streams instead of 21, but its worst has 19 `stale_overrides` instead of 15.
+The worst stream of `deletion-with-revision-1` has 2 `late_moves` instead of 1.
+
 Two of the fixed scenarios, 72013296 and 72006855, already passed 30 timing streams before they were traced. Only the commit at which they had failed showed that the first was still a bug.
 
 `earlier-stay-from-reflector-copy.yaml` has `isolated_advertisements` in 13 of 1,000 timing streams. In stream 29 the route leaves 195 ms before the switch declares its session down. It is not traced.
