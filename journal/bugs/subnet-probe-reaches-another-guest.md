@@ -1,0 +1,11 @@
+# The probe of a macvlan changes its neighbor cache, and causes ICMP errors to another guest
+
+Found by an independent tester (a model).
+
+- **Promise:** H14.
+- **Trigger:** No fault. A guest with a silent macvlan that has `rp_filter=2` migrates. Another guest has the other host address of the /30.
+- **Got:** The macvlan gets a correct neighbor entry for that guest, which receives 6 ICMP errors for datagrams that it has not sent.
+- **Cause:** `writeSubnetProbe` (internal/rack/probes.go) uses a source IP that another guest may own, and the rack forwards the responses.
+- **0e3c786:** Not affected, nor is 012c370. There the macvlan does not follow the migration.
+
+Tests: `test/bugs/guests/subnet_probe_reaches_another_guest.py`.
