@@ -37,7 +37,7 @@ func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (cand
 }
 
 // claimPortMAC follows a frame of sender from mac, and returns the port for which it counts. That is sender, unless sender
-// lists mac and it is the own address of another active port, as in an active-backup bond. Unicast to mac then goes to sender.
+// lists mac and it is the own address of another active or superseded port, as in an active-backup bond. Unicast to mac then goes to sender.
 func (rack *rack) claimPortMAC(sender *attachedPort, mac fabric.MAC) *attachedPort {
 	if mac == sender.key.MAC {
 		sender.backup = nil
@@ -45,11 +45,22 @@ func (rack *rack) claimPortMAC(sender *attachedPort, mac fabric.MAC) *attachedPo
 	}
 	key := fabric.Key{VNI: sender.key.VNI, MAC: mac}
 	owner := rack.ports.byKey[key]
-	if owner == nil || owner.key != key || !slices.Contains(sender.allowedMACs, mac) || rack.vms.findActive(key) == nil || rack.vms.findActive(sender.key) == nil {
+	if owner == nil || owner.key != key || !slices.Contains(sender.allowedMACs, mac) || rack.vms.findActive(sender.key) == nil {
+		return sender
+	}
+	if _, entry := rack.vms.findHosted(key); entry.activity != activityActive && entry.activity != activitySuperseded {
 		return sender
 	}
 	owner.backup = sender
 	return owner
+}
+
+// findBackupPort returns the active port that uses the own address of the port with key, or nil.
+func (rack *rack) findBackupPort(key fabric.Key) *attachedPort {
+	if owner := rack.ports.byKey[key]; owner != nil && owner.backup != nil && rack.vms.findActive(owner.backup.key) != nil {
+		return owner.backup
+	}
+	return nil
 }
 
 // claimFloatingMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address.

@@ -80,4 +80,12 @@ func TestOwnMACFailsOverToPortThatListsIt(t *testing.T) {
 	f.sendFromPort(backup, newDataFrame(primary.MAC))
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(backup)))
 	expectDelivery("deleted backup", [3]int{1, 0, 0})
+
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: backup, MACs: []fabric.MAC{primary.MAC}, Port: &ports[1]}))
+	hosting := f.host.racksByID[testRack]
+	f.host.supersedeVM(f.Now, hosting, hosting.vms.findActive(getKey(primary)))
+	f.sendFromPort(backup, newDataFrame(primary.MAC))
+	expectDelivery("failover of a superseded port", [3]int{0, 1, 0})
+	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(primary)))
+	expectDelivery("deleted primary", [3]int{0, 1, 0})
 }

@@ -91,7 +91,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	}
 	sourcePort := rack.claimPortMAC(port, packet.GetSource(frame))
 	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
-	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) {
+	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) || isSubnetProbeError(port, frame) {
 		return
 	}
 	if host.isOversize(frame) {

@@ -310,3 +310,8 @@ func (host *Host) sendProbeReply(now fabric.Instant, rack *rack, source *vm, req
 	host.frame = packet.AppendARPReply(host.frame[:0], &request, source.key.MAC)
 	host.sendFrame(now, rack, source, host.frame)
 }
+
+// isSubnetProbeError reports whether frame answers writeSubnetProbe. Its destination is a guest that has sent nothing.
+func isSubnetProbeError(port *attachedPort, frame []byte) bool {
+	return packet.GetSource(frame) != port.key.MAC && packet.IsPortUnreachable(frame, discardPort)
+}

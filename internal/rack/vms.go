@@ -354,9 +354,12 @@ func (host *Host) RemoveVM(id fabric.RackID, key fabric.Key) (fabric.Sequence, e
 	if err != nil {
 		return 0, err
 	}
+	removed, backup := rack.vms.entries[index], rack.findBackupPort(key)
 	rack.stopVM(index)
-	rack.vms.release(index)
-	return rack.vms.entries[index].sequence, nil
+	if rack.vms.release(index); backup != nil {
+		host.claimFloatingMAC(removed.presentAt, rack, backup, key.MAC)
+	}
+	return removed.sequence, nil
 }
 
 // DeleteVM destroys a VM. The deletion of a managed VM is announced until a switch answers it.
@@ -369,10 +372,14 @@ func (host *Host) DeleteVM(now fabric.Instant, id fabric.RackID, key fabric.Key)
 	entry := &rack.vms.entries[index]
 	refusal, _ := rack.describeRefusal(key)
 	hasAddress := (entry.activity == activityActive || entry.activity == activityFailed && !entry.hasLeft) && (refusal == "" || entry.hasBeenAccepted || entry.isRestored)
+	backup := rack.findBackupPort(key)
 	if rack.stopVM(index); entry.isManaged && hasAddress {
 		rack.startDeletion(now, index)
 	} else {
 		rack.vms.release(index)
+	}
+	if backup != nil {
+		host.suggestFloatingMAC(now, rack, backup, key.MAC)
 	}
 	return nil
 }

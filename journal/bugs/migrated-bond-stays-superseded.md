@@ -9,3 +9,5 @@ Found by an independent tester (a model).
 - **0e3c786:** The failover itself fails, as in 012c370.
 
 Tests: `test/bugs/guests/migrated_bond_stays_superseded.py`.
+
+**Fix:** a frame of the backup port activates a superseded owner, as its own would. Test: `TestOwnMACFailsOverToPortThatListsIt`.
