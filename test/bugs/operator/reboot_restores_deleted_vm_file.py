@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+"""docs/hosts.md: a detached VM of the inventory returns once its file is deleted. --control restarts the process without a reboot."""
+import glob
+import os
+import shutil
+import signal
+
+from deployment import VNI, format_ip, format_mac, require_condition, run_scenario
+from release import get_vm_state, wait_and_check_equal
+
+
+def check_product(deployment, is_control):
+    mac = format_mac(1)
+    deployment.build_inventory({1: [1, 2]})
+    deployment.inventory["rack_processes"][0]["racks"][0]["vms"] = [{"vni": VNI, "mac": mac, "ip": format_ip(1), "managed": True}]
+    deployment.write_inventory()
+    deployment.start_fabric()
+    deployment.detach_vm(1, mac)
+    require_condition(lambda: deployment.get_rack(mac) is None, "the address is withdrawn")
+    deployment.stop_nodes("racks-1", signal_number=signal.SIGTERM)
+    [vm_path] = glob.glob(deployment.get_path("run", "racks-1", "admin.sock.vms", "*.json"))
+    os.remove(vm_path)
+    if not is_control:
+        # A reboot empties runtime_directory, whose default is on the tmpfs /run.
+        shutil.rmtree(deployment.get_path("run", "racks-1"))
+    deployment.start_nodes("racks-1")
+    deployment.wait_until_settled()
+    wait_and_check_equal(deployment, "state of the VM", lambda: get_vm_state(deployment, 1, mac), "durable", 5)
+
+
+run_scenario(check_product)
