@@ -1,0 +1,11 @@
+# `config apply -i` makes a temporary limit permanent
+
+- **Promise:** O17: the next start loses a change of `config apply FILE`. docs/deployment.md says that the limits that a node runs with are kept.
+- **Trigger:** `config apply FILE` lowers `broadcast_rate` from 2000 to 5. The node's file is the rendered one. `config apply -i` follows with an unchanged inventory, and then a restart.
+- **Expected:** The limit is 2000.
+- **Got:** It is 5, and is in the node's file. `config diff -i` prints only "(only the node's file)", and neither inventory command names the limit.
+- **Runs:** 2 of 2 fail. `--control` passes.
+- **Cause:** `KeepLimits` (internal/deploy/limits.go) takes the running value, not that of the node's file.
+- **0e3c786 and 012c370:** Neither has it (1 run each).
+
+Found by an independent tester (a model). `test/bugs/operator/apply_saves_temporary_limit.py` shows it.
