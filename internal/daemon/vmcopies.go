@@ -21,10 +21,15 @@ import (
 // copiesSuffix follows the path of the configuration file.
 const copiesSuffix = ".vms"
 
+// maxConcurrentCopies bounds the threads that wait in fsync.
+const maxConcurrentCopies = 32
+
 // vmCopies holds the copies of one vmFiles. The zero value has none.
 type vmCopies struct {
 	directory string
 	logger    *slog.Logger
+	// writeSlots has an element for each copy that is being written.
+	writeSlots chan struct{}
 	// configured is vmService.configured, for callers off the loop.
 	configured atomic.Pointer[map[admin.VMName]config.VM]
 }
@@ -36,6 +41,7 @@ func (files *vmFiles) openCopies(configPath string, configured map[admin.VMName]
 		return nil
 	}
 	files.copies.directory, files.copies.logger = configPath+copiesSuffix, logger
+	files.copies.writeSlots = make(chan struct{}, maxConcurrentCopies)
 	files.copies.configured.Store(&configured)
 	if entries, _ := os.ReadDir(files.copies.directory); len(entries) > 0 {
 		if _, err := os.Stat(files.directory); errors.Is(err, fs.ErrNotExist) {
@@ -109,6 +115,8 @@ func (files *vmFiles) copyPath(path string) {
 	if files.copies.directory == "" {
 		return
 	}
+	files.copies.writeSlots <- struct{}{}
+	defer func() { <-files.copies.writeSlots }()
 	copyPath := files.getCopyPath(path)
 	content, err := os.ReadFile(path)
 	if copied, copyErr := os.ReadFile(copyPath); err == nil && (copyErr != nil || !bytes.Equal(copied, content)) {

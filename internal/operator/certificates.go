@@ -22,6 +22,9 @@ func (plan *RollingRestart) requireValidCertificates(ctx context.Context, target
 	if plan.IsForced || len(plan.survey.hasInvalidCertificate) == 0 {
 		return nil
 	}
+	if target.Role != admin.RoleRack && plan.survey.hasInvalidCertificate[target.RouterID] {
+		return fmt.Errorf("%w: %s has an expired or invalid certificate, and could not start again; replace it, or add --force", ErrRefused, target.Name)
+	}
 	peers, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetPeers)
 	for _, peer := range peers {
 		if isConnected(peer) && plan.survey.hasInvalidCertificate[peer.RouterID] {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/table"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -86,11 +87,8 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 				answered.isLoad = answered.isLoad && len(records) > wire.MaxAddressCount/minRowsPerWideRow
 			}
 		}
-		if isRoute && record.IsWithdrawn() {
-			// A rack that has had no link deletes its VM late. The switch gets the winning record with the acknowledgement.
-			if current, _ := segment.Get(record.MAC); isEarlierWithdrawal(record, &current, s.retention.floor) {
-				continue
-			}
+		if isRoute && s.isLateDeletion(&segment.Segment, record) {
+			continue
 		}
 		if !isRoute && !p.isReflector && s.hasTimedOut(&segment.Segment, record) {
 			record.Withdraw(s.GetWithdrawalTime(now), true)
@@ -110,6 +108,16 @@ func (p *Peer) receiveAddresses(now fabric.Instant, message *wire.Addresses) {
 			p.hasDropped, s.hasRequests = true, true
 		}
 	}
+}
+
+// isLateDeletion reports whether route is from a rack that has had no link, and would withdraw a later VM. The switch
+// gets the winning record with the acknowledgement.
+func (s *Server) isLateDeletion(segment *table.Segment, route *fabric.Address) bool {
+	if !route.IsWithdrawn() {
+		return false
+	}
+	current, _ := segment.Get(route.MAC)
+	return isEarlierWithdrawal(route, &current, s.retention.floor)
 }
 
 // receiveWithheld merges the records that follow a live one of this table. Their tombstones would have replaced that one too.

@@ -9,3 +9,5 @@
 - **0e3c786 and 012c370:** Neither has it (1 run each).
 
 Found by an independent tester (a model). `test/bugs/operator/apply_saves_temporary_limit.py` shows it.
+
+**Open, and not attempted.** A node would have to report the limits of its file. Resetting hand-written limits, as before, is worse.

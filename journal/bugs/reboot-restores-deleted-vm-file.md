@@ -9,3 +9,5 @@
 - **0e3c786 and 012c370:** 012c370 passes (1 run). 0e3c786 writes no such file.
 
 Found by an independent tester (a model). `test/bugs/operator/reboot_restores_deleted_vm_file.py` shows it.
+
+**Open, and not attempted.** A stopped process cannot see the deletion, and the reboot removes its trace.

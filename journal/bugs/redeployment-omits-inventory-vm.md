@@ -9,3 +9,5 @@
 - **0e3c786 and 012c370:** Neither has it (1 run each).
 
 Found by an independent tester (a model). `test/bugs/operator/redeployment_omits_inventory_vm.py` shows it.
+
+**Open, and not attempted.** A rack process cannot tell this from a reboot, after which the VM must stay away. The copies were kept, because an older location that wins is worse.

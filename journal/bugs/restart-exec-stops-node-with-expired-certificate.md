@@ -9,3 +9,5 @@
 - **0e3c786 and 012c370:** Both have it (1 run each).
 
 Found by an independent tester (a model). `test/bugs/operator/restart_exec_stops_node_with_expired_certificate.py` shows it.
+
+**Fix:** `restart` also checks the certificate of a switch or reflector that it is to stop. A rack process is not checked. Test: the script.

@@ -9,3 +9,5 @@
 - **0e3c786 and 012c370:** 012c370 passes (1 run). 0e3c786 was not run.
 
 Found by an independent tester (a model). `test/bugs/operator/slow_fsync_takes_thread_per_vm.py` shows it.
+
+**Fix:** at most 32 copies are written at once. Test: the script.

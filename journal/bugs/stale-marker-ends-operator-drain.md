@@ -9,3 +9,5 @@
 - **0e3c786 and 012c370:** 012c370 has it. 0e3c786 passes (1 run each).
 
 Found by an independent tester (a model). `test/bugs/operator/stale_marker_ends_operator_drain.py` shows it.
+
+**Open, and not attempted.** A drain of 0e3c786 has no identity that the marker could name.
