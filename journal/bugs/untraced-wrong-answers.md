@@ -1,6 +1,6 @@
 # Wrong answers of random seeds
 
-Found by random simulation. Each saved scenario was traced with a build that logs the version of every advertisement and merge of one address; the checker's timelines have no versions.
+Found by random simulation. The causes are from a build that logs the version of every advertisement and merge of one address; the checker's timelines have no versions.
 73022459 is of the default distribution, and the others are `dense`. The scenarios are in `journal/open`.
 
 | seed | scenario | cause | state |
@@ -20,7 +20,10 @@ Found by random simulation. Each saved scenario was traced with a build that log
 | 72016142, 82000793 | `earlier-stay-from-paused-reflector` | K67: the record that arrives has the number of an earlier stay in that rack | false alarm |
 | 72003184 | `acknowledged-stay-taken-for-disk-copy` | the acknowledgement is of an earlier stay in that rack, which has timed out. The disk was full or paused for all but 0.5 s of the later one | false alarm |
 | 83000550 | `mesh-copy-taken-for-old-disk` | the old disk lacked the address, which its reflector got from the mesh afterwards | false alarm |
-| 82000133, 88000243 | `released-copy-for-its-source-rack` | by the code, a cut-off switch drops the copy of a frame that its only known rack has returned. Sending it there again could visit a switch twice | open |
+| 84006686 | `untraced-seed-84006686` | K14: the higher number reaches two reflectors 19 ms before the timeout, which the other two have applied | open |
+| 84008051 | `untraced-seed-84008051` | K77: old disks lose the last location, and a returning switch supplies an earlier one after the timeout | open |
+| 84001558, 84002630, 84005854, 84007543 | `untraced-seed-*` | not traced. 31b64c7 fails them too | open |
+| 82000133, 88000243, 84007015, 84007804 | `released-copy-for-its-source-rack` | by the code, a cut-off switch drops the copy of a frame that its only known rack has returned. Sending it there again could visit a switch twice | open |
 
 `timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
 
@@ -35,3 +38,9 @@ The `dense` seeds 8810270, 8810111, 20001414, 20002266 and 41006041 failed at ea
 
 `test/blackbox` with seed 90813 counted 66 `lost_addresses`, 36 `isolated_drops` and 8 `wrong_states` on a saturated host, and none of those with idle cores.
 Seed 9101, on four saturated cores, counted 25 `stale_overrides` and 2 `lost_addresses` after old disks and a restart of every node, 3 `final_mismatches` of one broadcast, and a frame and its released copy as one loop. Neither run is traced.
+
+| build | first seed | seeds, and those with a wrong answer | `dense` seeds with missed deadlines |
+|---|---|---|---|
+| after the fix of the revision | 81000000 | `recovery`, `aging` 5,000 each, `saturation`, `timers`, `extreme` 3,000 each: 0 | |
+| 012c370 | 82000000 | default 10,000, `recovery` 3,000: 0; `dense` 8,000: 4 | 250 |
+| 2743c97 | 83000000 | default 6,000, `aging`, `recovery` 3,000 each: 0; `dense` 6,000: 2 | 189 |
