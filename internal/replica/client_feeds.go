@@ -342,6 +342,9 @@ func (f *Feed) receiveProgress(progress *wire.Progress) {
 			} else if st := imported.staging; st != nil && imported.isComplete && st.answered&imported.subscribed&f.bit != 0 && st.verifiedAt > max(c.floor, f.floor) {
 				// The stream keeps the copy current, so the floor does not pass it while its sweep waits.
 				st.verifiedAt = max(st.verifiedAt, f.verifiedAt)
+			} else if st != nil && imported.isComplete && st.answered&f.bit != 0 && f.verifiedAt > max(c.floor, progress.Floor) && c.mayRestoreLacking(imported) {
+				// The answer proves no absence, but a new one would.
+				c.restartStaging(imported)
 			}
 		}
 	}

@@ -17,3 +17,6 @@ About one reconnection in three fails, so a run can pass by chance.
 **0e3c786:** does not collect in this state.
 
 **Fix:** the Progress of an answered feed raises `staging.verifiedAt`, unless the floor has already reached it.
+
+**Second fix:** the script still failed once in CI, and with 48 runs at once in 4 of 24, and in 7 of 24 at 31b64c7. If the floor had reached the answer's verified time, nothing requested another.
+The switch now stages the table again once that reflector is verified beyond the floor. 48 of 48 concurrent runs pass. The script is the only test.
