@@ -15,6 +15,9 @@ type round struct {
 	kind roundKind
 	// The round covers what the sources had at requestedAt. openedAt is the start of an own round over the whole table.
 	requestedAt, openedAt fabric.Instant
+	// bridgedAt is the arrival of a forwardedRound's marker while a reflector is skipped, or zero. The switches that reach
+	// that reflector may have got its records since requestedAt.
+	bridgedAt fabric.Instant
 	// requester, markerID, asked and answered are from the marker of a forwardedRound.
 	requester       *Source
 	markerID        uint64
@@ -123,9 +126,9 @@ func (t *Tracker) isInterrupted(r *round, reachable []target) bool {
 }
 
 // isFlushed reports whether the table has what the switch s had at the start of r. A connected one must also have
-// answered since the mesh last changed.
+// answered since the mesh last changed, and since r.bridgedAt.
 func (t *Tracker) isFlushed(s *Source, r *round) bool {
-	return s.flushedAt >= t.getSwitchFlushTime(r.requestedAt) || !s.isConnected() && s.flushedAt >= r.requestedAt
+	return s.flushedAt >= t.getSwitchFlushTime(max(r.requestedAt, r.bridgedAt)) || !s.isConnected() && s.flushedAt >= r.requestedAt
 }
 
 // advanceOwnRound records the answers of a complete attempt, and reports whether every omitted source is skipped.

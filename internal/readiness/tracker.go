@@ -171,6 +171,9 @@ func (t *Tracker) ReceiveMarker(now fabric.Instant, s *Source, received *wire.Ma
 		kind: forwardedRound, requestedAt: now.Add(-min(received.Age, now.Sub(t.startedAt))), requester: s, markerID: received.ID,
 		asked: slices.Clone(received.Asked), answered: slices.Clone(received.Answered), scope: append([]fabric.VNI(nil), received.Scope...),
 	}
+	if requested.scope == nil && slices.ContainsFunc(t.reflectors, (*Source).IsSkipped) {
+		requested.bridgedAt = now
+	}
 	t.rounds, t.isIdle = append(t.rounds, requested), false
 	return len(t.rounds) <= maxRoundCount*len(t.reflectors)
 }
@@ -285,7 +288,7 @@ func (t *Tracker) Advance(now fabric.Instant) (hasChanged bool) {
 	var requestedAt fabric.Instant
 	t.partialUntil = 0
 	for _, r := range t.rounds {
-		if requestedAt = max(requestedAt, r.requestedAt); r.isWhole() && t.awaitsOnlySilentSources(r) {
+		if requestedAt = max(requestedAt, r.requestedAt, r.bridgedAt); r.isWhole() && t.awaitsOnlySilentSources(r) {
 			t.partialUntil = r.requestedAt
 		}
 	}

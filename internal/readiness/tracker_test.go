@@ -268,3 +268,18 @@ func TestSourceThatReturnsBrieflyLeavesTheTableProvisional(t *testing.T) {
 		t.Error("the table is not complete after the skip")
 	}
 }
+
+func TestRepeatedMarkerFlushesSwitchesAgainWhileAReflectorIsSkipped(t *testing.T) {
+	f := newFixture()
+	f.connect(f.first, f.second, f.edge)
+	f.runUntil(2 * skipTimeout)
+	f.edge.isBlocked = true
+	f.ReceiveMarker(f.now, f.first.source, &wire.Marker{ID: 7, Asked: []fabric.RouterID{1, 2, 3}, Age: 2 * skipTimeout})
+	if f.runUntil(2*skipTimeout + 4*stepDuration); len(f.first.answers) != 0 {
+		t.Fatalf("the answers are %+v before the switch has answered again, expected none", f.first.answers)
+	}
+	f.edge.isBlocked = false
+	if f.runUntil(2*skipTimeout + 6*stepDuration); len(f.first.answers) != 1 {
+		t.Errorf("the answers are %+v, expected one", f.first.answers)
+	}
+}

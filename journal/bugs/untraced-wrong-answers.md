@@ -20,9 +20,12 @@ Found by random simulation. The causes are from a build that logs the version of
 | 72016142, 82000793 | `earlier-stay-from-paused-reflector` | K67: the record that arrives has the number of an earlier stay in that rack | false alarm |
 | 72003184 | `acknowledged-stay-taken-for-disk-copy` | the acknowledgement is of an earlier stay in that rack, which has timed out. The disk was full or paused for all but 0.5 s of the later one | false alarm |
 | 83000550 | `mesh-copy-taken-for-old-disk` | the old disk lacked the address, which its reflector got from the mesh afterwards | false alarm |
-| 84006686 | `untraced-seed-84006686` | K14: the higher number reaches two reflectors 19 ms before the timeout, which the other two have applied | open |
-| 84008051 | `untraced-seed-84008051` | K77: old disks lose the last location, and a returning switch supplies an earlier one after the timeout | open |
-| 84001558, 84002630, 84005854, 84007543 | `untraced-seed-*` | not traced. 31b64c7 fails them too | open |
+| 84006686 | `higher-number-precedes-timeout-in-mesh` | K14: the higher number reaches two reflectors 19 ms before the timeout, which the other two have applied | open |
+| 84008051 | `earlier-location-after-timeout` | K77: old disks lose the last location, and a returning switch supplies an earlier one after the timeout | open |
+| 84001558 | `bridged-copy-after-first-attempt` | [another reflector's switch was flushed too early](recovery-omits-copy-on-bridging-switch.md) | fixed |
+| 84002630 | `new-history-hides-copy-of-returning-switch` | the only reflector loses its disk and skips six of seven switches. The rack has no link when they return, which fits [a new history](new-history-hides-withheld-copies.md) | open |
+| 84005854 | `join-waits-for-second-recovery` | K8: a reflector with an old disk skips five sources, and a starting switch gets no import for one of its VMs. The reflector then recovers again, and the join waits 3 s for that | open |
+| 84007543 | `heal-of-40-ms-through-a-switch` | K8: the only chain to the copy leads through another reflector and a switch, and lasts 40 ms | open |
 | 82000133, 88000243, 84007015, 84007804 | `released-copy-for-its-source-rack` | by the code, a cut-off switch drops the copy of a frame that its only known rack has returned. Sending it there again could visit a switch twice | open |
 
 `timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
