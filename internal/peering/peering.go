@@ -20,6 +20,9 @@ const (
 	// handshakeIntervals is the silence after which a session is suspended while its BFD is not up yet.
 	// It covers a round trip of 200 ms at the default interval.
 	handshakeIntervals = 6
+	// maxHandshakeIntervals bounds the BFD handshake despite input. A peer that receives no datagram has suspended the
+	// session, but goes on sending.
+	maxHandshakeIntervals = 40
 )
 
 // Peering is one connection to a switch or reflector.
@@ -178,7 +181,7 @@ func (p *Peering) RunTimers(now fabric.Instant, allowance bfd.Allowance, isInPha
 	if p.IsSuspended() && !p.bfd.IsUp() && !p.testTransport(now, allowance) {
 		return deadline, p.Fail(bgp.CeaseBFDDown, "BFD has been down for %v, and the peer's TCP acknowledges nothing", now.Sub(p.suspension.startedAt))
 	}
-	if !p.hasBeenUp && allowance.HasExpired(now, p.heardAt.Add(p.GetDetectionTime())) {
+	if !p.hasBeenUp && allowance.HasExpired(now, min(p.heardAt.Add(p.GetDetectionTime()), p.EstablishedAt.Add(maxHandshakeIntervals*p.interval))) {
 		p.applyTransition(now, bfd.Failed)
 	}
 	if deadline = min(deadline, p.lag.advance(now, p.interval, allowance)); p.lag.isStalled(now, p.interval, allowance) {

@@ -35,10 +35,12 @@ const (
 // GetProgress returns the progress of the session with s.
 func (t *Tracker) GetProgress(s *Source) Progress {
 	switch {
-	case s.IsFlushed() || !s.isReflector && !t.NeedsCopies(s):
+	case !s.isReflector && !t.NeedsCopies(s):
 		return Delivered
 	case slices.ContainsFunc(s.markers, func(sent *marker) bool { return sent.isDirect && sent.generation == 0 }):
 		return Unanswered
+	case s.IsFlushed():
+		return Delivered
 	}
 	return Transferring
 }

@@ -51,3 +51,14 @@ func TestTableIsPartiallyCompleteOnceOnlySilentSourcesRemain(t *testing.T) {
 		t.Error("the table is partially complete although a reflector without a session replies")
 	}
 }
+
+func TestFlushedSessionThatLeavesAMarkerUnansweredMakesNoProgress(t *testing.T) {
+	f := newFixture()
+	f.connect(f.first, f.second, f.third, f.edge)
+	f.runUntil(time.Second)
+	f.edge.isBlocked = true
+	f.disconnect(f.third)
+	if f.runUntil(2 * time.Second); f.GetProgress(f.edge.source) != Unanswered {
+		t.Errorf("the progress is %d, expected Unanswered", f.GetProgress(f.edge.source))
+	}
+}

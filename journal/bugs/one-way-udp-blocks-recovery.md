@@ -13,3 +13,10 @@ Found by an independent tester (a model). `test/bugs/known/one_way_udp_blocks_re
   `Tracker.GetProgress` (internal/readiness/absence.go) returns `Delivered` for any session that was flushed once, so the exclusion timer does not run.
   For the same reason, reflector 1 never excludes reflector 2, which has answered its direct marker but not that of its round.
 - **0e3c786:** has it for the reflector (1 run of each trigger). Its switch 3 serves.
+
+## Fix
+
+A session whose BFD is not up after 40 intervals is suspended, whatever it receives. The peer then answers no probe, and is skipped.
+An unanswered marker also counts towards the exclusion of a session that was flushed before.
+
+Tests: the script, and `TestFlushedSessionThatLeavesAMarkerUnansweredMakesNoProgress`.
