@@ -43,7 +43,7 @@ func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index sl
 			rack.vms.release(index)
 		}
 	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
-	case verdict.IsElsewhere && !entry.isRetained && winner.Sequence > entry.sequence && (entry.isReclaiming || entry.isClaimRenewed) && entry.isLaterClaim(&winner):
+	case verdict.IsElsewhere && !entry.isRetained && winner.Sequence > entry.sequence && entry.hasReturnedFrom(&winner):
 		// The VM has come back from that stay, and was deleted before its reclaim had adopted the number.
 		entry.sequence, entry.revision, entry.hasTargetSequence = winner.Sequence, max(entry.revision, winner.Revision)+1, true
 		rack.startTimer(now, index, true)
@@ -57,6 +57,15 @@ func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index sl
 	default:
 		rack.vms.release(index)
 	}
+}
+
+// hasReturnedFrom reports whether the deleted VM was activated here after the claim of winner. The margin of renewRevision
+// does not count, because a claim within it may be the VM's next stay, which no frame of a silent guest would restore.
+func (entry *vm) hasReturnedFrom(winner *fabric.Address) bool {
+	if entry.isClaimRenewed {
+		return entry.isLaterClaim(winner) && winner.GetClaimTime() < entry.revision.Add(-maxSequenceSkew)
+	}
+	return entry.isReclaiming && entry.isLaterClaim(winner)
 }
 
 // retainDeletion ends the announcement of the deleted VM at index, and keeps its slot.

@@ -210,7 +210,7 @@ func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.
 }
 
 func TestDeletionAfterCancellationWithdrawsOnlyEarlierClaimOfTarget(t *testing.T) {
-	for offset, isPending := range map[time.Duration]bool{10 * time.Millisecond: true, minPortStay: false} {
+	for offset, isPending := range map[time.Duration]bool{-10 * time.Millisecond: true, 10 * time.Millisecond: false, minPortStay: false} {
 		vm := makeVM(1, true)
 		f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 10})
 		f.requireNoError(f.host.PrepareDeparture(f.Now, testRack, getKey(vm), targetRack))

@@ -198,3 +198,17 @@ func TestRestoredVMDatesNoFrameBetweenProbeAndNotice(t *testing.T) {
 		f.deliverNotice(vm, packet.Silence{Location: packet.LocationAbsent})
 	}
 }
+
+func TestRevisionForAnUnknownAddressDatesNoRestoredStay(t *testing.T) {
+	arrivedAt := racktest.WallClock.Add(-time.Minute)
+	f, vm := newFixture(t, nil), makeVM(1, true)
+	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: arrivedAt, IsRestored: true}))
+	unknown := f.newVerdict(vm, 1, 1, false)
+	unknown.WinningRevision, unknown.IsElsewhere, unknown.IsDeleted = arrivedAt, false, false
+	f.deliverVerdicts(unknown)
+	f.expectState(vm, node.VMPending)
+	rejection := f.newVerdict(vm, 1, 2, false)
+	rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true
+	f.deliverVerdicts(rejection)
+	f.expectState(vm, node.VMSuperseded)
+}

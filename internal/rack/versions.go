@@ -80,7 +80,7 @@ func (entry *vm) isLaterClaim(winner *fabric.Address) bool {
 func (entry *vm) followsStayOf(winner *fabric.Address) bool {
 	// A revision that getNextRevision has derived from a number dates nothing.
 	isDated := winner.Revision != 0 && time.Duration(fabric.Sequence(winner.Revision)-winner.Sequence).Abs() > maxSequenceSkew
-	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.revision
+	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
 
 // getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
@@ -109,6 +109,7 @@ func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.K
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
+		entry.restoredRevision = entry.revision
 	} else {
 		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}

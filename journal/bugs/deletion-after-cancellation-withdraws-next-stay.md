@@ -11,3 +11,11 @@ Found by an independent tester (a model). `test/bugs/known/deletion_after_cancel
 - **Cause:** `renewRevision` (internal/rack/versions.go) dates the cancellation 50 ms ahead, and `isLaterClaim` keeps that margin for the next number.
   Since [the deletion adopts a number](deletion-after-cancellation-is-lost.md), `handleDeletionVerdict` (internal/rack/deletions.go) applies it to a claim that was made after the detach.
 - **0e3c786:** passes, as does 31b64c7, so this is a regression.
+
+## Fix
+
+A deletion adopts another rack's number only if that was claimed before the cancellation itself (`hasReturnedFrom`). The margin of 50 ms stays for a live VM, whose guest corrects a wrong choice.
+
+`TestDeletionAfterCancellationWithdrawsOnlyEarlierClaimOfTarget` required the withdrawal of a claim 10 ms after the cancellation, which is this bug. It now requires that of one 10 ms before, and forbids the other.
+
+**Remainder:** two racks' clocks order the cancellation and the attach, so calls that are closer than their error can be misordered.

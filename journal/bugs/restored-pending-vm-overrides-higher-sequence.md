@@ -10,3 +10,9 @@ Found by an independent tester (a model). `test/bugs/known/restored_pending_vm_o
 - **Cause:** the switch of rack 1 does not know the address, and `receiveAnnouncement` (internal/edge/learning/learn.go) asks for a recent claim time. `handleRejection` (internal/rack/versions.go) raises the revision to the present, and leaves `isStayRestored` set.
   After the heal, `followsStayOf` takes that revision for the start of the stay, and the rack adopts sequence 2.
 - **0e3c786:** fails too. 31b64c7 passes, so [`followsStayOf`](restore-supersedes-vm-with-reused-mac.md) has brought it back.
+
+## Fix
+
+`followsStayOf` compares the revision that was saved, and not one that a switch's request has raised since. Tests: the script, and `TestRevisionForAnUnknownAddressDatesNoRestoredStay`.
+
+**Remainder, from the code:** the raised revision is saved, so a second restart within the same partition has the bug. It needs a VM without a device.
