@@ -98,14 +98,19 @@ func TestReflectorAsksForRoutesOnceEveryTableIsLost(t *testing.T) {
 }
 
 func TestTimeoutCoversAHigherNumberFromBeforeTheStart(t *testing.T) {
-	for claimOffset, expected := range map[time.Duration]fabric.RackID{-time.Second: fabric.NoRack, time.Second: 2} {
-		f := newFixture(t)
-		f.RunFor(3 * time.Second)
+	for _, step := range []struct {
+		claimOffset time.Duration
+		absentMesh  []config.Peer
+		expected    fabric.RackID
+	}{{-time.Second, nil, fabric.NoRack}, {time.Second, nil, 2}, {-time.Second, []config.Peer{meshPeer}, 2}} {
+		f := newFixtureWithMesh(step.absentMesh)
+		f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
+		f.RunFor(2 * config.DefaultRecoveryTimeout)
 		timeout := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(-time.Minute)))
 		timeout.Withdraw(1, true)
-		copied := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(claimOffset)))
-		if f.send(f.second, newUpdate(timeout), newCopy(copied)); f.getLocation(copied) != expected {
-			t.Errorf("a copy claimed %v after the start is in rack %d, expected %d", claimOffset, f.getLocation(copied), expected)
+		copied := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(step.claimOffset)))
+		if f.send(f.second, newUpdate(timeout), newCopy(copied)); f.getLocation(copied) != step.expected {
+			t.Errorf("%+v: the copy is in rack %d", step, f.getLocation(copied))
 		}
 	}
 }

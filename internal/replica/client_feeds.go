@@ -418,7 +418,7 @@ func (f *Feed) receiveChanges(now fabric.Instant, records []fabric.Address) {
 		if imported.staging != nil {
 			f.stageAddresses(imported.staging, records[index:index+1])
 		}
-		if imported.isComplete && f.admitAddress(&imported.Segment, record, c.floor) && c.host.MergeAddress(now, imported, record, false) {
+		if imported.isComplete && f.mergeAddress(now, imported, record, false) {
 			f.addPending(imported, record)
 		} else if !c.isBehind(imported) {
 			f.recordLoser(&imported.Segment, record)
@@ -446,13 +446,23 @@ func (f *Feed) receiveCopy(now fabric.Instant, records []fabric.Address) {
 func (f *Feed) mergeCopy(now fabric.Instant, imported *Import, records []fabric.Address) (hasChanged bool) {
 	c := f.client
 	for index := range records {
-		if record := &records[index]; f.admitAddress(&imported.Segment, record, c.floor) && c.host.MergeAddress(now, imported, record, true) {
+		if record := &records[index]; f.mergeAddress(now, imported, record, true) {
 			hasChanged = true
 		} else if !c.isBehind(imported) {
 			f.recordLoser(&imported.Segment, record)
 		}
 	}
 	return hasChanged
+}
+
+// mergeAddress reports whether record has changed the complete table of imported.
+func (f *Feed) mergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool {
+	isApplied := f.admitAddress(&imported.Segment, record, f.client.floor) && f.client.host.MergeAddress(now, imported, record, isBulk)
+	if isApplied && imported.hasLostSource && !record.IsWithdrawn() {
+		// The next restart may lose it, and recordLostSource judges only the records from before the first.
+		imported.replicatedUntil = min(imported.replicatedUntil, record.GetClaimTime())
+	}
+	return isApplied
 }
 
 func (f *Feed) stageAddresses(st *staging, records []fabric.Address) {

@@ -37,3 +37,19 @@ func TestRecordOfOneReflectorIsKeptUntilItsRackIsHeard(t *testing.T) {
 	expectKept("the rack has just returned", now.Add(sweepDelay), &unreplicated, true)
 	expectKept("the rack has not advertised it", now.Add(2*sweepDelay), &unreplicated, false)
 }
+
+func (*unheardRackHost) MergeAddress(fabric.Instant, *Import, *fabric.Address, bool) bool {
+	return true
+}
+
+func TestRecordBetweenTwoRestartsIsKept(t *testing.T) {
+	const vni, bothFeeds, now = 100, 0b11, fabric.Instant(1)
+	c := NewClient(ClientConfig{}, &unheardRackHost{isUnheard: true})
+	imported := &Import{Table: Table{Segment: table.NewSegment(vni)}, confirmed: bothFeeds, staging: &staging{sweepAt: now}}
+	record := fabric.Address{Key: fabric.Key{VNI: vni, MAC: 2}, Sequence: 10, Rack: 1}
+	c.recordLostSource(imported)
+	(&Feed{client: c}).mergeAddress(now, imported, &record, false)
+	if c.recordLostSource(imported); !c.mayBeOnlyCopy(now, imported, &record) {
+		t.Error("mayBeOnlyCopy = false for a record that has arrived after the first restart")
+	}
+}

@@ -27,6 +27,10 @@ func (s *Server) hasTimedOut(segment *table.Segment, copied *fabric.Address) boo
 	if !current.IsTimeout() || current.Rack != copied.Rack || copied.Sequence <= current.Sequence || copied.Sequence-current.Sequence <= maxSequenceIncrement {
 		return false
 	}
+	// A stay that has begun without a link is dated before the timeout too, and another reflector may have acknowledged it since.
+	if slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.isSuspended || !p.HasBeenFlushed() || !p.IsReconciled() }) {
+		return false
+	}
 	isBetween := func(at fabric.Instant) bool {
 		startedAt := s.host.ReadClock(at)
 		return copied.GetClaimTime() < startedAt && startedAt.Add(maxWithdrawalRounding).Seconds() <= current.WithdrawnAt

@@ -10,3 +10,7 @@ Found by an independent tester (a model). `test/bugs/known/earlier_restart_sweep
 - **Cause:** at the first restart two reflectors have every record, so `recordLostSource` (internal/replica/client_losses.go) sets `replicatedUntil` to its maximum. It returns early at each later restart while `hasLostSource` is set.
   Only a rise of `verifiedAt` clears that, which the absent reflector prevents. `mayBeOnlyCopy` then takes every later record for replicated.
 - **0e3c786:** has it (1 run).
+
+## Fix
+
+Each record that a switch merges after the first restart lowers `replicatedUntil`. Tests: the script, and `TestRecordBetweenTwoRestartsIsKept`.

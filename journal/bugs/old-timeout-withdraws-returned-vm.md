@@ -11,3 +11,9 @@ Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws
 - **Cause:** `hasTimedOut` (internal/replica/server_timeouts.go) assumes that a VM which returns after a timeout has a claim time after it. The default sequence of a managed VM dates its attach, however long its rack then has no link.
   `receiveAddresses` (internal/replica/server_merge.go) therefore turns the switch's copy into a tombstone. Unlike in [the known remainder](timeout-misses-number-on-absent-switch.md), the timeout is not delayed.
 - **0e3c786:** passes, as does 31b64c7, so this is a regression.
+
+## Fix
+
+A reflector converts a copy only while it has merged the table of every other reflector, so it has each acknowledged stay. The three `higher-number-*` scenarios that the conversion repairs still pass 30 timing streams each.
+
+Tests: the script, and `TestTimeoutCoversAHigherNumberFromBeforeTheStart`. That had an absent reflector, which is now its third case.
