@@ -10,3 +10,7 @@ Found by an independent tester (a model). `test/bugs/known/prepared_migrations_c
 - **Cause:** the source rack answers its switch's probe for a managed port by itself, and `rejectAnnouncement` (internal/edge/learning/learn.go) counts that answer as a conflict.
   `receiveAnnouncement` resets the count only for a sequence more than 1 above the table's, and a migration adds exactly 1.
 - **0e3c786:** has it (1 run).
+
+## Fix
+
+A claim with a revision and any higher number resets the count, because only a rack of 0e3c786 adds 1 for a reclaim. Test: the script.

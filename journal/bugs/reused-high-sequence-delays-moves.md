@@ -10,3 +10,7 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 - **Cause:** each claim adds 1 to the inherited number, and has its time in the revision. `claimAddress` (internal/edge/learning/learn.go) compares the arrival with `record.Sequence` instead of the claim time, so no earlier stay appears to have ended.
   `isCoveredBy` and `getClaimTime` (internal/edge/learning/presence.go) make the same comparison; their effects were not tested.
 - **0e3c786:** has it (1 run).
+
+## Fix
+
+`claimAddress` compares the claim time of the other record with the arrival. Test: the script.

@@ -155,7 +155,7 @@ func (t *task) mayClaimWithoutIP(isReply bool) bool {
 
 // claimAddress advertises the VM of t under a time at which seen proves it here.
 func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence, record *fabric.Address, ip fabric.IPv4) {
-	if fabric.Timestamp(record.Sequence) < seen.getArrival() {
+	if record.GetClaimTime() < seen.getArrival() {
 		// The other stay ended before this one began.
 		delete(learner.conflicts, t.localKey)
 	} else if resumeAt := learner.getReclaimTime(t); now < resumeAt {
@@ -331,7 +331,8 @@ func (learner *Learner) receiveAnnouncement(now fabric.Instant, l *links.Link, a
 		// This answers the probe. If the rack does await a verdict, it announces again.
 		learner.endTask(current)
 	default:
-		if claim.Sequence > record.Sequence+1 {
+		// Only a migration raises the number. A rack of 0e3c786, which sends no revision, also adds 1 for a reclaim.
+		if claim.Sequence > record.Sequence+1 || claim.Sequence > record.Sequence && claim.Revision != 0 {
 			delete(learner.conflicts, local)
 		}
 		learner.advertise(now, l, tenant, &claim, true, learner.getManagedStayLength(now, &claim))
