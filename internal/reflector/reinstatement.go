@@ -27,7 +27,8 @@ func (r *Reflector) reinstateBackup(now fabric.Instant) {
 	}
 	reinstatedCount := 0
 	for _, rack := range slices.Sorted(maps.Keys(r.reinstatement)) {
-		if r.hasWorkingLink(rack) || !r.isFabricRack(rack) {
+		// A rack without any attachment may be in the configuration of other reflectors. If not, expireUnattachedRacks removes it.
+		if r.hasWorkingLink(rack) || len(r.attachments[rack]) > 0 && !r.isFabricRack(rack) {
 			continue
 		}
 		for _, record := range r.reinstatement[rack] {

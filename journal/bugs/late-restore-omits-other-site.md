@@ -11,3 +11,7 @@ Found by an independent tester (a model). `test/bugs/operator/late_restore_omits
 - **Cause:** `reinstateBackup` (internal/reflector/reinstatement.go) skips a rack for which `isFabricRack` (internal/reflector/suspects.go) is false. That knows only the reflector's own `switches` and the attachments.
   No disk has attachments, and `replaceLostAttachments` (internal/reflector/unattached.go) writes no placeholder while the rack has no address.
 - **0e3c786:** passes, because it does not collect in that state. 31b64c7 fails.
+
+## Fix
+
+A rack without any attachment is reinstated too. If no reflector has it in its configuration, its addresses time out about 7 s after all serve, as after any restore. Test: the script.
