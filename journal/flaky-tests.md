@@ -53,3 +53,7 @@ runnable threads of other labs, one run had 6 late moves and 16 false detections
 
 Of 16 more maintenance runs on that host, 2 lost packets, each with 17 false detections. In one, the racks had no link to send 4 packets on. In the other,
 a switch tunneled 1 packet to the drained switch as that was killed. `drain` waits the promised 500 ms, and does not confirm that every switch has followed.
+
+## `TestTwoGatewaysConvergeToModel`
+
+It failed after 197 random cases. A gateway [exports no IP that two addresses have](bugs/reused-ip-is-exported-with-deleted-mac.md), and the model still expected both routes. It now expects neither.

@@ -156,6 +156,16 @@ func (m *model) findForwarder(rack fabric.RackID, vni fabric.VNI) (aliases []fab
 	return aliases, secondSwitch
 }
 
+// getExportedIP returns zero if another address of the fabric's racks has the IP of record.
+func (m *model) getExportedIP(record *fabric.Address) fabric.IPv4 {
+	for _, key := range modelKeys {
+		if other := m.getRecord(key); key != record.Key && key.VNI == record.VNI && other.IP == record.IP && (other.Location() == 1 || other.Location() == 2) {
+			return 0
+		}
+	}
+	return record.IP
+}
+
 func (m *model) listExpectedExports() (routes []string) {
 	for _, rack := range []fabric.RackID{1, 2} {
 		blocks := map[fabric.VNI][]fabric.VNI{}
@@ -166,7 +176,7 @@ func (m *model) listExpectedExports() (routes []string) {
 			}
 			blocks[key.VNI/256] = slices.Compact(append(blocks[key.VNI/256], key.VNI))
 			aliases, nextHop := m.findForwarder(rack, key.VNI)
-			for _, ip := range []netip.Addr{{}, record.IP.Addr()} {
+			for _, ip := range []netip.Addr{{}, m.getExportedIP(&record).Addr()} {
 				if !ip.IsUnspecified() {
 					routes = append(routes, fmt.Sprint("mac ", vnis, " ", key.MAC, " ", ip, " rack ", rack, " mobility ", record.Mobility, " via ", nextHop))
 				}
