@@ -1,0 +1,11 @@
+# After an IP failover with an overlap, clients get the former owner's MAC
+
+Found by an independent tester (a model).
+
+- **Promise:** H17, and "the later one wins" in `docs/hosts.md`.
+- **Trigger:** A guest takes a service IP and sends one gratuitous ARP. The former owner removes the IP 200 ms later. One of the former owner's switches is paused for 70 ms.
+- **Expected:** The client's cache has the new owner.
+- **Got:** 6 s or more after the failover it has the former owner, and its datagram is lost.
+- **Runs:** 3 of 3 fail, in 3 or 4 of 40 failovers. Without the pause, 6 of 600 failovers fail. `--control`, with the pause and no overlap, passes.
+- **Cause:** From the code: `reclaimBinding` (`internal/edge/learning/prober.go`) permits each switch one reclaim in 5 s. If a switch of the former owner reclaims after both switches of the new owner have, the former owner wins. `applyBinding` (`bindings.go`) then calls `AnnounceOwner`, which overwrites the correct caches. The removal of the IP starts no probe.
+- **0e3c786:** fails too.
