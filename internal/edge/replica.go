@@ -85,6 +85,7 @@ func (s *Switch) mergeRecord(now fabric.Instant, tenant *tenants.Segment, record
 		s.prober.AnnounceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: record.IP.ToIP()}, MAC: record.MAC}, record.Rack)
 	}
 	s.learner.ObserveReplacement(now, tenant, record)
+	s.learner.ReviewDeletion(now, tenant, record)
 	previous, isApplied := tenant.Merge(record)
 	if !isApplied {
 		return false

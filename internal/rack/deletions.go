@@ -43,9 +43,10 @@ func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index sl
 			rack.vms.release(index)
 		}
 	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
-	case verdict.IsElsewhere && !entry.isRetained && winner.Sequence > entry.sequence && entry.hasReturnedFrom(&winner):
+	case verdict.IsElsewhere && winner.Sequence > entry.sequence && entry.hasReturnedFrom(&winner):
 		// The VM has come back from that stay, and was deleted before its reclaim had adopted the number.
 		entry.sequence, entry.revision, entry.hasTargetSequence = winner.Sequence, max(entry.revision, winner.Revision)+1, true
+		entry.isRetained = false
 		rack.startTimer(now, index, true)
 	case verdict.IsAccepted, entry.isRetained && verdict.IsDeleted && !verdict.IsElsewhere && verdict.WinningSequence == entry.sequence:
 		// A sibling that has the tombstone already may reject the deletion. Every table can still lose that.
@@ -66,6 +67,15 @@ func (entry *vm) hasReturnedFrom(winner *fabric.Address) bool {
 		return entry.isLaterClaim(winner) && winner.GetClaimTime() < entry.revision.Add(-maxSequenceSkew)
 	}
 	return entry.isReclaiming && entry.isLaterClaim(winner)
+}
+
+// repeatDeletion follows a notice that another rack has key. A partition may have hidden that claim from the accepted deletion.
+func (rack *rack) repeatDeletion(now fabric.Instant, key fabric.Key) {
+	if index, isFound := rack.vms.deletedByKey[key]; isFound {
+		if entry := &rack.vms.entries[index]; !entry.isPending && (entry.isReclaiming || entry.isClaimRenewed) {
+			rack.startTimer(now, index, true)
+		}
+	}
 }
 
 // retainDeletion ends the announcement of the deleted VM at index, and keeps its slot.

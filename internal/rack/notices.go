@@ -18,6 +18,9 @@ const restoredStayLength = 10 * 365 * 24 * time.Hour
 func (host *Host) applyNotice(now fabric.Instant, rack *rack, source *link, request *packet.Packet) {
 	index, entry := rack.vms.findHosted(request.Silence.Key)
 	if entry == nil || entry.activity != activityActive {
+		if request.Silence.Location == packet.LocationElsewhere {
+			rack.repeatDeletion(now, request.Silence.Key)
+		}
 		return
 	}
 	entry.awaitsNotice = entry.awaitsNotice && request.Silence.Location == packet.LocationUnstated

@@ -10,3 +10,9 @@ Found by an independent tester (a model), under random faults. `test/bugs/known/
 - **Cause:** the side of rack 1 accepts the withdrawal of sequence 10. [The adoption of a higher number](deletion-after-cancellation-is-lost.md) in `handleDeletionVerdict` (internal/rack/deletions.go) excludes a retained deletion,
   and `handleProbe` (internal/rack/probes.go) announces nothing for a deleted VM.
 - **0e3c786:** passes, so this is a regression. 31b64c7 fails.
+
+## Fix
+
+A switch sends notices if an earlier claim replaces a deletion of its rack (`ReviewDeletion`). The rack then announces a retained deletion again, and that adopts the number like a new one. Test: the script.
+
+**Remainder, from the code:** a rack retains a deletion for 5 minutes, and not across a restart. After that the address stays until `address_timeout`.

@@ -13,4 +13,4 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 
 ## Fix
 
-`claimAddress` compares the claim time of the other record with the arrival. Test: the script.
+`claimAddress` compares the claim time of the other record with the arrival. `isCoveredBy` had the same mistake. Test: the script.

@@ -78,7 +78,7 @@ func (learner *Learner) LearnSource(now fabric.Instant, l *links.Link, key fabri
 		}
 		learner.confirmDisplacedIP(now, l, tenant, key.MAC, arp.SenderIP, current.route.Record.IP)
 		return tenant
-	case hasAddress && seen.isCoveredBy(record.Sequence) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
+	case hasAddress && seen.isCoveredBy(&record) && (current == nil || current.purpose != purposeLearn || current.isFromFrame):
 		learner.confirmStay(now, l, tenant, current, &record, p)
 		return tenant
 	case current == nil && (learner.tenants.RefuseStickyAddress(now, l, tenant, key.MAC) || !learner.tenants.AdmitAddress(now, l, tenant, key.MAC, record.Location())):
@@ -143,7 +143,7 @@ func (learner *Learner) correctRepeat(now fabric.Instant, t *task, p *packet.Pac
 
 // covers reports whether the route that t advertises makes another for the same frame unnecessary.
 func (t *task) covers(seen *presence, announcement uint32, arp *packet.ARP) bool {
-	isSameStay := announcement != 0 && announcement == t.announcement || seen.isCoveredBy(t.route.Record.Sequence)
+	isSameStay := announcement != 0 && announcement == t.announcement || seen.isCoveredBy(&t.route.Record)
 	return !t.route.Record.IsWithdrawn() && (t.isManaged || isSameStay && (arp.SenderIP == 0 || t.route.Record.IP != 0))
 }
 
@@ -217,6 +217,20 @@ func (learner *Learner) StartReclaim(now fabric.Instant, l *links.Link, tenant *
 	default:
 		if t := learner.startTask(l, tenant, key, purposeReclaim, ip); t != nil {
 			learner.schedule(t, learner.budget.reserve(now))
+		}
+	}
+}
+
+// ReviewDeletion precedes the merge of record. If that replaces a later deletion in one of this switch's racks, only the rack
+// knows whether the VM had returned from there.
+func (learner *Learner) ReviewDeletion(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
+	if record.IsWithdrawn() || tenant.CountTombstones() == 0 {
+		return
+	}
+	current, _ := tenant.Get(record.MAC)
+	if current.IsWithdrawn() && !current.IsTimeout() && current.Rack != record.Rack && record.GetClaimTime() < current.GetClaimTime() && record.Supersedes(&current) {
+		if l := learner.links.Find(current.Rack); l != nil {
+			learner.StartReclaim(now, l, tenant, record.Key, record.IP)
 		}
 	}
 }

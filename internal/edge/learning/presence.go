@@ -27,13 +27,13 @@ type presence struct {
 // getArrival returns an upper bound of the start of the stay.
 func (p *presence) getArrival() fabric.Timestamp { return p.receivedAt.Add(-p.stay) }
 
-// isCoveredBy reports whether sequence, a number for the same rack, dates from this stay. After an
+// isCoveredBy reports whether record, which is of the same rack, dates from this stay. After an
 // acceptance the lower bound of the start decides, so that a delayed frame takes no further number.
-func (p *presence) isCoveredBy(sequence fabric.Sequence) bool {
+func (p *presence) isCoveredBy(record *fabric.Address) bool {
 	if p.isRepeat {
-		return fabric.Timestamp(sequence) >= p.seenAt.Add(-p.stay)
+		return record.GetClaimTime() >= p.seenAt.Add(-p.stay)
 	}
-	return fabric.Timestamp(sequence) >= p.getArrival()
+	return record.GetClaimTime() >= p.getArrival()
 }
 
 // getPresence converts the date of p, a frame from l or from a sibling.
