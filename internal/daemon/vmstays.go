@@ -37,21 +37,33 @@ func (service *vmService) restoreStays() {
 	if service.files.directory == "" {
 		return
 	}
-	var stays []savedStay
-	content, err := os.ReadFile(service.files.getStaysPath())
+	if _, err := os.Stat(service.files.directory); errors.Is(err, fs.ErrNotExist) {
+		service.restoreRebootStays()
+	}
+	for _, stay := range service.readStays(service.files.directory) {
+		service.restoreStay(&stay)
+	}
+	service.writeStays(service.listStays(), service.listRebootStays())
+}
+
+// readStays returns nil if directory has no readable file.
+func (service *vmService) readStays(directory string) (stays []savedStay) {
+	path := filepath.Join(directory, staysFileName)
+	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &stays)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		service.process.environment.Logger.Error("cannot restore the versions of the configured VMs", "file", service.files.getStaysPath(), "error", err)
-		stays = nil
+		service.process.environment.Logger.Error("cannot restore the versions of the configured VMs", "file", path, "error", err)
+		return nil
 	}
-	for _, stay := range stays {
-		if name := stay.GetName(); service.attachments[name] == nil && service.matchesConfiguration(&stay.VM) {
-			service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision)
-		}
+	return stays
+}
+
+func (service *vmService) restoreStay(stay *savedStay) {
+	if name := stay.GetName(); service.attachments[name] == nil && service.matchesConfiguration(&stay.VM) {
+		service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision)
 	}
-	service.writeStays(service.listStays())
 }
 
 // listStays runs on the loop, or while that does not run.
@@ -65,7 +77,7 @@ func (service *vmService) listStays() (stays []savedStay) {
 }
 
 // writeStays needs staysMutex once the loop has started.
-func (service *vmService) writeStays(stays []savedStay) {
+func (service *vmService) writeStays(stays, rebootStays []savedStay) {
 	var err error
 	switch path := service.files.getStaysPath(); {
 	case service.files.directory == "":
@@ -74,9 +86,12 @@ func (service *vmService) writeStays(stays []savedStay) {
 	default:
 		err = service.files.writePath(path, staysFile(stays))
 	}
-	service.files.copyPath(service.files.getStaysPath())
 	if err != nil {
 		service.process.environment.Logger.Error("cannot save the versions of the configured VMs", "error", err)
+	}
+	// A process also runs with a read-only configuration directory.
+	if err := writeRebootStays(service.getRebootDirectory(), rebootStays); err != nil {
+		service.process.environment.Logger.Warn("cannot save the configured VMs for a reboot", "error", err)
 	}
 }
 
@@ -84,7 +99,8 @@ func (service *vmService) writeStays(stays []savedStay) {
 func (service *vmService) saveStays() {
 	service.staysMutex.Lock()
 	defer service.staysMutex.Unlock()
-	if stays, err := callOnLoop(service.process, func(fabric.Instant) ([]savedStay, error) { return service.listStays(), nil }); err == nil {
-		service.writeStays(stays)
+	var stays, rebootStays []savedStay
+	if service.process.driver.Do(func(fabric.Instant) { stays, rebootStays = service.listStays(), service.listRebootStays() }) == nil {
+		service.writeStays(stays, rebootStays)
 	}
 }
