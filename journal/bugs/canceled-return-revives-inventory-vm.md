@@ -10,4 +10,8 @@
 
 Found by an independent tester (a model). `test/bugs/operator/canceled_return_revives_inventory_vm.py` shows it.
 
-**Open, and not attempted.** `vm detach` would have to attach a placeholder to a process of 0e3c786. An upgrade by `evpn restart -i` does that itself.
+**Fix:** `vm detach -i` leaves a placeholder in a process of 0e3c786, as `vm migrate -i` does, unless it detaches one.
+
+**Not covered:** a detach without the inventory, and the deletion of an active managed VM, whose pending withdrawal that process would discard at the attach.
+
+Tests: the script, `TestDetachOfConfiguredVMLeavesPlaceholderInOutdatedProcess`.

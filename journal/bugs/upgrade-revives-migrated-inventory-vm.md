@@ -18,9 +18,10 @@ At first only `restart` attached that port, so a crash of the old process still 
 
 **Cost:** the old process lists the port until its upgrade, and refuses a `/v1/vm/attach` of that VM until the port is detached. The commands of this release replace it.
 
-**Open:** the VM still returns if it was deleted, if it leaves in the moment of the restart, or if it left without `vm migrate -i` and the process starts without `restart -i`.
+**Open:** the VM still returns if it was deleted ([except an unmanaged one by `vm detach -i`](canceled-return-revives-inventory-vm.md)), if it leaves in the moment of the restart, or if it left without `vm migrate -i` and the process starts without `restart -i`.
 0e3c786 writes no file for a configured VM, whether that is present or has left, so both cases leave the same disk. Nor does the table tell them from a VM that the operator has just added to `vms`, or moved there.
-`test/bugs/operator/upgrade_revives_deleted_inventory_vm.py` shows the deletion.
+`test/bugs/operator/upgrade_revives_deleted_inventory_vm.py` shows the deletion, by a direct call of the old process.
+Yielding to the table would not fix it: the address of a deleted unmanaged VM stays in its rack until the timeout, as does that of a VM which must be hosted again.
 
 Go tests: `TestMigratedConfiguredVMIsInactiveDuringUpgrade`, `TestConfiguredVMLeavesPlaceholderInOutdatedSource`, `TestSavedPlaceholderKeepsConfiguredVMAway`.
 

@@ -90,7 +90,11 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 }
 
 func (options *vmOptions) detachVM(ctx context.Context, isMigration bool) (admin.VM, error) {
-	return options.client.DetachVM(ctx, admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: isMigration})
+	request := admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: isMigration}
+	if options.isConfigured() {
+		return detachConfiguredVM(ctx, options.client, request)
+	}
+	return options.client.DetachVM(ctx, request)
 }
 
 func getNamespacePath(nameOrPath string) string {

@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 )
 
 // During an upgrade, either rack process of a migration may still run the previous release.
@@ -159,11 +160,8 @@ func (options *vmOptions) isConfigured() bool {
 	return slices.ContainsFunc(configured, func(vm admin.VM) bool { return vm.GetName() == options.vm.GetName() })
 }
 
-// saveAbsence attaches a placeholder for a configured VM that has left the outdated source, whose next start would host it again.
-func (destination *vmDestination) saveAbsence(ctx context.Context, source *admin.Client, name admin.VMName) error {
-	if !destination.isConfiguredInSource || destination.rack == name.Rack {
-		return nil
-	}
+// attachPlaceholder follows the departure of a configured VM from the outdated source, whose next start would host it again.
+func attachPlaceholder(ctx context.Context, source *admin.Client, name admin.VMName) error {
 	_, err := callAcrossRestart(ctx, admin.AttachVM, source, admin.NewPlaceholder(name))
 	if admin.IsRefusal(err) {
 		// A process that has been upgraded meanwhile refuses a placeholder, and needs none unless it hosts the VM.
@@ -171,7 +169,39 @@ func (destination *vmDestination) saveAbsence(ctx context.Context, source *admin
 			return nil
 		}
 	}
+	return err
+}
+
+// detachConfiguredVM leaves a placeholder in an outdated process, unless it detaches one. A deleted managed VM gets none
+// either, because that process would discard its pending withdrawal.
+func detachConfiguredVM(ctx context.Context, client *admin.Client, request admin.DetachRequest) (admin.VM, error) {
+	var port *admin.VMStatus
+	isProcessOutdated, err := isOutdated(ctx, client)
+	if isProcessOutdated {
+		port, err = findVM(ctx, client, request.VMName)
+	}
 	if err != nil {
+		return admin.VM{}, err
+	}
+	vm, err := client.DetachVM(ctx, request)
+	if err != nil || port == nil || port.IsPlaceholder() {
+		return vm, err
+	}
+	if port.IsManaged && !request.IsMigration && port.State != node.VMInactive && port.State != node.VMSuperseded {
+		return vm, nil
+	}
+	if err := attachPlaceholder(ctx, client, request.VMName); err != nil {
+		return vm, fmt.Errorf("the VM is detached, but rack %d did not save that, so repeat the command if it lists the VM again: %w", request.Rack, err)
+	}
+	return vm, nil
+}
+
+// saveAbsence is attachPlaceholder for a VM that has migrated to destination, if it needs one.
+func (destination *vmDestination) saveAbsence(ctx context.Context, source *admin.Client, name admin.VMName) error {
+	if !destination.isConfiguredInSource || destination.rack == name.Rack {
+		return nil
+	}
+	if err := attachPlaceholder(ctx, source, name); err != nil {
 		return fmt.Errorf("the VM is in rack %d, but rack %d did not save its departure, so run 'evpn vm detach --migration' there if it lists the VM: %w", destination.rack, name.Rack, err)
 	}
 	return nil

@@ -153,3 +153,30 @@ func TestConfiguredVMLeavesPlaceholderInOutdatedSource(t *testing.T) {
 		}
 	}
 }
+
+func TestDetachOfConfiguredVMLeavesPlaceholderInOutdatedProcess(t *testing.T) {
+	managed := runningVM.VM
+	managed.IsManaged = true
+	for name, testCase := range map[string]struct {
+		featureLevel int
+		port         admin.VMStatus
+		expected     bool
+	}{
+		"prepared port":      {0, admin.VMStatus{VM: managed, State: node.VMInactive}, true},
+		"upgraded process":   {admin.FeatureLevel, admin.VMStatus{VM: managed, State: node.VMInactive}, false},
+		"pending withdrawal": {0, admin.VMStatus{VM: managed, State: node.VMDurable}, false},
+		"placeholder":        {0, admin.VMStatus{VM: admin.NewPlaceholder(managed.GetName()), State: node.VMInactive}, false},
+	} {
+		var hasPlaceholder atomic.Bool
+		client := startRackProcess(t, testCase.featureLevel, []admin.VMStatus{testCase.port}, func(server *admin.Server) {
+			admin.DetachVM.Handle(server, func(context.Context, admin.DetachRequest) (admin.VM, error) { return managed, nil })
+			admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) {
+				hasPlaceholder.Store(vm.IsPlaceholder())
+				return vm, nil
+			})
+		})
+		if _, err := detachConfiguredVM(t.Context(), client, admin.DetachRequest{VMName: managed.GetName()}); err != nil || hasPlaceholder.Load() != testCase.expected {
+			t.Errorf("%s: a placeholder is attached: %t with error %v, expected %t", name, hasPlaceholder.Load(), err, testCase.expected)
+		}
+	}
+}
