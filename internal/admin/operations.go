@@ -87,6 +87,9 @@ type ConfigResult struct {
 	IsApplied bool            `json:"applied"`
 	// IsFileDifferent compares the content of an InstallRequest with the file that the node starts with.
 	IsFileDifferent bool `json:"file_differs,omitempty"`
+	// FileLimitChanges lead from the limits of that file to those of the content. It is nil for a rack process, an invalid
+	// file or an older build, and empty if the limits are equal.
+	FileLimitChanges []config.Change `json:"file_limit_changes,omitzero"`
 	// Refusal is the reason why a request with ShouldApply changed nothing.
 	Refusal string `json:"refusal,omitempty"`
 }

@@ -133,7 +133,12 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	// A file that cannot be read is one that differs.
 	current, _ := os.ReadFile(path)
 	result.IsFileDifferent = string(current) != request.Content
-	if result.Changes, err = service.listChanges(next); err != nil || request.Phase == admin.PhaseCompare {
+	applied := next
+	if result.FileLimitChanges = service.compareFileLimits(next); result.FileLimitChanges != nil && len(result.FileLimitChanges) == 0 {
+		// A limit that loadFile has set lasts until the next start.
+		applied = copyLimits(next, service.running)
+	}
+	if result.Changes, err = service.listChanges(applied); err != nil || request.Phase == admin.PhaseCompare {
 		return result, err
 	}
 	if isTransition && len(result.Changes) == 0 {
@@ -146,7 +151,7 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 			return result, fmt.Errorf("the configuration with both the old and the new peers: %w", err)
 		}
 	}
-	if result, err = service.applyReloadable(next, result); !result.IsApplied {
+	if result, err = service.applyReloadable(applied, result); !result.IsApplied {
 		return result, err
 	}
 	if err := pending.Commit(); err != nil {

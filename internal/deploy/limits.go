@@ -16,8 +16,8 @@ type nodeLimits struct {
 	edge      config.SwitchLimits
 }
 
-// KeepLimits returns a copy of source that renders each node with the limits that it runs with, because an inventory
-// has no key for them. changes holds, by name, how a node differs from its file in source. If no limit differs, it returns source.
+// KeepLimits returns a copy of source that renders each node with its own limits, because an inventory
+// has no key for them. changes holds, by name, how a node's settings differ from those in source. If no limit differs, it returns source.
 func (source *Inventory) KeepLimits(changes map[string][]config.Change) (*Inventory, error) {
 	kept := *source
 	kept.limits = map[string]nodeLimits{}

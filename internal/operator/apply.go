@@ -61,6 +61,8 @@ type Rollout struct {
 	inventory *deploy.Inventory
 	files     map[string]deploy.ConfigFile
 	isChecked bool
+	// limitChanges holds admin.ConfigResult.FileLimitChanges by name, or Changes for a node that reports none.
+	limitChanges map[string][]config.Change
 	// links holds those of the nodes that differ, before any change.
 	links []linkReport
 	// oldRacks is the result of listOldRacks.
@@ -79,18 +81,14 @@ func (f *Fabric) PlanRollout(ctx context.Context, survey *Survey, apply Apply) (
 	if err := rollout.compareNodes(ctx, f.Inventory); err != nil {
 		return nil, err
 	}
-	changes := map[string][]config.Change{}
-	for _, difference := range rollout.Differences {
-		changes[difference.Node] = difference.Changes
-	}
-	inventory, err := f.Inventory.KeepLimits(changes)
+	inventory, err := f.Inventory.KeepLimits(rollout.limitChanges)
 	if err == nil && inventory != f.Inventory {
 		err = rollout.compareNodes(ctx, inventory)
 	}
 	return rollout, err
 }
 
-// compareNodes renders inventory, and sets Differences and Skipped.
+// compareNodes renders inventory, and sets Differences, Skipped and limitChanges.
 func (rollout *Rollout) compareNodes(ctx context.Context, inventory *deploy.Inventory) error {
 	files, err := inventory.RenderConfigs()
 	if err := errors.Join(err, rollout.survey.err); err != nil {
@@ -101,7 +99,11 @@ func (rollout *Rollout) compareNodes(ctx context.Context, inventory *deploy.Inve
 	answers, err := askEach(ctx, rollout.nodes.withTimeout(rollout.SettleTimeout), targets, func(index int) Query[admin.ConfigResult] {
 		return admin.InstallConfig.Bind(admin.InstallRequest{Content: files[targets[index].Name].Content, Phase: admin.PhaseCompare})
 	})
+	rollout.limitChanges = map[string][]config.Change{}
 	for index, answer := range answers {
+		if rollout.limitChanges[answer.Node] = answer.Result.FileLimitChanges; answer.Result.FileLimitChanges == nil {
+			rollout.limitChanges[answer.Node] = answer.Result.Changes
+		}
 		if len(answer.Result.Changes) > 0 || answer.Result.IsFileDifferent {
 			rollout.Differences = append(rollout.Differences, &Difference{Node: answer.Node, Changes: answer.Result.Changes, target: targets[index], file: files[answer.Node]})
 		}

@@ -47,3 +47,21 @@ func TestRolloutKeepsLimitsOfNodes(t *testing.T) {
 		t.Errorf("PlanRollout = %+v, %v, expected no difference", rollout, err)
 	}
 }
+
+func TestRolloutRendersLimitsOfFileInsteadOfRunningLimits(t *testing.T) {
+	for expected, fileChanges := range map[string][]config.Change{"2000": {}, "7": {{Key: "limits.broadcast_rate", From: "7", To: "2000"}}} {
+		f := newUpgradeFabric(t)
+		f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+			admin.InstallConfig.Handle(server, func(context.Context, admin.InstallRequest) (admin.ConfigResult, error) {
+				return admin.ConfigResult{Changes: []config.Change{{Key: "limits.broadcast_rate", From: "5", To: "2000"}}, FileLimitChanges: fileChanges}, nil
+			})
+		})
+		rollout, err := f.PlanRollout(t.Context(), f.SurveyNodes(t.Context()), Apply{SettleTimeout: f.Timeout})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if content := rollout.files["leaf-1"].Content; !strings.Contains(content, "broadcast_rate: "+expected+"\n") {
+			t.Errorf("expected broadcast_rate %s in:\n%s", expected, content)
+		}
+	}
+}

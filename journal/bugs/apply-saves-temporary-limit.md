@@ -10,4 +10,9 @@
 
 Found by an independent tester (a model). `test/bugs/operator/apply_saves_temporary_limit.py` shows it.
 
-**Open, and not attempted.** A node would have to report the limits of its file. Resetting hand-written limits, as before, is worse.
+**Fix:** an inventory changes neither the limits of a node's file nor those that it runs with. The node reports `file_limit_changes`, from which the command renders its file.
+An install with the limits of the current file keeps the running ones.
+
+**Cost:** each install loads the current file of a switch or reflector. An older node, or one whose file is invalid, still gets its running limits saved.
+
+Tests: the script, `TestRolloutRendersLimitsOfFileInsteadOfRunningLimits`.

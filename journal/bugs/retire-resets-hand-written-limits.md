@@ -12,8 +12,8 @@ Found by an independent tester (a model). `test/bugs/operator/retire_resets_hand
 
 ## Fix
 
-An inventory changes nothing that it cannot state. `PlanRollout` takes the limits that each node runs with from its comparison, and renders its file with them. That covers `retire`, `config apply` and `config diff`, and nodes of 0e3c786.
+An inventory changes nothing that it cannot state. `PlanRollout` takes [the limits of each node](apply-saves-temporary-limit.md) from its comparison, and renders its file with them. That covers `retire`, `config apply` and `config diff`, and nodes of 0e3c786.
 
-**Cost:** a second comparison if any node has other limits. The file's comments, and limits that it has but the node has not loaded, are still replaced.
+**Cost:** a second comparison if any node has other limits. The file's comments are still replaced.
 
 Tests: the script, `TestRolloutKeepsLimitsOfNodes`.
