@@ -48,6 +48,8 @@ type Status struct {
 	Reasons node.Reasons `json:"reasons,omitempty"`
 	// TemporaryDrains has the Rack of each drain with DrainRequest.IsTemporary.
 	TemporaryDrains []fabric.RackID `json:"temporary_drains,omitempty"`
+	// PermanentDrains has the Rack of each drain without it. A drain that the release 0e3c786 has saved is in neither.
+	PermanentDrains []fabric.RackID `json:"permanent_drains,omitempty"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
 	AddressCount int             `json:"addresses"`
 	Sockets      driver.Counters `json:"sockets"`

@@ -31,6 +31,8 @@ type drainState struct {
 	Racks     []fabric.RackID `json:"racks,omitempty"`
 	// Temporary is admin.Status.TemporaryDrains.
 	Temporary []fabric.RackID `json:"temporary,omitempty"`
+	// Permanent is admin.Status.PermanentDrains.
+	Permanent []fabric.RackID `json:"permanent,omitempty"`
 }
 
 // hasDrain concerns the whole node if rack is fabric.NoRack.
@@ -51,15 +53,16 @@ type drainFile struct {
 	path    string
 	mutex   sync.Mutex
 	saved   drainState
-	// temporary belongs to the event loop.
-	temporary []fabric.RackID
+	// temporary and permanent belong to the event loop.
+	temporary, permanent []fabric.RackID
 }
 
 // getState runs on the event loop.
 func (file *drainFile) getState() drainState {
 	state := file.target.getDrainState()
-	file.temporary = slices.DeleteFunc(file.temporary, func(rack fabric.RackID) bool { return !state.hasDrain(rack) })
-	state.Temporary = slices.Clone(file.temporary)
+	hasEnded := func(rack fabric.RackID) bool { return !state.hasDrain(rack) }
+	file.temporary, file.permanent = slices.DeleteFunc(file.temporary, hasEnded), slices.DeleteFunc(file.permanent, hasEnded)
+	state.Temporary, state.Permanent = slices.Clone(file.temporary), slices.Clone(file.permanent)
 	return state
 }
 
@@ -74,6 +77,9 @@ func (file *drainFile) applyRequest(now fabric.Instant, request admin.DrainReque
 	}
 	if !request.IsTemporary {
 		file.temporary = slices.DeleteFunc(file.temporary, func(rack fabric.RackID) bool { return rack == request.Rack })
+		if request.IsDrained && !slices.Contains(file.permanent, request.Rack) {
+			file.permanent = append(file.permanent, request.Rack)
+		}
 	} else if !wasDrained {
 		file.temporary = append(file.temporary, request.Rack)
 	}
@@ -122,7 +128,7 @@ func (file *drainFile) restoreState() error {
 		return err
 	}
 	file.saved = *state
-	file.temporary = slices.Clone(file.saved.Temporary)
+	file.temporary, file.permanent = slices.Clone(file.saved.Temporary), slices.Clone(file.saved.Permanent)
 	logger := file.process.environment.Logger
 	logger.Info("drain restored", "drained", file.saved.IsDrained, "racks", file.saved.Racks)
 	for _, rack := range file.saved.Racks {
@@ -138,7 +144,8 @@ func (file *drainFile) saveState() error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
 	state, err := callOnLoop(file.process, func(fabric.Instant) (drainState, error) { return file.getState(), nil })
-	if err != nil || state.IsDrained == file.saved.IsDrained && slices.Equal(state.Racks, file.saved.Racks) && slices.Equal(state.Temporary, file.saved.Temporary) {
+	if err != nil || state.IsDrained == file.saved.IsDrained && slices.Equal(state.Racks, file.saved.Racks) &&
+		slices.Equal(state.Temporary, file.saved.Temporary) && slices.Equal(state.Permanent, file.saved.Permanent) {
 		return err
 	}
 	data, err := json.Marshal(state)

@@ -29,3 +29,15 @@ func TestTemporaryUndrainKeepsDrainOfOperator(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRequestMakesDrainPermanent(t *testing.T) {
+	file := &drainFile{target: &mockDrainable{drainState{IsDrained: true}}}
+	for index, request := range []admin.DrainRequest{{IsDrained: true, IsTemporary: true}, {IsDrained: true}, {}, {IsDrained: true, IsTemporary: true}} {
+		if err := file.applyRequest(0, request); err != nil {
+			t.Fatal(err)
+		}
+		if actual, expected := len(file.getState().Permanent) > 0, index == 1; actual != expected {
+			t.Errorf("after request %d, the drain is permanent: %t, expected %t", index, actual, expected)
+		}
+	}
+}

@@ -56,7 +56,8 @@ func (process *process) handleStatus(getStatus func(now fabric.Instant) (status 
 				status.TLS = new(process.tls.GetCounters())
 			}
 			if process.drain != nil {
-				status.TemporaryDrains = process.drain.getState().Temporary
+				state := process.drain.getState()
+				status.TemporaryDrains, status.PermanentDrains = state.Temporary, state.Permanent
 			}
 		}); err != nil {
 			return status, err

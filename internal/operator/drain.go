@@ -80,6 +80,12 @@ func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID
 	}
 	request := admin.DrainRequest{Rack: rack, IsTemporary: isTemporary && !isMarked && !neededMarker}
 	err := waitUntil(context.WithoutCancel(ctx), f.Timeout, func(ctx context.Context) error {
+		if isTemporary && !request.IsTemporary {
+			// A marker outlasts a drain that a command without this inventory has ended, so the node's own record decides.
+			if status, err := AskNode(ctx, f, target, (*admin.Client).GetStatus); err != nil || slices.Contains(status.PermanentDrains, rack) {
+				return err
+			}
+		}
 		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
 		request.IsTemporary = request.IsTemporary && !lacksTemporaryDrains(err)
 		return err

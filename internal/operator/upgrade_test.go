@@ -132,6 +132,19 @@ func TestTemporaryDrainOfOutdatedNodeIsEnded(t *testing.T) {
 	}
 }
 
+func TestStaleMarkerEndsNoPermanentDrain(t *testing.T) {
+	f := newUpgradeFabric(t)
+	// The node serves no admin.SetDrain, so an undrain fails.
+	target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, func() admin.Status {
+		return admin.Status{Reasons: node.Reasons{{Kind: node.ReasonDrained}}, PermanentDrains: []fabric.RackID{fabric.NoRack}}
+	}, func(*admin.Server) {})
+	f.createDrainMarker(target, fabric.NoRack)
+	plan := &RollingRestart{Batches: [][]*Node{{target}}, nodes: f, survey: f.SurveyNodes(t.Context())}
+	if err := plan.EndInterruptedDrains(t.Context()); err != nil || f.isDrainMarked(target, fabric.NoRack) {
+		t.Errorf("the error is %v, expected none and the removal of the marker", err)
+	}
+}
+
 func TestMigratedConfiguredVMIsInactiveDuringUpgrade(t *testing.T) {
 	f, events, ports := newUpgradeFabric(t), make(chan string, 8), make(chan admin.VM, 2)
 	f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) {

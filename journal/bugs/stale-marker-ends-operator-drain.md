@@ -10,4 +10,8 @@
 
 Found by an independent tester (a model). `test/bugs/operator/stale_marker_ends_operator_drain.py` shows it.
 
-**Open, and not attempted.** A drain of 0e3c786 has no identity that the marker could name.
+**Fix:** a marker stands only for a record that the node cannot keep. An upgraded node saves and reports each drain without `temporary` in `permanent_drains`, and the command then removes the marker and keeps the drain.
+
+**Not covered:** an operator who undrains and drains with `--admin` while the node still runs 0e3c786, whose drains have no identity.
+
+Tests: the script, `TestStaleMarkerEndsNoPermanentDrain`, `TestOnlyRequestMakesDrainPermanent`.
