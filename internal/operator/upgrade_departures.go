@@ -19,6 +19,9 @@ import (
 // maxAnnouncementAge tolerates one lost announcement. The switches learn of a cancellation only by the end of the announcements.
 const maxAnnouncementAge = 2*packet.MigrationInterval + 200*time.Millisecond
 
+// maxConcurrentPrepares is half of the connection limit of an admin listener, at which that closes slow connections.
+const maxConcurrentPrepares = 256
+
 // preserveDepartures calls replace, and then prepares each departure again that target had announced until that call.
 func (plan *RollingRestart) preserveDepartures(ctx context.Context, target *Node, replace func() error) error {
 	departures, since := map[admin.VMName]admin.DepartureRequest{}, time.Now().Add(-maxAnnouncementAge)
@@ -28,8 +31,15 @@ func (plan *RollingRestart) preserveDepartures(ctx context.Context, target *Node
 		return err
 	}
 	plan.collectDepartures(ctx, target, since, departures)
-	requests := slices.Collect(maps.Values(departures))
-	// Each call lasts until its VM can be paused, so they run concurrently.
+	var err error
+	for requests := range slices.Chunk(slices.Collect(maps.Values(departures)), maxConcurrentPrepares) {
+		err = errors.Join(err, plan.prepareDepartures(ctx, target, requests))
+	}
+	return err
+}
+
+// prepareDepartures sends requests concurrently, because each call lasts until its VM can be paused.
+func (plan *RollingRestart) prepareDepartures(ctx context.Context, target *Node, requests []admin.DepartureRequest) error {
 	answers, _ := askEach(ctx, plan.nodes.withTimeout(plan.nodes.Timeout+packet.MigrationInterval), slices.Repeat([]*Node{target}, len(requests)), func(index int) Query[admin.VM] {
 		return func(client *admin.Client, ctx context.Context) (admin.VM, error) {
 			vm, err := admin.PrepareDeparture.Call(ctx, client, requests[index])

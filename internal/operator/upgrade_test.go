@@ -145,6 +145,32 @@ func TestStaleMarkerEndsNoPermanentDrain(t *testing.T) {
 	}
 }
 
+func TestUpgradeStaysBelowConnectionLimitOfRackProcess(t *testing.T) {
+	f, departures := newUpgradeFabric(t), make([]node.Departure, 600)
+	for index := range departures {
+		departures[index] = node.Departure{Key: fabric.Key{VNI: 1, MAC: fabric.MAC(index + 1)}, Rack: 1, TargetRack: 2}
+	}
+	f.addMockNode(t, "sw-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
+		admin.ListDepartures.Handle(server, func(context.Context, admin.Empty) ([]node.Departure, error) { return departures, nil })
+	}).Racks = []fabric.RackID{1}
+	var activeCount, admittedCount atomic.Int32
+	target := f.addMockNode(t, "racks-1", admin.RoleRack, getSettledStatus, func(server *admin.Server) {
+		admin.PrepareDeparture.Handle(server, func(context.Context, admin.DepartureRequest) (admin.VM, error) {
+			defer activeCount.Add(-1)
+			if activeCount.Add(1) <= maxConcurrentPrepares {
+				admittedCount.Add(1)
+			}
+			time.Sleep(300 * time.Millisecond)
+			return admin.VM{}, nil
+		})
+	})
+	target.Racks = []fabric.RackID{1}
+	plan := &RollingRestart{nodes: f, survey: f.SurveyNodes(t.Context())}
+	if err := plan.preserveDepartures(t.Context(), target, func() error { return nil }); err != nil || int(admittedCount.Load()) != len(departures) {
+		t.Errorf("%d calls were within the limit, with error %v, expected %d", admittedCount.Load(), err, len(departures))
+	}
+}
+
 func TestMigratedConfiguredVMIsInactiveDuringUpgrade(t *testing.T) {
 	f, events, ports := newUpgradeFabric(t), make(chan string, 8), make(chan admin.VM, 2)
 	f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) {
