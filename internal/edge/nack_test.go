@@ -30,3 +30,17 @@ func TestCopyForItsSourceRackFollowsNewerRecord(t *testing.T) {
 		t.Errorf("a repeated Nack sent to %v, expected nothing", destinations)
 	}
 }
+
+func TestRecordOfSourceRackReleasesOnlyThatRacksCopy(t *testing.T) {
+	for holderRack, expectedNackCount := range map[fabric.RackID]int{fabric.NoRack: 0, remoteRack: 1} {
+		f := newConvergedFixture(t)
+		f.injectDatagram(node.DataChannel, remoteSwitch.Address, packet.Append(nil, &packet.Packet{
+			Kind: packet.KindUnicast, Sender: remoteSwitch.RouterID, Ingress: remoteSwitch.RouterID, VNI: testVNI, SourceRack: remoteRack, Rack: localRack,
+			Sequence: remoteAddress.Sequence - 1, CopyID: packet.CopyID{Switch: remoteSwitch.RouterID, Rack: holderRack, Number: 1}, Frame: newFrame(otherMAC, remoteMAC),
+		}))
+		nackCount, frameCount := len(f.listSentPackets(packet.KindNack)), len(f.takeFrames(rackHost.Address))
+		if nackCount != expectedNackCount || nackCount+frameCount != 1 {
+			t.Errorf("CopyID.Rack %d: sent %d Nacks and %d frames, expected %d and %d", holderRack, nackCount, frameCount, expectedNackCount, 1-expectedNackCount)
+		}
+	}
+}

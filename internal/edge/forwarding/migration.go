@@ -118,6 +118,12 @@ func (t *migrationTable) releaseCopy(id packet.CopyID) *packet.Packet {
 	return t.copies.ReleaseCopy(id.Number)
 }
 
+// wouldDropCopy reports whether a switch has the copy of p, and split horizon forbids its release to target.
+// The VM was not in that rack when p left it, so p continues to p.Rack, which delivers it or names the next rack.
+func wouldDropCopy(p *packet.Packet, target fabric.RackID) bool {
+	return target == p.SourceRack && p.CopyID.Switch != 0 && p.CopyID.Rack == fabric.NoRack
+}
+
 // isOnlyPathThroughIngress reports whether p.Rack has no other switch than the ingress, to which p may not return.
 func (f *Forwarder) isOnlyPathThroughIngress(p *packet.Packet) bool {
 	rack := f.paths.FindRack(p.Rack)

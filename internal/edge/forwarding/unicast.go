@@ -52,7 +52,7 @@ func (f *Forwarder) updateDestination(p *packet.Packet) {
 		return
 	}
 	if tenant := f.tenants.Find(p.VNI); tenant != nil {
-		if location, sequence := tenant.GetLocation(key.destination); sequence > p.Sequence && location != fabric.NoRack && location != p.ExcludedRack {
+		if location, sequence := tenant.GetLocation(key.destination); sequence > p.Sequence && location != fabric.NoRack && location != p.ExcludedRack && !wouldDropCopy(p, location) {
 			p.Rack, p.Sequence = location, sequence
 		}
 	}
