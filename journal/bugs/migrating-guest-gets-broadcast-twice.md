@@ -15,5 +15,6 @@ Found by an independent tester (a model). Each rack still gets one copy, as prom
 | The switch tells the rack how long a broadcast has waited in its socket (`SO_TIMESTAMPNS`), and a guest gets none from before its arrival | built, and discarded. The script passes 3 of 3. But if both racks have the stopped switches, the guest gets 0 of 20 broadcasts in 3 of 3 runs, and without the change each once. The new rack gets the same late frames in both cases, so no rule on their age is right in both |
 | A sending time in each broadcast, and none from before the arrival | not built. It also drops each broadcast that was in flight to both racks. With equal delays that is a loss in every migration, where there is no duplicate to prevent |
 | The old rack tells the new one what it has delivered | not built. It needs an ID in each broadcast and a protocol between racks, and a rack cannot see which frames in a hypervisor's device the guest has read |
+| The same, with digests of the frames in the response of `vm detach` | not built. A repeated ARP request or gratuitous ARP has the same bytes, and would be dropped as a duplicate |
 
 Test: `test/bugs/history/queued-broadcasts-reach-migrated-guest-twice.py`, an expected failure. `test/blackbox` counts it in `migrant_duplicates`.
