@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -46,6 +47,8 @@ type fixture struct {
 	isRackSilent bool
 	// output holds the tenant frames and verdicts that the switch has sent.
 	output []peeringtest.Datagram
+	// silenceDuration is what the rack reports for each VM. Zero means AddressTimeout.
+	silenceDuration time.Duration
 }
 
 // newUnconnectedFixture returns a switch that has dialed its reflector.
@@ -158,7 +161,7 @@ func (f *fixture) answerDatagrams() {
 				f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, datagram.Payload)
 			}
 		case sent.Kind == packet.KindSilence:
-			sent.Silence.Duration, sent.Silence.IsConfirmed = f.edge.device.Config.AddressTimeout, true
+			sent.Silence.Duration, sent.Silence.IsConfirmed = cmp.Or(f.silenceDuration, f.edge.device.Config.AddressTimeout), true
 			f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &sent))
 		case sent.Kind != packet.KindEchoRequest && sent.Kind != packet.KindHoldover && sent.Kind != packet.KindLinkProbe:
 			f.output = append(f.output, datagram)

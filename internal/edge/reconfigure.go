@@ -30,6 +30,9 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 			return fmt.Errorf("rack %d has %d addresses, and no reflector confirms that it has another link", l.Rack, count)
 		}
 	}
+	if change := settings.AddressTimeout - s.device.Config.AddressTimeout; change != 0 {
+		s.learner.RescheduleAging(now, change)
+	}
 	s.device.Config = settings
 	for _, l := range removed {
 		s.removeLink(now, l)

@@ -117,3 +117,44 @@ func TestEndpointBelongsToReachableSwitch(t *testing.T) {
 		t.Errorf("FindRouterID = %v, expected %v", actual, remoteSwitch.RouterID)
 	}
 }
+
+func (f *fixture) reloadAddressTimeout(t *testing.T, timeout time.Duration) {
+	t.Helper()
+	settings := f.edge.device.Config
+	settings.AddressTimeout = timeout
+	if err := f.edge.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReloadedTimeoutAppliesToSilentAddress(t *testing.T) {
+	f := newFixture(t, &wire.Reachability{Added: []fabric.RouterID{self.RouterID}})
+	f.silenceDuration = 2 * time.Second
+	if f.RunFor(f.edge.device.Config.AddressTimeout / 3); f.edge.device.Counters.Expired != 0 {
+		t.Fatal("the address has expired before AddressTimeout")
+	}
+	f.reloadAddressTimeout(t, time.Second)
+	if f.RunFor(time.Second); f.edge.device.Counters.Expired == 0 {
+		t.Error("no timeout after a silence of 2 s with AddressTimeout 1 s")
+	}
+}
+
+func TestReloadedTimeoutAppliesToSilentIP(t *testing.T) {
+	for _, test := range []struct {
+		timeout, duration time.Duration
+		isWithdrawn       bool
+	}{{time.Second, 3 * time.Second, true}, {time.Hour, 2 * config.DefaultAddressTimeout, false}} {
+		// The binding's first refresh starts between these ages.
+		for _, bindingAge := range []time.Duration{0, config.DefaultAddressTimeout - time.Second} {
+			f := newConvergedFixture(t)
+			f.silenceDuration = time.Millisecond
+			isWithdrawn := f.observeWithdrawal(serviceIPv6)
+			f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1))
+			f.RunFor(bindingAge)
+			f.reloadAddressTimeout(t, test.timeout)
+			if f.RunFor(test.duration); *isWithdrawn != test.isWithdrawn {
+				t.Errorf("%+v, bindingAge %v: got isWithdrawn %t", test, bindingAge, *isWithdrawn)
+			}
+		}
+	}
+}

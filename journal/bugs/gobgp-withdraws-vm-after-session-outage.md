@@ -10,5 +10,4 @@ Found by an independent tester (a model). `test/bugs/connectors/gobgp_withdraws_
 - **Cause:** `replaceMACRoutes` exports MAC Mobility with the number 0, for [first-move-to-gobgp-is-ignored](first-move-to-gobgp-is-ignored.md). GoBGP's route has no such community, which it counts as -1. So it takes the fabric's old route for a later move.
 - **Fix:** that change is undone.
 
-**Open, cause unknown:** on a busy host the script's second check can fail: gobgpd keeps its route, but the old location is still there 18 s after `address_timeout` was set to 10 s.
-That happened once with 16 scripts at a time, and beside a build in 6 of 6 simultaneous runs, and 5 of 6 at 31b64c7. Six runs that started 1 s apart passed. The script is an intermittent expected failure.
+The script's second check then failed in a fifth of its runs, from [another bug](reloaded-address-timeout-is-late.md). The script was right, and is unchanged.

@@ -1,6 +1,7 @@
 package learning
 
 import (
+	"container/heap"
 	"maps"
 	"slices"
 	"time"
@@ -143,6 +144,18 @@ func (learner *Learner) advanceAging(now fabric.Instant) {
 			}
 		}
 	}
+}
+
+// RescheduleAging follows a reload that adds timeoutChange to the address timeout. The probes that were scheduled by the
+// previous timeout become due, and schedule the next ones by the new one.
+func (learner *Learner) RescheduleAging(now fabric.Instant, timeoutChange time.Duration) {
+	for _, t := range learner.timers {
+		if t.purpose == purposeAge && t.dueAt != fabric.Never {
+			t.dueAt = min(t.dueAt, learner.budget.reserve(now))
+		}
+	}
+	heap.Init(&learner.timers)
+	learner.prober.rescheduleRefreshes(now, timeoutChange)
 }
 
 // probeQueuedAddresses skips those that have left this switch's racks meanwhile.

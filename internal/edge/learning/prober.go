@@ -237,6 +237,19 @@ func (prober *Prober) refreshBindings(now fabric.Instant) {
 	}
 }
 
+// rescheduleRefreshes is Learner.RescheduleAging for bindings.
+func (prober *Prober) rescheduleRefreshes(now fabric.Instant, timeoutChange time.Duration) {
+	prober.refreshAt = now
+	for _, t := range prober.tasks {
+		if t.purpose != bindingRefresh {
+			continue
+		}
+		if t.expiresAt = t.expiresAt.Add(timeoutChange); !t.isNumbered {
+			t.dueAt = now
+		}
+	}
+}
+
 func (prober *Prober) startRefresh(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
 	if claim, check := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip); ip.IsUnicast() && claim == nil && check == nil {
 		prober.startBindingTask(now, l, tenant, mac, ip, bindingRefresh)
