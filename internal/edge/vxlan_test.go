@@ -163,3 +163,26 @@ func TestThirdPartyPacketVerifiesItsDestination(t *testing.T) {
 		t.Error("the binding is live 1 s after a packet to an owner that answers no probe")
 	}
 }
+
+func TestThirdPartyPacketsRestoreWithdrawnIP(t *testing.T) {
+	f := newVXLANFixture(t)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 5))
+	f.echoBindings()
+	datagram := packet.AppendVXLAN(nil, testVNI, packet.AppendUDP(nil, &packet.UDP{SourceMAC: thirdPartyMAC, DestinationMAC: localMAC, DestinationIP: serviceIPv4}))
+	for _, isRunning := range []bool{false, true} {
+		probeCount := 0
+		for range 150 {
+			f.edge.HandleDatagram(f.Now, node.VXLANChannel, vtepEndpoint, datagram)
+			f.answerProbes(10*time.Millisecond, func(probe []byte) []byte {
+				probeCount++
+				if request, _ := packet.DecodeARP(probe); isRunning && request.TargetIP == serviceIPv4 {
+					return packet.AppendARPReply(nil, &request, localMAC)
+				}
+				return nil
+			})
+		}
+		if _, location := f.edge.tenants.Find(testVNI).ResolveIP(serviceIPv4.ToIP()); (location == localRack) != isRunning || probeCount > 60 {
+			t.Fatalf("isRunning %t: the IP is in rack %d after 1.5 s and %d probes", isRunning, location, probeCount)
+		}
+	}
+}

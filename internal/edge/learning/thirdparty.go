@@ -2,6 +2,7 @@ package learning
 
 import (
 	"maps"
+	"time"
 
 	"bilvane.example/evpn/internal/edge/tenants"
 	"bilvane.example/evpn/internal/fabric"
@@ -10,33 +11,48 @@ import (
 
 // A third-party switch may answer requests from the exported routes, and suppress the announcement of an IP's new owner.
 // The only sign of a stale route is then a packet to the former owner, so that starts a verification as a request does.
+// A request for a withdrawn IP is flooded, and the reply binds it again. So a packet for one causes a probe.
 
-// destinationChecks limits those verifications to one per IP and ClaimLifetime.
+// destinationCheck holds the earliest times of the next probe, and of the next verification, of one IP.
+type destinationCheck struct{ nextProbeAt, nextVerificationAt fabric.Instant }
+
+// destinationChecks limits each IP to one probe per maxProbeTimeout, and one verification per ClaimLifetime.
 type destinationChecks struct {
-	nextAt  map[fabric.BindingKey]fabric.Instant
+	byKey   map[fabric.BindingKey]destinationCheck
 	sweepAt fabric.Instant
 }
 
-func (checks *destinationChecks) recordCheck(now fabric.Instant, key fabric.BindingKey) {
-	if checks.nextAt == nil {
-		checks.nextAt = map[fabric.BindingKey]fabric.Instant{}
+func (checks *destinationChecks) recordCheck(now fabric.Instant, key fabric.BindingKey, verificationDelay time.Duration) {
+	if checks.byKey == nil {
+		checks.byKey = map[fabric.BindingKey]destinationCheck{}
 	}
 	if now >= checks.sweepAt {
 		checks.sweepAt = now.Add(ClaimLifetime)
-		maps.DeleteFunc(checks.nextAt, func(_ fabric.BindingKey, nextAt fabric.Instant) bool { return now >= nextAt })
+		maps.DeleteFunc(checks.byKey, func(_ fabric.BindingKey, check destinationCheck) bool { return now >= check.nextVerificationAt })
 	}
-	checks.nextAt[key] = now.Add(ClaimLifetime)
+	checks.byKey[key] = destinationCheck{now.Add(maxProbeTimeout), now.Add(verificationDelay)}
 }
 
-// verifyDestination probes the destination IP of a third party's frame, if the table has it at the destination MAC in one of this switch's racks.
+// verifyDestination probes the destination IP of a third party's frame, if the table has it, or its tombstone, at the
+// destination MAC in one of this switch's racks.
 func (prober *Prober) verifyDestination(now fabric.Instant, tenant *tenants.Segment, frame []byte) {
-	key := fabric.BindingKey{VNI: tenant.VNI(), IP: packet.GetDestinationIP(frame)}
-	if now < prober.destinations.nextAt[key] || !key.IP.IsUnicast() {
+	key, mac := fabric.BindingKey{VNI: tenant.VNI(), IP: packet.GetDestinationIP(frame)}, packet.GetDestination(frame)
+	check := prober.destinations.byKey[key]
+	if now < check.nextProbeAt || !key.IP.IsUnicast() {
 		return
 	}
-	binding, location := tenant.ResolveIP(key.IP)
-	if l := prober.links.Find(location); l != nil && binding.MAC == packet.GetDestination(frame) {
-		prober.destinations.recordCheck(now, key)
-		prober.startVerification(now, l, tenant, binding.MAC, key.IP)
+	if stored, _ := tenant.Bindings.Get(key.IP); stored.IsWithdrawn() && stored.MAC == mac {
+		location, _ := tenant.GetLocation(mac)
+		if l := prober.links.Find(location); l != nil {
+			// ReceiveSearchReply handles the answer. A claim would replace the task that times the IP out.
+			prober.destinations.recordCheck(now, key, maxProbeTimeout)
+			prober.sendIPProbe(l, fabric.Key{VNI: key.VNI, MAC: mac}, searchProbe, key.IP)
+		}
+	} else if now >= check.nextVerificationAt {
+		binding, location := tenant.ResolveIP(key.IP)
+		if l := prober.links.Find(location); l != nil && binding.MAC == mac {
+			prober.destinations.recordCheck(now, key, ClaimLifetime)
+			prober.startVerification(now, l, tenant, mac, key.IP)
+		}
 	}
 }
