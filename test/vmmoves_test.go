@@ -106,73 +106,34 @@ func TestVMsLeaveRackWithFullDisk(t *testing.T) {
 	nodes.waitForLocation(getGuestMAC(2), fabric.NoRack)
 }
 
-// startConfiguredRack starts rack1 with one managed VM in its vms for each of indexes.
-func (nodes *testFabric) startConfiguredRack(indexes ...int) {
-	var vms []string
-	for _, index := range indexes {
-		vms = append(vms, fmt.Sprintf(`{vni: 100, mac: "%v", ip: 192.168.0.%d, managed: true}`, getGuestMAC(index), index))
-	}
-	nodes.startNode("rack", "rack1", fmt.Sprintf(`
-listen: HOST:1900
-racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}], vms: [%s]}]`, strings.Join(vms, ", ")))
-	nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
-}
-
 func TestRestartContinuesTheStaysOfConfiguredVMs(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
+	startSource := func(indexes ...int) {
+		var vms []string
+		for _, index := range indexes {
+			vms = append(vms, fmt.Sprintf(`{vni: 100, mac: "%v", ip: 192.168.0.%d, managed: true}`, getGuestMAC(index), index))
+		}
+		nodes.startNode("rack", "rack1", fmt.Sprintf(`
+listen: HOST:1900
+racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}], vms: [%s]}]`, strings.Join(vms, ", ")))
+		nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
+	}
 	nodes.killNode("rack1")
-	nodes.startConfiguredRack(1, 2)
+	startSource(1, 2)
 	nodes.waitForState(1, 1, node.VMDurable)
 	nodes.expectCommand("vm prepare --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 2), 0, "")
 	nodes.killNode("rack1")
 	nodes.attachEmulatedVM(2, 100, 1)
 	nodes.waitForState(2, 1, node.VMDurable)
 
-	nodes.startConfiguredRack(1, 2)
+	startSource(1, 2)
 	nodes.waitForState(1, 1, node.VMSuperseded)
 	nodes.expectCommand("vm pause"+formatVMFlags(1, 2), 0, "")
 	nodes.killNode("rack1")
-	nodes.startConfiguredRack(1)
+	startSource(1)
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 2), 2, "does not host")
-}
-
-func TestConfiguredVMYieldsOnlyToLaterStayAfterReboot(t *testing.T) {
-	t.Parallel()
-	nodes := newTestFabric(t)
-	nodes.startTwoRacks()
-	restartSource := func(isReboot bool) {
-		if nodes.killNode("rack1"); isReboot {
-			if err := os.RemoveAll(filepath.Join(nodes.directory, "rack1.sock.vms")); err != nil {
-				t.Fatal(err)
-			}
-		}
-		nodes.startConfiguredRack(1, 2, 3)
-	}
-	restartSource(true)
-	for index, command := range []string{"migrate --to-admin rack2.sock --to-rack 2", "migrate --to-admin rack2.sock --to-rack 2", "detach"} {
-		nodes.waitForState(1, index+1, node.VMDurable)
-		nodes.expectCommand("vm "+command+formatVMFlags(1, index+1), 0, "")
-	}
-	nodes.waitForState(2, 1, node.VMDurable)
-	nodes.waitForState(2, 2, node.VMDurable)
-	restartSource(false)
-	restartSource(true)
-	nodes.waitForState(1, 1, node.VMSuperseded)
-	nodes.waitForState(1, 3, node.VMDurable)
-	nodes.expectCommand("vm migrate --to-admin rack1.sock --to-rack 1"+formatVMFlags(2, 1), 0, "")
-	nodes.waitForState(1, 1, node.VMDurable)
-
-	// An older build has copied the file of a VM that has left, and omitted its stay.
-	nodes.killNode("rack1")
-	nodes.writeFile("rack1.yaml.vms/configured.stays", "[]")
-	nodes.writeFile(fmt.Sprintf("rack1.yaml.vms/1-100-%012x.json", uint64(getGuestMAC(2))), `{"detached": {}}`)
-	if err := os.RemoveAll(filepath.Join(nodes.directory, "rack1.sock.vms")); err != nil {
-		t.Fatal(err)
-	}
-	nodes.startConfiguredRack(2)
-	nodes.waitForState(1, 2, node.VMSuperseded)
 }
 
 func TestConfiguredVMLeavesRackWithFullDisk(t *testing.T) {

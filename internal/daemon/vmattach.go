@@ -173,7 +173,7 @@ func (service *vmService) validateRequest(request *attachRequest, previous *vmSn
 	switch {
 	case errors.Is(previous.hostErr, rack.ErrUnknownRack):
 		return fmt.Errorf("rack %d: %w", request.Rack, rack.ErrUnknownRack)
-	case previous.isConfigured && previous.attached == nil && previous.detached == nil && previous.state != node.VMSuperseded:
+	case previous.isConfigured && previous.attached == nil && previous.detached == nil:
 		return wrapVMError(request.GetName(), rack.ErrDuplicateVM)
 	case !keepsDevice && request.deviceErr != nil:
 		return request.deviceErr

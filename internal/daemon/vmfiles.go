@@ -112,6 +112,7 @@ func (snapshot *vmSnapshot) getFile() vmFile {
 type vmFiles struct {
 	// directory is "" for a process without an admin socket.
 	directory string
+	copies    vmCopies
 	// mutex guards changeCounts, which has the number of changes of each VM whose file is out of date.
 	mutex        sync.Mutex
 	changeCounts map[admin.VMName]int
@@ -151,6 +152,7 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	}
 	// The file takes precedence over a marker that remains.
 	_ = os.Remove(files.getMarkerPath(name))
+	files.copyVM(name)
 	return nil
 }
 
@@ -199,6 +201,7 @@ func (files *vmFiles) remove(name admin.VMName) error {
 	if files.directory == "" {
 		return nil
 	}
+	defer files.copyVM(name)
 	return errors.Join(removeVMFile(files.getMarkerPath(name)), removeVMFile(files.getPath(name)))
 }
 
@@ -343,7 +346,7 @@ func (service *vmService) close() {
 	}
 	// A VM that has left begins a new stay if its file is deleted.
 	service.staysMutex.Lock()
-	service.writeStays(service.listStays(), service.listRebootStays())
+	service.writeStays(service.listStays())
 	service.staysMutex.Unlock()
 	for _, attached := range service.attachments {
 		if device := attached.takeDevice(); device != nil {

@@ -32,6 +32,7 @@ func (service *vmService) saveDetachment(detached *detachment, isConfigured bool
 			return fmt.Errorf("save the detach for a restart: %w", err)
 		}
 		if err = removeVMFile(service.files.getPath(name)); err == nil {
+			service.files.copyVM(name)
 			err = service.applyChange(name, apply)
 		}
 	case detached.Offer == nil:

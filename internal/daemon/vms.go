@@ -47,6 +47,9 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
 		service.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
 	})
+	if err := service.files.openCopies(process.settings.Path, service.configured, process.environment.Logger); err != nil {
+		return nil, err
+	}
 	if err := service.restoreVMs(); err != nil {
 		return nil, err
 	}
@@ -54,6 +57,7 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 		return nil, err
 	}
 	service.restoreStays()
+	service.files.copyAll(service.configured)
 	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost).observeInstall = service.markUnlisted
 	admin.AttachVM.Handle(process.admin, service.attachVM)
 	admin.DetachVM.Handle(process.admin, service.detachVM)
@@ -105,6 +109,7 @@ func (service *vmService) reconfigureHost(now fabric.Instant, settings config.Ra
 	}
 	previous := service.configured
 	if service.configured = listConfiguredVMs(settings); !maps.Equal(previous, service.configured) {
+		service.files.copies.configured.Store(new(service.configured))
 		go service.saveStays()
 	}
 	forgetIfRemoved := func(name admin.VMName) {

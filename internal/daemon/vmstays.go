@@ -37,33 +37,21 @@ func (service *vmService) restoreStays() {
 	if service.files.directory == "" {
 		return
 	}
-	if _, err := os.Stat(service.files.directory); errors.Is(err, fs.ErrNotExist) {
-		service.restoreRebootStays()
-	}
-	for _, stay := range service.readStays(service.files.directory) {
-		service.restoreStay(&stay)
-	}
-	service.writeStays(service.listStays(), service.listRebootStays())
-}
-
-// readStays returns nil if directory has no readable file.
-func (service *vmService) readStays(directory string) (stays []savedStay) {
-	path := filepath.Join(directory, staysFileName)
-	content, err := os.ReadFile(path)
+	var stays []savedStay
+	content, err := os.ReadFile(service.files.getStaysPath())
 	if err == nil {
 		err = json.Unmarshal(content, &stays)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		service.process.environment.Logger.Error("cannot restore the versions of the configured VMs", "file", path, "error", err)
-		return nil
+		service.process.environment.Logger.Error("cannot restore the versions of the configured VMs", "file", service.files.getStaysPath(), "error", err)
+		stays = nil
 	}
-	return stays
-}
-
-func (service *vmService) restoreStay(stay *savedStay) {
-	if name := stay.GetName(); service.attachments[name] == nil && service.matchesConfiguration(&stay.VM) {
-		service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision)
+	for _, stay := range stays {
+		if name := stay.GetName(); service.attachments[name] == nil && service.matchesConfiguration(&stay.VM) {
+			service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision)
+		}
 	}
+	service.writeStays(service.listStays())
 }
 
 // listStays runs on the loop, or while that does not run.
@@ -77,7 +65,7 @@ func (service *vmService) listStays() (stays []savedStay) {
 }
 
 // writeStays needs staysMutex once the loop has started.
-func (service *vmService) writeStays(stays, rebootStays []savedStay) {
+func (service *vmService) writeStays(stays []savedStay) {
 	var err error
 	switch path := service.files.getStaysPath(); {
 	case service.files.directory == "":
@@ -86,12 +74,9 @@ func (service *vmService) writeStays(stays, rebootStays []savedStay) {
 	default:
 		err = service.files.writePath(path, staysFile(stays))
 	}
+	service.files.copyPath(service.files.getStaysPath())
 	if err != nil {
 		service.process.environment.Logger.Error("cannot save the versions of the configured VMs", "error", err)
-	}
-	// A process also runs with a read-only configuration directory.
-	if err := writeRebootStays(service.getRebootDirectory(), rebootStays); err != nil {
-		service.process.environment.Logger.Warn("cannot save the configured VMs for a reboot", "error", err)
 	}
 }
 
@@ -99,8 +84,7 @@ func (service *vmService) writeStays(stays, rebootStays []savedStay) {
 func (service *vmService) saveStays() {
 	service.staysMutex.Lock()
 	defer service.staysMutex.Unlock()
-	var stays, rebootStays []savedStay
-	if service.process.driver.Do(func(fabric.Instant) { stays, rebootStays = service.listStays(), service.listRebootStays() }) == nil {
-		service.writeStays(stays, rebootStays)
+	if stays, err := callOnLoop(service.process, func(fabric.Instant) ([]savedStay, error) { return service.listStays(), nil }); err == nil {
+		service.writeStays(stays)
 	}
 }

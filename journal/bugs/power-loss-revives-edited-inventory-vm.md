@@ -8,3 +8,5 @@ Found by an independent tester (a model). `test/bugs/operator/power_loss_revives
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** `FILE.vms` still has the version from the start. `restoreStay` (internal/daemon/vmstays.go) skips it because `matchesConfiguration` is false, and `restoreRebootStays` does not fall back on the oldest stay.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression. 0e3c786 fails.
+
+**Fixed** by undoing [the change that caused it](redeployment-omits-inventory-vm.md#a-failed-attempt). Test: the script.

@@ -8,3 +8,5 @@ Found by an independent tester (a model). `test/bugs/operator/reboot_during_cold
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** `restoreRebootStays` (internal/daemon/vmreboot.go) starts the detached VM, and a switch accepts it. `applyNotice` (internal/rack/notices.go) then calls `recordDuplicate` for rack 2's claim, after which the VM cannot be superseded.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression. 0e3c786 fails.
+
+**Fixed** by undoing [the change that caused it](redeployment-omits-inventory-vm.md#a-failed-attempt). Test: the script.

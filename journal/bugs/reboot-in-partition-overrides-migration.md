@@ -8,3 +8,5 @@ Found by an independent tester (a model). `test/bugs/operator/reboot_in_partitio
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** the source's side rejects `oldestSequence` with its own old record, and `handleRejection` (internal/rack/versions.go) raises the revision to the present. The restart makes that `restoredRevision`, so `followsStayOf` takes the revived stay for the later one.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression. 0e3c786 fails.
+
+**Fixed** by undoing [the change that caused it](redeployment-omits-inventory-vm.md#a-failed-attempt). Test: the script.

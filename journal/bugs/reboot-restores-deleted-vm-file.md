@@ -10,4 +10,4 @@
 
 Found by an independent tester (a model). `test/bugs/operator/reboot_restores_deleted_vm_file.py` shows it.
 
-**Fix:** a reboot [restores no detachment](redeployment-omits-inventory-vm.md). Tests: the script, `TestConfiguredVMYieldsOnlyToLaterStayAfterReboot`.
+**Open,** after [a failed attempt](redeployment-omits-inventory-vm.md#a-failed-attempt). A stopped process cannot see the deletion, and the reboot removes its trace.

@@ -8,3 +8,5 @@ Found by an independent tester (a model). `test/bugs/operator/reboot_revives_del
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** `restoreRebootStays` (internal/daemon/vmreboot.go) starts the VM, and `handleRejection` (internal/rack/versions.go) outranks the explicit withdrawal of its own rack.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression. 0e3c786 fails.
+
+**Fixed** by undoing [the change that caused it](redeployment-omits-inventory-vm.md#a-failed-attempt). Test: the script.

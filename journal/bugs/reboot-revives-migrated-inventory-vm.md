@@ -12,9 +12,9 @@ Found by an independent tester (a model). `test/bugs/operator/reboot_revives_mig
 
 ## Fix
 
-After a reboot, a configured VM [continues an old stay](redeployment-omits-inventory-vm.md) from `FILE.vms`, beside the configuration file, which the unit may already write.
-A new key for a state directory would have made 0e3c786 reject the rendered file.
+A configured VM outlives a reboot, so its state must too. Its files and `configured.stays` have synced copies in `FILE.vms`, beside the configuration file, which the unit may already write.
+A start without `ADMIN_SOCKET.vms` restores that directory from them. A new key for a state directory would have made 0e3c786 reject the rendered file.
 
-A first fix restored synced copies of all files of the configured VMs. It omitted VMs from a redeployment, and [restored deleted files](reboot-restores-deleted-vm-file.md).
+**Cost:** two `fsync` calls for each change of a configured VM. If the copy fails, the change takes effect with a warning in the log.
 
-Tests: the script, `TestConfiguredVMYieldsOnlyToLaterStayAfterReboot`.
+Tests: the script, `TestRebootKeepsOnlyFilesOfConfiguredVMs`.

@@ -8,3 +8,5 @@ Found by an independent tester (a model). `test/bugs/operator/reboot_supersedes_
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** `restoreRebootStays` (internal/daemon/vmreboot.go) starts the VM, whose new claim follows the start of the stay in rack 2. `hasMovedAt` (internal/rack/notices.go) takes that for a move.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression. 0e3c786 fails.
+
+**Fixed** by undoing [the change that caused it](redeployment-omits-inventory-vm.md#a-failed-attempt). Test: the script.

@@ -10,20 +10,17 @@
 
 Found by an independent tester (a model). `test/bugs/operator/redeployment_omits_inventory_vm.py` shows it.
 
-## Fix
+**Open.** A rack process cannot tell this from a reboot, after which the VM must stay away. The copies were kept, because an older location that wins is worse.
 
-**Rule:** the disk excludes no VM after a reboot. A VM of `vms` that an earlier start has hosted continues an old stay, and only a later stay in the fabric supersedes it.
-So the table tells a reboot from a redeployment. `FILE.vms` now has one file, with the version of each active VM, and none for the others, which take the lowest version.
-The copies of single VM files, their `fsync` calls and the restore of the directory are gone. A copy from 9e7446b gives its VM the lowest version, and is removed.
-An attach now replaces a superseded VM of `vms`, or it could not migrate back.
+## A failed attempt
+
+The disk excluded no VM after a reboot. Each continued an old stay, which only a later stay in the fabric superseded. This script and `reboot_restores_deleted_vm_file.py` passed.
+An independent tester (a model) then showed five worse bugs, because the fabric need not have that later stay at the reboot. The change was undone, and their scripts pass:
+[a cold migration](reboot-during-cold-migration-duplicates-vm.md), [a partition](reboot-in-partition-overrides-migration.md), [an edited VM](power-loss-revives-edited-inventory-vm.md),
+[a stopped rack](reboot-supersedes-vm-of-stopped-rack.md) and [a deleted VM](reboot-revives-deleted-owner-of-reused-ip.md).
 
 | other option | why not |
 |---|---|
 | no file: each VM without a record of this boot yields | a VM that the inventory moves to a new rack process would yield to the stay that it replaces, and end in no rack |
 | the configuration's modification time dates the stay | any `config apply` after a migration would make the old rack win |
 | a superseded VM claims its address once that has timed out | it would also take the address of a rack that is only cut off, and undo a deletion |
-
-**Cost:** a reboot returns a detached VM, as in 0e3c786, and an unmanaged one whose new rack is down for longer than `address_timeout`.
-If the machine of the new rack has rebooted too, the VM has ended there like any attached one. While the fabric has that stay, the VM is `superseded` and needs `vm activate`.
-
-Tests: the script, `test/bugs/operator/reboots_keep_one_stay_of_inventory_vm.py`, `TestConfiguredVMYieldsOnlyToLaterStayAfterReboot`.

@@ -10,4 +10,4 @@
 
 Found by an independent tester (a model). `test/bugs/operator/slow_fsync_takes_thread_per_vm.py` shows it.
 
-**Fix:** a change of a VM [no longer writes a copy](redeployment-omits-inventory-vm.md). Test: the script.
+**Fix:** at most 32 copies are written at once. Test: the script.

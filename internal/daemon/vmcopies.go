@@ -1,0 +1,136 @@
+package daemon
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/atomicfile"
+	"bilvane.example/evpn/internal/config"
+)
+
+// A reboot ends the attached VMs, and empties a runtime directory. The configured VMs start again, so their files have
+// synced copies beside the configuration file. Without those, each would begin a new stay, and take its address back.
+
+// copiesSuffix follows the path of the configuration file.
+const copiesSuffix = ".vms"
+
+// maxConcurrentCopies bounds the threads that wait in fsync.
+const maxConcurrentCopies = 32
+
+// vmCopies holds the copies of one vmFiles. The zero value has none.
+type vmCopies struct {
+	directory string
+	logger    *slog.Logger
+	// writeSlots has an element for each copy that is being written.
+	writeSlots chan struct{}
+	// configured is vmService.configured, for callers off the loop.
+	configured atomic.Pointer[map[admin.VMName]config.VM]
+}
+
+// openCopies precedes any other use of files. It restores a directory that is missing, but not a single file, whose
+// deletion returns a VM to its rack.
+func (files *vmFiles) openCopies(configPath string, configured map[admin.VMName]config.VM, logger *slog.Logger) error {
+	if configPath == "" || files.directory == "" {
+		return nil
+	}
+	files.copies.directory, files.copies.logger = configPath+copiesSuffix, logger
+	files.copies.writeSlots = make(chan struct{}, maxConcurrentCopies)
+	files.copies.configured.Store(&configured)
+	if entries, _ := os.ReadDir(files.copies.directory); len(entries) > 0 {
+		if _, err := os.Stat(files.directory); errors.Is(err, fs.ErrNotExist) {
+			if err := files.restoreCopies(); err != nil {
+				return fmt.Errorf("restore the configured VMs from %s: %w", files.copies.directory, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (files *vmFiles) restoreCopies() error {
+	pending := files.directory + ".new"
+	if err := errors.Join(os.RemoveAll(pending), os.MkdirAll(pending, 0o700), os.CopyFS(pending, os.DirFS(files.copies.directory))); err != nil {
+		return err
+	}
+	return os.Rename(pending, files.directory)
+}
+
+// copyAll precedes the loop. It makes the copies of configured equal to their files, and removes any other but that of the stays.
+func (files *vmFiles) copyAll(configured map[admin.VMName]config.VM) {
+	if files.copies.directory == "" {
+		return
+	}
+	isListed := map[string]bool{}
+	for _, directory := range []string{files.directory, files.copies.directory} {
+		// Either may be missing.
+		entries, _ := os.ReadDir(directory)
+		for _, entry := range entries {
+			isListed[entry.Name()] = true
+		}
+	}
+	delete(isListed, staysFileName)
+	for name := range configured {
+		for _, path := range []string{files.getMarkerPath(name), files.getPath(name)} {
+			if isListed[filepath.Base(path)] {
+				delete(isListed, filepath.Base(path))
+				files.copyPath(path)
+			}
+		}
+	}
+	for name := range isListed {
+		// If this fails, the next start tries again.
+		_ = os.Remove(filepath.Join(files.copies.directory, name))
+	}
+}
+
+// copyVM needs the VM's lock. It follows a change of the VM's file or marker.
+func (files *vmFiles) copyVM(name admin.VMName) {
+	if files.copies.directory == "" {
+		return
+	}
+	_, isConfigured := (*files.copies.configured.Load())[name]
+	for _, path := range []string{files.getPath(name), files.getMarkerPath(name)} {
+		if isConfigured {
+			files.copyPath(path)
+		} else {
+			// It has a copy only if its rack has left the process. If this fails, the next start tries again.
+			_ = os.Remove(files.getCopyPath(path))
+		}
+	}
+}
+
+func (files *vmFiles) getCopyPath(path string) string {
+	return filepath.Join(files.copies.directory, filepath.Base(path))
+}
+
+// copyPath removes the copy of a file that is missing, or that it cannot copy. It only logs a failure, because a process
+// also runs with a read-only configuration directory.
+func (files *vmFiles) copyPath(path string) {
+	if files.copies.directory == "" {
+		return
+	}
+	files.copies.writeSlots <- struct{}{}
+	defer func() { <-files.copies.writeSlots }()
+	copyPath := files.getCopyPath(path)
+	content, err := os.ReadFile(path)
+	if copied, copyErr := os.ReadFile(copyPath); err == nil && (copyErr != nil || !bytes.Equal(copied, content)) {
+		if err = os.MkdirAll(files.copies.directory, 0o700); err == nil {
+			err = atomicfile.Write(copyPath, bytes.NewReader(content), 0o600)
+		}
+	}
+	if err == nil {
+		return
+	}
+	if removeErr := removeVMFile(copyPath); errors.Is(err, fs.ErrNotExist) {
+		err = removeErr
+	}
+	if err != nil {
+		files.copies.logger.Warn("cannot save the configured VMs for a reboot", "file", copyPath, "error", err)
+	}
+}
