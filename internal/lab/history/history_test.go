@@ -265,3 +265,26 @@ func BenchmarkCheckpointOfReferenceTable(b *testing.B) {
 		recorder.Checkpoint(1, fakeTable{1_800_000})
 	}
 }
+
+// wideTable has the tenant segments 1 to 5.
+type wideTable struct{ fakeTable }
+
+func (wideTable) VisitSegments(visit func(fabric.VNI, node.SegmentState)) {
+	for vni := range fabric.VNI(5) {
+		visit(vni+1, node.SegmentComplete)
+	}
+}
+
+func TestCheckpointInPartsEqualsTheWhole(t *testing.T) {
+	table, whole, parts := wideTable{fakeTable{3}}, NewMemoryRecorder(Header{}), NewMemoryRecorder(Header{})
+	whole.Checkpoint(1, table)
+	var nextVNI fabric.VNI
+	for _, expected := range []fabric.VNI{3, 5, 0} {
+		if nextVNI = parts.WriteCheckpointPart(1, table, nextVNI, 2); nextVNI != expected {
+			t.Fatalf("nextVNI = %d, expected %d", nextVNI, expected)
+		}
+	}
+	if !reflect.DeepEqual(parts.GetLog(), whole.GetLog()) {
+		t.Error("the log of three parts differs from that of one checkpoint")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -77,17 +78,32 @@ func (r *Recorder) Close() error { return r.close() }
 // Checkpoint records a digest of each tenant segment and of the next hops, scanned from table, and
 // turns on the logging of table changes.
 func (r *Recorder) Checkpoint(now fabric.Instant, table node.TableReader) {
-	r.isLoggingTable = true
+	r.WriteCheckpointPart(now, table, 0, math.MaxInt)
+}
+
+// WriteCheckpointPart is Checkpoint for at most maxSegmentCount tenant segments from firstVNI on. It returns
+// the firstVNI of the next part, or zero after the last.
+func (r *Recorder) WriteCheckpointPart(now fabric.Instant, table node.TableReader, firstVNI fabric.VNI, maxSegmentCount int) (nextVNI fabric.VNI) {
 	var digest Digest
 	addAddress := func(mac fabric.MAC, rack fabric.RackID) { digest.Add(uint64(mac), rack) }
 	table.VisitSegments(func(vni fabric.VNI, state node.SegmentState) {
-		digest = Digest{}
-		table.VisitAddresses(vni, addAddress)
-		r.Append(&Record{Time: now, Kind: KindSegmentDigest, Flag: uint8(state), Key: fabric.Key{VNI: vni}, Digest: digest})
+		switch {
+		case vni < firstVNI || nextVNI != 0:
+		case maxSegmentCount == 0:
+			nextVNI = vni
+		default:
+			digest, maxSegmentCount = Digest{}, maxSegmentCount-1
+			table.VisitAddresses(vni, addAddress)
+			r.Append(&Record{Time: now, Kind: KindSegmentDigest, Flag: uint8(state), Key: fabric.Key{VNI: vni}, Digest: digest})
+		}
 	})
-	digest = Digest{}
+	if nextVNI != 0 {
+		return nextVNI
+	}
+	r.isLoggingTable, digest = true, Digest{}
 	table.VisitNextHops(func(rack fabric.RackID, nextHop fabric.RouterID) { digest.Add(uint64(nextHop), rack) })
 	r.Append(&Record{Time: now, Kind: KindCheckpoint, Digest: digest})
+	return 0
 }
 
 func (r *Recorder) writeTableRecord(now fabric.Instant, kind Kind, flag uint8, key fabric.Key, rack fabric.RackID) {

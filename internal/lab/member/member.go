@@ -76,10 +76,20 @@ func (m *member) WrapMachine(machine node.Machine, inputs daemon.LocalInputs) no
 	return m.emulator
 }
 
+// checkpointSegmentCount bounds one call on the loop. A longer one would fail BFD sessions, which later checkpoints would show.
+const checkpointSegmentCount = 1 << 14
+
 func (m *member) ServeTables(tables node.TableReader) {
-	daemon.HandleCommand(m.self, control.WriteCheckpoint, func(now fabric.Instant, _ admin.Empty) error {
-		m.recorder.Checkpoint(now, tables)
-		return nil
+	control.WriteCheckpoint.Handle(m.self.Admin, func(context.Context, admin.Empty) (_ admin.Empty, err error) {
+		var nextVNI fabric.VNI
+		writePart := func(now fabric.Instant) (fabric.VNI, error) {
+			return m.recorder.WriteCheckpointPart(now, tables, nextVNI, checkpointSegmentCount), nil
+		}
+		for {
+			if nextVNI, err = daemon.CallOnLoop(m.self, writePart); err != nil || nextVNI == 0 {
+				return admin.Empty{}, err
+			}
+		}
 	})
 }
 
