@@ -43,8 +43,8 @@ type vm struct {
 	// sequence and revision are the version of a managed VM.
 	sequence fabric.Sequence
 	revision fabric.Timestamp
-	// restoredRevision is the revision that an earlier process has saved. A later one may only date a switch's request for the address.
-	restoredRevision fabric.Timestamp
+	// stayRevision dates the stay while revision equals refreshedRevision, which only a switch's request has caused.
+	stayRevision, refreshedRevision fabric.Timestamp
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
 	// presentAt is the start of the stay, and seenAt the time until which the guest is known to be here, or zero.

@@ -13,6 +13,4 @@ Found by an independent tester (a model). `test/bugs/known/restored_pending_vm_o
 
 ## Fix
 
-`followsStayOf` compares the revision that was saved, and not one that a switch's request has raised since. Tests: the script, and `TestRevisionForAnUnknownAddressDatesNoRestoredStay`.
-
-**Remainder, from the code:** the raised revision is saved, so a second restart within the same partition has the bug. It needs a VM without a device.
+`followsStayOf` ignores a revision that only a switch's request has raised. A VM without a device does not save one either, or a second restart would take it for the stay's. Tests: the script, and `TestRevisionForAnUnknownAddressDatesNoRestoredStay`.
