@@ -26,3 +26,15 @@ func TestRestartKeepsSessionOfExpiredPeer(t *testing.T) {
 		t.Errorf("error is %v, expected ErrRefused", err)
 	}
 }
+
+func TestRestartKeepsNodeThatCouldNotLoadItsCertificate(t *testing.T) {
+	past, future := time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
+	for _, role := range []admin.Role{admin.RoleRack, admin.RoleSwitch} {
+		for _, certificate := range []pki.CertificateStatus{{ExpiresAt: past}, {ExpiresAt: future, AuthorityExpiresAt: past}, {ExpiresAt: future, ReloadError: "no PEM data"}} {
+			f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+			target := f.addMockNode(t, "node-1", role, func() admin.Status { return admin.Status{IsSettled: true, Certificate: &certificate} }, func(*admin.Server) {})
+			plan := &RollingRestart{Restart: Restart{SettleTimeout: f.Timeout}, nodes: f, survey: f.SurveyNodes(t.Context())}
+			expectRefusal(t, []any{role, certificate}, plan.restartNode(t.Context(), target), true)
+		}
+	}
+}

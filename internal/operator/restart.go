@@ -40,6 +40,8 @@ type RollingRestart struct {
 	mutex  sync.Mutex
 	nodes  *Fabric
 	survey *Survey
+	// frozenKeys holds, by rack, the addresses that a switch does not advertise for it.
+	frozenKeys map[fabric.RackID][]fabric.Key
 }
 
 // PlanRestart orders those of targets that answer.
@@ -101,6 +103,9 @@ func (plan *RollingRestart) EndInterruptedDrains(ctx context.Context) error {
 // and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
 func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
 	plan.updateOutdatedRouters(ctx, batch)
+	if batch[0].Role == admin.RoleRack {
+		plan.updateFrozenKeys(ctx)
+	}
 	results := plan.restartNodes(ctx, batch)
 	if errors.Join(results...) != nil {
 		// A node that its peers have refused during this batch could not settle.
@@ -148,11 +153,11 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 	if err != nil {
 		return err
 	}
-	if target.Role == admin.RoleRack {
-		return plan.replaceRackProcess(ctx, target, damage.contains)
-	}
 	if err := plan.requireValidCertificates(ctx, target); err != nil {
 		return err
+	}
+	if target.Role == admin.RoleRack {
+		return plan.replaceRackProcess(ctx, target, damage.contains)
 	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
 	if err != nil {
@@ -283,7 +288,8 @@ func (plan *RollingRestart) waitForReasons(
 	err = waitUntil(ctx, timeout, func(ctx context.Context) error {
 		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
 		reasons = damage(status.Reasons)
-		switch remaining := slices.DeleteFunc(omitOutdatedPeers(status.Reasons), isTolerated); {
+		remaining := slices.DeleteFunc(omitOutdatedPeers(status.Reasons), isTolerated)
+		switch remaining = plan.omitBlockedAnnouncements(ctx, target, status.Reasons, remaining); {
 		case err != nil:
 			return err
 		case status.UptimeSeconds > time.Since(startedAfter).Seconds():

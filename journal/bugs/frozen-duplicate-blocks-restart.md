@@ -9,3 +9,10 @@
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/frozen_duplicate_blocks_restart.py` shows it.
+
+## Fix
+
+Before each batch of rack processes, `restart` asks the switches for their frozen addresses. It tolerates as many pending announcements in a rack as that has active VMs with one. Tests: the script, and `TestRestartAwaitsOnlyAnnouncementsThatCanBeAccepted`.
+
+Cost: one request to each switch per batch. With `--admin` and no socket of a switch of that rack, the restart still needs `--force`.
+A refusal code for a freeze was not tried: a rack process of 0e3c786 drops a whole verdict packet that has an unknown code.

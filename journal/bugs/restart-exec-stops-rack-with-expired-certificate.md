@@ -9,3 +9,7 @@
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restart_exec_stops_rack_with_expired_certificate.py` shows it.
+
+## Fix
+
+`restart` reads the status of each node, of any role, just before it stops it. It skips the node if its certificate or the issuer has expired, or if it reports `certificate.reload_error`, since the next process would load the same files. Tests: the script, and `TestRestartKeepsNodeThatCouldNotLoadItsCertificate`. Cost: an `--exec` command that itself replaces the files needs `--force`.

@@ -9,3 +9,7 @@
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/restart_fails_on_unattached_rack.py` shows it.
+
+## Fix
+
+`restart` does not wait for the announcements of a rack that the same status reports as `rack_unattached`. A rack that is newly unattached after the restart still fails the command. The command decides this, so it holds for a rack process of 0e3c786 too. Tests: the script, and `TestRestartAwaitsOnlyAnnouncementsThatCanBeAccepted`.
