@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // checkUpgradeOrder returns ErrRefused for each rack process of batch that would be upgraded before a switch or
-// reflector that answers. Its first revision would make the other nodes refuse that one.
+// reflector that answers, or whose release is unknown. Its first revision would make the other nodes refuse that one.
 func (plan *RollingRestart) checkUpgradeOrder(ctx context.Context, batch []*Node) map[*Node]error {
 	if plan.IsForced || batch[0].Role != admin.RoleRack {
 		return nil
@@ -27,13 +28,43 @@ func (plan *RollingRestart) checkUpgradeOrder(ctx context.Context, batch []*Node
 			names = append(names, router.Name)
 		}
 	}
+	unlistedNames, err := plan.listUnlistedRouters(ctx, nodes)
 	refusals := map[*Node]error{}
 	for _, target := range outdated {
-		if len(names) > 0 {
+		switch {
+		case len(names) > 0:
 			refusals[target] = fmt.Errorf("%w: upgrade %s before %s; --force restarts it anyway", ErrRefused, JoinNames(names), target.Name)
+		case len(unlistedNames) > 0:
+			refusals[target] = fmt.Errorf("%w: --admin has no socket of %s; use --inventory, or upgrade every switch and reflector and then restart %s with --force",
+				ErrRefused, JoinNames(unlistedNames), target.Name)
+		case err != nil:
+			refusals[target] = err
 		}
 	}
 	return refusals
+}
+
+// listUnlistedRouters returns the IDs of the switches and reflectors that have a session or working link with one of
+// liveNodes, and that are not among the sockets of the plan. An inventory or a lab lists every node.
+func (plan *RollingRestart) listUnlistedRouters(ctx context.Context, liveNodes *Fabric) (names []string, _ error) {
+	if plan.nodes.Inventory != nil || plan.nodes.Lab != nil {
+		return nil, nil
+	}
+	links, linkErr := liveNodes.listLinks(ctx, liveNodes.ListNodes(admin.RoleRack))
+	for _, link := range links {
+		if link.isWorking && plan.nodes.FindRouter(link.Switch) == nil {
+			names = append(names, link.Switch.String())
+		}
+	}
+	answers, peerErr := AskNodes(ctx, liveNodes, liveNodes.ListNodes(admin.RoleReflector, admin.RoleSwitch), (*admin.Client).GetPeers)
+	for _, answer := range answers {
+		for _, peer := range answer.Result {
+			if peer.IsConnected() && peer.Role != node.StandardRole && plan.nodes.FindRouter(peer.RouterID) == nil {
+				names = append(names, peer.RouterID.String())
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names))), errors.Join(linkErr, peerErr)
 }
 
 // listOutdatedNodes returns those of targets that answer with a lower feature level than this build's.

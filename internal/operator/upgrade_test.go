@@ -312,3 +312,19 @@ func TestUpgradePreparesAnnouncedDeparturesAgain(t *testing.T) {
 		t.Errorf("the prepared targets are %v with error %v, expected %v", actual, err, expected)
 	}
 }
+
+func TestRackProcessIsNotUpgradedBeforeUnlistedRouter(t *testing.T) {
+	for peer, isRefused := range map[node.PeerInfo]bool{
+		{RouterID: 9, Role: "switch", State: "synchronized"}:          true,
+		{RouterID: 9, Role: "switch", State: "connecting"}:            false,
+		{RouterID: 9, Role: node.StandardRole, State: "synchronized"}: false,
+	} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+		f.addMockNode(t, "rr-1", admin.RoleReflector, func() admin.Status { return admin.Status{FeatureLevel: admin.FeatureLevel} }, func(server *admin.Server) {
+			handleConstant(server, admin.GetPeers, []node.PeerInfo{peer})
+		})
+		target := f.addMockNode(t, "racks-1", admin.RoleRack, getSettledStatus, func(server *admin.Server) { handleConstant(server, admin.GetLinks, nil) })
+		plan := &RollingRestart{nodes: f, survey: f.SurveyNodes(t.Context())}
+		expectRefusal(t, peer, plan.checkUpgradeOrder(t.Context(), []*Node{target})[target], isRefused)
+	}
+}
