@@ -9,6 +9,7 @@ import (
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/fabric"
 )
 
@@ -41,11 +42,30 @@ func (rollout *Rollout) CheckRemovals(ctx context.Context) error {
 		if link := links[index]; link.reporter.Role == admin.RoleRack {
 			err = rollout.checkRackLink(ctx, link)
 		} else {
-			err = rollout.checkSwitchLink(ctx, link, differences[link.reporter].Changes, departingRacks[link.Rack])
+			changes := differences[link.reporter].Changes
+			if err = rollout.checkSwitchLink(ctx, link, changes, departingRacks[link.Rack]); err == nil && link.isWorking && !departingRacks[link.Rack] {
+				err = rollout.checkFormerHost(ctx, link.Rack, changes)
+			}
 		}
+	}
+	if err == nil {
+		err = rollout.checkEndpoints(ctx, links)
 	}
 	rollout.links, rollout.isChecked = links, err == nil
 	return err
+}
+
+// findChange returns the zero Change if changes has none with key.
+func findChange(changes []config.Change, key string) config.Change {
+	if index := slices.IndexFunc(changes, func(change config.Change) bool { return change.Key == key }); index >= 0 {
+		return changes[index]
+	}
+	return config.Change{}
+}
+
+// findLinkChange is findChange for the endpoint of the process of rack, in the changes of a switch.
+func findLinkChange(changes []config.Change, rack fabric.RackID) config.Change {
+	return findChange(changes, fmt.Sprintf("links[%d].address", rack))
 }
 
 func newUnlistedSwitchError(id fabric.RouterID, rack fabric.RackID) error {
@@ -101,9 +121,15 @@ func (rollout *Rollout) checkUnlistedRack(ctx context.Context, source *Node, rac
 	return rollout.requireNoAddress(ctx, source, rack, fmt.Sprintf("is not in the inventory; migrate its VMs, or use 'evpn retire --rack %d'", rack))
 }
 
+// countAddresses counts at most limit of the addresses of rack in the table of source.
+func (f *Fabric) countAddresses(ctx context.Context, source *Node, rack fabric.RackID, limit int) (int, error) {
+	records, err := AskNode(ctx, f, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: rack, Limit: limit}))
+	return len(records), err
+}
+
 func (rollout *Rollout) requireNoAddress(ctx context.Context, source *Node, rack fabric.RackID, problem string) error {
-	records, err := AskNode(ctx, rollout.nodes, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: rack, Limit: 1}))
-	if err == nil && len(records) > 0 {
+	addressCount, err := rollout.nodes.countAddresses(ctx, source, rack, 1)
+	if err == nil && addressCount > 0 {
 		err = fmt.Errorf("%w: rack %d has addresses, but %s", ErrRefused, rack, problem)
 	}
 	return err
@@ -111,8 +137,7 @@ func (rollout *Rollout) requireNoAddress(ctx context.Context, source *Node, rack
 
 // checkSwitchLink takes the changes of the link's switch. A link has one address, so a new one cannot be added beside the old.
 func (rollout *Rollout) checkSwitchLink(ctx context.Context, link linkReport, changes []config.Change, isHostChecked bool) error {
-	addressKey := fmt.Sprintf("links[%d].address", link.Rack)
-	if link.isWorking && !isHostChecked && slices.ContainsFunc(changes, func(change config.Change) bool { return change.Key == addressKey && change.To != "" }) {
+	if link.isWorking && !isHostChecked && findLinkChange(changes, link.Rack).To != "" {
 		return rollout.requireNoAddress(ctx, link.reporter, link.Rack, fmt.Sprintf(
 			"the inventory moves it to another rack process; migrate or detach its VMs, and wait until 'evpn show mac --rack %d' is empty", link.Rack))
 	}
@@ -140,12 +165,38 @@ func (rollout *Rollout) checkRackLink(ctx context.Context, link linkReport) erro
 	if slices.Contains(link.reporter.Racks, link.Rack) {
 		return nil
 	}
-	vms, err := AskNode(ctx, rollout.nodes, link.reporter, admin.ListVMs.Bind(admin.VMFilter{Rack: link.Rack}))
+	return rollout.checkDepartingRack(ctx, link.reporter, link.Rack)
+}
+
+// checkFormerHost takes the changes of a switch with a working link to rack. If rack leaves the process at the other end, it
+// asks that process, which may have left the inventory too. An inactive guest has no address, so no other node knows of it.
+func (rollout *Rollout) checkFormerHost(ctx context.Context, rack fabric.RackID, changes []config.Change) error {
+	endpoint := findLinkChange(changes, rack).From
+	if endpoint == "" {
+		return nil
+	}
+	member := deploy.Member{Name: "the rack process at " + endpoint, Role: admin.RoleRack}
+	if err := member.Listen.UnmarshalText([]byte(endpoint)); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(rollout.nodes.ListRackProcesses(rack), func(host *Node) bool { return host.listen == member.Listen }) {
+		return nil
+	}
+	err := rollout.checkDepartingRack(ctx, openMember(member, rollout.nodes.credentials), rack)
+	if err != nil && !errors.Is(err, ErrRefused) {
+		return fmt.Errorf("%w: rack %d has a working link, and may have VMs with TAP devices; stop its rack process first: %w", ErrRefused, rack, err)
+	}
+	return err
+}
+
+// checkDepartingRack asks the rack process host for the VMs that it would lose with rack.
+func (rollout *Rollout) checkDepartingRack(ctx context.Context, host *Node, rack fabric.RackID) error {
+	vms, err := AskNode(ctx, rollout.nodes, host, admin.ListVMs.Bind(admin.VMFilter{Rack: rack}))
 	switch {
 	case slices.ContainsFunc(vms, func(vm admin.VMStatus) bool { return vm.TAP != "" || vm.Interface != "" }):
-		return fmt.Errorf("%w: rack %d has VMs with TAP devices in %s: detach them first", ErrRefused, link.Rack, link.reporter.Name)
-	case len(vms) > 0 && len(rollout.nodes.ListRackProcesses(link.Rack)) > 0:
-		return fmt.Errorf("%w: rack %d has VMs in %s, but the inventory moves it to another rack process; migrate or detach them first", ErrRefused, link.Rack, link.reporter.Name)
+		return fmt.Errorf("%w: rack %d has VMs with TAP devices in %s: detach them first", ErrRefused, rack, host.Name)
+	case len(vms) > 0 && len(rollout.nodes.ListRackProcesses(rack)) > 0:
+		return fmt.Errorf("%w: rack %d has VMs in %s, but the inventory moves it to another rack process; migrate or detach them first", ErrRefused, rack, host.Name)
 	}
 	return err
 }

@@ -30,6 +30,8 @@ type Node struct {
 	// Host and Racks are known only from an inventory. Racks is as in deploy.Member.
 	Host  fabric.IPv4     `json:"host,omitzero"`
 	Racks []fabric.RackID `json:"racks,omitempty"`
+	// listen is set only by openMember.
+	listen fabric.Endpoint
 	// socketPath is set only by OpenSockets.
 	socketPath string
 	// hasDrainMarker has an entry for each drain that createDrainMarker has recorded. It is false if the file could not be written.

@@ -13,12 +13,16 @@ import (
 func OpenInventory(inventory *deploy.Inventory, credentials *pki.Credentials, timeouts Timeouts) *Fabric {
 	opened := &Fabric{Inventory: inventory, credentials: credentials, Timeouts: timeouts}
 	for _, member := range inventory.ListMembers() {
-		opened.Nodes = append(opened.Nodes, &Node{
-			Name: member.Name, Role: member.Role, RouterID: member.RouterID, Site: member.Site, Host: member.Listen.IP, Racks: member.Racks,
-			Client: admin.NewNetworkClient(member.GetAdminEndpoint(), member.GetIdentity(), credentials),
-		})
+		opened.Nodes = append(opened.Nodes, openMember(member, credentials))
 	}
 	return opened
+}
+
+func openMember(member deploy.Member, credentials *pki.Credentials) *Node {
+	return &Node{
+		Name: member.Name, Role: member.Role, RouterID: member.RouterID, Site: member.Site, Host: member.Listen.IP, Racks: member.Racks,
+		Client: admin.NewNetworkClient(member.GetAdminEndpoint(), member.GetIdentity(), credentials), listen: member.Listen,
+	}
 }
 
 // GetCertificateStatus describes the certificate with which the nodes are called. It is nil without an inventory.

@@ -9,3 +9,8 @@
 - **0e3c786:** It disconnects the rack too, and passes the check of the reflectors (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/apply_disconnects_readdressed_nodes.py` shows it.
+
+## Fix
+
+A changed endpoint that does not answer is the removal of a link or session. `CheckRemovals` refuses it if it concerns every working link of a rack, by the report of its rack process or of the reflectors, or every session of a switch. `retire` makes the same check before it changes anything.
+Tests: the script, and `TestRolloutKeepsLastWorkingEndpoint`. Cost: a new link or reflector in the same edit does not count as a replacement, so it needs an apply of its own first.

@@ -9,3 +9,8 @@
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/apply_removes_rack_with_inactive_guest.py` shows it.
+
+## Fix
+
+For each working link whose rack leaves its process, the command asks that process for its VMs, at the endpoint in the switch's running configuration. Without an answer it refuses.
+Tests: the script, and `TestRolloutAsksRackProcessThatLeavesInventory`. Cost: a running rack process that the operator cannot reach must be stopped before its racks are removed, also with `--skip-unreachable`.
