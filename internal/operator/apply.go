@@ -300,7 +300,7 @@ func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference
 	var drainedRacks []fabric.RackID
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, rollout.undrainLinks(context.WithoutCancel(ctx), target, drainedRacks))
+			err = errors.Join(err, rollout.nodes.undrainLinks(context.WithoutCancel(ctx), target, drainedRacks))
 		}
 	}()
 	if err := rollout.waitForReflectors(ctx, difference, difference.hasOldSession); err != nil {
@@ -329,10 +329,10 @@ func (rollout *Rollout) finishSwitch(ctx context.Context, difference *Difference
 }
 
 // undrainLinks leaves out the links that target has removed after all.
-func (rollout *Rollout) undrainLinks(ctx context.Context, target *Node, racks []fabric.RackID) (err error) {
+func (f *Fabric) undrainLinks(ctx context.Context, target *Node, racks []fabric.RackID) (err error) {
 	for _, rack := range racks {
-		if isDrained, statusErr := rollout.nodes.isDrained(ctx, target, rack); isDrained || statusErr != nil {
-			err = errors.Join(err, rollout.nodes.undoDrain(ctx, target, rack, true))
+		if isDrained, statusErr := f.isDrained(ctx, target, rack); isDrained || statusErr != nil {
+			err = errors.Join(err, f.undoDrain(ctx, target, rack, true))
 		}
 	}
 	return err

@@ -114,7 +114,11 @@ func newConfigLoadCommand(shouldApply bool, command *cobra.Command) *cobra.Comma
 		if err := errors.Join(findErr, pathErr); err != nil {
 			return err
 		}
-		outcome, err := operator.AskNode(command.Context(), nodes, target, admin.LoadConfig.Bind(admin.ConfigRequest{Path: path, ShouldApply: shouldApply}))
+		loadFile := nodes.CompareFile
+		if shouldApply {
+			loadFile = nodes.ApplyFile
+		}
+		outcome, err := loadFile(command.Context(), target, path)
 		if err != nil {
 			return err
 		}
