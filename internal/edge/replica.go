@@ -44,11 +44,21 @@ func (host replicaHost) InstallTable(now fabric.Instant, imported *replica.Impor
 
 func (host replicaHost) MergeAddress(now fabric.Instant, _ *replica.Import, record *fabric.Address, isBulk bool) bool {
 	s := host.Switch
-	isApplied := s.mergeRecord(now, s.tenants.Find(record.VNI), record)
-	if isApplied && !isBulk && !record.IsWithdrawn() {
-		s.device.AddressLatency.AddSample(s.device.Clock.Read(now), fabric.Sequence(record.GetClaimTime()))
+	tenant := s.tenants.Find(record.VNI)
+	if isBulk || record.IsWithdrawn() {
+		return s.mergeRecord(now, tenant, record)
 	}
-	return isApplied
+	previous, _ := tenant.Get(record.MAC)
+	if !s.mergeRecord(now, tenant, record) {
+		return false
+	}
+	// A rack restores a forgotten address by incrementing its claim time. An earlier time is never such an increment.
+	previousTime, claimTime := fabric.Sequence(previous.GetClaimTime()), fabric.Sequence(record.GetClaimTime())
+	if claimTime < previousTime {
+		previousTime = 0
+	}
+	s.device.AddressLatency.AddReplacement(s.device.Clock.Read(now), previousTime, claimTime)
+	return true
 }
 
 func (host replicaHost) MergeBinding(now fabric.Instant, imported *replica.Import, record *fabric.Binding) bool {

@@ -9,3 +9,7 @@
 - **0e3c786:** It has the bug (1 run).
 
 Found by an independent tester (a model). `test/bugs/operator/forget_counts_as_slow_convergence.py` shows it.
+
+## Fix
+
+A record whose claim time only increments that of the record it replaces gives no sample, as was already so for attachments. Tests: the script, and `TestIncrementedClaimTimeGivesNoLatencySample`. Cost: one more table lookup for each live record outside a bulk transfer, not measured.
