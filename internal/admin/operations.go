@@ -90,6 +90,8 @@ type ConfigResult struct {
 	// FileLimitChanges lead from the limits of that file to those of the content. It is nil for a rack process, an invalid
 	// file or an older build, and empty if the limits are equal.
 	FileLimitChanges []config.Change `json:"file_limit_changes,omitzero"`
+	// TemporaryLimits lead from the running limits to those of the content, if applying the content keeps the running ones.
+	TemporaryLimits []config.Change `json:"temporary_limits,omitempty"`
 	// Refusal is the reason why a request with ShouldApply changed nothing.
 	Refusal string `json:"refusal,omitempty"`
 }

@@ -137,6 +137,9 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if result.FileLimitChanges = service.compareFileLimits(next); result.FileLimitChanges != nil && len(result.FileLimitChanges) == 0 {
 		// A limit that loadFile has set lasts until the next start.
 		applied = copyLimits(next, service.running)
+		if result.TemporaryLimits, err = config.ListChanges(applied, next); err != nil {
+			return result, err
+		}
 	}
 	if result.Changes, err = service.listChanges(applied); err != nil || request.Phase == admin.PhaseCompare {
 		return result, err

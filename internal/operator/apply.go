@@ -20,6 +20,8 @@ import (
 
 // Apply describes how to bring the nodes of a fabric to their inventory.
 type Apply struct {
+	// IsComparison adds the temporary limits to the differences. Applying keeps those.
+	IsComparison bool
 	// BatchSize limits the switches or rack processes that change at once.
 	BatchSize int
 	// SettleTimeout limits each request with a file, and each wait for a new session or link.
@@ -103,6 +105,9 @@ func (rollout *Rollout) compareNodes(ctx context.Context, inventory *deploy.Inve
 	for index, answer := range answers {
 		if rollout.limitChanges[answer.Node] = answer.Result.FileLimitChanges; answer.Result.FileLimitChanges == nil {
 			rollout.limitChanges[answer.Node] = answer.Result.Changes
+		}
+		if rollout.IsComparison {
+			answer.Result.Changes = append(answer.Result.Changes, answer.Result.TemporaryLimits...)
 		}
 		if len(answer.Result.Changes) > 0 || answer.Result.IsFileDifferent {
 			rollout.Differences = append(rollout.Differences, &Difference{Node: answer.Node, Changes: answer.Result.Changes, target: targets[index], file: files[answer.Node]})

@@ -8,3 +8,7 @@ Found by an independent tester (a model). `test/bugs/operator/diff_omits_tempora
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** `installContent` (internal/daemon/reload.go) copies the running limits into the settings before it compares them.
 - **Earlier builds, 1 run each:** 9e7446b and 0e3c786 pass, so this is a regression.
+
+## Fix
+
+A node returns the limits that it would keep, as `temporary_limits`, and `config diff -i` lists them. Test: the script.

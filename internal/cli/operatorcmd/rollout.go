@@ -66,7 +66,7 @@ func describeNothingFound(text string, isPartial bool) func(io.Writer) error {
 func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
 
 func compareInventory(command *cobra.Command, nodes *operator.Fabric) error {
-	rollout, err := nodes.PlanRollout(command.Context(), nodes.SurveyForQuery(command.Context()), operator.Apply{SettleTimeout: defaultSettleTimeout})
+	rollout, err := nodes.PlanRollout(command.Context(), nodes.SurveyForQuery(command.Context()), operator.Apply{SettleTimeout: defaultSettleTimeout, IsComparison: true})
 	if err != nil {
 		return err
 	}
