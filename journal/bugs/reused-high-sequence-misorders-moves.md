@@ -1,0 +1,11 @@
+# An inherited sequence above fabric time lets an older location win after a partition
+
+Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_misorders_moves.py` shows it.
+
+- **Promise:** B3, C14. H5 permits the sequence.
+- **Trigger:** an unmanaged VM takes the MAC of a deleted managed VM with the sequence 2^62. During a partition it moves twice within one site, and then to the other, 1 s apart.
+- **Expected:** the address stays in the last rack after the heal.
+- **Got:** it returns to the earlier rack for 40 to 60 ms, until the VM answers a probe.
+- **Runs:** 3 of 3 fail. `--control`, with the sequence 5, passes.
+- **Cause:** `claimAddress` (internal/edge/learning/learn.go) adds 1 to the number that its switch knows. The side with more moves has the higher number, whatever the claim times are.
+- **0e3c786:** has it, as does 9e7446b (1 run each).
