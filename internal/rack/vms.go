@@ -116,6 +116,8 @@ type vm struct {
 	hasTargetSequence bool
 	// hasExpiredDeparture is VMStatus.HasExpiredDeparture.
 	hasExpiredDeparture bool
+	// isClaimDelayed means that the rack has been without links between the start of this stay and its first acceptance.
+	isClaimDelayed bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
@@ -298,6 +300,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 func (rack *rack) recordArrival(now fabric.Instant, entry *vm) {
 	rack.vms.arrivalCount++
 	entry.arrivalOrder, entry.arrivedAt = rack.vms.arrivalCount, now
+	entry.isClaimDelayed = rack.bestPreference == preferenceDown && !entry.isRestored
 }
 
 func (host *Host) readWallClock(now fabric.Instant) fabric.Sequence {

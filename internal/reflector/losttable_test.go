@@ -99,13 +99,15 @@ func TestReflectorAsksForRoutesOnceEveryTableIsLost(t *testing.T) {
 
 func TestTimeoutCoversAHigherNumberFromBeforeTheStart(t *testing.T) {
 	for _, step := range []struct {
-		claimOffset time.Duration
-		absentMesh  []config.Peer
-		expected    fabric.RackID
-	}{{-time.Second, nil, fabric.NoRack}, {time.Second, nil, 2}, {-time.Second, []config.Peer{meshPeer}, 2}} {
-		f := newFixtureWithMesh(step.absentMesh)
-		f.first, f.second = f.connectSwitch(firstSwitch, 1), f.connectSwitch(secondSwitch, 2)
-		f.RunFor(2 * config.DefaultRecoveryTimeout)
+		claimOffset    time.Duration
+		isMeshComplete bool
+		expected       fabric.RackID
+	}{{-time.Second, true, fabric.NoRack}, {time.Second, true, 2}, {-time.Second, false, 2}} {
+		f := newFixture(t)
+		if step.isMeshComplete {
+			f.send(f.Connect(meshPeer, wire.RoleReflector))
+		}
+		f.RunFor(3 * time.Second)
 		timeout := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(-time.Minute)))
 		timeout.Withdraw(1, true)
 		copied := newAddress(100, 0, 2, fabric.Sequence(peeringtest.WallClock.Add(step.claimOffset)))

@@ -91,7 +91,9 @@ type Import struct {
 	verifiedAt fabric.Timestamp
 	// replicatedUntil applies with hasLostSource. Two reflectors had each record with an earlier claim time when that was set.
 	replicatedUntil fabric.Timestamp
-	staging         *staging
+	// oldestClaimSinceLoss applies with hasLostSource too. No record that was merged after the last loss has an earlier claim time.
+	oldestClaimSinceLoss fabric.Timestamp
+	staging              *staging
 	// stagedIndex is the position in Client.staged, while staging is set.
 	stagedIndex int32
 	isComplete  bool

@@ -459,8 +459,7 @@ func (f *Feed) mergeCopy(now fabric.Instant, imported *Import, records []fabric.
 func (f *Feed) mergeAddress(now fabric.Instant, imported *Import, record *fabric.Address, isBulk bool) bool {
 	isApplied := f.admitAddress(&imported.Segment, record, f.client.floor) && f.client.host.MergeAddress(now, imported, record, isBulk)
 	if isApplied && imported.hasLostSource && !record.IsWithdrawn() {
-		// The next restart may lose it, and recordLostSource judges only the records from before the first.
-		imported.replicatedUntil = min(imported.replicatedUntil, record.GetClaimTime())
+		imported.oldestClaimSinceLoss = min(imported.oldestClaimSinceLoss, record.GetClaimTime())
 	}
 	return isApplied
 }

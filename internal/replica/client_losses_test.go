@@ -49,6 +49,10 @@ func TestRecordBetweenTwoRestartsIsKept(t *testing.T) {
 	record := fabric.Address{Key: fabric.Key{VNI: vni, MAC: 2}, Sequence: 10, Rack: 1}
 	c.recordLostSource(imported)
 	(&Feed{client: c}).mergeAddress(now, imported, &record, false)
+	if c.mayBeOnlyCopy(now, imported, &record) {
+		t.Error("mayBeOnlyCopy = true for a record that has arrived after the last restart")
+	}
+	imported.confirmed = 0b01
 	if c.recordLostSource(imported); !c.mayBeOnlyCopy(now, imported, &record) {
 		t.Error("mayBeOnlyCopy = false for a record that has arrived after the first restart")
 	}

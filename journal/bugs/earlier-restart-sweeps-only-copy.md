@@ -13,4 +13,4 @@ Found by an independent tester (a model). `test/bugs/known/earlier_restart_sweep
 
 ## Fix
 
-Each record that a switch merges after the first restart lowers `replicatedUntil`. Tests: the script, and `TestRecordBetweenTwoRestartsIsKept`.
+Each restart judges the records that have arrived since the previous one. A first version kept them all, and [with them deleted addresses](reflector-restart-keeps-deleted-address.md). Tests: the script, and `TestRecordBetweenTwoRestartsIsKept`.

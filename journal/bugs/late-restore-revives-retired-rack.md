@@ -9,3 +9,6 @@ Found by an independent tester (a model). `test/bugs/operator/late_restore_reviv
 - **Runs:** 3 of 3 fail. `--control`, which starts rr-3 too, passes (1 run).
 - **Cause:** attachments are not stored, so `reinstateBackup` (internal/reflector/reinstatement.go) takes the retired rack for one of other reflectors. `expireUnattachedRacks` (internal/reflector/unattached.go) removes nothing unless every reflector serves.
 - **0e3c786:** passes, as does 9e7446b, so this is a regression of [that fix](late-restore-omits-other-site.md).
+
+**Open.** While a reflector is absent, the others cannot tell a retired rack from one that only its configuration has. Skipping such a rack [lost a failed rack's addresses](late-restore-omits-other-site.md), which is worse.
+The addresses time out once every reflector serves.

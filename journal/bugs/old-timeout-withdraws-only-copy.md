@@ -9,3 +9,10 @@ Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws
 - **Runs:** 3 of 3 fail. `--control`, which keeps the disk, passes (1 run).
 - **Cause:** `hasTimedOut` (internal/replica/server_timeouts.go) assumes that the merged tables of all reflectors have each acknowledged stay. A reflector with an empty disk counts as merged.
 - **0e3c786:** passes, so this is a regression. 9e7446b has it too.
+
+## Fix
+
+The later stay is now told from the earlier one by its record. A managed stay whose first acceptance a link outage has delayed takes a revision, and `hasTimedOut` converts no such record.
+An emulated VM's claim is not dated back if its switch has a timeout of that rack. Test: the script.
+
+**Remainder, from the code:** a rack process of 0e3c786, or one that restarts before that acceptance, adds no revision.

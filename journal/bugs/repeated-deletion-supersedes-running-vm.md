@@ -8,3 +8,6 @@ Found by an independent tester (a model). `test/bugs/operator/repeated_deletion_
 - **Runs:** 2 of 2 fail. `--control` passes.
 - **Cause, from the code:** `repeatDeletion` and `handleDeletionVerdict` (internal/rack/deletions.go) adopt rack 2's number. `ActivateVM` (internal/rack/activity.go) does not renew the claim of an active VM, and a restored VM yields to the tombstone.
 - **Earlier builds, 1 run each:** 9e7446b and 0e3c786 pass, so this is a regression.
+
+**Open.** The fix that causes it is kept, because [its bug](deletion-after-cancellation-is-lost-in-partition.md) follows the documented steps.
+Renewing the claim at each `vm activate` would add a route to every migration whose guest has activated the port first. It was not built.

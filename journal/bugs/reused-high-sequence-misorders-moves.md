@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 - **Runs:** 3 of 3 fail. `--control`, with the sequence 5, passes.
 - **Cause:** `claimAddress` (internal/edge/learning/learn.go) adds 1 to the number that its switch knows. The side with more moves has the higher number, whatever the claim times are.
 - **0e3c786:** has it, as does 9e7446b (1 run each).
+
+## Fix
+
+Such a claim keeps the number, and raises only the revision, which is its time. A frame must be later than that time. Test: the script.

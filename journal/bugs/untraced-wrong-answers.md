@@ -30,8 +30,13 @@ Found by random simulation. The causes are from a build that logs the version of
 
 `timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
 
-Two limits of expected failures rose with these fixes, which shift every timing stream. `join-precedes-own-deletion` fails 14 of 30 streams instead of 21, but its worst has 19 `stale_overrides` instead of 15.
-The worst stream of `deletion-with-revision-1` has 2 `late_moves` instead of 1.
+Three counts of expected failures rose with fixes, which shift every timing stream. A reviewer (a model) compared more streams before and after each:
+
+| scenario | count | streams | failing | worst | verdict |
+|---|---|---|---|---|---|
+| `timeout-arrives-after-rack-returns` | 10 to 12 | 300 | 43, 33 | 12, 12 | a shift of timing |
+| `deletion-with-revision-1` | 1 to 2 | 300 | 7, 9 | 2, 2 | a shift of timing |
+| `join-precedes-own-deletion` | 15 to 19 | 1,000 | 520, 532 | 15, 20 | the same rate and mean; 5 streams above 15 are not traced |
 
 Two of the fixed scenarios, 72013296 and 72006855, already passed 30 timing streams before they were traced. Only the commit at which they had failed showed that the first was still a bug.
 
