@@ -1,0 +1,9 @@
+# A `vm activate` that fails on a read-only disk takes the address
+
+- **Found by:** an independent tester (a model).
+- **Promise:** H11; docs/hosts.md, Restarts: an activation is written before it takes effect.
+- **How it shows:** With `ADMIN_SOCKET.vms` read-only, `vm activate` of a `superseded` VM exits 2, but the address moves. The guest in the other rack, if it answers no probe, becomes `superseded` and unreachable. Likewise `vm prepare` reports that the source "does not know of" the destination, yet a `vm pause` then succeeds, and `vm wait` exits 2 for the durable VM.
+- **Cause:** `saveActivation` in `internal/daemon/vmfiles.go` saves only an `inactive` VM in advance. `changeVM` in `vms.go` applies the change, and returns the error of the later save without undoing it.
+- **Release:** 0e3c786 has it too.
+
+Test: `test/bugs/guests/failed_activation_takes_address.py`.
