@@ -12,4 +12,4 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 
 ## Fix
 
-Such a claim keeps the number, and raises only the revision, which is its time. A frame must be later than that time. Test: the script.
+Such a claim keeps the number, and raises only the revision, which is its time. A frame must be later than that time. Test: the script, which now selects the changes since the last move by number and revision.

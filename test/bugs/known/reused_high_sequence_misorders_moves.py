@@ -11,6 +11,10 @@ from cluster import MAC, VNI, run_scenario
 SITES = (["reflector-1", "switch-1", "switch-4"], ["reflector-2", "switch-2", "switch-3"])
 
 
+def get_version(record):
+    return int(record["sequence"]), int(record.get("revision", 0))
+
+
 def check_scenario(fabric, is_control):
     fabric.start_default_topology(importing_racks=(1, 2, 3, 4))
     fabric.attach_durably(1, managed=True, sequence=str(5 if is_control else 1 << 62))
@@ -24,11 +28,11 @@ def check_scenario(fabric, is_control):
     for source, target in ((1, 4), (4, 1), (1, 2)):
         fabric.migrate_vm(source, target)
         time.sleep(1)
-    sequence = fabric.get_address(MAC, "reflector-2")["sequence"]
+    version = get_version(fabric.get_address(MAC, "reflector-2"))
     fabric.restore_packets("sites")
     time.sleep(5)
     changes = fabric.call_api("reflector-2", "changes", {"vni": VNI, "mac": MAC})
-    racks = sorted({change["rack"] for change in changes if change["sequence"] >= sequence})
+    racks = sorted({change["rack"] for change in changes if get_version(change) >= version})
     fabric.check_true("racks on reflector-2 since the last move", racks == [2], f"expected [2], got {racks}")
 
 
