@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"strings"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // VM is a virtual machine in a rack.
@@ -16,6 +18,8 @@ type VM struct {
 	IP  fabric.IPv4 `json:"ip,omitempty"`
 	// MACs holds the further source addresses that the VM may use.
 	MACs []fabric.MAC `json:"macs,omitempty"`
+	// ProbeTargets holds the IPs of the guest that no switch knows. It is no setting: a rack passes it to the VM's next rack.
+	ProbeTargets []packet.ProbeTarget `json:"probe_targets,omitempty"`
 	// TAP is an existing TAP device whose interface is the VM. Interface is instead the host's end of a VM's link,
 	// such as a TAP device that QEMU has open. Either is in the network namespace whose file is Namespace.
 	TAP       string `json:"tap,omitempty"`
@@ -115,7 +119,13 @@ const (
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.
 func (client *Client) AttachVM(ctx context.Context, vm VM) (VM, error) {
-	return AttachVM.Call(ctx, client, vm)
+	attached, err := AttachVM.Call(ctx, client, vm)
+	if IsRefusal(err) && strings.Contains(err.Error(), `unknown field "probe_targets"`) {
+		// A rack process of 0e3c786 is still a valid destination during an upgrade.
+		vm.ProbeTargets = nil
+		return AttachVM.Call(ctx, client, vm)
+	}
+	return attached, err
 }
 
 // DetachVM removes a VM from a rack, and returns it.

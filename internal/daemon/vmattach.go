@@ -50,6 +50,7 @@ func validateVM(vm *admin.VM) error {
 func newArrival(vm *admin.VM) rack.Arrival {
 	return rack.Arrival{
 		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: vm.MACs,
+		ProbeTargets: vm.ProbeTargets,
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/tap"
 )
 
@@ -34,6 +35,8 @@ type savedVM struct {
 	// FurtherIPs and GuestIPs are those of rack.VMStatus.
 	FurtherIPs map[fabric.MAC]fabric.IPv4 `json:"further_ips,omitempty"`
 	GuestIPs   []fabric.IPv4              `json:"guest_ips,omitempty"`
+	// GuestTargets is rack.VMStatus.ProbeTargets. If it is empty, the VM has those of its attach request.
+	GuestTargets []packet.ProbeTarget `json:"guest_targets,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`
 	// Identity is zero without a device, and in the files of older builds.

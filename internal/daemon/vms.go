@@ -151,6 +151,7 @@ func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
 		return snapshot
 	}
 	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
+	snapshot.saved.GuestTargets = status.ProbeTargets
 	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.IsConfigured = attached.origin.IsConfigured
@@ -250,7 +251,7 @@ func (service *vmService) changeVM(name admin.VMName, change func(fabric.Instant
 // describeVM runs on the loop.
 func (service *vmService) describeVM(status *rack.VMStatus) admin.VMStatus {
 	result := admin.VMStatus{State: status.State, Cause: status.Refusal, VM: admin.VM{
-		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs,
+		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs, ProbeTargets: status.MigratingTargets,
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
 	}}
 	if attached := service.attachments[result.GetName()]; attached != nil {

@@ -40,7 +40,7 @@ type ipPacket struct {
 func (ip *ipPacket) parse(frame []byte) {
 	const fragmentMask, offsetMask = 0x3fff, 0x1fff
 	etherType, data := GetEtherType(frame), frame[EthernetHeaderSize:]
-	for count := 0; (etherType == etherTypeCustomerTag || etherType == etherTypeServiceTag) && len(data) >= vlanTagSize && count < maxSkippedHeaders; count++ {
+	for count := 0; etherType.isVLANTag() && len(data) >= vlanTagSize && count < maxSkippedHeaders; count++ {
 		etherType, data = EtherType(binary.BigEndian.Uint16(data[2:])), data[vlanTagSize:]
 	}
 	switch {

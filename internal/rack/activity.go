@@ -173,6 +173,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 		port.lastIP = claimedIP
 		host.recordGuestIP(now, rack, port, entry, claimedIP.ToIPv4())
 	}
+	host.recordProbeTarget(now, rack, port, entry, frame)
 	switch {
 	case entry.activity == activitySuperseded && sentAfter < port.supersededAt && !isProbeReply(frame):
 		// The guest may have sent it just before it left.

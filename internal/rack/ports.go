@@ -29,6 +29,9 @@ type attachedPort struct {
 	furtherIPs       map[fabric.MAC]fabric.IPv4
 	guestIPs         []fabric.IPv4
 	guestIPChangedAt fabric.Instant
+	// probeTargets is that of VMStatus. It last changed at probeTargetChangedAt.
+	probeTargets         []packet.ProbeTarget
+	probeTargetChangedAt fabric.Instant
 	// supersededAt is when an address of the port last became inactive.
 	supersededAt fabric.Instant
 	prober       guestProber

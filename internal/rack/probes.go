@@ -186,6 +186,9 @@ func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort,
 	if request.TargetMAC == 0 && target.seenAt < now {
 		rack.vms.silences.recordProbe(now, target.key)
 	}
+	if isRetry := target.unansweredProbeCount > 0; request.TargetMAC == 0 && (request.TargetIP == 0 || isRetry) {
+		host.writeTargetProbes(port, port.listProbeTargets(target.key.MAC), isRetry)
+	}
 	target.unansweredProbeCount = min(target.unansweredProbeCount+1, maxUnansweredProbes)
 	if host.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
 		host.answerProbes(now, rack, port, target, nil)
@@ -194,6 +197,7 @@ func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort,
 
 // probeOwner makes the guest of a superseded VM send a frame, if it is still here and has a known IP.
 func (host *Host) probeOwner(now fabric.Instant, port *attachedPort, owner *vm) {
+	host.writeTargetProbes(port, port.listProbeTargets(owner.key.MAC), true)
 	ip := port.lastIP
 	if owner.ip != 0 && ip.ToIPv4() == 0 {
 		ip = owner.ip.ToIP()
@@ -217,15 +221,15 @@ func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabr
 	isRetry := slices.ContainsFunc(prober.open, func(probe openProbe) bool { return probe.isFor(target, request.TargetIP) })
 	prober.addProbe(openProbe{request: *request, target: target, sentAt: now, awaitsFrame: request.TargetMAC == 0})
 	if request.TargetIP != 0 {
-		host.writeARPProbes(port, target, request, isRetry || prober.ignoresSelfProbes)
+		host.writeARPProbes(port, target, packet.VLANTags{}, request, isRetry || prober.ignoresSelfProbes)
 	}
 }
 
-func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, request *packet.ARP, includesOriginal bool) {
+func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, tags packet.VLANTags, request *packet.ARP, includesOriginal bool) {
 	host.frame = packet.AppendSelfProbe(host.frame[:0], request, target)
-	if host.writeToPort(port, host.frame); includesOriginal {
+	if host.writeTaggedFrame(port, tags); includesOriginal {
 		host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
-		host.writeToPort(port, host.frame)
+		host.writeTaggedFrame(port, tags)
 	}
 }
 
@@ -264,7 +268,7 @@ func (host *Host) verifySenderIP(now fabric.Instant, rack *rack, entry *vm) {
 	host.frame = packet.AppendProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, entry.senderIP)
 	request, _ := packet.DecodeARP(host.frame)
 	port.prober.addProbe(openProbe{request: request, target: entry.key.MAC, sentAt: now, isFromRack: true})
-	host.writeARPProbes(port, entry.key.MAC, &request, port.prober.ignoresSelfProbes)
+	host.writeARPProbes(port, entry.key.MAC, packet.VLANTags{}, &request, port.prober.ignoresSelfProbes)
 }
 
 func (probe *openProbe) isFor(target fabric.MAC, ip fabric.IPv4) bool {

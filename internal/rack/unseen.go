@@ -26,23 +26,30 @@ func (rack *rack) scheduleUnseenProbe(now fabric.Instant, index slot) {
 
 // probeUnseenGuest sends one round of probes to the VM at index, and schedules the next unless it has no known IP.
 func (host *Host) probeUnseenGuest(now fabric.Instant, rack *rack, index slot) {
-	entry := &rack.vms.entries[index]
+	if host.probeKnownIPs(rack, &rack.vms.entries[index]) {
+		rack.scheduleUnseenProbe(now, index)
+	}
+}
+
+// probeKnownIPs sends every form of probe to each known IP of entry, a VM of a port, and reports whether it has one.
+func (host *Host) probeKnownIPs(rack *rack, entry *vm) (hasIP bool) {
 	port := rack.ports.byKey[entry.key]
-	ips := port.listKnownIPs(entry)
+	targets := port.listProbeTargets(entry.key.MAC)
+	for _, ip := range port.listKnownIPs(entry) {
+		if target := (packet.ProbeTarget{MAC: entry.key.MAC, IP: ip}); !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
+	}
 	for _, receiver := range append(rack.listCandidatePorts(port, entry.key), port) {
-		for _, ip := range ips {
-			host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, entry.key.MAC, ip)
-			if request, isARP := packet.DecodeARP(host.frame); isARP {
-				host.writeARPProbes(receiver, entry.key.MAC, &request, true)
-				host.writeSubnetProbe(receiver, entry.key.MAC, &request)
-			} else {
-				host.writeToPort(receiver, host.frame)
+		host.writeTargetProbes(receiver, targets, true)
+		for _, target := range targets {
+			host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, target.MAC, target.IP)
+			if request, isARP := packet.DecodeARP(host.frame); isARP && !target.IsTagged() {
+				host.writeSubnetProbe(receiver, target.MAC, &request)
 			}
 		}
 	}
-	if len(ips) > 0 {
-		rack.scheduleUnseenProbe(now, index)
-	}
+	return len(targets) > 0
 }
 
 // listKnownIPs returns the IPs that the orchestrator, the guest or a switch's probe has given for entry, a VM of port.

@@ -14,13 +14,14 @@ import (
 
 // The errors of the methods that name a rack or a VM.
 var (
-	ErrUnknownRack = errors.New("the rack is not in this process")
-	ErrUnknownVM   = errors.New("the rack does not host the VM")
-	ErrDuplicateVM = errors.New("the rack already hosts the VM")
-	ErrInvalidVM   = errors.New("expected a VNI from 1 to 16777215, and unicast MAC addresses outside be:00:00:00:00:00/8")
-	ErrSequence    = errors.New("sequence must be below 2^62 plus the Unix time in nanoseconds, so that later moves can raise it")
-	ErrMACCount    = fmt.Errorf("macs must have at most %d addresses", MaxAllowedMACs)
-	ErrFailedVM    = errors.New("the VM's device has failed: attach the VM again")
+	ErrUnknownRack  = errors.New("the rack is not in this process")
+	ErrUnknownVM    = errors.New("the rack does not host the VM")
+	ErrDuplicateVM  = errors.New("the rack already hosts the VM")
+	ErrInvalidVM    = errors.New("expected a VNI from 1 to 16777215, and unicast MAC addresses outside be:00:00:00:00:00/8")
+	ErrSequence     = errors.New("sequence must be below 2^62 plus the Unix time in nanoseconds, so that later moves can raise it")
+	ErrMACCount     = fmt.Errorf("macs must have at most %d addresses", MaxAllowedMACs)
+	ErrProbeTargets = fmt.Errorf("probe_targets must have at most %d entries, each with a unicast ip and a mac of the VM", maxProbeTargets)
+	ErrFailedVM     = errors.New("the VM's device has failed: attach the VM again")
 )
 
 // sequenceHeadroom plus the wall clock bounds Arrival.Sequence. The bound rises faster than any VM's number.
@@ -250,6 +251,8 @@ type Arrival struct {
 	Sequence fabric.Sequence
 	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
 	Revision fabric.Timestamp
+	// ProbeTargets is that of VMStatus in the earlier process, or VMStatus.MigratingTargets in the previous rack.
+	ProbeTargets []packet.ProbeTarget
 	// GuestIPs and FurtherIPs are those of VMStatus in the earlier process.
 	GuestIPs   []fabric.IPv4
 	FurtherIPs map[fabric.MAC]fabric.IPv4
@@ -288,7 +291,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	rack.startTimer(now, index, true)
 	if entry.hasPort {
 		port := &attachedPort{device: arrival.Port, key: entry.key, guestIPs: slices.Clone(arrival.GuestIPs), allowedMACs: slices.Clone(arrival.MACs)}
-		port.furtherIPs = maps.Clone(arrival.FurtherIPs)
+		port.furtherIPs, port.probeTargets = maps.Clone(arrival.FurtherIPs), slices.Clone(arrival.ProbeTargets)
 		if rack.ports.add(port); entry.activity == activityActive {
 			host.announceFloatingMACs(now, rack, port)
 		}
@@ -315,6 +318,8 @@ func (host *Host) ValidateArrival(now fabric.Instant, arrival *Arrival) error {
 		return ErrInvalidVM
 	case len(slices.DeleteFunc(slices.Clone(arrival.MACs), packet.IsVRRPMAC)) > MaxAllowedMACs:
 		return ErrMACCount
+	case !arrival.hasValidProbeTargets():
+		return ErrProbeTargets
 	case arrival.Sequence >= min(sequenceHeadroom+host.readWallClock(now), fabric.MaxSequence):
 		return ErrSequence
 	}

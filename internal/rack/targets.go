@@ -1,0 +1,104 @@
+package rack
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// No switch learns an IP on a VLAN or from DHCP, and an IPv6 binding is collected with its address. So a port keeps
+// those IPs as probe targets, besides the ones that its guest has used in untagged ARP.
+
+// maxProbeTargets is maxGuestIPs for a port's own MAC, and one for each further MAC.
+const maxProbeTargets = maxGuestIPs + MaxAllowedMACs
+
+// recordProbeTarget follows a frame of source, a VM of port. A VRRP master is never silent.
+func (host *Host) recordProbeTarget(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
+	target, isFound := packet.DecodeProbeTarget(frame)
+	if !isFound || source.key != port.key && packet.IsVRRPMAC(target.MAC) {
+		return
+	}
+	index, isUntaggedARP := slices.Index(port.probeTargets, target), packet.HasARPType(frame)
+	if index >= 0 && isUntaggedARP && !isProbeReply(frame) {
+		// A switch learns the IP from frame.
+		port.probeTargets = slices.Delete(port.probeTargets, index, index+1)
+	}
+	if index >= 0 || isUntaggedARP {
+		return
+	}
+	maxCount := 1
+	if source.key == port.key {
+		maxCount = maxGuestIPs
+	}
+	if current := port.listProbeTargets(target.MAC); len(current) >= maxCount {
+		if now.Sub(port.probeTargetChangedAt) < minGuestIPInterval {
+			return
+		}
+		// The first of several is kept, as in recordGuestIP.
+		index = slices.Index(port.probeTargets, current[min(1, maxCount-1)])
+		port.probeTargets = slices.Delete(port.probeTargets, index, index+1)
+	} else if len(port.probeTargets) == maxProbeTargets {
+		// Arrival.ProbeTargets had more than maxCount of another MAC.
+		return
+	}
+	if port.probeTargets, port.probeTargetChangedAt = append(port.probeTargets, target), now; !source.isManaged {
+		host.observeChange(rack.id, port.key)
+	}
+}
+
+func (port *attachedPort) listProbeTargets(mac fabric.MAC) (targets []packet.ProbeTarget) {
+	for _, target := range port.probeTargets {
+		if target.MAC == mac {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// writeTargetProbes probes each of targets on port. includesOriginal is that of writeARPProbes.
+func (host *Host) writeTargetProbes(port *attachedPort, targets []packet.ProbeTarget, includesOriginal bool) {
+	for _, target := range targets {
+		host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, target.MAC, target.IP)
+		if request, isARP := packet.DecodeARP(host.frame); isARP {
+			host.writeARPProbes(port, target.MAC, target.Tags, &request, includesOriginal)
+		} else {
+			host.writeTaggedFrame(port, target.Tags)
+		}
+	}
+}
+
+// writeTaggedFrame adds tags to host.frame, and writes that to port.
+func (host *Host) writeTaggedFrame(port *attachedPort, tags packet.VLANTags) {
+	host.frame = packet.InsertVLANTags(host.frame, tags)
+	host.writeToPort(port, host.frame)
+}
+
+// listSavedTargets returns VMStatus.ProbeTargets. A further MAC has one saved IP, because a full disk limits a VM's file to one page.
+func (port *attachedPort) listSavedTargets() []packet.ProbeTarget {
+	return slices.DeleteFunc(slices.Clone(port.probeTargets), func(target packet.ProbeTarget) bool { return port.furtherIPs[target.MAC] != 0 })
+}
+
+// listMigratingTargets returns VMStatus.MigratingTargets for owner, the VM of port.
+func (port *attachedPort) listMigratingTargets(owner *vm) (targets []packet.ProbeTarget) {
+	for _, target := range port.probeTargets {
+		isBinding := func(other packet.ProbeTarget) bool {
+			return other.MAC == target.MAC && !other.IsTagged() && other.IP.ToIPv4() == 0
+		}
+		isOwn := target.MAC == owner.key.MAC
+		isAnnounced := isOwn && (owner.isManaged || owner.ip != 0)
+		// The answer to the probe of an untagged target is ARP too, but reaches no switch.
+		hasRouteIP := target.IsTagged() && (isOwn && len(port.guestIPs) > 0 || port.furtherIPs[target.MAC] != 0)
+		if !isAnnounced && !hasRouteIP && !slices.ContainsFunc(port.probeTargets, isBinding) {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// hasValidProbeTargets reports whether arrival.ProbeTargets has at most maxProbeTargets unicast IPs of its own MACs.
+func (arrival *Arrival) hasValidProbeTargets() bool {
+	return len(arrival.ProbeTargets) <= maxProbeTargets && !slices.ContainsFunc(arrival.ProbeTargets, func(target packet.ProbeTarget) bool {
+		return !target.IP.IsUnicast() || target.MAC != arrival.MAC && !slices.Contains(arrival.MACs, target.MAC)
+	})
+}
