@@ -280,3 +280,28 @@ func TestSearchWithdrawsIPv6UnlessItIsTheLastProbeTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestReclaimOfSiblingCountsForTheRack(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
+	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 3), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 4))
+	if f.runGuest(time.Second, true, true); len(f.reflector.Bindings) != 0 {
+		t.Errorf("advertised %+v, expected no second reclaim", f.reflector.Bindings)
+	}
+}
+
+func TestReclaimedIPIsWithdrawnAfterItsRemoval(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.reflector.OnMessage = func(message wire.Message) {
+		if update, isUpdate := message.(*wire.Bindings); isUpdate {
+			f.reflector.Send(update)
+		}
+	}
+	f.send(newBindingUpdate(serviceIPv6, localMAC, localRack, 1), newBindingUpdate(serviceIPv6, remoteMAC, remoteRack, 2))
+	if f.runGuest(2*time.Second, true, true); len(f.reflector.Bindings) != 1 {
+		t.Fatalf("advertised %+v, expected one reclaim", f.reflector.Bindings)
+	}
+	if f.runGuest(time.Second, true, false); !f.reflector.Bindings[len(f.reflector.Bindings)-1].IsWithdrawn() {
+		t.Errorf("advertised %+v, expected a tombstone 1 s after the guest's last answer", f.reflector.Bindings)
+	}
+}

@@ -19,6 +19,7 @@ func (prober *Prober) applyBinding(now fabric.Instant, tenant *tenants.Segment, 
 	if l := prober.links.Find(owner.Location()); l != nil && record.IsWithdrawn() && record.Rack != l.Rack {
 		prober.confirmBinding(now, l, tenant, record.MAC, record.IP)
 	}
+	prober.adoptReclaim(record)
 	indexed, _ := tenant.FindOwner(record.IP.ToIPv4())
 	formerMAC := cmp.Or(previous.MAC, indexed.MAC, record.MAC)
 	// A tombstone that hands over a claim has the new owner's MAC already.

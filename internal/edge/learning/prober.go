@@ -20,6 +20,8 @@ const (
 	bindingScanInterval = 10 * time.Millisecond
 	// A claim is probed at doubling intervals for ClaimLifetime, which outlasts duplicate address detection.
 	ClaimLifetime = 5 * time.Second
+	// contestedProbeInterval lets the search for the remaining owner of a reclaimed IP end within a second.
+	contestedProbeInterval = 400 * time.Millisecond
 	// duplicateLogInterval bounds the log of duplicate IP addresses per rack.
 	duplicateLogInterval = 10 * time.Second
 )
@@ -64,6 +66,8 @@ type bindingTask struct {
 	nextSearchAt fabric.Instant
 	// A finished reclaim stays until expiresAt, so that two MACs with one IP do not take turns forever.
 	isFinished bool
+	// isAdopted means that advertised is the number of a sibling, whose record has finished this reclaim.
+	isAdopted bool
 }
 
 // addressLearner is what a Prober needs of the Learner.
@@ -169,9 +173,32 @@ func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *
 	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
 	case current == nil || current.purpose != bindingReclaim || current.advertised == 0:
 		prober.startBindingTask(now, l, tenant, mac, ip, bindingReclaim)
-	default:
+	case !current.isAdopted:
 		current.isFinished = true
 		prober.logDuplicate(now, current)
+	}
+}
+
+// adoptReclaim counts record, if a sibling has advertised it, as this switch's reclaim. Each rack then has one
+// reclaim, whatever the number and the delays of its switches, so the later owner has the last.
+func (prober *Prober) adoptReclaim(record *fabric.Binding) {
+	t, _ := prober.findTasks(localKey{fabric.Key{VNI: record.VNI, MAC: record.MAC}, record.Rack}, record.IP)
+	if t != nil && t.purpose == bindingReclaim && t.advertised == 0 && !record.IsWithdrawn() {
+		t.advertised, t.isAdopted, t.isFinished = record.Sequence, true, true
+	}
+}
+
+// verifyContestedIPs probes each MAC that has its IP by a recent reclaim. Another MAC has used that IP too, and neither
+// announces that it removes it. Neighbors would then keep the MAC that AnnounceOwner has given them.
+func (prober *Prober) verifyContestedIPs(now fabric.Instant) {
+	for _, t := range prober.tasks {
+		if t.purpose != bindingReclaim || !t.isFinished || t.advertised == 0 || now < t.dueAt {
+			continue
+		}
+		t.dueAt = now.Add(contestedProbeInterval)
+		if binding, _ := t.segment.Bindings.Get(t.ip); binding.MAC == t.MAC && !binding.IsWithdrawn() {
+			prober.startVerification(now, t.link, t.segment, t.MAC, t.ip)
+		}
 	}
 }
 
@@ -196,6 +223,7 @@ func (prober *Prober) advanceBindings(now fabric.Instant) {
 		return
 	}
 	prober.scanAt = now.Add(bindingScanInterval)
+	prober.verifyContestedIPs(now)
 	budget, spent := taskBudget, map[*tenants.Segment]int{}
 	prober.tasks = slices.DeleteFunc(prober.tasks, func(t *bindingTask) bool {
 		if !t.isFinished && now >= t.dueAt && budget > spent[t.segment] && prober.runBindingTask(now, t) {
