@@ -120,7 +120,7 @@ const (
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.
 func (client *Client) AttachVM(ctx context.Context, vm VM) (VM, error) {
 	attached, err := AttachVM.Call(ctx, client, vm)
-	if IsRefusal(err) && strings.Contains(err.Error(), `unknown field "probe_targets"`) {
+	if err != nil && strings.Contains(err.Error(), `unknown field "probe_targets"`) {
 		// A rack process of 0e3c786 is still a valid destination during an upgrade.
 		vm.ProbeTargets = nil
 		return AttachVM.Call(ctx, client, vm)
