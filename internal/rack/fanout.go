@@ -73,7 +73,8 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 	for _, port := range rack.ports.byVNI[current.vni] {
 		owner := rack.vms.findActive(port.key)
 		// A guest that has migrated here since arrivedAt may have had the frame in its previous rack.
-		if owner != nil && port != current.ingress && port.key.MAC != source && (!owner.isMigration || owner.presentAt <= current.arrivedAt) {
+		isForOwner := owner != nil && port.key.MAC != source && (!owner.isMigration || owner.presentAt <= current.arrivedAt)
+		if port != current.ingress && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
 			host.writeToPort(port, current.frame)
 		}
 	}

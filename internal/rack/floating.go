@@ -112,11 +112,32 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
 		key.MAC = mac
 	}
-	if rack.isFloating(key) {
-		if entry := rack.vms.findActive(key); entry != nil {
-			host.supersedeVM(now, rack, entry)
-		}
+	if !rack.isFloating(key) || mayBeFromProxy(frame) {
+		return
 	}
+	entry := rack.vms.findActive(key)
+	if entry == nil {
+		return
+	}
+	if host.supersedeVM(now, rack, entry); entry.seenAt != 0 && now.Sub(entry.presentAt) < learningTime && !packet.IsVRRPMAC(key.MAC) {
+		// The former owner may have sent frame before this stay. The address then moves here, and no switch probes it.
+		host.probeKnownIPs(rack, entry)
+	}
+}
+
+// mayBeFromProxy reports whether a switch may have built frame from its table, so that it does not show where its source is.
+func mayBeFromProxy(frame []byte) bool {
+	arp, _ := packet.DecodeARP(frame)
+	nd, _ := packet.DecodeND(frame)
+	return arp.Operation == packet.ARPReply || arp.Operation == packet.ARPRequest && arp.IsGratuitous() || nd.IsAdvertisement
+}
+
+// hasLiveFloatingMAC reports whether port has an active floating MAC from which its guest has sent.
+func (rack *rack) hasLiveFloatingMAC(port *attachedPort) bool {
+	return slices.ContainsFunc(port.floatingMACs, func(mac fabric.MAC) bool {
+		entry := rack.vms.findActive(fabric.Key{VNI: port.key.VNI, MAC: mac})
+		return entry != nil && entry.seenAt != 0
+	})
 }
 
 // announceFloatingMACs suggests each MAC that may have arrived with the guest of port.

@@ -2,6 +2,7 @@ package rack
 
 import (
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
@@ -88,4 +89,81 @@ func TestOwnMACFailsOverToPortThatListsIt(t *testing.T) {
 	expectDelivery("failover of a superseded port", [3]int{0, 1, 0})
 	f.requireNoError(f.host.DeleteVM(f.Now, testRack, getKey(primary)))
 	expectDelivery("deleted primary", [3]int{0, 1, 0})
+}
+
+const serviceMAC, serviceIP = fabric.MAC(2<<40 | 0x20), fabric.IPv4(0xc0a800c8)
+
+// newServiceFixture returns a rack with the port of makeVM(1), whose guest has just announced serviceMAC.
+func newServiceFixture(t *testing.T) (*fixture, *recordingPort) {
+	f, port := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}})
+	f.sendFromPort(makeVM(1, false), packet.AppendGratuitousARP(nil, serviceMAC, serviceIP))
+	f.acceptFrames(f.TakeOutputs()...)
+	return f, port
+}
+
+func TestProxyFrameKeepsFurtherMACActive(t *testing.T) {
+	for _, frame := range [][]byte{
+		packet.AppendARPReply(nil, &packet.ARP{SenderMAC: makeVM(2, false).MAC, TargetIP: serviceIP}, serviceMAC),
+		packet.AppendGratuitousARP(nil, serviceMAC, serviceIP),
+		packet.AppendBindingAnnouncement(nil, &fabric.Binding{BindingKey: fabric.BindingKey{IP: fabric.IP{0: 0xfd, 15: 1}}, MAC: serviceMAC}),
+	} {
+		f, _ := newServiceFixture(t)
+		if f.deliverFrame(0, testVNI, frame); !f.host.HasVM(testRack, fabric.Key{VNI: testVNI, MAC: serviceMAC}) {
+			t.Errorf("%v is inactive after %x", serviceMAC, frame)
+		}
+	}
+}
+
+func TestDelayedFrameOfFormerOwnerCausesProbe(t *testing.T) {
+	f, port := newServiceFixture(t)
+	if f.deliverFrame(0, testVNI, newDataFrame(serviceMAC)); len(port.frames) == 0 {
+		t.Fatal("the guest got no probe")
+	}
+	probe, _ := packet.DecodeARP(port.frames[0])
+	if f.sendFromPort(makeVM(1, false), packet.AppendARPReply(nil, &probe, serviceMAC)); !f.host.HasVM(testRack, fabric.Key{VNI: testVNI, MAC: serviceMAC}) {
+		t.Errorf("%v is inactive after its answer", serviceMAC)
+	}
+}
+
+func TestReturnAfterMissedProbesBeginsStay(t *testing.T) {
+	for name, test := range map[string]struct {
+		probedIP  fabric.IPv4
+		delay     time.Duration
+		frame     []byte
+		isNewStay bool
+	}{
+		"missed probes":    {serviceIP, minProbeAge, newDataFrame(serviceMAC), true},
+		"early frame":      {serviceIP, minProbeAge / 2, newDataFrame(serviceMAC), false},
+		"probe without IP": {0, minProbeAge, newDataFrame(serviceMAC), false},
+		"late answer":      {serviceIP, minProbeAge, packet.AppendARPReply(nil, &packet.ARP{SenderMAC: serviceMAC, TargetIP: serviceIP}, serviceMAC), false},
+	} {
+		vm := makeVM(1, false)
+		f, port := newPortFixture(t, Arrival{VM: vm, MACs: []fabric.MAC{serviceMAC}})
+		f.sendFromPort(vm, newDataFrame(serviceMAC))
+		f.acceptFrames(f.TakeOutputs()...)
+		f.RunFor(2 * time.Second)
+		for range arpProbeFormCount {
+			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, test.probedIP)})
+		}
+		if test.probedIP != 0 && packet.GetDestinationIP(port.frames[len(port.frames)-1]) != serviceIP.ToIP() {
+			t.Errorf("%s: the guest got %x, expected a subnet probe last", name, port.frames)
+		}
+		f.RunFor(test.delay)
+		f.TakeOutputs()
+		f.sendFromPort(vm, test.frame)
+		if stay := f.TakeOutputs()[0].Presence.Stay; (stay == 0) != test.isNewStay {
+			t.Errorf("%s: the stay has lasted %v, expected isNewStay %t", name, stay, test.isNewStay)
+		}
+	}
+}
+
+func TestSupersededPortGetsBroadcastsForItsFurtherMAC(t *testing.T) {
+	f, port := newServiceFixture(t)
+	hosting := f.host.racksByID[testRack]
+	for _, mac := range []fabric.MAC{makeVM(1, false).MAC, serviceMAC} {
+		f.host.supersedeVM(f.Now, hosting, hosting.vms.findActive(fabric.Key{VNI: testVNI, MAC: mac}))
+		if f.deliverFrame(0, testVNI, packet.AppendRARP(nil, makeVM(2, false).MAC)); len(port.frames) != 1 {
+			t.Errorf("the port has %d frames after %v was superseded, expected only the first broadcast", len(port.frames), mac)
+		}
+	}
 }
