@@ -9,3 +9,11 @@ Found by an independent tester (a model).
 - **Runs:** 3 of 3 fail. `--control`, in which the tombstone is not collected, passes.
 - **Cause:** `recordGuestIP` (`internal/rack/probes.go`) saves only IPv4 addresses, and the bindings are collected with the tombstone. So `listKnownIPs` (`internal/rack/unseen.go`) has no IP to probe.
 - **0e3c786:** fails too.
+
+## Fix
+
+The rack saves IPv6 addresses as [probe targets](silent-vlan-guest-ages-out.md), also for further MACs.
+
+**Cost:** one write of the VM's file for each new address, and after the fourth at most one a second.
+
+Tests: the script, `TestGuestWithoutUntaggedARPIsProbed`.

@@ -9,3 +9,14 @@ Found by an independent tester (a model).
 - **Runs:** 3 of 3 fail, in 3 or 4 of 40 failovers. Without the pause, 6 of 600 failovers fail. `--control`, with the pause and no overlap, passes.
 - **Cause:** From the code: `reclaimBinding` (`internal/edge/learning/prober.go`) permits each switch one reclaim in 5 s. If a switch of the former owner reclaims after both switches of the new owner have, the former owner wins. `applyBinding` (`bindings.go`) then calls `AnnounceOwner`, which overwrites the correct caches. The removal of the IP starts no probe.
 - **0e3c786:** fails too.
+
+## Fix
+
+A sibling's reclaim counts as the switch's own (`adoptReclaim`), so the later owner has the last one. Two siblings can still reclaim concurrently.
+So the winner's switches also verify a reclaimed IP every 400 ms while the reclaim lasts (`verifyContestedIPs`), and the search finds the remaining owner.
+
+With both guests keeping the IP, the former owner won 2 of 40 failovers before the fix, and none after it (one run each).
+
+**Cost:** up to 12 probes per switch and reclaim. A former owner that wins that race, and keeps the IP for over 5 s, is still corrected only by the next request.
+
+Tests: the script, `TestReclaimOfSiblingCountsForTheRack`, `TestReclaimedIPIsWithdrawnAfterItsRemoval`.

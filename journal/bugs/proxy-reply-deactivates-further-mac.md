@@ -9,3 +9,12 @@ Found by an independent tester (a model).
 - **Runs:** 7 of 9 fail. `--control`, without the request, passes.
 - **Cause:** From the code: `AnswerRequest` (`internal/edge/learning/resolve.go`) still has the old location, and replies with the further MAC as the source. `yieldFloatingMAC` (`internal/rack/floating.go`) takes that for a frame from another rack, and supersedes the MAC. Its route is accepted anyway, so no switch probes it soon, and the rack drops its unicast until the guest sends a frame.
 - **0e3c786:** fails too.
+
+## Fix
+
+A frame that a switch can build from its table is no evidence of a location. `yieldFloatingMAC` ignores ARP replies, gratuitous ARP and neighbor advertisements, which also covers `AnnounceOwner` and switches of 0e3c786.
+A delayed frame of the former owner had the same effect. So a MAC that yields in the first second of its stay is probed, and its answer activates it again.
+
+**Cost:** after a failover by gratuitous ARP alone, the old rack keeps the MAC until its switch has the new route.
+
+Tests: the script, `TestProxyFrameKeepsFurtherMACActive`, `TestDelayedFrameOfFormerOwnerCausesProbe`.

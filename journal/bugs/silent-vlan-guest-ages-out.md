@@ -9,3 +9,11 @@ Found by an independent tester (a model).
 - **Runs:** 3 of 3 fail. `--control`, without the tag, passes.
 - **Cause:** `DecodeARP` (`internal/packet/arp.go`) ignores tagged frames, so `admitPortFrame` (`internal/rack/activity.go`) records no IP, and `writeProbe` (`internal/rack/probes.go`) writes no probe. Probes have no tag either. `docs/hosts.md` does not state this limit.
 - **0e3c786:** fails too.
+
+## Fix
+
+The rack records each IP with up to two VLAN tags (`internal/rack/targets.go`), and saves it in the VM's file. It probes those IPs when a switch's probe has none, or the previous one is unanswered.
+
+**Cost:** the optional key `guest_targets` in the file, and a copy of each tagged frame of up to 640 bytes.
+
+Tests: the script, `TestGuestWithoutUntaggedARPIsProbed`. No test has a kernel's VLAN device.
