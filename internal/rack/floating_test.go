@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
@@ -165,5 +166,12 @@ func TestSupersededPortGetsBroadcastsForItsFurtherMAC(t *testing.T) {
 		if f.deliverFrame(0, testVNI, packet.AppendRARP(nil, makeVM(2, false).MAC)); len(port.frames) != 1 {
 			t.Errorf("the port has %d frames after %v was superseded, expected only the first broadcast", len(port.frames), mac)
 		}
+	}
+}
+
+func TestRestoredSupersededPortIsProbedForItsFurtherMAC(t *testing.T) {
+	f, port := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}, State: node.VMSuperseded, IsRestored: true})
+	if f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP)); len(port.frames) == 0 {
+		t.Error("the guest got no probe")
 	}
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H15: a further MAC gets broadcasts after the own MAC of its port has moved to another rack. --control omits that move."""
+"""H15: a further MAC stays reachable after the own MAC of its port has moved to another rack. --control omits that move."""
 import time
 
 from guest_harness import BROADCAST_MAC, Guest, encode_arp, encode_frame, receive_all, require_condition, run_scenario
@@ -25,6 +25,9 @@ def check_product(fabric, is_control):
     for _ in range(10):
         client.send_frame(frame)
     fabric.check_equal("broadcasts at the port of the further MAC", receive_all(capture, 1).count(frame), 10)
+    fabric.restart_node("rack-1")
+    time.sleep(1)
+    fabric.check_equal("replies to 10 pings after a restart of its rack process", client.count_ping_replies(FURTHER_IP), 10)
 
 
 run_scenario(check_product)
