@@ -23,6 +23,8 @@ type span struct {
 	end uint32
 	// attributes is valid while the chunk is cached, because a removal discards the chunk.
 	attributes attributesID
+	// formerTargets is the value of RIB.formerTargets for each route of the first UPDATE.
+	formerTargets []filterKey
 	scope
 }
 
@@ -83,7 +85,7 @@ func (rib *RIB) encodeChunk(slots []logSlot, start, end position) *chunk {
 // follow it, and returns the other slots.
 func (rib *RIB) appendMessage(data []byte, slots []logSlot) ([]byte, []logSlot, span) {
 	first, start := rib.routes.get(slots[0].route), len(data)
-	id := rib.paths.get(first.best).attributes
+	id, formerTargets := rib.paths.get(first.best).attributes, rib.formerTargets[slots[0].route]
 	set := rib.attributeSets.get(id)
 	nextHop, attributes := rib.getEncoded(set)
 	required := set.getRequirements(rib.paths.get(first.best))
@@ -100,6 +102,7 @@ func (rib *RIB) appendMessage(data []byte, slots []logSlot) ([]byte, []logSlot, 
 		entry := rib.routes.get(slots[0].route)
 		stored := rib.paths.get(entry.best)
 		if stored.attributes != id || entry.isTombstone() != first.isTombstone() || entry.hasLostReceivers != first.hasLostReceivers ||
+			entry.hasLostReceivers && !slices.Equal(rib.formerTargets[slots[0].route], formerTargets) ||
 			set.getRequirements(stored) != required || len(data) > nlriStart && len(data)-start+int(stored.nlriLength)+len(attributes) > maxLength {
 			break
 		}
@@ -115,7 +118,7 @@ func (rib *RIB) appendMessage(data []byte, slots []logSlot) ([]byte, []logSlot, 
 	}
 	data = append(data, attributes...)
 	bgp.EndUpdate(data[start:])
-	return data, slots, span{end: uint32(len(data)), attributes: id, scope: scope{
+	return data, slots, span{end: uint32(len(data)), attributes: id, formerTargets: formerTargets, scope: scope{
 		source: set.source, requirements: required, hasLostReceivers: first.hasLostReceivers,
 	}}
 }

@@ -175,7 +175,7 @@ func (rib *RIB) chooseAction(to *peer, routes *span, isDelta bool) action {
 		return actionSkip
 	case isAccepted:
 		return actionSend
-	case wasAccepted || routes.hasLostReceivers:
+	case wasAccepted || routes.hasLostReceivers && rib.mayDisclose(to, routes):
 		return actionWithdraw
 	}
 	return actionSkip

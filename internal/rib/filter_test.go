@@ -2,10 +2,12 @@ package rib
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
 )
 
 func makeEthernetSegmentRoute(originator byte) []byte {
@@ -59,4 +61,32 @@ func TestEthernetSegmentRouteNeedsMembershipOfFilteredPeer(t *testing.T) {
 	setup.send(receiver, bgp.AppendReach(nil, bgp.FamilyConstraint, []byte{10, 0, 0, 2}, membership, bgp.AppendInternalAttributes(nil)))
 	setup.settle(0)
 	requireRouteCount(t, receiver, 1)
+}
+
+func TestWithdrawalReachesOnlyFiltersThatAcceptedTheRoute(t *testing.T) {
+	setup := newHarness(t, Config{})
+	sender, otherSender := setup.connect(Peer{RouterID: 1}), setup.connect(Peer{RouterID: 2})
+	connectFiltered := func(id fabric.RouterID, target int) *client {
+		return setup.connect(Peer{RouterID: id, RouteTargets: []bgp.ExtendedCommunity{makeTarget(target)}})
+	}
+	receiver, excluded := connectFiltered(3, 1), connectFiltered(4, 9)
+	setup.send(sender, makeAdvertisement(makeMACRoute(1), 1, 0))
+	setup.send(sender, makeAdvertisement(makeMACRoute(2), 2, 0))
+	setup.settle(0)
+	// The two routes now share an UPDATE, and change twice before any peer is sent them.
+	bothRoutes := slices.Concat(makeMACRoute(1), makeMACRoute(2))
+	setup.send(sender, makeAdvertisement(bothRoutes, 3, 0))
+	setup.send(otherSender, makeAdvertisement(bothRoutes, 4, 1))
+	late := connectFiltered(5, 9)
+	setup.settle(0)
+	requireRouteCount(t, receiver, 0)
+	if slices.Contains(receiver.received, getKey(makeMACRoute(2))) || len(excluded.received)+len(late.received) > 0 {
+		t.Errorf("the filtered peers received %d, %d and %d routes, expected 2, 0 and 0", len(receiver.received), len(excluded.received), len(late.received))
+	}
+	setup.send(sender, makeWithdrawal(bothRoutes))
+	setup.send(otherSender, makeWithdrawal(bothRoutes))
+	setup.settle(0)
+	if setup.settle(time.Minute); len(setup.rib.formerTargets) > 0 {
+		t.Errorf("formerTargets is %v without a route", setup.rib.formerTargets)
+	}
 }

@@ -109,6 +109,8 @@ type RIB struct {
 	hashSeed   maphash.Seed
 	logs       [classCount]routeLog
 	tombstones []tombstone
+	// formerTargets has the keys by which a peer with RouteTargets may hold an earlier best path of a route.
+	formerTargets map[routeID][]filterKey
 	// routeCount excludes tombstones.
 	routeCount, peakRouteCount int
 
@@ -139,7 +141,7 @@ func New(config Config, network node.Network) *RIB {
 	config.maxRetainedTombstones = cmp.Or(config.maxRetainedTombstones, maxRetainedTombstones)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	rib := &RIB{
-		config: config, network: network, hashSeed: maphash.MakeSeed(),
+		config: config, network: network, hashSeed: maphash.MakeSeed(), formerTargets: map[routeID][]filterKey{},
 		connections: map[node.ConnectionID]*peer{}, candidates: map[uint32]pathID{}, maintenanceAt: fabric.Never,
 	}
 	rib.findSource(config.RouterID)

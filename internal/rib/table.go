@@ -23,7 +23,7 @@ type route struct {
 	paths, best pathID
 	class       class
 	// hasLostReceivers is set once a peer may hold the route although it may not be sent the best
-	// path. Such peers get a withdrawal. This replaces a record of what each peer was sent.
+	// path. Such peers get a withdrawal, subject to mayDisclose. This replaces a record of what each peer was sent.
 	hasLostReceivers bool
 }
 
@@ -154,6 +154,7 @@ func (rib *RIB) publishRoute(id routeID, previous pathID, priority class) {
 		rib.logs[entry.class].removeRoute(entry.position)
 		if previous != entry.best && !rib.keepsReceivers(previous, entry.best) {
 			entry.hasLostReceivers = true
+			rib.recordFormerTargets(id, previous)
 		}
 	}
 	if rib.getNLRI(rib.paths.get(entry.best)).IsPerSegment() {
@@ -193,4 +194,5 @@ func (rib *RIB) freeTombstone(id routeID) {
 	rib.index.getShard(entry.hash).remove(indexCell{hash: entry.hash, route: id})
 	rib.freePath(entry.best)
 	rib.routes.remove(id)
+	delete(rib.formerTargets, id)
 }
