@@ -27,6 +27,7 @@ func (r *Reflector) Reconfigure(now fabric.Instant, settings config.Reflector) e
 			r.closePeer(now, p, p.Fail(bgp.CeaseDeconfigured, "the peer was removed from the configuration"))
 		}
 	}
+	r.standard.DeleteRetainedPaths(r.isAllowed)
 	r.replaceMembers(now)
 	r.server.SetTombstoneRetention(settings.TombstoneRetention)
 	for _, p := range r.clients {

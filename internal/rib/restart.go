@@ -92,6 +92,15 @@ func (rib *RIB) runRestartTimers(from *source) {
 	rib.maintenanceAt = min(rib.maintenanceAt, timers.restartEndsAt, timers.staleEndsAt, timers.longLivedEndsAt)
 }
 
+// DeleteRetainedPaths ends the graceful restart of each source without a session whose last address fails isAllowed.
+func (rib *RIB) DeleteRetainedPaths(isAllowed func(fabric.IPv4) bool) {
+	for _, from := range rib.sources {
+		if from.id != localSource && from.peer == nil && !isAllowed(from.address) {
+			rib.deleteStalePaths(from)
+		}
+	}
+}
+
 func (rib *RIB) deleteStalePaths(from *source) {
 	from.restart, from.deletedBelow = stoppedTimers, from.epoch
 	if from.pathCount > from.currentPathCount {

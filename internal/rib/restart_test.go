@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/bgp"
+	"bilvane.example/evpn/internal/fabric"
 )
 
 // restartFixture is a source with routes 0 and 1, whose restart time is 120 s.
@@ -95,4 +96,19 @@ func TestOnlyHardResetEndsRetentionWithNotificationFlag(t *testing.T) {
 		f.rib.RemovePeer(f.now, f.sender.Connection, &bgp.Notification{Code: code})
 		f.requireCountAfter(1, expectedCount)
 	}
+}
+
+func TestRetainedPathsEndWithPermissionOfTheirSource(t *testing.T) {
+	setup := newHarness(t, Config{})
+	receiver := setup.connect(Peer{RouterID: 9, Address: 9})
+	for number := 1; number <= 2; number++ {
+		sender := setup.connect(Peer{RouterID: fabric.RouterID(number), Address: fabric.IPv4(number), Capabilities: makeRestartCapabilities(3600)})
+		setup.send(sender, makeAdvertisement(makeMACRoute(number), 1, 0))
+		setup.rib.RemovePeer(setup.now, sender.Connection, nil)
+	}
+	setup.settle(0)
+	requireRouteCount(t, receiver, 2)
+	setup.rib.DeleteRetainedPaths(func(address fabric.IPv4) bool { return address != 1 })
+	setup.settle(0)
+	requireRouteCount(t, receiver, 1)
 }
