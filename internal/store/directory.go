@@ -55,12 +55,22 @@ func CheckDirectory(directory string, identity Identity) error {
 	return fmt.Errorf("data directory %s: %w", directory, err)
 }
 
+func acquireLock(disk vfs.FS, directory string) (io.Closer, error) {
+	lock, err := disk.Lock(filepath.Join(directory, lockFileName))
+	if _, isOpenError := errors.AsType[*fs.PathError](err); isOpenError {
+		return nil, fmt.Errorf("the lock file is not writable: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("lock failed (is another reflector using it?): %w", err)
+	}
+	return lock, nil
+}
+
 // LockEmptyDirectory creates directory if needed, and keeps reflectors out of it. It fails if it has a store of any format.
 func LockEmptyDirectory(directory string) (io.Closer, error) {
 	if err := createDirectory(vfs.Default, directory); err != nil {
 		return nil, err
 	}
-	lock, lockErr := vfs.Default.Lock(filepath.Join(directory, lockFileName))
+	lock, lockErr := acquireLock(vfs.Default, directory)
 	versions, err := listFormats(vfs.Default, directory)
 	if len(versions) > 0 {
 		err = fmt.Errorf("%s already has a store: stop the reflector, and move %s away first", directory, getFormatPath(directory, versions[0]))
@@ -69,7 +79,7 @@ func LockEmptyDirectory(directory string) (io.Closer, error) {
 	case lockErr == nil && err != nil:
 		return nil, errors.Join(err, lock.Close())
 	case lockErr != nil && err == nil:
-		return nil, fmt.Errorf("lock of %s failed (is a reflector using it?): %w", directory, lockErr)
+		return nil, fmt.Errorf("data directory %s: %w", directory, lockErr)
 	}
 	return lock, err
 }

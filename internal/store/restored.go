@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +24,10 @@ func (store *Store) MarkBackup(savedAt fabric.Timestamp) error {
 	return replaceFile(store.options.FS, filepath.Join(store.databasePath, restoredFileName), encodeRestoredFile(savedAt))
 }
 
-func isMarkedBackup(disk vfs.FS, databasePath string, savedAt fabric.Timestamp) bool {
+func isMarkedBackup(disk vfs.FS, databasePath string, savedAt fabric.Timestamp) (bool, error) {
 	data, err := readFile(disk, filepath.Join(databasePath, restoredFileName))
-	return err == nil && bytes.Equal(data, encodeRestoredFile(savedAt))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return bytes.Equal(data, encodeRestoredFile(savedAt)), err
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -160,7 +161,10 @@ func Lock(directory string, options Options) (*Store, error) {
 // so far are records of one commit, but others are missing, and the metadata does not describe them.
 // Load may be called once, and not concurrently with Snapshot or Close.
 func (store *Store) Load(deliver func(part Contents)) (isIntact bool, err error) {
-	err = store.readDatabase(deliver)
+	if err = store.readDatabase(deliver); errors.Is(err, syscall.EIO) {
+		// The error may be transient, and the database may have the only copy of an address.
+		return false, fmt.Errorf("read data directory %s: %w; if the I/O error persists, move %s away to start with an empty store", store.directory, err, store.databasePath)
+	}
 	if isIntact = err == nil; errors.Is(err, ErrCorrupt) {
 		store.options.Logger.Error("starting with an empty store", "error", err, "moved_to", filepath.Join(store.directory, corruptDirectory))
 		err = store.quarantineDatabase()
@@ -202,10 +206,8 @@ func (store *Store) lockDirectory() error {
 		return err
 	}
 	store.databasePath = path
-	if store.lock, err = disk.Lock(filepath.Join(store.directory, lockFileName)); err != nil {
-		return fmt.Errorf("lock failed (is another reflector using it?): %w", err)
-	}
-	return nil
+	store.lock, err = acquireLock(disk, store.directory)
+	return err
 }
 
 func (store *Store) unlockDirectory() error {
@@ -227,7 +229,9 @@ func (store *Store) readDatabase(deliver func(part Contents)) error {
 	} else if err != nil {
 		return err
 	}
-	db.metadata.IsBackup = isMarkedBackup(store.options.FS, store.databasePath, db.metadata.SavedAt)
+	if db.metadata.IsBackup, err = isMarkedBackup(store.options.FS, store.databasePath, db.metadata.SavedAt); err != nil {
+		return db.closeAfterError(err)
+	}
 	summary, err := db.scanRecords(deliver)
 	if err := db.closeAfterError(err); err != nil {
 		return err
