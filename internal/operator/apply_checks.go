@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // CheckRemovals refuses an inventory that lacks a working switch, or would disconnect a VM. It changes nothing,
@@ -121,14 +122,14 @@ func (rollout *Rollout) checkUnlistedRack(ctx context.Context, source *Node, rac
 	return rollout.requireNoAddress(ctx, source, rack, fmt.Sprintf("is not in the inventory; migrate its VMs, or use 'evpn retire --rack %d'", rack))
 }
 
-// countAddresses counts at most limit of the addresses of rack in the table of source.
-func (f *Fabric) countAddresses(ctx context.Context, source *Node, rack fabric.RackID, limit int) (int, error) {
-	records, err := AskNode(ctx, f, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: rack, Limit: limit}))
-	return len(records), err
+// countAddresses counts the addresses of rack in the table of source, up to admin.MaxListedAddresses, without the entries of static_segments.
+func (f *Fabric) countAddresses(ctx context.Context, source *Node, rack fabric.RackID) (int, error) {
+	records, err := AskNode(ctx, f, source, admin.ListAddresses.Bind(admin.AddressFilter{Rack: rack, Limit: admin.MaxListedAddresses}))
+	return len(slices.DeleteFunc(records, func(record fabric.Address) bool { return record.MAC == packet.GetRackMAC(rack) })), err
 }
 
 func (rollout *Rollout) requireNoAddress(ctx context.Context, source *Node, rack fabric.RackID, problem string) error {
-	addressCount, err := rollout.nodes.countAddresses(ctx, source, rack, 1)
+	addressCount, err := rollout.nodes.countAddresses(ctx, source, rack)
 	if err == nil && addressCount > 0 {
 		err = fmt.Errorf("%w: rack %d has addresses, but %s", ErrRefused, rack, problem)
 	}

@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/deploy"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/pki"
 )
 
@@ -73,5 +74,14 @@ func TestRolloutAsksRackProcessThatLeavesInventory(t *testing.T) {
 		rollout := &Rollout{nodes: f, survey: &Survey{}, Differences: []*Difference{{target: target, Changes: []config.Change{{Key: "links[2].address", From: host.Listen.String()}}}}}
 		expectRefusal(t, testCase, rollout.CheckRemovals(t.Context()), testCase.isRefused)
 		requireResult(0, stopServer())
+	}
+}
+
+func TestStaticSegmentDoesNotBlockRemovalOfRack(t *testing.T) {
+	static := fabric.Address{Key: fabric.Key{VNI: 1, MAC: packet.GetRackMAC(2)}, Rack: 2}
+	for _, records := range [][]fabric.Address{{static}, {static, {Key: fabric.Key{VNI: 2, MAC: 1}, Rack: 2}}} {
+		f := newUpgradeFabric(t)
+		source := f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) { handleConstant(server, admin.ListAddresses, records) })
+		expectRefusal(t, records, (&Rollout{nodes: f}).checkUnlistedRack(t.Context(), source, 2), len(records) > 1)
 	}
 }

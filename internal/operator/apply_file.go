@@ -39,7 +39,7 @@ func (f *Fabric) ApplyFile(ctx context.Context, target *Node, path string) (outc
 		liveNodes = f.SurveyForQuery(ctx).withoutSilent(f)
 	}
 	for _, rack := range racks {
-		addressCount, err := f.countAddresses(ctx, target, rack, admin.MaxListedAddresses)
+		addressCount, err := f.countAddresses(ctx, target, rack)
 		if err != nil {
 			return outcome, err
 		} else if addressCount == 0 {

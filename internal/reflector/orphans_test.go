@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/wire"
 )
 
@@ -66,5 +67,31 @@ func TestAddressesOfRackWithoutAttachmentTimeOutUnlessItIsConfigured(t *testing.
 				t.Errorf("the record is %+v and the links are %+v, expected %+v", current, f.reflector.attachments[rack], test)
 			}
 		})
+	}
+}
+
+func TestStaticSegmentIsWithdrawnWithLastLinkOfItsRack(t *testing.T) {
+	const rack fabric.RackID = 900
+	f := newFixture(t)
+	settings := f.reflector.config
+	settings.Mesh = nil
+	if err := f.reflector.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+	vm, static := newAddress(100, 1, rack, 5), newAddress(100, 2, rack, 5)
+	static.MAC = packet.GetRackMAC(rack)
+	f.reflector.server.MergeAddress(f.Now, &vm)
+	f.reflector.server.MergeAddress(f.Now, &static)
+	switches := []config.Peer{firstSwitch, secondSwitch}
+	for _, member := range switches {
+		f.reflector.applyAttachment(nil, newPlaceholder(rack, config.Client{Peer: member}))
+	}
+	for index, member := range switches {
+		f.reflector.RemoveAttachment(f.Now, rack, member.RouterID)
+		f.RunFor(orphanDelay)
+		static, _ = f.reflector.server.GetAddress(static.Key)
+		if vm, _ = f.reflector.server.GetAddress(vm.Key); vm.IsWithdrawn() || static.IsWithdrawn() != (index == len(switches)-1) {
+			t.Errorf("after %d removals the static entry is %+v, and the VM is %+v", index+1, static, vm)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // Addresses are stored, and attachments are not. So after a restart of every node, or a restore, a rack that has left the
@@ -32,7 +33,13 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 	isEveryReflectorServing := r.isMeshComplete() && len(r.mesh) == len(r.neighbors) && !slices.ContainsFunc(r.mesh, func(p *peer) bool { return !p.status.IsServing })
 	isConfigured := r.replaceLostAttachments(now)
 	for _, rack := range r.addresses.byRack.ListKeys() {
-		if r.addresses.getRack(rack).addressCount == 0 || len(r.attachments[rack]) > 0 || isConfigured[rack] || !isEveryReflectorServing {
+		if r.addresses.getRack(rack).addressCount == 0 || !isEveryReflectorServing {
+			continue
+		}
+		if r.isEveryLinkRemoved(rack) {
+			budget = r.withdrawStaticSegments(now, rack, budget)
+		}
+		if len(r.attachments[rack]) > 0 || isConfigured[rack] {
 			continue
 		}
 		if state.since == nil {
@@ -48,6 +55,25 @@ func (r *Reflector) expireUnattachedRacks(now fabric.Instant) {
 			}
 		}
 	}
+}
+
+// isEveryLinkRemoved reports whether rack has had links to the fabric's own switches only, and has none left.
+func (r *Reflector) isEveryLinkRemoved(rack fabric.RackID) bool {
+	links := r.attachments[rack]
+	return len(links) > 0 && !slices.ContainsFunc(links, func(link fabric.Attachment) bool { return !link.IsRemoved || isThirdPartyLink(link) })
+}
+
+// withdrawStaticSegments withdraws the entries of the static_segments of rack, which no switch ages after the removal of its
+// last link. A switch that gets a link to rack advertises its own again. It returns what remains of budget.
+func (r *Reflector) withdrawStaticSegments(now fabric.Instant, rack fabric.RackID, budget int) int {
+	for _, vni := range r.addresses.listRackSegments(rack) {
+		if record, _ := r.server.GetAddress(fabric.Key{VNI: vni, MAC: packet.GetRackMAC(rack)}); record.Location() == rack && budget > 0 {
+			record.Withdraw(r.server.GetWithdrawalTime(now), true)
+			r.server.MergeAddress(now, &record)
+			budget--
+		}
+	}
+	return budget
 }
 
 // replaceLostAttachments writes a record for each configured link that has none, if its rack has addresses. The reflectors
