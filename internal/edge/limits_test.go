@@ -174,3 +174,39 @@ func TestSeveralTenantsAtTheirRateSpareAnother(t *testing.T) {
 		t.Errorf("flooded %d frames, expected at most %d", flooded, limit)
 	}
 }
+
+func (fixture *limitFixture) reloadConfig(change func(*config.Switch)) {
+	fixture.t.Helper()
+	settings := fixture.device.Config
+	change(&settings)
+	if err := fixture.Reconfigure(fixture.now, settings); err != nil {
+		fixture.t.Fatal(err)
+	}
+}
+
+func TestRaisedRatesApplyAtOnce(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 10, LearningRate: 1, BroadcastRate: 1})
+	fixture.announceVMs(10, 1, 10)
+	fixture.sendBroadcasts(10, 1)
+	fixture.reloadConfig(func(*config.Switch) {})
+	fixture.announceVMs(10, 11, 1)
+	fixture.expectState(10, node.DropRateLimit, 1)
+	fixture.reloadConfig(func(settings *config.Switch) {
+		settings.Limits.LearningRate, settings.Limits.BroadcastRate = 1000, 1000
+	})
+	fixture.now = fixture.now.Add(10 * time.Millisecond)
+	fixture.announceVMs(10, 11, 5)
+	fixture.sendBroadcasts(10, 100)
+	fixture.expectState(15, node.DropRateLimit, 1)
+}
+
+func TestStaticSegmentsCountAsNoAddressOfTheirRack(t *testing.T) {
+	fixture := newLimitFixture(t, config.SwitchLimits{AddressesPerRack: 2})
+	for vni := fabric.VNI(1); vni <= 4; vni++ {
+		record := fabric.Address{Key: fabric.Key{VNI: vni, MAC: packet.GetRackMAC(1)}, Sequence: 1, Rack: 1}
+		fixture.mergeRecord(fixture.now, fixture.tenants.Join(fixture.now, vni), &record)
+	}
+	fixture.announceVMs(1, 1, 1)
+	fixture.expectState(1, node.DropAddressLimit, 0)
+	fixture.reloadConfig(func(settings *config.Switch) { settings.Links = nil })
+}

@@ -33,6 +33,10 @@ func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
 	if change := settings.AddressTimeout - s.device.Config.AddressTimeout; change != 0 {
 		s.learner.RescheduleAging(now, change)
 	}
+	s.tenants.RescheduleIdle(settings.SegmentHoldDown - s.device.Config.SegmentHoldDown)
+	if settings.Limits != s.device.Config.Limits {
+		s.tenants.RefillBuckets()
+	}
 	s.device.Config = settings
 	for _, l := range removed {
 		s.removeLink(now, l)

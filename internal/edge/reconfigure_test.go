@@ -158,3 +158,17 @@ func TestReloadedTimeoutAppliesToSilentIP(t *testing.T) {
 		}
 	}
 }
+
+func TestReloadedHoldDownAppliesToEverySegment(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.edge.tenants.Join(f.Now, testVNI+1)
+	settings := f.edge.device.Config
+	settings.SegmentHoldDown = time.Second
+	if err := f.edge.Reconfigure(f.Now, settings); err != nil {
+		t.Fatal(err)
+	}
+	f.edge.tenants.Join(f.Now, testVNI+2)
+	if f.RunFor(3 * time.Second); f.edge.tenants.Count() != 1 {
+		t.Errorf("%d tenant segments are imported, expected only the one with a local address", f.edge.tenants.Count())
+	}
+}

@@ -2,7 +2,8 @@ package fabric
 
 import "time"
 
-// TokenBucket is the instant at which the bucket is full again. The zero value is full.
+// TokenBucket is the instant at which the bucket is full again. The zero value is full. Any other
+// value stands for a number of tokens only at the rate with which they were taken.
 type TokenBucket Instant
 
 // Take returns the bucket without one token, and whether it had one. rate is in tokens per second.

@@ -5,6 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // refusalLogInterval bounds the log per link and reason.
@@ -32,6 +33,13 @@ type Usage struct {
 	// ReservationCount counts the addresses of prepared migrations into the rack.
 	AddressCount, ReservationCount int
 	nextLogAt                      [refusalCount]fabric.Instant
+}
+
+// CountAddress adds delta to Usage.AddressCount, unless mac is that of a static tenant segment's entry, which stands for no VM.
+func (l *Link) CountAddress(mac fabric.MAC, delta int) {
+	if mac != packet.GetRackMAC(l.Rack) {
+		l.Usage.AddressCount += delta
+	}
 }
 
 // Refuse counts a drop, and logs it with details.

@@ -34,6 +34,16 @@ func takeTokens(now fabric.Instant, tenant, reserve, rack *fabric.TokenBucket, r
 	return true
 }
 
+// RefillBuckets must accompany a change of Config.Limits, because the state of a fabric.TokenBucket is valid for only one rate and burst.
+func (s *Set) RefillBuckets() {
+	for _, l := range s.links.List() {
+		l.Usage.RateBuckets = links.RateBuckets{}
+	}
+	for tenant := range s.All() {
+		tenant.buckets, tenant.reserve = links.RateBuckets{}, links.RateBuckets{}
+	}
+}
+
 // AdmitAddress reports whether the switch may start work on the address mac, which the table has at
 // location. One that is in the rack already is never refused.
 func (s *Set) AdmitAddress(now fabric.Instant, l *links.Link, tenant *Segment, mac fabric.MAC, location fabric.RackID) bool {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/device"
@@ -87,6 +88,13 @@ func (s *Set) queueIdle(now fabric.Instant, tenant *Segment) {
 	}
 }
 
+// RescheduleIdle applies a change of Config.SegmentHoldDown to the running hold-downs, which keeps s.idle ordered.
+func (s *Set) RescheduleIdle(change time.Duration) {
+	for index := range s.idle {
+		s.idle[index].checkAt = s.idle[index].checkAt.Add(change)
+	}
+}
+
 // LeaveIdle drops the tenant segments whose hold-down has ended, and reports whether there was one.
 func (s *Set) LeaveIdle(now fabric.Instant) (hasLeft bool) {
 	for len(s.idle) > 0 && s.idle[0].checkAt <= now && s.IsMeshComplete() {
@@ -123,11 +131,11 @@ func (s *Set) RecordLocation(now fabric.Instant, tenant *Segment, key fabric.Key
 	}
 	if entered = s.links.Find(current); entered != nil {
 		s.ReleaseAddress(current, key)
-		entered.Usage.AddressCount++
+		entered.CountAddress(key.MAC, 1)
 		tenant.localCount++
 	}
 	if left = s.links.Find(previous); left != nil {
-		left.Usage.AddressCount--
+		left.CountAddress(key.MAC, -1)
 		if current == fabric.NoRack && !left.IsWorking() {
 			tenant.failedLink = left
 		}
@@ -191,10 +199,10 @@ func (s *Set) CountLocalAddresses(now fabric.Instant, l *links.Link, sign int32)
 	for _, tenant := range s.List(nil) {
 		tenant.TrackRacks(s.links.GetRacks())
 		previousCount := tenant.localCount
-		tenant.VisitLive(func(_ fabric.MAC, rack fabric.RackID) {
+		tenant.VisitLive(func(mac fabric.MAC, rack fabric.RackID) {
 			if rack == l.Rack {
 				tenant.localCount += sign
-				l.Usage.AddressCount += int(sign)
+				l.CountAddress(mac, int(sign))
 			}
 		})
 		if tenant.failedLink == l {
