@@ -19,6 +19,8 @@ const (
 	interfaceCheckInterval = time.Second
 	// maxHeldFrames is the default queue length of a TAP device.
 	maxHeldFrames = 1000
+	// activationSaveTimeout is how long a port's frames wait for its file. It is part of the 1 s that a move may take.
+	activationSaveTimeout = 250 * time.Millisecond
 )
 
 // attachment is a VM that the API has attached.
@@ -37,7 +39,7 @@ type attachment struct {
 	// failure is why the device has failed, or "".
 	failure            string
 	stateBeforeFailure node.VMState
-	// heldFrames starts with the frame that will activate the port, once that is saved.
+	// heldFrames starts with the frame that will activate the port, once that is saved or activationSaveTimeout has passed.
 	heldFrames []heldFrame
 }
 
@@ -191,22 +193,39 @@ func (service *vmService) handleFrame(now, sentAfter fabric.Instant, attached *a
 	}
 }
 
+// activateByFrame releases the held frames also if the save fails or stalls, because the guest has left its source.
+// The timeout includes the VM's lock, which an earlier save may hold.
 func (service *vmService) activateByFrame(attached *attachment) {
 	name := attached.origin.GetName()
+	timer := time.AfterFunc(activationSaveTimeout, func() {
+		if service.releaseHeldFrames(attached) {
+			service.process.environment.Logger.Warn("activated a VM before its file was saved",
+				"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "timeout", activationSaveTimeout)
+		}
+	})
+	defer timer.Stop()
 	defer service.locks.lockVM(name)()
-	// The frames are dropped if the attachment has ended meanwhile.
+	// Meanwhile the timer may have released the frames, or the end of the attachment dropped them.
 	if isHeld, _ := callOnLoop(service.process, func(fabric.Instant) (bool, error) { return attached.heldFrames != nil, nil }); !isHeld {
 		return
 	}
-	// The guest has arrived, so it gets its network even if the file cannot be written.
 	service.logSaveError(name, service.saveActivation(name))
+	service.releaseHeldFrames(attached)
+	// If a call has activated the VM first, the frames have not produced the state that was saved.
+	service.markChanged(name)
+}
+
+// releaseHeldFrames passes the held frames to the rack, and reports whether there were any.
+func (service *vmService) releaseHeldFrames(attached *attachment) (hadFrames bool) {
+	name := attached.origin.GetName()
 	// It fails only while the process stops.
 	_ = service.process.driver.Do(func(now fabric.Instant) {
 		for _, held := range attached.heldFrames {
 			service.host.HandlePortFrame(now, held.sentAfter, name.Rack, name.GetKey(), held.frame)
 		}
-		attached.heldFrames = nil
+		hadFrames, attached.heldFrames = attached.heldFrames != nil, nil
 	})
+	return hadFrames
 }
 
 // failVM runs on the loop, or before it.

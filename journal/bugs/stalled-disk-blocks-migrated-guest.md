@@ -6,4 +6,13 @@
 - **Cause:** `activateByFrame` in `internal/daemon/vmdevices.go` waits for the VM's lock and for `saveActivation` without a timeout, although it activates the port after a write that fails.
 - **Release:** 0e3c786 does not have it, so it is a regression.
 
-Test: `test/bugs/guests/stalled_disk_blocks_migrated_guest.py`.
+## Fix
+
+The guest has left its source, so its network must not depend on the disk. A stalled save is now treated like a failed one: after 250 ms the held frames are released, without the VM's lock, and the log has a warning. The file follows when the disk resumes.
+
+Activating before the save, as 0e3c786 did, was rejected: a [crash](crash-forgets-durable-activation.md) could then forget an activation on a healthy disk too.
+
+Cost: after a crash during the stall the port is `inactive` until the guest's next frame. `vm wait` and `vm list` still wait for the file, so neither has reported `durable` by then.
+The periodic device check also waits for that VM's lock, which delays the check of other VMs.
+
+Tests: `TestRARPActivatesPortWhileSaveIsBlocked`, `test/bugs/guests/stalled_disk_blocks_migrated_guest.py`.
