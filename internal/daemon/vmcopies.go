@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/atomicfile"
@@ -109,28 +112,71 @@ func (files *vmFiles) getCopyPath(path string) string {
 	return filepath.Join(files.copies.directory, filepath.Base(path))
 }
 
-// copyPath removes the copy of a file that is missing, or that it cannot copy. It only logs a failure, because a process
-// also runs with a read-only configuration directory.
+// copyPath removes the copy of a file that is missing, or that it cannot copy. It keeps that of a damaged file.
 func (files *vmFiles) copyPath(path string) {
+	files.updateCopy(path, func() ([]byte, error) { return os.ReadFile(path) })
+}
+
+// updateCopy makes the result of getContent the copy of path. It only logs a failure, because a process also runs with a
+// read-only configuration directory.
+func (files *vmFiles) updateCopy(path string, getContent func() ([]byte, error)) {
 	if files.copies.directory == "" {
 		return
 	}
 	files.copies.writeSlots <- struct{}{}
 	defer func() { <-files.copies.writeSlots }()
 	copyPath := files.getCopyPath(path)
-	content, err := os.ReadFile(path)
-	if copied, copyErr := os.ReadFile(copyPath); err == nil && (copyErr != nil || !bytes.Equal(copied, content)) {
+	content, err := getContent()
+	if err == nil && filepath.Ext(path) != markerSuffix && !json.Valid(content) {
+		return
+	}
+	copied, copyErr := os.ReadFile(copyPath)
+	if err == nil && copyErr == nil && bytes.Equal(copied, content) || errors.Is(err, fs.ErrNotExist) && errors.Is(copyErr, fs.ErrNotExist) {
+		return
+	}
+	syncErr := syncOriginal(path)
+	if err == nil {
 		if err = os.MkdirAll(files.copies.directory, 0o700); err == nil {
 			err = atomicfile.Write(copyPath, bytes.NewReader(content), 0o600)
 		}
 	}
-	if err == nil {
-		return
-	}
-	if removeErr := removeVMFile(copyPath); errors.Is(err, fs.ErrNotExist) {
-		err = removeErr
-	}
 	if err != nil {
+		if removeErr := removeVMFile(copyPath); errors.Is(err, fs.ErrNotExist) {
+			err = removeErr
+		}
+	}
+	if err = errors.Join(err, syncErr); err != nil {
 		files.copies.logger.Warn("cannot save the configured VMs for a reboot", "file", copyPath, "error", err)
 	}
+}
+
+// syncOriginal makes the content of path, or its absence, durable. A directory that outlives a power loss takes
+// precedence over the copies, so it must not be older. One on tmpfs does not outlive it.
+func syncOriginal(path string) error {
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(filepath.Dir(path), &fileSystem) == nil && fileSystem.Type == unix.TMPFS_MAGIC {
+		return nil
+	}
+	for _, syncedPath := range []string{path, filepath.Dir(path)} {
+		file, err := os.Open(syncedPath)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFileOrCopy calls read for path, and after an error for its copy. If both fail, it returns the error of path, unless
+// only the copy exists.
+func readFileOrCopy[File any](files *vmFiles, path string, read func(string) (File, error)) (File, error) {
+	file, err := read(path)
+	if err != nil && files.copies.directory != "" {
+		if copied, copyErr := read(files.getCopyPath(path)); copyErr == nil || errors.Is(err, fs.ErrNotExist) {
+			return copied, copyErr
+		}
+	}
+	return file, err
 }

@@ -85,7 +85,7 @@ func readVMFile(path string) (file decodedVMFile, err error) {
 }
 
 func (service *vmService) restoreVM(path string) error {
-	file, err := readVMFile(path)
+	file, err := readFileOrCopy(service.files, path, readVMFile)
 	switch {
 	case err != nil:
 		return err

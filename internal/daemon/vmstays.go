@@ -32,16 +32,20 @@ func (service *vmService) matchesConfiguration(vm *admin.VM) bool {
 	return isConfigured && configured == newArrival(vm).VM
 }
 
-// restoreStays follows restoreVMs, and precedes the loop. Without a readable file, each configured VM begins a new stay.
+func readStaysFile(path string) (stays staysFile, err error) {
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &stays)
+	}
+	return stays, err
+}
+
+// restoreStays follows restoreVMs, and precedes the loop. Without a readable file or copy, each configured VM begins a new stay.
 func (service *vmService) restoreStays() {
 	if service.files.directory == "" {
 		return
 	}
-	var stays []savedStay
-	content, err := os.ReadFile(service.files.getStaysPath())
-	if err == nil {
-		err = json.Unmarshal(content, &stays)
-	}
+	stays, err := readFileOrCopy(service.files, service.files.getStaysPath(), readStaysFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		service.process.environment.Logger.Error("cannot restore the versions of the configured VMs", "file", service.files.getStaysPath(), "error", err)
 		stays = nil
@@ -71,10 +75,12 @@ func (service *vmService) writeStays(stays []savedStay) {
 	case service.files.directory == "":
 	case len(stays) == 0:
 		err = removeVMFile(path)
+		service.files.copyPath(path)
 	default:
 		err = service.files.writePath(path, staysFile(stays))
+		// The stays are announced also if path cannot be written.
+		service.files.updateCopy(path, func() ([]byte, error) { return json.Marshal(stays) })
 	}
-	service.files.copyPath(service.files.getStaysPath())
 	if err != nil {
 		service.process.environment.Logger.Error("cannot save the versions of the configured VMs", "error", err)
 	}

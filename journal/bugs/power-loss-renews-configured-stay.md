@@ -6,4 +6,16 @@
 - **Cause:** `restoreStays` in `internal/daemon/vmstays.go` reads the synced file only if the whole directory is missing, not if its `configured.stays` is missing or unreadable. The VM then begins a new stay.
 - **Release:** 0e3c786 has it too, without either file.
 
-Test: `test/bugs/guests/power_loss_renews_configured_stay.py`.
+## Fix
+
+A file that was not synced took precedence over its synced copy. That also applied to the file of a single VM: an empty one revived a migrated VM, and then replaced its intact copy.
+
+- A file and its directory are synced before the copy changes, except on tmpfs. So a power loss leaves no file that is older than its copy, or missing.
+- A start reads the copy of an unreadable file, and of a missing `configured.stays`. Invalid JSON never replaces a copy.
+- The copy of `configured.stays` is written also if the original cannot be.
+
+The missing file of a single VM is still not restored, because its deletion returns the VM to its rack.
+
+Cost: two more `fsync` calls for each save of a configured VM, if the admin socket is on a persistent file system. To begin new stays, both `configured.stays` files must be deleted.
+
+Tests: `TestCopyReplacesUnreadableStaysFile`, `TestCopyReplacesEmptyFileOfMigratedVM`, `test/bugs/guests/power_loss_renews_configured_stay.py`.
