@@ -110,7 +110,7 @@ func (snapshot *vmSnapshot) getFile() vmFile {
 	return newDetachedFile(snapshot.detached, snapshot.isConfigured)
 }
 
-// vmFiles keeps one file per VM beside the admin socket, for the next process. Nothing is
+// vmFiles keeps one file per VM beside the admin socket, for the next process. Only those of configured VMs are
 // synced, because the attached VMs and their devices do not outlive the host either.
 type vmFiles struct {
 	// directory is "" for a process without an admin socket.
@@ -300,18 +300,39 @@ func (service *vmService) applyChange(name admin.VMName, apply func(fabric.Insta
 	return err
 }
 
-// saveActivation needs the VM's lock. It saves an inactive VM as the active one that it is about to be.
-func (service *vmService) saveActivation(name admin.VMName) error {
-	snapshot, err := callOnLoop(service.process, func(now fabric.Instant) (vmSnapshot, error) {
-		service.host.FixSequence(now, name.Rack, name.GetKey())
-		snapshot := service.takeSnapshot(name)
-		service.markActive(now, &snapshot.saved)
-		return snapshot, nil
+// saveInAdvance needs the VM's lock. It saves a hosted VM as it will be after a change. predict runs on the loop, edits
+// the snapshot, and reports whether the change affects the file.
+func (service *vmService) saveInAdvance(name admin.VMName, predict func(fabric.Instant, *vmSnapshot) bool) error {
+	var snapshot vmSnapshot
+	isChanged, err := callOnLoop(service.process, func(now fabric.Instant) (bool, error) {
+		snapshot = service.takeSnapshot(name)
+		return snapshot.hostErr == nil && predict(now, &snapshot), snapshot.hostErr
 	})
-	if err != nil || snapshot.attached == nil || snapshot.state != node.VMInactive {
+	switch {
+	case err != nil:
 		return err
+	case !isChanged:
+		return service.saveChange(name)
 	}
-	return service.files.write(name, &snapshot.saved)
+	return service.files.writeSnapshot(name, &snapshot)
+}
+
+// saveActivation needs the VM's lock. It saves the result of rack.Host.ActivateVM in advance.
+func (service *vmService) saveActivation(name admin.VMName) error {
+	return service.saveInAdvance(name, func(now fabric.Instant, snapshot *vmSnapshot) bool {
+		switch saved := &snapshot.saved; {
+		case snapshot.state == node.VMInactive || snapshot.state == node.VMSuperseded:
+			service.host.FixSequence(now, name.Rack, name.GetKey())
+			*snapshot = service.takeSnapshot(name)
+			service.markActive(now, saved)
+		case snapshot.state.IsActive() && (saved.TargetRack != fabric.NoRack || saved.HasExpiredDeparture):
+			// If the process ends before the rack has renewed the claim, a repeated call must still do that.
+			saved.TargetRack, saved.HasExpiredDeparture = fabric.NoRack, true
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 // markActive runs on the loop. It makes saved the file of a stay that begins now.

@@ -26,14 +26,25 @@ const (
 
 // prepareDeparture returns once the port may stop, which a detach or the deletion of its device does without a pause.
 func (service *vmService) prepareDeparture(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
-	unlock := service.locks.lockVM(request.VMName)
-	vm, err := service.changeVM(request.VMName, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
-		return service.host.PrepareDeparture(now, id, key, request.TargetRack)
-	})
-	if unlock(); err != nil {
+	vm, err := service.startDeparture(request.VMName, request.TargetRack)
+	if err != nil {
 		return vm, err
 	}
 	return vm, service.callWhenPausable(ctx, request.VMName, func(fabric.Instant) error { return nil })
+}
+
+func (service *vmService) startDeparture(name admin.VMName, target fabric.RackID) (admin.VM, error) {
+	defer service.locks.lockVM(name)()
+	if err := service.saveInAdvance(name, func(_ fabric.Instant, snapshot *vmSnapshot) bool {
+		isChanged := snapshot.state.IsActive() && snapshot.saved.TargetRack != target
+		snapshot.saved.TargetRack = target
+		return isChanged
+	}); err != nil {
+		return admin.VM{}, err
+	}
+	return service.changeVM(name, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+		return service.host.PrepareDeparture(now, id, key, target)
+	})
 }
 
 // pauseVM waits only if it overlaps prepareDeparture, or follows a restart.

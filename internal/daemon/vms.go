@@ -236,16 +236,17 @@ func (service *vmService) activateVM(_ context.Context, name admin.VMName) (admi
 	return service.changeVM(name, service.host.ActivateVM)
 }
 
-// changeVM needs the VM's lock. It calls change on the loop, saves the result, and returns the VM as it is then.
+// changeVM needs the VM's lock. It follows saveInAdvance, calls change on the loop, and returns the VM as it is then.
 func (service *vmService) changeVM(name admin.VMName, change func(fabric.Instant, fabric.RackID, fabric.Key) error) (admin.VM, error) {
-	vm, err := callOnLoop(service.process, func(now fabric.Instant) (admin.VM, error) {
-		if err := change(now, name.Rack, name.GetKey()); err != nil {
-			return admin.VM{}, err
-		}
-		snapshot := service.takeSnapshot(name)
-		return snapshot.saved.VM, snapshot.hostErr
+	var vm admin.VM
+	err := service.applyChange(name, func(now fabric.Instant) error {
+		err := change(now, name.Rack, name.GetKey())
+		vm = service.takeSnapshot(name).saved.VM
+		return err
 	})
-	return vm, cmp.Or(err, service.saveChange(name))
+	// The rack has added the revision. If this fails, the first file still restores the VM, and the save is repeated.
+	_ = service.saveChange(name)
+	return vm, err
 }
 
 // describeVM runs on the loop.
