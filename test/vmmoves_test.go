@@ -140,14 +140,6 @@ func TestConfiguredVMLeavesRackWithFullDisk(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
-	restartSource := func() {
-		nodes.killNode("rack1")
-		nodes.startNode("rack", "rack1", fmt.Sprintf(`
-listen: HOST:1900
-racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}],
-  vms: [{vni: 100, mac: "%v", ip: 192.168.0.1, managed: true}]}]`, getGuestMAC(1)))
-		nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
-	}
 	directory := filepath.Join(nodes.directory, "rack1.sock.vms")
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		t.Fatal(err)
@@ -161,13 +153,13 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 		}
 	})
 	nodes.writeFile("rack1.sock.vms/filler", "x")
-	restartSource()
+	nodes.restartRackWithConfiguredVM()
 	nodes.waitForState(1, 1, node.VMDurable)
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 3"+formatVMFlags(1, 1), 2, "the VM stays in rack 1")
-	restartSource()
+	nodes.restartRackWithConfiguredVM()
 	nodes.waitForState(1, 1, node.VMDurable)
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 1), 0, "migrated")
-	restartSource()
+	nodes.restartRackWithConfiguredVM()
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
 	nodes.expectStableLocation(getGuestMAC(1), 2)
 }
