@@ -10,12 +10,26 @@ import (
 )
 
 // omitBlockedAnnouncements removes from remaining the pending announcements of the rack process target that no switch can
-// accept before a repair: those of an unattached rack, and those of frozen addresses. reasons holds all that target reports.
+// accept before a repair: those of a rack without an active link, and those of frozen addresses. reasons holds all that target reports.
 func (plan *RollingRestart) omitBlockedAnnouncements(ctx context.Context, target *Node, reasons, remaining node.Reasons) node.Reasons {
 	return slices.DeleteFunc(remaining, func(reason node.Reason) bool {
 		return reason.Kind == node.ReasonAnnouncementsPending && (slices.Contains(reasons, node.Reason{Kind: node.ReasonRackUnattached, Rack: reason.Rack}) ||
-			reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
+			plan.hasOnlyStandbyLinks(ctx, target, reasons, reason.Rack) || reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
 	})
+}
+
+// hasOnlyStandbyLinks reports whether rack in target has a standby link, and none that is up.
+func (plan *RollingRestart) hasOnlyStandbyLinks(ctx context.Context, target *Node, reasons node.Reasons, rack fabric.RackID) bool {
+	if !slices.ContainsFunc(reasons, func(reason node.Reason) bool { return reason.Kind == node.ReasonLinkStandby && reason.Rack == rack }) {
+		return false
+	}
+	links, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetLinks)
+	for _, link := range links {
+		if link.Rack == rack && link.State == fabric.LinkUp.String() {
+			return false
+		}
+	}
+	return err == nil
 }
 
 // updateFrozenKeys asks the switches for their frozen addresses. It must not overlap the restart of a node.

@@ -92,8 +92,7 @@ func (rack *rack) restartAnnouncements(now fabric.Instant) {
 // probe a VM before the rack's end of the link is up again.
 func (rack *rack) markExpiry() {
 	for index := range rack.vms.entries {
-		entry := &rack.vms.entries[index]
-		entry.mayHaveExpired, entry.isClaimDelayed = true, entry.arrivedAt != 0 && !entry.hasBeenAccepted && !entry.isRestored
+		rack.vms.entries[index].mayHaveExpired = true
 	}
 }
 
@@ -366,10 +365,6 @@ func (rack *rack) acceptUnmanaged(entry *vm) {
 }
 
 func (host *Host) queueAnnouncement(now fabric.Instant, rack *rack, link *link, entry *vm) {
-	if entry.isClaimDelayed && entry.revision == 0 && !entry.hasBeenAccepted && link.token.clock.Read(now) != 0 && !link.token.isSwitchOutdated {
-		// An earlier stay may have timed out since the claim. A reflector takes only a record without a revision for a part of that.
-		entry.revision = host.getNextRevision(now, rack, entry)
-	}
 	host.queueEntry(now, rack, link, packet.Announcement{
 		Key: entry.key, Sequence: entry.sequence, Revision: entry.revision, IP: entry.ip,
 		IsDeleted: entry.state == vmDeleted, MayHaveExpired: entry.mayHaveExpired,

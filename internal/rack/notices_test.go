@@ -206,9 +206,6 @@ func TestRevisionForAnUnknownAddressDatesNoRestoredStay(t *testing.T) {
 	unknown := f.newVerdict(vm, 1, 1, false)
 	unknown.WinningRevision, unknown.IsElsewhere, unknown.IsDeleted = arrivedAt, false, false
 	f.deliverVerdicts(unknown)
-	if status, err := f.host.GetVM(testRack, getKey(vm)); err != nil || status.Revision != arrivedAt {
-		t.Errorf("the revision to save is %d (%v), expected %d", status.Revision, err, arrivedAt)
-	}
 	f.expectState(vm, node.VMPending)
 	rejection := f.newVerdict(vm, 1, 2, false)
 	rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true

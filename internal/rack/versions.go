@@ -80,18 +80,10 @@ func (entry *vm) isLaterClaim(winner *fabric.Address) bool {
 func (entry *vm) followsStayOf(winner *fabric.Address) bool {
 	// A revision that getNextRevision has derived from a number dates nothing.
 	isDated := winner.Revision != 0 && time.Duration(fabric.Sequence(winner.Revision)-winner.Sequence).Abs() > maxSequenceSkew
-	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.getStayRevision()
+	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
 
-// getStayRevision returns the latest revision that shows the VM's presence in this rack.
-func (entry *vm) getStayRevision() fabric.Timestamp {
-	if entry.refreshedRevision != 0 && entry.revision == entry.refreshedRevision {
-		return entry.stayRevision
-	}
-	return entry.revision
-}
-
-// getSavedRevision returns VMStatus.Revision. That is the stay revision of a managed VM, negated while it outranks earlier
+// getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
 // claims under a higher number, and for an unmanaged VM the wall clock at the start of its stay.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	switch {
@@ -100,7 +92,7 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	case entry.isReclaiming || entry.isClaimRenewed:
 		return -entry.revision
 	}
-	return entry.getStayRevision()
+	return entry.revision
 }
 
 // RestoreStay gives a configured VM the VMStatus.Sequence and VMStatus.Revision that it had in an earlier process.
@@ -117,6 +109,7 @@ func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.K
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
+		entry.restoredRevision = entry.revision
 	} else {
 		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}
@@ -129,8 +122,7 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
 	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
 	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
-	claimedAt, stayRevision := entry.revision, entry.getStayRevision()
-	isRefresh := !isOtherStay && !entry.hasPort && !entry.isReclaiming
+	claimedAt := entry.revision
 	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay || entry.followsStayOf(&winner)
 	isLatestClaim := entry.isReclaiming && entry.isLaterClaim(&winner)
 	entry.hasTargetSequence = entry.hasTargetSequence || winner.Sequence > entry.sequence
@@ -159,9 +151,6 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 		entry.revision = host.getNextRevision(now, rack, entry)
 	default:
 		host.raiseRevision(now, rack, entry)
-	}
-	if isRefresh {
-		entry.stayRevision, entry.refreshedRevision = stayRevision, entry.revision
 	}
 	rack.startTimer(now, index, true)
 	host.observeChange(rack.id, entry.key)

@@ -44,8 +44,8 @@ type vm struct {
 	// sequence and revision are the version of a managed VM.
 	sequence fabric.Sequence
 	revision fabric.Timestamp
-	// stayRevision dates the stay while revision equals refreshedRevision, which only a switch's request has caused.
-	stayRevision, refreshedRevision fabric.Timestamp
+	// restoredRevision is the revision that an earlier process has saved. A later one may only date a switch's request for the address.
+	restoredRevision fabric.Timestamp
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
 	// presentAt is the start of the stay, and seenAt the time until which the guest is known to be here, or zero.
@@ -119,8 +119,6 @@ type vm struct {
 	hasTargetSequence bool
 	// hasExpiredDeparture is VMStatus.HasExpiredDeparture.
 	hasExpiredDeparture bool
-	// isClaimDelayed means that the rack has been without links between the start of this stay and its first acceptance.
-	isClaimDelayed bool
 	// mayHaveExpired is packet.Announcement.MayHaveExpired.
 	mayHaveExpired bool
 }
@@ -305,7 +303,6 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 func (rack *rack) recordArrival(now fabric.Instant, entry *vm) {
 	rack.vms.arrivalCount++
 	entry.arrivalOrder, entry.arrivedAt = rack.vms.arrivalCount, now
-	entry.isClaimDelayed = rack.bestPreference == preferenceDown && !entry.isRestored
 }
 
 func (host *Host) readWallClock(now fabric.Instant) fabric.Sequence {

@@ -18,7 +18,7 @@ const (
 	maxSequenceIncrement = fabric.Sequence(time.Millisecond)
 )
 
-// hasTimedOut reports whether a switch's copy was claimed before some reflector's start, and its address has timed out in that rack since.
+// hasTimedOut reports whether a switch's copy was claimed before the last start of a reflector, and its address has timed out in that rack since.
 func (s *Server) hasTimedOut(segment *table.Segment, copied *fabric.Address) bool {
 	if copied.IsWithdrawn() || copied.Revision != 0 || segment.CountTombstones() == 0 {
 		return false
@@ -27,13 +27,11 @@ func (s *Server) hasTimedOut(segment *table.Segment, copied *fabric.Address) boo
 	if !current.IsTimeout() || current.Rack != copied.Rack || copied.Sequence <= current.Sequence || copied.Sequence-current.Sequence <= maxSequenceIncrement {
 		return false
 	}
-	// A stay that has begun without a link is dated before the timeout too, and another reflector may have acknowledged it since.
+	// A stay that has begun without a link is dated before the timeout too, and may have been acknowledged since. This table
+	// would have it only if it has merged every other, and none was lost after the timeout.
 	if slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.isSuspended || !p.HasBeenFlushed() || !p.IsReconciled() }) {
 		return false
 	}
-	isBetween := func(at fabric.Instant) bool {
-		startedAt := s.host.ReadClock(at)
-		return copied.GetClaimTime() < startedAt && startedAt.Add(maxWithdrawalRounding).Seconds() <= current.WithdrawnAt
-	}
-	return isBetween(s.retention.startedAt) || slices.ContainsFunc(s.reflectors, func(p *Peer) bool { return p.startedAt != 0 && isBetween(p.startedAt) })
+	startedAt := s.host.ReadClock(max(s.retention.startedAt, s.GetLatestPeerStart()))
+	return copied.GetClaimTime() < startedAt && startedAt.Add(maxWithdrawalRounding).Seconds() <= current.WithdrawnAt
 }

@@ -9,3 +9,5 @@ Found by an independent tester (a model). `test/bugs/operator/link_outage_refuse
 - **Runs:** 2 of 2 fail. `--control`, which attaches after the outage, passes.
 - **Cause, from the code:** `queueAnnouncement` (internal/rack/announce.go) gives a delayed claim a revision unless its own switch is outdated. An upgraded switch refuses that too while `AreRevisionsForbidden`, and the rack never returns to revision 0.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression of [that fix](old-timeout-withdraws-only-copy.md). 0e3c786 has no revisions.
+
+**Fixed** by undoing [the change that caused it](old-timeout-withdraws-only-copy.md). Test: the script.

@@ -12,7 +12,6 @@ Found by an independent tester (a model). `test/bugs/known/old_timeout_withdraws
 
 ## Fix
 
-The later stay is now told from the earlier one by its record. A managed stay whose first acceptance a link outage has delayed takes a revision, and `hasTimedOut` converts no such record.
-An emulated VM's claim is not dated back if its switch has a timeout of that rack. Test: the script.
+A reflector converts a copy only if no reflector has started after the timeout. Each acknowledged stay is then in some table that it has merged. The three `higher-number-*` scenarios still pass. Test: the script.
 
-**Remainder, from the code:** a rack process of 0e3c786, or one that restarts before that acceptance, adds no revision.
+A first attempt gave a revision to each managed stay that a link outage had delayed. It was undone, because [a restart renewed that claim](unsaved-delayed-claim-overrides-later-stay.md), and [an upgrading fabric refused it](link-outage-refuses-vm-during-upgrade.md).

@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/restart_fails_on_s
 - **Runs:** 2 of 2 fail. `--control`, with a second switch, passes.
 - **Cause, from the code:** `isLasting` (internal/operator/restart.go) tolerates `link_standby`, but `omitBlockedAnnouncements` (internal/operator/restart_announcements.go) covers only [an unattached rack](restart-fails-on-unattached-rack.md).
 - **Earlier builds, 1 run each:** 0e3c786 and 9e7446b fail too, so this is no regression.
+
+## Fix
+
+`restart` does not wait for the announcements of a rack whose links are all standby or down. It still waits for a link that was up before. Test: the script.

@@ -13,4 +13,6 @@ Found by an independent tester (a model). `test/bugs/known/restored_pending_vm_o
 
 ## Fix
 
-`followsStayOf` ignores a revision that only a switch's request has raised. A VM without a device does not save one either, or a second restart would take it for the stay's. Tests: the script, and `TestRevisionForAnUnknownAddressDatesNoRestoredStay`.
+`followsStayOf` compares the revision that was saved, and not one that a switch's request has raised since. Tests: the script, and `TestRevisionForAnUnknownAddressDatesNoRestoredStay`.
+
+**Remainder:** [a second restart](second-restart-overrides-higher-sequence.md).

@@ -10,6 +10,5 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 - **Cause:** `claimAddress` (internal/edge/learning/learn.go) adds 1 to the number that its switch knows. The side with more moves has the higher number, whatever the claim times are.
 - **0e3c786:** has it, as does 9e7446b (1 run each).
 
-## Fix
-
-Such a claim keeps the number, and raises only the revision, which is its time. A frame must be later than that time. Test: the script, which now selects the changes since the last move by number and revision.
+**Open.** In one attempt such a claim kept the number, and raised only the revision. The script passed, but a unicast frame carries only the number, so [redirection stopped](reused-high-sequence-stops-redirection.md).
+[A gateway's increment](imported-high-sequence-overrides-later-move.md) also won. It was undone.

@@ -9,3 +9,5 @@ Found by an independent tester (a model). `test/bugs/known/unsaved_delayed_claim
 - **Runs:** 2 of 2 fail. `--control`, which attaches after the outage, passes.
 - **Cause, from the code:** `queueAnnouncement` (internal/rack/announce.go) sets the revision of a delayed claim without `observeChange`, so it is not saved. The next process announces revision 0, and its own record rejects that. `handleRejection` (internal/rack/versions.go) then raises the revision to the present.
 - **Earlier builds, 1 run each:** 0e3c786 and 9e7446b pass, so this is a regression of [that fix](old-timeout-withdraws-only-copy.md).
+
+**Fixed** by undoing [the change that caused it](old-timeout-withdraws-only-copy.md). Test: the script.

@@ -9,3 +9,5 @@ Found by an independent tester (a model). `test/bugs/known/unsaved_refresh_withd
 - **Runs:** 2 of 2 fail. `--control`, without `forget`, passes.
 - **Cause, from the code:** `getSavedRevision` (internal/rack/versions.go) saves a revision below that of the rack's own record. After a restart that record rejects it, and `handleRejection` raises the revision to the present, which is above the later stay's.
 - **Earlier builds, 1 run each:** 9e7446b passes, so this is a regression of the second part of [that fix](restored-pending-vm-overrides-higher-sequence.md). 0e3c786 fails.
+
+**Fixed** by undoing [the change that caused it](second-restart-overrides-higher-sequence.md). Test: the script.

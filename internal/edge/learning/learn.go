@@ -168,10 +168,6 @@ func (learner *Learner) claimAddress(now fabric.Instant, t *task, seen *presence
 	claimedAt := learner.getClaimTime(t, seen, record)
 	sequence := max(fabric.Sequence(claimedAt), record.Sequence+1)
 	claim := fabric.Address{Key: t.Key, Sequence: sequence, Revision: record.GetSuccessorRevision(claimedAt), Rack: t.rack, IP: ip}
-	if claim.Revision != 0 {
-		// Increments of an orchestrator's number would order the stays by their count on each side of a partition.
-		claim.Sequence, claim.Revision = record.Sequence, max(claim.Revision, record.Revision+1)
-	}
 	learner.advertiseStay(now, t.link, t.segment, &claim, t.announcement, seen.stay)
 }
 

@@ -66,10 +66,9 @@ const newStayMargin = 100 * time.Millisecond
 
 // getClaimTime dates the first claim of an emulated VM by its arrival. A claim that an outage has delayed would otherwise
 // look like the reclaim of a duplicate. As for a managed VM, it takes the frame's date if a floor could make the route old.
-// So it does after a timeout in its rack, which a reflector could take for that of this stay.
 func (learner *Learner) getClaimTime(t *task, seen *presence, record *fabric.Address) fabric.Timestamp {
 	arrival, isAbsent := seen.getArrival(), record.Rack == fabric.NoRack && t.segment.IsComplete()
-	if !seen.isNewStay || isAbsent || record.IsTimeout() && record.Rack == t.rack || arrival <= fabric.Timestamp(record.Sequence) || arrival < learner.tenants.GetFloor() || learner.feeds.GetHistoryLostAt() != 0 {
+	if !seen.isNewStay || isAbsent || arrival <= fabric.Timestamp(record.Sequence) || arrival < learner.tenants.GetFloor() || learner.feeds.GetHistoryLostAt() != 0 {
 		return seen.seenAt
 	}
 	return min(seen.seenAt, arrival.Add(newStayMargin))
@@ -78,8 +77,8 @@ func (learner *Learner) getClaimTime(t *task, seen *presence, record *fabric.Add
 // getShortfall returns how much later a frame must be dated to entitle t to a number above record.
 func (t *task) getShortfall(seen *presence, record *fabric.Address) time.Duration {
 	// A number that is ahead of the clock was taken before this switch saw it.
-	required := record.GetClaimTime() + 1
-	if record.GetClaimTime() == t.knownClaimTime {
+	required := fabric.Timestamp(record.Sequence) + 1
+	if record.Sequence == t.knownSequence {
 		required = min(required, t.knownAt)
 	}
 	return time.Duration(max(required, seen.getArrival()) - seen.seenAt)
@@ -87,8 +86,8 @@ func (t *task) getShortfall(seen *presence, record *fabric.Address) time.Duratio
 
 // noteRecord records since when t has known the number of record.
 func (learner *Learner) noteRecord(now fabric.Instant, t *task, record *fabric.Address) {
-	if t.knownAt == 0 || record.GetClaimTime() != t.knownClaimTime {
-		t.knownClaimTime = record.GetClaimTime()
+	if t.knownAt == 0 || record.Sequence != t.knownSequence {
+		t.knownSequence = record.Sequence
 		t.knownAt, _ = learner.Clock.ReadLatest(now, learner.DefaultRoundTrip)
 	}
 }

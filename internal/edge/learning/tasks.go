@@ -60,9 +60,9 @@ type task struct {
 	isFromFrame bool
 	// isAwaitingClock means that the next round is due as soon as its answer can claim a number.
 	isAwaitingClock bool
-	// knownAt is a fabric time by which the table had a record with knownClaimTime.
-	knownClaimTime fabric.Timestamp
-	knownAt        fabric.Timestamp
+	// knownAt is a fabric time by which the table had knownSequence.
+	knownSequence fabric.Sequence
+	knownAt       fabric.Timestamp
 	// announcement is packet.Presence.Announcement of the VM's last frame.
 	announcement uint32
 	// isAcknowledged means that the advertisement waits only for the join, whose table tells whether it has won.

@@ -11,7 +11,7 @@ from cluster import IP, MAC, Observer, run_command, run_scenario
 SITES = (["reflector-1", "switch-1", "switch-4"], ["reflector-2", "switch-2", "switch-3"])
 
 
-def check_scenario(fabric, is_control):
+def check_scenario(fabric, is_control, has_second_restart=False):
     with open("/proc/sys/net/ipv6/conf/default/disable_ipv6", "w") as setting:
         setting.write("1")
     run_command("ip link add port0 mtu 1390 up type veth peer name guest0 mtu 1390")
@@ -29,6 +29,10 @@ def check_scenario(fabric, is_control):
     if not is_control:
         fabric.start_node("rack-1")
     time.sleep(3)
+    if has_second_restart and not is_control:
+        fabric.stop_node("rack-1")
+        fabric.start_node("rack-1")
+        time.sleep(3)
     observer = Observer(fabric, "switch-3", 2)
     fabric.restore_packets("sites")
     observer.poll_answers(5)
@@ -37,4 +41,5 @@ def check_scenario(fabric, is_control):
     fabric.check_true("states in racks 1 and 2", states == ["superseded", "durable"], f"expected superseded and durable, got {states}")
 
 
-run_scenario(check_scenario)
+if __name__ == "__main__":
+    run_scenario(check_scenario)
