@@ -189,8 +189,6 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	case entry.seenAt == 0:
 		// The guest has not just arrived, so it may leave within minPortStay.
 		host.announceGuest(now, rack, index)
-	case entry.activity == activitySuperseded && !isProbeReply(frame) && rack.wasAbsent(sentAfter, entry):
-		host.beginStay(now, sentAfter, rack, index)
 	case entry.activity == activitySuperseded:
 		// The stay continues, so that the switches back off if the MAC is alive in two racks.
 		host.activate(now, rack, index)
@@ -198,7 +196,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	// beginStay may have moved the entries.
 	entry = &rack.vms.entries[index]
 	delete(rack.vms.silences.byKey, entry.key)
-	entry.seenAt, entry.unansweredProbeCount, entry.hasUnansweredIPProbe = max(entry.seenAt, sentAfter), 0, false
+	entry.seenAt, entry.unansweredProbeCount = max(entry.seenAt, sentAfter), 0
 	if ip := claimedIP.ToIPv4(); entry.announcement != 0 && ip != 0 {
 		entry.senderIP, entry.senderIPAt = ip, now
 	}

@@ -126,35 +126,21 @@ func TestDelayedFrameOfFormerOwnerCausesProbe(t *testing.T) {
 	}
 }
 
-func TestReturnAfterMissedProbesBeginsStay(t *testing.T) {
-	for name, test := range map[string]struct {
-		probedIP  fabric.IPv4
-		delay     time.Duration
-		frame     []byte
-		isNewStay bool
-	}{
-		"missed probes":    {serviceIP, minProbeAge, newDataFrame(serviceMAC), true},
-		"early frame":      {serviceIP, minProbeAge / 2, newDataFrame(serviceMAC), false},
-		"probe without IP": {0, minProbeAge, newDataFrame(serviceMAC), false},
-		"late answer":      {serviceIP, minProbeAge, packet.AppendARPReply(nil, &packet.ARP{SenderMAC: serviceMAC, TargetIP: serviceIP}, serviceMAC), false},
-	} {
-		vm := makeVM(1, false)
-		f, port := newPortFixture(t, Arrival{VM: vm, MACs: []fabric.MAC{serviceMAC}})
-		f.sendFromPort(vm, newDataFrame(serviceMAC))
-		f.acceptFrames(f.TakeOutputs()...)
-		f.RunFor(2 * time.Second)
-		for range arpProbeFormCount {
-			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, test.probedIP)})
+func TestReturnAfterMissedProbesContinuesStay(t *testing.T) {
+	f, port := newServiceFixture(t)
+	f.RunFor(2 * time.Second)
+	for range 2 * arpProbeFormCount {
+		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP)})
+	}
+	for _, frame := range port.frames {
+		if !packet.HasARPType(frame) {
+			t.Errorf("the superseded guest got %x, expected only ARP", frame)
 		}
-		if test.probedIP != 0 && packet.GetDestinationIP(port.frames[len(port.frames)-1]) != serviceIP.ToIP() {
-			t.Errorf("%s: the guest got %x, expected a subnet probe last", name, port.frames)
-		}
-		f.RunFor(test.delay)
-		f.TakeOutputs()
-		f.sendFromPort(vm, test.frame)
-		if stay := f.TakeOutputs()[0].Presence.Stay; (stay == 0) != test.isNewStay {
-			t.Errorf("%s: the stay has lasted %v, expected isNewStay %t", name, stay, test.isNewStay)
-		}
+	}
+	f.RunFor(minProbeAge)
+	f.TakeOutputs()
+	if f.sendFromPort(makeVM(1, false), newDataFrame(serviceMAC)); f.TakeOutputs()[0].Presence.Stay == 0 {
+		t.Error("Presence.Stay is 0, expected the earlier stay, so that the switches count a conflict")
 	}
 }
 

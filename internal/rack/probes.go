@@ -106,7 +106,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 		port.prober.recordProbedIP(destination, request.TargetIP.ToIP())
 	}
 	if isARP {
-		if host.probeGuest(now, rack, port, target, &request); target.needsSubnetProbe() {
+		if host.probeGuest(now, rack, port, target, &request); target.announcement != 0 && target.unansweredProbeCount > arpProbeFormCount {
 			host.writeSubnetProbe(port, destination, &request)
 		}
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
@@ -186,11 +186,9 @@ func (host *Host) probeGuest(now fabric.Instant, rack *rack, port *attachedPort,
 	if request.TargetMAC == 0 && target.seenAt < now {
 		rack.vms.silences.recordProbe(now, target.key)
 	}
-	targets := port.listProbeTargets(target.key.MAC)
 	if isRetry := target.unansweredProbeCount > 0; request.TargetMAC == 0 && (request.TargetIP == 0 || isRetry) {
-		host.writeTargetProbes(port, targets, isRetry)
+		host.writeTargetProbes(port, port.listProbeTargets(target.key.MAC), isRetry)
 	}
-	target.hasUnansweredIPProbe = target.hasUnansweredIPProbe || request.TargetIP != 0 || len(targets) > 0
 	target.unansweredProbeCount = min(target.unansweredProbeCount+1, maxUnansweredProbes)
 	if host.writeProbe(now, port, target.key.MAC, request); target.seenAt >= now && target.activity == activityActive {
 		host.answerProbes(now, rack, port, target, nil)
@@ -233,15 +231,6 @@ func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, tags pac
 		host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
 		host.writeTaggedFrame(port, tags)
 	}
-}
-
-// needsSubnetProbe reports whether a pending or superseded guest has ignored ARP. For the latter, wasAbsent would otherwise hide
-// a duplicate. A VRRP backup would route the datagram.
-func (entry *vm) needsSubnetProbe() bool {
-	if entry.activity == activitySuperseded {
-		return entry.unansweredProbeCount >= arpProbeFormCount && !packet.IsVRRPMAC(entry.key.MAC)
-	}
-	return entry.announcement != 0 && entry.unansweredProbeCount > arpProbeFormCount
 }
 
 // writeSubnetProbe does nothing unless target is a further MAC of port. A macvlan's answer to packet.AppendSelfProbe stays in

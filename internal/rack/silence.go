@@ -54,12 +54,6 @@ func (table *silenceTable) recordProbe(now fabric.Instant, key fabric.Key) {
 	}
 }
 
-// wasAbsent reports whether the guest of entry, an unmanaged VM, had missed both forms of a probe by the instant at.
-func (rack *rack) wasAbsent(at fabric.Instant, entry *vm) bool {
-	current, isSilent := rack.vms.silences.byKey[entry.key]
-	return isSilent && at.Sub(current.since) >= minProbeAge && !entry.isManaged && entry.hasUnansweredIPProbe && entry.unansweredProbeCount >= arpProbeFormCount
-}
-
 // dateDepartures starts the silence of each MAC that has left and not returned.
 func (table *vmTable) dateDepartures(now fabric.Instant) {
 	for _, key := range table.silences.departed {

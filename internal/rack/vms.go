@@ -75,8 +75,6 @@ type vm struct {
 	isManaged     bool
 	isMigration   bool
 	hasPort       bool
-	// hasUnansweredIPProbe means that one of the unansweredProbeCount probes had an IP, so the guest could have answered it.
-	hasUnansweredIPProbe bool
 	// isRestored is Arrival.IsRestored, until a switch accepts the VM.
 	isRestored bool
 	// isStayRestored is Arrival.IsRestored, until the VM is activated or has a duplicate. An acceptance does not end it, because the

@@ -10,13 +10,13 @@ Found by an independent tester (a model).
 - **Cause:** From the code: `admitPortFrame` (`internal/rack/activity.go`) continues the stay of a superseded MAC, however long it was silent. `claimAddress` (`internal/edge/learning/learn.go`) therefore counts each return as a conflict. The count ends only after a minute without one.
 - **0e3c786:** fails too.
 
-## Fix
+## Open: two attempts failed
 
-A stay ends on evidence of absence. A frame of a superseded, unmanaged MAC begins a new stay if the guest has missed two probes for 200 ms, has a known IP, and the frame is no late answer (`wasAbsent`).
+1. A frame of a superseded, unmanaged MAC began a new stay if the guest had missed two probes of a known IP for 200 ms. That hid a real duplicate:
+   two macvlans with `rp_filter=1` ignore ARP probes, and caused 0 warnings instead of 4.
+2. 9927460 also sent a superseded further MAC the [subnet probe](subnet-probe-reaches-another-guest.md). The script passed, and that case had 2 warnings (one run each).
+   But [other duplicates](duplicate-with-rp-filter-is-not-reported.md) were neither reported nor damped, and [a standby router forwarded the probe](standby-router-forwards-subnet-probe.md), each in 3 of 3 runs.
 
-The first version hid a real duplicate: two macvlans with `rp_filter=1` ignore ARP probes, and caused 0 warnings instead of 4. A superseded further MAC now also gets the
-[subnet probe](subnet-probe-reaches-another-guest.md), and that case has 2 warnings (one run each).
+Both are undone. An unanswered probe is no evidence of absence, and an unreported duplicate is worse than a delayed failover.
 
-**Cost:** a duplicate that ignores all three forms, and sends less often than every 200 ms, looks like failovers. It is no longer reported or damped.
-
-Tests: the script, `TestReturnAfterMissedProbesBeginsStay`.
+Test: `test/bugs/guests/repeated_failover_counts_as_duplicate.py`, an expected failure.
