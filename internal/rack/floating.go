@@ -112,7 +112,7 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 	if mac, isAdvertisement := packet.DecodeVRRP(frame); isAdvertisement {
 		key.MAC = mac
 	}
-	if !rack.isFloating(key) || mayBeFromProxy(frame) {
+	if !rack.isFloating(key) || mayBeProxyReply(frame) {
 		return
 	}
 	entry := rack.vms.findActive(key)
@@ -125,11 +125,12 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 	}
 }
 
-// mayBeFromProxy reports whether a switch may have built frame from its table, so that it does not show where its source is.
-func mayBeFromProxy(frame []byte) bool {
+// mayBeProxyReply reports whether a switch may have built frame from a record of any age, so that it does not show where its
+// source is. A switch sends a multicast announcement only when a record arrives, so that counts as a delayed frame of the owner.
+func mayBeProxyReply(frame []byte) bool {
 	arp, _ := packet.DecodeARP(frame)
 	nd, _ := packet.DecodeND(frame)
-	return arp.Operation == packet.ARPReply || arp.Operation == packet.ARPRequest && arp.IsGratuitous() || nd.IsAdvertisement
+	return !packet.GetDestination(frame).IsMulticast() && (arp.Operation == packet.ARPReply || nd.IsAdvertisement)
 }
 
 // hasLiveFloatingMAC reports whether port has an active floating MAC from which its guest has sent.

@@ -94,6 +94,8 @@ func TestOwnMACFailsOverToPortThatListsIt(t *testing.T) {
 
 const serviceMAC, serviceIP = fabric.MAC(2<<40 | 0x20), fabric.IPv4(0xc0a800c8)
 
+var serviceIPv6 = fabric.IP{0: 0xfd, 15: 1}
+
 // newServiceFixture returns a rack with the port of makeVM(1), whose guest has just announced serviceMAC.
 func newServiceFixture(t *testing.T) (*fixture, *recordingPort) {
 	f, port := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}})
@@ -103,14 +105,29 @@ func newServiceFixture(t *testing.T) (*fixture, *recordingPort) {
 }
 
 func TestProxyFrameKeepsFurtherMACActive(t *testing.T) {
+	requester := makeVM(2, false).MAC
 	for _, frame := range [][]byte{
-		packet.AppendARPReply(nil, &packet.ARP{SenderMAC: makeVM(2, false).MAC, TargetIP: serviceIP}, serviceMAC),
-		packet.AppendGratuitousARP(nil, serviceMAC, serviceIP),
-		packet.AppendBindingAnnouncement(nil, &fabric.Binding{BindingKey: fabric.BindingKey{IP: fabric.IP{0: 0xfd, 15: 1}}, MAC: serviceMAC}),
+		packet.AppendARPReply(nil, &packet.ARP{SenderMAC: requester, TargetIP: serviceIP}, serviceMAC),
+		packet.AppendND(nil, requester, serviceMAC, &packet.ND{IsAdvertisement: true, SourceIP: serviceIPv6, DestinationIP: fabric.IP{0: 0xfd, 15: 2}, TargetIP: serviceIPv6}),
 	} {
 		f, _ := newServiceFixture(t)
 		if f.deliverFrame(0, testVNI, frame); !f.host.HasVM(testRack, fabric.Key{VNI: testVNI, MAC: serviceMAC}) {
 			t.Errorf("%v is inactive after %x", serviceMAC, frame)
+		}
+	}
+}
+
+// A switch may have sent the announcement, so a guest that has just arrived is probed, and keeps the MAC by its answer.
+func TestAnnouncementSupersedesFurtherMACUntilItsGuestAnswers(t *testing.T) {
+	key := fabric.Key{VNI: testVNI, MAC: serviceMAC}
+	for _, ip := range []fabric.IP{serviceIP.ToIP(), serviceIPv6} {
+		f, port := newServiceFixture(t)
+		if f.deliverFrame(0, testVNI, packet.AppendBindingAnnouncement(nil, &fabric.Binding{BindingKey: fabric.BindingKey{IP: ip}, MAC: serviceMAC})); f.host.HasVM(testRack, key) {
+			t.Fatalf("%v is active after another rack has announced %v", serviceMAC, ip)
+		}
+		probe, _ := packet.DecodeARP(port.frames[0])
+		if f.sendFromPort(makeVM(1, false), packet.AppendARPReply(nil, &probe, serviceMAC)); !f.host.HasVM(testRack, key) {
+			t.Errorf("%v is inactive after its answer", serviceMAC)
 		}
 	}
 }

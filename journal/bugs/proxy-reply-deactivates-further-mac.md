@@ -12,9 +12,9 @@ Found by an independent tester (a model).
 
 ## Fix
 
-A frame that a switch can build from its table is no evidence of a location. `yieldFloatingMAC` ignores ARP replies, gratuitous ARP and neighbor advertisements, which also covers `AnnounceOwner` and switches of 0e3c786.
+A reply that a switch can build from its table is no evidence of a location. `yieldFloatingMAC` ignores unicast ARP replies and neighbor advertisements, which also covers switches of 0e3c786.
 A delayed frame of the former owner had the same effect. So a MAC that yields in the first second of its stay is probed, and its answer activates it again.
 
-**Cost:** after a failover by gratuitous ARP alone, the old rack keeps the MAC until its switch has the new route.
+The first version also ignored gratuitous ARP and multicast advertisements, and [lost a failback](failback-during-reflector-restart-is-lost.md).
 
 Tests: the script, `TestProxyFrameKeepsFurtherMACActive`, `TestDelayedFrameOfFormerOwnerCausesProbe`.
