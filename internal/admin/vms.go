@@ -18,7 +18,8 @@ type VM struct {
 	IP  fabric.IPv4 `json:"ip,omitempty"`
 	// MACs holds the further source addresses that the VM may use.
 	MACs []fabric.MAC `json:"macs,omitempty"`
-	// ProbeTargets holds the IPs of the guest that no switch knows. It is no setting: a rack passes it to the VM's next rack.
+	// ProbeTargets is the response of ListProbeTargets in the VM's previous rack. No VM in a response has it, because a
+	// caller may pass that to a rack process of 0e3c786, which refuses the key.
 	ProbeTargets []packet.ProbeTarget `json:"probe_targets,omitempty"`
 	// TAP is an existing TAP device whose interface is the VM. Interface is instead the host's end of a VM's link,
 	// such as a TAP device that QEMU has open. Either is in the network namespace whose file is Namespace.
@@ -116,6 +117,9 @@ const (
 	ListVMs          Operation[VMFilter, []VMStatus]    = "/v1/vm/list"
 	WaitForVM        Operation[WaitRequest, VMStatus]   = "/v1/vm/wait"
 )
+
+// ListProbeTargets returns the IPs of a guest that no switch may know, also between BeginMigration and its end.
+const ListProbeTargets Operation[VMName, []packet.ProbeTarget] = "/v1/vm/migration/targets"
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.
 func (client *Client) AttachVM(ctx context.Context, vm VM) (VM, error) {

@@ -73,7 +73,7 @@ func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, 
 	if err := service.completeMAC(&request); err != nil {
 		return vm, err
 	}
-	vm.MAC = request.MAC
+	vm.MAC, vm.ProbeTargets = request.MAC, nil
 	removable, err := service.addOrRepeat(ctx, &request)
 	if err != nil {
 		return vm, err
@@ -261,6 +261,7 @@ func (service *vmService) newAttachment(request *attachRequest, previous *vmSnap
 		VMStatus: admin.VMStatus{VM: request.VM}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
 	}}
 	origin := &added.origin
+	origin.GuestTargets, origin.ProbeTargets = request.ProbeTargets, nil
 	if request.IsInactive {
 		origin.State, origin.Deletion = node.VMInactive, cmp.Or(previous.detached.getDeletion(), previous.saved.Deletion)
 		return added, nil

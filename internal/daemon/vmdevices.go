@@ -89,9 +89,7 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
 		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = added.device, added.origin.GuestIPs, added.origin.FurtherIPs
-		if len(added.origin.GuestTargets) > 0 {
-			arrival.ProbeTargets = added.origin.GuestTargets
-		}
+		arrival.ProbeTargets = added.origin.GuestTargets
 	}
 	if err := service.host.ValidateArrival(now, &arrival); err != nil {
 		return wrapVMError(name, err)

@@ -35,7 +35,7 @@ type savedVM struct {
 	// FurtherIPs and GuestIPs are those of rack.VMStatus.
 	FurtherIPs map[fabric.MAC]fabric.IPv4 `json:"further_ips,omitempty"`
 	GuestIPs   []fabric.IPv4              `json:"guest_ips,omitempty"`
-	// GuestTargets is rack.VMStatus.ProbeTargets. If it is empty, the VM has those of its attach request.
+	// GuestTargets is rack.VMStatus.ProbeTargets.
 	GuestTargets []packet.ProbeTarget `json:"guest_targets,omitempty"`
 	// Failure is why the device has failed, or "".
 	Failure string `json:"failure,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
 )
@@ -65,6 +66,17 @@ func (service *vmService) callWhenPausable(ctx context.Context, name admin.VMNam
 			return false, nil
 		}
 		return true, apply(now)
+	})
+}
+
+// listProbeTargets returns none for an unknown VM.
+func (service *vmService) listProbeTargets(_ context.Context, name admin.VMName) ([]packet.ProbeTarget, error) {
+	return callOnLoop(service.process, func(fabric.Instant) ([]packet.ProbeTarget, error) {
+		snapshot := service.takeSnapshot(name)
+		if snapshot.detached != nil {
+			snapshot.saved = snapshot.detached.Last
+		}
+		return append([]packet.ProbeTarget{}, snapshot.saved.GuestTargets...), nil
 	})
 }
 

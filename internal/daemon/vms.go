@@ -67,6 +67,7 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	admin.BeginMigration.Handle(process.admin, service.beginMigration)
 	admin.CommitMigration.Handle(process.admin, service.commitMigration)
 	admin.AbortMigration.Handle(process.admin, service.abortMigration)
+	admin.ListProbeTargets.Handle(process.admin, service.listProbeTargets)
 	admin.WaitForVM.Handle(process.admin, service.waitForVM)
 	admin.ListVMs.Handle(process.admin, service.listVMs)
 
@@ -252,7 +253,7 @@ func (service *vmService) changeVM(name admin.VMName, change func(fabric.Instant
 // describeVM runs on the loop.
 func (service *vmService) describeVM(status *rack.VMStatus) admin.VMStatus {
 	result := admin.VMStatus{State: status.State, Cause: status.Refusal, VM: admin.VM{
-		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs, ProbeTargets: status.MigratingTargets,
+		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs,
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
 	}}
 	if attached := service.attachments[result.GetName()]; attached != nil {

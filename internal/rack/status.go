@@ -26,8 +26,6 @@ type VMStatus struct {
 	FurtherIPs map[fabric.MAC]fabric.IPv4
 	// ProbeTargets holds the IPv6 addresses of a port's MACs, their IPs on VLANs, and those that they have requested by DHCP.
 	ProbeTargets []packet.ProbeTarget
-	// MigratingTargets holds the ProbeTargets that the VM's next rack needs, because no switch has an IP of their MAC.
-	MigratingTargets []packet.ProbeTarget
 	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
 	// all the same, so ActivateVM is still a cancellation.
 	HasExpiredDeparture bool
@@ -89,7 +87,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
 		status.GuestIPs, status.FurtherIPs, status.MACs = slices.Clone(port.guestIPs), maps.Clone(port.furtherIPs), slices.Clone(port.allowedMACs)
-		status.ProbeTargets, status.MigratingTargets = port.listSavedTargets(), port.listMigratingTargets(entry)
+		status.ProbeTargets = slices.Clone(port.probeTargets)
 		for _, mac := range port.floatingMACs {
 			if floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
 				status.MACs = append(status.MACs, mac)

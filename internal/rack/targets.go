@@ -16,15 +16,7 @@ const maxProbeTargets = maxGuestIPs + MaxAllowedMACs
 // recordProbeTarget follows a frame of source, a VM of port. A VRRP master is never silent.
 func (host *Host) recordProbeTarget(now fabric.Instant, rack *rack, port *attachedPort, source *vm, frame []byte) {
 	target, isFound := packet.DecodeProbeTarget(frame)
-	if !isFound || source.key != port.key && packet.IsVRRPMAC(target.MAC) {
-		return
-	}
-	index, isUntaggedARP := slices.Index(port.probeTargets, target), packet.HasARPType(frame)
-	if index >= 0 && isUntaggedARP && !isProbeReply(frame) {
-		// A switch learns the IP from frame.
-		port.probeTargets = slices.Delete(port.probeTargets, index, index+1)
-	}
-	if index >= 0 || isUntaggedARP {
+	if !isFound || packet.HasARPType(frame) || source.key != port.key && packet.IsVRRPMAC(target.MAC) || slices.Contains(port.probeTargets, target) {
 		return
 	}
 	maxCount := 1
@@ -36,7 +28,7 @@ func (host *Host) recordProbeTarget(now fabric.Instant, rack *rack, port *attach
 			return
 		}
 		// The first of several is kept, as in recordGuestIP.
-		index = slices.Index(port.probeTargets, current[min(1, maxCount-1)])
+		index := slices.Index(port.probeTargets, current[min(1, maxCount-1)])
 		port.probeTargets = slices.Delete(port.probeTargets, index, index+1)
 	} else if len(port.probeTargets) == maxProbeTargets {
 		// Arrival.ProbeTargets had more than maxCount of another MAC.
@@ -72,28 +64,6 @@ func (host *Host) writeTargetProbes(port *attachedPort, targets []packet.ProbeTa
 func (host *Host) writeTaggedFrame(port *attachedPort, tags packet.VLANTags) {
 	host.frame = packet.InsertVLANTags(host.frame, tags)
 	host.writeToPort(port, host.frame)
-}
-
-// listSavedTargets returns VMStatus.ProbeTargets. A further MAC has one saved IP, because a full disk limits a VM's file to one page.
-func (port *attachedPort) listSavedTargets() []packet.ProbeTarget {
-	return slices.DeleteFunc(slices.Clone(port.probeTargets), func(target packet.ProbeTarget) bool { return port.furtherIPs[target.MAC] != 0 })
-}
-
-// listMigratingTargets returns VMStatus.MigratingTargets for owner, the VM of port.
-func (port *attachedPort) listMigratingTargets(owner *vm) (targets []packet.ProbeTarget) {
-	for _, target := range port.probeTargets {
-		isBinding := func(other packet.ProbeTarget) bool {
-			return other.MAC == target.MAC && !other.IsTagged() && other.IP.ToIPv4() == 0
-		}
-		isOwn := target.MAC == owner.key.MAC
-		isAnnounced := isOwn && (owner.isManaged || owner.ip != 0)
-		// The answer to the probe of an untagged target is ARP too, but reaches no switch.
-		hasRouteIP := target.IsTagged() && (isOwn && len(port.guestIPs) > 0 || port.furtherIPs[target.MAC] != 0)
-		if !isAnnounced && !hasRouteIP && !slices.ContainsFunc(port.probeTargets, isBinding) {
-			targets = append(targets, target)
-		}
-	}
-	return targets
 }
 
 // hasValidProbeTargets reports whether arrival.ProbeTargets has at most maxProbeTargets unicast IPs of its own MACs.

@@ -21,15 +21,14 @@ func TestGuestWithoutUntaggedARPIsProbed(t *testing.T) {
 	vm.IP = 0
 	advertisement := packet.AppendBindingAnnouncement(nil, &fabric.Binding{BindingKey: fabric.BindingKey{IP: ipv6}, MAC: vm.MAC})
 	for name, test := range map[string]struct {
-		frame       []byte
-		ip          fabric.IP
-		tags        packet.VLANTags
-		isMigrating bool
+		frame []byte
+		ip    fabric.IP
+		tags  packet.VLANTags
 	}{
-		"VLAN":           {packet.AppendGratuitousARP(nil, vm.MAC, ipv4), ipv4.ToIP(), packet.VLANTags{0x8100_0007}, true},
-		"IPv6":           {advertisement, ipv6, packet.VLANTags{}, false},
-		"IPv6, two tags": {advertisement, ipv6, packet.VLANTags{0x88a8_0007, 0x8100_0008}, true},
-		"DHCP":           {newDHCPRequest(vm.MAC, ipv4), ipv4.ToIP(), packet.VLANTags{}, true},
+		"VLAN":           {packet.AppendGratuitousARP(nil, vm.MAC, ipv4), ipv4.ToIP(), packet.VLANTags{0x8100_0007}},
+		"IPv6":           {advertisement, ipv6, packet.VLANTags{}},
+		"IPv6, two tags": {advertisement, ipv6, packet.VLANTags{0x88a8_0007, 0x8100_0008}},
+		"DHCP":           {newDHCPRequest(vm.MAC, ipv4), ipv4.ToIP(), packet.VLANTags{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			expected := packet.InsertVLANTags(packet.AppendIPProbe(nil, packet.Probe{}, vm.MAC, test.ip), test.tags)
@@ -46,9 +45,7 @@ func TestGuestWithoutUntaggedARPIsProbed(t *testing.T) {
 				t.Errorf("the guest got %x, expected %x", port.frames, expected)
 			}
 			status, err := f.host.GetVM(testRack, getKey(vm))
-			if f.requireNoError(err); slices.Equal(status.MigratingTargets, status.ProbeTargets) != test.isMigrating {
-				t.Errorf("MigratingTargets is %v, expected equality with %v to be %t", status.MigratingTargets, status.ProbeTargets, test.isMigrating)
-			}
+			f.requireNoError(err)
 			f, port = newPortFixture(t, Arrival{VM: vm, ProbeTargets: status.ProbeTargets})
 			if f.RunFor(3 * time.Second); !hasProbe(port) {
 				t.Errorf("the next process wrote %x, expected %x", port.frames, expected)
@@ -57,15 +54,28 @@ func TestGuestWithoutUntaggedARPIsProbed(t *testing.T) {
 	}
 }
 
-func TestDHCPAddressMigratesUntilASwitchSeesIt(t *testing.T) {
-	vm, ip := makeVM(1, false), makeVM(1, false).IP
-	vm.IP = 0
+func TestAlternatingDHCPAndARPAreSavedOnce(t *testing.T) {
+	vm, changeCount := makeVM(1, false), 0
 	f, _ := newPortFixture(t, Arrival{VM: vm})
-	frames := [][]byte{newDHCPRequest(vm.MAC, ip), packet.AppendARPReply(nil, &packet.ARP{SenderMAC: vm.MAC, TargetIP: ip}, vm.MAC), packet.AppendGratuitousARP(nil, vm.MAC, ip)}
-	for index, expectedCount := range []int{1, 1, 0} {
-		f.sendFromPort(vm, frames[index])
-		if status, _ := f.host.GetVM(testRack, getKey(vm)); len(status.MigratingTargets) != expectedCount {
-			t.Errorf("MigratingTargets is %v after frame %d, expected %d entries", status.MigratingTargets, index, expectedCount)
+	for range 100 {
+		f.sendFromPort(vm, newDHCPRequest(vm.MAC, vm.IP))
+		f.sendFromPort(vm, packet.AppendGratuitousARP(nil, vm.MAC, vm.IP))
+		f.host.SetChangeObserver(func(fabric.RackID, fabric.Key) { changeCount++ })
+	}
+	if changeCount != 0 {
+		t.Errorf("changeCount is %d after the first pair of frames, expected 0", changeCount)
+	}
+}
+
+func TestUntaggedIPKeepsVLANTarget(t *testing.T) {
+	vm, tags := makeVM(1, false), packet.VLANTags{0x8100_0007}
+	for _, mac := range []fabric.MAC{vm.MAC, serviceMAC} {
+		f, _ := newPortFixture(t, Arrival{VM: vm, MACs: []fabric.MAC{serviceMAC}})
+		f.sendFromPort(vm, packet.AppendGratuitousARP(nil, mac, vm.IP))
+		f.sendFromPort(vm, packet.InsertVLANTags(packet.AppendGratuitousARP(nil, mac, serviceIP), tags))
+		expected := []packet.ProbeTarget{{MAC: mac, IP: serviceIP.ToIP(), Tags: tags}}
+		if status, _ := f.host.GetVM(testRack, getKey(vm)); !slices.Equal(status.ProbeTargets, expected) {
+			t.Errorf("ProbeTargets is %v, expected %v", status.ProbeTargets, expected)
 		}
 	}
 }

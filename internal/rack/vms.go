@@ -249,7 +249,7 @@ type Arrival struct {
 	Sequence fabric.Sequence
 	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
 	Revision fabric.Timestamp
-	// ProbeTargets is that of VMStatus in the earlier process, or VMStatus.MigratingTargets in the previous rack.
+	// ProbeTargets is that of VMStatus in the earlier process, or in the previous rack.
 	ProbeTargets []packet.ProbeTarget
 	// GuestIPs and FurtherIPs are those of VMStatus in the earlier process.
 	GuestIPs   []fabric.IPv4

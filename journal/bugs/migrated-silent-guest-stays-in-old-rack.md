@@ -9,9 +9,9 @@ Suspected by an independent tester, and reproduced by a developer (both models).
 
 ## Fix
 
-The rack also takes a [probe target](silent-vlan-guest-ages-out.md) from DHCP's requested IP. If no switch knows an IP of the MAC, the body for the next `attach` has the targets in `probe_targets`.
+The rack also takes a [probe target](silent-vlan-guest-ages-out.md) from DHCP's requested IP. `evpn vm` passes the targets to the next `attach` in `probe_targets`.
 The first version omitted a DHCP address once the guest had answered a probe, although that answer gives no switch the IP.
 
-**Cost:** a rack process of 0e3c786 refuses the key. `evpn vm` repeats the call without it, and the bug remains there. Another API client must remove it.
+**Cost:** a rack process of 0e3c786 refuses the key. `evpn vm` repeats the call without it, and the bug remains there. Another API client must [ask for the targets](old-rack-refuses-probe-targets.md).
 
-Tests: `test/bugs/guests/migrated_silent_guest_stays_in_old_rack.py`, `TestGuestWithoutUntaggedARPIsProbed`, `TestDHCPAddressMigratesUntilASwitchSeesIt`.
+Tests: `test/bugs/guests/migrated_silent_guest_stays_in_old_rack.py`, `TestGuestWithoutUntaggedARPIsProbed`, `TestMigrationPassesProbeTargets`.

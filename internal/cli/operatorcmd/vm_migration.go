@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.
@@ -54,6 +55,10 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 	if request.ShouldCloseDevice, err = destination.needsClosedDevice(ctx, source, name); err != nil {
 		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
+	targets, err := listProbeTargets(ctx, source, name)
+	if err != nil {
+		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
+	}
 	offer, err := callUninterrupted(ctx, admin.BeginMigration, source, request)
 	switch {
 	case errors.Is(err, admin.ErrUnsupported):
@@ -63,6 +68,7 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 	case err != nil:
 		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
 	}
+	offer.ProbeTargets = targets
 	vm, err := destination.attachOffer(ctx, offer)
 	if err == nil {
 		if err := destination.activateRepeatedVM(ctx, &vm, previous); err != nil {
@@ -116,6 +122,15 @@ func findVM(ctx context.Context, client *admin.Client, name admin.VMName) (*admi
 	return &list[0], nil
 }
 
+// listProbeTargets returns none for a rack process of 0e3c786.
+func listProbeTargets(ctx context.Context, source *admin.Client, name admin.VMName) ([]packet.ProbeTarget, error) {
+	targets, err := admin.ListProbeTargets.Call(ctx, source, name)
+	if errors.Is(err, admin.ErrUnsupported) {
+		return nil, nil
+	}
+	return targets, err
+}
+
 // attachInactiveVM makes vm an inactive port of the destination. It changes none that is active.
 func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
 	vm.Rack, vm.IsInactive = destination.rack, true
@@ -165,6 +180,9 @@ func newPrepareCommand() *cobra.Command {
 		}
 		vm := source.VM
 		if vm.Sequence, err = getPreparedSequence(ctx, options.client, vm.Sequence); err != nil {
+			return vm, err
+		}
+		if vm.ProbeTargets, err = listProbeTargets(ctx, options.client, name); err != nil {
 			return vm, err
 		}
 		if device.TAP != "" || device.Interface != "" {

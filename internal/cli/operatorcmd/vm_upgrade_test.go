@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 // startRackProcess serves the status and the list of a rack process with vms, and what register adds.
@@ -178,5 +179,22 @@ func TestDetachOfConfiguredVMLeavesPlaceholderInOutdatedProcess(t *testing.T) {
 		if _, err := detachConfiguredVM(t.Context(), client, admin.DetachRequest{VMName: managed.GetName()}); err != nil || hasPlaceholder.Load() != testCase.expected {
 			t.Errorf("%s: a placeholder is attached: %t with error %v, expected %t", name, hasPlaceholder.Load(), err, testCase.expected)
 		}
+	}
+}
+
+func TestMigrationPassesProbeTargets(t *testing.T) {
+	target := packet.ProbeTarget{MAC: runningVM.MAC, IP: [16]byte{0: 0xfd, 15: 1}}
+	source := startRackProcess(t, admin.FeatureLevel, []admin.VMStatus{runningVM}, func(server *admin.Server) {
+		admin.ListProbeTargets.Handle(server, func(context.Context, admin.VMName) ([]packet.ProbeTarget, error) {
+			return []packet.ProbeTarget{target}, nil
+		})
+		admin.BeginMigration.Handle(server, func(context.Context, admin.DepartureRequest) (admin.VM, error) { return runningVM.VM, nil })
+		admin.CommitMigration.Handle(server, func(context.Context, admin.DepartureRequest) (admin.Empty, error) { return admin.Empty{}, nil })
+	})
+	destination := vmDestination{rack: 2, client: startRackProcess(t, admin.FeatureLevel, nil, func(server *admin.Server) {
+		admin.AttachVM.Handle(server, func(_ context.Context, vm admin.VM) (admin.VM, error) { return vm, nil })
+	})}
+	if vm, err := destination.migrateVM(t.Context(), source, runningVM.GetName()); err != nil || len(vm.ProbeTargets) != 1 || vm.ProbeTargets[0] != target {
+		t.Errorf("the destination got %v with error %v, expected %v", vm.ProbeTargets, err, target)
 	}
 }
