@@ -173,31 +173,71 @@ func (files *vmFiles) writePath(path string, file vmFile) error {
 	if isDiskFull(err) {
 		// The file may not exist.
 		_ = os.Remove(path + ".new")
-		if overwriteFile(path, content) == nil {
+		var encodeErr error
+		if len(content) >= os.Getpagesize() {
+			content, encodeErr = json.Marshal(omitFurtherIPs(file))
+		}
+		if encodeErr == nil && overwriteFile(path, content) == nil {
 			return nil
 		}
 	}
 	return err
 }
 
+// omitFurtherIPs returns a copy of file without the IPs of the VM's further MACs, which only its probes use.
+func omitFurtherIPs(file vmFile) vmFile {
+	reduceVM := func(saved savedVM) savedVM {
+		saved.FurtherIPs = nil
+		saved.GuestTargets = slices.DeleteFunc(slices.Clone(saved.GuestTargets), func(target packet.ProbeTarget) bool { return target.MAC != saved.MAC })
+		return saved
+	}
+	switch file := file.(type) {
+	case *savedVM:
+		return new(reduceVM(*file))
+	case *detachedFile:
+		detached := *file.Detached
+		detached.Last = reduceVM(detached.Last)
+		return &detachedFile{&detached}
+	}
+	return file
+}
+
 func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 // overwriteFile replaces the JSON of an existing file in its allocated block. It is one write within one page, which
-// the end of the process cannot interrupt, and pads content with spaces instead of truncating.
+// the end of the process cannot interrupt, and pads content with spaces instead of truncating. In a longer file a NUL
+// byte ends that page, so that readJSONFile ignores the others until their truncation.
 func overwriteFile(path string, content []byte) error {
+	pageSize := os.Getpagesize()
+	if len(content) >= pageSize {
+		return fmt.Errorf("content of %s has %d bytes, expected less than one page", path, len(content))
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	info, err := file.Stat()
-	if err == nil {
-		if size := max(len(content), int(info.Size())); size > os.Getpagesize() {
-			err = fmt.Errorf("%s has %d bytes, expected at most one page", path, size)
-		} else {
-			_, err = file.Write(append(content, bytes.Repeat([]byte{' '}, size-len(content))...))
-		}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	size := min(max(len(content), int(info.Size())), pageSize-1)
+	content = append(content, bytes.Repeat([]byte{' '}, size-len(content))...)
+	if int(info.Size()) <= size {
+		_, err = file.Write(content)
+	} else if _, err = file.Write(append(content, 0)); err == nil {
+		err = file.Truncate(int64(size))
 	}
 	return errors.Join(err, file.Close())
+}
+
+// readJSONFile decodes a file of writePath into value.
+func readJSONFile(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content, _, _ = bytes.Cut(content, []byte{0})
+	return json.Unmarshal(content, value)
 }
 
 func (files *vmFiles) remove(name admin.VMName) error {

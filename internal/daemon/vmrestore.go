@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -70,10 +69,7 @@ type decodedVMFile struct {
 }
 
 func readVMFile(path string) (file decodedVMFile, err error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &file)
-	}
+	err = readJSONFile(path, &file)
 	if err == nil && file.Detached == nil && !file.IsManaged && file.Revision == 0 {
 		// The previous release saved no start of the stay, but wrote the file then.
 		var info fs.FileInfo

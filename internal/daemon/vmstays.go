@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"bilvane.example/evpn/internal/admin"
@@ -33,10 +32,7 @@ func (service *vmService) matchesConfiguration(vm *admin.VM) bool {
 }
 
 func readStaysFile(path string) (stays staysFile, err error) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &stays)
-	}
+	err = readJSONFile(path, &stays)
 	return stays, err
 }
 
