@@ -15,4 +15,6 @@ A response that is the body of an `attach` has only keys that 0e3c786 takes. A c
 
 **Cost:** one more call, before the VM leaves. With an agent that does not make it, [a silent guest without untagged ARP](migrated-silent-guest-stays-in-old-rack.md) is learned at its next frame, as in 0e3c786.
 
+The same key made an `attach` fail with `ErrProbeTargets` if an agent had removed an entry of `macs` from the response.
+
 Tests: the script, `TestMigrationPassesProbeTargets`.
