@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/tuning"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	maxDisagreement = 5 * Tolerance
 	// maxLag is the one-way delay of the slowest path on which a session comes up.
 	maxLag = 150 * time.Millisecond
+	// maxReportedLag is the longest round trip, all of which may be the delay of one direction.
+	maxReportedLag = tuning.MaxRoundTrip
 	// maxWallClockError is the assumed difference of a provisional clock from the rest of the fabric.
 	maxWallClockError = 100 * time.Millisecond
 	// minStep is the smallest correction of an established clock, because each one is announced.
@@ -254,7 +257,7 @@ func (c *Clock) MeasureLag(estimate *Estimate) time.Duration {
 }
 
 // SetLag records a reflector's highest MeasureLag, or the highest lag of a switch's reflectors.
-func (c *Clock) SetLag(lag time.Duration) { c.lag = min(lag, maxLag) }
+func (c *Clock) SetLag(lag time.Duration) { c.lag = min(lag, maxReportedLag) }
 
 // GetLag returns the value of SetLag.
 func (c *Clock) GetLag() time.Duration { return c.lag }
