@@ -27,7 +27,7 @@ Found by random simulation. The causes are from a build that logs the version of
 | 84005854 | `join-waits-for-second-recovery` | K8: a reflector with an old disk skips five sources, and a starting switch gets no import for one of its VMs. The reflector then recovers again, and the join waits 3 s for that | open |
 | 84007543 | `heal-of-40-ms-through-a-switch` | K8: the only chain to the copy leads through another reflector and a switch, and lasts 40 ms | open |
 | 91003049 | `chain-ends-before-the-skip` | K8, behind one-way partitions: a chain through a restarted switch to the copy lasts 0.3 s, and its reflector fails before the next | open |
-| 91004106 | `switch-returns-before-its-reflector-pauses` | K8: a skipped switch returns to another reflector 50 ms before that pauses, and their lossy session delivers nothing | open |
+| 91004106 | `switch-returns-before-its-reflector-pauses` | K8: a skipped switch returns to another reflector 50 ms before that pauses, and their lossy session delivers nothing. At 9e7446b and at 2c17641, 10 of 200 timing streams lose up to 6 addresses | open |
 | 92002443 (`aging`) | `route-in-flight-at-detection` | K67: the route leaves 14 ms before its switch detects a one-way failure, which excuse 2 permits, and arrives 27 ms after that | false alarm |
 | 82000133, 88000243, 84007015, 84007804 | `released-copy-for-its-source-rack` | [an egress returns a frame for its source rack](released-copy-for-its-source-rack.md) | fixed |
 
