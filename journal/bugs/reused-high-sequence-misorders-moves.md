@@ -12,3 +12,5 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 
 **Open.** In one attempt such a claim kept the number, and raised only the revision. The script passed, but a unicast frame carries only the number, so [redirection stopped](reused-high-sequence-stops-redirection.md).
 [A gateway's increment](imported-high-sequence-overrides-later-move.md) also won. It was undone.
+
+Both scripts are intermittent. In 4 of 16 runs the rack's reclaim reached the observed reflector before the older location did.

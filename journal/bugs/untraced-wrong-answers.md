@@ -55,3 +55,6 @@ Seed 9101, on four saturated cores, counted 25 `stale_overrides` and 2 `lost_add
 | after the fix of the revision | 81000000 | `recovery`, `aging` 5,000 each, `saturation`, `timers`, `extreme` 3,000 each: 0 | |
 | 012c370 | 82000000 | default 10,000, `recovery` 3,000: 0; `dense` 8,000: 4 | 250 |
 | 2743c97 | 83000000 | default 6,000, `aging`, `recovery` 3,000 each: 0; `dense` 6,000: 2 | 189 |
+| ecb45e3 | 84000000 | default 30,000, five focuses 5,000 each: 0; `dense` 10,000: 8 | 296 |
+
+The README's rate is that of ecb45e3 and 9b30e00 together, 10 in 18,000.
