@@ -79,3 +79,48 @@ func TestFurtherMACThatIgnoresARPIsProbedFromItsSubnet(t *testing.T) {
 		}
 	}
 }
+
+func TestSubnetProbeReplyFromPortMACDatesFurtherMAC(t *testing.T) {
+	const probeSourceIP = serviceIP + 1
+	vm := makeVM(1, false)
+	request := packet.AppendARPRequest(nil, vm.MAC, serviceIP, probeSourceIP)
+	probe := packet.AppendUDP(nil, &packet.UDP{SourceIP: probeSourceIP, DestinationIP: serviceIP, SourcePort: discardPort, DestinationPort: discardPort})
+	// An ICMP header has the size of a UDP header, and its type and code at the offset of SourcePort.
+	icmpError := packet.AppendUDP(nil, &packet.UDP{
+		SourceMAC: vm.MAC, DestinationMAC: makeVM(2, false).MAC, SourceIP: serviceIP, DestinationIP: probeSourceIP, SourcePort: 0x0303, Payload: probe[packet.EthernetHeaderSize:],
+	})
+	icmpError[packet.EthernetHeaderSize+9] = 1
+	for name, test := range map[string]struct {
+		frame                []byte
+		probeCount           int
+		delay                time.Duration
+		isUnseen, isExpected bool
+	}{
+		"ARP request":          {frame: request, probeCount: 3, isExpected: true},
+		"ICMP error":           {frame: icmpError, probeCount: 3, isExpected: true},
+		"no subnet probe":      {frame: request, probeCount: 2},
+		"expired probe":        {frame: request, probeCount: 3, delay: 2 * probeLifetime},
+		"no frame of that MAC": {frame: request, probeCount: 3, isUnseen: true},
+		"other sender IP":      {frame: packet.AppendARPRequest(nil, vm.MAC, vm.IP, probeSourceIP), probeCount: 3},
+		"other target IP":      {frame: packet.AppendARPRequest(nil, vm.MAC, serviceIP, probeSourceIP+1), probeCount: 3},
+	} {
+		f, _ := newPortFixture(t, Arrival{VM: vm, MACs: []fabric.MAC{serviceMAC}})
+		if f.sendFromPort(vm, newDataFrame(vm.MAC)); !test.isUnseen {
+			f.sendFromPort(vm, packet.AppendGratuitousARP(nil, serviceMAC, serviceIP))
+			f.RunFor(2 * time.Second)
+		}
+		for range test.probeCount {
+			f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP))
+		}
+		f.RunFor(test.delay)
+		f.TakeOutputs()
+		f.sendFromPort(vm, test.frame)
+		isAnswered := slices.ContainsFunc(f.takeKind(packet.KindLinkFrame), func(output racktest.Output) bool {
+			return packet.GetSource(output.Frame) == serviceMAC && isProbeReply(output.Frame)
+		})
+		isDated := f.host.racksByID[testRack].vms.findActive(fabric.Key{VNI: testVNI, MAC: serviceMAC}).seenAt == f.Now
+		if isAnswered != test.isExpected || isDated != test.isExpected {
+			t.Errorf("%s: isAnswered is %t and isDated %t, expected %t", name, isAnswered, isDated, test.isExpected)
+		}
+	}
+}

@@ -20,13 +20,14 @@ def start_service(guest):
     add_service_ip(guest, SHARED_IP)
 
 
-def check_product(fabric, is_control):
+def check_product(fabric, is_control, arp_announce=0):
     fabric.build_configs({1: [1, 2], 2: [3, 4], 3: [5]})
     fabric.start_nodes()
     primary, standby = (Guest(fabric, 20 + rack).attach_and_wait(rack, macs=[SHARED_MAC]) for rack in (1, 2))
     client = Guest(fabric, 10).attach_and_wait(3)
     for guest in primary, standby:
         guest.set_sysctl("ipv4/conf/all/arp_ignore", 1)
+        guest.set_sysctl("ipv4/conf/all/arp_announce", arp_announce)
     start_service(primary)
     time.sleep(3)
     for guest in primary, standby:
@@ -50,4 +51,5 @@ def check_product(fabric, is_control):
     fabric.check_equal("rack of the address", fabric.get_rack(SHARED_MAC), 2)
 
 
-run_scenario(check_product)
+if __name__ == "__main__":
+    run_scenario(check_product)
