@@ -85,7 +85,7 @@ func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
 	arrival.State, arrival.IsRestored, arrival.IsReturn, arrival.Revision = added.origin.State, added.isRestored, added.isReturn, added.origin.Revision
 	arrival.HasTargetSequence, arrival.HasExpiredDeparture = added.hasTargetSequence, added.origin.HasExpiredDeparture
-	arrival.IsConfigured = added.origin.IsConfigured
+	arrival.IsConfigured, arrival.StayTimes = added.origin.IsConfigured, added.origin.StayTimes
 	if hasDevice(&added.origin.VM) {
 		// A VM without its device is failed before any frame is written.
 		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = added.device, added.origin.GuestIPs, added.origin.FurtherIPs

@@ -21,6 +21,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
 )
 
@@ -32,6 +33,7 @@ type savedVM struct {
 	admin.VMStatus
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
+	rack.StayTimes
 	// FurtherIPs and GuestIPs are those of rack.VMStatus.
 	FurtherIPs map[fabric.MAC]fabric.IPv4 `json:"further_ips,omitempty"`
 	GuestIPs   []fabric.IPv4              `json:"guest_ips,omitempty"`
@@ -378,6 +380,7 @@ func (service *vmService) saveActivation(name admin.VMName) error {
 // markActive runs on the loop. It makes saved the file of a stay that begins now.
 func (service *vmService) markActive(now fabric.Instant, saved *savedVM) {
 	wallClock := service.host.GetDefaultSequence(now)
+	saved.StayTimes = rack.StayTimes{}
 	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
 		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
 		saved.Revision = service.host.GetStayRevision(now, saved.Rack, saved.Sequence)

@@ -152,7 +152,7 @@ func (service *vmService) takeSnapshot(name admin.VMName) vmSnapshot {
 		return snapshot
 	}
 	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: service.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
-	snapshot.saved.GuestTargets = status.ProbeTargets
+	snapshot.saved.GuestTargets, snapshot.saved.StayTimes = status.ProbeTargets, status.StayTimes
 	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
 		snapshot.saved.IsConfigured = attached.origin.IsConfigured

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/rack"
 )
 
 // A configured VM has a file of its own only after a change. One file has the versions of all others, so that a restart
@@ -21,6 +22,7 @@ type savedStay struct {
 	admin.VM
 	// Revision is rack.VMStatus.Revision.
 	Revision fabric.Timestamp `json:"revision,omitempty"`
+	rack.StayTimes
 }
 
 func (files *vmFiles) getStaysPath() string { return filepath.Join(files.directory, staysFileName) }
@@ -48,7 +50,7 @@ func (service *vmService) restoreStays() {
 	}
 	for _, stay := range stays {
 		if name := stay.GetName(); service.attachments[name] == nil && service.matchesConfiguration(&stay.VM) {
-			service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision)
+			service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision, stay.StayTimes)
 		}
 	}
 	service.writeStays(service.listStays())
@@ -58,7 +60,7 @@ func (service *vmService) restoreStays() {
 func (service *vmService) listStays() (stays []savedStay) {
 	for name := range service.configured {
 		if status, err := service.host.GetVM(name.Rack, name.GetKey()); err == nil {
-			stays = append(stays, savedStay{service.describeVM(&status).VM, status.Revision})
+			stays = append(stays, savedStay{service.describeVM(&status).VM, status.Revision, status.StayTimes})
 		}
 	}
 	return stays

@@ -212,3 +212,22 @@ func TestRevisionForAnUnknownAddressDatesNoRestoredStay(t *testing.T) {
 	f.deliverVerdicts(rejection)
 	f.expectState(vm, node.VMSuperseded)
 }
+
+func TestSecondRestartKeepsTimeOfRestoredStay(t *testing.T) {
+	arrivedAt, vm := racktest.WallClock.Add(-time.Minute), makeVM(1, true)
+	for sequence, revision := range map[fabric.Sequence]fabric.Timestamp{1: arrivedAt, fabric.Sequence(arrivedAt): 0} {
+		f := newFixture(t, nil)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: sequence, Revision: revision, IsRestored: true}))
+		f.deliverVerdicts(packet.Verdict{Key: getKey(vm), Sequence: sequence, Revision: revision, WinningSequence: sequence, WinningRevision: revision})
+		saved, err := f.host.GetVM(testRack, getKey(vm))
+		if f.requireNoError(err); saved.Revision < racktest.WallClock {
+			t.Fatalf("the saved revision is %d, expected the announced one, which is at least %d", saved.Revision, racktest.WallClock)
+		}
+		f = newFixture(t, nil)
+		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: sequence, Revision: saved.Revision, StayTimes: saved.StayTimes, IsRestored: true}))
+		rejection := f.newVerdict(vm, sequence, sequence+1, false)
+		rejection.WinningRevision, rejection.IsElsewhere = arrivedAt.Add(time.Second), true
+		f.deliverVerdicts(rejection)
+		f.expectState(vm, node.VMSuperseded)
+	}
+}

@@ -20,6 +20,8 @@ type VMStatus struct {
 	Sequence fabric.Sequence
 	// Revision is what a later process needs in Arrival.Revision, besides Sequence. It is opaque to the caller.
 	Revision fabric.Timestamp
+	// StayTimes is what a later process needs in Arrival.StayTimes.
+	StayTimes StayTimes
 	// GuestIPs holds the first and the latest IPv4 addresses that the guest of an unmanaged port has used in ARP.
 	GuestIPs []fabric.IPv4
 	// FurtherIPs holds the latest IPv4 address that each further MAC has used in ARP.
@@ -65,7 +67,7 @@ func (host *Host) ListVMs(isSelected func(fabric.RackID, fabric.Key) bool) (list
 
 func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	status := VMStatus{VM: config.VM{VNI: entry.key.VNI, MAC: entry.key.MAC, IP: entry.ip, IsManaged: entry.isManaged}, Rack: rack.id}
-	status.HasExpiredDeparture = entry.hasExpiredDeparture
+	status.HasExpiredDeparture, status.StayTimes = entry.hasExpiredDeparture, entry.getStayTimes()
 	if status.Revision = host.getSavedRevision(entry); entry.isManaged {
 		status.Sequence = entry.sequence
 	}

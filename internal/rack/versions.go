@@ -95,21 +95,35 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 	return entry.revision
 }
 
-// RestoreStay gives a configured VM the VMStatus.Sequence and VMStatus.Revision that it had in an earlier process.
+// StayTimes has the fabric times of a managed VM without a port that its revision does not give. Each may be zero.
+type StayTimes struct {
+	// RestoredRevision is the revision at the first restart in this stay, if the rack has changed the revision since.
+	RestoredRevision fabric.Timestamp `json:"restored_revision,omitempty"`
+}
+
+func (entry *vm) getStayTimes() (times StayTimes) {
+	if entry.isManaged && !entry.hasPort && entry.isStayRestored && entry.restoredRevision != entry.revision {
+		// Like 0, the revision 1 follows no claim.
+		times.RestoredRevision = max(entry.restoredRevision, 1)
+	}
+	return times
+}
+
+// RestoreStay gives a configured VM the Sequence, Revision and StayTimes of its VMStatus in an earlier process.
 // It precedes the VM's first announcement.
-func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp) {
+func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.Key, sequence fabric.Sequence, revision fabric.Timestamp, times StayTimes) {
 	if rack, index, err := host.findVM(id, key); err == nil {
 		entry := &rack.vms.entries[index]
 		entry.sequence, entry.isRestored, entry.isStayRestored, entry.isConfigured = cmp.Or(sequence, entry.sequence), true, true, true
-		host.restoreRevision(now, entry, revision)
+		host.restoreRevision(now, entry, revision, times)
 	}
 }
 
 // restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
-func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp) {
+func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times StayTimes) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
-		entry.restoredRevision = entry.revision
+		entry.restoredRevision = cmp.Or(times.RestoredRevision, entry.revision)
 	} else {
 		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}

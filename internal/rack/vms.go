@@ -44,7 +44,7 @@ type vm struct {
 	// sequence and revision are the version of a managed VM.
 	sequence fabric.Sequence
 	revision fabric.Timestamp
-	// restoredRevision is the revision that an earlier process has saved. A later one may only date a switch's request for the address.
+	// restoredRevision is the revision at the first restart in this stay. A later one may only date a switch's request for the address.
 	restoredRevision fabric.Timestamp
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
@@ -249,6 +249,8 @@ type Arrival struct {
 	Sequence fabric.Sequence
 	// Revision is VMStatus.Revision in the earlier process. It is ignored without IsRestored.
 	Revision fabric.Timestamp
+	// StayTimes is VMStatus.StayTimes in the earlier process. It is ignored without IsRestored.
+	StayTimes StayTimes
 	// ProbeTargets is that of VMStatus in the earlier process, or in the previous rack.
 	ProbeTargets []packet.ProbeTarget
 	// GuestIPs and FurtherIPs are those of VMStatus in the earlier process.
@@ -346,7 +348,7 @@ func (host *Host) insertVM(now fabric.Instant, rack *rack, arrival *Arrival) (sl
 	}
 	if arrival.IsRestored {
 		entry.isStayRestored, entry.isConfigured, entry.hasExpiredDeparture = true, arrival.IsConfigured, arrival.HasExpiredDeparture
-		host.restoreRevision(now, &entry, arrival.Revision)
+		host.restoreRevision(now, &entry, arrival.Revision, arrival.StayTimes)
 	} else if arrival.IsReturn && entry.isManaged {
 		host.renewRevision(now, rack, &entry)
 		entry.hasTargetSequence = arrival.HasTargetSequence

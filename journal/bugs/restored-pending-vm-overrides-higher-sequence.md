@@ -15,4 +15,4 @@ Found by an independent tester (a model). `test/bugs/known/restored_pending_vm_o
 
 `followsStayOf` compares the revision that was saved, and not one that a switch's request has raised since. Tests: the script, and `TestRevisionForAnUnknownAddressDatesNoRestoredStay`.
 
-**Remainder:** [a second restart](second-restart-overrides-higher-sequence.md).
+[A second restart](second-restart-overrides-higher-sequence.md) needed another fix.
