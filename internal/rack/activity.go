@@ -52,6 +52,10 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 	case activityActive:
 		if rack.migrations.departures[key] != nil || rack.vms.entries[index].hasExpiredDeparture {
 			host.renewClaim(now, rack, index)
+		} else if entry := &rack.vms.entries[index]; entry.isManaged && !entry.hasPort {
+			// No frame of a guest could show later that this call has followed another rack's claim.
+			entry.confirmedAt = host.readFabricTime(now, rack)
+			host.observeChange(rack.id, key)
 		}
 		host.resetMigrations(now, rack, key)
 	}

@@ -231,3 +231,34 @@ func TestSecondRestartKeepsTimeOfRestoredStay(t *testing.T) {
 		f.expectState(vm, node.VMSuperseded)
 	}
 }
+
+func TestRepeatedActivationOutranksOnlyTombstoneOfEarlierClaim(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequence  fabric.Sequence
+		claimAge  time.Duration
+		isDeleted bool
+		expected  node.VMState
+	}{
+		"earlier claim":          {1, time.Second, true, node.VMPending},
+		"within maxSequenceSkew": {1, maxSequenceSkew / 2, true, node.VMSuperseded},
+		"later claim":            {1, -time.Second, true, node.VMSuperseded},
+		"higher number":          {2, time.Second, true, node.VMSuperseded},
+		"live record":            {1, time.Second, false, node.VMSuperseded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, vm := newFixture(t, nil), makeVM(1, true)
+			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1}))
+			f.RunFor(2 * time.Second)
+			f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+			activatedAt := f.host.GetStayRevision(f.Now, testRack, 1)
+			saved, err := f.host.GetVM(testRack, getKey(vm))
+			f.requireNoError(err)
+			f = newFixture(t, nil)
+			f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, Sequence: 1, Revision: saved.Revision, StayTimes: saved.StayTimes, IsRestored: true}))
+			rejection := f.newVerdict(vm, 1, test.sequence, false)
+			rejection.WinningRevision, rejection.IsElsewhere, rejection.IsDeleted = activatedAt.Add(-test.claimAge), true, test.isDeleted
+			f.deliverVerdicts(rejection)
+			f.expectState(vm, test.expected)
+		})
+	}
+}

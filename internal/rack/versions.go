@@ -83,6 +83,12 @@ func (entry *vm) followsStayOf(winner *fabric.Address) bool {
 	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
 
+// wasConfirmedAfter reports whether verdict names another rack's tombstone with the number of entry, and ActivateVM has followed that claim.
+func (entry *vm) wasConfirmedAfter(verdict *packet.Verdict) bool {
+	return verdict.IsDeleted && verdict.IsElsewhere && verdict.WinningSequence == entry.sequence &&
+		verdict.WinningRevision != 0 && verdict.WinningRevision.Add(maxSequenceSkew) < entry.confirmedAt
+}
+
 // getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
 // claims under a higher number, and for an unmanaged VM the wall clock at the start of its stay.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
@@ -99,9 +105,12 @@ func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
 type StayTimes struct {
 	// RestoredRevision is the revision at the first restart in this stay, if the rack has changed the revision since.
 	RestoredRevision fabric.Timestamp `json:"restored_revision,omitempty"`
+	// ConfirmedAt is the time of the last ActivateVM that made no claim, because the VM was active.
+	ConfirmedAt fabric.Timestamp `json:"confirmed_at,omitempty"`
 }
 
-func (entry *vm) getStayTimes() (times StayTimes) {
+func (entry *vm) getStayTimes() StayTimes {
+	times := StayTimes{ConfirmedAt: entry.confirmedAt}
 	if entry.isManaged && !entry.hasPort && entry.isStayRestored && entry.restoredRevision != entry.revision {
 		// Like 0, the revision 1 follows no claim.
 		times.RestoredRevision = max(entry.restoredRevision, 1)
@@ -123,7 +132,7 @@ func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.K
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times StayTimes) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
 		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
-		entry.restoredRevision = cmp.Or(times.RestoredRevision, entry.revision)
+		entry.restoredRevision, entry.confirmedAt = cmp.Or(times.RestoredRevision, entry.revision), times.ConfirmedAt
 	} else {
 		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}
@@ -135,6 +144,10 @@ func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, ve
 	entry := &rack.vms.entries[index]
 	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
 	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
+	if entry.canBeSuperseded() && entry.wasConfirmedAfter(verdict) {
+		// The activation would have been a reclaim if the rack had known of the other claim.
+		entry.revision, entry.isReclaiming, entry.isClaimRenewed = entry.confirmedAt, true, false
+	}
 	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
 	claimedAt := entry.revision
 	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay || entry.followsStayOf(&winner)

@@ -46,6 +46,8 @@ type vm struct {
 	revision fabric.Timestamp
 	// restoredRevision is the revision at the first restart in this stay. A later one may only date a switch's request for the address.
 	restoredRevision fabric.Timestamp
+	// confirmedAt is StayTimes.ConfirmedAt.
+	confirmedAt fabric.Timestamp
 	// arrivedAt is zero for a configured VM.
 	arrivedAt fabric.Instant
 	// presentAt is the start of the stay, and seenAt the time until which the guest is known to be here, or zero.
