@@ -13,4 +13,8 @@ Found by an independent tester (a model). `test/bugs/known/reused_high_sequence_
 **Open.** In one attempt such a claim kept the number, and raised only the revision. The script passed, but a unicast frame carries only the number, so [redirection stopped](reused-high-sequence-stops-redirection.md).
 [A gateway's increment](imported-high-sequence-overrides-later-move.md) also won. It was undone.
 
+In a second attempt, a claim over a number from 2^62 on took at least 2^62 plus its time. Both scripts passed, as did those of the two regressions (1 run each).
+But the claim then outranks the orchestrator's next numbers. A silent managed guest that followed with 2^62 + 10 was `superseded` for the 3 s observed, in 2 of 2 runs; without the change it is `durable` in 2 of 2.
+That is worse than 60 ms at a heal, so it was undone.
+
 Both scripts are intermittent. In 4 of 16 runs the rack's reclaim reached the observed reflector before the older location did.
