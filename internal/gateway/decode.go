@@ -126,7 +126,7 @@ func (g *Gateway) addMACRoute(id *routeKey, route *bgp.Route, update *rib.PathCh
 		return err
 	case from.Segments != nil && !from.Segments.Contains(key.VNI):
 		return fmt.Errorf("VNI %d is not in the segments of VTEP %v", key.VNI, from.Address)
-	case !hasCommunity(update.ExtendedCommunities, g.getRouteTarget(key.VNI)):
+	case !g.hasRouteTarget(update.ExtendedCommunities, key.VNI):
 		return fmt.Errorf("the route of VNI %d lacks the route target %d:%[1]d", key.VNI, g.asn)
 	case route.Tag != 0:
 		return fmt.Errorf("the Ethernet tag is %d, expected 0", route.Tag)
@@ -165,4 +165,9 @@ func findPMSI(attributes []byte) bgp.PMSI {
 		}
 	}
 	return bgp.PMSI{}
+}
+
+// hasRouteTarget also accepts the target that FRR derives from the low 16 bits of a 4-octet AS number.
+func (g *Gateway) hasRouteTarget(communities bgp.ExtendedCommunities, vni fabric.VNI) bool {
+	return hasCommunity(communities, g.getRouteTarget(vni)) || hasCommunity(communities, bgp.NewRouteTarget(uint16(g.asn), uint32(vni)))
 }

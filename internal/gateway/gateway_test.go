@@ -158,6 +158,15 @@ func TestUnusableRouteIsCountedAndNotImported(t *testing.T) {
 	}
 }
 
+func TestRouteTargetFromLowBitsOfFourOctetASNIsImported(t *testing.T) {
+	f := newConnectedFixture(t, 1)
+	f.reflectors[0].gateway.asn = 1<<16 | testASN
+	route := newMACRoute(highVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0))
+	f.reflectors[0].receive(highVTEP, route.encodeAdvertisement())
+	f.runFor(time.Second)
+	f.expectLocation(t, highRack)
+}
+
 func TestBindingsAreExportedWithTheirOwner(t *testing.T) {
 	f := newConnectedFixture(t, 1)
 	otherKey, r := fabric.Key{VNI: testVNI, MAC: testMAC + 1}, f.reflectors[0]

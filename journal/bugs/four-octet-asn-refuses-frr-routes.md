@@ -7,4 +7,6 @@
 - **Workaround:** `route-target both 4200000001:100` under `vni 100` in FRR.
 - **Release:** 0e3c786 has it too.
 
-**Open.** Test: `test/bugs/connectors/four_octet_asn_refuses_frr_routes.py`.
+**Fix:** The gateway also imports the target that FRR derives. It advertises the same target as before, which FRR imports by its VNI. `TestRouteTargetFromLowBitsOfFourOctetASNIsImported` fails without it.
+
+Test: `test/bugs/connectors/four_octet_asn_refuses_frr_routes.py`.
