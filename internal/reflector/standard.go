@@ -19,6 +19,7 @@ var errSessionReplaced = errors.New("the speaker has restarted gracefully, and o
 func (r *Reflector) startStandardService() {
 	settings := rib.Config{
 		RouterID: r.config.RouterID, MaxPathsPerPeer: r.config.Limits.PathsPerSpeaker, Logger: r.logger,
+		FilterTargets: map[bgp.ExtendedCommunity]bool{},
 		ClosePeer: func(now fabric.Instant, connection node.ConnectionID, notification *bgp.Notification) {
 			p := r.byConnection[connection]
 			cause := errSessionReplaced
@@ -27,6 +28,11 @@ func (r *Reflector) startStandardService() {
 			}
 			r.closePeer(now, p, cause)
 		},
+	}
+	for _, filter := range r.config.Filters {
+		for _, target := range filter.RouteTargets {
+			settings.FilterTargets[bgp.ExtendedCommunity(target)] = true
+		}
 	}
 	if r.config.Gateway != nil {
 		r.gateway = &gatewayLink{reflector: r}

@@ -90,3 +90,18 @@ func TestWithdrawalReachesOnlyFiltersThatAcceptedTheRoute(t *testing.T) {
 		t.Errorf("formerTargets is %v without a route", setup.rib.formerTargets)
 	}
 }
+
+func TestFilteredPeerGetsWithdrawalThatItMissedWhileDisconnected(t *testing.T) {
+	setup := newHarness(t, Config{FilterTargets: map[bgp.ExtendedCommunity]bool{makeTarget(1): true, makeTarget(9): true}})
+	sender := setup.connect(Peer{RouterID: 1})
+	for _, message := range [][]byte{makeAdvertisement(makeMACRoute(1), 1, 0), makeAdvertisement(makeMACRoute(1), 2, 0), makeWithdrawal(makeMACRoute(1))} {
+		setup.send(sender, message)
+		setup.settle(0)
+	}
+	receiver := setup.connect(Peer{RouterID: 2, RouteTargets: []bgp.ExtendedCommunity{makeTarget(1)}})
+	excluded := setup.connect(Peer{RouterID: 3, RouteTargets: []bgp.ExtendedCommunity{makeTarget(9)}})
+	if setup.settle(0); len(receiver.received) != 1 || len(excluded.received) != 0 {
+		t.Errorf("the filtered peers received %d and %d withdrawals, expected 1 and 0", len(receiver.received), len(excluded.received))
+	}
+	requireRouteCount(t, receiver, 0)
+}

@@ -42,12 +42,12 @@ func (to *peer) isFilteredBy(key filterKey) bool {
 }
 
 // recordFormerTargets follows the replacement of previous as the best path of the route id. It keeps only
-// the keys of the current peers' filters, so a source that keeps changing targets cannot grow the list.
+// the keys that a filter uses, so a source that keeps changing targets cannot grow the list.
 func (rib *RIB) recordFormerTargets(id routeID, previous pathID) {
 	var retained []filterKey
 	current := appendFilterKeys(nil, rib.getCommunities(rib.getPathAttributes(rib.routes.get(id).best)))
 	for _, key := range appendFilterKeys(slices.Clip(rib.formerTargets[id]), rib.getCommunities(rib.getPathAttributes(previous))) {
-		isUsed := slices.ContainsFunc(rib.peers, func(to *peer) bool { return to.isFilteredBy(key) })
+		isUsed := rib.config.FilterTargets[key.target] || slices.ContainsFunc(rib.peers, func(to *peer) bool { return to.isFilteredBy(key) })
 		if isUsed && !slices.Contains(current, key) && !slices.Contains(retained, key) {
 			retained = append(retained, key)
 		}

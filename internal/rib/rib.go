@@ -45,6 +45,8 @@ type Config struct {
 	RouterID fabric.RouterID
 	// MaxPathsPerPeer is the number of paths beyond which a peer's session is closed.
 	MaxPathsPerPeer int
+	// FilterTargets holds each target that Peer.RouteTargets can have, also of a peer that is disconnected.
+	FilterTargets map[bgp.ExtendedCommunity]bool
 	// Logger, if not nil, is told of malformed UPDATEs.
 	Logger *slog.Logger
 	// ClosePeer must close a session that the RIB has already removed. notification may be nil.

@@ -6,4 +6,6 @@
 - **Cause:** `recordFormerTargets` in `internal/rib/formertargets.go` keeps only the targets of the peers that are connected at the change.
 - **Release:** 0e3c786 does not have it. dc5735c2 added that function.
 
-**Open.** Test: `test/bugs/connectors/reconnected_filtered_speaker_misses_withdrawal.py`.
+**Fix:** The RIB keeps each former target that a configured filter has, whether its speaker is connected or not. The configuration bounds that list. `TestFilteredPeerGetsWithdrawalThatItMissedWhileDisconnected` fails without it.
+
+Test: `test/bugs/connectors/reconnected_filtered_speaker_misses_withdrawal.py`.
