@@ -36,9 +36,14 @@ func (reflector Reflector) MergeReloadable(next Reflector) Reflector {
 		reflect.DeepEqual(reflector.Filters, next.Filters) && reflect.DeepEqual(reflector.Gateway, next.Gateway) {
 		reflector.Allow = next.Allow
 	} else {
-		reflector.Allow = intersectPrefixes(next.Allow, reflector.Allow)
+		reflector.Allow = next.ListCommonPrefixes(reflector)
 	}
 	return reflector
+}
+
+// ListCommonPrefixes returns the addresses that both configurations allow.
+func (reflector Reflector) ListCommonPrefixes(other Reflector) []netip.Prefix {
+	return intersectPrefixes(reflector.Allow, other.Allow)
 }
 
 // intersectPrefixes returns the prefixes of the addresses that both lists contain, in the order of left.

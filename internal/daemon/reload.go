@@ -47,6 +47,10 @@ func handleReload[Settings config.Reloadable[Settings]](
 // listChanges also compares the contents of the TCP-MD5 key files, which a reflector reads only at its start.
 func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, error) {
 	changes, err := config.ListChanges(service.running, next)
+	return append(changes, service.listKeyChanges(next)...), err
+}
+
+func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []config.Change) {
 	reflector, _ := any(next).(config.Reflector)
 	// CheckFiles reports a key that cannot be read.
 	keys, _ := readMD5Keys(reflector.MD5Keys)
@@ -55,7 +59,16 @@ func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, 
 			changes = append(changes, config.Change{Key: fmt.Sprintf("tcp_md5[%v]", key.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true})
 		}
 	}
-	return changes, err
+	return changes
+}
+
+// mergeReloadable admits no new prefix while the process uses a TCP-MD5 key that has been replaced.
+func (service *reloader[Settings]) mergeReloadable(next Settings) Settings {
+	if reflector, isReflector := any(&next).(*config.Reflector); isReflector && len(service.listKeyChanges(next)) > 0 {
+		running, _ := any(service.running).(config.Reflector)
+		reflector.Allow = reflector.ListCommonPrefixes(running)
+	}
+	return service.running.MergeReloadable(next)
 }
 
 // checkNextStart returns why a process with the node's file could not take over from this one.
@@ -180,7 +193,7 @@ func (service *reloader[Settings]) rewriteFile(pending *atomicfile.Pending, sett
 
 // applyReloadable applies those settings of next that need no restart, and records the outcome in result.
 func (service *reloader[Settings]) applyReloadable(next Settings, result admin.ConfigResult) (admin.ConfigResult, error) {
-	process, merged := service.process, service.running.MergeReloadable(next)
+	process, merged := service.process, service.mergeReloadable(next)
 	err := process.driver.Do(func(now fabric.Instant) {
 		if refusal := service.apply(now, merged); refusal != nil {
 			result.Refusal = refusal.Error()

@@ -6,4 +6,6 @@
 - **Cause:** `Reflector.MergeReloadable` in `internal/config/reload.go` compares the paths of the keys. Only `listChanges` in `internal/daemon/reload.go` compares their contents.
 - **Release:** 0e3c786 has it too.
 
-**Open.** Test: `test/bugs/operator/new_prefix_accepts_replaced_md5_key.py`.
+**Fix:** `mergeReloadable` uses the same comparison of contents as `listChanges` (`TestNewPrefixWaitsForReplacedKey`).
+
+Test: `test/bugs/operator/new_prefix_accepts_replaced_md5_key.py`.
