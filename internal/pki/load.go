@@ -42,8 +42,11 @@ func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
 	if err != nil {
 		return tls.Certificate{}, err
 	}
-	return tls.X509KeyPair(certificate, key)
+	return tls.X509KeyPair(removeByteOrderMarks(certificate), removeByteOrderMarks(key))
 }
+
+// removeByteOrderMarks removes every one, because files may have been concatenated.
+func removeByteOrderMarks(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\ufeff"), nil) }
 
 func loadRoots(authorityPath string) (*x509.CertPool, error) {
 	text, err := config.ReadInputFile(authorityPath)
@@ -71,8 +74,7 @@ func loadRoots(authorityPath string) (*x509.CertPool, error) {
 
 // decodePEM refuses the truncated and invalid blocks that pem.Decode skips. Text between the blocks is permitted.
 func decodePEM(text []byte) (blocks []*pem.Block, err error) {
-	// Files with a byte order mark may have been concatenated.
-	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
+	text = removeByteOrderMarks(text)
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		blocks = append(blocks, block)
 	}

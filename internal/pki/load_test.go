@@ -62,6 +62,17 @@ func TestEveryTruncationOfSecondAuthorityIsRefused(t *testing.T) {
 	}
 }
 
+func TestCertificateWithByteOrderMarkIsLoaded(t *testing.T) {
+	authority, _ := createTestAuthority(t, "root", nil)
+	path, err := authority.Issue(testIdentity, time.Hour)
+	requireNoError(t, err)
+	text, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, append([]byte("\ufeff"), text...), 0o600))
+	_, err = loadKeyPair(path, path)
+	requireNoError(t, err)
+}
+
 func TestRenewalReplacesFileAndHidesKey(t *testing.T) {
 	authority, _ := createTestAuthority(t, "root", nil)
 	path, err := authority.Issue(testIdentity, time.Hour)

@@ -19,6 +19,9 @@ func ReadToken(path string) (string, error) {
 	if err == nil && len(token) < minTokenLength {
 		err = fmt.Errorf("%s has a token of %d bytes, expected at least %d", path, len(token), minTokenLength)
 	}
+	if err == nil && strings.ContainsAny(token, "\ufeff\x00") {
+		err = fmt.Errorf("%s has a byte order mark or a zero byte, expected UTF-8 without either", path)
+	}
 	return token, err
 }
 

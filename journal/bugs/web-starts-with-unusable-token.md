@@ -6,4 +6,6 @@
 - **Cause:** `ReadToken` in `internal/web/token.go` trims white space, and checks only the length.
 - **Release:** 0e3c786 has it too.
 
-**Open.** Test: `test/bugs/connectors/web_starts_with_unusable_token.py`.
+**Fix:** `ReadToken` refuses a byte order mark and zero bytes (`TestTokenWithByteOrderMarkOrInUTF16IsRefused`). A node certificate with a byte order mark got a misleading error, and now loads (`TestCertificateWithByteOrderMarkIsLoaded`).
+
+Test: `test/bugs/connectors/web_starts_with_unusable_token.py`.
