@@ -1,0 +1,10 @@
+# A VLAN IP that a guest gets after `vm prepare` never reaches the destination
+
+Found by an independent tester (a model). `test/bugs/guests/repeated_prepare_omits_new_probe_target.py` shows it.
+
+- **Promise:** H14, and docs/hosts.md (Announcements): `prepare` passes on the IPs behind VLAN tags.
+- **Trigger:** An unmanaged guest first uses its only IP, on a VLAN, after `vm prepare`. The command is repeated. The guest migrates, and then only answers probes.
+- **Got:** The address moves, and then ages out.
+- **Runs:** 3 of 3 fail. `--control` passes.
+- **Cause, from the code:** `addOrRepeat` (internal/daemon/vmattach.go) takes the second inactive attach for a repetition, and discards its `probe_targets`.
+- **0e3c786, 1 run:** fails too. There the address ages out without a migration.
