@@ -7,7 +7,6 @@ delays for that time. --control restarts the destination after the command has e
 import contextlib
 import glob
 import signal
-import subprocess
 import time
 
 from disk_faults import freeze_disk, mount_disk, sample_racks
