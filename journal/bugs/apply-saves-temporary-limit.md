@@ -16,3 +16,5 @@ An install with the limits of the current file keeps the running ones.
 **Cost:** each install loads the current file of a switch or reflector. An older node, or one whose file is invalid, still gets its running limits saved.
 
 Tests: the script, `TestRolloutRendersLimitsOfFileInsteadOfRunningLimits`.
+
+The expected failure `test/bugs/operator/apply_saves_temporary_limit_of_old_node.py` shows what remains.

@@ -18,3 +18,5 @@ Before either has sent, as after a restart, both get them. It costs a scan of th
 While the owner's port is `inactive`, `superseded` or `failed`, the frames are still dropped, until it is detached.
 
 `TestOwnMACFailsOverToPortThatListsIt` fails without the fix.
+
+The expected failure `test/bugs/guests/inactive_port_blocks_shared_mac.py` shows what remains.

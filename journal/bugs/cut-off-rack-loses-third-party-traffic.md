@@ -27,3 +27,5 @@ The routes are still withdrawn at the detection, and return a round trip later. 
 `TestTwoGatewaysConvergeToModel` failed after 8 seeds, and `TestThirdPartyRouteAgainstOwnRack` showed a dead rack winning a tie.
 
 Go tests: `TestCutOffRackIsExportedWhileItsSwitchesAnswer`, `TestDeadRacksDoNotStarvePathRequests`, `TestPathRequestOfGatewayIsRelayed`.
+
+The expected failure `test/bugs/connectors/only_cut_off_switches_lose_third_party_traffic.py` shows what remains.

@@ -16,3 +16,5 @@ Found by an independent tester (a model), under random faults. `test/bugs/known/
 A switch sends notices if an earlier claim replaces a deletion of its rack (`ReviewDeletion`). The rack then announces a retained deletion again, and that adopts the number like a new one. Test: the script.
 
 **Remainder, from the code:** a rack retains a deletion for 5 minutes, and not across a restart. After that the address stays until `address_timeout`.
+
+The expected failure `test/bugs/known/rack_restart_in_partition_loses_deletion.py` shows what remains.

@@ -10,3 +10,5 @@ Found by an independent tester (a model).
 ## Fix
 
 The example passes the targets, and attaches without them if that fails. Test: the script.
+
+The script is `test/bugs/guests/example_agent_omits_probe_targets.py`.

@@ -22,3 +22,5 @@ A tie between two third parties still goes to the lower next hop, because nothin
 **Failed attempt:** 5808967 exported the community with the number 0 too. GoBGP then [deleted its own route](gobgp-withdraws-vm-after-session-outage.md) after a session outage, so that was undone.
 
 Go test: `TestFirstMoveWithNumberZeroTakesAddressOnce`.
+
+The expected failure `test/bugs/connectors/first_move_without_mobility_is_ignored.py` shows what remains.

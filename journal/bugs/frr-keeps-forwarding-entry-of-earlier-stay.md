@@ -29,3 +29,5 @@ A gateway cannot prevent it in general: in the order rack, A, B, the failing rou
 Sending each move first without its ESI needs a guessed delay, because `bgpd` acknowledges nothing, and would cause the same failure meanwhile in the order rack, FRR, rack.
 
 `docs/third-party-switches.md` has the remedy, which repaired the entry in the second run. The script stays an expected failure.
+
+The script is `test/bugs/connectors/frr_keeps_forwarding_entry_of_earlier_stay.py`.

@@ -17,3 +17,5 @@ The rack saves IPv6 addresses as [probe targets](silent-vlan-guest-ages-out.md),
 **Cost:** one write of the VM's file for each new address, and after the fourth at most one a second.
 
 Tests: the script, `TestGuestWithoutUntaggedARPIsProbed`.
+
+The script is `test/bugs/guests/ipv6_guest_stays_unknown_after_rack_outage.py`.

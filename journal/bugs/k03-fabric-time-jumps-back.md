@@ -19,3 +19,5 @@ Cost: racks that reach more than half of a reflector's switches with a working l
 Still open: if the racks have restarted too, or were without a link for 15 minutes, no node has the time. An old disk that returns later then has the higher numbers until its VMs are claimed again.
 
 Tests: `journal/open/attachment-after-time-jumps-back.yaml` (from 10 of 30 timing streams to 0), `old-disk-after-time-jumps-back.yaml` (from 6 with `lost_addresses` and 7 with `stale_overrides` to 0), `TestRunningClockStepsOnlyToTheTimeOfMostSwitches`.
+
+The expected failure `journal/open/time-jumps-back-after-holdover.yaml` shows what remains: 93 to 110 `stale_overrides` in each of 30 timing streams.

@@ -26,3 +26,5 @@ The rule that broke: a switch that is behind took the reflectors' lack of a reco
 Cost: one new message, which 0e3c786 ignores. A switch that is behind sends its old records instead of omitting them.
 
 Tests: the script, the scenario (0 of 30), `TestSweepDoesNotStepBackToAnEarlierClaim`, `TestWithheldRecordReplacesOnlyAnEarlierLiveClaim`.
+
+The script is `test/bugs/known/k05_newer_location_behind_floor.py`.

@@ -24,3 +24,5 @@ Still open: every reflector restarts with an old disk, and no node that knows of
 Only waiting for every switch after each such outage would cover both, and one dead switch would then stop a fabric with intact tables.
 
 Tests: `test/bugs/known/k13_deleted_address_served_again.py`, `TestEmptyReflectorWaitsForEverySwitchOnlyAfterStaleCopies`.
+
+The expected failure `test/bugs/known/old_disks_serve_deleted_address.py` shows what remains.

@@ -16,3 +16,5 @@ Row K22 of the known bugs, from the developers' own notes (models).
 and H16 promises answers from the table.
 
 **Tests:** `sim.TestRequesterInRackOfSilentOwnerIsCorrected`, `rack.TestAnnouncementForLocalVirtualMACReachesOnlyOtherPorts` and `edge.TestChangedBindingOfOneMACIsAnnounced`.
+
+The expected failure `test/bugs/reports/silent_ip_move_gets_former_owner.py` shows what remains.

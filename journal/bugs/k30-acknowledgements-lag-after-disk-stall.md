@@ -11,3 +11,5 @@ A tester (a model) saw the same rate while the active reflector's fsync hung: 2,
 releases further routes to it, overtaken or not. Test: `TestStandbyReflectorTakesOverTheRoutesOfAStalledOne`.
 
 Not changed: while the only other reflector is connected and its disk is full, nothing is acknowledged. One disk would weaken the promise of two. Stopping that reflector ends the wait.
+
+The expected failure `test/bugs/known/full_disk_of_peer_blocks_acknowledgement.py` shows what remains.

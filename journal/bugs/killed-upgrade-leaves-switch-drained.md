@@ -15,3 +15,5 @@ Before it drains an old node, the command creates the empty file `INVENTORY.NODE
 **Not covered:** a command without an inventory, or with one in a read-only directory. Go test: `TestTemporaryDrainOfOutdatedNodeIsEnded`.
 
 Found by an independent tester (a model). `test/bugs/operator/killed_upgrade_leaves_switch_drained.py` shows it.
+
+The expected failure `test/bugs/operator/killed_upgrade_by_socket_leaves_switch_drained.py` shows what remains.

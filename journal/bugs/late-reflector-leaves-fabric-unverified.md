@@ -27,3 +27,5 @@ Cost: if such routes are older than the retention, the first floor makes the oth
 Not repaired: if every reflector restarts before the last is installed, and a switch has never run, collection starts only after an hour.
 
 Tests: `test/bugs/known/late_reflector_leaves_fabric_unverified.py`, `TestOldRoutesStopNeitherRecoveryNorVerification`.
+
+The expected failure `test/bugs/known/early_reflector_restart_stops_collection.py` shows what remains.

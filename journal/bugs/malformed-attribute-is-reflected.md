@@ -22,3 +22,5 @@ Found by an independent tester (a model). `test/bugs/connectors/malformed_attrib
 
 Attributes 23, 25 and 128 are validated, and an inconsistent length is treated as a withdrawal. `bgp.TestInconsistentLengthInReflectedAttributeWithdrawsRoutes` shows it.
 A well-formed PMSI attribute that FRR 8.4 rejects is still reflected.
+
+The expected failure `test/bugs/connectors/pmsi_attribute_resets_frr_session.py` shows what remains.

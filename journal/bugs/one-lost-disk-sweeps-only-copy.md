@@ -21,3 +21,5 @@ A rolling restart with intact disks therefore postpones nothing. Test: `TestReco
 
 **Cost and remainder:** such a record stays for as long if it was deleted and its rack has then failed. The other nodes still lack a live one until its rack returns.
 Reporting a lost history for every empty disk would repair that, but would stop aging for an hour after each replaced disk, because some switch is always absent.
+
+The expected failure `test/bugs/known/one_lost_disk_withholds_only_copy.py` shows what remains.

@@ -20,3 +20,5 @@ With both guests keeping the IP, the former owner won 2 of 40 failovers before t
 **Cost:** up to 12 probes per switch and reclaim. A former owner that wins that race, and keeps the IP for over 5 s, is still corrected only by the next request.
 
 Tests: the script, `TestReclaimOfSiblingCountsForTheRack`, `TestReclaimedIPIsWithdrawnAfterItsRemoval`.
+
+The script is `test/bugs/guests/overlapping_failover_restores_former_owner.py`.

@@ -18,3 +18,5 @@ A delayed frame of the former owner had the same effect. So a MAC that yields in
 The first version also ignored gratuitous ARP and multicast advertisements, and [lost a failback](failback-during-reflector-restart-is-lost.md).
 
 Tests: the script, `TestProxyFrameKeepsFurtherMACActive`, `TestDelayedFrameOfFormerOwnerCausesProbe`.
+
+The script is `test/bugs/guests/proxy_reply_deactivates_further_mac.py`.

@@ -24,3 +24,5 @@ A reflector that has no record of a configured link, whose switch is ready witho
 [placeholder](forgotten-sibling-times-out-live-rack.md), the reflector raises that removal to fabric time, so that it supersedes what other switches hold.
 
 Not repaired: a link that has also left every reflector's configuration before their joint restart. Only the other switches know of it then, until they restart.
+
+The expected failure `test/bugs/durability/unconfigured_link_stays_next_hop.py` shows what remains.

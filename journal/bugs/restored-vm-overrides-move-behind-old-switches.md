@@ -9,3 +9,5 @@ Found by an independent tester (a model). `test/bugs/operator/restored_vm_overri
 - **Runs:** 3 of 3. **Control** (upgraded switches): passes, as does one upgraded switch of two. 5808967 passes, with the old VM `pending`. 0e3c786 fails.
 - **Cause, from the code:** since 7c11aad, `handleProbe` (internal/rack/probes.go) clears `isRestored` on any probe of an outdated switch, also if that switch has the VM in another rack.
 - **Fix:** only a configured VM leaves that state at such a probe, and so behaves as in 0e3c786. An attached one stays `pending` until a switch of its rack is upgraded.
+
+The expected failure `test/bugs/operator/configured_vm_overrides_move_behind_old_switches.py` shows what remains.

@@ -18,3 +18,5 @@ and the switch then takes a number at most 100 ms after the arrival. It still ta
 **Cost:** a new flag in `LinkFrame` and `ProbeRelay`. A switch of 0e3c786 ignores it.
 
 Tests: the script, `TestDelayedFirstClaimIsDatedByArrival`.
+
+The expected failure `test/bugs/known/restored_vm_overrides_move_before_collection.py` shows what remains.

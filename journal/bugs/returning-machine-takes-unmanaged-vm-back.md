@@ -24,3 +24,5 @@ A claim is now a duplicate only if it follows the VM's verification. Before that
 A VM whose record the returning side lacks still gets a new number.
 
 Tests: the script, `TestRestoredUnmanagedVMKeepsItsRecord`, `TestRestoredVMDatesNoFrameBetweenProbeAndNotice`.
+
+The expected failure `test/bugs/known/restored_vm_overrides_move_in_partition.py` shows what remains.

@@ -17,3 +17,5 @@ The rack records each IP with up to two VLAN tags (`internal/rack/targets.go`), 
 **Cost:** the optional key `guest_targets` in the file, and a copy of each tagged frame of up to 640 bytes.
 
 Tests: the script, `TestGuestWithoutUntaggedARPIsProbed`. No test has a kernel's VLAN device.
+
+The script is `test/bugs/guests/silent_vlan_guest_ages_out.py`.

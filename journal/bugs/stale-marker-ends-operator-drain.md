@@ -15,3 +15,5 @@ Found by an independent tester (a model). `test/bugs/operator/stale_marker_ends_
 **Not covered:** an operator who undrains and drains with `--admin` while the node still runs 0e3c786, whose drains have no identity.
 
 Tests: the script, `TestStaleMarkerEndsNoPermanentDrain`, `TestOnlyRequestMakesDrainPermanent`.
+
+The expected failure `test/bugs/operator/stale_marker_ends_drain_of_old_node.py` shows what remains.

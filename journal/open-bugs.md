@@ -1,0 +1,104 @@
+# Open bugs and their tests
+
+A model compiled this from the README's known issues at 9b0f4c1, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
+Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/sim/testdata/large`.
+
+## An address can be missing or outdated
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| A restarted node skips the far side of a partition | `brief-heal-during-recovery`, `heal-of-1-ms-before-every-switch-is-skipped`, `heal-of-11-ms-with-an-old-disk`, `heal-of-15-ms-with-intact-disks`, `heal-of-40-ms-through-a-switch`, `heal-as-long-as-the-delay`, `chain-ends-before-the-skip`, `switch-returns-before-its-reflector-pauses`, `join-waits-for-second-recovery` | |
+| An answer precedes the rack's announcement | `join-precedes-own-deletion` | restarted racks, and a rack without a link: only read |
+| Empty reflectors have served without some switches | `new-history-hides-copy-of-detached-rack`, `new-history-hides-copy-of-returning-switch` | |
+| A switch of a new fabric has never run | `known/new_history_keeps_managed_vm_of_dead_rack` | |
+| One reflector acknowledges alone and loses its disk | `known/one_lost_disk_withholds_only_copy` | the deleted address: only read |
+| A restarted switch takes an older location | `source-skipped-during-own-isolation`, `earlier-location-after-timeout` | |
+| Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
+| Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
+| Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
+| A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
+| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection`, `operator/configured_vm_overrides_move_behind_old_switches`, `known/second_restart_overrides_higher_sequence` | |
+| A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
+| A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
+| 1 in 1,800 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
+| A timeout is only on an absent node | `timeout-arrives-after-rack-returns` | |
+| A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
+
+## A wait can be long
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector`; with old disks `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `recovery-waits-for-rack-without-link` | |
+| A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
+| The other reflector's disk is full | `known/full_disk_of_peer_blocks_acknowledgement` | |
+
+## A deadline can be missed
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| Absent or slow reflectors | `last-known-path-with-slow-reflectors` | |
+| Long round trips | `reconnection-at-long-round-trip`, `failover-at-long-round-trip` | |
+| A split rack, and relays | `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
+| Delay with loss, and short stays | `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | |
+| Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `burst-of-new-addresses` | |
+| Wide faults and high move rates | | needs the full-size fabric |
+| A saturated host, and `import: all` | | needs the full-size fabric, or a whole machine |
+
+## Third-party switches
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| A broadcast twice, and a silent VTEP | `connectors/delayed_broadcast_copy_arrives_twice` | the silent VTEP: a design limit, since it has no BFD or echo |
+| A cut-off rack | `connectors/only_cut_off_switches_lose_third_party_traffic` | over 256 racks: a design limit |
+| FRR keeps an earlier location | `connectors/frr_keeps_forwarding_entry_of_earlier_stay` | |
+| GoBGP crashes | `connectors/default_constraint_crashes_gobgp` | |
+| FRR resets on a PMSI attribute | `connectors/pmsi_attribute_resets_frr_session` | |
+| A first move ties | `connectors/first_move_without_mobility_is_ignored`, with a scripted speaker | between two third parties: only read |
+| A lagging gateway | `connectors/long_session_delay_reverts_move` | slow corrections: a design limit |
+
+## Operations and security
+
+| known issue | tests | without a test, and why |
+|---|---|---|
+| Concurrent removals of both links | `operator/concurrent_config_calls_remove_both_links` | two commands with both links down: only read |
+| A frozen duplicate and `--admin` | `operator/frozen_duplicate_blocks_restart_by_socket` | |
+| A migrated VM of the inventory | `operator/redeployment_omits_inventory_vm`, `operator/reboot_restores_deleted_vm_file` | |
+| An attach within 50 ms of a cancellation | `known/cancellation_overrides_next_stay` | |
+| A deletion supersedes a destination | `operator/repeated_deletion_supersedes_running_vm` | |
+| A temporary limit on 0e3c786 | `operator/apply_saves_temporary_limit_of_old_node` | `retire`: only read |
+| A stale `.drain` file | `operator/stale_marker_ends_drain_of_old_node` | |
+| False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
+| A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
+| A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
+| The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
+| Repeated failovers | `guests/repeated_failover_counts_as_duplicate` | |
+| A macvlan fails over without a reflector | `guests/failover_with_rp_filter_is_lost` | |
+| The probe of a macvlan | `guests/subnet_probe_reaches_another_guest` | |
+| 0e3c786 refuses a detached interface | `operator/old_rack_refuses_detached_interface` | |
+| An upgrade outside `restart -i` | `operator/early_upgrade_forgets_prepared_migration`, `operator/upgrade_revives_deleted_inventory_vm` | a VM that has left without `vm migrate -i`: only read |
+| Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
+
+## Open, and not in the README at 9b0f4c1
+
+| bug | test, or why there is none |
+|---|---|
+| [A switch keeps a deleted address after the loss of every disk](bugs/k12-deleted-address-stays-without-reflector.md) | `known/lost_disks_keep_deleted_address_on_switch` |
+| [A rack restart in a partition loses a deletion](bugs/deletion-after-cancellation-is-lost-in-partition.md) | `known/rack_restart_in_partition_loses_deletion` |
+| [A removed link stays a next hop](bugs/removed-link-stays-after-reflector-restart.md) | `durability/unconfigured_link_stays_next_hop` |
+| Collection waits an hour for a dead switch, [in a new fabric](bugs/late-reflector-leaves-fabric-unverified.md) or [after an outage](bugs/reflector-outage-suspends-aging.md) | `known/early_reflector_restart_stops_collection`, for the first |
+| [A duplicate blocks a restart](bugs/duplicate-blocks-restart.md) | `operator/duplicate_blocks_restart` |
+| [A killed upgrade without an inventory leaves a drain](bugs/killed-upgrade-leaves-switch-drained.md) | `operator/killed_upgrade_by_socket_leaves_switch_drained` |
+| [Switches of 0e3c786 do not report a prepared migration](bugs/upgrade-forgets-prepared-migration.md) | only read |
+| [On 0e3c786, one edit cannot remove a reflector and exchange links](bugs/apply-stalls-on-removed-reflector-and-new-link.md) | only read |
+| A VM returns if it [leaves](bugs/upgrade-revives-migrated-inventory-vm.md) or [is replaced](bugs/upgrade-loses-returning-inventory-vm.md) as its rack process of 0e3c786 stops | only read |
+| A request gets the old MAC after [an overlap of over 5 s](bugs/overlapping-failover-restores-former-owner.md), or [past the rates](bugs/announced-ips-past-task-limit-stay-stale.md) | only read |
+| A silent guest stays in its old rack if it [moves to 0e3c786](bugs/migrated-silent-guest-stays-in-old-rack.md), or [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
+| [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
+| [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |
+| [Another program's tc filter gives a guest's frames to the host](bugs/removed-redirect-exposes-host.md) | only read |
+| [A rack process whose `admin` was edited by hand finds no VMs](bugs/restart-with-new-admin-path-drops-vms.md) | only read |
+| [Calls for a managed VM within the clocks' error are misordered](bugs/deletion-after-cancellation-withdraws-next-stay.md) | a design limit |
+| [A solicitation gets the old router flag for one probe and replication](bugs/stale-router-flag-deletes-default-route.md) | a design limit |
+| [The `ip` of a managed VM does not age](bugs/removed-ipv4-never-times-out.md), and [a search keeps a VM's last IPv6 address](bugs/restarted-vm-regains-third-party-ip.md) | design limits |
+| [Speakers of one source can share a router ID](bugs/k39-another-router-id-avoids-filter.md), and [over 32 tenant segments can use up a rack's rate](bugs/k42-two-tenants-use-up-rack-rate.md) | design limits of the threat model |
+| [The checker allows 10 s for convergence after a restart](bugs/checker-repairs-were-too-wide.md) | a limit of the checker, in docs/checker.md |

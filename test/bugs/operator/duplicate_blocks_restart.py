@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""O14: a rack process restarts although it hosts the losing guest of a duplicate that is not frozen.
+
+It passes if that guest wins a reclaim within --settle-timeout. --control freezes the duplicate.
+"""
+import time
+
+from deployment import require_condition, run_scenario
+from tap_guests import Flow, InterfaceGuest
+
+
+def check_product(deployment, is_control):
+    deployment.build_inventory({1: [1, 2], 2: [3, 4]})
+    deployment.start_fabric()
+    original, clone = InterfaceGuest(1), InterfaceGuest(2)
+    clone.mac = original.mac
+    clone.run_command(f"ip link set eth0 address {clone.mac}")
+    for rack, guest in (1, original), (2, clone):
+        Flow(guest.attach_device(deployment, rack), guest, interval=0.1, is_broadcast=True)
+    require_condition(lambda: clone.mac in deployment.run_evpn("duplicates -i inventory.yaml", is_quiet=True)[1], "the duplicate is reported")
+    # The reclaim backoff reaches its maximum of 8 s.
+    time.sleep(12)
+    winning_rack = deployment.get_rack(clone.mac)
+    if is_control:
+        deployment.run_evpn(f"duplicates freeze {clone.mac} --rack {winning_rack} -i inventory.yaml", 0)
+    exit_status = deployment.run_evpn(f"restart racks-{3 - winning_rack} -i inventory.yaml --settle-timeout 20s")[0]
+    deployment.check_equal("exit status of restart", exit_status, 0)
+
+
+run_scenario(check_product)
