@@ -97,9 +97,6 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) || isSubnetProbeError(port, frame) {
 		return
 	}
-	if source.key == port.key {
-		host.handleRoutedProbeReply(now, sentAfter, rack, port, frame)
-	}
 	if host.isOversize(frame) {
 		host.rejectOversize(now, port, frame)
 		return

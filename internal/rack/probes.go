@@ -106,7 +106,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 		port.prober.recordProbedIP(destination, request.TargetIP.ToIP())
 	}
 	if isARP {
-		if host.probeGuest(now, rack, port, target, &request); target.needsSubnetProbe() {
+		if host.probeGuest(now, rack, port, target, &request); target.announcement != 0 && target.unansweredProbeCount > arpProbeFormCount {
 			host.writeSubnetProbe(port, destination, &request)
 		}
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
@@ -240,51 +240,15 @@ func (host *Host) writeSubnetProbe(port *attachedPort, target fabric.MAC, reques
 	if target == port.key.MAC || request.TargetIP == 0 {
 		return
 	}
-	source := getSubnetProbeSource(request.TargetIP)
+	// The two host addresses of a /30 are host addresses under every shorter prefix too.
+	source := request.TargetIP&^3 | 1
+	if source == request.TargetIP {
+		source++
+	}
 	host.frame = packet.AppendUDP(host.frame[:0], &packet.UDP{
 		SourceMAC: request.SenderMAC, DestinationMAC: target, SourceIP: source, DestinationIP: request.TargetIP, SourcePort: discardPort, DestinationPort: discardPort,
 	})
 	host.writeToPort(port, host.frame)
-}
-
-// getSubnetProbeSource returns another host address of the /30 of ip. That is a host address under every shorter prefix too.
-func getSubnetProbeSource(ip fabric.IPv4) fabric.IPv4 {
-	source := ip&^3 | 1
-	if source == ip {
-		source++
-	}
-	return source
-}
-
-// handleRoutedProbeReply follows a frame from the own MAC of port. A guest routes its reply to writeSubnetProbe, so that may leave
-// by another interface than the probed one. It counts only for a pending further MAC from which the guest has sent in this stay.
-func (host *Host) handleRoutedProbeReply(now, sentAfter fabric.Instant, rack *rack, port *attachedPort, frame []byte) {
-	if len(port.floatingMACs) == 0 || len(port.prober.open) == 0 {
-		return
-	}
-	ip := packet.GetSourceIP(frame)
-	arp, _ := packet.DecodeARP(frame)
-	isReply := arp.Operation == packet.ARPRequest && arp.TargetIP == getSubnetProbeSource(ip) || packet.IsPortUnreachable(frame, discardPort)
-	if ip == 0 || !isReply {
-		return
-	}
-	for _, probe := range port.prober.open {
-		if probe.request.TargetIP != ip || now.Sub(probe.sentAt) > probeLifetime || !slices.Contains(port.floatingMACs, probe.target) {
-			continue
-		}
-		target := rack.vms.findActive(fabric.Key{VNI: port.key.VNI, MAC: probe.target})
-		if target != nil && target.seenAt != 0 && target.needsSubnetProbe() {
-			delete(rack.vms.silences.byKey, target.key)
-			target.seenAt, target.unansweredProbeCount = max(target.seenAt, sentAfter), 0
-			host.answerProbes(now, rack, port, target, nil)
-			return
-		}
-	}
-}
-
-// needsSubnetProbe reports whether entry awaits a verdict, and has ignored both forms of ARP.
-func (entry *vm) needsSubnetProbe() bool {
-	return entry.announcement != 0 && entry.unansweredProbeCount > arpProbeFormCount
 }
 
 // getRecentIP returns senderIP, or zero if the guest has not used that within senderIPLifetime.

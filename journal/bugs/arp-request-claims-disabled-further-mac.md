@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/guests/arp_request_claims_d
 - **Cause, from the code:** `handleRoutedProbeReply` (internal/rack/probes.go) takes any ARP request from the service IP for that address as a reply, although a disabled macvlan receives no probe. The superseded primary gets no subnet probe, so it does not reclaim the address.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) pass, so this is a regression of ce32aaf7.
 
-**Open.**
+**Fix:** that change is undone. Test: the script.

@@ -8,12 +8,10 @@ Found by an independent tester (a model).
   A capture has 49 subnet probes, and 2 ARP requests for their source, both from the port's own MAC.
 - **0e3c786:** fails too.
 
-## Fix
+## Open: an attempt failed
 
-The reply to a subnet probe counts for the probed MAC, also if it has the port's own MAC (`handleRoutedProbeReply`, internal/rack/probes.go). It is the ICMP error, or an ARP request for the probe's source, from the probed IP.
-The MAC must be pending, and the guest must have sent from it in this stay, so such a frame begins no stay. The rack sends no additional probe.
+ce32aaf counted the reply from the port's own MAC for the probed one, if that was pending and had sent in this stay. The script passed 9 of 9 runs.
+But the reply proves only that the guest has the IP: an idle standby [took the MAC from its owner](arp-request-claims-disabled-further-mac.md), for good. It was undone, because this bug ends with the MAC's next frame.
+With `arp_announce=2` the reply has not even that IP.
 
-Tests: `test/bugs/guests/failover_with_rp_filter_is_lost.py`, which passes 8 of 8 runs, and `TestSubnetProbeReplyFromPortMACDatesFurtherMAC`.
-
-**Open remainder:** with `arp_announce=2` the ARP request has the IP of `eth0`. A guest that has deleted the macvlan can send the same request, so it is no evidence.
-`test/bugs/guests/failover_with_arp_announce_is_lost.py` shows it. By the code, a macvlan in the subnet of `eth0` must also send a frame after a migration.
+Tests: `test/bugs/guests/failover_with_rp_filter_is_lost.py`, `test/bugs/guests/failover_with_arp_announce_is_lost.py`.
