@@ -163,6 +163,7 @@ func (db *database) checkFiles() error {
 }
 
 // classifyOpenError attributes to the data every error that the environment does not explain.
+// EIO may be transient, and the database may have the only copy of an address.
 func classifyOpenError(err, diskErr error) error {
 	switch {
 	case diskErr != nil && !pebble.IsCorruptionError(diskErr):
@@ -170,8 +171,7 @@ func classifyOpenError(err, diskErr error) error {
 	case diskErr != nil:
 		return fmt.Errorf("%w: %w", ErrCorrupt, diskErr)
 	}
-	if errno, isErrno := errors.AsType[syscall.Errno](err); errors.Is(err, fs.ErrPermission) ||
-		isErrno && errno != syscall.ENOENT && errno != syscall.EIO {
+	if errno, isErrno := errors.AsType[syscall.Errno](err); errors.Is(err, fs.ErrPermission) || isErrno && errno != syscall.ENOENT {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)

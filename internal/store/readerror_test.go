@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io/fs"
 	"log/slog"
 	"strings"
@@ -43,6 +44,31 @@ func TestTransientReadErrorAtStartLosesNothing(t *testing.T) {
 		if count := len(listAddresses(contents)); count != addressCount || !contents.Metadata.IsBackup {
 			t.Fatalf("EIO in read %d: got %d addresses and IsBackup %t, expected %d and true", readNumber, count, contents.Metadata.IsBackup, addressCount)
 		}
+	}
+}
+
+func TestReadErrorAfterLoadKeepsStore(t *testing.T) {
+	const addressCount = 10
+	directory := t.TempDir()
+	writeSegments(t, directory, 1, addressCount)
+	var isFailing atomic.Bool
+	store, _ := openStore(t, directory, Options{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, markerFileName) {
+			return syscall.EIO
+		}
+		return nil
+	}))})
+	isFailing.Store(true)
+	if err := store.commitAndWait(&node.StoreBatch{}); !errors.Is(err, syscall.EIO) || errors.Is(err, node.ErrStoreLost) {
+		t.Fatalf("the commit returned %v, expected EIO without ErrStoreLost", err)
+	}
+	isFailing.Store(false)
+	requireNoError(t, store.commitAndWait(&node.StoreBatch{}))
+	requireNoError(t, store.Close())
+	store, contents := openStore(t, directory, Options{})
+	requireNoError(t, store.Close())
+	if count := len(listAddresses(contents)); count != addressCount {
+		t.Errorf("got %d addresses, expected %d", count, addressCount)
 	}
 }
 

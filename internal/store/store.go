@@ -162,7 +162,6 @@ func Lock(directory string, options Options) (*Store, error) {
 // Load may be called once, and not concurrently with Snapshot or Close.
 func (store *Store) Load(deliver func(part Contents)) (isIntact bool, err error) {
 	if err = store.readDatabase(deliver); errors.Is(err, syscall.EIO) {
-		// The error may be transient, and the database may have the only copy of an address.
 		return false, fmt.Errorf("read data directory %s: %w; if the I/O error persists, move %s away to start with an empty store", store.directory, err, store.databasePath)
 	}
 	if isIntact = err == nil; errors.Is(err, ErrCorrupt) {

@@ -11,3 +11,9 @@ Found by an independent tester (a model). `test/bugs/operator/second_open_error_
 - **Earlier builds, 1 run each:** 0e3c786 fails too.
 
 Errors in reads of the log, the manifest, `FABRIC` or the directory also start that rewrite. If it succeeds, nothing is lost.
+
+## Fix
+
+`classifyOpenError` takes EIO for an error of the environment, at the start, at each reopening and in a backup. Tests: the script, `TestReadErrorAfterLoadKeepsStore`.
+
+**Cost:** a lasting read error no longer starts a rewrite. The reflector reports `disk_failing`, as for a failed write, until the operator moves the store away.
