@@ -289,7 +289,7 @@ func (plan *RollingRestart) waitForReasons(
 		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
 		reasons = damage(status.Reasons)
 		remaining := slices.DeleteFunc(omitOutdatedPeers(status.Reasons), isTolerated)
-		switch remaining = plan.omitBlockedAnnouncements(ctx, target, status.Reasons, remaining); {
+		switch remaining = plan.omitBlockedAnnouncements(ctx, target, &status, remaining); {
 		case err != nil:
 			return err
 		case status.UptimeSeconds > time.Since(startedAfter).Seconds():

@@ -10,11 +10,13 @@ import (
 )
 
 // omitBlockedAnnouncements removes from remaining the pending announcements of the rack process target that no switch can
-// accept before a repair: those of a rack without an active link, and those of frozen addresses. reasons holds all that target reports.
-func (plan *RollingRestart) omitBlockedAnnouncements(ctx context.Context, target *Node, reasons, remaining node.Reasons) node.Reasons {
+// accept before a repair: those of a rack without an active link, and those of frozen addresses.
+// A process of 0e3c786 saves no deletion, so those on its standby links remain.
+func (plan *RollingRestart) omitBlockedAnnouncements(ctx context.Context, target *Node, status *admin.Status, remaining node.Reasons) node.Reasons {
 	return slices.DeleteFunc(remaining, func(reason node.Reason) bool {
-		return reason.Kind == node.ReasonAnnouncementsPending && (slices.Contains(reasons, node.Reason{Kind: node.ReasonRackUnattached, Rack: reason.Rack}) ||
-			plan.hasOnlyStandbyLinks(ctx, target, reasons, reason.Rack) || reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
+		return reason.Kind == node.ReasonAnnouncementsPending && (slices.Contains(status.Reasons, node.Reason{Kind: node.ReasonRackUnattached, Rack: reason.Rack}) ||
+			status.FeatureLevel >= admin.FeatureLevel && plan.hasOnlyStandbyLinks(ctx, target, status.Reasons, reason.Rack) ||
+			reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
 	})
 }
 

@@ -45,3 +45,18 @@ func TestRestartAwaitsOnlyAnnouncementsThatCanBeAccepted(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyUpgradedRackProcessRestartsWithAnnouncementsOnStandbyLinks(t *testing.T) {
+	for _, featureLevel := range []int{0, admin.FeatureLevel} {
+		f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
+		target := f.addMockNode(t, "racks-1", admin.RoleRack, func() admin.Status {
+			return admin.Status{FeatureLevel: featureLevel, Reasons: node.Reasons{
+				{Kind: node.ReasonLinkStandby, Rack: 1}, {Kind: node.ReasonAnnouncementsPending, Rack: 1, Count: 1},
+			}}
+		}, func(server *admin.Server) { handleConstant(server, admin.GetLinks, nil) })
+		plan := &RollingRestart{Restart: Restart{SettleTimeout: 2 * time.Second}, nodes: f, survey: f.SurveyNodes(t.Context())}
+		if _, err := plan.waitUntilStable(t.Context(), target); (err == nil) != (featureLevel == admin.FeatureLevel) {
+			t.Errorf("feature level %d: waitUntilStable returned %v", featureLevel, err)
+		}
+	}
+}

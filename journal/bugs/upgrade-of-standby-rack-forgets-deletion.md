@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/upgrade_of_standby
 - **Runs:** 2 of 2 fail. `--control`, without the restart, passes.
 - **Cause, from the code:** `hasOnlyStandbyLinks` (internal/operator/restart_announcements.go) omits the pending announcements also of a process of 0e3c786, which does not save its deletions.
 - **Earlier builds, 1 run each:** 0e3c786 and the parent of 648a646 pass, because their `restart` exits 2. So this is a regression of [that fix](restart-fails-on-standby-rack.md).
+
+## Fix
+
+Only an upgraded process is exempt from the wait. The old one needs the heal, or `--force`. Tests: the script, `TestOnlyUpgradedRackProcessRestartsWithAnnouncementsOnStandbyLinks`.
