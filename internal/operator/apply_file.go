@@ -35,7 +35,7 @@ func (f *Fabric) ApplyFile(ctx context.Context, target *Node, path string) (outc
 			return
 		}
 		// The drains have ended with their links.
-		for _, rack := range drainedRacks {
+		for _, rack := range racks {
 			f.removeDrainMarker(target, rack)
 		}
 	}()

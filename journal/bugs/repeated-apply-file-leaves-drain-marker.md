@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/repeated_apply_fil
 - **Runs:** 2 of 2 fail. `--control`, without the killed command, passes.
 - **Cause, from the code:** `ApplyFile` (internal/operator/apply_file.go) removes only the markers of `drainedRacks`, which omits a link that was drained already. This is a remainder of [that bug](apply-file-leaves-drain-marker.md).
 - **Earlier builds, 1 run each:** the command of 0e3c786 does not drain the link, so the trigger does not exist there.
+
+## Fix
+
+`ApplyFile` removes the marker of each working link that it has removed, whoever drained it. Test: the script.
