@@ -106,6 +106,8 @@ func TestDeployedFabricGrowsAndShrinksWithoutRestart(t *testing.T) {
 		t.Fatalf("deploy render printed:\n%s", output)
 	}
 	d.expectCommand("deploy ready --timeout 100ms"+formatAdminFlag("leaf-1"), 1, "is not ready after 100ms")
+	// No process ID exceeds 2^22.
+	d.expectCommand("deploy ready --pid 4194305"+formatAdminFlag("leaf-1"), 1, "process 4194305 has exited")
 	d.startUnit("switch", "leaf-1")
 	d.waitForCommand("deploy ready --timeout 200ms"+formatAdminFlag("leaf-1"), 1, "not serving: no reflector is synchronized; no session with 10.255.0.")
 	d.startUnit("switch", "leaf-2")

@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/unit_delays_restar
 - **Runs:** 2 of 2 fail. `--control`, which kills a node that is ready, passes.
 - **Cause, from the code:** systemd restarts no unit while `ExecStartPost` runs, and `deploy ready --timeout 60s` in `unitFormat` (internal/deploy) goes on waiting after the node has exited.
 - **Earlier builds, 1 run each:** 0e3c786 fails too.
+
+## Fix
+
+The unit passes `--pid ${MAINPID}`, and `deploy ready` exits with that process. An installed unit must be rendered again. Tests: the script, and a case in test/deploy_test.go.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,12 +14,15 @@ import (
 	"bilvane.example/evpn/internal/operator"
 )
 
+const exitPollInterval = 100 * time.Millisecond
+
 // readyOptions holds the flags of 'evpn deploy ready'.
 type readyOptions struct {
 	inventoryOptions
 	admin.Readiness
 	socketPath string
 	timeout    time.Duration
+	pid        int
 }
 
 // NewReadyCommand returns 'evpn deploy ready'.
@@ -38,9 +42,15 @@ a rack process has a link. The exit code is 0 once it is, and 1 after --timeout.
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), options.timeout)
 			defer cancel()
+			if options.pid > 0 {
+				go cancelAtExit(ctx, options.pid, cancel)
+			}
 			reason := wait(ctx)
 			if err := result.Write(command, map[string]bool{"ready": reason == nil}, result.WriteNothing); err != nil || reason == nil {
 				return err
+			}
+			if options.pid > 0 && hasProcessExited(options.pid) {
+				return result.NewNegative(fmt.Errorf("process %d has exited before it was ready: %w", options.pid, reason))
 			}
 			return result.NewNegative(fmt.Errorf("%s is not ready after %v: %w", options.socketPath+options.inventoryPath, options.timeout, reason))
 		},
@@ -48,6 +58,7 @@ a rack process has a link. The exit code is 0 once it is, and 1 after --timeout.
 	command.Flags().StringVar(&options.socketPath, "admin", "", "`path` of the node's admin socket")
 	options.registerInventory(command)
 	command.Flags().DurationVar(&options.timeout, "timeout", time.Minute, "how long to wait")
+	command.Flags().IntVar(&options.pid, "pid", 0, "stop waiting when the process with this `ID` exits")
 	command.Flags().BoolVar(&options.MustSettle, "settled", false, "also wait until every session and link is up, and nothing is pending")
 	return command
 }
@@ -70,4 +81,13 @@ func (options *readyOptions) selectWait(names []string) (func(context.Context) e
 	}
 	targets, err := (&queryOptions{nodeNames: names}).selectTargets(nodes)
 	return func(ctx context.Context) error { return nodes.WaitUntilReady(ctx, targets, options.Readiness) }, err
+}
+
+func hasProcessExited(pid int) bool { return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) }
+
+func cancelAtExit(ctx context.Context, pid int, cancel context.CancelFunc) {
+	for ctx.Err() == nil && !hasProcessExited(pid) {
+		time.Sleep(exitPollInterval)
+	}
+	cancel()
 }
