@@ -47,17 +47,27 @@ func handleReload[Settings config.Reloadable[Settings]](
 // listChanges also compares the contents of the TCP-MD5 key files, which a reflector reads only at its start.
 func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, error) {
 	changes, err := config.ListChanges(service.running, next)
+	reflector, _ := any(next).(config.Reflector)
+	merged, _ := any(service.mergeReloadable(next)).(config.Reflector)
+	if index := slices.IndexFunc(changes, func(change config.Change) bool { return change.Key == "allow" }); index >= 0 {
+		changes[index].NeedsRestart = !slices.Equal(merged.Allow, reflector.Allow)
+	}
 	return append(changes, service.listKeyChanges(next)...), err
 }
 
 func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []config.Change) {
 	reflector, _ := any(next).(config.Reflector)
-	// CheckFiles reports a key that cannot be read.
-	keys, _ := readMD5Keys(reflector.MD5Keys)
-	for _, key := range keys {
-		if slices.ContainsFunc(service.process.md5Keys, func(used driver.MD5Key) bool { return used.Prefix == key.Prefix && !bytes.Equal(used.Key, key.Key) }) {
-			changes = append(changes, config.Change{Key: fmt.Sprintf("tcp_md5[%v]", key.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true})
+	for _, entry := range reflector.MD5Keys {
+		index := slices.IndexFunc(service.process.md5Keys, func(used driver.MD5Key) bool { return used.Prefix == entry.Prefix })
+		keys, err := readMD5Keys([]config.MD5Key{entry})
+		if index < 0 || err == nil && bytes.Equal(keys[0].Key, service.process.md5Keys[index].Key) {
+			continue
 		}
+		change := config.Change{Key: fmt.Sprintf("tcp_md5[%v]", entry.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true}
+		if err != nil {
+			change.To = fmt.Sprintf("(%v)", err)
+		}
+		changes = append(changes, change)
 	}
 	return changes
 }

@@ -7,3 +7,7 @@
 - **Release:** 0e3c786 does not have it, because it applies the prefix. cbcec3f3 defers it.
 
 Test: `test/bugs/operator/diff_omits_restart_of_deferred_prefix.py`.
+
+## Fix
+
+`listChanges` takes the column of `allow` from `mergeReloadable`. Test: the script.

@@ -7,3 +7,7 @@
 - **Release:** 0e3c786 has it too.
 
 Test: `test/bugs/operator/invalid_key_file_hides_replaced_md5_key.py`.
+
+## Fix
+
+Each key is read by itself, and an unreadable one counts as changed, with its error in `config diff`. Test: the script.
