@@ -47,7 +47,8 @@ func (rib *RIB) recordFormerTargets(id routeID, previous pathID) {
 	var retained []filterKey
 	current := appendFilterKeys(nil, rib.getCommunities(rib.getPathAttributes(rib.routes.get(id).best)))
 	for _, key := range appendFilterKeys(slices.Clip(rib.formerTargets[id]), rib.getCommunities(rib.getPathAttributes(previous))) {
-		isUsed := rib.config.FilterTargets[key.target] || slices.ContainsFunc(rib.peers, func(to *peer) bool { return to.isFilteredBy(key) })
+		isUsed := rib.config.FilterTargets[key.target] || slices.ContainsFunc(rib.peers, func(to *peer) bool { return to.isFilteredBy(key) }) ||
+			key.isSegmentTarget && slices.ContainsFunc(rib.sources, func(from *source) bool { return from.peer == nil && from.segmentTargetCounts[key.target] > 0 })
 		if isUsed && !slices.Contains(current, key) && !slices.Contains(retained, key) {
 			retained = append(retained, key)
 		}

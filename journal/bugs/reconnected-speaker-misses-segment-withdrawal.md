@@ -7,3 +7,7 @@
 - **Release:** 0e3c786 sends a filtered speaker no type 4 route, so the script's setup fails.
 
 Test: `test/bugs/connectors/reconnected_speaker_misses_segment_withdrawal.py`.
+
+## Fix
+
+`recordFormerTargets` also keeps the ES-Import targets of each source that is retained without a session. Test: the script.
