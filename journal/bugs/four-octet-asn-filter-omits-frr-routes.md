@@ -8,3 +8,5 @@
 - **Release:** In 0e3c786 the hosts reach neither each other nor the VMs, and the script's setup fails.
 
 Test: `test/bugs/connectors/four_octet_asn_filter_omits_frr_routes.py`.
+
+**Open.** X4 promises that a filter passes only the listed targets, so the reflector adds none. docs/third-party-switches.md now names both.
