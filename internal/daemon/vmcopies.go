@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,9 @@ type vmCopies struct {
 	writeSlots chan struct{}
 	// configured is vmService.configured, for callers off the loop.
 	configured atomic.Pointer[map[admin.VMName]config.VM]
+	// namesByPath has the admin.VMName of each file or marker that may have a copy. The save of any other VM does not
+	// access directory, whose disk may be stalled.
+	namesByPath sync.Map
 }
 
 // openCopies precedes any other use of files. It restores a directory that is missing, but not a single file, whose
@@ -82,6 +86,7 @@ func (files *vmFiles) copyAll(configured map[admin.VMName]config.VM) {
 		for _, path := range []string{files.getMarkerPath(name), files.getPath(name)} {
 			if isListed[filepath.Base(path)] {
 				delete(isListed, filepath.Base(path))
+				files.copies.namesByPath.Store(path, name)
 				files.copyPath(path)
 			}
 		}
@@ -100,9 +105,10 @@ func (files *vmFiles) copyVM(name admin.VMName) {
 	_, isConfigured := (*files.copies.configured.Load())[name]
 	for _, path := range []string{files.getPath(name), files.getMarkerPath(name)} {
 		if isConfigured {
+			files.copies.namesByPath.Store(path, name)
 			files.copyPath(path)
-		} else {
-			// It has a copy only if its rack has left the process. If this fails, the next start tries again.
+		} else if _, mayHaveCopy := files.copies.namesByPath.LoadAndDelete(path); mayHaveCopy {
+			// Its rack has left the process. If this fails, the next start tries again.
 			_ = os.Remove(files.getCopyPath(path))
 		}
 	}

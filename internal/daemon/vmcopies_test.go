@@ -35,3 +35,29 @@ func TestRebootKeepsOnlyFilesOfConfiguredVMs(t *testing.T) {
 		t.Errorf("files are %q with error %v, expected only %s", paths, err, files.getPath(departed))
 	}
 }
+
+// newCopiedFiles returns files with copies, of which only the VM with name is configured.
+func newCopiedFiles(t *testing.T, name admin.VMName) *vmFiles {
+	t.Helper()
+	files := newVMFiles(filepath.Join(t.TempDir(), "admin.sock"))
+	if err := files.openCopies(filepath.Join(t.TempDir(), "rack.yaml"), map[admin.VMName]config.VM{name: {}}, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func TestSaveUnlinksOnlyCopyOfFormerlyConfiguredVM(t *testing.T) {
+	configured, attached := admin.VMName{MAC: 1}, admin.VMName{MAC: 2}
+	files := newCopiedFiles(t, configured)
+	sentinelPath := files.getCopyPath(files.getPath(attached))
+	if err := errors.Join(files.write(configured, &savedVM{}), os.WriteFile(sentinelPath, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	files.copies.configured.Store(&map[admin.VMName]config.VM{})
+	if err := errors.Join(files.remove(configured), files.write(attached, &savedVM{})); err != nil {
+		t.Fatal(err)
+	}
+	if paths, _ := filepath.Glob(files.getCopyPath("*")); !slices.Equal(paths, []string{sentinelPath}) {
+		t.Errorf("the copies are %q, expected only %s", paths, sentinelPath)
+	}
+}
