@@ -112,19 +112,22 @@ func (snapshot *vmSnapshot) getFile() vmFile {
 	return newDetachedFile(snapshot.detached, snapshot.isConfigured)
 }
 
-// vmFiles keeps one file per VM beside the admin socket, for the next process. Only those of configured VMs are
-// synced, because the attached VMs and their devices do not outlive the host either.
+// vmFiles keeps one file per VM beside the admin socket, for the next process. Only those of configured VMs and those
+// of writeDetachment are synced, because the attached VMs and their devices do not outlive the host either.
 type vmFiles struct {
 	// directory is "" for a process without an admin socket.
 	directory string
 	copies    vmCopies
+	// syncPath is syncOriginal, except in tests. syncSlots has an element for each running call of it.
+	syncPath  func(string) error
+	syncSlots chan struct{}
 	// mutex guards changeCounts, which has the number of changes of each VM whose file is out of date.
 	mutex        sync.Mutex
 	changeCounts map[admin.VMName]int
 }
 
 func newVMFiles(socketPath string) *vmFiles {
-	files := &vmFiles{changeCounts: map[admin.VMName]int{}}
+	files := &vmFiles{changeCounts: map[admin.VMName]int{}, syncPath: syncOriginal, syncSlots: make(chan struct{}, maxConcurrentCopies)}
 	if socketPath != "" {
 		files.directory = socketPath + ".vms"
 	}

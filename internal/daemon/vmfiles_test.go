@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/rack"
@@ -44,5 +45,25 @@ func TestOverwrittenFileIsReadBeforeItsTruncation(t *testing.T) {
 	}
 	if file, err := readVMFile(path); err != nil || file.Rack != 1 {
 		t.Errorf("Rack is %d with error %v, expected 1", file.Rack, err)
+	}
+}
+
+func TestDetachOfVMWithoutDeviceIsSynced(t *testing.T) {
+	for _, test := range []struct {
+		tap           string
+		offer         *admin.VM
+		expectedCount int
+	}{{"", nil, 1}, {"tap0", nil, 0}, {"", &admin.VM{}, 0}} {
+		files, detached, syncCount := newVMFiles(filepath.Join(t.TempDir(), "admin.sock")), detachment{IsDeleting: true, Offer: test.offer}, 0
+		detached.Last.TAP = test.tap
+		files.syncPath = func(path string) error {
+			if file, err := readVMFile(path); err == nil && file.Detached != nil {
+				syncCount++
+			}
+			return nil
+		}
+		if err := files.writeDetachment(&detached, &detachedFile{&detached}); err != nil || syncCount != test.expectedCount {
+			t.Errorf("%+v: syncCount is %d with error %v, expected %d", test, syncCount, err, test.expectedCount)
+		}
 	}
 }

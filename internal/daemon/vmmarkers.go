@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,11 +20,38 @@ func (files *vmFiles) getMarkerPath(name admin.VMName) string {
 	return strings.TrimSuffix(files.getPath(name), vmFileSuffix) + markerSuffix
 }
 
+var errNotSynced = errors.New("a power loss may undo the detach")
+
+// writeDetachment needs the VM's lock. It writes file, which may be nil, for detached. A power loss must not bring back
+// the previous file, unless that names a device, which then fails, or the migration is open, so that the VM may return.
+func (files *vmFiles) writeDetachment(detached *detachment, file vmFile) error {
+	name := detached.Last.GetName()
+	if err := files.write(name, file); err != nil || hasDevice(&detached.Last.VM) || detached.Offer != nil || files.directory == "" {
+		return err
+	}
+	files.syncSlots <- struct{}{}
+	defer func() { <-files.syncSlots }()
+	if err := files.syncPath(files.getPath(name)); err != nil {
+		return fmt.Errorf("%w: %w", errNotSynced, err)
+	}
+	return nil
+}
+
 // saveDetachment is saveAndApply for a VM that leaves, or has left. If the disk is full, and a copy-on-write file
 // system refuses even the overwrite or the VM has no file, it saves only that a restart must not host the VM.
 func (service *vmService) saveDetachment(detached *detachment, isConfigured bool, apply func(fabric.Instant) error) error {
 	name := detached.Last.GetName()
-	err := service.saveAndApply(name, newDetachedFile(detached, isConfigured), apply)
+	saveAndApply := func(file vmFile) error {
+		err := service.files.writeDetachment(detached, file)
+		if errors.Is(err, errNotSynced) {
+			// A restart already reads the new state.
+			service.logSaveError(name, err)
+		} else if err != nil {
+			return err
+		}
+		return service.applyChange(name, apply)
+	}
+	err := saveAndApply(newDetachedFile(detached, isConfigured))
 	switch {
 	case !isDiskFull(err):
 		return err
@@ -36,7 +64,7 @@ func (service *vmService) saveDetachment(detached *detachment, isConfigured bool
 			err = service.applyChange(name, apply)
 		}
 	case detached.Offer == nil:
-		err = service.saveAndApply(name, nil, apply)
+		err = saveAndApply(nil)
 	default:
 		// The VM's return could not be saved.
 		return err

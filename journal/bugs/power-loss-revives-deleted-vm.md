@@ -8,3 +8,12 @@ Found by an independent tester (a model). `test/bugs/guests/power_loss_revives_d
 - **Runs:** 3 of 3 fail. `--control` passes.
 - **Cause, from the code:** The file of an attached VM is not synced (`vmFiles`, internal/daemon/vmfiles.go), but a start after a power loss restores it. `handleRejection` (internal/rack/versions.go) lets the restored VM outrank the later deletion by its own rack.
 - **0e3c786, 1 run:** passes, with the VM `superseded`, so this is a regression.
+
+## Fix
+
+A detach must be as durable as the file that it replaces. For a VM without a device, a detach and the commit of a migration sync the file, or its absence, before they take effect.
+A VM with a device needs no sync, because it is `failed` after a reboot. `handleRejection` is unchanged: a restored VM must outrank its own rack's tombstone after a timeout.
+
+**Cost:** up to two calls of `fsync` in each such call, and none on tmpfs. A failed sync is logged, and the detach proceeds.
+
+Tests: the script, `TestDetachOfVMWithoutDeviceIsSynced`.
