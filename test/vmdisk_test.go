@@ -1,10 +1,16 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -127,5 +133,38 @@ func TestCopyReplacesEmptyFileOfMigratedVM(t *testing.T) {
 	for range 2 {
 		nodes.restartRackWithConfiguredVM()
 		nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
+	}
+}
+
+func TestCanceledQueryReleasesConnectionWhileSaveIsBlocked(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(1, 1), 0, "attached")
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.killNode("rack1")
+	nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
+	nodes.waitForState(2, 1, node.VMDurable)
+	// The save of the superseded VM blocks in opening this FIFO.
+	requireNoError(t, unix.Mkfifo(nodes.getVMFilePath(1)+".new", 0o600))
+	nodes.startRack(1)
+	defer nodes.killNode("rack1")
+	waitUntil(t, "the list waits for the save", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := admin.ListVMs.Call(ctx, nodes.getRackClient(1), admin.VMFilter{})
+		return errors.Is(err, context.DeadlineExceeded)
+	})
+	for operation, body := range map[string]string{
+		"list": "{}", "wait": fmt.Sprintf(`{"rack": 1, "vni": 100, "mac": "%v", "timeout_s": 1e-9}`, getGuestMAC(1)),
+	} {
+		connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(nodes.directory, "rack1.sock")})
+		requireNoError(t, err)
+		_, err = fmt.Fprintf(connection, "POST /v1/vm/%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", operation, len(body), body)
+		requireNoError(t, errors.Join(err, connection.CloseWrite(), connection.SetDeadline(time.Now().Add(waitTimeout))))
+		response, err := io.ReadAll(connection)
+		if requireNoError(t, errors.Join(err, connection.Close())); !strings.Contains(string(response), context.Canceled.Error()) {
+			t.Errorf("the response to %s is %q, expected %q", operation, response, context.Canceled)
+		}
 	}
 }

@@ -288,7 +288,7 @@ func (service *vmService) watchVMs(ctx context.Context) {
 		}
 		for _, name := range service.files.listChanged() {
 			// The first failure has been logged.
-			_ = service.flushVM(name)
+			_ = service.flushVM(ctx, name)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -297,18 +298,22 @@ func (service *vmService) markChanged(name admin.VMName) {
 	go func() {
 		var err error
 		for err == nil && service.files.getChangeCount(name) > 0 {
-			err = service.flushVM(name)
+			err = service.flushVM(context.Background(), name)
 		}
 		service.logSaveError(name, err)
 	}()
 }
 
 // flushVM is saveChange for a caller without the VM's lock.
-func (service *vmService) flushVM(name admin.VMName) error {
+func (service *vmService) flushVM(ctx context.Context, name admin.VMName) error {
 	if service.files.getChangeCount(name) == 0 {
 		return nil
 	}
-	defer service.locks.lockVM(name)()
+	unlock, err := service.locks.lockVMContext(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	return service.saveChange(name)
 }
 

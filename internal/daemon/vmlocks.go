@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"sync"
 
 	"bilvane.example/evpn/internal/admin"
@@ -16,11 +17,19 @@ type vmLocks struct {
 }
 
 type vmLock struct {
-	sync.Mutex
+	// semaphore has an element while the lock is held.
+	semaphore chan struct{}
 	userCount int
 }
 
 func (locks *vmLocks) lockVM(name admin.VMName) (unlock func()) {
+	// That context does not end.
+	unlock, _ = locks.lockVMContext(context.Background(), name)
+	return unlock
+}
+
+// lockVMContext fails if ctx ends while another caller holds the lock, which that may do for as long as a disk stalls.
+func (locks *vmLocks) lockVMContext(ctx context.Context, name admin.VMName) (unlock func(), err error) {
 	locks.all.RLock()
 	locks.mutex.Lock()
 	if locks.byName == nil {
@@ -28,19 +37,33 @@ func (locks *vmLocks) lockVM(name admin.VMName) (unlock func()) {
 	}
 	lock := locks.byName[name]
 	if lock == nil {
-		lock = &vmLock{}
+		lock = &vmLock{semaphore: make(chan struct{}, 1)}
 		locks.byName[name] = lock
 	}
 	lock.userCount++
 	locks.mutex.Unlock()
-	lock.Lock()
-	return func() {
-		lock.Unlock()
+	removeUser := func() {
 		locks.mutex.Lock()
 		if lock.userCount--; lock.userCount == 0 {
 			delete(locks.byName, name)
 		}
 		locks.mutex.Unlock()
 		locks.all.RUnlock()
+	}
+	unlock = func() {
+		<-lock.semaphore
+		removeUser()
+	}
+	select {
+	case lock.semaphore <- struct{}{}:
+		return unlock, nil
+	default:
+	}
+	select {
+	case lock.semaphore <- struct{}{}:
+		return unlock, nil
+	case <-ctx.Done():
+		removeUser()
+		return nil, ctx.Err()
 	}
 }

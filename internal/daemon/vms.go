@@ -264,7 +264,7 @@ func (service *vmService) describeVM(status *rack.VMStatus) admin.VMStatus {
 }
 
 // listVMs saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
-func (service *vmService) listVMs(_ context.Context, filter admin.VMFilter) ([]admin.VMStatus, error) {
+func (service *vmService) listVMs(ctx context.Context, filter admin.VMFilter) ([]admin.VMStatus, error) {
 	list, err := callOnLoop(service.process, func(fabric.Instant) ([]admin.VMStatus, error) {
 		list := []admin.VMStatus{}
 		for _, status := range service.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
@@ -275,7 +275,9 @@ func (service *vmService) listVMs(_ context.Context, filter admin.VMFilter) ([]a
 		return list, nil
 	})
 	for _, status := range list {
-		_ = service.flushVM(status.GetName())
+		if service.flushVM(ctx, status.GetName()) != nil && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 	}
 	return list, err
 }
@@ -294,7 +296,11 @@ func (service *vmService) waitForVM(ctx context.Context, request admin.WaitReque
 	}); err != nil {
 		return result, err
 	}
-	defer service.locks.lockVM(request.VMName)()
+	unlock, err := service.locks.lockVMContext(ctx, request.VMName)
+	if err != nil {
+		return result, err
+	}
+	defer unlock()
 	// The device may have been deleted since its last check.
 	if snapshot, err := service.inspectVM(request.VMName); err == nil && snapshot.state == node.VMFailed {
 		result = snapshot.saved.VMStatus

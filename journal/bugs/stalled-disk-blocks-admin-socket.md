@@ -8,3 +8,13 @@ Found by an independent tester (a model). `test/bugs/guests/stalled_disk_blocks_
 - **Runs:** 3 of 3 fail. `--control` passes.
 - **Cause, from the code:** `listVMs` (internal/daemon/vms.go) waits in `lockVM` and ignores its context. Each such handler keeps one of the 512 connections (internal/admin/connections.go).
 - **0e3c786, 1 run:** passes, so this is a regression.
+
+## Fix
+
+A query must end with its client. `list` and `wait` stop waiting for a VM's lock when their request is canceled, which releases the connection.
+
+A call that changes a VM still waits, and takes effect when the disk resumes: its caller may have sent a rollback that must follow it. So 512 abandoned changes during one stall still block the socket.
+
+**Cost:** a client that half-closes its connection gets `context canceled` from a `list` or `wait` that overlaps a save.
+
+Tests: the script, `TestCanceledQueryReleasesConnectionWhileSaveIsBlocked`.
