@@ -168,3 +168,23 @@ func TestCanceledQueryReleasesConnectionWhileSaveIsBlocked(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartDoesNotRewriteCopyOfUnchangedStays(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	var vms, copies []string
+	for index := 1; index <= 40; index++ {
+		vms = append(vms, fmt.Sprintf(`{vni: 100, mac: "%v", ip: 192.168.0.%d, managed: %t}`, getGuestMAC(index), index, index%2 == 0))
+	}
+	for range 2 {
+		nodes.startNode("rack", "rack1", `
+listen: HOST:1900
+racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}], vms: [`+strings.Join(vms, ", ")+`]}]`)
+		nodes.waitForOutput("show status --admin rack1.sock", "\nserving: ")
+		nodes.killNode("rack1")
+		copies = append(copies, string(nodes.readFile("rack1.yaml.vms/configured.stays")))
+	}
+	if copies[0] != copies[1] {
+		t.Errorf("the copy is %s after the restart, expected %s", copies[1], copies[0])
+	}
+}

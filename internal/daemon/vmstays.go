@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/driver"
@@ -63,6 +65,10 @@ func (service *vmService) listStays() (stays []savedStay) {
 			stays = append(stays, savedStay{service.describeVM(&status).VM, status.Revision, status.StayTimes})
 		}
 	}
+	// Unchanged stays have the same encoding, so their copy is not written again.
+	slices.SortFunc(stays, func(left, right savedStay) int {
+		return cmp.Or(cmp.Compare(left.Rack, right.Rack), cmp.Compare(left.VNI, right.VNI), cmp.Compare(left.MAC, right.MAC))
+	})
 	return stays
 }
 
