@@ -118,7 +118,7 @@ func (files *vmFiles) getCopyPath(path string) string {
 	return filepath.Join(files.copies.directory, filepath.Base(path))
 }
 
-// copyPath removes the copy of a file that is missing, or that it cannot copy. It keeps that of a damaged file.
+// copyPath removes the copy of a file that is missing, or of a VM's that it cannot copy. It keeps that of a damaged file.
 func (files *vmFiles) copyPath(path string) {
 	files.updateCopy(path, func() ([]byte, error) { return os.ReadFile(path) })
 }
@@ -146,7 +146,8 @@ func (files *vmFiles) updateCopy(path string, getContent func() ([]byte, error))
 			err = atomicfile.Write(copyPath, bytes.NewReader(content), 0o600)
 		}
 	}
-	if err != nil {
+	// An outdated stay yields to a later move, whereas a VM without one would begin a new stay.
+	if err != nil && (path != files.getStaysPath() || errors.Is(err, fs.ErrNotExist)) {
 		if removeErr := removeVMFile(copyPath); errors.Is(err, fs.ErrNotExist) {
 			err = removeErr
 		}

@@ -6,7 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
@@ -59,5 +62,37 @@ func TestSaveUnlinksOnlyCopyOfFormerlyConfiguredVM(t *testing.T) {
 	}
 	if paths, _ := filepath.Glob(files.getCopyPath("*")); !slices.Equal(paths, []string{sentinelPath}) {
 		t.Errorf("the copies are %q, expected only %s", paths, sentinelPath)
+	}
+}
+
+// blockCopies makes each copy of largeContent fail until unblock is called, and lets a removal succeed. The limit applies to
+// the process, so the test must not be parallel.
+func blockCopies(t *testing.T) (unblock func()) {
+	t.Helper()
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	setLimit := func(size uint64) {
+		if err := unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: limit.Max}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	setLimit(uint64(len(largeContent) - 1))
+	return func() { setLimit(limit.Cur) }
+}
+
+// largeContent is JSON that is longer than any other file of the test process.
+var largeContent = "[]" + strings.Repeat(" ", 4<<20)
+
+func TestFailedWriteKeepsCopyOfStays(t *testing.T) {
+	files := newCopiedFiles(t, admin.VMName{MAC: 1})
+	path := files.getStaysPath()
+	files.updateCopy(path, func() ([]byte, error) { return []byte("[{}]"), nil })
+	unblock := blockCopies(t)
+	files.updateCopy(path, func() ([]byte, error) { return []byte(largeContent), nil })
+	unblock()
+	if stays, err := readStaysFile(files.getCopyPath(path)); err != nil || len(stays) != 1 {
+		t.Errorf("the copy has %d stays with error %v, expected 1", len(stays), err)
 	}
 }
