@@ -188,3 +188,22 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 		t.Errorf("the copy is %s after the restart, expected %s", copies[1], copies[0])
 	}
 }
+
+func TestFailedCopyIsRepeated(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	// A regular file has the path of the copies' directory.
+	nodes.writeFile("rack1.yaml.vms", "")
+	nodes.restartRackWithConfiguredVM()
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.migrateGuest(1, 1, 2)
+	directory := filepath.Join(nodes.directory, "rack1.yaml.vms")
+	requireNoError(t, os.Remove(directory))
+	for _, name := range []string{"configured.stays", filepath.Base(nodes.getVMFilePath(1))} {
+		waitUntil(t, name+" has a copy", func() bool {
+			_, err := os.Stat(filepath.Join(directory, name))
+			return err == nil
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -39,6 +40,8 @@ type vmCopies struct {
 	// namesByPath has the admin.VMName of each file or marker that may have a copy. The save of any other VM does not
 	// access directory, whose disk may be stalled.
 	namesByPath sync.Map
+	// retriesByPath has the getContent of each path whose last updateCopy has failed, and may succeed later.
+	retriesByPath sync.Map
 }
 
 // openCopies precedes any other use of files. It restores a directory that is missing, but not a single file, whose
@@ -108,6 +111,7 @@ func (files *vmFiles) copyVM(name admin.VMName) {
 			files.copies.namesByPath.Store(path, name)
 			files.copyPath(path)
 		} else if _, mayHaveCopy := files.copies.namesByPath.LoadAndDelete(path); mayHaveCopy {
+			files.copies.retriesByPath.Delete(path)
 			// Its rack has left the process. If this fails, the next start tries again.
 			_ = os.Remove(files.getCopyPath(path))
 		}
@@ -132,6 +136,7 @@ func (files *vmFiles) updateCopy(path string, getContent func() ([]byte, error))
 	files.copies.writeSlots <- struct{}{}
 	defer func() { <-files.copies.writeSlots }()
 	copyPath := files.getCopyPath(path)
+	_, hasFailedBefore := files.copies.retriesByPath.LoadAndDelete(path)
 	content, err := getContent()
 	if err == nil && filepath.Ext(path) != markerSuffix && !json.Valid(content) {
 		return
@@ -152,8 +157,51 @@ func (files *vmFiles) updateCopy(path string, getContent func() ([]byte, error))
 			err = removeErr
 		}
 	}
-	if err = errors.Join(err, syncErr); err != nil {
+	if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.EROFS) {
+		files.copies.retriesByPath.Store(path, getContent)
+	}
+	if err = errors.Join(err, syncErr); err != nil && !hasFailedBefore {
 		files.copies.logger.Warn("cannot save the configured VMs for a reboot", "file", copyPath, "error", err)
+	}
+}
+
+// retryCopy needs the lock of path. It repeats a failed updateCopy, and reports whether none is left for path.
+func (files *vmFiles) retryCopy(path string) bool {
+	value, _ := files.copies.retriesByPath.Load(path)
+	if getContent, hasFailed := value.(func() ([]byte, error)); hasFailed {
+		files.updateCopy(path, getContent)
+	}
+	_, hasFailed := files.copies.retriesByPath.Load(path)
+	return !hasFailed
+}
+
+func (files *vmFiles) listFailedCopies() (paths []string) {
+	for key := range files.copies.retriesByPath.Range {
+		if path, isPath := key.(string); isPath {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// retryCopies stops at the first failure, so a disk that stays full costs one write per call. The order is random, so
+// that one path that always fails does not exclude the others.
+func (service *vmService) retryCopies() {
+	retryWithLock := func(path string) bool {
+		value, _ := service.files.copies.namesByPath.Load(path)
+		if name, isVM := value.(admin.VMName); isVM {
+			defer service.locks.lockVM(name)()
+		} else {
+			service.staysMutex.Lock()
+			defer service.staysMutex.Unlock()
+		}
+		return service.files.retryCopy(path)
+	}
+	paths := service.files.listFailedCopies()
+	for _, index := range rand.Perm(len(paths)) {
+		if !retryWithLock(paths[index]) {
+			return
+		}
 	}
 }
 

@@ -290,6 +290,7 @@ func (service *vmService) watchVMs(ctx context.Context) {
 			// The first failure has been logged.
 			_ = service.flushVM(ctx, name)
 		}
+		service.retryCopies()
 	}
 }
 

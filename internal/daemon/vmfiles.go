@@ -419,8 +419,13 @@ func (service *vmService) close() {
 		snapshot := service.takeSnapshot(name)
 		service.logSaveError(name, service.files.writeSnapshot(name, &snapshot))
 	}
-	// A VM that has left begins a new stay if its file is deleted.
 	service.staysMutex.Lock()
+	for _, path := range service.files.listFailedCopies() {
+		if !service.files.retryCopy(path) {
+			break
+		}
+	}
+	// A VM that has left begins a new stay if its file is deleted.
 	service.writeStays(service.listStays())
 	service.staysMutex.Unlock()
 	for _, attached := range service.attachments {
