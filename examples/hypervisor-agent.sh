@@ -10,6 +10,15 @@ call_rack() {
   curl --silent --show-error --fail-with-body --unix-socket "$1" --data "$3" "http://localhost/v1/vm/$2"
 }
 
+# A destination that has saved the attach and has restarted before the abort would compete with the source.
+detach_aborted_offer() {
+  local to_socket=$1 name=$2 offer=$3 restored
+  restored=$(call_rack "$to_socket" list "{$name}" 2>/dev/null) || return 0
+  if [[ $offer =~ \"sequence\":\ *\"?[0-9]+ && $restored == *"${BASH_REMATCH[0]}"[!0-9]* && $restored =~ \"(pending|durable)\" ]]; then
+    call_rack "$to_socket" detach "{$name, \"migration\": true}" >&2
+  fi
+}
+
 action=$1 socket=$2 vm="\"rack\": $3, \"vni\": $4, \"mac\": \"$5\""
 case $action in
 boot)
@@ -22,7 +31,13 @@ migrate)
   # The destination probes a silent guest at these IPs. A rack process of 0e3c786 knows neither the call nor the key.
   { targets=$(call_rack "$socket" migration/targets "{$vm}" 2>/dev/null) &&
     attached=$(call_rack "$6" attach "{\"probe_targets\": $targets, ${state#\{}" 2>/dev/null) && echo "$attached"; } ||
-    call_rack "$6" attach "$state" || { call_rack "$socket" migration/abort "$migration"; exit 1; }
+    call_rack "$6" attach "$state" || {
+    attach_status=$?
+    call_rack "$socket" migration/abort "$migration"
+    # 22 is curl's exit status for a refusal.
+    ((attach_status == 22)) || detach_aborted_offer "$6" "\"rack\": $7, \"vni\": $4, \"mac\": \"$5\"" "$state"
+    exit 1
+  }
   call_rack "$socket" migration/commit "$migration"
   ;;
 delete)

@@ -86,7 +86,28 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 	if _, abortErr := callUninterrupted(ctx, admin.AbortMigration, source, request); abortErr != nil {
 		return vm, fmt.Errorf("rack %d did not confirm the VM, and it did not return to rack %d, so repeat the command: %w", destination.rack, name.Rack, errors.Join(err, abortErr))
 	}
+	if !request.IsRefused {
+		err = errors.Join(err, destination.detachAbortedOffer(ctx, &offer))
+	}
 	return vm, fmt.Errorf("the VM stays in rack %d: %w", name.Rack, err)
+}
+
+// detachAbortedOffer follows the abort of offer, whose attach had no response. A destination that restarts after the
+// abort yields to the source. One that has restarted before it competes for the address, unless a device excludes that.
+func (destination *vmDestination) detachAbortedOffer(ctx context.Context, offer *admin.VM) error {
+	if offer.TAP != "" || offer.Interface != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vmCallTimeout)
+	defer cancel()
+	restored, err := findVM(ctx, destination.client, offer.GetName())
+	if restored != nil && restored.State.IsActive() && restored.Sequence == offer.Sequence {
+		_, err = destination.client.DetachVM(ctx, admin.DetachRequest{VMName: offer.GetName(), IsMigration: true})
+	}
+	if err != nil && !isDialError(err) {
+		return fmt.Errorf("if the VM is active in rack %d too, detach it there with --migration: %w", offer.Rack, err)
+	}
+	return nil
 }
 
 // activateRepeatedVM follows the attach of vm, whose port at the destination was previous.

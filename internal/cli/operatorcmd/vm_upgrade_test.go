@@ -198,3 +198,41 @@ func TestMigrationPassesProbeTargets(t *testing.T) {
 		t.Errorf("the destination got %v with error %v, expected %v", vm.ProbeTargets, err, target)
 	}
 }
+
+func TestAbortDetachesOnlyOfferFromRestartedDestination(t *testing.T) {
+	offer := admin.VM{Rack: 2, VNI: 1, MAC: 2, IP: 1, IsManaged: true, IsMigration: true, Sequence: 6}
+	laterStay := offer
+	laterStay.Sequence++
+	for _, test := range []struct {
+		restored admin.VMStatus
+		expected bool
+	}{
+		{admin.VMStatus{VM: offer, State: node.VMDurable}, true},
+		{admin.VMStatus{VM: offer, State: node.VMInactive}, false},
+		{admin.VMStatus{VM: laterStay, State: node.VMDurable}, false},
+	} {
+		var isAborted, isDetached atomic.Bool
+		source := startRackProcess(t, admin.FeatureLevel, nil, func(server *admin.Server) {
+			admin.BeginMigration.Handle(server, func(context.Context, admin.DepartureRequest) (admin.VM, error) { return offer, nil })
+			admin.AbortMigration.Handle(server, func(context.Context, admin.DepartureRequest) (admin.VM, error) {
+				isAborted.Store(true)
+				return offer, nil
+			})
+		})
+		destination := vmDestination{rack: 2, client: startRackProcessWithList(t, admin.FeatureLevel, func() []admin.VMStatus {
+			if !isAborted.Load() {
+				return nil
+			}
+			return []admin.VMStatus{test.restored}
+		}, func(server *admin.Server) {
+			admin.AttachVM.Handle(server, func(context.Context, admin.VM) (admin.VM, error) { panic(http.ErrAbortHandler) })
+			admin.DetachVM.Handle(server, func(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
+				isDetached.Store(request.IsMigration)
+				return offer, nil
+			})
+		})}
+		if _, err := destination.migrateVM(t.Context(), source, runningVM.GetName()); err == nil || isDetached.Load() != test.expected {
+			t.Errorf("%+v: isDetached is %t with error %v, expected %t with an error", test.restored, isDetached.Load(), err, test.expected)
+		}
+	}
+}
