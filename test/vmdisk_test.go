@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
@@ -205,5 +207,27 @@ func TestFailedCopyIsRepeated(t *testing.T) {
 			_, err := os.Stat(filepath.Join(directory, name))
 			return err == nil
 		})
+	}
+}
+
+func TestRepeatedInactiveAttachUpdatesProbeTargets(t *testing.T) {
+	t.Parallel()
+	guest := newSilentGuest(t, 1)
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.expectCommand("vm attach --inactive --tap eth0 --netns "+guest.name+formatVMFlags(1, 1), 0, "attached")
+	vm := nodes.getVMStatus(getVMName(1, 1)).VM
+	vm.ProbeTargets = []packet.ProbeTarget{{MAC: vm.MAC, IP: fabric.IP{0: 0xfd, 15: 1}}}
+	_, err := admin.AttachVM.Call(t.Context(), nodes.getRackClient(1), vm)
+	requireNoError(t, err)
+	for restartCount := range 2 {
+		if restartCount > 0 {
+			nodes.killNode("rack1")
+			nodes.startRack(1)
+			nodes.waitForState(1, 1, node.VMInactive)
+		}
+		if targets, err := admin.ListProbeTargets.Call(t.Context(), nodes.getRackClient(1), vm.GetName()); err != nil || !slices.Equal(targets, vm.ProbeTargets) {
+			t.Errorf("after %d restarts, targets is %v with error %v, expected %v", restartCount, targets, err, vm.ProbeTargets)
+		}
 	}
 }

@@ -121,8 +121,8 @@ func (service *vmService) findDeviceOwner(identity tap.Identity) *attachment {
 	return nil
 }
 
-// addOrRepeat changes nothing if request repeats an earlier one, so a late retry cannot take back an address. It
-// returns the attachment that a refusal by a switch must remove: none that was there before, or replaces a running one.
+// addOrRepeat changes only probe targets if request repeats an earlier one, so a late retry cannot take back an address.
+// It returns the attachment that a refusal by a switch must remove: none that was there before, or replaces a running one.
 func (service *vmService) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
 	name := request.GetName()
 	defer service.locks.lockVM(name)()
@@ -137,8 +137,10 @@ func (service *vmService) addOrRepeat(ctx context.Context, request *attachReques
 		return nil, err
 	}
 	if keepsDevice {
-		if isRepeat, err := compareRequest(&previous, request); isRepeat || err != nil {
+		if isRepeat, err := compareRequest(&previous, request); err != nil {
 			return nil, err
+		} else if isRepeat {
+			return nil, service.updateProbeTargets(&previous, request.ProbeTargets)
 		}
 	}
 	// A migration does not otherwise wait for the switches, because its guest is in no rack meanwhile.
@@ -167,6 +169,19 @@ func (service *vmService) addOrRepeat(ctx context.Context, request *attachReques
 		return nil, err
 	}
 	return added, nil
+}
+
+// updateProbeTargets needs the VM's lock. The guest of an inactive port still runs at its source, where it may get further IPs.
+func (service *vmService) updateProbeTargets(previous *vmSnapshot, targets []packet.ProbeTarget) error {
+	if previous.state != node.VMInactive || !hasDevice(&previous.saved.VM) || len(targets) == 0 || slices.Equal(targets, previous.saved.GuestTargets) {
+		return nil
+	}
+	name, saved := previous.saved.GetName(), previous.saved
+	saved.GuestTargets = targets
+	return service.saveAndApply(name, &saved, func(fabric.Instant) error {
+		service.host.SetProbeTargets(name.Rack, name.GetKey(), targets)
+		return nil
+	})
 }
 
 // validateRequest returns the errors that depend neither on an earlier attachment nor on a switch.

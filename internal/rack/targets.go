@@ -39,6 +39,13 @@ func (host *Host) recordProbeTarget(now fabric.Instant, rack *rack, port *attach
 	}
 }
 
+// SetProbeTargets replaces the Arrival.ProbeTargets of the inactive VM with key. ValidateArrival must have accepted targets.
+func (host *Host) SetProbeTargets(id fabric.RackID, key fabric.Key, targets []packet.ProbeTarget) {
+	if rack := host.racksByID[id]; rack != nil && rack.isPrepared(key) && rack.ports.byKey[key] != nil {
+		rack.ports.byKey[key].probeTargets = slices.Clone(targets)
+	}
+}
+
 func (port *attachedPort) listProbeTargets(mac fabric.MAC) (targets []packet.ProbeTarget) {
 	for _, target := range port.probeTargets {
 		if target.MAC == mac {
