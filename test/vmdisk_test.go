@@ -231,3 +231,18 @@ func TestRepeatedInactiveAttachUpdatesProbeTargets(t *testing.T) {
 		}
 	}
 }
+
+func TestRackKeepsServingWhileRestartWaitsForSave(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.restartRackWithConfiguredVM()
+	requireNoError(t, unix.Mkfifo(filepath.Join(nodes.directory, "rack1.sock.vms/configured.stays.new"), 0o600))
+	defer nodes.killNode("rack1")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := admin.RestartProcess.Call(ctx, nodes.getRackClient(1), admin.Empty{}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the restart returned %v, expected %v", err, context.DeadlineExceeded)
+	}
+	nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
+}

@@ -76,12 +76,12 @@ func (files *vmFiles) copyAll(configured map[admin.VMName]config.VM) {
 	if files.copies.directory == "" {
 		return
 	}
-	isListed := map[string]bool{}
+	isListed, hasCopy := map[string]bool{}, map[string]bool{}
 	for _, directory := range []string{files.directory, files.copies.directory} {
 		// Either may be missing.
 		entries, _ := os.ReadDir(directory)
 		for _, entry := range entries {
-			isListed[entry.Name()] = true
+			isListed[entry.Name()], hasCopy[entry.Name()] = true, directory == files.copies.directory
 		}
 	}
 	delete(isListed, staysFileName)
@@ -95,8 +95,11 @@ func (files *vmFiles) copyAll(configured map[admin.VMName]config.VM) {
 		}
 	}
 	for name := range isListed {
-		// If this fails, the next start tries again.
-		_ = os.Remove(filepath.Join(files.copies.directory, name))
+		// On a stalled disk, the unlink of a missing file blocks too.
+		if hasCopy[name] {
+			// If this fails, the next start tries again.
+			_ = os.Remove(filepath.Join(files.copies.directory, name))
+		}
 	}
 }
 

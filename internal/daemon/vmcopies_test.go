@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -94,5 +95,25 @@ func TestFailedWriteKeepsCopyOfStays(t *testing.T) {
 	unblock()
 	if stays, err := readStaysFile(files.getCopyPath(path)); err != nil || len(stays) != 1 {
 		t.Errorf("the copy has %d stays with error %v, expected 1", len(stays), err)
+	}
+}
+
+func TestStartUnlinksOnlyListedCopies(t *testing.T) {
+	configured, attached := admin.VMName{MAC: 1}, admin.VMName{MAC: 2}
+	files := newCopiedFiles(t, configured)
+	// copyAll opens this FIFO after it has listed both directories.
+	if err := errors.Join(files.write(attached, &savedVM{}), unix.Mkfifo(files.getPath(configured), 0o600), os.Mkdir(files.copies.directory, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	var workers sync.WaitGroup
+	workers.Go(func() { files.copyAll(*files.copies.configured.Load()) })
+	fifo, err := os.OpenFile(files.getPath(configured), os.O_WRONLY, 0)
+	sentinelPath := files.getCopyPath(files.getPath(attached))
+	if err := errors.Join(err, os.WriteFile(sentinelPath, nil, 0o600), fifo.Close()); err != nil {
+		t.Fatal(err)
+	}
+	workers.Wait()
+	if _, err := os.Stat(sentinelPath); err != nil {
+		t.Errorf("Stat returned %v, expected no unlink of a path that was not listed", err)
 	}
 }

@@ -59,6 +59,12 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	service.restoreStays()
 	service.files.copyAll(service.configured)
 	handleReload(process, settings, config.LoadRackHost, service.reconfigureHost).observeInstall = service.markUnlisted
+	checkNextStart := process.checkNextStart
+	process.checkNextStart = func() error {
+		// On a stalled disk a restart waits here, while the loop still forwards frames, and not in close.
+		service.saveStays()
+		return checkNextStart()
+	}
 	admin.AttachVM.Handle(process.admin, service.attachVM)
 	admin.DetachVM.Handle(process.admin, service.detachVM)
 	admin.ActivateVM.Handle(process.admin, service.activateVM)
