@@ -1,12 +1,14 @@
 package rack
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/rack/racktest"
 )
 
 func TestVirtualMACFollowsItsLastSender(t *testing.T) {
@@ -140,6 +142,24 @@ func TestDelayedFrameOfFormerOwnerCausesProbe(t *testing.T) {
 	probe, _ := packet.DecodeARP(port.frames[0])
 	if f.sendFromPort(makeVM(1, false), packet.AppendARPReply(nil, &probe, serviceMAC)); !f.host.HasVM(testRack, fabric.Key{VNI: testVNI, MAC: serviceMAC}) {
 		t.Errorf("%v is inactive after its answer", serviceMAC)
+	}
+}
+
+func TestARPRequestCausedByProbeOfYieldedMACIsDropped(t *testing.T) {
+	f, _ := newServiceFixture(t)
+	f.deliverFrame(0, testVNI, newDataFrame(serviceMAC))
+	isForwarded := func(targetIP fabric.IPv4) bool {
+		f.TakeOutputs()
+		request := packet.AppendARPRequest(nil, makeVM(1, false).MAC, serviceIP, targetIP)
+		f.sendFromPort(makeVM(1, false), request)
+		return slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool { return slices.Equal(output.Frame, request) })
+	}
+	source := getSubnetProbeSource(serviceIP)
+	if isForwarded(source) || !isForwarded(source+4) {
+		t.Errorf("expected the rack to drop only the request for %v", source)
+	}
+	if f.RunFor(learningTime + guestARPRetryTime); !isForwarded(source) {
+		t.Error("the request is still dropped after guestARPRetryTime")
 	}
 }
 

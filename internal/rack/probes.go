@@ -26,6 +26,8 @@ const (
 	senderIPLifetime = 500 * time.Millisecond
 	// arpProbeFormCount is the number of probes after which a guest has had both forms of ARP.
 	arpProbeFormCount = 2
+	// guestARPRetryTime is how long Linux repeats an unanswered ARP request by default.
+	guestARPRetryTime = 3 * time.Second
 	// discardPort is that of RFC 863.
 	discardPort = 9
 )
@@ -240,11 +242,7 @@ func (host *Host) writeSubnetProbe(port *attachedPort, target fabric.MAC, reques
 	if target == port.key.MAC || request.TargetIP == 0 {
 		return
 	}
-	// The two host addresses of a /30 are host addresses under every shorter prefix too.
-	source := request.TargetIP&^3 | 1
-	if source == request.TargetIP {
-		source++
-	}
+	source := getSubnetProbeSource(request.TargetIP)
 	host.frame = packet.AppendUDP(host.frame[:0], &packet.UDP{
 		SourceMAC: request.SenderMAC, DestinationMAC: target, SourceIP: source, DestinationIP: request.TargetIP, SourcePort: discardPort, DestinationPort: discardPort,
 	})
@@ -318,4 +316,30 @@ func (host *Host) sendProbeReply(now fabric.Instant, rack *rack, source *vm, req
 // isSubnetProbeError reports whether frame answers writeSubnetProbe. Its destination is a guest that has sent nothing.
 func isSubnetProbeError(port *attachedPort, frame []byte) bool {
 	return packet.GetSource(frame) != port.key.MAC && packet.IsPortUnreachable(frame, discardPort)
+}
+
+// getSubnetProbeSource returns another host address of the /30 of ip. That is a host address under every shorter prefix too.
+func getSubnetProbeSource(ip fabric.IPv4) fabric.IPv4 {
+	source := ip&^3 | 1
+	if source == ip {
+		source++
+	}
+	return source
+}
+
+// isRoutedProbeReply reports whether frame is an ARP request that the subnet probe of yieldFloatingMAC has caused on the port's
+// own interface. It would bind the IP of the yielded MAC to that interface in every neighbor cache.
+func (rack *rack) isRoutedProbeReply(now fabric.Instant, port *attachedPort, frame []byte) bool {
+	if len(port.floatingMACs) == 0 {
+		return false
+	}
+	request, _ := packet.DecodeARP(frame)
+	if request.Operation != packet.ARPRequest || request.SenderMAC != port.key.MAC || request.TargetIP != getSubnetProbeSource(request.SenderIP) {
+		return false
+	}
+	return slices.ContainsFunc(port.floatingMACs, func(mac fabric.MAC) bool {
+		_, entry := rack.vms.findHosted(fabric.Key{VNI: port.key.VNI, MAC: mac})
+		return entry != nil && entry.activity == activitySuperseded && now.Sub(entry.presentAt) < learningTime+guestARPRetryTime &&
+			slices.Contains(port.listKnownIPs(entry), request.SenderIP.ToIP())
+	})
 }

@@ -9,4 +9,10 @@ Found by an independent tester (a model). `test/bugs/guests/subnet_probe_changes
 - **Cause, from the code:** `yieldFloatingMAC` calls `probeKnownIPs`, which sends a subnet probe. The guest routes its reply through `eth0`, and broadcasts an ARP request with the service IP and that MAC. `HandlePortFrame` (internal/rack/ports.go) forwards it.
 - **Earlier builds:** 9b0f4c1 fails too, and 0e3c786 passes, in 1 run each, so this is a regression since the release.
 
-**Open.**
+## Fix
+
+A probe must change nothing in other guests, so the rack drops that request (`isRoutedProbeReply`) while the guest's kernel repeats it.
+
+**Cost:** the same request for another reason is dropped too, for up to 4 s after a stay of under 1 s began. The request of a pending MAC's guest is still forwarded: that guest has the IP, and its probes do not end.
+
+Tests: the script, `TestARPRequestCausedByProbeOfYieldedMACIsDropped`.
