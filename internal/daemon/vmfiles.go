@@ -378,6 +378,8 @@ func (service *vmService) saveActivation(name admin.VMName) error {
 		case snapshot.state.IsActive() && (saved.TargetRack != fabric.NoRack || saved.HasExpiredDeparture):
 			// If the process ends before the rack has renewed the claim, a repeated call must still do that.
 			saved.TargetRack, saved.HasExpiredDeparture = fabric.NoRack, true
+		case snapshot.state.IsActive() && saved.IsManaged && !hasDevice(&saved.VM):
+			saved.ConfirmedAt = service.host.GetStayRevision(now, saved.Rack, saved.Sequence)
 		default:
 			return false
 		}

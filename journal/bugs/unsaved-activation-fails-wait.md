@@ -9,4 +9,6 @@ Found by an independent tester (a model). `test/bugs/guests/unsaved_activation_f
 - **Cause, from the code:** `saveActivation` (internal/daemon/vmfiles.go) does not write `confirmed_at` in advance. `changeVM` ignores the later write's error, and the next call repeats the write.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run, where the activation fails) pass, so this is a regression of 60973258.
 
-**Open.**
+## Fix
+
+`saveActivation` writes `confirmed_at` in advance, so the call fails and changes nothing. Test: the script.
