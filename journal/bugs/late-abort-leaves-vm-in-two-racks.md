@@ -8,3 +8,12 @@ Found by an independent tester (a model). `test/bugs/guests/late_abort_leaves_vm
 - **Runs:** 3 of 3 fail. `--control` passes. Without any disk fault, the example agent had it in at least 5 of about 200 migrations with a killed destination, on three busy cores. `evpn vm migrate` had it in 0 of 168.
 - **Cause, from the code:** `abortMigration` (internal/daemon/vmmigrations.go) returns the VM under the same number as the offer. The destination has been accepted since its restart, so `recordDuplicate` (internal/rack/versions.go, notices.go) clears `isStayRestored`, and neither VM can be superseded.
 - **0e3c786, 1 run:** passes, with the destination `superseded`, so this is a regression.
+
+## Fix
+
+An abort must undo an attach that may have taken effect. After it, `evpn vm migrate` and the example agent detach a VM without a device that is active at the destination under the offer's number.
+A destination that is still down yields at its restart, as before. The rack's rules are unchanged, because it cannot distinguish this claim from a [duplicate](restored-vm-yields-to-older-stay.md).
+
+**Cost:** up to two more calls. The duplicate remains if the caller ends between the abort and the detach, or omits the detach.
+
+Tests: the script, `test/bugs/guests/example_agent_leaves_vm_in_two_racks.py`, `TestAbortDetachesOnlyOfferFromRestartedDestination`.

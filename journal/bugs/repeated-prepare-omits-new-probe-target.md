@@ -8,3 +8,11 @@ Found by an independent tester (a model). `test/bugs/guests/repeated_prepare_omi
 - **Runs:** 3 of 3 fail. `--control` passes.
 - **Cause, from the code:** `addOrRepeat` (internal/daemon/vmattach.go) takes the second inactive attach for a repetition, and discards its `probe_targets`.
 - **0e3c786, 1 run:** fails too. There the address ages out without a migration.
+
+## Fix
+
+The guest of an inactive port still runs at its source, so a repeated attach saves and takes its `probe_targets`, unless it has none. The port's number and queued frames do not change.
+
+**Cost:** one save if the targets differ. A late retry can restore older targets.
+
+Tests: the script, `TestRepeatedInactiveAttachUpdatesProbeTargets`.
