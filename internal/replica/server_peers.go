@@ -93,6 +93,9 @@ func (s *Server) AddPeer(now fabric.Instant, id fabric.RouterID, isReflector boo
 func (p *Peer) Remove(now fabric.Instant) {
 	s := p.server
 	s.Tracker.RemoveSource(now, p.source)
+	if slices.Contains(s.reflectors, p) {
+		s.retention.reflectorRemovedAt = now
+	}
 	isRemoved := func(other *Peer) bool { return other == p }
 	s.peers, s.reflectors = slices.DeleteFunc(s.peers, isRemoved), slices.DeleteFunc(s.reflectors, isRemoved)
 }

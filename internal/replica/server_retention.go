@@ -47,6 +47,8 @@ type retention struct {
 	routed     map[fabric.Key]fabric.Sequence
 	startedAt  fabric.Instant
 	collection collection
+	// reflectorRemovedAt is when a reflector last left the mesh, perhaps with the only copy of a record on a disk.
+	reflectorRemovedAt fabric.Instant
 }
 
 type timedValue struct {

@@ -33,5 +33,6 @@ func (s *Server) hasTimedOut(segment *table.Segment, copied *fabric.Address) boo
 		return false
 	}
 	startedAt := s.host.ReadClock(max(s.retention.startedAt, s.GetLatestPeerStart()))
-	return copied.GetClaimTime() < startedAt && startedAt.Add(maxWithdrawalRounding).Seconds() <= current.WithdrawnAt
+	tableLostAt := max(startedAt, s.host.ReadClock(s.retention.reflectorRemovedAt))
+	return copied.GetClaimTime() < startedAt && tableLostAt.Add(maxWithdrawalRounding).Seconds() <= current.WithdrawnAt
 }

@@ -9,3 +9,5 @@ Found by an independent tester (a model). `test/bugs/known/reflector_restart_rev
 - **Runs:** 3 of 3 fail. `--control`, without that restart, passes (1 run).
 - **Cause, from the code:** `hasTimedOut` (internal/replica/server_timeouts.go) converts no copy if any reflector has started since the timeout, even with an intact disk.
 - **Earlier builds, 1 run each:** 0e3c786 and e34e8ac fail too, so this is no regression.
+
+**Open.** A reflector cannot tell an intact disk from an old one. Converting the copy after a restart [lost an acknowledged address](old-timeout-withdraws-only-copy.md), which is worse.

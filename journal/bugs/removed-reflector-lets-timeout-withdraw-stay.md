@@ -9,3 +9,9 @@ Found by an independent tester (a model). `test/bugs/known/removed_reflector_let
 - **Runs:** 3 of 3 fail. `--control`, which leaves reflector 1 in the mesh, passes (1 run).
 - **Cause, from the code:** `hasTimedOut` (internal/replica/server_timeouts.go) assumes that only a start loses a table. A removed reflector is neither awaited nor counted as a start.
 - **Earlier builds, 1 run each:** 0e3c786 and e34e8ac pass, so this is a regression of 648a646, which replaced [the first fix](old-timeout-withdraws-only-copy.md).
+
+## Fix
+
+The removal of a reflector counts as the loss of a table, like a start. Test: the script.
+
+**Cost:** after a removal too, a returning switch can [revive a timed-out address](reflector-restart-revives-timed-out-address.md) for one more timeout.
