@@ -1,6 +1,6 @@
 # Open bugs and their tests
 
-A model compiled this from the README's known issues at 9b0f4c1, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
+A model compiled this from the README's known issues, `test/bugs/EXPECTED_FAILURES.tsv` and a search of `bugs/` for remainders.
 Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a bare name is a scenario of `open/` or `internal/sim/testdata/large`.
 
 ## An address can be missing or outdated
@@ -16,8 +16,8 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
 | Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
 | Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
-| A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
-| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection`, `operator/configured_vm_overrides_move_behind_old_switches`, `known/second_restart_overrides_higher_sequence` | |
+| A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `known/reflector_restart_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
+| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection`, `operator/configured_vm_overrides_move_behind_old_switches` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
 | A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
 | 1 in 1,800 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
@@ -41,7 +41,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A split rack, and relays | `split-rack-announces-on-one-link`, `siblings-restart-in-control-partition`, `rack-prefers-slow-switch-without-path`, `forwarding/path-through-two-relays-is-not-used` | a relay without racks: a design limit |
 | Delay with loss, and short stays | `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | |
 | Sparse broadcasts, and bursts of addresses | `sparse-broadcasts-under-random-loss`, `burst-of-new-addresses` | |
-| Wide faults and high move rates | | needs the full-size fabric |
+| Wide faults, a join after a site's heal, and high move rates | | needs the full-size fabric |
 | A saturated host, and `import: all` | | needs the full-size fabric, or a whole machine |
 
 ## Third-party switches
@@ -53,10 +53,11 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | FRR keeps an earlier location | `connectors/frr_keeps_forwarding_entry_of_earlier_stay` | |
 | GoBGP crashes | `connectors/default_constraint_crashes_gobgp` | |
 | FRR resets on a PMSI attribute | `connectors/pmsi_attribute_resets_frr_session` | |
+| A filter with a 4-octet AS number | `connectors/four_octet_asn_filter_omits_frr_routes` | |
 | A first move ties | `connectors/first_move_without_mobility_is_ignored`, with a scripted speaker | between two third parties: only read |
 | A lagging gateway | `connectors/long_session_delay_reverts_move` | slow corrections: a design limit |
 
-## Operations and security
+## VMs, upgrades, operations and security
 
 | known issue | tests | without a test, and why |
 |---|---|---|
@@ -64,7 +65,9 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A frozen duplicate and `--admin` | `operator/frozen_duplicate_blocks_restart_by_socket` | |
 | A migrated VM of the inventory | `operator/redeployment_omits_inventory_vm`, `operator/reboot_restores_deleted_vm_file` | |
 | An attach within 50 ms of a cancellation | `known/cancellation_overrides_next_stay` | |
-| A deletion supersedes a destination | `operator/repeated_deletion_supersedes_running_vm` | |
+| A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
+| A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |
+| A caller omits the detach after an abort; a stalled disk of a rack process | | remainders of fixes: only read, or seen once |
 | A temporary limit on 0e3c786 | `operator/apply_saves_temporary_limit_of_old_node` | `retire`: only read |
 | A stale `.drain` file | `operator/stale_marker_ends_drain_of_old_node` | |
 | False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
@@ -72,13 +75,15 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
 | The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
 | Repeated failovers | `guests/repeated_failover_counts_as_duplicate` | |
-| A macvlan fails over without a reflector | `guests/failover_with_rp_filter_is_lost` | |
+| A macvlan fails over without a reflector | `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
 | The probe of a macvlan | `guests/subnet_probe_reaches_another_guest` | |
 | 0e3c786 refuses a detached interface | `operator/old_rack_refuses_detached_interface` | |
 | An upgrade outside `restart -i` | `operator/early_upgrade_forgets_prepared_migration`, `operator/upgrade_revives_deleted_inventory_vm` | a VM that has left without `vm migrate -i`: only read |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
-## Open, and not in the README at 9b0f4c1
+## Remainders of fixes
+
+The README has each but the design limits of the last five rows.
 
 | bug | test, or why there is none |
 |---|---|
