@@ -147,7 +147,6 @@ func TestDelayedFrameOfFormerOwnerCausesProbe(t *testing.T) {
 
 func TestARPRequestCausedByProbeOfYieldedMACIsDropped(t *testing.T) {
 	f, _ := newServiceFixture(t)
-	f.deliverFrame(0, testVNI, newDataFrame(serviceMAC))
 	isForwarded := func(targetIP fabric.IPv4) bool {
 		f.TakeOutputs()
 		request := packet.AppendARPRequest(nil, makeVM(1, false).MAC, serviceIP, targetIP)
@@ -155,11 +154,30 @@ func TestARPRequestCausedByProbeOfYieldedMACIsDropped(t *testing.T) {
 		return slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool { return slices.Equal(output.Frame, request) })
 	}
 	source := getSubnetProbeSource(serviceIP)
-	if isForwarded(source) || !isForwarded(source+4) {
+	if !isForwarded(source) {
+		t.Error("the request is dropped before any probe")
+	}
+	if f.deliverFrame(0, testVNI, newDataFrame(serviceMAC)); isForwarded(source) || !isForwarded(source+4) {
 		t.Errorf("expected the rack to drop only the request for %v", source)
 	}
-	if f.RunFor(learningTime + guestARPRetryTime); !isForwarded(source) {
+	if f.RunFor(guestARPRetryTime); !isForwarded(source) {
 		t.Error("the request is still dropped after guestARPRetryTime")
+	}
+}
+
+func TestRoutedReplyEndsSubnetProbesOfPendingMAC(t *testing.T) {
+	f, _ := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}})
+	request := packet.AppendARPRequest(nil, makeVM(1, false).MAC, serviceIP, getSubnetProbeSource(serviceIP))
+	for round, isExpected := range []bool{false, true} {
+		for range arpProbeFormCount + 1 {
+			f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP))
+		}
+		f.TakeOutputs()
+		f.sendFromPort(makeVM(1, false), request)
+		if slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool { return slices.Equal(output.Frame, request) }) != isExpected {
+			t.Errorf("round %d: expected the request to be forwarded: %t", round, isExpected)
+		}
+		f.RunFor(guestARPRetryTime)
 	}
 }
 

@@ -94,7 +94,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	}
 	sourcePort := rack.claimPortMAC(port, packet.GetSource(frame))
 	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
-	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) || isSubnetProbeError(port, frame) || rack.isRoutedProbeReply(now, port, frame) {
+	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) || isSubnetProbeError(port, frame) || port.consumeRoutedProbeReply(now, frame) {
 		return
 	}
 	if host.isOversize(frame) {

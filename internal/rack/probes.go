@@ -26,8 +26,6 @@ const (
 	senderIPLifetime = 500 * time.Millisecond
 	// arpProbeFormCount is the number of probes after which a guest has had both forms of ARP.
 	arpProbeFormCount = 2
-	// guestARPRetryTime is how long Linux repeats an unanswered ARP request by default.
-	guestARPRetryTime = 3 * time.Second
 	// discardPort is that of RFC 863.
 	discardPort = 9
 )
@@ -49,6 +47,7 @@ type guestProber struct {
 	probedIPs map[fabric.MAC][]fabric.IP
 	// ignoresSelfProbes is set for a guest that has answered only a probe's original form, as BSD and a macvlan do.
 	ignoresSelfProbes bool
+	subnetProbes      map[fabric.IPv4]subnetProbe
 }
 
 func (prober *guestProber) addProbe(probe openProbe) {
@@ -109,7 +108,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	if isARP {
 		if host.probeGuest(now, rack, port, target, &request); target.announcement != 0 && target.unansweredProbeCount > arpProbeFormCount {
-			host.writeSubnetProbe(port, destination, &request)
+			host.writeSubnetProbe(now, port, destination, &request)
 		}
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
 			host.writeProbe(now, candidate, destination, &request)
@@ -238,8 +237,8 @@ func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, tags pac
 // writeSubnetProbe does nothing unless target is a further MAC of port. A macvlan's answer to packet.AppendSelfProbe stays in
 // the guest, and its reverse-path filter may drop the original form. ARP from its own subnet would overwrite a cache entry, so
 // it gets a UDP datagram from there. Its ICMP error, or its ARP request for the source, is a frame from target.
-func (host *Host) writeSubnetProbe(port *attachedPort, target fabric.MAC, request *packet.ARP) {
-	if target == port.key.MAC || request.TargetIP == 0 {
+func (host *Host) writeSubnetProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
+	if target == port.key.MAC || request.TargetIP == 0 || !port.prober.admitSubnetProbe(now, request.TargetIP) {
 		return
 	}
 	source := getSubnetProbeSource(request.TargetIP)
@@ -325,21 +324,4 @@ func getSubnetProbeSource(ip fabric.IPv4) fabric.IPv4 {
 		source++
 	}
 	return source
-}
-
-// isRoutedProbeReply reports whether frame is an ARP request that the subnet probe of yieldFloatingMAC has caused on the port's
-// own interface. It would bind the IP of the yielded MAC to that interface in every neighbor cache.
-func (rack *rack) isRoutedProbeReply(now fabric.Instant, port *attachedPort, frame []byte) bool {
-	if len(port.floatingMACs) == 0 {
-		return false
-	}
-	request, _ := packet.DecodeARP(frame)
-	if request.Operation != packet.ARPRequest || request.SenderMAC != port.key.MAC || request.TargetIP != getSubnetProbeSource(request.SenderIP) {
-		return false
-	}
-	return slices.ContainsFunc(port.floatingMACs, func(mac fabric.MAC) bool {
-		_, entry := rack.vms.findHosted(fabric.Key{VNI: port.key.VNI, MAC: mac})
-		return entry != nil && entry.activity == activitySuperseded && now.Sub(entry.presentAt) < learningTime+guestARPRetryTime &&
-			slices.Contains(port.listKnownIPs(entry), request.SenderIP.ToIP())
-	})
 }

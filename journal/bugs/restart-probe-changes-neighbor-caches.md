@@ -9,4 +9,6 @@ Found by an independent tester (a model). `test/bugs/guests/restart_probe_change
 - **Cause, from the code:** The restored further MAC gets subnet probes, and the guest sends its ARP request through `eth0`, as in [the earlier bug](subnet-probe-changes-neighbor-caches.md). `isRoutedProbeReply` (internal/rack/probes.go) drops that only for a superseded MAC.
 - **Earlier builds:** 9b0f4c1 fails too (3 runs). 0e3c786 passes (1 run), so this is a regression since the release.
 
-**Open.**
+## Fix
+
+The drop [depends on a recent probe of that IP](subnet-probe-changes-neighbor-caches.md#fix), and not on the state of the MAC. Test: the script.

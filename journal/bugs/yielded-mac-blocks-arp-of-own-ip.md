@@ -9,4 +9,6 @@ Found by an independent tester (a model). `test/bugs/guests/yielded_mac_blocks_a
 - **Cause, from the code:** `isRoutedProbeReply` (internal/rack/probes.go) does not check that `yieldFloatingMAC` has sent a probe, and `furtherIPs` has the guest's own IP.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) pass, so this is a regression of bcc0b23e.
 
-**Open.**
+## Fix
+
+The drop [depends on a recent probe of that IP](subnet-probe-changes-neighbor-caches.md#fix), and not on the state of the MAC. Test: the script.
