@@ -64,6 +64,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Concurrent removals of both links | `operator/concurrent_config_calls_remove_both_links` | two commands with both links down: only read |
 | A frozen duplicate and `--admin` | `operator/frozen_duplicate_blocks_restart_by_socket` | |
 | A migrated VM of the inventory | `operator/redeployment_omits_inventory_vm`, `operator/reboot_restores_deleted_vm_file` | |
+| A VM returns while `FILE.vms` is full | `guests/outdated_copy_supersedes_returned_vm` | |
 | An attach within 50 ms of a cancellation | `known/cancellation_overrides_next_stay` | |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |

@@ -122,6 +122,10 @@ type vmFiles struct {
 	// syncPath is syncOriginal, except in tests. syncSlots has an element for each running call of it.
 	syncPath  func(string) error
 	syncSlots chan struct{}
+	// runningSyncs is read-locked during each call of syncPath.
+	runningSyncs sync.RWMutex
+	// syncedDetachments has the admin.VMName of each file that writeDetachment has synced, until its replacement is synced.
+	syncedDetachments sync.Map
 	// mutex guards changeCounts, which has the number of changes of each VM whose file is out of date.
 	mutex        sync.Mutex
 	changeCounts map[admin.VMName]int
@@ -161,6 +165,7 @@ func (files *vmFiles) write(name admin.VMName, file vmFile) error {
 	}
 	// The file takes precedence over a marker that remains.
 	_ = os.Remove(files.getMarkerPath(name))
+	files.syncReplacement(name, file)
 	files.copyVM(name)
 	return nil
 }
@@ -251,6 +256,7 @@ func (files *vmFiles) remove(name admin.VMName) error {
 		return nil
 	}
 	defer files.copyVM(name)
+	defer files.syncReplacement(name, nil)
 	return errors.Join(removeVMFile(files.getMarkerPath(name)), removeVMFile(files.getPath(name)))
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
@@ -20,6 +21,9 @@ func (files *vmFiles) getMarkerPath(name admin.VMName) string {
 	return strings.TrimSuffix(files.getPath(name), vmFileSuffix) + markerSuffix
 }
 
+// syncTimeout leaves most of the deadline of a move to the rest of it.
+const syncTimeout = 250 * time.Millisecond
+
 var errNotSynced = errors.New("a power loss may undo the detach")
 
 // writeDetachment needs the VM's lock. It writes file, which may be nil, for detached. A power loss must not bring back
@@ -29,12 +33,46 @@ func (files *vmFiles) writeDetachment(detached *detachment, file vmFile) error {
 	if err := files.write(name, file); err != nil || hasDevice(&detached.Last.VM) || detached.Offer != nil || files.directory == "" {
 		return err
 	}
-	files.syncSlots <- struct{}{}
-	defer func() { <-files.syncSlots }()
-	if err := files.syncPath(files.getPath(name)); err != nil {
+	if file != nil {
+		files.syncedDetachments.Store(name, struct{}{})
+	}
+	if err := files.syncVM(name); err != nil {
 		return fmt.Errorf("%w: %w", errNotSynced, err)
 	}
 	return nil
+}
+
+// syncReplacement follows each write of file, which is nil for a removal. A power loss must not repeat a detach that has ended.
+func (files *vmFiles) syncReplacement(name admin.VMName, file vmFile) {
+	if _, isDetached := file.(*detachedFile); isDetached {
+		return
+	}
+	if _, wasSynced := files.syncedDetachments.LoadAndDelete(name); wasSynced && files.syncVM(name) != nil && file != nil {
+		// The next write repeats the sync.
+		files.syncedDetachments.Store(name, struct{}{})
+	}
+}
+
+// syncVM waits at most syncTimeout, because its caller has the VM's lock. A sync that has begun continues.
+func (files *vmFiles) syncVM(name admin.VMName) error {
+	timeout, result := time.After(syncTimeout), make(chan error, 1)
+	select {
+	case files.syncSlots <- struct{}{}:
+	case <-timeout:
+		return os.ErrDeadlineExceeded
+	}
+	go func() {
+		files.runningSyncs.RLock()
+		defer files.runningSyncs.RUnlock()
+		result <- files.syncPath(files.getPath(name))
+		<-files.syncSlots
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-timeout:
+		return os.ErrDeadlineExceeded
+	}
 }
 
 // saveDetachment is saveAndApply for a VM that leaves, or has left. If the disk is full, and a copy-on-write file

@@ -63,6 +63,9 @@ func (process *process) startVMService(host *rack.Host, settings config.RackHost
 	process.checkNextStart = func() error {
 		// On a stalled disk a restart waits here, while the loop still forwards frames, and not in close.
 		service.saveStays()
+		// execve waits for a thread in fsync.
+		service.files.runningSyncs.Lock()
+		defer service.files.runningSyncs.Unlock()
 		return checkNextStart()
 	}
 	admin.AttachVM.Handle(process.admin, service.attachVM)

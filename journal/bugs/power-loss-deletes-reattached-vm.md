@@ -9,4 +9,6 @@ Found by an independent tester (a model). `test/bugs/guests/power_loss_deletes_r
 - **Cause, from the code:** `writeDetachment` (internal/daemon/vmmarkers.go) syncs the deletion, but the attach that replaces that file is not synced. `restoreDeletion` repeats the withdrawal.
 - **Earlier builds:** 9b0f4c1 passes (2 runs), so this is a regression of e1650b87. Without `sequence`, its VM is `superseded` (1 run). 0e3c786 keeps the address, with the VM `superseded` (1 run).
 
-**Open.**
+## Fix
+
+The write or removal that replaces a synced detach is synced too (`syncReplacement`). Other attaches are not, so by the code a restart of the process between the two calls leaves the old window. Test: the script.

@@ -9,4 +9,7 @@ Found by an independent tester (a model). `test/bugs/guests/restart_waits_for_st
 - **Cause, from the code:** `writeDetachment` (internal/daemon/vmmarkers.go) waits in `fsync` with the VM's lock, without a timeout. The restart stops the loop, and `close` then waits for `locks.all`.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) pass, so this is a regression of e1650b87.
 
-**Open.**
+## Fix
+
+A detach waits at most 250 ms for its sync, as an activation does for its save. The sync continues, and the log has an error.
+That alone did not pass the script, because `execve` waits for the thread in `fsync`. So `/v1/restart` waits for running syncs while the loop still runs. Test: the script.
