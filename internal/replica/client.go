@@ -71,6 +71,8 @@ type Client struct {
 	firstJoinedAt fabric.Instant
 	// isLearning follows StartLearning.
 	isLearning bool
+	// isCutOff is the last value of SetCutOff.
+	isCutOff   bool
 	pending    pendingTable
 	left       leftTables
 	collection collection

@@ -89,6 +89,15 @@ func (st *staging) recordContribution(f *Feed) {
 	st.equal, st.contributors = st.equal&f.bit, st.contributors|f.bit
 }
 
+// SetCutOff records whether the switch exchanges packets with no reflector, which can precede the suspension of
+// its sessions. No route can restore a lacking record meanwhile, so sweepDelay starts again afterwards.
+func (c *Client) SetCutOff(isCutOff bool) {
+	if isCutOff != c.isCutOff && len(c.staged) > c.joiningCount {
+		c.isReviewDue = true
+	}
+	c.isCutOff = isCutOff
+}
+
 // Advance asks for the copies that are due, and commits those that are complete.
 func (c *Client) Advance(now fabric.Instant) {
 	if now >= c.verification.endAt {
@@ -120,7 +129,7 @@ func (c *Client) Advance(now fabric.Instant) {
 		if st == nil {
 			continue
 		}
-		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && st.answered&^choice.answering != 0 {
+		if st.answered&st.proven == 0 && !c.isCovered(st.answered) || imported.isComplete && (c.isCutOff || st.answered&^choice.answering != 0) {
 			st.sweepAt = 0
 		} else if !imported.isComplete || c.isSweepDue(now, imported) && !c.mayRestoreLacking(imported) && !c.postponeSweep(now, imported) {
 			c.commitStaging(now, imported)
