@@ -30,6 +30,18 @@ Found by random simulation. The causes are from a build that logs the version of
 | 91004106 | `switch-returns-before-its-reflector-pauses` | K8: a skipped switch returns to another reflector 50 ms before that pauses, and their lossy session delivers nothing. At 9e7446b and at 2c17641, 10 of 200 timing streams lose up to 6 addresses | open |
 | 92002443 (`aging`) | `route-in-flight-at-detection` | K67: the route leaves 14 ms before its switch detects a one-way failure, which excuse 2 permits, and arrives 27 ms after that | false alarm |
 | 82000133, 88000243, 84007015, 84007804 | `released-copy-for-its-source-rack` | [an egress returns a frame for its source rack](released-copy-for-its-source-rack.md) | fixed |
+| 100009202 | `sweep-of-cut-off-switch`, in `internal/sim/testdata` | [a switch sweeps while it is cut off](cut-off-switch-sweeps.md) | fixed |
+| 100000975 | as 84002630 | a returning switch withholds its copy from a reflector that has lost its disk, and the rack has no link for 1.3 s | open |
+| 100006426 | as 84002630 | every reflector loses its disk, and one skips three switches. Those return 6 ms later and withhold their copies, and the other reflectors do not wait for the rack beside a serving one | open |
+| 100001741 | as 72004844 | after old disks, a join ends 0.6 ms before the switch's own deletion comes back | open |
+| 100005415, 100012439 | as 84008051 | K77: old disks lose the last location, and a returning switch supplies an earlier one after the timeout | open |
+| 100009427 | none | K77: every copy of a deleted unmanaged VM's last location is lost. Two reflectors with old disks later supply its first one to restarted switches | open |
+| 100010459 | as 72009774 | K8: a heal of 16 ms, with a round trip of 80 ms | open |
+| 100012797 | as 72005100 | a timeout is only on a partitioned reflector and switch when the rack returns. At the heal it removes the address for under 2 ms | open |
+| 100003343 | `timed-out-location-taken-for-disk-copy` | a kept disk precedes the timeout of an earlier location, and counts as a copy although its reflector merges the tombstone 37 ms after its start. The later location is behind a partition throughout the recovery | false alarm |
+| 100006274 | as `discard-taken-for-isolated-deletion` | the removal is [a discard at a floor](checker-false-alarms-after-restarts.md). The route has reached no reflector | false alarm |
+| 100016805 | as `unlogged-deletion-before-isolation-is-detected` | K67: the route leaves 41 ms before the detection and arrives through a one-way partition, which excuse 2 permits. The alarm is at its copy to a restarted reflector | false alarm |
+| 100012397 | `closed-connection-acknowledges-keepalives` | [the emulator keeps a closed connection](closed-connection-acknowledges-keepalives.md), which delays a recovery by 6.4 s | error of the emulator |
 
 `timeout-arrives-after-rack-returns` could be repaired by raising the revision of every VM after each outage of its rack. That is 20,000 routes for a rack after 1 s without links, and was not tried.
 
