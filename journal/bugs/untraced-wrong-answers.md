@@ -39,6 +39,7 @@ Found by random simulation. The causes are from a build that logs the version of
 | 100010459 | as 72009774 | K8: a heal of 16 ms, with a round trip of 80 ms | open |
 | 100012797 | as 72005100 | a timeout is only on a partitioned reflector and switch when the rack returns. At the heal it removes the address for under 2 ms | open |
 | 100003343 | `timed-out-location-taken-for-disk-copy` | a kept disk precedes the timeout of an earlier location, and counts as a copy although its reflector merges the tombstone 37 ms after its start. The later location is behind a partition throughout the recovery | false alarm |
+| 100018818 | as 100003343 | the same with the reflector's own disk. The later location was never acknowledged, and every copy of it was lost | false alarm |
 | 100006274 | as `discard-taken-for-isolated-deletion` | the removal is [a discard at a floor](checker-false-alarms-after-restarts.md). The route has reached no reflector | false alarm |
 | 100016805 | as `unlogged-deletion-before-isolation-is-detected` | K67: the route leaves 41 ms before the detection and arrives through a one-way partition, which excuse 2 permits. The alarm is at its copy to a restarted reflector | false alarm |
 | 100012397 | `closed-connection-acknowledges-keepalives` | [the emulator keeps a closed connection](closed-connection-acknowledges-keepalives.md), which delays a recovery by 6.4 s | error of the emulator |
