@@ -20,7 +20,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection`, `operator/configured_vm_overrides_move_behind_old_switches` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
 | A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
-| 1 in 1,800 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
+| 1 in 1,400 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
 | A timeout is only on an absent node | `timeout-arrives-after-rack-returns` | |
 | A repaired link with over 500 ms of delay | `one-way-link-behind-long-outbound-delay` | |
 
@@ -71,7 +71,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A caller omits the detach after an abort; a stalled disk of a rack process | | remainders of fixes: only read, or seen once |
 | A temporary limit on 0e3c786 | `operator/apply_saves_temporary_limit_of_old_node` | `retire`: only read |
 | A stale `.drain` file | `operator/stale_marker_ends_drain_of_old_node` | |
-| False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
+| False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`, `timed-out-location-taken-for-disk-copy`, `closed-connection-acknowledges-keepalives`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
 | The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
