@@ -157,6 +157,9 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 		return err
 	}
 	if target.Role == admin.RoleRack {
+		if err := plan.requireSavedAnnouncements(ctx, target); err != nil {
+			return err
+		}
 		return plan.replaceRackProcess(ctx, target, damage.contains)
 	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
@@ -289,7 +292,7 @@ func (plan *RollingRestart) waitForReasons(
 		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
 		reasons = damage(status.Reasons)
 		remaining := slices.DeleteFunc(omitOutdatedPeers(status.Reasons), isTolerated)
-		switch remaining = plan.omitBlockedAnnouncements(ctx, target, &status, remaining); {
+		switch remaining = plan.omitBlockedAnnouncements(ctx, target, status.Reasons, remaining); {
 		case err != nil:
 			return err
 		case status.UptimeSeconds > time.Since(startedAfter).Seconds():

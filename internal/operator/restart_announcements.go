@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
@@ -10,14 +11,34 @@ import (
 )
 
 // omitBlockedAnnouncements removes from remaining the pending announcements of the rack process target that no switch can
-// accept before a repair: those of a rack without an active link, and those of frozen addresses.
-// A process of 0e3c786 saves no deletion, so those on its standby links remain.
-func (plan *RollingRestart) omitBlockedAnnouncements(ctx context.Context, target *Node, status *admin.Status, remaining node.Reasons) node.Reasons {
+// accept before a repair: those of a rack without an active link, and those of frozen addresses. reasons holds all that target reports.
+func (plan *RollingRestart) omitBlockedAnnouncements(ctx context.Context, target *Node, reasons, remaining node.Reasons) node.Reasons {
 	return slices.DeleteFunc(remaining, func(reason node.Reason) bool {
-		return reason.Kind == node.ReasonAnnouncementsPending && (slices.Contains(status.Reasons, node.Reason{Kind: node.ReasonRackUnattached, Rack: reason.Rack}) ||
-			status.FeatureLevel >= admin.FeatureLevel && plan.hasOnlyStandbyLinks(ctx, target, status.Reasons, reason.Rack) ||
-			reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
+		return reason.Kind == node.ReasonAnnouncementsPending &&
+			(plan.lacksActiveLink(ctx, target, reasons, reason.Rack) || reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
 	})
+}
+
+// requireSavedAnnouncements returns ErrRefused for a rack process of 0e3c786 with a pending announcement in a rack without
+// an active link. That may be a deletion, which it does not save.
+func (plan *RollingRestart) requireSavedAnnouncements(ctx context.Context, target *Node) error {
+	if plan.isForcedFor(target) {
+		return nil
+	}
+	status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
+	if err != nil || status.FeatureLevel >= admin.FeatureLevel {
+		return err
+	}
+	for _, reason := range status.Reasons {
+		if reason.Kind == node.ReasonAnnouncementsPending && plan.lacksActiveLink(ctx, target, status.Reasons, reason.Rack) {
+			return fmt.Errorf("%w: rack %d has no active link, and %s would forget its pending deletions; --force restarts it anyway", ErrRefused, reason.Rack, target.Name)
+		}
+	}
+	return nil
+}
+
+func (plan *RollingRestart) lacksActiveLink(ctx context.Context, target *Node, reasons node.Reasons, rack fabric.RackID) bool {
+	return slices.Contains(reasons, node.Reason{Kind: node.ReasonRackUnattached, Rack: rack}) || plan.hasOnlyStandbyLinks(ctx, target, reasons, rack)
 }
 
 // hasOnlyStandbyLinks reports whether rack in target has a standby link, and none that is up.

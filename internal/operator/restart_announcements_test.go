@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -54,9 +55,10 @@ func TestOnlyUpgradedRackProcessRestartsWithAnnouncementsOnStandbyLinks(t *testi
 				{Kind: node.ReasonLinkStandby, Rack: 1}, {Kind: node.ReasonAnnouncementsPending, Rack: 1, Count: 1},
 			}}
 		}, func(server *admin.Server) { handleConstant(server, admin.GetLinks, nil) })
-		plan := &RollingRestart{Restart: Restart{SettleTimeout: 2 * time.Second}, nodes: f, survey: f.SurveyNodes(t.Context())}
-		if _, err := plan.waitUntilStable(t.Context(), target); (err == nil) != (featureLevel == admin.FeatureLevel) {
-			t.Errorf("feature level %d: waitUntilStable returned %v", featureLevel, err)
+		restart := Restart{SettleTimeout: 2 * time.Second, RestartNode: func(context.Context, *Node) error { return nil }}
+		plan := &RollingRestart{Restart: restart, nodes: f, survey: f.SurveyNodes(t.Context())}
+		if err := plan.restartNode(t.Context(), target); (err == nil) != (featureLevel == admin.FeatureLevel) || err != nil && !errors.Is(err, ErrRefused) {
+			t.Errorf("feature level %d: restartNode returned %v", featureLevel, err)
 		}
 	}
 }

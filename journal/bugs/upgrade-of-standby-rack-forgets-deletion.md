@@ -12,4 +12,4 @@ Found by an independent tester (a model). `test/bugs/operator/upgrade_of_standby
 
 ## Fix
 
-Only an upgraded process is exempt from the wait. The old one needs the heal, or `--force`. Tests: the script, `TestOnlyUpgradedRackProcessRestartsWithAnnouncementsOnStandbyLinks`.
+`restart` skips a process of 0e3c786 that has a pending announcement in a rack without an active link, unless `--force` is given. The first version waited instead, and only for standby links. Tests: the script, `TestOnlyUpgradedRackProcessRestartsWithAnnouncementsOnStandbyLinks`.
