@@ -16,7 +16,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Old disks bring back deleted addresses | `known/old_disks_serve_deleted_address` | |
 | Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
 | Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
-| A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `known/reflector_restart_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
+| A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `known/reflector_restart_revives_timed_out_address`, `known/reflector_removal_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
 | A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection`, `operator/configured_vm_overrides_move_behind_old_switches` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
 | A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
@@ -30,7 +30,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector`; with old disks `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `recovery-waits-for-rack-without-link` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
-| The other reflector's disk is full | `known/full_disk_of_peer_blocks_acknowledgement` | |
+| The other reflector's disk is full | `known/full_disk_of_peer_blocks_acknowledgement`, `operator/unreadable_log_stops_acknowledgements` | |
 
 ## A deadline can be missed
 

@@ -65,7 +65,8 @@ func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []conf
 		}
 		change := config.Change{Key: fmt.Sprintf("tcp_md5[%v]", entry.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true}
 		if err != nil {
-			change.To = fmt.Sprintf("(%v)", err)
+			// A restart would fail, and a fault of this file must not block another change.
+			change.To, change.NeedsRestart = fmt.Sprintf("(%v)", err), false
 		}
 		changes = append(changes, change)
 	}

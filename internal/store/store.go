@@ -345,6 +345,9 @@ func (store *Store) ensureOpen() error {
 		store.recordCorruption(err)
 		return store.corruption
 	}
+	if errors.Is(err, syscall.EIO) && !errors.Is(err, errWriteFailed) {
+		return fmt.Errorf("%w; if the I/O error persists, move %s away, and the reflector writes its table again", err, store.databasePath)
+	}
 	return err
 }
 

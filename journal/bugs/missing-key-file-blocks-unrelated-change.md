@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/missing_key_file_b
 - **Runs:** 2 of 2 fail. `--control`, with the file, passes.
 - **Cause, from the code:** `listKeyChanges` (internal/daemon/reload.go) reports [an unreadable key](invalid-key-file-hides-replaced-md5-key.md) as a change that needs a restart, so `loadFile` refuses every change.
 - **Earlier builds, 1 run each:** 9b0f4c1 and 0e3c786 pass, so this is a regression of 35269803.
+
+## Fix
+
+An unreadable key defers only new prefixes, and needs no restart. Test: the script.

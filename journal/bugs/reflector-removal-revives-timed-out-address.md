@@ -9,3 +9,5 @@ Found by an independent tester (a model). `test/bugs/known/reflector_removal_rev
 - **Runs:** 2 of 2 fail. `--control`, in which reflector 2 keeps running, passes.
 - **Cause, from the code:** `hasTimedOut` (internal/replica/server_timeouts.go) converts no copy after a removal. That is the stated cost of [a fix](removed-reflector-lets-timeout-withdraw-stay.md).
 - **Earlier builds, 1 run each:** 9b0f4c1 passes, so this is a regression of c8368ea3. 0e3c786 fails too.
+
+**Open.** The address times out again. The bug that the change fixed lost an acknowledged one.
