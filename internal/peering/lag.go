@@ -90,22 +90,24 @@ func (m *lagMonitor) recordProgress(received streamOffset) {
 }
 
 func (m *lagMonitor) recordRoundTrip(sample time.Duration) {
+	m.path.recordRoundTrip(sample)
 	if m.roundTrip == 0 || sample < m.roundTrip {
 		m.roundTrip = max(sample, 1)
 	}
 }
 
-// isStalled reports whether bytes have been outstanding for stallIntervals without any progress, or
+// isStalled reports whether bytes have been outstanding for stallIntervals and over a round trip without any progress, or
 // wait behind bytes that were sent on a much slower path.
 func (m *lagMonitor) isStalled(now fabric.Instant, interval time.Duration, allowance bfd.Allowance) bool {
-	timeout := stallIntervals * interval
+	// Without any loss, a sender whose congestion window is full, as in slow start, pauses for a round trip.
+	timeout := max(stallIntervals*interval, m.path.roundTrip+interval)
 	switch {
 	case m.isOnSlowerPath:
 		timeout = interval
 	case m.isBulk && !m.loss.isLossy(now):
-		timeout = maxSuspensionIntervals * interval
+		timeout = max(timeout, maxSuspensionIntervals*interval)
 	case m.path.isSlow(now) && !m.loss.isHeavy():
-		timeout = slowStallIntervals * interval
+		timeout = max(timeout, slowStallIntervals*interval)
 	}
 	return m.stalledAt != 0 && now >= m.extendedUntil && !allowance.HasUnreadInput() && allowance.HasExpired(now, m.stalledAt.Add(timeout))
 }

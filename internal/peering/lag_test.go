@@ -181,3 +181,39 @@ func TestDatagramWithALaterStampIsNotOvertaken(t *testing.T) {
 		t.Error("an earlier datagram counts as the latest")
 	}
 }
+
+func TestStallTimeoutExceedsRoundTrip(t *testing.T) {
+	t.Parallel()
+	const ms, connectedAt, stalledAt = time.Millisecond, fabric.Instant(time.Second), fabric.Instant(time.Minute)
+	for name, test := range map[string]struct {
+		openDuration, clockRoundTrip, expected time.Duration
+		// A Final follows 10 ms after the last of pollCount Polls.
+		pollCount int
+	}{
+		"fast path":               {openDuration: ms, expected: 250 * ms},
+		"200 ms":                  {openDuration: 200 * ms, expected: 250 * ms},
+		"320 ms":                  {openDuration: 320 * ms, expected: 370 * ms},
+		"440 ms":                  {openDuration: 440 * ms, clockRoundTrip: 880 * ms, expected: 490 * ms},
+		"late OPEN":               {openDuration: 1500 * ms, expected: 500 * ms},
+		"late OPEN, clock sample": {openDuration: 1500 * ms, clockRoundTrip: ms, expected: 250 * ms},
+		"late OPEN, Final":        {openDuration: 1500 * ms, pollCount: 1, expected: 250 * ms},
+		"ambiguous Final":         {openDuration: 360 * ms, pollCount: 2, expected: 410 * ms},
+	} {
+		p, now := Peering{connectedAt: connectedAt}, connectedAt.Add(test.openDuration)
+		p.Start(now, p.Endpoint, testInterval, 0)
+		if test.clockRoundTrip != 0 {
+			p.lag.recordRoundTrip(test.clockRoundTrip)
+		}
+		for range test.pollCount {
+			now = now.Add(pollTimeoutIntervals * testInterval)
+			p.lag.path.startExchange(now, testInterval)
+		}
+		p.lag.path.finishExchange(now.Add(10*ms), testInterval)
+		p.lag.recordPacket(stalledAt, trailer{written: 1}, 0, stalledAt.Add(time.Second))
+		for _, elapsed := range []time.Duration{test.expected - ms, test.expected} {
+			if isStalled := p.lag.isStalled(stalledAt.Add(elapsed), testInterval, bfd.Allowance{}); isStalled != (elapsed == test.expected) {
+				t.Errorf("%s: isStalled is %t after %v, expected a timeout of %v", name, isStalled, elapsed, test.expected)
+			}
+		}
+	}
+}

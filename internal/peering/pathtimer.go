@@ -1,6 +1,7 @@
 package peering
 
 import (
+	"cmp"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -19,6 +20,15 @@ const (
 type pathTimer struct {
 	// polledAt is zero while no Poll is outstanding.
 	polledAt, nextPollAt, slowUntil fabric.Instant
+	// roundTrip is the shortest of the session, or zero. The OPEN exchange gives the first sample, because
+	// on a long path the first Final arrives after stallIntervals.
+	roundTrip time.Duration
+	// isAmbiguous means that a Poll has timed out, so a Final may answer an earlier Poll than the last.
+	isAmbiguous bool
+}
+
+func (t *pathTimer) recordRoundTrip(sample time.Duration) {
+	t.roundTrip = min(cmp.Or(t.roundTrip, tuning.MaxRoundTrip), max(sample, 1))
 }
 
 // startExchange reports whether to send a Poll.
@@ -26,6 +36,7 @@ func (t *pathTimer) startExchange(now fabric.Instant, interval time.Duration) bo
 	if now < t.nextPollAt {
 		return false
 	}
+	t.isAmbiguous = t.isAmbiguous || t.polledAt != 0
 	t.polledAt, t.nextPollAt = now, now.Add(pollTimeoutIntervals*interval)
 	return true
 }
@@ -33,6 +44,9 @@ func (t *pathTimer) startExchange(now fabric.Instant, interval time.Duration) bo
 func (t *pathTimer) finishExchange(now fabric.Instant, interval time.Duration) {
 	if t.polledAt == 0 {
 		return
+	}
+	if !t.isAmbiguous {
+		t.recordRoundTrip(now.Sub(t.polledAt))
 	}
 	if now.Sub(t.polledAt) >= slowPathIntervals*interval {
 		t.nextPollAt, t.slowUntil = now, now.Add(tuning.PathHoldDown)

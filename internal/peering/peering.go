@@ -40,6 +40,7 @@ type Peering struct {
 	interval time.Duration
 	// heardAt is the last input of any kind.
 	heardAt     fabric.Instant
+	connectedAt fabric.Instant
 	timersRunAt fabric.Instant
 	isBFDActive bool
 	hasBeenUp   bool
@@ -55,7 +56,7 @@ type Peering struct {
 
 // New starts the BGP session on a connected transport.
 func New(config session.Config, network node.Network, connection node.ConnectionID, now fabric.Instant) Peering {
-	return Peering{Session: session.New(config, network, connection, now), Connection: connection, network: network}
+	return Peering{Session: session.New(config, network, connection, now), Connection: connection, network: network, connectedAt: now}
 }
 
 // Start begins BFD with the fabric peer at endpoint, once the BGP session is established.
@@ -66,6 +67,7 @@ func (p *Peering) Start(now fabric.Instant, endpoint fabric.Endpoint, interval t
 	p.Lease, p.heardAt = NewLease(interval), now
 	p.Lease.renewedAt = now
 	p.lag.expiresAt = now.Add(handshakeIntervals * interval)
+	p.lag.path.recordRoundTrip(now.Sub(p.connectedAt))
 }
 
 // GetDetectionTime returns the silence that precedes a suspension.
