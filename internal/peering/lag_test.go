@@ -194,9 +194,9 @@ func TestStallTimeoutExceedsRoundTrip(t *testing.T) {
 		"200 ms":                  {openDuration: 200 * ms, expected: 250 * ms},
 		"320 ms":                  {openDuration: 320 * ms, expected: 370 * ms},
 		"440 ms":                  {openDuration: 440 * ms, clockRoundTrip: 880 * ms, expected: 490 * ms},
-		"late OPEN":               {openDuration: 1500 * ms, expected: 500 * ms},
-		"late OPEN, clock sample": {openDuration: 1500 * ms, clockRoundTrip: ms, expected: 250 * ms},
-		"late OPEN, Final":        {openDuration: 1500 * ms, pollCount: 1, expected: 250 * ms},
+		"late OPEN":               {openDuration: 1500 * ms, expected: 250 * ms},
+		"late OPEN, clock sample": {openDuration: 400 * ms, clockRoundTrip: ms, expected: 250 * ms},
+		"late OPEN, Final":        {openDuration: 400 * ms, pollCount: 1, expected: 250 * ms},
 		"ambiguous Final":         {openDuration: 360 * ms, pollCount: 2, expected: 410 * ms},
 	} {
 		p, now := Peering{connectedAt: connectedAt}, connectedAt.Add(test.openDuration)

@@ -28,7 +28,10 @@ type pathTimer struct {
 }
 
 func (t *pathTimer) recordRoundTrip(sample time.Duration) {
-	t.roundTrip = min(cmp.Or(t.roundTrip, tuning.MaxRoundTrip), max(sample, 1))
+	// A sample above tuning.MaxRoundTrip includes a retransmission or a pause, or is from an unsupported path.
+	if sample <= cmp.Or(t.roundTrip, tuning.MaxRoundTrip) {
+		t.roundTrip = max(sample, 1)
+	}
 }
 
 // startExchange reports whether to send a Poll.

@@ -9,7 +9,8 @@ Found by an independent tester (a model). `test/bugs/history/distant-reflector-n
 - **Earlier builds, 1 run each:** 0e3c786 and e34e8ac fail too, so this is no regression.
 - **Cause:** `isStalled` (internal/peering/lag.go) took 250 ms without progress for a failed retransmission. A sender in slow start pauses for a round trip without any loss (inferred; no packets were captured).
   The path did not count as slow, because the Poll that measures it leaves after the pause has begun. At a round trip above 225 ms, its Final arrives after the timeout.
-- **Fix:** the timeout is at least the session's shortest round trip plus one BFD interval. The OPEN exchange gives the first sample, at both ends. Clock samples and Finals lower it, and `tuning.MaxRoundTrip` limits it.
+- **Fix:** the timeout is at least the session's shortest round trip plus one BFD interval. The OPEN exchange gives the first sample, at both ends. Clock samples and Finals lower it.
+  A sample above `tuning.MaxRoundTrip` is ignored. A first version counted it as 450 ms, and failed `journal/open/dial-behind-ended-delay.yaml` in 10 timing streams.
 - **Cost:** at a round trip above 200 ms, a stalled stream is replaced after up to 500 ms instead of 250 ms. The same holds on a fast path after a delayed OPEN exchange, until the first clock sample or the answer to the first Poll.
 - **Tests:** the script, and `TestStallTimeoutExceedsRoundTrip`. The script also passes at 440 ms, and at both round trips with reflector 2 running, in which case no mesh session is closed (1 run each).
-- **Simulation:** of seeds 1 to 2,000, 4 of `loss` and 3 of `extreme` miss a deadline, and none has a wrong answer. Five of them fail alike on 9b0f4c1. `loss` seeds 355 and 787 (`late_moves`) pass without the fix; their scenarios fail in 0 and 1 of 60 other timing streams, both with and without it.
+- **Simulation of the first version:** of seeds 1 to 2,000, 4 of `loss` and 3 of `extreme` miss a deadline, and none has a wrong answer. Five of them fail alike on 9b0f4c1. `loss` seeds 355 and 787 (`late_moves`) pass without the fix; their scenarios fail in 0 and 1 of 60 other timing streams, both with and without it.
