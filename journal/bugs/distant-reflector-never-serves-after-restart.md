@@ -12,5 +12,5 @@ Found by an independent tester (a model). `test/bugs/history/distant-reflector-n
 - **Fix:** the timeout is at least the session's shortest round trip plus one BFD interval. The OPEN exchange gives the first sample, at both ends. Clock samples and Finals lower it.
   A sample above `tuning.MaxRoundTrip` is ignored. A first version counted it as 450 ms, and failed `journal/open/dial-behind-ended-delay.yaml` in 10 timing streams.
 - **Cost:** at a round trip above 200 ms, a stalled stream is replaced after up to 500 ms instead of 250 ms. The same holds on a fast path after a delayed OPEN exchange, until the first clock sample or the answer to the first Poll.
-- **Tests:** the script, and `TestStallTimeoutExceedsRoundTrip`. The script also passes at 440 ms, and at both round trips with reflector 2 running, in which case no mesh session is closed (1 run each).
+- **Tests:** the script, and `TestStallTimeoutExceedsRoundTrip`. The script also passes at 440 ms, with and without reflector 2 (1 run each). In those runs, on a busy host, a node still closed up to one session as stalled.
 - **Simulation of the first version:** of seeds 1 to 2,000, 4 of `loss` and 3 of `extreme` miss a deadline, and none has a wrong answer. Five of them fail alike on 9b0f4c1. `loss` seeds 355 and 787 (`late_moves`) pass without the fix; their scenarios fail in 0 and 1 of 60 other timing streams, both with and without it.
