@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""C24: a running reflector that stops acknowledging because its store is unreadable names the remedy in its log or status.
+
+Each read and sync of the write-ahead log of rr-1 fails with EIO. --control fails only the syncs.
+"""
+import glob
+import os
+import signal
+import subprocess
+import time
+
+from deployment import run_scenario, wait_until
+from release import get_vm_state
+
+
+def check_product(deployment, is_control):
+    deployment.build_inventory({1: [1, 2]})
+    deployment.start_fabric()
+    deployment.attach_vm(1, 1)
+    # After a restart the log has a name that a new store does not use.
+    deployment.stop_nodes("rr-1", signal_number=signal.SIGTERM)
+    deployment.start_nodes("rr-1")
+    deployment.wait_until_settled()
+    deployment.attach_vm(1, 2)
+    store_path = deployment.get_path("state/rr-1/format-2")
+    calls = "fsync,fdatasync" + ("" if is_control else ",read,pread64")
+    deployment.processes["strace"] = subprocess.Popen([
+        "strace", "-q", "-f", "-o", os.devnull, "-P", max(glob.glob(store_path + "/*.log")), "-e", f"trace={calls}", "-e", f"inject={calls}:error=EIO",
+        "-p", str(deployment.processes["rr-1"].pid)])
+    time.sleep(1)
+    mac = deployment.attach_vm(1, 3, should_wait=False)
+
+    def has_remedy():
+        return "if the I/O error persists" in deployment.read_file("rr-1.log") + str(deployment.get_status("rr-1"))
+
+    is_right = wait_until(lambda: has_remedy() or get_vm_state(deployment, 1, mac) == "durable", 15, 0.2)
+    print("\n".join(line for line in deployment.read_file("rr-1.log").splitlines() if "ERROR" in line))
+    deployment.check_true("the next VM is durable, or rr-1 names the remedy, within 15 s", is_right, f"reasons of rr-1: {deployment.list_reason_kinds('rr-1')}")
+
+
+run_scenario(check_product)
