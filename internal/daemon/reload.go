@@ -52,30 +52,28 @@ func (service *reloader[Settings]) listChanges(next Settings) ([]config.Change, 
 	if index := slices.IndexFunc(changes, func(change config.Change) bool { return change.Key == "allow" }); index >= 0 {
 		changes[index].NeedsRestart = !slices.Equal(merged.Allow, reflector.Allow)
 	}
-	return append(changes, service.listKeyChanges(next)...), err
+	keyChanges, _ := service.listKeyChanges(next)
+	return append(changes, keyChanges...), err
 }
 
-func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []config.Change) {
+// listKeyChanges omits an unreadable key, which CheckFiles reports, because it must not block another change.
+func (service *reloader[Settings]) listKeyChanges(next Settings) (changes []config.Change, hasUnreadableKey bool) {
 	reflector, _ := any(next).(config.Reflector)
 	for _, entry := range reflector.MD5Keys {
 		index := slices.IndexFunc(service.process.md5Keys, func(used driver.MD5Key) bool { return used.Prefix == entry.Prefix })
-		keys, err := readMD5Keys([]config.MD5Key{entry})
-		if index < 0 || err == nil && bytes.Equal(keys[0].Key, service.process.md5Keys[index].Key) {
-			continue
+		if keys, err := readMD5Keys([]config.MD5Key{entry}); err != nil {
+			hasUnreadableKey = true
+		} else if index >= 0 && !bytes.Equal(keys[0].Key, service.process.md5Keys[index].Key) {
+			changes = append(changes, config.Change{Key: fmt.Sprintf("tcp_md5[%v]", entry.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true})
 		}
-		change := config.Change{Key: fmt.Sprintf("tcp_md5[%v]", entry.Prefix), From: "(the key at the start)", To: "(another key)", NeedsRestart: true}
-		if err != nil {
-			// A restart would fail, and a fault of this file must not block another change.
-			change.To, change.NeedsRestart = fmt.Sprintf("(%v)", err), false
-		}
-		changes = append(changes, change)
 	}
-	return changes
+	return changes, hasUnreadableKey
 }
 
 // mergeReloadable admits no new prefix while the process uses a TCP-MD5 key that has been replaced.
 func (service *reloader[Settings]) mergeReloadable(next Settings) Settings {
-	if reflector, isReflector := any(&next).(*config.Reflector); isReflector && len(service.listKeyChanges(next)) > 0 {
+	keyChanges, hasUnreadableKey := service.listKeyChanges(next)
+	if reflector, isReflector := any(&next).(*config.Reflector); isReflector && (len(keyChanges) > 0 || hasUnreadableKey) {
 		running, _ := any(service.running).(config.Reflector)
 		reflector.Allow = reflector.ListCommonPrefixes(running)
 	}

@@ -106,6 +106,8 @@ type Store struct {
 	commitNumber uint64
 	// corruption is set from the loss of committed data until a batch with Clear replaces the database.
 	corruption error
+	// isUnreadable means that a read has failed with EIO in the last attempt to open the database.
+	isUnreadable bool
 }
 
 // Open is Lock followed by Load, with all parts joined.
@@ -345,9 +347,12 @@ func (store *Store) ensureOpen() error {
 		store.recordCorruption(err)
 		return store.corruption
 	}
-	if errors.Is(err, syscall.EIO) && !errors.Is(err, errWriteFailed) {
-		return fmt.Errorf("%w; if the I/O error persists, move %s away, and the reflector writes its table again", err, store.databasePath)
+	isUnreadable := errors.Is(err, syscall.EIO) && !errors.Is(err, errWriteFailed)
+	if isUnreadable && !store.isUnreadable {
+		store.options.Logger.Error("store is not readable", "error",
+			fmt.Errorf("%w; if the I/O error persists, move %s away, and the reflector writes its table again", err, store.databasePath))
 	}
+	store.isUnreadable = isUnreadable
 	return err
 }
 

@@ -10,4 +10,4 @@ Test: `test/bugs/operator/invalid_key_file_hides_replaced_md5_key.py`.
 
 ## Fix
 
-Each key is read by itself, and an unreadable one counts as changed, with its error in `config diff`. Test: the script.
+Each key is read by itself, and an unreadable one defers each new prefix too. Test: the script.

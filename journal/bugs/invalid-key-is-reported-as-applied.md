@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/invalid_key_is_rep
 - **Runs:** 2 of 2 fail. `--control`, with a key of 80 bytes, passes.
 - **Cause, from the code:** `listKeyChanges` (internal/daemon/reload.go) lists the key as a change without `NeedsRestart`, which counts as applied.
 - **Earlier builds, 1 run each:** 9b0f4c1 and 0e3c786 pass, since they do not notice the key. This came with adfcd0cb.
+
+## Fix
+
+An unreadable key is no longer listed as a change, as in 0e3c786. It still defers each new prefix, and `config validate` and `restart` report it. Test: the script.

@@ -9,3 +9,7 @@ Found by an independent tester (a model). `test/bugs/operator/read_error_omits_r
 - **Runs:** 2 of 2 fail. `--control`, in which only syncs fail, passes.
 - **Cause, from the code:** `ensureOpen` (internal/store/store.go) adds the remedy when it reopens the store, after a commit has failed. `HandleCommit` (internal/reflector/durability.go) logs only the first failure.
 - **Earlier builds, 1 run each:** 9b0f4c1 and 0e3c786 pass, since they rewrite the store.
+
+## Fix
+
+The store logs the remedy itself, at the first such failure in a row. Test: the script.
