@@ -69,7 +69,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | An attach within 50 ms of a cancellation | `known/cancellation_overrides_next_stay` | |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |
-| A caller omits the detach after an abort; a stalled disk of a rack process | | remainders of fixes: only read, or seen once |
+| A caller omits the detach after an abort; a stalled disk of a rack process | `guests/sigterm_waits_for_stalled_detach` | the others: only read, or seen once |
 | A temporary limit on 0e3c786 | `operator/apply_saves_temporary_limit_of_old_node` | `retire`: only read |
 | A stale `.drain` file | `operator/stale_marker_ends_drain_of_old_node` | |
 | False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`, `timed-out-location-taken-for-disk-copy`, `closed-connection-acknowledges-keepalives`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
@@ -77,8 +77,8 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
 | The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
 | Repeated failovers | `guests/repeated_failover_counts_as_duplicate` | |
-| A macvlan fails over without a reflector | `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
-| The probe of a macvlan | `guests/subnet_probe_reaches_another_guest` | |
+| A macvlan migrates, or fails over without a reflector | `guests/dropped_probe_reply_leaves_ip_unreachable`, `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
+| The probe of a macvlan | `guests/subnet_probe_reaches_another_guest`, `guests/late_probe_reply_changes_neighbor_caches` | |
 | 0e3c786 refuses a detached interface | `operator/old_rack_refuses_detached_interface` | |
 | An upgrade outside `restart -i` | `operator/early_upgrade_forgets_prepared_migration`, `operator/upgrade_revives_deleted_inventory_vm` | a VM that has left without `vm migrate -i`: only read |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |

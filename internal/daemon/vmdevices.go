@@ -157,6 +157,10 @@ func (service *vmService) setDetachment(detached detachment) {
 	name := detached.Last.GetName()
 	if delete(service.detachments, name); newDetachedFile(&detached, service.configured[name] != config.VM{}) != nil {
 		service.detachments[name] = &detached
+		if detached.needsSync() {
+			// An earlier process may have synced the file.
+			service.files.syncedDetachments.Store(name, struct{}{})
+		}
 	}
 }
 

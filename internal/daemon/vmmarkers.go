@@ -26,11 +26,15 @@ const syncTimeout = 250 * time.Millisecond
 
 var errNotSynced = errors.New("a power loss may undo the detach")
 
+func (detached *detachment) needsSync() bool {
+	return !hasDevice(&detached.Last.VM) && detached.Offer == nil
+}
+
 // writeDetachment needs the VM's lock. It writes file, which may be nil, for detached. A power loss must not bring back
 // the previous file, unless that names a device, which then fails, or the migration is open, so that the VM may return.
 func (files *vmFiles) writeDetachment(detached *detachment, file vmFile) error {
 	name := detached.Last.GetName()
-	if err := files.write(name, file); err != nil || hasDevice(&detached.Last.VM) || detached.Offer != nil || files.directory == "" {
+	if err := files.write(name, file); err != nil || !detached.needsSync() || files.directory == "" {
 		return err
 	}
 	if file != nil {

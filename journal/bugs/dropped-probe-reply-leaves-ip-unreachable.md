@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/guests/dropped_probe_reply_
 - **Cause, from the code:** `consumeRoutedProbeReply` (internal/rack/routedreplies.go) drops the only frames that show the IP in the new rack, and `admitSubnetProbe` refuses every later probe.
 - **Earlier builds:** 9b0f4c1 passes (2 runs) with the MAC in the new rack, so this is a regression of a07d277c. 0e3c786 fails too (1 run). The README lists such a guest as a known issue.
 
-**Open.**
+**Open.** The owner and [an idle standby](restart-probe-changes-neighbor-caches.md) send the same request. Forwarding it gave a service's traffic to the wrong guest, which 0e3c786 never did. This bug ends with the macvlan's next frame, as in 0e3c786.

@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/guests/late_probe_reply_cha
 - **Cause, from the code:** `consumeRoutedProbeReply` (internal/rack/routedreplies.go) drops requests only for `guestARPRetryTime` after the probe.
 - **Earlier builds:** 9b0f4c1 fails too (2 runs). 0e3c786 passes (1 run).
 
-**Open.**
+**Open.** The rack cannot know the guest's setting, and a longer window drops more of its own requests.

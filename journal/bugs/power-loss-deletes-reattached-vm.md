@@ -11,4 +11,4 @@ Found by an independent tester (a model). `test/bugs/guests/power_loss_deletes_r
 
 ## Fix
 
-The write or removal that replaces a synced detach is synced too (`syncReplacement`). Other attaches are not, so by the code a restart of the process between the two calls leaves the old window. Test: the script.
+The write or removal that replaces a synced detach is synced too (`syncReplacement`). Test: the script.

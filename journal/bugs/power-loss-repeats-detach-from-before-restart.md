@@ -9,4 +9,6 @@ Found by an independent tester (a model). `test/bugs/guests/power_loss_repeats_d
 - **Cause, from the code:** `syncedDetachments` (internal/daemon/vmfiles.go) is not restored, so the next process does not sync the replacement of the detach's file.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) keep the address.
 
-**Open.**
+## Fix
+
+A restored detachment counts as synced, so its replacement is synced too. Test: the script.
