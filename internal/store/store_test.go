@@ -144,7 +144,7 @@ func (expected *model) checkContents(t *testing.T, contents Contents, minimum in
 }
 
 func TestPowerLossKeepsReportedCommits(t *testing.T) {
-	disk, expected := vfs.NewCrashableMem(), newModel(1)
+	disk, expected := newCrashableDisk(), newModel(1)
 	store, _ := openStore(t, "/var/data", Options{FS: disk, tuning: smallTuning})
 	for committedCount := range 60 {
 		store.Commit(expected.generateBatch())
@@ -159,14 +159,14 @@ func TestPowerLossKeepsReportedCommits(t *testing.T) {
 
 // faultyDisk fails every write after the first remainingWrites.
 type faultyDisk struct {
-	memory          *vfs.MemFS
+	memory          *crashableDisk
 	remainingWrites atomic.Int64
 }
 
 const unlimitedWrites = 1 << 40
 
 func newFaultyDisk() (*faultyDisk, Options) {
-	disk := &faultyDisk{memory: vfs.NewCrashableMem()}
+	disk := &faultyDisk{memory: newCrashableDisk()}
 	disk.remainingWrites.Store(unlimitedWrites)
 	return disk, Options{tuning: smallTuning, FS: errorfs.Wrap(disk.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		// Locking and creating an existing directory need no space.
