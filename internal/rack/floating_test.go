@@ -166,7 +166,7 @@ func TestARPRequestCausedByProbeOfYieldedMACIsDropped(t *testing.T) {
 }
 
 func TestRoutedReplyEndsSubnetProbesOfPendingMAC(t *testing.T) {
-	f, _ := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{serviceMAC}})
+	f, _ := newPortFixture(t, Arrival{VM: makeVM(1, false), IsRestored: true, MACs: []fabric.MAC{serviceMAC}})
 	request := packet.AppendARPRequest(nil, makeVM(1, false).MAC, serviceIP, getSubnetProbeSource(serviceIP))
 	for round, isExpected := range []bool{false, true} {
 		for range arpProbeFormCount + 1 {

@@ -25,6 +25,8 @@ type attachedPort struct {
 	backup *attachedPort
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
+	// isRestored means that the guest was already active here before the start of the process.
+	isRestored bool
 	// guestIPs and furtherIPs are those of VMStatus. One of them last changed at guestIPChangedAt.
 	furtherIPs       map[fabric.MAC]fabric.IPv4
 	guestIPs         []fabric.IPv4

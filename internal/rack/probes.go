@@ -108,7 +108,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	if isARP {
 		if host.probeGuest(now, rack, port, target, &request); target.announcement != 0 && target.unansweredProbeCount > arpProbeFormCount {
-			host.writeSubnetProbe(now, port, destination, &request)
+			host.writeSubnetProbe(now, port, target, &request)
 		}
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
 			host.writeProbe(now, candidate, destination, &request)
@@ -237,8 +237,9 @@ func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, tags pac
 // writeSubnetProbe does nothing unless target is a further MAC of port. A macvlan's answer to packet.AppendSelfProbe stays in
 // the guest, and its reverse-path filter may drop the original form. ARP from its own subnet would overwrite a cache entry, so
 // it gets a UDP datagram from there. Its ICMP error, or its ARP request for the source, is a frame from target.
-func (host *Host) writeSubnetProbe(now fabric.Instant, port *attachedPort, target fabric.MAC, request *packet.ARP) {
-	if target == port.key.MAC || request.TargetIP == 0 || !port.prober.admitSubnetProbe(now, request.TargetIP) {
+func (host *Host) writeSubnetProbe(now fabric.Instant, port *attachedPort, entry *vm, request *packet.ARP) {
+	target := entry.key.MAC
+	if target == port.key.MAC || request.TargetIP == 0 || port.mayBeStandby(entry) && !port.prober.admitSubnetProbe(now, request.TargetIP) {
 		return
 	}
 	source := getSubnetProbeSource(request.TargetIP)

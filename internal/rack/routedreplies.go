@@ -21,6 +21,12 @@ type subnetProbe struct {
 	isReplyRouted bool
 }
 
+// mayBeStandby reports whether neither an arrival nor a frame suggests that the further MAC of entry has come to port.
+// Otherwise such a request is forwarded, because it may be the only frame that shows the IP in this rack.
+func (port *attachedPort) mayBeStandby(entry *vm) bool {
+	return entry.activity == activitySuperseded || port.isRestored && entry.seenAt == 0 && !entry.isResumed
+}
+
 // admitSubnetProbe records a probe of ip. It refuses one after a routed reply, which bounds how long requests are dropped.
 func (prober *guestProber) admitSubnetProbe(now fabric.Instant, ip fabric.IPv4) bool {
 	if prober.subnetProbes[ip].isReplyRouted {

@@ -45,7 +45,7 @@ func (host *Host) probeKnownIPs(now fabric.Instant, rack *rack, entry *vm) (hasI
 		for _, target := range targets {
 			host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, target.MAC, target.IP)
 			if request, isARP := packet.DecodeARP(host.frame); isARP && !target.IsTagged() {
-				host.writeSubnetProbe(now, receiver, target.MAC, &request)
+				host.writeSubnetProbe(now, receiver, entry, &request)
 			}
 		}
 	}

@@ -293,6 +293,7 @@ func (host *Host) AddVM(now fabric.Instant, id fabric.RackID, arrival Arrival) e
 	rack.startTimer(now, index, true)
 	if entry.hasPort {
 		port := &attachedPort{device: arrival.Port, key: entry.key, guestIPs: slices.Clone(arrival.GuestIPs), allowedMACs: slices.Clone(arrival.MACs)}
+		port.isRestored = arrival.IsRestored && entry.activity == activityActive
 		port.furtherIPs, port.probeTargets = maps.Clone(arrival.FurtherIPs), slices.Clone(arrival.ProbeTargets)
 		if rack.ports.add(port); entry.activity != activityPrepared {
 			host.announceFloatingMACs(now, rack, port)

@@ -9,4 +9,10 @@ Found by an independent tester (a model). `test/bugs/guests/dropped_probe_reply_
 - **Cause, from the code:** `consumeRoutedProbeReply` (internal/rack/routedreplies.go) drops the only frames that show the IP in the new rack, and `admitSubnetProbe` refuses every later probe.
 - **Earlier builds:** 9b0f4c1 passes (2 runs) with the MAC in the new rack, so this is a regression of a07d277c. 0e3c786 fails too (1 run). The README lists such a guest as a known issue.
 
-**Open.** The owner and [an idle standby](restart-probe-changes-neighbor-caches.md) send the same request. Forwarding it gave a service's traffic to the wrong guest, which 0e3c786 never did. This bug ends with the macvlan's next frame, as in 0e3c786.
+The outage lasted 20 to 50 s in 5 longer runs, against 3 to 5 s on 9b0f4c1. The drop also took all 80 datagrams of [a failover without reflectors](failover-with-rp-filter-is-lost.md), which 9b0f4c1 delivered. That script's expected failure hid it.
+
+## Fix
+
+The rack drops the request only for a superseded MAC, and for one that has been silent since a restart of the process (`mayBeStandby`). The failover's datagrams arrive again. Test: the script.
+
+**Remainder, from the code:** the owner and [an idle standby](restart-probe-changes-neighbor-caches.md) send the same request. So a standby that keeps the IP and migrates still draws its traffic.

@@ -11,7 +11,7 @@ Found by an independent tester (a model). `test/bugs/guests/subnet_probe_changes
 
 ## Fix
 
-A probe must change nothing in other guests. For 3 s after a subnet probe, the rack drops such a request (internal/rack/routedreplies.go). It then sends that IP no further subnet probe, which would be useless, so the drops end.
+A probe must change nothing in other guests. For 3 s after a subnet probe of [a possible standby](dropped-probe-reply-leaves-ip-unreachable.md#fix), the rack drops such a request (internal/rack/routedreplies.go). It then sends that IP no further subnet probe, which would be useless, so the drops end.
 A first version judged by the MAC's state instead. It [missed a pending MAC](restart-probe-changes-neighbor-caches.md), and [dropped requests without any probe](yielded-mac-blocks-arp-of-own-ip.md).
 
 **Cost:** the same request for another reason is dropped too, once per IP and for up to 3 s.

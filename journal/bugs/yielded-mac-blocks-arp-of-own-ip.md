@@ -11,4 +11,4 @@ Found by an independent tester (a model). `test/bugs/guests/yielded_mac_blocks_a
 
 ## Fix
 
-The drop [depends on a recent probe of that IP](subnet-probe-changes-neighbor-caches.md#fix), and not on the state of the MAC. Test: the script.
+The drop [depends on a recent probe of that IP](subnet-probe-changes-neighbor-caches.md#fix). Test: the script.
