@@ -45,3 +45,31 @@ The other distributions last ran at commit 4485a41, before the present waits of 
 About 1 in 30 `dense` seeds misses a deadline, against 1 in 52 then.
 
 A default campaign from seed 73000000 at 216049a was stopped after at least 22,000 seeds, because the code had changed. It had one wrong answer.
+
+| distribution | commit | first seed | seeds | with a wrong answer | with missed deadlines only |
+|---|---|---|---|---|---|
+| default | 674a115 | 90000000 | 30,000 | 0 | 5 |
+| `dense` | 9b30e00 | 91000000 | 8,000 | 2 | 247 |
+| `split`, `paths`, `loss` | 5c3e87c | 92000000 | 10,000 each | 0, 0, 1, since repaired | 12, 13, 17 |
+| `recovery`, `extreme`, `saturation`, `timers` | 5c3e87c | 92000000 | 5,000 each | 0 | 3, 2, 2, 27 |
+| `aging` | 5c3e87c | 92000000 | 5,000 | 1, an error of the checker | 3 |
+
+## The reference at 2c17641
+
+| figure | limit | 0e3c786 | 2c17641 |
+|---|---|---|---|
+| violations | 0 | 0, 0, 0 | 0, 0, 0 |
+| false detections | | 12, 0, 0 | 0, 10, 0 |
+| outage, max, ms | 500 | 58, 62, 67 | 64, 64, 62 |
+| detection to last switch, max, ms | 500 | 117, 95, 76 | 65, 77, 80 |
+| move to last switch, p50, ms | | 56, 55, 55 | 55, 55, 55 |
+| p99, ms | 1,000 | 89, 79, 77 | 83, 81, 77 |
+| p99 during a resync, ms | 1,000 | 123, 103, 98 | 105, 95, 94 |
+| broadcast gap, max, ms | 1,000 | 54, 51, 70 | 65, 69, 60 |
+| reflector restart, empty disk, s | 10 | 4.3, 4.3, 4.3 | 4.3, 4.3, 4.3 |
+| cold start, s | | 66, 31, 30 | 35, 34, 33 |
+| RSS, median switch, MB | | 53, 52, 52 | 54, 54, 54 |
+| RSS, median reflector, MB | | 210, 205, 199 | 205, 205, 221 |
+| cores | | 16.7, 15.4, 15.3 | 16.6, 16.2, 16.1 |
+
+At 9b0f4c1, 5,000 seeds each of `aging`, `recovery`, `extreme`, `saturation` and `timers` (from 101100000, in steps of 100000) had no wrong answer, and 3, 2, 4, 6 and 30 with missed deadlines.

@@ -77,7 +77,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
 | The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
 | Repeated failovers | `guests/repeated_failover_counts_as_duplicate` | |
-| A macvlan fails over without a reflector | `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
+| A macvlan migrates, or fails over without a reflector | `guests/restart_leaves_migrated_macvlan_unreachable`, `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
 | The probe of a macvlan | `guests/subnet_probe_reaches_another_guest`, `guests/late_probe_reply_changes_neighbor_caches` | |
 | 0e3c786 refuses a detached interface | `operator/old_rack_refuses_detached_interface` | |
 | An upgrade outside `restart -i` | `operator/early_upgrade_forgets_prepared_migration`, `operator/upgrade_revives_deleted_inventory_vm` | a VM that has left without `vm migrate -i`: only read |

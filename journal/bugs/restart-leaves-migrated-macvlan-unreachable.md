@@ -8,3 +8,5 @@ Found by an independent tester (a model). `test/bugs/guests/restart_leaves_migra
 - **Runs:** 2 of 2 fail, and so does one with the restart 10 s after the migration. `--control` passes.
 - **Cause, from the code:** After a restart, `mayBeStandby` (internal/rack/routedreplies.go) is true for every silent further MAC, so [the reply is dropped](dropped-probe-reply-leaves-ip-unreachable.md) again.
 - **Earlier builds:** 9b0f4c1 passes (3 runs). 0e3c786 fails too (1 run).
+
+**Open.** After a restart the rack cannot tell this guest from [an idle standby](restart-probe-changes-neighbor-caches.md), whose bug needs no migration and gives the traffic to another guest.
