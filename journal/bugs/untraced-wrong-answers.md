@@ -70,4 +70,6 @@ Seed 9101, on four saturated cores, counted 25 `stale_overrides` and 2 `lost_add
 | 2743c97 | 83000000 | default 6,000, `aging`, `recovery` 3,000 each: 0; `dense` 6,000: 2 | 189 |
 | ecb45e3 | 84000000 | default 30,000, five focuses 5,000 each: 0; `dense` 10,000: 8 | 296 |
 
-The README's rate is that of ecb45e3 and 9b30e00 together, 10 in 18,000.
+At 0195e3b, 8 of 10,000 `dense` seeds have a wrong answer. Each also has one at 9b0f4c1, and none was traced: `lost_addresses` 110000964, 110004647, 110007074; `stale_overrides` 110005236, 110008121, 110008239; `isolated_advertisements` 110000325, 110000499.
+
+The README's rate is that of 9b0f4c1 and 0195e3b together, 22 in 30,000.
