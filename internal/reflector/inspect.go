@@ -96,9 +96,6 @@ func (r *Reflector) listReasons() (reasons node.Reasons) {
 	reasons.AddIf(r.disk.HasFailed(), node.Reason{Kind: node.ReasonDiskFailing})
 	unsavedCount := r.disk.CountUnsaved()
 	reasons.AddIf(unsavedCount >= maxSettledUnsavedCount, node.Reason{Kind: node.ReasonDiskBacklog, Count: unsavedCount})
-	for _, m := range r.members {
-		reasons.AddIf(m.isOutdated, node.Reason{Kind: node.ReasonPeerOutdated, Peer: m.RouterID})
-	}
 	awaited, skipped := r.server.Tracker.ListUncovered()
 	if r.suspects.areSwitchesAwaited {
 		awaited, skipped = append(awaited, skipped...), nil

@@ -21,7 +21,7 @@ func (session *Session) sendOpen(isFabric bool) {
 		},
 	}
 	if isFabric {
-		open.Unknown = []bgp.RawCapability{config.Capability.Encode(), wire.EncodeRevisionsCapability()}
+		open.Unknown = []bgp.RawCapability{config.Capability.Encode()}
 	} else {
 		// Without families, both capabilities mean that this node retains a restarting peer's
 		// routes, and does not ask the peer to do the same (RFC 4724 section 3).
@@ -44,10 +44,7 @@ func (session *Session) handleOpen(now fabric.Instant, body []byte, handler Hand
 		}
 		return session.fail(err)
 	}
-	session.peer = Peer{
-		RouterID: fabric.RouterID(open.RouterID), ASN: open.ASN, Capability: capability, Standard: open.Capabilities,
-		HasRevisions: wire.HasRevisionsCapability(open.Unknown),
-	}
+	session.peer = Peer{RouterID: fabric.RouterID(open.RouterID), ASN: open.ASN, Capability: capability, Standard: open.Capabilities}
 	if session.config.IsPassive && capability != nil {
 		session.network.SetPeer(session.connection, capability.Endpoint)
 	}

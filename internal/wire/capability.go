@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/fabric"
@@ -17,21 +16,6 @@ const (
 	// capabilityLength excludes the fabric's name, which is the rest of the value.
 	capabilityLength = len(capabilityMagic) + 10
 )
-
-// revisionsMagic is the whole value of a second capability with CapabilityCode, which the previous release ignores.
-const revisionsMagic = "EVR1"
-
-// EncodeRevisionsCapability returns the capability of a node that decodes fabric.Address.Revision.
-func EncodeRevisionsCapability() bgp.RawCapability {
-	return bgp.RawCapability{Code: CapabilityCode, Value: []byte(revisionsMagic)}
-}
-
-// HasRevisionsCapability reports whether capabilities has that of EncodeRevisionsCapability.
-func HasRevisionsCapability(capabilities []bgp.RawCapability) bool {
-	return slices.ContainsFunc(capabilities, func(raw bgp.RawCapability) bool {
-		return raw.Code == CapabilityCode && string(raw.Value) == revisionsMagic
-	})
-}
 
 // Encode returns the capability as it appears in OPEN.
 func (capability *Capability) Encode() bgp.RawCapability {

@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the protocol version in the fabric capability.
-const Version = 3
+const Version = 4
 
 // Role is the kind of node that sent a capability.
 type Role uint8
@@ -130,22 +130,11 @@ const (
 	ResumeRequest
 	// Resumed ends the suspension of the session. What precedes it in the stream is current.
 	Resumed
-	// RevisionsForbidden tells a peer with revisions that the first one would disconnect a rack whose switches lack
-	// them. RevisionsPermitted ends that, and is the state of a new session.
-	RevisionsForbidden
-	RevisionsPermitted
 	signalKindLimit
 )
 
 // Signal is a message without parameters.
 type Signal struct{ Kind SignalKind }
-
-// UpdateForbidden sets isForbidden if signal is RevisionsForbidden or RevisionsPermitted.
-func (signal *Signal) UpdateForbidden(isForbidden *bool) {
-	if signal.Kind == RevisionsForbidden || signal.Kind == RevisionsPermitted {
-		*isForbidden = signal.Kind == RevisionsForbidden
-	}
-}
 
 // Barrier asks for a BarrierAck once every change sent before it is durable.
 type Barrier struct{ ID uint64 }

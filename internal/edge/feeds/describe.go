@@ -46,7 +46,6 @@ func (s *Set) AddServiceReasons(reasons *node.Reasons) {
 // AddSessionReasons adds the sessions that are not synchronized.
 func (s *Set) AddSessionReasons(reasons *node.Reasons) {
 	for _, f := range s.list {
-		reasons.AddIf(f.isOutdated, node.Reason{Kind: node.ReasonPeerOutdated, Peer: f.RouterID})
 		reasons.AddSession(f.RouterID, f.describeState())
 	}
 }

@@ -44,7 +44,7 @@ var errConnectionLost = errors.New("connection lost")
 // ReceiveContact handles a reflector's contact probe, or its answer to one.
 func (s *Set) ReceiveContact(from fabric.Endpoint, payload []byte) {
 	if f := s.find(from); f != nil {
-		f.contact.Receive(s.Network, from, payload, f.isOutdated || f.dialer.IsRefused())
+		f.contact.Receive(s.Network, from, payload, f.dialer.IsRefused())
 	} else {
 		s.Drops[node.DropUnknownSource]++
 	}

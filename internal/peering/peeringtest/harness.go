@@ -2,7 +2,6 @@
 package peeringtest
 
 import (
-	"bytes"
 	"log/slog"
 	"slices"
 	"strings"
@@ -42,8 +41,6 @@ type Harness struct {
 	Datagrams []Datagram
 	// IsFirstStart means that no peer has fabric time.
 	IsFirstStart bool
-	// OutdatedPeer is the endpoint of a peer whose OPEN lacks the capability for revisions.
-	OutdatedPeer fabric.Endpoint
 	// BeforeStep, if set, runs before each Advance of the machine.
 	BeforeStep func()
 	// peers[id-1] is the far end of connection id.
@@ -294,13 +291,7 @@ type peerNetwork struct {
 	peer *Peer
 }
 
-func (n peerNetwork) Write(_ node.ConnectionID, data []byte) {
-	if n.peer.endpoint == n.OutdatedPeer {
-		capability := wire.EncodeRevisionsCapability().Value
-		data = bytes.Replace(data, capability, make([]byte, len(capability)), 1)
-	}
-	n.peer.SendBytes(data)
-}
+func (n peerNetwork) Write(_ node.ConnectionID, data []byte) { n.peer.SendBytes(data) }
 
 func (n peerNetwork) GetBacklog(node.ConnectionID) int { return len(n.peer.toMachine) }
 
