@@ -30,7 +30,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector`; with old disks `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `recovery-waits-for-rack-without-link` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
-| The other reflector's disk is full | `known/full_disk_of_peer_blocks_acknowledgement`, `operator/unreadable_log_stops_acknowledgements` | |
 
 ## A deadline can be missed
 

@@ -10,4 +10,5 @@ Found by an independent tester (a model). `test/bugs/operator/unreadable_log_sto
 - **Cause, from the code:** `classifyOpenError` (internal/store/database.go) returns no `ErrCorrupt` for EIO, however often the reopening fails. That is the cost of [a fix](second-open-error-discards-intact-store.md). The other reflector waits for the connected one.
 - **Earlier builds, 1 run each:** 9b0f4c1 and 0e3c786 pass: they replace the store after about 1 s. So this is a regression of 2da7027e.
 
-**Open.** The rewrite sets the old store aside before the new one is complete, which [lost acknowledged addresses](second-open-error-discards-intact-store.md). This wait loses nothing, and the log names the remedy. A rewrite beside the old store would avoid both, and was not built.
+**Fixed** in the healthy reflector: [one whose disk fails is no replica](k30-acknowledgements-lag-after-disk-stall.md). The other still waits for the operator, and its log names the remedy.
+Its rewrite would set the old store aside before the new one is complete, which [lost acknowledged addresses](second-open-error-discards-intact-store.md).
