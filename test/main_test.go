@@ -45,6 +45,10 @@ func buildAndRun(m *testing.M) error {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
 		return err
 	}
+	// Every test of this package starts processes, and waits for real timeouts.
+	if flag.Parse(); testing.Short() {
+		return nil
+	}
 	directory, err := os.MkdirTemp("", "evpn-test-")
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ const (
 // layers lists the packages from the bottom up. A package imports only from its own layer or lower
 // ones. A subpackage is in the layer of its parent, unless it is listed itself.
 var layers = [][]string{
-	{"fabric", "bgp", "tuning", "release"},
+	{"fabric", "bgp", "tuning", "release", "testtier"},
 	{"node", "pressure", "config"},
 	protocolPackages,
 	{"driver", "store", "mtls", "pki", "tap", "carrier", "atomicfile", "backup"},

@@ -4,6 +4,8 @@ import (
 	"flag"
 	"testing"
 	"time"
+
+	"bilvane.example/evpn/internal/testtier"
 )
 
 var (
@@ -66,6 +68,7 @@ func searchFabrics(t *testing.T, configurations map[string]Configuration) {
 }
 
 func TestSmall(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	withoutPauses := allowEachKind(2, 2, 0)
 	withoutPauses.Pauses = 0
@@ -100,6 +103,7 @@ func blockOutput(node, peer nodeIndex) Step {
 
 // Each setup leads close to a counterexample that needs more events than a search from the start can afford.
 func TestAfterSetup(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	const emptyDisk, firstDisk, collectedDisk = 0, 1, 5
 	crashS1, crashS2 := Step{kind: stepCrashSwitch, node: S1}, Step{kind: stepCrashSwitch, node: S2}
@@ -167,6 +171,7 @@ func TestAfterSetup(t *testing.T) {
 
 // S1 has forgotten the move to S2, and joins while the reflectors load their tables.
 func TestScopedRounds(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	const emptyDisk = 0
 	configure := func(sessions [][2]nodeIndex, bounds Bounds, setup ...Step) Configuration {
@@ -202,6 +207,7 @@ func TestLarge(t *testing.T) {
 }
 
 func TestLease(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	models := map[string]Lease{
 		"renewal": {TickDuration: 251 * time.Millisecond, Duration: time.Second, DatagramCount: 2},
@@ -216,6 +222,7 @@ func TestLease(t *testing.T) {
 }
 
 func TestWalks(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	withoutTime, withTime := allowEachKind(3, 0, 8), allowEachKind(3, 0, 6)
 	withoutTime.Ticks, withTime.Ticks = 0, 5

@@ -14,6 +14,7 @@ import (
 
 	"bilvane.example/evpn/internal/bgp"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 func requirePrograms(t *testing.T, programs ...string) {
@@ -115,6 +116,7 @@ neighbors:
 }
 
 func TestFRRWithTCPMD5(t *testing.T) {
+	testtier.SkipIfShort(t)
 	requirePrograms(t, bgpdPath, "vtysh")
 	keyPath := filepath.Join(t.TempDir(), "key")
 	if err := os.WriteFile(keyPath, []byte("test-key\n"), 0o600); err != nil {
@@ -133,6 +135,7 @@ func TestFRRWithTCPMD5(t *testing.T) {
 const showFRR, showGoBGP = "show bgp l2vpn evpn", "global rib -a evpn"
 
 func TestFRRAndGoBGPAsClients(t *testing.T) {
+	testtier.SkipIfShort(t)
 	requirePrograms(t, bgpdPath, "vtysh", "gobgpd", "gobgp")
 	const (
 		esi, suffix        = " esi ARBITRARY 00:00:00:00:00:00:00:00:09 ", " rd 10.2.0.2:1 encap vxlan nexthop 10.2.0.2 rt 65000:"
@@ -193,6 +196,7 @@ func advertiseUnknownAttributes(t *testing.T, reflector *Reflector, mac [6]byte)
 }
 
 func TestAttributesRefreshAndLongLivedRestartWithFRRAndGoBGP(t *testing.T) {
+	testtier.SkipIfShort(t)
 	requirePrograms(t, bgpdPath, "vtysh", "gobgpd", "gobgp")
 	const staleMAC, unknownMAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 	reflector := startOwnReflector(t, config.Reflector{})

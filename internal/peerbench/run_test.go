@@ -14,6 +14,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/daemon"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 var smallOptions = Options{ClientCount: 8, RouteCount: 5000, TargetCount: 90, MoveRate: 200, Duration: 300 * time.Millisecond, Timeout: time.Minute, Seed: 1}
@@ -103,6 +104,7 @@ func TestReceiverRejectsAlteredRoutes(t *testing.T) {
 }
 
 func TestGoBGPEndsWithCorrectTables(t *testing.T) {
+	testtier.SkipIfShort(t)
 	requirePrograms(t, "gobgpd")
 	reflector, err := StartReflector("gobgp", smallOptions.ClientCount, "")
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // These tests bound the work that a fault causes for VMs that do not move.
@@ -77,6 +78,7 @@ func TestRepeatedAnnouncementsRenumberNothing(t *testing.T) {
 }
 
 func TestFlappingMeshBoundsAdjacencyRelays(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	s := startScenarioScript(t, []byte(`{seed: 1, topology: {sites: 10, reflectors_per_site: 2, switches: 40, racks: 20,
 		links_per_rack: [2, 2], segments: 2, vms: 40, site_rtt: 20ms}}`))
@@ -136,6 +138,7 @@ func (s *script) countProbes() (count int) {
 
 // The moves of a pause are all learned at its end. They may cost what they would have cost meanwhile, on an underlay of 100,000 packets/s.
 func TestPauseOfReflectorsDoesNotMultiplyProbes(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	const recoveryTime, window = 3 * time.Second, 200 * time.Millisecond
 	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {

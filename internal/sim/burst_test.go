@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // measureDelay returns the time from now until each switch that imports the tenant segment of vms has them all in rack.
@@ -28,6 +29,7 @@ func (s *script) measureDelay(addLoad func(), vms []config.VM, rack fabric.RackI
 
 // One tenant boots 60,000 VMs in rackA. Another one boots 50 in that rack, in a rack of the same switches, and elsewhere.
 func TestBurstDoesNotDelayAnotherTenant(t *testing.T) {
+	testtier.SkipIfShort(t)
 	const burstSize, otherCount, maxDelay = 60_000, 50, 200 * time.Millisecond
 	for _, vmsPerPoll := range []int{20, burstSize} {
 		t.Run(fmt.Sprint("vmsPerPoll=", vmsPerPoll), func(t *testing.T) {

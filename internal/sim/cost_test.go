@@ -10,6 +10,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/topology"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // routeLoads holds the loads whose cost per route must be about equal.
@@ -63,6 +64,7 @@ func (c byteCounter) HandleDatagram(now fabric.Instant, channel node.Channel, fr
 }
 
 func TestBytesPerRouteStayConstant(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	var baseline int
 	for _, load := range routeLoads {

@@ -13,6 +13,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 var (
@@ -151,6 +152,7 @@ func (draw focusedDraw) addFaultsDuringFirstSync() {
 
 // Each generator makes one cause of a wrong location, a lost address or an isolated advertisement frequent.
 func TestFocusedScenariosKeepOrderDurabilityAndIsolation(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	counters := []report.Violation{report.StaleOverrides, report.LostAddresses, report.IsolatedAdvertisements, report.FinalMismatches, RunError}
 	generators := map[string]func(focusedDraw){

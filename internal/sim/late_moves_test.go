@@ -6,6 +6,7 @@ import (
 
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // addSlowPath impairs target almost as much as the deadline of a move permits.
@@ -59,6 +60,7 @@ func (draw focusedDraw) addSplitRacks() {
 
 // Each generator makes one cause of a late move frequent.
 func TestFocusedScenariosKeepDeadlineOfMoves(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	runFocusedScenarios(t, []report.Violation{report.LateMoves, report.StaleOverrides, RunError}, map[string]func(focusedDraw){
 		"slow-links":                  focusedDraw.addSlowLinks,

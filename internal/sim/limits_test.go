@@ -12,6 +12,7 @@ import (
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 	"bilvane.example/evpn/internal/reflector"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 const (
@@ -102,6 +103,7 @@ func TestOtherTenantKeepsDeadlinesWhileRackIsPastLimits(t *testing.T) {
 
 // The reflectors keep closing the sessions of the switches of rackA. The other tenant is on the other switches.
 func TestOtherTenantKeepsDeadlinesWhileSwitchIsPastLimit(t *testing.T) {
+	testtier.SkipIfShort(t)
 	runForBothVMKinds(t, func(t *testing.T, isManaged bool) {
 		s := startScript(t, "")
 		for _, target := range s.layout.Reflectors {

@@ -7,6 +7,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // streamCounter counts the reads and bytes of its machine's streams.
@@ -45,6 +46,7 @@ func measureMesh(t *testing.T, siteCount int) (steady, failure streamInput) {
 }
 
 func TestMeshCostPerReflectorGrowsSlowly(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	const siteCount, factor = 8, 2
 	smallSteady, smallFailure := measureMesh(t, siteCount)

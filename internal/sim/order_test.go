@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/lab/conditions"
 	"bilvane.example/evpn/internal/lab/topology"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // partitionControl returns the function that heals the partition.
@@ -149,6 +150,7 @@ func TestRejoinFromOldDisksKeepsTheLaterLocation(t *testing.T) {
 
 // The switches that hold the copy are served by the other reflector, so they do not upload it unasked.
 func TestEmptyReflectorBeyondPartitionGetsCopiesBeforeItServes(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	s, vm := startScript(t, ""), newVM(100, 0, true)
 	s.createVM(vm, rackB)

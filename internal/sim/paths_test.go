@@ -12,6 +12,7 @@ import (
 
 	"bilvane.example/evpn/internal/lab/report"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 var (
@@ -122,6 +123,7 @@ func drawPathScenario(seed uint64, drawFaults func(pathGenerator) []scenario.Fau
 }
 
 func TestPathFaultsKeepTheForwardingPromises(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	violations := []report.Violation{
 		RunError, report.Loops, report.Duplicates, report.Echoes, report.LateBroadcasts, report.LateFailovers, report.LateWithdrawals, report.IsolatedDrops,

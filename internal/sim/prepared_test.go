@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 var preparedSeedCount = flag.Uint64("prepared-seed-count", 30, "number of seeds of TestPreparedMovesLoseNothing")
@@ -21,6 +22,7 @@ func drawPreparedScenario(seed uint64) (*scenario.Scenario, error) {
 }
 
 func TestPreparedMovesLoseNothing(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	moveCount, packetCount := 0, 0
 	batch := Batch{FirstSeed: 1, Count: *preparedSeedCount, WorkerCount: runtime.GOMAXPROCS(0), GetScenario: drawPreparedScenario}

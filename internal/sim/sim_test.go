@@ -12,6 +12,7 @@ import (
 
 	"bilvane.example/evpn/internal/lab/chaos"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 const quickSeedCount = 60
@@ -30,6 +31,7 @@ func checkResult(t *testing.T, result *Result) {
 }
 
 func TestRandomScenariosKeepEveryPromise(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	var moveCount, withdrawalCount, deliveredCount int
 	batch := Batch{FirstSeed: 1, Count: quickSeedCount, WorkerCount: runtime.GOMAXPROCS(0), GetScenario: drawDefaultScenario}
@@ -48,6 +50,7 @@ func TestRandomScenariosKeepEveryPromise(t *testing.T) {
 
 // Each file in testdata once violated a promise. Its first line names the defect.
 func TestSavedScenariosKeepEveryPromise(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	paths, err := filepath.Glob("testdata/*.yaml")
 	if err != nil || len(paths) == 0 {
@@ -66,6 +69,7 @@ func TestSavedScenariosKeepEveryPromise(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	computeHash := func(seed uint64) string {
 		source, err := drawDefaultScenario(seed)
@@ -89,6 +93,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func TestShrinkKeepsOnlyWhatTheFailureNeeds(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	source, err := drawDefaultScenario(1)
 	if err != nil {

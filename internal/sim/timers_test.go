@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/lab/chaos"
 	"bilvane.example/evpn/internal/lab/history"
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 func TestScaledTimersApplyOnlyDuringTheLoad(t *testing.T) {
@@ -44,6 +45,7 @@ func TestScaledTimersApplyOnlyDuringTheLoad(t *testing.T) {
 }
 
 func TestDrawnTimersGiveNoWrongAnswer(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	batch := Batch{FirstSeed: 1, Count: 20, WorkerCount: runtime.GOMAXPROCS(0), GetScenario: func(seed uint64) (*scenario.Scenario, error) {
 		return DrawScenario(seed, chaos.Size{Focus: chaos.FocusTimers})

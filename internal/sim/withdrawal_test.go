@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"bilvane.example/evpn/internal/lab/scenario"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // The standby reflector of another site hears of the silence one delay later, and its record needs another.
 // Without its early report every withdrawal would take more than a round trip. With it, one takes half of that,
 // plus the time by which the switch's last stream data followed its last BFD packet to the rack.
 func TestPausedSwitchIsWithdrawnInLessThanOneRoundTrip(t *testing.T) {
+	testtier.SkipIfShort(t)
 	t.Parallel()
 	const siteRTT, bfdInterval = 80 * time.Millisecond, 50 * time.Millisecond
 	checkPauseWithdrawals(t, siteRTT, 3, siteRTT)

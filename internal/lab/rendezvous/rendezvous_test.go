@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/testtier"
 )
 
 // joinMembers gives host i a clock that is i hours ahead of the first host's.
@@ -47,6 +48,7 @@ func leaveAll(t *testing.T, members []*Member) {
 }
 
 func TestThousandHostsAgreeOnStart(t *testing.T) {
+	testtier.SkipIfShort(t)
 	members := joinMembers(t, make([]Digest, 1000))
 	defer leaveAll(t, members)
 	var arrivedCount atomic.Int32
@@ -83,6 +85,7 @@ func TestThousandHostsAgreeOnStart(t *testing.T) {
 }
 
 func TestStallFailureAndMismatchReachOtherHosts(t *testing.T) {
+	testtier.SkipIfShort(t)
 	members := joinMembers(t, []Digest{{1}, {1}, {2}})
 	defer leaveAll(t, []*Member{members[0], members[2]})
 	expectError := func(err error, expected string) {
