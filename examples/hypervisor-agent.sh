@@ -28,10 +28,9 @@ migrate)
   # The response holds the VM's next sequence number. It travels with the VM, so no clock orders the move.
   migration="{$vm, \"to_rack\": $7}"
   state=$(call_rack "$socket" migration/begin "$migration") || { echo "$state" >&2; exit 1; }
-  # The destination probes a silent guest at these IPs. A rack process of 0e3c786 knows neither the call nor the key.
-  { targets=$(call_rack "$socket" migration/targets "{$vm}" 2>/dev/null) &&
-    attached=$(call_rack "$6" attach "{\"probe_targets\": $targets, ${state#\{}" 2>/dev/null) && echo "$attached"; } ||
-    call_rack "$6" attach "$state" || {
+  # The destination probes a silent guest at these IPs.
+  targets=$(call_rack "$socket" migration/targets "{$vm}") || targets='[]'
+  call_rack "$6" attach "{\"probe_targets\": $targets, ${state#\{}" || {
     attach_status=$?
     call_rack "$socket" migration/abort "$migration"
     # 22 is curl's exit status for a refusal.

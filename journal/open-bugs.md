@@ -17,7 +17,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Every node restarts with a wrong wall clock | `time-jumps-back-after-holdover` | |
 | Moves of an unmanaged VM are misordered | `known/reused_high_sequence_misorders_moves`, `operator/upgraded_high_sequence_misorders_moves` | moves within 2 ms or a clock's error: a design limit, since the numbers are clock readings |
 | A deleted unmanaged VM does not age out, or returns | `known/k19_no_aging_without_reflector`, `known/absent_reflector_revives_timed_out_address`, `known/reflector_restart_revives_timed_out_address`, `known/reflector_removal_revives_timed_out_address`, `higher-number-precedes-timeout-in-mesh` | an absent switch after the loss of every disk: only read |
-| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection`, `operator/configured_vm_overrides_move_behind_old_switches` | |
+| A restored VM becomes a duplicate | `known/restored_vm_overrides_move_in_partition`, `known/restored_vm_overrides_move_before_collection` | |
 | A late restore | `operator/late_restore_omits_departed_vm`, `operator/late_restore_revives_retired_rack` | IP bindings: only read |
 | A silent IP move | `reports/silent_ip_move_gets_former_owner` | |
 | 1 in 1,400 dense runs | the scenarios of [random seeds](bugs/untraced-wrong-answers.md) in the other rows | the rate needs a campaign |
@@ -69,8 +69,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |
 | A caller omits the detach after an abort; a stalled disk of a rack process | `guests/sigterm_waits_for_stalled_detach` | the others: only read, or seen once |
-| A temporary limit on 0e3c786 | `operator/apply_saves_temporary_limit_of_old_node` | `retire`: only read |
-| A stale `.drain` file | `operator/stale_marker_ends_drain_of_old_node` | |
 | False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`, `timed-out-location-taken-for-disk-copy`, `closed-connection-acknowledges-keepalives`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
 | [A mutant survives](explorer.md) | | `go run ./cmd/mutants answer-outlives-its-readiness` shows it; CI runs no mutant |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
@@ -79,8 +77,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | Repeated failovers | `guests/repeated_failover_counts_as_duplicate` | |
 | A macvlan migrates, or fails over without a reflector | `guests/restart_leaves_migrated_macvlan_unreachable`, `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
 | The probe of a macvlan | `guests/subnet_probe_reaches_another_guest`, `guests/late_probe_reply_changes_neighbor_caches` | |
-| 0e3c786 refuses a detached interface | `operator/old_rack_refuses_detached_interface` | |
-| An upgrade outside `restart -i` | `operator/early_upgrade_forgets_prepared_migration`, `operator/upgrade_revives_deleted_inventory_vm` | a VM that has left without `vm migrate -i`: only read |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes
@@ -94,12 +90,8 @@ The README has each but the design limits of the last five rows.
 | [A removed link stays a next hop](bugs/removed-link-stays-after-reflector-restart.md) | `durability/unconfigured_link_stays_next_hop` |
 | Collection waits an hour for a dead switch, [in a new fabric](bugs/late-reflector-leaves-fabric-unverified.md) or [after an outage](bugs/reflector-outage-suspends-aging.md) | `known/early_reflector_restart_stops_collection`, for the first |
 | [A duplicate blocks a restart](bugs/duplicate-blocks-restart.md) | `operator/duplicate_blocks_restart` |
-| [A killed upgrade without an inventory leaves a drain](bugs/killed-upgrade-leaves-switch-drained.md) | `operator/killed_upgrade_by_socket_leaves_switch_drained` |
-| [Switches of 0e3c786 do not report a prepared migration](bugs/upgrade-forgets-prepared-migration.md) | only read |
-| [On 0e3c786, one edit cannot remove a reflector and exchange links](bugs/apply-stalls-on-removed-reflector-and-new-link.md) | only read |
-| A VM returns if it [leaves](bugs/upgrade-revives-migrated-inventory-vm.md) or [is replaced](bugs/upgrade-loses-returning-inventory-vm.md) as its rack process of 0e3c786 stops | only read |
 | A request gets the old MAC after [an overlap of over 5 s](bugs/overlapping-failover-restores-former-owner.md), or [past the rates](bugs/announced-ips-past-task-limit-stay-stale.md) | only read |
-| A silent guest stays in its old rack if it [moves to 0e3c786](bugs/migrated-silent-guest-stays-in-old-rack.md), or [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
+| A silent guest stays in its old rack if it [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
 | [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |
 | [Another program's tc filter gives a guest's frames to the host](bugs/removed-redirect-exposes-host.md) | only read |

@@ -22,7 +22,7 @@ const (
 	RoleRack      Role = "rack"
 )
 
-// FeatureLevel is Status.FeatureLevel in this build. Level 1 has revisions, BeginMigration, and the handover of an interface.
+// FeatureLevel is Status.FeatureLevel in this build. The command line of 0.3 takes a node with a lower one for 0.2.
 const FeatureLevel = 1
 
 // Status is the state of one process.
@@ -34,7 +34,7 @@ type Status struct {
 	RouterID fabric.RouterID `json:"router_id,omitzero"`
 	Site     fabric.SiteID   `json:"site"`
 	Version  string          `json:"version"`
-	// FeatureLevel is that of the node's build, or zero for the release 0e3c786.
+	// FeatureLevel is that of the node's build.
 	FeatureLevel   int     `json:"feature_level"`
 	PID            int     `json:"pid"`
 	UptimeSeconds  float64 `json:"uptime_s"`
@@ -48,7 +48,7 @@ type Status struct {
 	Reasons node.Reasons `json:"reasons,omitempty"`
 	// TemporaryDrains has the Rack of each drain with DrainRequest.IsTemporary.
 	TemporaryDrains []fabric.RackID `json:"temporary_drains,omitempty"`
-	// PermanentDrains has the Rack of each drain without it. A drain that the release 0e3c786 has saved is in neither.
+	// PermanentDrains has the Rack of each drain without it. A drain that 0.2 has saved is in neither.
 	PermanentDrains []fabric.RackID `json:"permanent_drains,omitempty"`
 	// AddressCount is the number of live addresses in the table, or of VMs in a rack process.
 	AddressCount int             `json:"addresses"`

@@ -87,8 +87,8 @@ type ConfigResult struct {
 	IsApplied bool            `json:"applied"`
 	// IsFileDifferent compares the content of an InstallRequest with the file that the node starts with.
 	IsFileDifferent bool `json:"file_differs,omitempty"`
-	// FileLimitChanges lead from the limits of that file to those of the content. It is nil for a rack process, an invalid
-	// file or an older build, and empty if the limits are equal.
+	// FileLimitChanges lead from the limits of that file to those of the content. It is nil for a rack process or an invalid
+	// file, and empty if the limits are equal.
 	FileLimitChanges []config.Change `json:"file_limit_changes,omitzero"`
 	// TemporaryLimits lead from the running limits to those of the content, if applying the content keeps the running ones.
 	TemporaryLimits []config.Change `json:"temporary_limits,omitempty"`

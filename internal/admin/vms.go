@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"strings"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -18,8 +17,7 @@ type VM struct {
 	IP  fabric.IPv4 `json:"ip,omitempty"`
 	// MACs holds the further source addresses that the VM may use.
 	MACs []fabric.MAC `json:"macs,omitempty"`
-	// ProbeTargets is the response of ListProbeTargets in the VM's previous rack. No VM in a response has it, because a
-	// caller may pass that to a rack process of 0e3c786, which refuses the key.
+	// ProbeTargets is the response of ListProbeTargets in the VM's previous rack. No VM in a response has it.
 	ProbeTargets []packet.ProbeTarget `json:"probe_targets,omitempty"`
 	// TAP is an existing TAP device whose interface is the VM. Interface is instead the host's end of a VM's link,
 	// such as a TAP device that QEMU has open. Either is in the network namespace whose file is Namespace.
@@ -39,16 +37,10 @@ type VM struct {
 // GetName returns what identifies vm.
 func (vm *VM) GetName() VMName { return VMName{Rack: vm.Rack, VNI: vm.VNI, MAC: vm.MAC} }
 
-// placeholderIP is the broadcast address, which no VM has. Only a rack process of the release 0e3c786 attaches a port with it.
+// placeholderIP is the broadcast address, which no VM has.
 const placeholderIP fabric.IPv4 = 0xffff_ffff
 
-// NewPlaceholder returns the inactive port that keeps a configured VM out of its rack during an upgrade. Its settings
-// differ from those of any VM, so no attach counts as its repetition.
-func NewPlaceholder(name VMName) VM {
-	return VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC, IP: placeholderIP, IsInactive: true}
-}
-
-// IsPlaceholder reports whether vm is a port of NewPlaceholder.
+// IsPlaceholder reports whether vm is the inactive port with which a VM file of 0.2 records that a configured VM has left.
 func (vm *VM) IsPlaceholder() bool { return vm.IsInactive && vm.IP == placeholderIP }
 
 // VMName identifies a VM in a rack.
@@ -98,7 +90,7 @@ type DetachRequest struct {
 type DepartureRequest struct {
 	VMName
 	TargetRack fabric.RackID `json:"to_rack"`
-	// ShouldCloseDevice makes BeginMigration close the VM's device, for a destination that cannot take it over open.
+	// ShouldCloseDevice makes BeginMigration close the VM's device instead of handing it over open.
 	ShouldCloseDevice bool `json:"close_device,omitempty"`
 	// IsRefused tells AbortMigration that the destination has refused the VM, or has not received it.
 	IsRefused bool `json:"refused,omitempty"`
@@ -123,13 +115,7 @@ const ListProbeTargets Operation[VMName, []packet.ProbeTarget] = "/v1/vm/migrati
 
 // AttachVM makes a rack host and announce vm, and returns it with its MAC address.
 func (client *Client) AttachVM(ctx context.Context, vm VM) (VM, error) {
-	attached, err := AttachVM.Call(ctx, client, vm)
-	if err != nil && strings.Contains(err.Error(), `unknown field "probe_targets"`) {
-		// A rack process of 0e3c786 is still a valid destination during an upgrade.
-		vm.ProbeTargets = nil
-		return AttachVM.Call(ctx, client, vm)
-	}
-	return attached, err
+	return AttachVM.Call(ctx, client, vm)
 }
 
 // DetachVM removes a VM from a rack, and returns it.

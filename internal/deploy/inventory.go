@@ -90,9 +90,6 @@ type rack struct {
 	VMs            []config.VM       `yaml:"vms"`
 }
 
-// GetPath returns the file from which the inventory was read.
-func (source *Inventory) GetPath() string { return source.path }
-
 // LoadInventory reads the inventory at path. The settings of single nodes are checked only when they are rendered.
 func LoadInventory(path string) (*Inventory, error) {
 	data, err := config.ReadInputFile(path)

@@ -65,18 +65,3 @@ func (source *Inventory) ListMembers() []Member {
 	}
 	return slices.Concat(reflectors, switches, hosts)
 }
-
-// ListConfiguredVMs returns the VMs of the racks of the rack process processName.
-func (source *Inventory) ListConfiguredVMs(processName string) (vms []admin.VM) {
-	for _, entry := range source.RackProcesses {
-		if entry.Name != processName {
-			continue
-		}
-		for _, current := range entry.Racks {
-			for _, vm := range current.VMs {
-				vms = append(vms, admin.VM{Rack: current.ID, VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged})
-			}
-		}
-	}
-	return vms
-}

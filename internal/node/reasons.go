@@ -23,7 +23,6 @@ const (
 	ReasonIsolated             ReasonKind = "isolated"
 	ReasonSessionDown          ReasonKind = "session_down"
 	ReasonSessionSuspended     ReasonKind = "session_suspended"
-	ReasonPeerOutdated         ReasonKind = "peer_outdated"
 	ReasonPeerCatchingUp       ReasonKind = "peer_catching_up"
 	ReasonSessionSyncing       ReasonKind = "session_syncing"
 	ReasonLinkDown             ReasonKind = "link_down"
@@ -51,7 +50,6 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonIsolated:             "most other switches do not answer",
 	ReasonSessionDown:          "no session with {peer}",
 	ReasonSessionSuspended:     "BFD with {peer} is down",
-	ReasonPeerOutdated:         "{peer} is refused until it is upgraded",
 	ReasonPeerCatchingUp:       "{peer} is catching up",
 	ReasonSessionSyncing:       "synchronizing with {peer}",
 	ReasonLinkDown:             "{link} is down",

@@ -273,7 +273,7 @@ func (rollout *Rollout) dropReflectors(ctx context.Context, difference *Differen
 		return nil
 	}
 	peers, err := AskNode(ctx, rollout.nodes, difference.target, (*admin.Client).GetPeers)
-	if err != nil || !difference.hasOldSession(peers) || len(rollout.nodes.listOutdatedNodes(ctx, []*Node{difference.target})) > 0 {
+	if err != nil || !difference.hasOldSession(peers) {
 		return err
 	}
 	if err := rollout.waitForReflectors(ctx, difference, difference.hasOldSession); err != nil {

@@ -30,7 +30,7 @@ func TestRolloutKeepsLastWorkingEndpoint(t *testing.T) {
 			live        fabric.RouterID
 			isRefused   bool
 		}{{[]fabric.RouterID{8, 9}, 0, true}, {[]fabric.RouterID{8}, 0, false}, {[]fabric.RouterID{8, 9}, 9, false}} {
-			f, up := newUpgradeFabric(t), fabric.LinkUp.String()
+			f, up := newInventoryFabric(t), fabric.LinkUp.String()
 			target := f.addMockNode(t, "node-1", role, getSettledStatus, func(server *admin.Server) {
 				handleConstant(server, admin.GetPeers, []node.PeerInfo{{RouterID: 8, State: "synchronized"}, {RouterID: 9, State: "synchronized"}})
 				handleConstant(server, admin.GetLinks, []admin.Link{{Rack: 1, Switch: 8, State: up}, {Rack: 1, Switch: 9, State: up}})
@@ -65,7 +65,7 @@ func TestRolloutAsksRackProcessThatLeavesInventory(t *testing.T) {
 		}
 		credentials := requireResult(pki.OpenNodeCredentials(authority.GetCertificatePath(), requireResult(authority.Issue(identity, pki.DefaultValidity)), identity, logger))
 		stopServer := requireResult(server.StartNetwork(host.GetAdminEndpoint(), credentials))
-		f := newUpgradeFabric(t)
+		f := newInventoryFabric(t)
 		f.credentials = requireResult(pki.OpenUserCredentials(operatorPath))
 		target := f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
 			handleConstant(server, admin.ListBFDSessions, []node.BFDSessionInfo{{Peer: "rack 2", State: bfd.Up.String()}})
@@ -80,7 +80,7 @@ func TestRolloutAsksRackProcessThatLeavesInventory(t *testing.T) {
 func TestStaticSegmentDoesNotBlockRemovalOfRack(t *testing.T) {
 	static := fabric.Address{Key: fabric.Key{VNI: 1, MAC: packet.GetRackMAC(2)}, Rack: 2}
 	for _, records := range [][]fabric.Address{{static}, {static, {Key: fabric.Key{VNI: 2, MAC: 1}, Rack: 2}}} {
-		f := newUpgradeFabric(t)
+		f := newInventoryFabric(t)
 		source := f.addMockNode(t, "rr-1", admin.RoleReflector, getSettledStatus, func(server *admin.Server) { handleConstant(server, admin.ListAddresses, records) })
 		expectRefusal(t, records, (&Rollout{nodes: f}).checkUnlistedRack(t.Context(), source, 2), len(records) > 1)
 	}

@@ -32,11 +32,6 @@ func (f *Fabric) ApplyFile(ctx context.Context, target *Node, path string) (outc
 	defer func() {
 		if !outcome.IsApplied {
 			err = errors.Join(err, f.undrainLinks(context.WithoutCancel(ctx), target, drainedRacks))
-			return
-		}
-		// The drains have ended with their links.
-		for _, rack := range racks {
-			f.removeDrainMarker(target, rack)
 		}
 	}()
 	liveNodes := f

@@ -32,7 +32,7 @@ func TestOldRackNeedsConfirmationByAnotherSource(t *testing.T) {
 }
 
 func TestRolloutKeepsLimitsOfNodes(t *testing.T) {
-	f := newUpgradeFabric(t)
+	f := newInventoryFabric(t)
 	for name, role := range map[string]admin.Role{"rr-1": admin.RoleReflector, "leaf-1": admin.RoleSwitch} {
 		f.addMockNode(t, name, role, getSettledStatus, func(server *admin.Server) {
 			admin.InstallConfig.Handle(server, func(_ context.Context, request admin.InstallRequest) (result admin.ConfigResult, _ error) {
@@ -50,7 +50,7 @@ func TestRolloutKeepsLimitsOfNodes(t *testing.T) {
 
 func TestRolloutRendersLimitsOfFileInsteadOfRunningLimits(t *testing.T) {
 	for expected, fileChanges := range map[string][]config.Change{"2000": {}, "7": {{Key: "limits.broadcast_rate", From: "7", To: "2000"}}} {
-		f := newUpgradeFabric(t)
+		f := newInventoryFabric(t)
 		f.addMockNode(t, "leaf-1", admin.RoleSwitch, getSettledStatus, func(server *admin.Server) {
 			admin.InstallConfig.Handle(server, func(context.Context, admin.InstallRequest) (admin.ConfigResult, error) {
 				return admin.ConfigResult{Changes: []config.Change{{Key: "limits.broadcast_rate", From: "5", To: "2000"}}, FileLimitChanges: fileChanges}, nil

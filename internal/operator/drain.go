@@ -27,9 +27,6 @@ func (f *Fabric) Drain(ctx context.Context, target *Node, request admin.DrainReq
 	if err == nil {
 		result, err = f.requestDrain(ctx, target, request)
 	}
-	if err == nil && !request.IsTemporary {
-		f.removeDrainMarker(target, request.Rack)
-	}
 	switch {
 	case err != nil:
 		return result, err
@@ -73,26 +70,13 @@ func isDrainReason(reason node.Reason) bool {
 // undoDrain also runs once ctx has ended, and repeats its request while target restarts. With isTemporary,
 // it keeps a drain that an operator has requested since.
 func (f *Fabric) undoDrain(ctx context.Context, target *Node, rack fabric.RackID, isTemporary bool) error {
-	isMarked := f.isDrainMarked(target, rack)
-	wasMarked, neededMarker := target.hasDrainMarker[rack]
-	if delete(target.hasDrainMarker, rack); wasMarked && !isMarked {
-		return nil
-	}
-	request := admin.DrainRequest{Rack: rack, IsTemporary: isTemporary && !isMarked && !neededMarker}
+	request := admin.DrainRequest{Rack: rack, IsTemporary: isTemporary}
 	err := waitUntil(context.WithoutCancel(ctx), f.Timeout, func(ctx context.Context) error {
-		if isTemporary && !request.IsTemporary {
-			// A marker outlasts a drain that a command without this inventory has ended, so the node's own record decides.
-			if status, err := AskNode(ctx, f, target, (*admin.Client).GetStatus); err != nil || slices.Contains(status.PermanentDrains, rack) {
-				return err
-			}
-		}
 		_, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
-		request.IsTemporary = request.IsTemporary && !lacksTemporaryDrains(err)
 		return err
 	})
 	switch {
 	case err == nil:
-		f.removeDrainMarker(target, rack)
 		return nil
 	case rack == fabric.NoRack:
 		return fmt.Errorf("%s may stay drained until 'evpn undrain %[1]s': %w", target.Name, err)
@@ -116,10 +100,6 @@ func (survey *Survey) endTemporaryDrains(ctx context.Context, f *Fabric, isSelec
 	return sleepFor(ctx, propagationTime)
 }
 
-func lacksTemporaryDrains(err error) bool {
-	return err != nil && strings.Contains(err.Error(), `unknown field "temporary"`)
-}
-
 // requestDrain repeats a request that is refused for a rack's last link during propagationTime, because
 // target may not have heard yet of a sibling's link that has just come up.
 func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.DrainRequest) (admin.DrainResult, error) {
@@ -127,16 +107,6 @@ func (f *Fabric) requestDrain(ctx context.Context, target *Node, request admin.D
 		result, err := AskNode(ctx, f, target, admin.SetDrain.Bind(request))
 		if err == nil {
 			return result, nil
-		}
-		if request.IsTemporary && lacksTemporaryDrains(err) {
-			// A restart must be able to upgrade a node of the previous release.
-			if wasDrained, err := f.isDrained(ctx, target, request.Rack); err != nil {
-				return result, err
-			} else if !wasDrained {
-				f.createDrainMarker(target, request.Rack)
-			}
-			request.IsTemporary = false
-			continue
 		}
 		_, racks, isLastLink := strings.Cut(err.Error(), admin.LastLinkMessage)
 		if !isLastLink {

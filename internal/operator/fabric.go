@@ -34,8 +34,6 @@ type Node struct {
 	listen fabric.Endpoint
 	// socketPath is set only by OpenSockets.
 	socketPath string
-	// hasDrainMarker has an entry for each drain that createDrainMarker has recorded. It is false if the file could not be written.
-	hasDrainMarker map[fabric.RackID]bool
 }
 
 // Fabric is the set of nodes that the operator can reach. It is immutable.

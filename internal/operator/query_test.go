@@ -31,7 +31,7 @@ func (f *Fabric) addReflector(t *testing.T, delay time.Duration, status admin.St
 }
 
 func newServingStatus(addressCount int, lostPeers ...fabric.RouterID) admin.Status {
-	status := admin.Status{IsServing: true, AddressCount: addressCount, FeatureLevel: admin.FeatureLevel}
+	status := admin.Status{IsServing: true, AddressCount: addressCount}
 	for _, peer := range lostPeers {
 		status.Reasons = append(status.Reasons, node.Reason{Kind: node.ReasonSessionDown, Peer: peer})
 	}
@@ -90,20 +90,12 @@ func TestUnreachableMajorityHoldsUpNoQuery(t *testing.T) {
 }
 
 func TestIsolatedReflectorIsNoSource(t *testing.T) {
-	connected, refusing, outdated := newServingStatus(2, 1), newServingStatus(2, 1, 2), newServingStatus(3, 3)
+	connected := newServingStatus(2, 1)
 	connected.Detail, _ = json.Marshal(reflector.Status{SwitchCount: 4})
-	refusing.Reasons = append(refusing.Reasons, node.Reason{Kind: node.ReasonPeerOutdated, Peer: 1}, node.Reason{Kind: node.ReasonPeerOutdated, Peer: 2})
-	outdated.FeatureLevel = 0
-	for name, statuses := range map[string][]admin.Status{
-		"no reachable switch": {newServingStatus(3, 2), connected},
-		"refused majority":    {outdated, outdated, refusing},
-	} {
-		f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
-		for _, status := range statuses {
-			f.addReflector(t, 0, status)
-		}
-		if source, err := f.SelectSource(t.Context()); source != f.Nodes[len(f.Nodes)-1] {
-			t.Errorf("%s: SelectSource = %+v, %v, expected the last reflector", name, source, err)
-		}
+	f := &Fabric{Timeouts: Timeouts{Timeout: time.Minute}}
+	f.addReflector(t, 0, newServingStatus(3, 2))
+	f.addReflector(t, 0, connected)
+	if source, err := f.SelectSource(t.Context()); source != f.Nodes[1] {
+		t.Errorf("SelectSource = %+v, %v, expected the reflector that hears switches", source, err)
 	}
 }

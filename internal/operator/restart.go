@@ -102,19 +102,10 @@ func (plan *RollingRestart) EndInterruptedDrains(ctx context.Context) error {
 // RunBatch drains and restarts the nodes of batch together, and returns the names of those that are back
 // and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
 func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
-	plan.updateOutdatedRouters(ctx, batch)
 	if batch[0].Role == admin.RoleRack {
 		plan.updateFrozenKeys(ctx)
 	}
 	results := plan.restartNodes(ctx, batch)
-	if errors.Join(results...) != nil {
-		// A node that its peers have refused during this batch could not settle.
-		for _, target := range plan.updateOutdatedRouters(ctx, batch) {
-			if index := slices.Index(batch, target); results[index] != nil {
-				results[index] = plan.restartNode(ctx, target)
-			}
-		}
-	}
 	for index, result := range results {
 		switch name := batch[index].Name; {
 		case result == nil:
@@ -134,13 +125,10 @@ func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restar
 // restartNodes returns the result of each node of batch.
 func (plan *RollingRestart) restartNodes(ctx context.Context, batch []*Node) []error {
 	var group errgroup.Group
-	refusals := plan.checkUpgradeOrder(ctx, batch)
 	results := make([]error, len(batch))
 	for index, target := range batch {
 		group.Go(func() error {
-			if results[index] = refusals[target]; results[index] == nil {
-				results[index] = plan.restartNode(ctx, target)
-			}
+			results[index] = plan.restartNode(ctx, target)
 			return nil
 		})
 	}
@@ -157,10 +145,7 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 		return err
 	}
 	if target.Role == admin.RoleRack {
-		if err := plan.requireSavedAnnouncements(ctx, target); err != nil {
-			return err
-		}
-		return plan.replaceRackProcess(ctx, target, damage.contains)
+		return plan.replaceProcess(ctx, target, damage.contains)
 	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
 	if err != nil {
@@ -198,14 +183,14 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 func (plan *RollingRestart) drainNode(ctx context.Context, target *Node) error {
 	// The switches may still be synchronizing with the reflector that restarted before target.
 	feedTimeout := plan.SettleTimeout
-	if plan.isForcedFor(target) {
+	if plan.IsForced {
 		feedTimeout = plan.nodes.Timeout
 	} else if target.Role == admin.RoleReflector {
 		if err := plan.requireOtherReflectors(ctx, target); err != nil {
 			return err
 		}
 	}
-	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.isForcedFor(target), IsTemporary: true}, feedTimeout)
+	_, err := plan.survey.withoutSilent(plan.nodes).Drain(ctx, target, admin.DrainRequest{IsDrained: true, IsForced: plan.IsForced, IsTemporary: true}, feedTimeout)
 	return err
 }
 
@@ -260,13 +245,12 @@ func (known damage) contains(reason node.Reason) bool {
 }
 
 func isLostSession(reason node.Reason) bool {
-	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended || reason.Kind == node.ReasonSourceSkipped ||
-		reason.Kind == node.ReasonPeerOutdated
+	return reason.Kind == node.ReasonSessionDown || reason.Kind == node.ReasonSessionSuspended || reason.Kind == node.ReasonSourceSkipped
 }
 
 // isLasting reports whether reason ends only with a repair, so that there is no point in waiting for that.
 func (survey *Survey) isLasting(reason node.Reason) bool {
-	return isLostSession(reason) && (!survey.liveRouters[reason.Peer] || survey.outdatedRouters[reason.Peer]) || slices.Contains([]node.ReasonKind{
+	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]node.ReasonKind{
 		node.ReasonDrained, node.ReasonLinkDrained, node.ReasonLinkDown, node.ReasonLinkSlow, node.ReasonLinkStandby,
 		node.ReasonRackUnattached, node.ReasonDiskFailing, node.ReasonVMsRefused, node.ReasonDevicesFailed,
 	}, reason.Kind)
@@ -275,7 +259,7 @@ func (survey *Survey) isLasting(reason node.Reason) bool {
 // waitUntilStable waits until target has only lasting reasons, and returns them. A forced restart waits
 // briefly, and then takes any.
 func (plan *RollingRestart) waitUntilStable(ctx context.Context, target *Node) (damage, error) {
-	if !plan.isForcedFor(target) {
+	if !plan.IsForced {
 		return plan.waitForReasons(ctx, target, plan.SettleTimeout, time.Time{}, plan.survey.isLasting)
 	}
 	if reasons, err := plan.waitForReasons(ctx, target, plan.nodes.Timeout, time.Time{}, plan.survey.isLasting); err == nil {
@@ -291,7 +275,7 @@ func (plan *RollingRestart) waitForReasons(
 	err = waitUntil(ctx, timeout, func(ctx context.Context) error {
 		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
 		reasons = damage(status.Reasons)
-		remaining := slices.DeleteFunc(omitOutdatedPeers(status.Reasons), isTolerated)
+		remaining := slices.DeleteFunc(slices.Clone(status.Reasons), isTolerated)
 		switch remaining = plan.omitBlockedAnnouncements(ctx, target, status.Reasons, remaining); {
 		case err != nil:
 			return err
@@ -299,8 +283,6 @@ func (plan *RollingRestart) waitForReasons(
 			return fmt.Errorf("%s is still the old process %d", target.Name, status.PID)
 		case len(remaining) > 0:
 			return fmt.Errorf("%s is not settled: %s", target.Name, remaining.Summarize(plan.nodes.GetName))
-		case !status.IsSettled && len(status.Reasons) == 0:
-			return fmt.Errorf("%s is not settled, and its release %s gives no reason", target.Name, status.Version)
 		}
 		return nil
 	})

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
@@ -17,24 +16,6 @@ func (plan *RollingRestart) omitBlockedAnnouncements(ctx context.Context, target
 		return reason.Kind == node.ReasonAnnouncementsPending &&
 			(plan.lacksActiveLink(ctx, target, reasons, reason.Rack) || reason.Count <= plan.countFrozenAddresses(ctx, target, reason.Rack))
 	})
-}
-
-// requireSavedAnnouncements returns ErrRefused for a rack process of 0e3c786 with a pending announcement in a rack without
-// an active link. That may be a deletion, which it does not save.
-func (plan *RollingRestart) requireSavedAnnouncements(ctx context.Context, target *Node) error {
-	if plan.isForcedFor(target) {
-		return nil
-	}
-	status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
-	if err != nil || status.FeatureLevel >= admin.FeatureLevel {
-		return err
-	}
-	for _, reason := range status.Reasons {
-		if reason.Kind == node.ReasonAnnouncementsPending && plan.lacksActiveLink(ctx, target, status.Reasons, reason.Rack) {
-			return fmt.Errorf("%w: rack %d has no active link, and %s would forget its pending deletions; --force restarts it anyway", ErrRefused, reason.Rack, target.Name)
-		}
-	}
-	return nil
 }
 
 func (plan *RollingRestart) lacksActiveLink(ctx context.Context, target *Node, reasons node.Reasons, rack fabric.RackID) bool {

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func TestRestartAwaitsOnlyAnnouncementsThatCanBeAccepted(t *testing.T) {
 				})
 			}
 			target := f.addMockNode(t, "racks-1", admin.RoleRack, func() admin.Status {
-				return admin.Status{FeatureLevel: admin.FeatureLevel, Reasons: node.Reasons{
+				return admin.Status{Reasons: node.Reasons{
 					{Kind: node.ReasonRackUnattached, Rack: testCase.unattachedRack}, {Kind: node.ReasonAnnouncementsPending, Rack: 1, Count: testCase.pendingCount},
 				}}
 			}, func(server *admin.Server) {
@@ -44,21 +43,5 @@ func TestRestartAwaitsOnlyAnnouncementsThatCanBeAccepted(t *testing.T) {
 				t.Errorf("RunBatch = %v, %v, expected a restart: %t", restarted, err, testCase.isRestarted)
 			}
 		})
-	}
-}
-
-func TestOnlyUpgradedRackProcessRestartsWithAnnouncementsOnStandbyLinks(t *testing.T) {
-	for _, featureLevel := range []int{0, admin.FeatureLevel} {
-		f := &Fabric{Timeouts: Timeouts{Timeout: 10 * time.Second}}
-		target := f.addMockNode(t, "racks-1", admin.RoleRack, func() admin.Status {
-			return admin.Status{FeatureLevel: featureLevel, Reasons: node.Reasons{
-				{Kind: node.ReasonLinkStandby, Rack: 1}, {Kind: node.ReasonAnnouncementsPending, Rack: 1, Count: 1},
-			}}
-		}, func(server *admin.Server) { handleConstant(server, admin.GetLinks, nil) })
-		restart := Restart{SettleTimeout: 2 * time.Second, RestartNode: func(context.Context, *Node) error { return nil }}
-		plan := &RollingRestart{Restart: restart, nodes: f, survey: f.SurveyNodes(t.Context())}
-		if err := plan.restartNode(t.Context(), target); (err == nil) != (featureLevel == admin.FeatureLevel) || err != nil && !errors.Is(err, ErrRefused) {
-			t.Errorf("feature level %d: restartNode returned %v", featureLevel, err)
-		}
 	}
 }

@@ -245,9 +245,7 @@ func (plan *Retirement) askReflectors(ctx context.Context, isDryRun bool) error 
 		}
 		isKnown := listMemberLinks(segments)
 		request := admin.RetireRequest{Racks: plan.Racks, Switches: plan.switches, IsDryRun: isDryRun}
-		if len(plan.nodes.listOutdatedNodes(ctx, []*Node{target})) == 0 {
-			request.Links = slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool { return isKnown[link] })
-		}
+		request.Links = slices.DeleteFunc(slices.Clone(plan.links), func(link admin.LinkID) bool { return isKnown[link] })
 		counts, err := AskNode(ctx, plan.nodes, target, admin.Retire.Bind(request))
 		if err != nil {
 			return markRefusal(err)

@@ -16,7 +16,7 @@ import (
 
 func TestRetirementDropsAwaitedRackBeforeRecovery(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "inventory.yaml")
-	if err := os.WriteFile(path, []byte(upgradeInventory+"      - {id: 2, switches: [leaf-1]}\n      - {id: 3, switches: [leaf-1]}\n"), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(mockInventory+"      - {id: 2, switches: [leaf-1]}\n      - {id: 3, switches: [leaf-1]}\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	f := &Fabric{Inventory: mustSucceed(deploy.LoadInventory(path)), Timeouts: Timeouts{Timeout: 10 * time.Second}}

@@ -14,7 +14,7 @@ import (
 var errNoServingReflector = errors.New("no reflector is serving; see 'evpn show status'")
 
 // SelectSource returns a node whose table stands for the fabric's. That is the first serving reflector to
-// answer that is upgraded, has addresses, and has sessions with most reflectors. So a paused one costs no timeout,
+// answer that has addresses and has sessions with most reflectors. So a paused one costs no timeout,
 // and one that is new or cut off is avoided. Failing that, it is the result of selectBestTable.
 func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	candidates := f.listSourceCandidates()
@@ -25,7 +25,7 @@ func (f *Fabric) SelectSource(ctx context.Context) (*Node, error) {
 	answers, _ := askEach(ctx, f, candidates, func(index int) Query[admin.Status] {
 		return func(client *admin.Client, ctx context.Context) (admin.Status, error) {
 			status, err := client.GetStatus(ctx)
-			isEligible := err == nil && status.IsServing && status.AddressCount > 0 && status.FeatureLevel >= admin.FeatureLevel
+			isEligible := err == nil && status.IsServing && status.AddressCount > 0
 			if isEligible && hasMajority(status.Reasons, candidates) && source.CompareAndSwap(nil, candidates[index]) {
 				cancel()
 			}
@@ -67,13 +67,13 @@ func countReachableSwitches(status *admin.Status) int {
 }
 
 // selectBestTable takes one answer per candidate, and returns the serving one that hears the most switches, and then has
-// the most addresses. The switches of one that has no address, or that a peer refuses as outdated, do not count.
+// the most addresses. The switches of one that has no address do not count.
 func selectBestTable(candidates []*Node, answers []Answer[admin.Status]) (*Node, error) {
 	var best *Node
 	var bestRank []int
 	for index, answer := range answers {
 		switchCount := -1
-		if answer.Result.AddressCount > 0 && !isRefusedAsOutdated(candidates[index], answers) {
+		if answer.Result.AddressCount > 0 {
 			switchCount = countReachableSwitches(&answer.Result)
 		}
 		if rank := []int{switchCount, answer.Result.AddressCount}; answer.Result.IsServing && slices.Compare(rank, bestRank) > 0 {

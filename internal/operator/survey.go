@@ -28,8 +28,6 @@ type Survey struct {
 	// drained has the nodes with a drain of the node or of a link.
 	drained         []*Node
 	temporaryDrains map[*Node][]fabric.RackID
-	// outdatedRouters has the switches and reflectors that a peer refuses until they are upgraded.
-	outdatedRouters map[fabric.RouterID]bool
 	// hasInvalidCertificate has the switches and reflectors that can keep their sessions, but not open one.
 	hasInvalidCertificate map[fabric.RouterID]bool
 	// err is set if no node answered.
@@ -45,7 +43,7 @@ func (f *Fabric) SurveyNodes(ctx context.Context) *Survey {
 func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 	answers, _ := AskNodes(ctx, f, f.Nodes, (*admin.Client).GetStatus)
 	survey := &Survey{silent: map[*Node]string{}, liveRouters: map[fabric.RouterID]bool{}, temporaryDrains: map[*Node][]fabric.RackID{}}
-	survey.outdatedRouters, survey.hasInvalidCertificate = map[fabric.RouterID]bool{}, map[fabric.RouterID]bool{}
+	survey.hasInvalidCertificate = map[fabric.RouterID]bool{}
 	candidates := f.listSourceCandidates()
 	var candidateAnswers []Answer[admin.Status]
 	longestUptime := -1.0
@@ -56,11 +54,10 @@ func (f *Fabric) SurveyForQuery(ctx context.Context) *Survey {
 		if hasDrain(answer.Result.Reasons) {
 			survey.drained = append(survey.drained, f.Nodes[index])
 		}
-		survey.addOutdatedRouters(answer.Result.Reasons)
 		if isCertificateInvalid(&answer) {
 			survey.hasInvalidCertificate[f.Nodes[index].RouterID] = true
 		}
-		survey.temporaryDrains[f.Nodes[index]] = append(answer.Result.TemporaryDrains, f.listMarkedDrains(f.Nodes[index], answer.Result.Reasons)...)
+		survey.temporaryDrains[f.Nodes[index]] = answer.Result.TemporaryDrains
 		if len(candidates) > 0 && f.Nodes[index].Role == candidates[0].Role {
 			candidateAnswers = append(candidateAnswers, answer)
 		}

@@ -55,8 +55,6 @@ const (
 	NotRefused Refusal = iota
 	RefusedSegment
 	RefusedAddressLimit
-	// RefusedRevision means that the switch, each of its reflectors, or each switch of some rack, runs a release without revisions.
-	RefusedRevision
 )
 
 // Verdict is a switch's answer to an announcement.
@@ -161,7 +159,7 @@ func decodeVerdicts(body []byte, packet *Packet) error {
 		if entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body); hasRevision {
 			entry.Revision, entry.WinningRevision = decodeRevision(body[verdictSize:]), decodeRevision(body[verdictSize+revisionSize:])
 		}
-		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedRevision ||
+		if !IsValidKey(entry.Key) || max(entry.Sequence, entry.WinningSequence) > fabric.MaxSequence || entry.Refusal > RefusedAddressLimit ||
 			hasRevision && (entry.Revision <= 0 || entry.WinningRevision < 0) {
 			return ErrValue
 		}

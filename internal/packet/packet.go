@@ -220,7 +220,7 @@ type Packet struct {
 	IsAlert bool
 	// IsLossy marks a path reply for a link that loses packets.
 	IsLossy bool
-	// HasRevisions marks the path request on a link of a switch that decodes Announcement.Revision.
+	// HasRevisions marks a path request on a link. Without it, a rack process of 0.3 sends no Announcement.Revision.
 	HasRevisions bool
 	Quality      LinkQuality
 	Stamp        Stamp

@@ -105,13 +105,6 @@ func (rack *rack) recordAdmission(source *link, verdict *packet.Verdict) {
 	}
 }
 
-// recordRevisionRefusal ignores a deleted VM, whose withdrawal waits for another switch or for the upgrade, and an accepted one.
-func (rack *rack) recordRevisionRefusal(source *link, key fabric.Key) {
-	if _, entry := rack.vms.findHosted(key); entry != nil && !entry.isAccepted {
-		rack.getAdmission(key)[source.peer.RouterID] = packet.RefusedRevision
-	}
-}
-
 // isRefusedByAll reports whether no switch that is up would take an announcement of key.
 func (rack *rack) isRefusedByAll(key fabric.Key) bool {
 	for index := range rack.links {
@@ -137,11 +130,6 @@ func (rack *rack) describeAnswers(key fabric.Key, answers admission) (cause stri
 			cause = fmt.Sprintf("VNI %d is not in the segments of the link of switch %v to rack %d", key.VNI, link.peer.RouterID, rack.id)
 		case packet.RefusedAddressLimit:
 			cause = fmt.Sprintf("rack %d is at limits.addresses_per_rack of switch %v", rack.id, link.peer.RouterID)
-		case packet.RefusedRevision:
-			// One upgraded switch serves the VM, because the reflectors then refuse the other.
-			if cause == "" && link.session.IsUp() && rack.isRefusedByAll(key) {
-				cause = fmt.Sprintf("switch %v, its reflectors or the switches of another rack run an older release than rack %d: upgrade them", link.peer.RouterID, rack.id)
-			}
 		case packet.NotRefused:
 		}
 	}

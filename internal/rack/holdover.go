@@ -19,8 +19,6 @@ func (host *Host) handleHoldover(now fabric.Instant, rack *rack, source *link, s
 type token struct {
 	epoch uint32
 	clock clock.Holdover
-	// isSwitchOutdated means that the switch would drop a whole datagram with a revision.
-	isSwitchOutdated bool
 }
 
 func (t *token) update(now fabric.Instant, request *packet.Packet) {
@@ -28,7 +26,6 @@ func (t *token) update(now fabric.Instant, request *packet.Packet) {
 		*t = token{epoch: request.Presence.Epoch}
 	}
 	t.clock.Add(now, fabric.Timestamp(request.RequestedAt))
-	t.isSwitchOutdated = !request.HasRevisions
 }
 
 // getPresence dates an event at seenAt, unless that is zero.
@@ -38,14 +35,4 @@ func (t *token) getPresence(now, seenAt fabric.Instant) packet.Presence {
 		presence.SeenAt = max(0, held.Add(min(0, seenAt.Sub(now))))
 	}
 	return presence
-}
-
-// hasUpgradedSwitch reports whether a link is up whose switch is not known to be outdated.
-func (rack *rack) hasUpgradedSwitch() bool {
-	for index := range rack.links {
-		if link := &rack.links[index]; link.session.IsUp() && !link.token.isSwitchOutdated {
-			return true
-		}
-	}
-	return false
 }

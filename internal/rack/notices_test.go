@@ -184,7 +184,7 @@ func TestUnlistedVMYieldsToLaterStay(t *testing.T) {
 func TestRestoredVMDatesNoFrameBetweenProbeAndNotice(t *testing.T) {
 	f, vm := newFixture(t, nil), makeVM(1, false)
 	for _, link := range f.Links {
-		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, HasRevisions: true, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
+		f.Deliver(link, packet.Packet{Kind: packet.KindPathRequest, RequestedAt: f.Now, Presence: packet.Presence{Epoch: 1}})
 	}
 	f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsRestored: true, Revision: racktest.WallClock.Add(-time.Minute)}))
 	rack := f.host.racksByID[testRack]

@@ -81,13 +81,9 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 	}
 	port := rack.ports.byKey[target.key]
 	if port == nil {
-		if target.isUnverified() && target.isConfigured && ingress.token.isSwitchOutdated && !rack.hasUpgradedSwitch() {
-			// A switch of 0e3c786 sends no notice.
-			target.isRestored = false
-		}
 		if isSuperseded && target.canBeSuperseded() && target.isAccepted && !target.isManaged {
 			// Any dated frame would take the address back. The notice with the next probe tells which stay is the later one.
-			target.awaitsNotice = target.awaitsNotice || !ingress.token.isSwitchOutdated
+			target.awaitsNotice = true
 			return
 		}
 		if request.TargetIP == 0 {

@@ -64,7 +64,7 @@ func (entry *vm) isLaterClaim(winner *fabric.Address) bool {
 	if entry.isClaimRenewed && winner.Sequence > entry.sequence {
 		increment := winner.Sequence - entry.sequence
 		if winner.Revision == 0 && increment <= fabric.Sequence(maxSequenceSkew) {
-			// A rack of 0e3c786 sends no revision, and a number that was incremented does not date its claim.
+			// A record of 0.2 has no revision, and a number that was incremented does not date its claim.
 			return false
 		}
 		if increment > 1 || entry.hasTargetSequence {

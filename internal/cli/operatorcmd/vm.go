@@ -89,14 +89,6 @@ func (options *vmOptions) newCommand(name, summary, outcome string, run func(con
 	return command
 }
 
-func (options *vmOptions) detachVM(ctx context.Context, isMigration bool) (admin.VM, error) {
-	request := admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: isMigration}
-	if options.isConfigured() {
-		return detachConfiguredVM(ctx, options.client, request)
-	}
-	return options.client.DetachVM(ctx, request)
-}
-
 func getNamespacePath(nameOrPath string) string {
 	if nameOrPath == "" || strings.HasPrefix(nameOrPath, "/") {
 		return nameOrPath
@@ -122,7 +114,7 @@ func newAttachCommand() *cobra.Command {
 				return *vm, fmt.Errorf("--macs: %w", err)
 			}
 		}
-		return attachOverPlaceholder(ctx, options.client, *vm)
+		return options.client.AttachVM(ctx, *vm)
 	})
 	command.Long = "Attach a VM to a tenant segment. Repeating the command changes nothing. With --tap, --mac defaults to the device's address."
 	command.Example = `  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20
@@ -141,7 +133,7 @@ func newAttachCommand() *cobra.Command {
 func newDetachCommand() *cobra.Command {
 	var options vmOptions
 	command := options.newCommand("detach", "Delete a VM and release its device", "detached from", func(ctx context.Context) (admin.VM, error) {
-		return options.detachVM(ctx, options.vm.IsMigration)
+		return options.client.DetachVM(ctx, admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: options.vm.IsMigration})
 	})
 	command.Example = "  evpn vm detach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14"
 	command.Flags().BoolVar(&options.vm.IsMigration, "migration", false, "the VM has moved to another rack, so do not withdraw its address")

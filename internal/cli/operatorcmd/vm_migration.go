@@ -12,7 +12,6 @@ import (
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
-	"bilvane.example/evpn/internal/packet"
 )
 
 // vmDestination holds the flags that name the rack to which a VM moves.
@@ -20,8 +19,6 @@ type vmDestination struct {
 	rack       fabric.RackID
 	socketPath string
 	client     *admin.Client
-	// isConfiguredInSource means that the inventory lists the VM under the vms of the rack that it leaves.
-	isConfiguredInSource bool
 }
 
 func (destination *vmDestination) addFlags(command *cobra.Command, source *vmOptions) {
@@ -52,24 +49,19 @@ func (destination *vmDestination) migrateVM(ctx context.Context, source *admin.C
 		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
 	request := admin.DepartureRequest{VMName: name, TargetRack: destination.rack}
-	if request.ShouldCloseDevice, err = destination.needsClosedDevice(ctx, source, name); err != nil {
-		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
-	}
-	targets, err := listProbeTargets(ctx, source, name)
+	targets, err := admin.ListProbeTargets.Call(ctx, source, name)
 	if err != nil {
 		return admin.VM{}, fmt.Errorf("the VM has not moved: %w", err)
 	}
 	offer, err := callUninterrupted(ctx, admin.BeginMigration, source, request)
 	switch {
-	case errors.Is(err, admin.ErrUnsupported):
-		return destination.migrateFromOutdatedRack(ctx, source, name, previous)
 	case admin.IsRefusal(err) || isDialError(err):
 		return offer, err
 	case err != nil:
 		return offer, fmt.Errorf("the VM may have left rack %d, so repeat the command: %w", name.Rack, err)
 	}
 	offer.ProbeTargets = targets
-	vm, err := destination.attachOffer(ctx, offer)
+	vm, err := callUninterrupted(ctx, admin.AttachVM, destination.client, offer)
 	if err == nil {
 		if err := destination.activateRepeatedVM(ctx, &vm, previous); err != nil {
 			return vm, fmt.Errorf("rack %d did not activate the VM, so repeat the command: %w", destination.rack, err)
@@ -112,7 +104,7 @@ func (destination *vmDestination) detachAbortedOffer(ctx context.Context, offer 
 
 // activateRepeatedVM follows the attach of vm, whose port at the destination was previous.
 func (destination *vmDestination) activateRepeatedVM(ctx context.Context, vm *admin.VM, previous *admin.VMStatus) (err error) {
-	if !vm.IsManaged && previous != nil && !previous.IsPlaceholder() && (previous.State == node.VMSuperseded || previous.State == node.VMInactive) {
+	if !vm.IsManaged && previous != nil && (previous.State == node.VMSuperseded || previous.State == node.VMInactive) {
 		// Without a sequence number, the attach may have counted as a repetition.
 		_, err = callUninterrupted(ctx, admin.ActivateVM, destination.client, vm.GetName())
 	}
@@ -143,15 +135,6 @@ func findVM(ctx context.Context, client *admin.Client, name admin.VMName) (*admi
 	return &list[0], nil
 }
 
-// listProbeTargets returns none for a rack process of 0e3c786.
-func listProbeTargets(ctx context.Context, source *admin.Client, name admin.VMName) ([]packet.ProbeTarget, error) {
-	targets, err := admin.ListProbeTargets.Call(ctx, source, name)
-	if errors.Is(err, admin.ErrUnsupported) {
-		return nil, nil
-	}
-	return targets, err
-}
-
 // attachInactiveVM makes vm an inactive port of the destination. It changes none that is active.
 func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
 	vm.Rack, vm.IsInactive = destination.rack, true
@@ -167,14 +150,13 @@ func (destination *vmDestination) attachInactiveVM(ctx context.Context, vm admin
 			return vm, err
 		}
 	}
-	return attachOverPlaceholder(ctx, destination.client, vm)
+	return destination.client.AttachVM(ctx, vm)
 }
 
 func newMigrateCommand() *cobra.Command {
 	var options vmOptions
 	var destination vmDestination
 	command := options.newCommand("migrate", "Move a VM and its device to another rack", "migrated to", func(ctx context.Context) (admin.VM, error) {
-		destination.isConfiguredInSource = options.isConfigured()
 		return destination.migrateVM(ctx, options.client, options.vm.GetName())
 	})
 	command.Long = `Move a running VM and its device to another rack. If that refuses, the VM stays in its rack. An interrupted
@@ -200,10 +182,10 @@ func newPrepareCommand() *cobra.Command {
 			return admin.VM{}, fmt.Errorf("the VM is %s in rack %d, expected one that runs there", source.State, name.Rack)
 		}
 		vm := source.VM
-		if vm.Sequence, err = getPreparedSequence(ctx, options.client, vm.Sequence); err != nil {
-			return vm, err
+		if vm.Sequence != 0 {
+			vm.Sequence++
 		}
-		if vm.ProbeTargets, err = listProbeTargets(ctx, options.client, name); err != nil {
+		if vm.ProbeTargets, err = admin.ListProbeTargets.Call(ctx, options.client, name); err != nil {
 			return vm, err
 		}
 		if device.TAP != "" || device.Interface != "" {

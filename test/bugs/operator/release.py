@@ -42,10 +42,6 @@ def upgrade_by_signal(deployment, *names):
     start_installed(deployment, *names)
 
 
-def list_old_nodes(deployment):
-    return [name for name, process in sorted(deployment.processes.items()) if os.path.samefile(f"/proc/{process.pid}/exe", get_release())]
-
-
 def get_vm_state(deployment, rack, mac):
     vms = deployment.call_api(f"racks-{rack}", "vm/list", {"rack": rack, "vni": VNI, "mac": mac})
     return vms[0]["state"] if vms else None
@@ -54,12 +50,3 @@ def get_vm_state(deployment, rack, mac):
 def wait_and_check_equal(deployment, description, get_actual, expected, timeout=10.0):
     is_reached = wait_until(lambda: get_actual() == expected, timeout)
     deployment.check_equal(description, expected if is_reached else get_actual(), expected)
-
-
-def check_current_or_refused(deployment, old_name, mac, rack):
-    """The node old_name must have mac in rack, or else know that it has no session with rr-1, which must report why."""
-    def is_refused():
-        return "session_down" in deployment.list_reason_kinds(old_name) and "peer_outdated" in deployment.list_reason_kinds("rr-1")
-    is_right = wait_until(lambda: deployment.get_rack(mac, old_name) == rack or is_refused())
-    deployment.check_true(f"{old_name} has the VM in rack {rack}, or is refused", is_right,
-                          f"rack {deployment.get_rack(mac, old_name)}, reasons {deployment.list_reason_kinds(old_name)}, of rr-1 {deployment.list_reason_kinds('rr-1')}")
