@@ -129,6 +129,8 @@ type Clock struct {
 	held Holdover
 	// isConfirmed means that no unreached reflector can have an independent clock.
 	isConfirmed bool
+	// mayBeAhead is set by MarkUnsampled, until Follow.
+	mayBeAhead bool
 }
 
 // New returns a clock that equals the wall clock.
@@ -227,9 +229,13 @@ func (c *Clock) DiscardBounds() { c.hasBounds = false }
 
 // Follow sets a switch's clock to its reflectors'.
 func (c *Clock) Follow(estimate *Estimate) {
-	c.offset, c.isEstablished = estimate.getMidpoint(), true
+	c.offset, c.isEstablished, c.mayBeAhead = estimate.getMidpoint(), true, false
 	c.uncertainty = (estimate.high - estimate.low) / 2
 }
+
+// MarkUnsampled follows the end of a switch's last sampled session. Every reflector may restart from a lower bound of
+// fabric time before the next sample, which leaves this clock ahead.
+func (c *Clock) MarkUnsampled() { c.mayBeAhead = true }
 
 // Align corrects a reflector's clock by an established reflector's, and returns the step. Reflectors
 // converge on the latest of their clocks.
@@ -269,10 +275,13 @@ func (c *Clock) GetLag() time.Duration { return c.lag }
 // maxDisagreement. The wait covers that too, and before the alignment the rest of the lag.
 func (c *Clock) ReadLatest(now fabric.Instant, siteRoundTrip time.Duration) (latest fabric.Timestamp, passedAt fabric.Instant) {
 	uncertainty, excessLag := c.uncertainty, max(0, c.lag-maxDisagreement/2)
+	var lead time.Duration
 	if c.IsProvisional() {
 		uncertainty += maxWallClockError
+	} else if c.mayBeAhead {
+		lead = maxWallClockError
 	}
-	return c.Read(now).Add(uncertainty + excessLag), now.Add(2*uncertainty + excessLag + min(siteRoundTrip/2, maxDisagreement))
+	return c.Read(now).Add(uncertainty + excessLag), now.Add(2*uncertainty + excessLag + lead + min(siteRoundTrip/2, maxDisagreement))
 }
 
 // Poller schedules the requests of one BGP session. The zero value is due at once.

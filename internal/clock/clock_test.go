@@ -144,3 +144,18 @@ func TestStartingClockStepsBackOnlyToTheBestLowerBound(t *testing.T) {
 		t.Fatalf("error = %v, expected 0", time.Duration(actual-trueTime))
 	}
 }
+
+func TestUnsampledClockWaitsOutAStepBack(t *testing.T) {
+	local, estimate := New(start, trueTime), &Estimate{}
+	local.SetProvisional(false)
+	addSamples(estimate, start, time.Millisecond, time.Millisecond, local.Follow)
+	expectedLatest, expectedPassedAt := local.ReadLatest(start, 0)
+	local.MarkUnsampled()
+	if latest, passedAt := local.ReadLatest(start, 0); latest != expectedLatest || passedAt != expectedPassedAt.Add(maxWallClockError) {
+		t.Errorf("the number has risen by %d and the wait by %v, expected 0 and %v", latest-expectedLatest, passedAt.Sub(expectedPassedAt), maxWallClockError)
+	}
+	local.Follow(estimate)
+	if _, passedAt := local.ReadLatest(start, 0); passedAt != expectedPassedAt {
+		t.Errorf("after a sample the wait has risen by %v, expected 0", passedAt.Sub(expectedPassedAt))
+	}
+}
