@@ -61,20 +61,22 @@ func TestReflectorWithFailingDiskIsNoReplica(t *testing.T) {
 	f := newFixture(t)
 	mesh := f.Connect(meshPeer, wire.RoleReflector)
 	f.send(mesh, &wire.Status{IsServing: true})
-	f.isDiskHeld = true
-	f.send(f.first, newUpdate(newAddress(100, 1, 1, 5)), &wire.Barrier{ID: 1})
-	expectAcknowledgedIDs := func(state string, expected ...uint64) {
+	expectAcknowledgedIDs := func(state string, duration time.Duration, expected ...uint64) {
 		t.Helper()
-		if f.RunFor(time.Second); !slices.Equal(f.first.AcknowledgedIDs, expected) {
+		if f.RunFor(duration); !slices.Equal(f.first.AcknowledgedIDs, expected) {
 			t.Fatalf("%s: the acknowledged IDs are %v, expected %v", state, f.first.AcknowledgedIDs, expected)
 		}
 	}
+	timeout := f.reflector.config.RecoveryTimeout
 	f.send(mesh, &wire.Status{IsServing: true, IsDiskFailing: true})
-	expectAcknowledgedIDs("no disk has the route")
-	f.isDiskHeld = false
-	expectAcknowledgedIDs("the only working disk has the route", 1)
+	f.send(f.first, newUpdate(newAddress(100, 1, 1, 5)), &wire.Barrier{ID: 1})
+	expectAcknowledgedIDs("the other disk has just failed", timeout/2)
+	expectAcknowledgedIDs("the other disk has failed for recovery_timeout", timeout, 1)
 
-	f.send(mesh, &wire.Status{IsServing: true})
+	f.isDiskHeld = true
 	f.send(f.first, newUpdate(newAddress(100, 2, 1, 5)), &wire.Barrier{ID: 2})
-	expectAcknowledgedIDs("the other disk works again, and lacks the route", 1)
+	expectAcknowledgedIDs("no disk has the route", time.Second, 1)
+	f.send(mesh, &wire.Status{IsServing: true})
+	f.isDiskHeld = false
+	expectAcknowledgedIDs("the other disk works again, and lacks the route", time.Second, 1)
 }
