@@ -24,6 +24,7 @@ var layers = [][]string{
 	protocolPackages,
 	{"driver", "store", "mtls", "pki", "tap", "carrier", "atomicfile", "backup"},
 	{"admin"},
+	{"agent"},
 	{"daemon"},
 	{"lab"},
 	{"lab/control", "sim", "explore"},

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"net"
 	"path/filepath"
@@ -10,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 )
@@ -20,9 +19,6 @@ type resources struct {
 	// datagram has the endpoints of the UDP sockets, and stream those of the TCP listeners.
 	datagram, stream []fabric.Endpoint
 	directories      []string
-	// vmDirectory is where a rack process finds the VMs of its predecessor.
-	vmDirectory   string
-	configuredVMs map[admin.VMName]config.VM
 }
 
 // listResources takes a config.Reflector, config.Switch or config.RackHost.
@@ -36,7 +32,7 @@ func listResources(settings any) (used resources) {
 			used.datagram = append(used.datagram, fabric.Endpoint{IP: fabric.IPv4(settings.RouterID), Port: fabric.VXLANPort})
 		}
 	case config.RackHost:
-		process, used.vmDirectory, used.configuredVMs = settings.Process, newVMFiles(settings.Admin).directory, listConfiguredVMs(settings)
+		process = settings.Process
 	}
 	used.datagram = append(used.datagram, process.Listen, fabric.Endpoint{IP: process.Listen.IP, Port: process.Listen.Port + 1})
 	if process.HasAdminListen() {
@@ -49,23 +45,10 @@ func listResources(settings any) (used resources) {
 }
 
 // checkVMsKept refuses a successor that would not find the VMs of the running process.
-func (running resources) checkVMsKept(next resources) error {
-	if next.vmDirectory == running.vmDirectory {
-		return nil
-	}
-	paths, err := (&vmFiles{directory: running.vmDirectory}).listPaths()
-	for _, path := range paths {
-		switch file, err := readVMFile(path); {
-		case errors.Is(err, fs.ErrNotExist), err == nil && file.IsConfigured && file.State.IsActive():
-		case err != nil || file.Detached == nil:
-			return fmt.Errorf("with another admin, the next start would not find the VMs in %s: migrate or detach them first", running.vmDirectory)
-		case file.Detached.getDeletion() != nil || file.Detached.Offer != nil:
-			return fmt.Errorf("with another admin, the next start would not finish the deletion or migration in %s: wait for its end", path)
-		case next.configuredVMs[file.Detached.Last.GetName()] != config.VM{}:
-			return fmt.Errorf("with another admin, the next start would attach the departed VM of %s again: remove it from vms", path)
-		}
-	}
-	return err
+func checkVMsKept(running, next any) error {
+	runningHost, _ := running.(config.RackHost)
+	nextHost, _ := next.(config.RackHost)
+	return agent.CheckVMsKept(runningHost, nextHost)
 }
 
 // checkAvailable tries what next needs, as far as the running process does not hold it.

@@ -6,7 +6,9 @@ import (
 	"log/slog"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
@@ -26,11 +28,11 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	if process.lab == nil {
 		host := rack.New(settings, process.getEnvironment())
 		process.handleRackQueries(host)
-		stopVMService, err := process.startVMService(host, settings)
+		stopAgent, err := process.startAgent(host, settings)
 		if err != nil {
 			return err
 		}
-		defer stopVMService()
+		defer stopAgent()
 		defer process.startCarrierWatch(host)()
 		return process.runMachine(ctx, host, LocalInputs{})
 	}
@@ -41,6 +43,25 @@ func (runner Runner) RunRackHost(ctx context.Context, settings config.RackHost, 
 	}
 	process.handleRackQueries(host)
 	return process.runMachine(ctx, machine, inputs)
+}
+
+// startAgent precedes the loop, and stop follows it.
+func (process *process) startAgent(host *rack.Host, settings config.RackHost) (stop func(), err error) {
+	vmAgent, err := agent.Start(agent.Options{
+		Host: host, Settings: settings, Loop: process.driver, GetNow: driver.Now, Devices: agent.TAPDevices{Driver: process.driver}, Logger: process.environment.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	vmAgent.RegisterHandlers(process.admin)
+	handleReload(process, settings, config.LoadRackHost, vmAgent.Reconfigure).observeInstall = vmAgent.MarkUnlisted
+	checkNextStart := process.checkNextStart
+	process.checkNextStart = func() error { return errors.Join(vmAgent.PrepareRestart(), checkNextStart()) }
+	return func() {
+		// If the loop has not started, this ends the calls that wait for it.
+		process.driver.Release()
+		vmAgent.Close()
+	}, nil
 }
 
 func (process *process) handleRackQueries(host *rack.Host) {

@@ -87,7 +87,7 @@ func (service *reloader[Settings]) checkNextStart() error {
 	running := listResources(service.running)
 	// The file may have keys that only the next binary knows, which validates it too.
 	if next, err := service.load(service.process.settings.Path); err == nil {
-		return errors.Join(running.checkVMsKept(listResources(next)), running.checkAvailable(listResources(next)))
+		return errors.Join(checkVMsKept(service.running, next), running.checkAvailable(listResources(next)))
 	}
 	return nil
 }
@@ -141,7 +141,7 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if err := CheckFiles(next); err != nil && CheckFiles(service.running) == nil {
 		return result, err
 	}
-	if err := listResources(service.running).checkVMsKept(listResources(next)); err != nil {
+	if err := checkVMsKept(service.running, next); err != nil {
 		return result, err
 	}
 	isTransition := request.Phase == admin.PhaseAdd || request.Phase == admin.PhaseDropReflectors

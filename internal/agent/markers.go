@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"errors"
@@ -81,29 +81,29 @@ func (files *vmFiles) syncVM(name admin.VMName) error {
 
 // saveDetachment is saveAndApply for a VM that leaves, or has left. If the disk is full, and a copy-on-write file
 // system refuses even the overwrite or the VM has no file, it saves only that a restart must not host the VM.
-func (service *vmService) saveDetachment(detached *detachment, isConfigured bool, apply func(fabric.Instant) error) error {
+func (agent *Agent) saveDetachment(detached *detachment, isConfigured bool, apply func(fabric.Instant) error) error {
 	name := detached.Last.GetName()
 	saveAndApply := func(file vmFile) error {
-		err := service.files.writeDetachment(detached, file)
+		err := agent.files.writeDetachment(detached, file)
 		if errors.Is(err, errNotSynced) {
 			// A restart already reads the new state.
-			service.logSaveError(name, err)
+			agent.logSaveError(name, err)
 		} else if err != nil {
 			return err
 		}
-		return service.applyChange(name, apply)
+		return agent.applyChange(name, apply)
 	}
 	err := saveAndApply(newDetachedFile(detached, isConfigured))
 	switch {
 	case !isDiskFull(err):
 		return err
 	case isConfigured && (detached.Offer == nil || !hasDevice(detached.Offer)):
-		if err = os.WriteFile(service.files.getMarkerPath(name), nil, 0o600); err != nil {
+		if err = os.WriteFile(agent.files.getMarkerPath(name), nil, 0o600); err != nil {
 			return fmt.Errorf("save the detach for a restart: %w", err)
 		}
-		if err = removeVMFile(service.files.getPath(name)); err == nil {
-			service.files.copyVM(name)
-			err = service.applyChange(name, apply)
+		if err = removeVMFile(agent.files.getPath(name)); err == nil {
+			agent.files.copyVM(name)
+			err = agent.applyChange(name, apply)
 		}
 	case detached.Offer == nil:
 		err = saveAndApply(nil)
@@ -111,39 +111,39 @@ func (service *vmService) saveDetachment(detached *detachment, isConfigured bool
 		// The VM's return could not be saved.
 		return err
 	}
-	service.markChanged(name)
+	agent.markChanged(name)
 	return err
 }
 
 // returnMarkedVM needs the VM's lock. It follows a failure to save resumed on a full disk, and returns saveErr unless
 // the VM has a marker. Without that, a restart hosts the VM from the configuration.
-func (service *vmService) returnMarkedVM(resumed *attachment, saveErr error) error {
+func (agent *Agent) returnMarkedVM(resumed *attachment, saveErr error) error {
 	name := resumed.origin.GetName()
-	if _, err := os.Stat(service.files.getMarkerPath(name)); err != nil || hasDevice(&resumed.origin.VM) {
+	if _, err := os.Stat(agent.files.getMarkerPath(name)); err != nil || hasDevice(&resumed.origin.VM) {
 		return saveErr
 	}
-	defer service.markChanged(name)
-	return service.saveAndApply(name, nil, func(now fabric.Instant) error { return service.hostVM(now, resumed) })
+	defer agent.markChanged(name)
+	return agent.saveAndApply(name, nil, func(now fabric.Instant) error { return agent.hostVM(now, resumed) })
 }
 
 // restoreMarkers follows restoreVMs, because a VM's file is newer than its marker.
-func (service *vmService) restoreMarkers() error {
+func (agent *Agent) restoreMarkers() error {
 	// restoreVMs has reported an error of the directory.
-	entries, _ := os.ReadDir(service.files.directory)
+	entries, _ := os.ReadDir(agent.files.directory)
 	paths := map[string]bool{}
 	for _, entry := range entries {
 		if strings.HasSuffix(entry.Name(), markerSuffix) {
-			paths[filepath.Join(service.files.directory, entry.Name())] = true
+			paths[filepath.Join(agent.files.directory, entry.Name())] = true
 		}
 	}
 	if len(paths) == 0 {
 		return nil
 	}
-	for name := range service.configured {
-		path := service.files.getMarkerPath(name)
+	for name := range agent.configured {
+		path := agent.files.getMarkerPath(name)
 		hasMarker := paths[path]
-		if delete(paths, path); hasMarker && service.attachments[name] == nil && service.detachments[name] == nil {
-			if err := service.restoreAbsence(name); err != nil {
+		if delete(paths, path); hasMarker && agent.attachments[name] == nil && agent.detachments[name] == nil {
+			if err := agent.restoreAbsence(name); err != nil {
 				return err
 			}
 		}
@@ -156,12 +156,12 @@ func (service *vmService) restoreMarkers() error {
 }
 
 // restoreAbsence removes a configured VM of which only the departure is known, and saves that as a detachment.
-func (service *vmService) restoreAbsence(name admin.VMName) error {
+func (agent *Agent) restoreAbsence(name admin.VMName) error {
 	detached := &detachment{}
 	detached.Last.VM = admin.VM{Rack: name.Rack, VNI: name.VNI, MAC: name.MAC}
-	if err := service.restoreDetachment(detached); err != nil {
+	if err := agent.restoreDetachment(detached); err != nil {
 		return err
 	}
-	service.markChanged(name)
+	agent.markChanged(name)
 	return nil
 }

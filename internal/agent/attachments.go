@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"cmp"
@@ -11,6 +11,7 @@ import (
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
 )
 
@@ -30,12 +31,12 @@ type attachment struct {
 	// isRestored, isReturn and hasTargetSequence are those of rack.Arrival.
 	isRestored, isReturn, hasTargetSequence bool
 	// device needs the VM's lock. It is nil for an emulated VM, and after its release.
-	device *tap.Device
+	device Device
 	// abandonedOffer is that of the migration from which the VM has returned by a timeout, or nil.
 	abandonedOffer *admin.VM
 
 	// The loop owns the remaining fields. watched is the device whose frames it reads.
-	watched *tap.Device
+	watched Device
 	// failure is why the device has failed, or "".
 	failure            string
 	stateBeforeFailure node.VMState
@@ -55,7 +56,7 @@ func getLocation(vm *admin.VM) tap.Location {
 }
 
 // takeDevice needs the VM's lock, and an attachment whose device the loop no longer uses.
-func (attached *attachment) takeDevice() (device *tap.Device) {
+func (attached *attachment) takeDevice() (device Device) {
 	if attached != nil {
 		device, attached.device = attached.device, nil
 	}
@@ -64,9 +65,9 @@ func (attached *attachment) takeDevice() (device *tap.Device) {
 
 // addVM needs the VM's lock. It saves and hosts added, in the place of previous unless that is nil. After an error
 // nothing has changed, and a device that added does not share with previous is as before its opening.
-func (service *vmService) addVM(added, previous *attachment) error {
+func (agent *Agent) addVM(added, previous *attachment) error {
 	sharesDevice := previous != nil && previous.device == added.device
-	err := service.saveAndApply(added.origin.GetName(), &added.origin, func(now fabric.Instant) error { return service.hostVM(now, added) })
+	err := agent.saveAndApply(added.origin.GetName(), &added.origin, func(now fabric.Instant) error { return agent.hostVM(now, added) })
 	switch {
 	case err != nil && !sharesDevice && added.device != nil:
 		added.takeDevice().Revert()
@@ -75,120 +76,119 @@ func (service *vmService) addVM(added, previous *attachment) error {
 			device.Release(false)
 		}
 		// The rack has added the revision. If this fails, the first file still restores the VM, and the save is repeated.
-		_ = service.saveChange(added.origin.GetName())
+		_ = agent.saveChange(added.origin.GetName())
 	}
 	return err
 }
 
 // hostVM runs on the loop, or before it. It replaces what the rack has of the VM.
-func (service *vmService) hostVM(now fabric.Instant, added *attachment) error {
+func (agent *Agent) hostVM(now fabric.Instant, added *attachment) error {
 	name, arrival := added.origin.GetName(), newArrival(&added.origin.VM)
 	arrival.State, arrival.IsRestored, arrival.IsReturn, arrival.Revision = added.origin.State, added.isRestored, added.isReturn, added.origin.Revision
 	arrival.HasTargetSequence, arrival.HasExpiredDeparture = added.hasTargetSequence, added.origin.HasExpiredDeparture
 	arrival.IsConfigured, arrival.StayTimes = added.origin.IsConfigured, added.origin.StayTimes
 	if hasDevice(&added.origin.VM) {
-		// A VM without its device is failed before any frame is written.
-		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = added.device, added.origin.GuestIPs, added.origin.FurtherIPs
+		arrival.Port, arrival.GuestIPs, arrival.FurtherIPs = cmp.Or[rack.Port](added.device, missingPort{}), added.origin.GuestIPs, added.origin.FurtherIPs
 		arrival.ProbeTargets = added.origin.GuestTargets
 	}
-	if err := service.host.ValidateArrival(now, &arrival); err != nil {
+	if err := agent.host.ValidateArrival(now, &arrival); err != nil {
 		return wrapVMError(name, err)
 	}
-	if _, isConfigured := service.configured[name]; isConfigured || service.attachments[name] != nil {
-		service.forgetAttachment(name)
+	if _, isConfigured := agent.configured[name]; isConfigured || agent.attachments[name] != nil {
+		agent.forgetAttachment(name)
 		// A configured VM may have left already.
-		_, _ = service.host.RemoveVM(name.Rack, name.GetKey())
+		_, _ = agent.host.RemoveVM(name.Rack, name.GetKey())
 	}
-	if err := service.host.AddVM(now, name.Rack, arrival); err != nil {
+	if err := agent.host.AddVM(now, name.Rack, arrival); err != nil {
 		return err
 	}
-	service.attachments[name] = added
-	delete(service.detachments, name)
+	agent.attachments[name] = added
+	delete(agent.detachments, name)
 	if added.device != nil {
 		added.watched = added.device
-		if err := service.process.driver.WatchDevice(added.device.Descriptor, driver.DeviceReader{
-			HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { service.handleFrame(now, sentAfter, added, frame) },
-			HandleError: func(err error) { service.failVM(added, err.Error()) },
+		if err := added.device.Watch(driver.DeviceReader{
+			HandleFrame: func(now, sentAfter fabric.Instant, frame []byte) { agent.handleFrame(now, sentAfter, added, frame) },
+			HandleError: func(err error) { agent.failVM(added, err.Error()) },
 		}); err != nil {
-			service.failVM(added, err.Error())
+			agent.failVM(added, err.Error())
 		}
 	}
 	if added.origin.TargetRack != fabric.NoRack {
 		// The target was valid when it was saved.
-		_ = service.host.PrepareDeparture(now, name.Rack, name.GetKey(), added.origin.TargetRack)
+		_ = agent.host.PrepareDeparture(now, name.Rack, name.GetKey(), added.origin.TargetRack)
 	}
-	if hosted := service.takeSnapshot(name).saved; hosted.Sequence != added.origin.Sequence || hosted.Revision != added.origin.Revision {
-		service.markChanged(name)
+	if hosted := agent.takeSnapshot(name).saved; hosted.Sequence != added.origin.Sequence || hosted.Revision != added.origin.Revision {
+		agent.markChanged(name)
 	}
 	return nil
 }
 
 // removeVM needs the VM's lock. It ends the hosting of the VM of snapshot, and returns its device for the caller to release.
-func (service *vmService) removeVM(snapshot *vmSnapshot, detached *detachment) (*tap.Device, error) {
+func (agent *Agent) removeVM(snapshot *vmSnapshot, detached *detachment) (Device, error) {
 	name := snapshot.saved.GetName()
-	apply := func(now fabric.Instant) error { return service.applyDetachment(now, detached) }
-	if err := service.saveDetachment(detached, snapshot.isConfigured, apply); err != nil {
+	apply := func(now fabric.Instant) error { return agent.applyDetachment(now, detached) }
+	if err := agent.saveDetachment(detached, snapshot.isConfigured, apply); err != nil {
 		return nil, err
 	}
 	// A failed save is repeated.
-	_ = service.saveChange(name)
+	_ = agent.saveChange(name)
 	return snapshot.attached.takeDevice(), nil
 }
 
 // applyDetachment runs on the loop, or before it.
-func (service *vmService) applyDetachment(now fabric.Instant, detached *detachment) (err error) {
+func (agent *Agent) applyDetachment(now fabric.Instant, detached *detachment) (err error) {
 	name := detached.Last.GetName()
 	if detached.IsDeleting {
-		err = service.host.DeleteVM(now, name.Rack, name.GetKey())
+		err = agent.host.DeleteVM(now, name.Rack, name.GetKey())
 	} else {
-		_, err = service.host.RemoveVM(name.Rack, name.GetKey())
+		_, err = agent.host.RemoveVM(name.Rack, name.GetKey())
 	}
 	if err == nil {
-		service.forgetAttachment(name)
-		service.setDetachment(*detached)
+		agent.forgetAttachment(name)
+		agent.setDetachment(*detached)
 		// The rack withdraws no address that its switches have refused.
-		service.endAnsweredDeletion(name)
+		agent.endAnsweredDeletion(name)
 	}
 	return err
 }
 
 // setDetachment runs on the loop, or before it. It keeps only what a restart needs.
-func (service *vmService) setDetachment(detached detachment) {
+func (agent *Agent) setDetachment(detached detachment) {
 	name := detached.Last.GetName()
-	if delete(service.detachments, name); newDetachedFile(&detached, service.configured[name] != config.VM{}) != nil {
-		service.detachments[name] = &detached
+	if delete(agent.detachments, name); newDetachedFile(&detached, agent.configured[name] != config.VM{}) != nil {
+		agent.detachments[name] = &detached
 		if detached.needsSync() {
 			// An earlier process may have synced the file.
-			service.files.syncedDetachments.Store(name, struct{}{})
+			agent.files.syncedDetachments.Store(name, struct{}{})
 		}
 	}
 }
 
 // forgetAttachment runs on the loop.
-func (service *vmService) forgetAttachment(name admin.VMName) {
-	if removed := service.attachments[name]; removed != nil {
-		service.unwatchDevice(removed)
+func (agent *Agent) forgetAttachment(name admin.VMName) {
+	if removed := agent.attachments[name]; removed != nil {
+		agent.unwatchDevice(removed)
 	}
-	delete(service.attachments, name)
+	delete(agent.attachments, name)
 }
 
-func (service *vmService) unwatchDevice(attached *attachment) {
+func (agent *Agent) unwatchDevice(attached *attachment) {
 	if attached.watched != nil {
-		service.process.driver.UnwatchDevice(attached.watched.Descriptor)
+		attached.watched.Unwatch()
 	}
 	attached.watched, attached.heldFrames = nil, nil
 }
 
 // handleFrame runs on the loop. An activation by RARP is saved before it takes effect, because the guest sends no
 // further RARP after a restart. The loop does not wait for the file, so the port's frames do.
-func (service *vmService) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) {
+func (agent *Agent) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) {
 	name := attached.origin.GetName()
 	if attached.heldFrames == nil {
-		if attached.origin.State != node.VMInactive || !service.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
-			service.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
+		if attached.origin.State != node.VMInactive || !agent.host.IsActivatingFrame(name.Rack, name.GetKey(), frame) {
+			agent.host.HandlePortFrame(now, sentAfter, name.Rack, name.GetKey(), frame)
 			return
 		}
-		go service.activateByFrame(attached)
+		go agent.activateByFrame(attached)
 	}
 	if len(attached.heldFrames) < maxHeldFrames {
 		attached.heldFrames = append(attached.heldFrames, heldFrame{sentAfter, slices.Clone(frame)})
@@ -197,33 +197,33 @@ func (service *vmService) handleFrame(now, sentAfter fabric.Instant, attached *a
 
 // activateByFrame releases the held frames also if the save fails or stalls, because the guest has left its source.
 // The timeout includes the VM's lock, which an earlier save may hold.
-func (service *vmService) activateByFrame(attached *attachment) {
+func (agent *Agent) activateByFrame(attached *attachment) {
 	name := attached.origin.GetName()
 	timer := time.AfterFunc(activationSaveTimeout, func() {
-		if service.releaseHeldFrames(attached) {
-			service.process.environment.Logger.Warn("activated a VM before its file was saved",
+		if agent.releaseHeldFrames(attached) {
+			agent.logger.Warn("activated a VM before its file was saved",
 				"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "timeout", activationSaveTimeout)
 		}
 	})
 	defer timer.Stop()
-	defer service.locks.lockVM(name)()
+	defer agent.locks.lockVM(name)()
 	// Meanwhile the timer may have released the frames, or the end of the attachment dropped them.
-	if isHeld, _ := callOnLoop(service.process, func(fabric.Instant) (bool, error) { return attached.heldFrames != nil, nil }); !isHeld {
+	if isHeld, _ := callOnLoop(agent.loop, func(fabric.Instant) (bool, error) { return attached.heldFrames != nil, nil }); !isHeld {
 		return
 	}
-	service.logSaveError(name, service.saveActivation(name))
-	service.releaseHeldFrames(attached)
+	agent.logSaveError(name, agent.saveActivation(name))
+	agent.releaseHeldFrames(attached)
 	// If a call has activated the VM first, the frames have not produced the state that was saved.
-	service.markChanged(name)
+	agent.markChanged(name)
 }
 
 // releaseHeldFrames passes the held frames to the rack, and reports whether there were any.
-func (service *vmService) releaseHeldFrames(attached *attachment) (hadFrames bool) {
+func (agent *Agent) releaseHeldFrames(attached *attachment) (hadFrames bool) {
 	name := attached.origin.GetName()
 	// It fails only while the process stops.
-	_ = service.process.driver.Do(func(now fabric.Instant) {
+	_ = agent.loop.Do(func(now fabric.Instant) {
 		for _, held := range attached.heldFrames {
-			service.host.HandlePortFrame(now, held.sentAfter, name.Rack, name.GetKey(), held.frame)
+			agent.host.HandlePortFrame(now, held.sentAfter, name.Rack, name.GetKey(), held.frame)
 		}
 		hadFrames, attached.heldFrames = attached.heldFrames != nil, nil
 	})
@@ -231,29 +231,29 @@ func (service *vmService) releaseHeldFrames(attached *attachment) (hadFrames boo
 }
 
 // failVM runs on the loop, or before it.
-func (service *vmService) failVM(failed *attachment, cause string) {
+func (agent *Agent) failVM(failed *attachment, cause string) {
 	name := failed.origin.GetName()
-	if failed.failure != "" || service.attachments[name] != failed {
+	if failed.failure != "" || agent.attachments[name] != failed {
 		return
 	}
-	failed.stateBeforeFailure, failed.failure = service.takeSnapshot(name).state, cause
-	service.unwatchDevice(failed)
-	service.host.FailVM(name.Rack, name.GetKey())
-	service.markChanged(name)
-	service.process.environment.Logger.Warn("TAP device failed; detach its VM, or attach it again",
+	failed.stateBeforeFailure, failed.failure = agent.takeSnapshot(name).state, cause
+	agent.unwatchDevice(failed)
+	agent.host.FailVM(name.Rack, name.GetKey())
+	agent.markChanged(name)
+	agent.logger.Warn("TAP device failed; detach its VM, or attach it again",
 		"tap", getLocation(&failed.origin.VM).Name, "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", cause)
 }
 
 // verifyDevice needs the VM's lock. If its device is gone, or hasFailed is set, it fails the VM, releases the device
 // and returns false.
-func (service *vmService) verifyDevice(attached *attachment, hasFailed bool) (isIntact bool) {
+func (agent *Agent) verifyDevice(attached *attachment, hasFailed bool) (isIntact bool) {
 	if attached.device == nil {
 		return true
 	}
 	if !hasFailed {
 		cause := attached.device.Verify()
 		// The call fails only while the process stops.
-		if cause == nil || service.process.driver.Do(func(fabric.Instant) { service.failVM(attached, cause.Error()) }) != nil {
+		if cause == nil || agent.loop.Do(func(fabric.Instant) { agent.failVM(attached, cause.Error()) }) != nil {
 			return true
 		}
 	}
@@ -263,7 +263,7 @@ func (service *vmService) verifyDevice(attached *attachment, hasFailed bool) (is
 }
 
 // watchVMs checks the devices, ends the deletions that a switch has answered, and repeats the saves that have failed.
-func (service *vmService) watchVMs(ctx context.Context) {
+func (agent *Agent) watchVMs(ctx context.Context) {
 	ticker := time.NewTicker(interfaceCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -273,10 +273,10 @@ func (service *vmService) watchVMs(ctx context.Context) {
 		case <-ticker.C:
 		}
 		// It fails only while the process stops.
-		failures, _ := callOnLoop(service.process, func(now fabric.Instant) (map[*attachment]bool, error) {
-			service.endDeletions(now)
+		failures, _ := callOnLoop(agent.loop, func(now fabric.Instant) (map[*attachment]bool, error) {
+			agent.endDeletions(now)
 			failures := map[*attachment]bool{}
-			for _, attached := range service.attachments {
+			for _, attached := range agent.attachments {
 				if hasDevice(&attached.origin.VM) {
 					failures[attached] = attached.failure != ""
 				}
@@ -285,35 +285,35 @@ func (service *vmService) watchVMs(ctx context.Context) {
 		})
 		for attached, hasFailed := range failures {
 			if ctx.Err() == nil {
-				unlock := service.locks.lockVM(attached.origin.GetName())
-				service.verifyDevice(attached, hasFailed)
+				unlock := agent.locks.lockVM(attached.origin.GetName())
+				agent.verifyDevice(attached, hasFailed)
 				unlock()
 			}
 		}
-		for _, name := range service.files.listChanged() {
+		for _, name := range agent.files.listChanged() {
 			// The first failure has been logged.
-			_ = service.flushVM(ctx, name)
+			_ = agent.flushVM(ctx, name)
 		}
-		service.retryCopies()
+		agent.retryCopies()
 	}
 }
 
 // endDeletions runs on the loop, or after it. It forgets the deletions that the rack no longer needs.
-func (service *vmService) endDeletions(now fabric.Instant) {
-	for name, detached := range service.detachments {
-		if !detached.SilentSince.IsZero() && !service.host.HasSilence(now, name.Rack, name.GetKey()) {
-			service.setDetachment(detachment{Last: detached.Last})
-			service.markChanged(name)
+func (agent *Agent) endDeletions(now fabric.Instant) {
+	for name, detached := range agent.detachments {
+		if !detached.SilentSince.IsZero() && !agent.host.HasSilence(now, name.Rack, name.GetKey()) {
+			agent.setDetachment(detachment{Last: detached.Last})
+			agent.markChanged(name)
 		}
-		service.endAnsweredDeletion(name)
+		agent.endAnsweredDeletion(name)
 	}
 }
 
-func (service *vmService) endAnsweredDeletion(name admin.VMName) {
-	if detached := service.detachments[name]; detached.getDeletion() != nil && !service.host.IsDeletionPending(name.Rack, name.GetKey()) {
+func (agent *Agent) endAnsweredDeletion(name admin.VMName) {
+	if detached := agent.detachments[name]; detached.getDeletion() != nil && !agent.host.IsDeletionPending(name.Rack, name.GetKey()) {
 		answered := detachment{Last: detached.Last}
 		answered.Last.Deletion = nil
-		service.setDetachment(answered)
-		service.markChanged(name)
+		agent.setDetachment(answered)
+		agent.markChanged(name)
 	}
 }

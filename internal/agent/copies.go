@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ type vmCopies struct {
 	logger    *slog.Logger
 	// writeSlots has an element for each copy that is being written.
 	writeSlots chan struct{}
-	// configured is vmService.configured, for callers off the loop.
+	// configured is Agent.configured, for callers off the loop.
 	configured atomic.Pointer[map[admin.VMName]config.VM]
 	// namesByPath has the admin.VMName of each file or marker that may have a copy. The save of any other VM does not
 	// access directory, whose disk may be stalled.
@@ -189,18 +189,18 @@ func (files *vmFiles) listFailedCopies() (paths []string) {
 
 // retryCopies stops at the first failure, so a disk that stays full costs one write per call. The order is random, so
 // that one path that always fails does not exclude the others.
-func (service *vmService) retryCopies() {
+func (agent *Agent) retryCopies() {
 	retryWithLock := func(path string) bool {
-		value, _ := service.files.copies.namesByPath.Load(path)
+		value, _ := agent.files.copies.namesByPath.Load(path)
 		if name, isVM := value.(admin.VMName); isVM {
-			defer service.locks.lockVM(name)()
+			defer agent.locks.lockVM(name)()
 		} else {
-			service.staysMutex.Lock()
-			defer service.staysMutex.Unlock()
+			agent.staysMutex.Lock()
+			defer agent.staysMutex.Unlock()
 		}
-		return service.files.retryCopy(path)
+		return agent.files.retryCopy(path)
 	}
-	paths := service.files.listFailedCopies()
+	paths := agent.files.listFailedCopies()
 	for _, index := range rand.Perm(len(paths)) {
 		if !retryWithLock(paths[index]) {
 			return

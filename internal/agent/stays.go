@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"cmp"
@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"bilvane.example/evpn/internal/admin"
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/rack"
 )
@@ -30,8 +29,8 @@ type savedStay struct {
 func (files *vmFiles) getStaysPath() string { return filepath.Join(files.directory, staysFileName) }
 
 // matchesConfiguration reports whether the configuration has vm, with the same settings.
-func (service *vmService) matchesConfiguration(vm *admin.VM) bool {
-	configured, isConfigured := service.configured[vm.GetName()]
+func (agent *Agent) matchesConfiguration(vm *admin.VM) bool {
+	configured, isConfigured := agent.configured[vm.GetName()]
 	return isConfigured && configured == newArrival(vm).VM
 }
 
@@ -41,28 +40,28 @@ func readStaysFile(path string) (stays staysFile, err error) {
 }
 
 // restoreStays follows restoreVMs, and precedes the loop. Without a readable file or copy, each configured VM begins a new stay.
-func (service *vmService) restoreStays() {
-	if service.files.directory == "" {
+func (agent *Agent) restoreStays() {
+	if agent.files.directory == "" {
 		return
 	}
-	stays, err := readFileOrCopy(service.files, service.files.getStaysPath(), readStaysFile)
+	stays, err := readFileOrCopy(agent.files, agent.files.getStaysPath(), readStaysFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		service.process.environment.Logger.Error("cannot restore the versions of the configured VMs", "file", service.files.getStaysPath(), "error", err)
+		agent.logger.Error("cannot restore the versions of the configured VMs", "file", agent.files.getStaysPath(), "error", err)
 		stays = nil
 	}
 	for _, stay := range stays {
-		if name := stay.GetName(); service.attachments[name] == nil && service.matchesConfiguration(&stay.VM) {
-			service.host.RestoreStay(driver.Now(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision, stay.StayTimes)
+		if name := stay.GetName(); agent.attachments[name] == nil && agent.matchesConfiguration(&stay.VM) {
+			agent.host.RestoreStay(agent.getNow(), name.Rack, name.GetKey(), stay.Sequence, stay.Revision, stay.StayTimes)
 		}
 	}
-	service.writeStays(service.listStays())
+	agent.writeStays(agent.listStays())
 }
 
 // listStays runs on the loop, or while that does not run.
-func (service *vmService) listStays() (stays []savedStay) {
-	for name := range service.configured {
-		if status, err := service.host.GetVM(name.Rack, name.GetKey()); err == nil {
-			stays = append(stays, savedStay{service.describeVM(&status).VM, status.Revision, status.StayTimes})
+func (agent *Agent) listStays() (stays []savedStay) {
+	for name := range agent.configured {
+		if status, err := agent.host.GetVM(name.Rack, name.GetKey()); err == nil {
+			stays = append(stays, savedStay{agent.describeVM(&status).VM, status.Revision, status.StayTimes})
 		}
 	}
 	// Unchanged stays have the same encoding, so their copy is not written again.
@@ -73,28 +72,28 @@ func (service *vmService) listStays() (stays []savedStay) {
 }
 
 // writeStays needs staysMutex once the loop has started.
-func (service *vmService) writeStays(stays []savedStay) {
+func (agent *Agent) writeStays(stays []savedStay) {
 	var err error
-	switch path := service.files.getStaysPath(); {
-	case service.files.directory == "":
+	switch path := agent.files.getStaysPath(); {
+	case agent.files.directory == "":
 	case len(stays) == 0:
 		err = removeVMFile(path)
-		service.files.copyPath(path)
+		agent.files.copyPath(path)
 	default:
-		err = service.files.writePath(path, staysFile(stays))
+		err = agent.files.writePath(path, staysFile(stays))
 		// The stays are announced also if path cannot be written.
-		service.files.updateCopy(path, func() ([]byte, error) { return json.Marshal(stays) })
+		agent.files.updateCopy(path, func() ([]byte, error) { return json.Marshal(stays) })
 	}
 	if err != nil {
-		service.process.environment.Logger.Error("cannot save the versions of the configured VMs", "error", err)
+		agent.logger.Error("cannot save the versions of the configured VMs", "error", err)
 	}
 }
 
 // saveStays follows a change of the process's racks.
-func (service *vmService) saveStays() {
-	service.staysMutex.Lock()
-	defer service.staysMutex.Unlock()
-	if stays, err := callOnLoop(service.process, func(fabric.Instant) ([]savedStay, error) { return service.listStays(), nil }); err == nil {
-		service.writeStays(stays)
+func (agent *Agent) saveStays() {
+	agent.staysMutex.Lock()
+	defer agent.staysMutex.Unlock()
+	if stays, err := callOnLoop(agent.loop, func(fabric.Instant) ([]savedStay, error) { return agent.listStays(), nil }); err == nil {
+		agent.writeStays(stays)
 	}
 }

@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"cmp"
@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rack"
@@ -19,24 +18,24 @@ import (
 )
 
 // restoreVMs runs before the loop. One VM that cannot be restored does not keep the others from working.
-func (service *vmService) restoreVMs() error {
-	paths, err := service.files.listPaths()
+func (agent *Agent) restoreVMs() error {
+	paths, err := agent.files.listPaths()
 	if err != nil {
 		return fmt.Errorf("restore the attached VMs: %w", err)
 	}
 	for _, path := range paths {
-		err := service.restoreVM(path)
+		err := agent.restoreVM(path)
 		if errors.Is(err, rack.ErrUnknownRack) {
 			// The rack has left this process, and a later return must not bring the VM back.
 			err = errors.Join(err, os.Remove(path))
 		}
 		if err != nil {
-			service.process.environment.Logger.Error("cannot restore a VM; attach it again, or delete its file", "file", path, "error", err)
+			agent.logger.Error("cannot restore a VM; attach it again, or delete its file", "file", path, "error", err)
 		}
 	}
-	for _, attached := range service.attachments {
+	for _, attached := range agent.attachments {
 		if attached.failure != "" && attached.origin.Failure == "" {
-			go tap.RemoveOrphan(getLocation(&attached.origin.VM), attached.origin.Identity)
+			go agent.devices.RemoveOrphan(getLocation(&attached.origin.VM), attached.origin.Identity)
 		}
 	}
 	return nil
@@ -80,98 +79,98 @@ func readVMFile(path string) (file decodedVMFile, err error) {
 	return file, err
 }
 
-func (service *vmService) restoreVM(path string) error {
-	file, err := readFileOrCopy(service.files, path, readVMFile)
+func (agent *Agent) restoreVM(path string) error {
+	file, err := readFileOrCopy(agent.files, path, readVMFile)
 	switch {
 	case err != nil:
 		return err
 	case file.Detached != nil:
-		return service.restoreDetachment(file.Detached)
+		return agent.restoreDetachment(file.Detached)
 	case file.IsPlaceholder():
-		return service.restoreAbsence(file.GetName())
-	case file.IsConfigured && !service.matchesConfiguration(&file.VM):
+		return agent.restoreAbsence(file.GetName())
+	case file.IsConfigured && !agent.matchesConfiguration(&file.VM):
 		return os.Remove(path)
 	}
 	if err := validateVM(&file.VM); err != nil {
 		return err
 	}
-	return service.restoreAttachment(file.savedVM)
+	return agent.restoreAttachment(file.savedVM)
 }
 
 // restoreAttachment opens no device that it cannot prove to be the VM's own. It accepts any MTU, as the running
 // process did.
-func (service *vmService) restoreAttachment(saved savedVM) error {
+func (agent *Agent) restoreAttachment(saved savedVM) error {
 	if saved.State == node.VMFailed {
 		// An older build has saved this, without the state from before. A superseded VM withdraws nothing.
 		saved.State, saved.Failure = node.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
 	}
-	if err := service.restoreDeletion(saved.Deletion); err != nil {
+	if err := agent.restoreDeletion(saved.Deletion); err != nil {
 		return err
 	}
 	restored, failure := &attachment{origin: saved, isRestored: true}, saved.Failure
 	if hasDevice(&saved.VM) && failure == "" {
-		if err := restored.reopenDevice(); err != nil {
+		if err := agent.reopenDevice(restored); err != nil {
 			failure = err.Error()
 		}
 	}
-	if err := service.hostVM(driver.Now(), restored); err != nil {
+	if err := agent.hostVM(agent.getNow(), restored); err != nil {
 		if device := restored.takeDevice(); device != nil {
 			device.Release(false)
 		}
 		return err
 	}
 	if failure != "" {
-		service.failVM(restored, failure)
+		agent.failVM(restored, failure)
 	} else if restored.origin.Identity != saved.Identity {
-		service.markChanged(saved.GetName())
+		agent.markChanged(saved.GetName())
 	}
 	return nil
 }
 
 // reopenDevice opens the device that the VM has had before.
-func (attached *attachment) reopenDevice() (err error) {
+func (agent *Agent) reopenDevice(attached *attachment) (err error) {
 	origin := &attached.origin
 	if origin.Identity == (tap.Identity{}) {
-		if origin.Identity, err = tap.RecoverIdentity(getLocation(&origin.VM), origin.MAC); err != nil {
+		if origin.Identity, err = agent.devices.RecoverIdentity(getLocation(&origin.VM), origin.MAC); err != nil {
 			return err
 		}
 	}
-	attached.device, err = tap.Open(getLocation(&origin.VM), origin.Identity)
+	attached.device, err = agent.devices.Open(getLocation(&origin.VM), origin.Identity)
 	return err
 }
 
 // restoreDetachment removes a configured VM that has left.
-func (service *vmService) restoreDetachment(detached *detachment) error {
+func (agent *Agent) restoreDetachment(detached *detachment) error {
 	name := detached.Last.GetName()
-	if _, err := service.host.RemoveVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
+	if _, err := agent.host.RemoveVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
 		return err
 	}
-	if err := service.restoreDeletion(detached.getDeletion()); err != nil {
+	if err := agent.restoreDeletion(detached.getDeletion()); err != nil {
 		return err
 	}
 	if !detached.SilentSince.IsZero() {
-		service.host.RestoreSilence(driver.Now(), name.Rack, name.GetKey(), time.Since(detached.SilentSince))
+		agent.host.RestoreSilence(agent.getNow(), name.Rack, name.GetKey(), time.Since(detached.SilentSince))
 	}
 	if detached.Offer != nil && time.Since(detached.OfferedAt) < maxRestoredOfferAge {
-		service.scheduleExpiry(name, detached.Offer)
+		agent.scheduleExpiry(name, detached.Offer)
 	}
-	if service.setDetachment(*detached); service.detachments[name] == nil {
-		service.markChanged(name)
+	if agent.setDetachment(*detached); agent.detachments[name] == nil {
+		agent.markChanged(name)
 	}
 	return nil
 }
 
 // restoreDeletion announces the withdrawal of deleted again, unless that is nil.
-func (service *vmService) restoreDeletion(deleted *savedVM) error {
+func (agent *Agent) restoreDeletion(deleted *savedVM) error {
 	if deleted == nil {
 		return nil
 	}
-	name, arrival, now := deleted.GetName(), newArrival(&deleted.VM), driver.Now()
+	name, arrival, now := deleted.GetName(), newArrival(&deleted.VM), agent.getNow()
 	arrival.IsRestored, arrival.Revision = true, deleted.Revision
 	// Only a configured VM is there.
-	_, _ = service.host.RemoveVM(name.Rack, name.GetKey())
-	if err := service.host.AddVM(now, name.Rack, arrival); err != nil {
+	_, _ = agent.host.RemoveVM(name.Rack, name.GetKey())
+	if err := agent.host.AddVM(now, name.Rack, arrival); err != nil {
 		return err
 	}
-	return service.host.DeleteVM(now, name.Rack, name.GetKey())
+	return agent.host.DeleteVM(now, name.Rack, name.GetKey())
 }

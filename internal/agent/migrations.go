@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"context"
@@ -25,54 +25,54 @@ const (
 	maxRestoredOfferAge = 10 * time.Second
 )
 
-// prepareDeparture returns once the port may stop, which a detach or the deletion of its device does without a pause.
-func (service *vmService) prepareDeparture(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
-	vm, err := service.startDeparture(request.VMName, request.TargetRack)
+// PrepareDeparture returns once the port may stop, which a detach or the deletion of its device does without a pause.
+func (agent *Agent) PrepareDeparture(ctx context.Context, request admin.DepartureRequest) (admin.VM, error) {
+	vm, err := agent.startDeparture(request.VMName, request.TargetRack)
 	if err != nil {
 		return vm, err
 	}
-	return vm, service.callWhenPausable(ctx, request.VMName, func(fabric.Instant) error { return nil })
+	return vm, agent.callWhenPausable(ctx, request.VMName, func(fabric.Instant) error { return nil })
 }
 
-func (service *vmService) startDeparture(name admin.VMName, target fabric.RackID) (admin.VM, error) {
-	defer service.locks.lockVM(name)()
-	if err := service.saveInAdvance(name, func(_ fabric.Instant, snapshot *vmSnapshot) bool {
+func (agent *Agent) startDeparture(name admin.VMName, target fabric.RackID) (admin.VM, error) {
+	defer agent.locks.lockVM(name)()
+	if err := agent.saveInAdvance(name, func(_ fabric.Instant, snapshot *vmSnapshot) bool {
 		isChanged := snapshot.state.IsActive() && snapshot.saved.TargetRack != target
 		snapshot.saved.TargetRack = target
 		return isChanged
 	}); err != nil {
 		return admin.VM{}, err
 	}
-	return service.changeVM(name, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
-		return service.host.PrepareDeparture(now, id, key, target)
+	return agent.changeVM(name, func(now fabric.Instant, id fabric.RackID, key fabric.Key) error {
+		return agent.host.PrepareDeparture(now, id, key, target)
 	})
 }
 
-// pauseVM waits only if it overlaps prepareDeparture, or follows a restart.
-func (service *vmService) pauseVM(ctx context.Context, name admin.VMName) (vm admin.VM, _ error) {
-	err := service.callWhenPausable(ctx, name, func(now fabric.Instant) error {
-		vm = service.takeSnapshot(name).saved.VM
-		return service.host.PauseVM(now, name.Rack, name.GetKey())
+// PauseVM waits only if it overlaps PrepareDeparture, or follows a restart.
+func (agent *Agent) PauseVM(ctx context.Context, name admin.VMName) (vm admin.VM, _ error) {
+	err := agent.callWhenPausable(ctx, name, func(now fabric.Instant) error {
+		vm = agent.takeSnapshot(name).saved.VM
+		return agent.host.PauseVM(now, name.Rack, name.GetKey())
 	})
 	return vm, err
 }
 
 // callWhenPausable calls apply on the loop once no frame is in flight that was sent before its sender's rack knew of the
 // migration. Only the source's switch has a copy of such a frame, and may not send it back into the rack that it came from.
-func (service *vmService) callWhenPausable(ctx context.Context, name admin.VMName, apply func(fabric.Instant) error) error {
+func (agent *Agent) callWhenPausable(ctx context.Context, name admin.VMName, apply func(fabric.Instant) error) error {
 	// The request's context bounds the wait.
-	return service.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
-		if _, pausableAt := service.host.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
+	return agent.pollLoop(ctx, time.Now().Add(admin.MaxWaitSeconds*time.Second), func(now fabric.Instant) (bool, error) {
+		if _, pausableAt := agent.host.GetDeparture(name.Rack, name.GetKey()); now < pausableAt {
 			return false, nil
 		}
 		return true, apply(now)
 	})
 }
 
-// listProbeTargets returns none for an unknown VM.
-func (service *vmService) listProbeTargets(_ context.Context, name admin.VMName) ([]packet.ProbeTarget, error) {
-	return callOnLoop(service.process, func(fabric.Instant) ([]packet.ProbeTarget, error) {
-		snapshot := service.takeSnapshot(name)
+// ListProbeTargets returns none for an unknown VM.
+func (agent *Agent) ListProbeTargets(_ context.Context, name admin.VMName) ([]packet.ProbeTarget, error) {
+	return callOnLoop(agent.loop, func(fabric.Instant) ([]packet.ProbeTarget, error) {
+		snapshot := agent.takeSnapshot(name)
 		if snapshot.detached != nil {
 			snapshot.saved = snapshot.detached.Last
 		}
@@ -80,10 +80,11 @@ func (service *vmService) listProbeTargets(_ context.Context, name admin.VMName)
 	})
 }
 
-func (service *vmService) beginMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+// BeginMigration serves admin.BeginMigration.
+func (agent *Agent) BeginMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
 	name := request.VMName
-	defer service.locks.lockVM(name)()
-	snapshot, err := service.inspectVM(name)
+	defer agent.locks.lockVM(name)()
+	snapshot, err := agent.inspectVM(name)
 	switch {
 	case err != nil:
 		return admin.VM{}, err
@@ -92,7 +93,7 @@ func (service *vmService) beginMigration(_ context.Context, request admin.Depart
 		if offer.Rack != request.TargetRack {
 			return offer, wrapVMError(name, fmt.Errorf("its migration to rack %d has not ended: repeat that, or attach the VM here", offer.Rack))
 		}
-		return offer, checkLocation(&snapshot.detached.Last)
+		return offer, agent.checkLocation(&snapshot.detached.Last)
 	case snapshot.hostErr != nil:
 		return admin.VM{}, snapshot.hostErr
 	case snapshot.attached == nil && !snapshot.isConfigured:
@@ -101,12 +102,12 @@ func (service *vmService) beginMigration(_ context.Context, request admin.Depart
 	case !snapshot.state.IsActive():
 		return admin.VM{}, wrapVMError(name, fmt.Errorf("its state is %s, expected a VM that runs in this rack", snapshot.state))
 	}
-	if err := checkLocation(&snapshot.saved); err != nil {
+	if err := agent.checkLocation(&snapshot.saved); err != nil {
 		return admin.VM{}, err
 	}
 	offer := snapshot.saved.VM
 	offer.Rack, offer.IsMigration, offer.Sequence = request.TargetRack, true, getNextSequence(offer.Sequence)
-	device, err := service.removeVM(&snapshot, &detachment{Last: snapshot.saved, Offer: &offer, OfferedAt: time.Now()})
+	device, err := agent.removeVM(&snapshot, &detachment{Last: snapshot.saved, Offer: &offer, OfferedAt: time.Now()})
 	if err != nil {
 		return admin.VM{}, err
 	}
@@ -115,24 +116,24 @@ func (service *vmService) beginMigration(_ context.Context, request admin.Depart
 	} else if device != nil {
 		device.HandOver()
 	}
-	service.scheduleExpiry(name, &offer)
+	agent.scheduleExpiry(name, &offer)
 	return offer, nil
 }
 
-func (service *vmService) scheduleExpiry(name admin.VMName, offer *admin.VM) {
+func (agent *Agent) scheduleExpiry(name admin.VMName, offer *admin.VM) {
 	// Without a device or a sequence number, nothing would show that the destination has the VM.
 	if hasDevice(offer) || offer.IsManaged {
-		time.AfterFunc(offerTimeout, func() { service.expireOffer(name, offer) })
+		time.AfterFunc(offerTimeout, func() { agent.expireOffer(name, offer) })
 	}
 }
 
 // checkLocation returns an error unless the names in saved still lead to the VM's device, as the next attach needs.
-func checkLocation(saved *savedVM) error {
+func (agent *Agent) checkLocation(saved *savedVM) error {
 	if !hasDevice(&saved.VM) {
 		return nil
 	}
 	location := getLocation(&saved.VM)
-	description, err := tap.Inspect(location)
+	description, err := agent.devices.Inspect(location)
 	if err == nil && description.Identity != saved.Identity {
 		return fmt.Errorf("%v: %w", location, tap.ErrOtherDevice)
 	}
@@ -141,28 +142,28 @@ func checkLocation(saved *savedVM) error {
 
 // expireOffer hosts the VM again unless the destination has its device. It keeps its old number, so a destination
 // that has announced it wins.
-func (service *vmService) expireOffer(name admin.VMName, offer *admin.VM) {
-	defer service.locks.lockVM(name)()
-	snapshot, err := service.inspectVM(name)
+func (agent *Agent) expireOffer(name admin.VMName, offer *admin.VM) {
+	defer agent.locks.lockVM(name)()
+	snapshot, err := agent.inspectVM(name)
 	if err != nil || snapshot.detached == nil || snapshot.detached.Offer != offer {
 		return
 	}
-	if service.resumeVM(&attachment{origin: snapshot.detached.Last, isRestored: true, abandonedOffer: offer}) == nil {
-		service.process.environment.Logger.Warn("a migration was neither committed nor aborted; its VM has returned",
+	if agent.resumeVM(&attachment{origin: snapshot.detached.Last, isRestored: true, abandonedOffer: offer}) == nil {
+		agent.logger.Warn("a migration was neither committed nor aborted; its VM has returned",
 			"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "to_rack", offer.Rack)
 	}
 }
 
 // resumeVM needs the VM's lock. The VM has run here, so neither its MTU nor its admission is checked.
-func (service *vmService) resumeVM(resumed *attachment) error {
+func (agent *Agent) resumeVM(resumed *attachment) error {
 	if hasDevice(&resumed.origin.VM) {
-		if err := resumed.reopenDevice(); err != nil {
+		if err := agent.reopenDevice(resumed); err != nil {
 			return err
 		}
 	}
-	err := service.addVM(resumed, nil)
+	err := agent.addVM(resumed, nil)
 	if isDiskFull(err) {
-		return service.returnMarkedVM(resumed, err)
+		return agent.returnMarkedVM(resumed, err)
 	}
 	return err
 }
@@ -180,33 +181,34 @@ func (snapshot *vmSnapshot) findOffer(target fabric.RackID) (offer *admin.VM) {
 	return offer
 }
 
-func (service *vmService) commitMigration(_ context.Context, request admin.DepartureRequest) (admin.Empty, error) {
+// CommitMigration serves admin.CommitMigration.
+func (agent *Agent) CommitMigration(_ context.Context, request admin.DepartureRequest) (admin.Empty, error) {
 	name := request.VMName
-	defer service.locks.lockVM(name)()
-	snapshot, err := service.inspectVM(name)
+	defer agent.locks.lockVM(name)()
+	snapshot, err := agent.inspectVM(name)
 	switch {
 	case err != nil || snapshot.findOffer(request.TargetRack) == nil:
 	case snapshot.attached != nil:
-		var device *tap.Device
-		if device, err = service.removeVM(&snapshot, &detachment{Last: snapshot.saved}); device != nil {
+		var device Device
+		if device, err = agent.removeVM(&snapshot, &detachment{Last: snapshot.saved}); device != nil {
 			device.HandOver()
 		}
 	default:
 		committed := detachment{Last: snapshot.detached.Last}
-		err = service.saveDetachment(&committed, snapshot.isConfigured, func(fabric.Instant) error {
-			service.setDetachment(committed)
+		err = agent.saveDetachment(&committed, snapshot.isConfigured, func(fabric.Instant) error {
+			agent.setDetachment(committed)
 			return nil
 		})
 	}
 	return admin.Empty{}, err
 }
 
-// abortMigration returns the VM under a renewed claim, which outranks one that the destination has announced. A destination
+// AbortMigration returns the VM under a renewed claim, which outranks one that the destination has announced. A destination
 // that has not answered may announce the offer after its restart, so the VM then takes that number at once.
-func (service *vmService) abortMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
+func (agent *Agent) AbortMigration(_ context.Context, request admin.DepartureRequest) (admin.VM, error) {
 	name := request.VMName
-	defer service.locks.lockVM(name)()
-	snapshot, err := service.inspectVM(name)
+	defer agent.locks.lockVM(name)()
+	snapshot, err := agent.inspectVM(name)
 	offer := snapshot.findOffer(request.TargetRack)
 	switch {
 	case err != nil:
@@ -225,8 +227,8 @@ func (service *vmService) abortMigration(_ context.Context, request admin.Depart
 		origin.Sequence = max(offer.Sequence, origin.Sequence)
 	}
 	if snapshot.attached == nil {
-		return origin.VM, service.resumeVM(resumed)
+		return origin.VM, agent.resumeVM(resumed)
 	}
 	resumed.device = snapshot.attached.device
-	return origin.VM, service.addVM(resumed, snapshot.attached)
+	return origin.VM, agent.addVM(resumed, snapshot.attached)
 }

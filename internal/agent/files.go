@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"bytes"
@@ -297,95 +297,95 @@ func (files *vmFiles) listChanged() []admin.VMName {
 }
 
 // markChanged saves the VM in the background. It does not block.
-func (service *vmService) markChanged(name admin.VMName) {
-	if service.files.countChange(name) > 1 {
+func (agent *Agent) markChanged(name admin.VMName) {
+	if agent.files.countChange(name) > 1 {
 		return
 	}
 	go func() {
 		var err error
-		for err == nil && service.files.getChangeCount(name) > 0 {
-			err = service.flushVM(context.Background(), name)
+		for err == nil && agent.files.getChangeCount(name) > 0 {
+			err = agent.flushVM(context.Background(), name)
 		}
-		service.logSaveError(name, err)
+		agent.logSaveError(name, err)
 	}()
 }
 
 // flushVM is saveChange for a caller without the VM's lock.
-func (service *vmService) flushVM(ctx context.Context, name admin.VMName) error {
-	if service.files.getChangeCount(name) == 0 {
+func (agent *Agent) flushVM(ctx context.Context, name admin.VMName) error {
+	if agent.files.getChangeCount(name) == 0 {
 		return nil
 	}
-	unlock, err := service.locks.lockVMContext(ctx, name)
+	unlock, err := agent.locks.lockVMContext(ctx, name)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	return service.saveChange(name)
+	return agent.saveChange(name)
 }
 
 // saveChange needs the VM's lock. It writes the changes that have been marked so far.
-func (service *vmService) saveChange(name admin.VMName) error {
-	changeCount := service.files.getChangeCount(name)
+func (agent *Agent) saveChange(name admin.VMName) error {
+	changeCount := agent.files.getChangeCount(name)
 	if changeCount == 0 {
 		return nil
 	}
-	snapshot, err := callOnLoop(service.process, func(fabric.Instant) (vmSnapshot, error) { return service.takeSnapshot(name), nil })
+	snapshot, err := callOnLoop(agent.loop, func(fabric.Instant) (vmSnapshot, error) { return agent.takeSnapshot(name), nil })
 	if err == nil {
-		err = service.files.writeSnapshot(name, &snapshot)
+		err = agent.files.writeSnapshot(name, &snapshot)
 	}
 	if err == nil {
-		service.files.clearChanges(name, changeCount)
+		agent.files.clearChanges(name, changeCount)
 	}
 	return err
 }
 
 // saveAndApply needs the VM's lock. It writes file, and then calls apply on the loop, which must produce that state.
-func (service *vmService) saveAndApply(name admin.VMName, file vmFile, apply func(fabric.Instant) error) error {
-	if err := service.files.write(name, file); err != nil {
+func (agent *Agent) saveAndApply(name admin.VMName, file vmFile, apply func(fabric.Instant) error) error {
+	if err := agent.files.write(name, file); err != nil {
 		return err
 	}
-	return service.applyChange(name, apply)
+	return agent.applyChange(name, apply)
 }
 
 // applyChange calls apply on the loop. If that fails, the VM's file is saved again.
-func (service *vmService) applyChange(name admin.VMName, apply func(fabric.Instant) error) error {
-	_, err := callOnLoop(service.process, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, apply(now) })
+func (agent *Agent) applyChange(name admin.VMName, apply func(fabric.Instant) error) error {
+	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, apply(now) })
 	if err != nil {
-		service.markChanged(name)
+		agent.markChanged(name)
 	}
 	return err
 }
 
 // saveInAdvance needs the VM's lock. It saves a hosted VM as it will be after a change. predict runs on the loop, edits
 // the snapshot, and reports whether the change affects the file.
-func (service *vmService) saveInAdvance(name admin.VMName, predict func(fabric.Instant, *vmSnapshot) bool) error {
+func (agent *Agent) saveInAdvance(name admin.VMName, predict func(fabric.Instant, *vmSnapshot) bool) error {
 	var snapshot vmSnapshot
-	isChanged, err := callOnLoop(service.process, func(now fabric.Instant) (bool, error) {
-		snapshot = service.takeSnapshot(name)
+	isChanged, err := callOnLoop(agent.loop, func(now fabric.Instant) (bool, error) {
+		snapshot = agent.takeSnapshot(name)
 		return snapshot.hostErr == nil && predict(now, &snapshot), snapshot.hostErr
 	})
 	switch {
 	case err != nil:
 		return err
 	case !isChanged:
-		return service.saveChange(name)
+		return agent.saveChange(name)
 	}
-	return service.files.writeSnapshot(name, &snapshot)
+	return agent.files.writeSnapshot(name, &snapshot)
 }
 
 // saveActivation needs the VM's lock. It saves the result of rack.Host.ActivateVM in advance.
-func (service *vmService) saveActivation(name admin.VMName) error {
-	return service.saveInAdvance(name, func(now fabric.Instant, snapshot *vmSnapshot) bool {
+func (agent *Agent) saveActivation(name admin.VMName) error {
+	return agent.saveInAdvance(name, func(now fabric.Instant, snapshot *vmSnapshot) bool {
 		switch saved := &snapshot.saved; {
 		case snapshot.state == node.VMInactive || snapshot.state == node.VMSuperseded:
-			service.host.FixSequence(now, name.Rack, name.GetKey())
-			*snapshot = service.takeSnapshot(name)
-			service.markActive(now, saved)
+			agent.host.FixSequence(now, name.Rack, name.GetKey())
+			*snapshot = agent.takeSnapshot(name)
+			agent.markActive(now, saved)
 		case snapshot.state.IsActive() && (saved.TargetRack != fabric.NoRack || saved.HasExpiredDeparture):
 			// If the process ends before the rack has renewed the claim, a repeated call must still do that.
 			saved.TargetRack, saved.HasExpiredDeparture = fabric.NoRack, true
 		case snapshot.state.IsActive() && saved.IsManaged && !hasDevice(&saved.VM):
-			saved.ConfirmedAt = service.host.GetStayRevision(now, saved.Rack, saved.Sequence)
+			saved.ConfirmedAt = agent.host.GetStayRevision(now, saved.Rack, saved.Sequence)
 		default:
 			return false
 		}
@@ -394,49 +394,50 @@ func (service *vmService) saveActivation(name admin.VMName) error {
 }
 
 // markActive runs on the loop. It makes saved the file of a stay that begins now.
-func (service *vmService) markActive(now fabric.Instant, saved *savedVM) {
-	wallClock := service.host.GetDefaultSequence(now)
+func (agent *Agent) markActive(now fabric.Instant, saved *savedVM) {
+	wallClock := agent.host.GetDefaultSequence(now)
 	saved.StayTimes = rack.StayTimes{}
 	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
 		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
-		saved.Revision = service.host.GetStayRevision(now, saved.Rack, saved.Sequence)
+		saved.Revision = agent.host.GetStayRevision(now, saved.Rack, saved.Sequence)
 	} else {
 		saved.Revision = fabric.Timestamp(wallClock)
 	}
 }
 
-// logSaveError ignores the end of the loop, after which close saves the VM.
-func (service *vmService) logSaveError(name admin.VMName, err error) {
+// logSaveError ignores the end of the loop, after which Close saves the VM.
+func (agent *Agent) logSaveError(name admin.VMName, err error) {
 	if err != nil && !errors.Is(err, driver.ErrStopped) {
-		service.process.environment.Logger.Error("cannot save a VM", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
+		agent.logger.Error("cannot save a VM", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
 	}
 }
 
-// close runs after the loop has stopped.
-func (service *vmService) close() {
-	service.locks.all.Lock()
-	defer service.locks.all.Unlock()
-	service.endDeletions(driver.Now())
-	for name, attached := range service.attachments {
+// Close runs after the loop has stopped.
+func (agent *Agent) Close() {
+	agent.stopWorkers()
+	agent.locks.all.Lock()
+	defer agent.locks.all.Unlock()
+	agent.endDeletions(agent.getNow())
+	for name, attached := range agent.attachments {
 		if attached.heldFrames != nil {
 			// The port's RARP has been read, so the next process would not get it.
-			service.logSaveError(name, service.host.ActivateVM(driver.Now(), name.Rack, name.GetKey()))
+			agent.logSaveError(name, agent.host.ActivateVM(agent.getNow(), name.Rack, name.GetKey()))
 		}
 	}
-	for _, name := range service.files.listChanged() {
-		snapshot := service.takeSnapshot(name)
-		service.logSaveError(name, service.files.writeSnapshot(name, &snapshot))
+	for _, name := range agent.files.listChanged() {
+		snapshot := agent.takeSnapshot(name)
+		agent.logSaveError(name, agent.files.writeSnapshot(name, &snapshot))
 	}
-	service.staysMutex.Lock()
-	for _, path := range service.files.listFailedCopies() {
-		if !service.files.retryCopy(path) {
+	agent.staysMutex.Lock()
+	for _, path := range agent.files.listFailedCopies() {
+		if !agent.files.retryCopy(path) {
 			break
 		}
 	}
 	// A VM that has left begins a new stay if its file is deleted.
-	service.writeStays(service.listStays())
-	service.staysMutex.Unlock()
-	for _, attached := range service.attachments {
+	agent.writeStays(agent.listStays())
+	agent.staysMutex.Unlock()
+	for _, attached := range agent.attachments {
 		if device := attached.takeDevice(); device != nil {
 			device.Close()
 		}

@@ -1,4 +1,4 @@
-package daemon
+package agent
 
 import (
 	"cmp"
@@ -58,7 +58,8 @@ func newRefusalError(vm *admin.VM, refusal string) error {
 	return fmt.Errorf("VM %v is refused: %s", vm.MAC, refusal)
 }
 
-func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
+// AttachVM serves admin.AttachVM.
+func (agent *Agent) AttachVM(ctx context.Context, vm admin.VM) (admin.VM, error) {
 	if err := validateVM(&vm); err != nil {
 		return vm, err
 	}
@@ -68,52 +69,52 @@ func (service *vmService) attachVM(ctx context.Context, vm admin.VM) (admin.VM, 
 	}
 	request := attachRequest{VM: vm}
 	if hasDevice(&vm) {
-		request.device, request.deviceErr = tap.Inspect(getLocation(&vm))
+		request.device, request.deviceErr = agent.devices.Inspect(getLocation(&vm))
 	}
-	if err := service.completeMAC(&request); err != nil {
+	if err := agent.completeMAC(&request); err != nil {
 		return vm, err
 	}
 	vm.MAC, vm.ProbeTargets = request.MAC, nil
-	removable, err := service.addOrRepeat(ctx, &request)
+	removable, err := agent.addOrRepeat(ctx, &request)
 	if err != nil {
 		return vm, err
 	}
 	name, refusal := vm.GetName(), ""
 	// The rack hosts the VM by now. After an error, such as a concurrent detach, the caller must not attach it elsewhere.
-	_ = service.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (bool, error) {
-		service.host.QueryAdmission(now, name.Rack, name.GetKey())
-		status, err := service.host.GetVM(name.Rack, name.GetKey())
+	_ = agent.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (bool, error) {
+		agent.host.QueryAdmission(now, name.Rack, name.GetKey())
+		status, err := agent.host.GetVM(name.Rack, name.GetKey())
 		refusal = status.Refusal
 		return status.IsAnswered || refusal != "", err
 	})
 	if refusal == "" {
 		return vm, nil
 	}
-	return vm, errors.Join(newRefusalError(&vm, refusal), service.removeRefusedVM(removable))
+	return vm, errors.Join(newRefusalError(&vm, refusal), agent.removeRefusedVM(removable))
 }
 
 // completeMAC sets a missing MAC to that of the VM that has the request's device, or else to the device's address.
-func (service *vmService) completeMAC(request *attachRequest) error {
+func (agent *Agent) completeMAC(request *attachRequest) error {
 	if request.MAC != 0 {
 		return nil
 	}
 	if request.deviceErr != nil {
 		return request.deviceErr
 	}
-	return service.process.driver.Do(func(fabric.Instant) {
+	return agent.loop.Do(func(fabric.Instant) {
 		request.MAC = request.device.MAC
-		if owner := service.findDeviceOwner(request.device.Identity); owner != nil && owner.origin.Rack == request.Rack && owner.origin.VNI == request.VNI {
+		if owner := agent.findDeviceOwner(request.device.Identity); owner != nil && owner.origin.Rack == request.Rack && owner.origin.VNI == request.VNI {
 			request.MAC = owner.origin.MAC
 		}
 	})
 }
 
 // findDeviceOwner runs on the loop. It returns nil if no VM uses the device with identity, or if that is zero.
-func (service *vmService) findDeviceOwner(identity tap.Identity) *attachment {
+func (agent *Agent) findDeviceOwner(identity tap.Identity) *attachment {
 	if identity == (tap.Identity{}) {
 		return nil
 	}
-	for _, candidate := range service.attachments {
+	for _, candidate := range agent.attachments {
 		if candidate.origin.Identity == identity && candidate.failure == "" {
 			return candidate
 		}
@@ -123,69 +124,69 @@ func (service *vmService) findDeviceOwner(identity tap.Identity) *attachment {
 
 // addOrRepeat changes only probe targets if request repeats an earlier one, so a late retry cannot take back an address.
 // It returns the attachment that a refusal by a switch must remove: none that was there before, or replaces a running one.
-func (service *vmService) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
+func (agent *Agent) addOrRepeat(ctx context.Context, request *attachRequest) (removable *attachment, err error) {
 	name := request.GetName()
-	defer service.locks.lockVM(name)()
+	defer agent.locks.lockVM(name)()
 	request.admissionDeadline = time.Now().Add(admissionTimeout)
-	previous, err := service.inspectVM(name)
+	previous, err := agent.inspectVM(name)
 	if err != nil {
 		return nil, err
 	}
 	// A replacement keeps the open device, whatever its guest has done to the MTU.
 	keepsDevice := previous.attached != nil && previous.state != node.VMFailed
-	if err := service.validateRequest(request, &previous, keepsDevice); err != nil {
+	if err := agent.validateRequest(request, &previous, keepsDevice); err != nil {
 		return nil, err
 	}
 	if keepsDevice {
 		if isRepeat, err := compareRequest(&previous, request); err != nil {
 			return nil, err
 		} else if isRepeat {
-			return nil, service.updateProbeTargets(&previous, request.ProbeTargets)
+			return nil, agent.updateProbeTargets(&previous, request.ProbeTargets)
 		}
 	}
 	// A migration does not otherwise wait for the switches, because its guest is in no rack meanwhile.
 	switch {
 	case request.IsInactive:
 	case !request.IsMigration:
-		err = service.checkAdmission(ctx, request)
+		err = agent.checkAdmission(ctx, request)
 	case previous.state == node.VMInactive && request.Sequence != 0 && request.Sequence < previous.saved.Sequence:
-		err = service.checkLaterStay(ctx, request)
+		err = agent.checkLaterStay(ctx, request)
 	}
 	if err != nil {
 		return nil, err
 	}
-	added, err := service.newAttachment(request, &previous)
+	added, err := agent.newAttachment(request, &previous)
 	switch {
 	case err != nil:
 		return nil, err
 	case keepsDevice:
 		added.origin.Identity, added.device = previous.saved.Identity, previous.attached.device
 	case hasDevice(&request.VM):
-		if added.device, err = tap.Open(getLocation(&request.VM), request.device.Identity); err != nil {
+		if added.device, err = agent.devices.Open(getLocation(&request.VM), request.device.Identity); err != nil {
 			return nil, err
 		}
 	}
-	if err := service.addVM(added, previous.attached); err != nil || previous.state.IsActive() {
+	if err := agent.addVM(added, previous.attached); err != nil || previous.state.IsActive() {
 		return nil, err
 	}
 	return added, nil
 }
 
 // updateProbeTargets needs the VM's lock. The guest of an inactive port still runs at its source, where it may get further IPs.
-func (service *vmService) updateProbeTargets(previous *vmSnapshot, targets []packet.ProbeTarget) error {
+func (agent *Agent) updateProbeTargets(previous *vmSnapshot, targets []packet.ProbeTarget) error {
 	if previous.state != node.VMInactive || !hasDevice(&previous.saved.VM) || len(targets) == 0 || slices.Equal(targets, previous.saved.GuestTargets) {
 		return nil
 	}
 	name, saved := previous.saved.GetName(), previous.saved
 	saved.GuestTargets = targets
-	return service.saveAndApply(name, &saved, func(fabric.Instant) error {
-		service.host.SetProbeTargets(name.Rack, name.GetKey(), targets)
+	return agent.saveAndApply(name, &saved, func(fabric.Instant) error {
+		agent.host.SetProbeTargets(name.Rack, name.GetKey(), targets)
 		return nil
 	})
 }
 
 // validateRequest returns the errors that depend neither on an earlier attachment nor on a switch.
-func (service *vmService) validateRequest(request *attachRequest, previous *vmSnapshot, keepsDevice bool) error {
+func (agent *Agent) validateRequest(request *attachRequest, previous *vmSnapshot, keepsDevice bool) error {
 	switch {
 	case errors.Is(previous.hostErr, rack.ErrUnknownRack):
 		return fmt.Errorf("rack %d: %w", request.Rack, rack.ErrUnknownRack)
@@ -194,19 +195,19 @@ func (service *vmService) validateRequest(request *attachRequest, previous *vmSn
 	case !keepsDevice && request.deviceErr != nil:
 		return request.deviceErr
 	}
-	_, err := callOnLoop(service.process, func(now fabric.Instant) (admin.Empty, error) {
+	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) {
 		arrival := newArrival(&request.VM)
-		if err := service.host.ValidateArrival(now, &arrival); err != nil {
+		if err := agent.host.ValidateArrival(now, &arrival); err != nil {
 			return admin.Empty{}, wrapVMError(request.GetName(), err)
 		}
 		if keepsDevice {
 			return admin.Empty{}, nil
 		}
-		if owner := service.findDeviceOwner(request.device.Identity); owner != nil && getLocation(&owner.origin.VM).IsInterface != (request.Interface != "") {
+		if owner := agent.findDeviceOwner(request.device.Identity); owner != nil && getLocation(&owner.origin.VM).IsInterface != (request.Interface != "") {
 			// The kernel refuses only a second use of the same kind.
 			return admin.Empty{}, fmt.Errorf("%v: VM %v is attached to it", getLocation(&request.VM), owner.origin.MAC)
 		}
-		return admin.Empty{}, service.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
+		return admin.Empty{}, agent.host.CheckPortMTU(getLocation(&request.VM).Name, request.device.MTU)
 	})
 	return err
 }
@@ -241,13 +242,13 @@ func hasSameSettings(left, right *admin.VM) bool {
 
 // checkAdmission asks the switches before anything is announced. One that accepted an announcement which another
 // refuses would take the address from the rack in which the VM runs.
-func (service *vmService) checkAdmission(ctx context.Context, request *attachRequest) error {
+func (agent *Agent) checkAdmission(ctx context.Context, request *attachRequest) error {
 	name, refusal := request.GetName(), ""
-	err := service.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (isAnswered bool, _ error) {
-		refusal, isAnswered = service.host.QueryCandidate(now, name.Rack, name.GetKey(), request.Sequence)
+	err := agent.pollLoop(ctx, request.admissionDeadline, func(now fabric.Instant) (isAnswered bool, _ error) {
+		refusal, isAnswered = agent.host.QueryCandidate(now, name.Rack, name.GetKey(), request.Sequence)
 		return isAnswered || refusal != "", nil
 	})
-	err = cmp.Or(err, service.process.driver.Do(func(fabric.Instant) { service.host.ForgetCandidate(name.Rack, name.GetKey()) }))
+	err = cmp.Or(err, agent.loop.Do(func(fabric.Instant) { agent.host.ForgetCandidate(name.Rack, name.GetKey()) }))
 	if err == nil && refusal != "" {
 		return newRefusalError(&request.VM, refusal)
 	}
@@ -256,13 +257,13 @@ func (service *vmService) checkAdmission(ctx context.Context, request *attachReq
 
 // checkLaterStay precedes the activation of a port that was prepared under a higher number than request has. The source
 // cannot know that number, so only the table distinguishes its request from a late repetition of an earlier migration.
-func (service *vmService) checkLaterStay(ctx context.Context, request *attachRequest) error {
-	if err := service.checkAdmission(ctx, request); err != nil {
+func (agent *Agent) checkLaterStay(ctx context.Context, request *attachRequest) error {
+	if err := agent.checkAdmission(ctx, request); err != nil {
 		return err
 	}
 	name := request.GetName()
-	current, err := callOnLoop(service.process, func(fabric.Instant) (fabric.Sequence, error) {
-		return service.host.GetTableSequence(name.Rack, name.GetKey()), nil
+	current, err := callOnLoop(agent.loop, func(fabric.Instant) (fabric.Sequence, error) {
+		return agent.host.GetTableSequence(name.Rack, name.GetKey()), nil
 	})
 	if err == nil && request.Sequence <= current {
 		return wrapVMError(name, fmt.Errorf("sequence is %d, expected one above the %d of its current location", request.Sequence, current))
@@ -271,7 +272,7 @@ func (service *vmService) checkLaterStay(ctx context.Context, request *attachReq
 }
 
 // newAttachment fixes the sequence number, so that a restart uses the same. The attachment has no device yet.
-func (service *vmService) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
+func (agent *Agent) newAttachment(request *attachRequest, previous *vmSnapshot) (*attachment, error) {
 	added := &attachment{origin: savedVM{
 		VMStatus: admin.VMStatus{VM: request.VM}, Identity: request.device.Identity, WasAttachedInactive: request.IsInactive,
 	}}
@@ -281,7 +282,7 @@ func (service *vmService) newAttachment(request *attachRequest, previous *vmSnap
 		origin.State, origin.Deletion = node.VMInactive, cmp.Or(previous.detached.getDeletion(), previous.saved.Deletion)
 		return added, nil
 	}
-	err := service.process.driver.Do(func(now fabric.Instant) { service.markActive(now, origin) })
+	err := agent.loop.Do(func(now fabric.Instant) { agent.markActive(now, origin) })
 	if previous.state == node.VMInactive {
 		origin.Sequence = max(origin.Sequence, previous.saved.Sequence)
 	}
@@ -289,17 +290,17 @@ func (service *vmService) newAttachment(request *attachRequest, previous *vmSnap
 }
 
 // removeRefusedVM withdraws nothing, because the address may belong to a VM that runs in another rack.
-func (service *vmService) removeRefusedVM(refused *attachment) error {
+func (agent *Agent) removeRefusedVM(refused *attachment) error {
 	if refused == nil {
 		return nil
 	}
 	name := refused.origin.GetName()
-	defer service.locks.lockVM(name)()
-	snapshot, err := service.inspectVM(name)
+	defer agent.locks.lockVM(name)()
+	snapshot, err := agent.inspectVM(name)
 	if err != nil || snapshot.attached != refused {
 		return err
 	}
-	device, err := service.removeVM(&snapshot, &detachment{Last: snapshot.saved})
+	device, err := agent.removeVM(&snapshot, &detachment{Last: snapshot.saved})
 	if device != nil {
 		device.Revert()
 	}

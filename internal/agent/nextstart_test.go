@@ -1,11 +1,11 @@
-package daemon
+package agent
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
-	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/config"
 )
 
@@ -27,11 +27,12 @@ func TestAnotherAdminIsRefusedOnlyForFilesThatTheNextStartNeeds(t *testing.T) {
 		if err := files.write(vm.GetName(), test.file); err != nil {
 			t.Fatal(err)
 		}
-		next := resources{vmDirectory: t.TempDir()}
+		var running, next config.RackHost
+		running.Admin = strings.TrimSuffix(files.directory, ".vms")
 		if test.isConfigured {
-			next.configuredVMs = map[admin.VMName]config.VM{vm.GetName(): newArrival(&vm.VM).VM}
+			next.Racks = []config.Rack{{ID: vm.Rack, VMs: []config.VM{newArrival(&vm.VM).VM}}}
 		}
-		if err := (resources{vmDirectory: files.directory}).checkVMsKept(next); (err != nil) != test.isRefused {
+		if err := CheckVMsKept(running, next); (err != nil) != test.isRefused {
 			t.Errorf("%s: the error is %v, expected a refusal: %t", name, err, test.isRefused)
 		}
 	}

@@ -1,0 +1,368 @@
+// Package agent attaches VMs and their devices to the racks of a process, and stores them for the next process.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
+)
+
+// Each operation takes its VM's lock, validates, saves the state that it will produce, and only then changes the
+// rack. docs/hosts.md has the table of states and operations.
+
+// A wait polls at doubling intervals.
+const firstPollInterval, maxPollInterval = 500 * time.Microsecond, 20 * time.Millisecond
+
+// Loop is the event loop that owns the rack.Host.
+type Loop interface {
+	// Do calls function on the loop, and waits for that. Once the loop has stopped, it returns driver.ErrStopped.
+	Do(function func(now fabric.Instant)) error
+}
+
+// Options holds what an Agent takes from its process.
+type Options struct {
+	Host     *rack.Host
+	Settings config.RackHost
+	Loop     Loop
+	// GetNow reads the clock of Loop while that does not run.
+	GetNow  func() fabric.Instant
+	Devices Devices
+	Logger  *slog.Logger
+}
+
+// Agent attaches VMs and their devices to the racks of a process. The loop owns its maps.
+type Agent struct {
+	loop    Loop
+	getNow  func() fabric.Instant
+	devices Devices
+	logger  *slog.Logger
+	host    *rack.Host
+	files   *vmFiles
+	locks   vmLocks
+	// attachments holds the VMs that the API has attached, and detachments those of which a restart must know that
+	// they have left. No VM is in both.
+	attachments map[admin.VMName]*attachment
+	detachments map[admin.VMName]*detachment
+	// configured holds the VMs of the configuration, which each start of the process hosts.
+	configured map[admin.VMName]config.VM
+	// staysMutex orders the calls of saveStays.
+	staysMutex sync.Mutex
+	// stopWorkers ends watchVMs, and waits for that.
+	stopWorkers func()
+}
+
+// Start restores the VMs of the previous process. It precedes the loop.
+func Start(options Options) (*Agent, error) {
+	settings := options.Settings
+	agent := &Agent{
+		loop: options.Loop, getNow: options.GetNow, devices: options.Devices, logger: options.Logger, host: options.Host,
+		files: newVMFiles(settings.Admin), configured: listConfiguredVMs(settings),
+		attachments: map[admin.VMName]*attachment{}, detachments: map[admin.VMName]*detachment{},
+	}
+	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
+		agent.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
+	})
+	if err := agent.files.openCopies(settings.Path, agent.configured, agent.logger); err != nil {
+		return nil, err
+	}
+	if err := agent.restoreVMs(); err != nil {
+		return nil, err
+	}
+	if err := agent.restoreMarkers(); err != nil {
+		return nil, err
+	}
+	agent.restoreStays()
+	agent.files.copyAll(agent.configured)
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { agent.watchVMs(ctx) })
+	agent.stopWorkers = func() {
+		cancel()
+		workers.Wait()
+	}
+	return agent, nil
+}
+
+// RegisterHandlers serves the VM operations of the admin API.
+func (agent *Agent) RegisterHandlers(server *admin.Server) {
+	admin.AttachVM.Handle(server, agent.AttachVM)
+	admin.DetachVM.Handle(server, agent.DetachVM)
+	admin.ActivateVM.Handle(server, agent.ActivateVM)
+	admin.PrepareDeparture.Handle(server, agent.PrepareDeparture)
+	admin.PauseVM.Handle(server, agent.PauseVM)
+	admin.BeginMigration.Handle(server, agent.BeginMigration)
+	admin.CommitMigration.Handle(server, agent.CommitMigration)
+	admin.AbortMigration.Handle(server, agent.AbortMigration)
+	admin.ListProbeTargets.Handle(server, agent.ListProbeTargets)
+	admin.WaitForVM.Handle(server, agent.WaitForVM)
+	admin.ListVMs.Handle(server, agent.ListVMs)
+}
+
+// PrepareRestart waits for the disk while the loop still forwards frames, so that Close does not.
+func (agent *Agent) PrepareRestart() error {
+	agent.saveStays()
+	// execve waits for a thread in fsync.
+	agent.files.runningSyncs.Lock()
+	defer agent.files.runningSyncs.Unlock()
+	return nil
+}
+
+// callOnLoop returns the results of function, or the error of a loop that has stopped.
+func callOnLoop[Result any](loop Loop, function func(now fabric.Instant) (Result, error)) (result Result, err error) {
+	stopErr := loop.Do(func(now fabric.Instant) { result, err = function(now) })
+	return result, cmp.Or(stopErr, err)
+}
+
+func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
+	names := map[admin.VMName]config.VM{}
+	for _, configured := range settings.Racks {
+		for _, vm := range configured.VMs {
+			names[admin.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = vm
+		}
+	}
+	return names
+}
+
+// MarkUnlisted runs on the loop. A VM that next lacks stays until the restart, but another rack may start it before that.
+func (agent *Agent) MarkUnlisted(next config.RackHost) {
+	listed := listConfiguredVMs(next)
+	for name := range agent.configured {
+		if attached := agent.attachments[name]; attached == nil || attached.origin.IsConfigured {
+			agent.host.SetUnlisted(name.Rack, name.GetKey(), listed[name] == config.VM{})
+		}
+	}
+}
+
+// Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process.
+func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) error {
+	if err := agent.host.Reconfigure(now, settings); err != nil {
+		return err
+	}
+	previous := agent.configured
+	if agent.configured = listConfiguredVMs(settings); !maps.Equal(previous, agent.configured) {
+		agent.files.copies.configured.Store(new(agent.configured))
+		go agent.saveStays()
+	}
+	forgetIfRemoved := func(name admin.VMName) {
+		if _, err := agent.host.GetVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
+			delete(agent.attachments, name)
+			delete(agent.detachments, name)
+			agent.markChanged(name)
+		}
+	}
+	for name := range previous {
+		forgetIfRemoved(name)
+	}
+	for name := range agent.attachments {
+		forgetIfRemoved(name)
+	}
+	for name := range agent.detachments {
+		forgetIfRemoved(name)
+	}
+	return nil
+}
+
+// vmSnapshot is what the loop has of one VM.
+type vmSnapshot struct {
+	// hostErr is why the rack does not host the VM. If it is nil, state and saved are valid.
+	hostErr      error
+	state        node.VMState
+	saved        savedVM
+	attached     *attachment
+	detached     *detachment
+	isConfigured bool
+}
+
+// takeSnapshot runs on the loop, or while that does not run.
+func (agent *Agent) takeSnapshot(name admin.VMName) vmSnapshot {
+	snapshot := vmSnapshot{attached: agent.attachments[name], detached: agent.detachments[name]}
+	_, snapshot.isConfigured = agent.configured[name]
+	status, err := agent.host.GetVM(name.Rack, name.GetKey())
+	if snapshot.hostErr = err; err != nil {
+		return snapshot
+	}
+	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: agent.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
+	snapshot.saved.GuestTargets, snapshot.saved.StayTimes = status.ProbeTargets, status.StayTimes
+	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
+	if attached := snapshot.attached; attached != nil {
+		snapshot.saved.IsConfigured = attached.origin.IsConfigured
+		snapshot.saved.Identity, snapshot.saved.WasAttachedInactive = attached.origin.Identity, attached.origin.WasAttachedInactive
+		if agent.host.IsDeletionPending(name.Rack, name.GetKey()) {
+			snapshot.saved.Deletion = attached.origin.Deletion
+		}
+		if attached.failure != "" {
+			snapshot.saved.State, snapshot.saved.Failure = attached.stateBeforeFailure, attached.failure
+		}
+	}
+	if status.State.IsActive() {
+		snapshot.saved.TargetRack, _ = agent.host.GetDeparture(name.Rack, name.GetKey())
+	}
+	return snapshot
+}
+
+// inspectVM needs the VM's lock. It checks the device first, so that the state does not lag behind it.
+func (agent *Agent) inspectVM(name admin.VMName) (vmSnapshot, error) {
+	takeSnapshot := func(fabric.Instant) (vmSnapshot, error) { return agent.takeSnapshot(name), nil }
+	snapshot, err := callOnLoop(agent.loop, takeSnapshot)
+	if err != nil || snapshot.attached == nil || agent.verifyDevice(snapshot.attached, snapshot.state == node.VMFailed) {
+		return snapshot, err
+	}
+	return callOnLoop(agent.loop, takeSnapshot)
+}
+
+// inspectHostedVM is inspectVM for a VM that the rack must host.
+func (agent *Agent) inspectHostedVM(name admin.VMName) (vmSnapshot, error) {
+	snapshot, err := agent.inspectVM(name)
+	return snapshot, cmp.Or(err, snapshot.hostErr)
+}
+
+func wrapVMError(name admin.VMName, err error) error {
+	return fmt.Errorf("VM %v of VNI %d in rack %d: %w", name.MAC, name.VNI, name.Rack, err)
+}
+
+// getNextSequence returns the number for the stay after the one with sequence, which is zero for an unmanaged VM.
+func getNextSequence(sequence fabric.Sequence) fabric.Sequence {
+	if sequence == 0 {
+		return 0
+	}
+	return min(sequence+1, fabric.MaxSequence)
+}
+
+// DetachVM serves admin.DetachVM.
+func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
+	defer agent.locks.lockVM(request.VMName)()
+	snapshot, err := agent.inspectHostedVM(request.VMName)
+	if err != nil {
+		return admin.VM{}, err
+	}
+	vm, detached := snapshot.saved.VM, &detachment{Last: snapshot.saved}
+	switch vm.IsMigration, vm.IsInactive = request.IsMigration, request.IsMigration && snapshot.saved.State == node.VMInactive; {
+	case !request.IsMigration:
+		if vm.Sequence = 0; snapshot.saved.State.IsActive() && vm.IsManaged {
+			detached.IsDeleting = true
+		} else if snapshot.saved.State.IsActive() {
+			detached.SilentSince = time.Now()
+		}
+	case snapshot.saved.State != node.VMInactive:
+		vm.Sequence = getNextSequence(vm.Sequence)
+	}
+	device, err := agent.removeVM(&snapshot, detached)
+	switch {
+	case device == nil:
+	case request.IsMigration:
+		device.HandOver()
+	default:
+		device.Release(true)
+	}
+	return vm, err
+}
+
+// ActivateVM serves admin.ActivateVM.
+func (agent *Agent) ActivateVM(_ context.Context, name admin.VMName) (admin.VM, error) {
+	defer agent.locks.lockVM(name)()
+	if _, err := agent.inspectHostedVM(name); err != nil {
+		return admin.VM{}, err
+	}
+	if err := agent.saveActivation(name); err != nil {
+		return admin.VM{}, err
+	}
+	return agent.changeVM(name, agent.host.ActivateVM)
+}
+
+// changeVM needs the VM's lock. It follows saveInAdvance, calls change on the loop, and returns the VM as it is then.
+func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabric.RackID, fabric.Key) error) (admin.VM, error) {
+	var vm admin.VM
+	err := agent.applyChange(name, func(now fabric.Instant) error {
+		err := change(now, name.Rack, name.GetKey())
+		vm = agent.takeSnapshot(name).saved.VM
+		return err
+	})
+	// The rack has added the revision. If this fails, the first file still restores the VM, and the save is repeated.
+	_ = agent.saveChange(name)
+	return vm, err
+}
+
+// describeVM runs on the loop.
+func (agent *Agent) describeVM(status *rack.VMStatus) admin.VMStatus {
+	result := admin.VMStatus{State: status.State, Cause: status.Refusal, VM: admin.VM{
+		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs,
+		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
+	}}
+	if attached := agent.attachments[result.GetName()]; attached != nil {
+		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
+		result.Cause = cmp.Or(attached.failure, result.Cause)
+	}
+	return result
+}
+
+// ListVMs saves each state before it reports it. It reports one that cannot be saved too, because that is logged.
+func (agent *Agent) ListVMs(ctx context.Context, filter admin.VMFilter) ([]admin.VMStatus, error) {
+	list, err := callOnLoop(agent.loop, func(fabric.Instant) ([]admin.VMStatus, error) {
+		list := []admin.VMStatus{}
+		for _, status := range agent.host.ListVMs(func(id fabric.RackID, key fabric.Key) bool {
+			return cmp.Or(filter.Rack, id) == id && cmp.Or(filter.VNI, key.VNI) == key.VNI && cmp.Or(filter.MAC, key.MAC) == key.MAC
+		}) {
+			list = append(list, agent.describeVM(&status))
+		}
+		return list, nil
+	})
+	for _, status := range list {
+		if agent.flushVM(ctx, status.GetName()) != nil && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	return list, err
+}
+
+// WaitForVM returns the VM's last state, also after the timeout.
+func (agent *Agent) WaitForVM(ctx context.Context, request admin.WaitRequest) (admin.VMStatus, error) {
+	if request.TimeoutSeconds < 0 || request.TimeoutSeconds > admin.MaxWaitSeconds {
+		return admin.VMStatus{}, fmt.Errorf("timeout_s is %v, expected 0 to %d", request.TimeoutSeconds, admin.MaxWaitSeconds)
+	}
+	var result admin.VMStatus
+	timeout := time.Duration(cmp.Or(request.TimeoutSeconds, admin.DefaultWaitSeconds) * float64(time.Second))
+	if err := agent.pollLoop(ctx, time.Now().Add(timeout), func(fabric.Instant) (bool, error) {
+		status, err := agent.host.GetVM(request.Rack, request.GetKey())
+		result = agent.describeVM(&status)
+		return status.State == node.VMDurable || status.State == node.VMRefused || status.State == node.VMFailed, err
+	}); err != nil {
+		return result, err
+	}
+	unlock, err := agent.locks.lockVMContext(ctx, request.VMName)
+	if err != nil {
+		return result, err
+	}
+	defer unlock()
+	// The device may have been deleted since its last check.
+	if snapshot, err := agent.inspectVM(request.VMName); err == nil && snapshot.state == node.VMFailed {
+		result = snapshot.saved.VMStatus
+		result.State = node.VMFailed
+	}
+	return result, agent.saveChange(request.VMName)
+}
+
+// pollLoop calls isDone on the loop until it returns true or an error, or until it has run once after deadline.
+func (agent *Agent) pollLoop(ctx context.Context, deadline time.Time, isDone func(fabric.Instant) (bool, error)) error {
+	for interval := firstPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		isLate := time.Now().After(deadline)
+		if isFinal, err := callOnLoop(agent.loop, isDone); isFinal || isLate || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(interval):
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"os"
+
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/rack"
+	"bilvane.example/evpn/internal/tap"
+)
+
+// Devices has the functions of package tap, which a simulation replaces.
+type Devices interface {
+	Inspect(location tap.Location) (tap.Description, error)
+	RecoverIdentity(location tap.Location, mac fabric.MAC) (tap.Identity, error)
+	Open(location tap.Location, expected tap.Identity) (Device, error)
+	RemoveOrphan(location tap.Location, identity tap.Identity)
+}
+
+// Device has the methods of tap.Device, and connects it to the loop.
+type Device interface {
+	rack.Port
+	// Watch and Unwatch run on the loop, which passes the device's frames to reader in between.
+	Watch(reader driver.DeviceReader) error
+	Unwatch()
+	Verify() error
+	Close()
+	Release(shouldReturnToHost bool)
+	Revert()
+	HandOver()
+}
+
+// missingPort is the port of a VM whose device cannot be opened. That VM fails before any frame is written.
+type missingPort struct{}
+
+func (missingPort) WriteFrame([]byte) error { return os.ErrClosed }
+
+// TAPDevices implements Devices with the kernel's devices.
+type TAPDevices struct{ Driver *driver.Driver }
+
+// Inspect is tap.Inspect.
+func (TAPDevices) Inspect(location tap.Location) (tap.Description, error) {
+	return tap.Inspect(location)
+}
+
+// RecoverIdentity is tap.RecoverIdentity.
+func (TAPDevices) RecoverIdentity(location tap.Location, mac fabric.MAC) (tap.Identity, error) {
+	return tap.RecoverIdentity(location, mac)
+}
+
+// RemoveOrphan is tap.RemoveOrphan.
+func (TAPDevices) RemoveOrphan(location tap.Location, identity tap.Identity) {
+	tap.RemoveOrphan(location, identity)
+}
+
+// Open is tap.Open.
+func (devices TAPDevices) Open(location tap.Location, expected tap.Identity) (Device, error) {
+	device, err := tap.Open(location, expected)
+	if err != nil {
+		return nil, err
+	}
+	return tapDevice{device, devices.Driver}, nil
+}
+
+type tapDevice struct {
+	*tap.Device
+	driver *driver.Driver
+}
+
+func (device tapDevice) Watch(reader driver.DeviceReader) error {
+	return device.driver.WatchDevice(device.Descriptor, reader)
+}
+
+func (device tapDevice) Unwatch() { device.driver.UnwatchDevice(device.Descriptor) }
