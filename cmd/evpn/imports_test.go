@@ -36,7 +36,7 @@ var layers = [][]string{
 
 // protocolPackages hold the state machines of the nodes, and what they are built from.
 var protocolPackages = []string{
-	"bgp", "wire", "packet", "mtu", "bfd", "steering", "clock", "table", "session", "peering", "readiness", "replica", "durability", "linkstate", "rib", "gateway", "reflector", "edge", "rack",
+	"bgp", "wire", "packet", "portpolicy", "mtu", "bfd", "steering", "clock", "table", "session", "peering", "readiness", "replica", "durability", "linkstate", "rib", "gateway", "reflector", "edge", "rack",
 	"edge/device", "edge/links", "edge/paths", "edge/tenants", "edge/forwarding", "edge/feeds", "edge/learning",
 }
 

@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 // VM is a virtual machine in a rack.
@@ -17,6 +18,9 @@ type VM struct {
 	IP  fabric.IPv4 `json:"ip,omitempty"`
 	// MACs holds the further source addresses that the VM may use.
 	MACs []fabric.MAC `json:"macs,omitempty"`
+	// VirtualMACs holds the MACs of VRRP that the guest uses although MACs lacks them. A response has it for the VM's next rack.
+	VirtualMACs []fabric.MAC `json:"virtual_macs,omitempty"`
+	portpolicy.Policy
 	// ProbeTargets is the response of ListProbeTargets in the VM's previous rack. No VM in a response has it.
 	ProbeTargets []packet.ProbeTarget `json:"probe_targets,omitempty"`
 	// TAP is an existing TAP device whose interface is the VM. Interface is instead the host's end of a VM's link,
@@ -59,6 +63,8 @@ type VMStatus struct {
 	State node.VMState `json:"state"`
 	// Cause explains node.VMRefused and node.VMFailed.
 	Cause string `json:"cause,omitempty"`
+	// Drops counts the frames of the guest that its port has dropped since the attach, or since the start of the process.
+	Drops portpolicy.Drops `json:"drops,omitempty"`
 }
 
 // VMFilter selects VMs. A zero field selects all.
@@ -84,6 +90,8 @@ type DetachRequest struct {
 	// IsMigration keeps the address from being withdrawn, and makes the response the AttachVM request
 	// for the destination, but for its rack.
 	IsMigration bool `json:"migration,omitempty"`
+	// ShouldReturnToHost leaves VM.Interface up and without its redirection, so that the host's own stack gets its frames.
+	ShouldReturnToHost bool `json:"return_to_host,omitempty"`
 }
 
 // DepartureRequest tells a VM's rack of the destination of its migration.

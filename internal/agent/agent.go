@@ -296,11 +296,12 @@ func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabr
 // describeVM runs on the loop.
 func (agent *Agent) describeVM(status *rack.VMStatus) admin.VMStatus {
 	result := admin.VMStatus{State: status.State, Cause: status.Refusal, VM: admin.VM{
-		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs,
+		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs, VirtualMACs: status.VirtualMACs,
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
 	}}
 	if attached := agent.attachments[result.GetName()]; attached != nil {
 		result.TAP, result.Interface, result.Namespace = attached.origin.TAP, attached.origin.Interface, attached.origin.Namespace
+		result.Policy = attached.origin.Policy
 		result.Cause = cmp.Or(attached.failure, result.Cause)
 	}
 	return result

@@ -14,6 +14,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
 )
@@ -39,7 +40,7 @@ func validateVM(vm *admin.VM) error {
 		return errors.New("expected either tap or interface, not both")
 	case vm.Interface != "" && vm.MAC == 0:
 		return errors.New("interface needs mac, the address of the guest")
-	case !hasDevice && (vm.Namespace != "" || len(vm.MACs) > 0):
+	case !hasDevice && (vm.Namespace != "" || len(vm.MACs)+len(vm.VirtualMACs) > 0):
 		return errors.New("netns and macs apply only with tap or interface")
 	case !hasDevice && (vm.MAC == 0 || vm.IP == 0):
 		return errors.New("expected tap, or both mac and ip, or interface and mac")
@@ -50,7 +51,7 @@ func validateVM(vm *admin.VM) error {
 func newArrival(vm *admin.VM) rack.Arrival {
 	return rack.Arrival{
 		VM: config.VM{VNI: vm.VNI, MAC: vm.MAC, IP: vm.IP, IsManaged: vm.IsManaged}, IsMigration: vm.IsMigration, Sequence: vm.Sequence, MACs: vm.MACs,
-		ProbeTargets: vm.ProbeTargets,
+		ProbeTargets: vm.ProbeTargets, VirtualMACs: vm.VirtualMACs, Policy: vm.Policy,
 	}
 }
 
@@ -237,7 +238,8 @@ func hasSameSettings(left, right *admin.VM) bool {
 	listAllowed := func(vm *admin.VM) []fabric.MAC {
 		return slices.Compact(slices.DeleteFunc(slices.Sorted(slices.Values(vm.MACs)), packet.IsVRRPMAC))
 	}
-	return left.IP == right.IP && left.IsManaged == right.IsManaged && slices.Equal(listAllowed(left), listAllowed(right)) && getLocation(left) == getLocation(right)
+	return left.IP == right.IP && left.IsManaged == right.IsManaged && slices.Equal(listAllowed(left), listAllowed(right)) &&
+		portpolicy.Equal(&left.Policy, &right.Policy) && getLocation(left) == getLocation(right)
 }
 
 // checkAdmission asks the switches before anything is announced. One that accepted an announcement which another

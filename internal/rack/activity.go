@@ -5,6 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 // A port can outlive its guest's stay, and precede it. So only the guest's own frames, or the orchestrator's
@@ -169,7 +170,7 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	claimedIP := packet.GetClaimedIP(frame)
 	if mac != port.key.MAC {
 		if index, entry = host.claimFloatingMAC(now, rack, port, mac); entry == nil {
-			host.counters.PortSource++
+			host.counters.countPortDrop(port, portpolicy.SourceMAC)
 			return nil
 		}
 		host.recordFurtherIP(now, rack, port, mac, claimedIP)

@@ -62,6 +62,10 @@ func (host *Host) continueFanOuts(now fabric.Instant) fabric.Instant {
 }
 
 func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
+	// A third-party switch may have flooded it.
+	if packet.IsLinkConstrained(packet.GetDestination(current.frame)) {
+		return
+	}
 	source := packet.GetSource(current.frame)
 	if _, isProbe := packet.DecodeProbeMAC(source); isProbe && current.ingress == nil {
 		if request, _ := packet.DecodeARP(current.frame); request.Operation == packet.ARPRequest {

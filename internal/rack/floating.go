@@ -7,15 +7,11 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// A port may also send from its allowed MACs and from those of VRRP. Such a MAC floats: the rack hosts it as an
+// A port may also send from the further MACs that mayUseMAC permits. Such a MAC floats: the rack hosts it as an
 // unmanaged VM on the port that has sent from it last, because it can fail over to another guest.
 
 // MaxAllowedMACs bounds Arrival.MACs, apart from the virtual MACs of VRRP.
 const MaxAllowedMACs = 64
-
-func (port *attachedPort) isAllowed(mac fabric.MAC) bool {
-	return mac == port.key.MAC || packet.IsVRRPMAC(mac) || slices.Contains(port.allowedMACs, mac)
-}
 
 func (rack *rack) isFloating(key fabric.Key) bool {
 	port := rack.ports.byKey[key]
@@ -29,7 +25,7 @@ func (rack *rack) listCandidatePorts(holder *attachedPort, key fabric.Key) (cand
 		return nil
 	}
 	for _, port := range rack.ports.byVNI[key.VNI] {
-		if port != holder && slices.Contains(port.allowedMACs, key.MAC) && rack.vms.findActive(port.key) != nil {
+		if port != holder && slices.Contains(port.allowedMACs, key.MAC) && rack.vms.findActive(port.key) != nil && rack.mayUseMAC(port, key.MAC) {
 			candidates = append(candidates, port)
 		}
 	}
@@ -63,11 +59,13 @@ func (rack *rack) findBackupPort(key fabric.Key) *attachedPort {
 	return nil
 }
 
-// claimFloatingMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address.
+// claimFloatingMAC moves mac to port, and returns its VM. That is nil if mac is another VM's own address, or port may not use it.
 func (host *Host) claimFloatingMAC(now fabric.Instant, rack *rack, port *attachedPort, mac fabric.MAC) (slot, *vm) {
 	key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 	if previous := rack.ports.byKey[key]; previous != port {
 		switch _, isTaken := rack.vms.byKey[key]; {
+		case !rack.mayUseMAC(port, mac):
+			return 0, nil
 		case previous != nil && previous.key != key:
 			// The MAC stays in the rack, so the switches need no new route.
 			rack.removePort(key)
@@ -143,12 +141,13 @@ func (rack *rack) hasLiveFloatingMAC(port *attachedPort) bool {
 
 // announceFloatingMACs suggests each MAC that may have arrived with the guest of port.
 func (host *Host) announceFloatingMACs(now fabric.Instant, rack *rack, port *attachedPort) {
+	host.releaseForbiddenMACs(rack, port)
 	for _, mac := range port.allowedMACs {
 		key := fabric.Key{VNI: port.key.VNI, MAC: mac}
 		switch index, isKnown := rack.vms.byKey[key]; {
 		case !isKnown:
 			host.claimFloatingMAC(now, rack, port, mac)
-		case !rack.isFloating(key) || rack.ports.byKey[key] == port:
+		case !rack.isFloating(key) || rack.ports.byKey[key] == port || !rack.mayUseMAC(port, mac):
 		case rack.vms.entries[index].seenAt == 0 || rack.vms.entries[index].activity != activityActive:
 			// Within the rack, a MAC moves only by a frame from it. The probes reach this port too.
 			rack.announceUnseen(now, index)
@@ -166,4 +165,15 @@ func (rack *rack) announceUnseen(now fabric.Instant, index slot) {
 	entry := &rack.vms.entries[index]
 	entry.activity, entry.presentAt, entry.seenAt, entry.isAccepted = activityActive, now, 0, false
 	rack.startTimer(now, index, true)
+}
+
+// listVirtualMACs returns VMStatus.VirtualMACs.
+func (rack *rack) listVirtualMACs(port *attachedPort) []fabric.MAC {
+	macs := slices.Clone(port.allowedMACs)
+	for _, mac := range port.floatingMACs {
+		if rack.vms.findActive(fabric.Key{VNI: port.key.VNI, MAC: mac}) != nil {
+			macs = append(macs, mac)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(macs, port.getMACs().Contains))))
 }

@@ -28,6 +28,8 @@ type Counters struct {
 	// address, and PortWrite those that a port did not take.
 	PortFrameSize uint64 `json:"dropped_port_frame_size"`
 	PortSource    uint64 `json:"dropped_port_source"`
+	// PortPolicy counts the frames that a port has dropped for any other portpolicy.Reason.
+	PortPolicy uint64 `json:"dropped_port_policy"`
 	// PortInactive counts the frames from a port that is not active.
 	PortInactive uint64 `json:"dropped_port_inactive"`
 	PortWrite    uint64 `json:"dropped_port_write"`

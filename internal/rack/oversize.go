@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtu"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 func (host *Host) isOversize(frame []byte) bool {
@@ -24,7 +25,7 @@ func (host *Host) CheckPortMTU(name string, portMTU int) error {
 // rejectOversize drops a port's frame, whose source address has been verified. The limit applies inside the
 // rack too, so that a migration does not change the path MTU.
 func (host *Host) rejectOversize(now fabric.Instant, port *attachedPort, frame []byte) {
-	host.counters.PortFrameSize++
+	host.counters.countPortDrop(port, portpolicy.FrameSize)
 	if reply := host.oversize.ReportWithinLimits(now, host.environment.Logger, host.underlayMTU, port.key.VNI, frame, &port.oversize); len(reply) > 0 {
 		host.writeToPort(port, reply)
 	}

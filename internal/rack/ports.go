@@ -6,6 +6,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/mtu"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 // Port is the network interface of a real host, which answers ARP itself.
@@ -19,8 +20,10 @@ type attachedPort struct {
 	device Port
 	// key is the port's own address.
 	key fabric.Key
-	// allowedMACs may be sources too, as may the virtual MACs of VRRP. floatingMACs holds those that the port has now.
-	allowedMACs, floatingMACs []fabric.MAC
+	// listedMACs is Arrival.MACs, and allowedMACs adds Arrival.VirtualMACs. floatingMACs holds the further MACs that the port has now.
+	listedMACs, allowedMACs, floatingMACs []fabric.MAC
+	policy                                portpolicy.Policy
+	drops                                 portpolicy.Drops
 	// backup is another port that lists key.MAC and has sent from it last, or nil.
 	backup *attachedPort
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
@@ -86,12 +89,12 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 		return
 	}
 	port := rack.ports.byKey[key]
-	switch {
-	case len(frame) < packet.EthernetHeaderSize:
-		host.counters.PortFrameSize++
-		return
-	case port == nil || !port.isAllowed(packet.GetSource(frame)):
+	if port == nil {
 		host.counters.PortSource++
+		return
+	}
+	if reason := rack.checkPortFrame(port, frame); reason != portpolicy.Permitted {
+		host.counters.countPortDrop(port, reason)
 		return
 	}
 	sourcePort := rack.claimPortMAC(port, packet.GetSource(frame))

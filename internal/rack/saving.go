@@ -5,6 +5,7 @@ import (
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 // A rack process saves a change before it takes effect. These methods tell it what the change will be.
@@ -36,7 +37,7 @@ func (host *Host) IsActivatingFrame(id fabric.RackID, key fabric.Key, frame []by
 		return false
 	}
 	_, entry := rack.vms.findHosted(key)
-	return entry != nil && entry.activity == activityPrepared && entry.isActivatedBy(frame)
+	return entry != nil && entry.activity == activityPrepared && entry.isActivatedBy(frame) && rack.checkPortFrame(rack.ports.byKey[key], frame) == portpolicy.Permitted
 }
 
 // IsDeletionPending reports whether rack id announces the deletion of the VM with key, and no switch has answered.

@@ -9,6 +9,7 @@ import (
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
 )
 
 // VMStatus describes a hosted VM.
@@ -31,8 +32,11 @@ type VMStatus struct {
 	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
 	// all the same, so ActivateVM is still a cancellation.
 	HasExpiredDeparture bool
-	// MACs is Arrival.MACs for the VM's next rack.
-	MACs  []fabric.MAC
+	// MACs and Policy are those of Arrival. VirtualMACs holds the MACs of VRRP that the port uses without listing them.
+	MACs, VirtualMACs []fabric.MAC
+	Policy            portpolicy.Policy
+	// Drops counts since the VM's arrival in this process.
+	Drops portpolicy.Drops
 	State node.VMState
 	// Refusal is the cause of node.VMRefused.
 	Refusal string
@@ -88,15 +92,9 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 		status.State = node.VMPending
 	}
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
-		status.GuestIPs, status.FurtherIPs, status.MACs = slices.Clone(port.guestIPs), maps.Clone(port.furtherIPs), slices.Clone(port.allowedMACs)
+		status.GuestIPs, status.FurtherIPs, status.MACs = slices.Clone(port.guestIPs), maps.Clone(port.furtherIPs), slices.Compact(slices.Sorted(slices.Values(port.listedMACs)))
 		status.ProbeTargets = slices.Clone(port.probeTargets)
-		for _, mac := range port.floatingMACs {
-			if floating := rack.vms.findActive(fabric.Key{VNI: entry.key.VNI, MAC: mac}); floating != nil && packet.IsVRRPMAC(mac) {
-				status.MACs = append(status.MACs, mac)
-			}
-		}
-		slices.Sort(status.MACs)
-		status.MACs = slices.Compact(status.MACs)
+		status.VirtualMACs, status.Policy, status.Drops = rack.listVirtualMACs(port), port.policy, maps.Clone(port.drops)
 	}
 	return status
 }

@@ -1,0 +1,66 @@
+package rack
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/portpolicy"
+)
+
+func (port *attachedPort) getMACs() portpolicy.MACs {
+	return portpolicy.MACs{Own: port.key.MAC, Further: port.listedMACs}
+}
+
+// checkPortFrame returns why port must drop frame, before that has any effect on the rack.
+func (rack *rack) checkPortFrame(port *attachedPort, frame []byte) portpolicy.Reason {
+	switch {
+	case len(frame) < packet.EthernetHeaderSize:
+		return portpolicy.FrameSize
+	case !rack.mayUseMAC(port, packet.GetSource(frame)):
+		return portpolicy.SourceMAC
+	case packet.IsLinkConstrained(packet.GetDestination(frame)):
+		return portpolicy.LinkConstrained
+	}
+	return port.policy.Check(frame, port.getMACs())
+}
+
+// mayUseMAC reports whether mac may be the source of port. One without declared IPs may also use each virtual MAC of VRRP
+// that no other port lists. The destination of a migration reserves none before its guest arrives.
+func (rack *rack) mayUseMAC(port *attachedPort, mac fabric.MAC) bool {
+	switch {
+	case port.getMACs().Contains(mac):
+		return true
+	case !packet.IsVRRPMAC(mac) || port.policy.IsRestrictive():
+		return false
+	case rack.ports.byKey[fabric.Key{VNI: port.key.VNI, MAC: mac}] == port:
+		// A port that lists mac would have taken it, in releaseForbiddenMACs.
+		return true
+	}
+	return !slices.ContainsFunc(rack.ports.byVNI[port.key.VNI], func(other *attachedPort) bool {
+		return slices.Contains(other.listedMACs, mac) && !rack.isPrepared(other.key)
+	})
+}
+
+// releaseForbiddenMACs takes each MAC that port lists from a port that does not.
+func (host *Host) releaseForbiddenMACs(rack *rack, port *attachedPort) {
+	for _, mac := range port.listedMACs {
+		key := fabric.Key{VNI: port.key.VNI, MAC: mac}
+		if holder := rack.ports.byKey[key]; holder != nil && !holder.getMACs().Contains(mac) {
+			rack.releaseFloatingMAC(key)
+			host.observeChange(rack.id, holder.key)
+		}
+	}
+}
+
+// countPortDrop counts a frame that port has dropped for reason.
+func (counters *Counters) countPortDrop(port *attachedPort, reason portpolicy.Reason) {
+	switch port.drops.Add(reason); reason {
+	case portpolicy.FrameSize:
+		counters.PortFrameSize++
+	case portpolicy.SourceMAC:
+		counters.PortSource++
+	default:
+		counters.PortPolicy++
+	}
+}
