@@ -94,7 +94,6 @@ The README has each but the design limits of the last five rows.
 | A silent guest stays in its old rack if it [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
 | [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |
-| [Another program's tc filter gives a guest's frames to the host](bugs/removed-redirect-exposes-host.md) | only read |
 | [A rack process whose `admin` was edited by hand finds no VMs](bugs/restart-with-new-admin-path-drops-vms.md) | only read |
 | [Calls for a managed VM within the clocks' error are misordered](bugs/deletion-after-cancellation-withdraws-next-stay.md) | a design limit |
 | [A solicitation gets the old router flag for one probe and replication](bugs/stale-router-flag-deletes-default-route.md) | a design limit |

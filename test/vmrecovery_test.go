@@ -338,7 +338,7 @@ func TestRedirectionIsRepairedAndEndsWithDetach(t *testing.T) {
 		client.waitForSuccess("ping -c 1 -W 1 192.168.0.2")
 	}
 	nodes.migrateGuest(2, 1, 2)
-	nodes.expectCommand("vm detach"+formatVMFlags(2, 2), 0, "detached")
+	nodes.expectCommand("vm detach --return-to-host"+formatVMFlags(2, 2), 0, "detached")
 	if remainder := host.expectSuccess("tc filter show ingress dev vnet0") + host.expectSuccess("ip link"); strings.Contains(remainder, "mirred") || strings.Contains(remainder, own+":") {
 		t.Errorf("the detach has left a filter or %s:\n%s", own, remainder)
 	}

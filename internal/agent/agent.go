@@ -241,6 +241,9 @@ func getNextSequence(sequence fabric.Sequence) fabric.Sequence {
 
 // DetachVM serves admin.DetachVM.
 func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (admin.VM, error) {
+	if request.IsMigration && request.ShouldReturnToHost {
+		return admin.VM{}, errors.New("expected either migration or return_to_host, not both")
+	}
 	defer agent.locks.lockVM(request.VMName)()
 	snapshot, err := agent.inspectHostedVM(request.VMName)
 	if err != nil {
@@ -263,7 +266,7 @@ func (agent *Agent) DetachVM(_ context.Context, request admin.DetachRequest) (ad
 	case request.IsMigration:
 		device.HandOver()
 	default:
-		device.Release(true)
+		device.Release(request.ShouldReturnToHost)
 	}
 	return vm, err
 }

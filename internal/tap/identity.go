@@ -130,7 +130,7 @@ func RecoverIdentity(location Location, mac fabric.MAC) (Identity, error) {
 		}
 		defer handle.Close()
 		if location.IsInterface {
-			if filters, err := listFilters(handle, description.Identity.Index); err != nil || len(filters) > 0 {
+			if filters, _, err := listFilters(handle, description.Identity.Index); err != nil || len(filters) > 0 {
 				return description.Identity, err
 			}
 			return Identity{}, ErrOtherDevice
@@ -155,7 +155,7 @@ func RecoverIdentity(location Location, mac fabric.MAC) (Identity, error) {
 // such as a port of a bridge, has no IP address, and its guest may be in another namespace. A device that has been
 // created again has had no carrier, unless it was attached since; the file of that VM is then newer, and opens it first.
 func checkUsedUplink(handle *netlink.Handle, index int) error {
-	addresses, err := handle.AddrList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index}}, netlink.FAMILY_ALL)
+	addresses, err := handle.AddrList(newLink(index), netlink.FAMILY_ALL)
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return err
 	}

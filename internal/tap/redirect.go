@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -19,8 +19,8 @@ import (
 // the kernel takes about 50 ms to delete one, and a process that exits would delete its devices one by one.
 
 const (
-	// filterPriority is after the ones that libvirt uses to police a guest's traffic.
-	filterPriority = 0x4556
+	// netlinkTimeout bounds each request of a netlink.Handle, which has no timeout by default.
+	netlinkTimeout = 10 * time.Second
 	// addressGenerationNone is IN6_ADDR_GEN_MODE_NONE.
 	addressGenerationNone = 1
 	// ownNamePrefix and the index of the hypervisor's interface name the second device.
@@ -29,34 +29,67 @@ const (
 
 // redirection is the state of a Device with Location.IsInterface.
 type redirection struct {
-	// handle is bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
+	// handle and chains are bound to the network namespace of guestIndex, the hypervisor's interface, and of ownIndex, the second device.
 	handle               *netlink.Handle
+	chains               chainRedirector
 	guestIndex, ownIndex int
-	// wasRedirected means that the interface had a filter before Open.
-	wasRedirected bool
+	// wasRedirected and wasUp describe the interface before Open.
+	wasRedirected, wasUp bool
 }
 
 func getOwnName(guestIndex int) string { return fmt.Sprint(ownNamePrefix, guestIndex) }
 
-func (device *Device) openInterface() (err error) {
+// openRedirection runs in the network namespace of the interface with guestIndex, and changes nothing.
+func openRedirection(guestIndex int) (*redirection, error) {
 	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	opened := &redirection{handle: handle, guestIndex: guestIndex}
+	var filters []*netlink.U32
+	if err = handle.SetSocketTimeout(netlinkTimeout); err == nil {
+		filters, _, err = listFilters(handle, guestIndex)
+	}
+	if opened.wasRedirected = len(filters) > 0; err == nil {
+		opened.chains, err = openChainRedirector()
+	}
+	if err != nil {
+		opened.close()
+		return nil, err
+	}
+	return opened, nil
+}
+
+// removeFormerRedirection undoes Release for a TAP device that was a hypervisor's interface, and is now a guest itself.
+func removeFormerRedirection(index int) error {
+	former, err := openRedirection(index)
+	if err != nil {
+		return err
+	}
+	defer former.close()
+	if !former.wasRedirected {
+		return nil
+	}
+	former.remove()
+	return former.handle.LinkSetUp(newLink(index))
+}
+
+func (device *Device) openInterface() error {
+	opened, err := openRedirection(device.Identity.Index)
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if err != nil {
-			handle.Close()
+		if device.redirection == nil {
+			opened.close()
 		}
 	}()
+	handle := opened.handle
 	guest, err := handle.LinkByIndex(device.Identity.Index)
 	if err != nil {
 		return err
 	}
 	if err := checkGuestLink(handle, guest); err != nil {
-		return err
-	}
-	filters, err := listFilters(handle, device.Identity.Index)
-	if err != nil {
 		return err
 	}
 	// The name makes a second use of the interface fail, also in another process.
@@ -66,9 +99,11 @@ func (device *Device) openInterface() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("create TAP device %s: %w", device.name, err)
 	}
-	device.redirection = &redirection{handle: handle, guestIndex: device.Identity.Index, wasRedirected: len(filters) > 0}
+	device.redirection, opened.wasUp = opened, guest.Attrs().Flags&net.FlagUp != 0
 	if err = device.connectLinks(guest); err != nil {
-		device.Release(!device.redirection.wasRedirected)
+		device.restoreInterface()
+	} else if !opened.wasRedirected {
+		opened.chains.removeUnusedChains()
 	}
 	return err
 }
@@ -129,71 +164,58 @@ func (device *Device) clearPersistence() {
 // repair adds what is missing of the redirection. It returns an error if either interface has been deleted.
 func (redirection *redirection) repair() error {
 	handle := redirection.handle
-	err := errors.Join(redirectInput(handle, redirection.ownIndex, redirection.guestIndex), redirectInput(handle, redirection.guestIndex, redirection.ownIndex))
-	if _, guestErr := handle.LinkByIndex(redirection.guestIndex); errors.As(guestErr, &netlink.LinkNotFoundError{}) {
+	guest, err := handle.LinkByIndex(redirection.guestIndex)
+	if errors.As(err, &netlink.LinkNotFoundError{}) {
 		return errors.New("the interface has been deleted")
-	}
-	if err != nil {
-		return fmt.Errorf("redirect frames with tc, which needs sch_ingress, cls_u32 and act_mirred: %w", err)
+	} else if err != nil {
+		return err
 	}
 	own, err := handle.LinkByIndex(redirection.ownIndex)
-	if err == nil && own.Attrs().Flags&net.FlagUp == 0 {
-		err = handle.LinkSetUp(own)
-	}
 	if err != nil {
-		return fmt.Errorf("set up %s: %w", getOwnName(redirection.guestIndex), err)
+		return fmt.Errorf("find %s: %w", getOwnName(redirection.guestIndex), err)
+	}
+	if err := errors.Join(redirection.redirectInput(own.Attrs(), redirection.guestIndex), redirection.redirectInput(guest.Attrs(), redirection.ownIndex)); err != nil {
+		return err
+	}
+	if own.Attrs().Flags&net.FlagUp == 0 {
+		if err := handle.LinkSetUp(own); err != nil {
+			return fmt.Errorf("set up %s: %w", own.Attrs().Name, err)
+		}
 	}
 	return nil
 }
 
-func newFilter(index int) *netlink.U32 {
-	return &netlink.U32{FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_INGRESS, Priority: filterPriority, Protocol: unix.ETH_P_ALL}}
+// redirectInput needs netfilter only behind another program's tc filter.
+func (redirection *redirection) redirectInput(from *netlink.LinkAttrs, toIndex int) error {
+	chainErr := redirection.chains.redirectInput(from, toIndex)
+	hasOtherFilter, err := redirectByFilter(redirection.handle, from.Index, toIndex)
+	switch {
+	case err != nil:
+		return fmt.Errorf("redirect frames with tc, which needs sch_ingress, cls_u32 and act_mirred: %w", err)
+	case hasOtherFilter && chainErr != nil:
+		return fmt.Errorf("redirect frames behind the other tc filter of %s, which needs nf_tables and nft_dup_netdev: %w", from.Name, chainErr)
+	}
+	return nil
 }
 
-// listFilters returns the filters that any rack process has added to the interface with index.
-func listFilters(handle *netlink.Handle, index int) (own []*netlink.U32, err error) {
-	filters, err := handle.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index}}, netlink.HANDLE_MIN_INGRESS)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-		return nil, err
-	}
-	for _, filter := range filters {
-		if u32, isU32 := filter.(*netlink.U32); isU32 && u32.Priority == filterPriority {
-			own = append(own, u32)
-		}
-	}
-	return own, nil
+// setGuestDown, like remove, fails only if the interface is gone.
+func (redirection *redirection) setGuestDown() {
+	_ = redirection.handle.LinkSetDown(newLink(redirection.guestIndex))
 }
 
-// redirectInput adds its filter before it deletes an earlier one, so that no frame reaches the host in between.
-func redirectInput(handle *netlink.Handle, fromIndex, toIndex int) error {
-	previous, err := listFilters(handle, fromIndex)
-	if err != nil || len(previous) == 1 && slices.ContainsFunc(previous[0].Actions, func(action netlink.Action) bool {
-		mirred, isMirred := action.(*netlink.MirredAction)
-		return isMirred && mirred.Ifindex == toIndex
-	}) {
-		return err
-	}
-	ingress := &netlink.Ingress{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: fromIndex, Parent: netlink.HANDLE_INGRESS}}
-	if err := handle.QdiscAdd(ingress); err != nil && !errors.Is(err, unix.EEXIST) {
-		return err
-	}
-	filter := newFilter(fromIndex)
-	filter.Actions = []netlink.Action{netlink.NewMirredAction(toIndex)}
-	if err := handle.FilterAdd(filter); err != nil {
-		return err
-	}
-	for _, outdated := range previous {
-		filter = newFilter(fromIndex)
-		filter.Handle = outdated.Handle
-		err = errors.Join(err, handle.FilterDel(filter))
-	}
-	return err
+// remove returns the interface to the host.
+func (redirection *redirection) remove() {
+	_ = redirection.handle.FilterDel(newFilter(redirection.guestIndex, filterPriority))
+	redirection.chains.removeChain(redirection.guestIndex)
 }
 
-// removeFilters returns the interface to the host.
-func (redirection *redirection) removeFilters() {
-	// It fails if the interface is gone.
-	_ = redirection.handle.FilterDel(newFilter(redirection.guestIndex))
+func (redirection *redirection) close() {
+	redirection.handle.Close()
+	redirection.chains.close()
+}
+
+func newLink(index int) netlink.Link {
+	return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: index}}
 }
 
 // RemoveOrphan deletes the second device that an earlier process has left for the interface with identity, if that

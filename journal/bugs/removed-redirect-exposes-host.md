@@ -15,6 +15,6 @@
 Found by an independent tester (a model).
 
 `Device.Verify` adds both filters again and sets `evpnN` up, once a second and at each call for the VM. It fails the VM if it cannot.
-The host still gets the guest's frames for up to that second, and does so for good behind another program's filter that accepts them at a lower priority number.
+That left up to a second of exposure, and a lasting one behind another program's filter. [A second redirection](../fail-closed-interfaces.md) has ended both.
 
 Tests: `test/bugs/reports/removed_redirect_exposes_host.py`, `TestRedirectionIsRepairedAndEndsWithDetach`.

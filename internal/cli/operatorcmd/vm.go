@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,25 +106,23 @@ func addDeviceFlags(command *cobra.Command, vm *admin.VM, prefix string) {
 
 func newAttachCommand() *cobra.Command {
 	var options vmOptions
-	var allowedMACs []string
+	var port portFlags
 	vm := &options.vm
 	command := options.newCommand("attach", "Attach a VM to a tenant segment", "attached to", func(ctx context.Context) (admin.VM, error) {
-		vm.Namespace, vm.MACs = getNamespacePath(vm.Namespace), make([]fabric.MAC, len(allowedMACs))
-		for index, text := range allowedMACs {
-			if err := vm.MACs[index].UnmarshalText([]byte(text)); err != nil {
-				return *vm, fmt.Errorf("--macs: %w", err)
-			}
+		if err := port.parseInto(vm); err != nil {
+			return *vm, err
 		}
+		vm.Namespace = getNamespacePath(vm.Namespace)
 		return options.client.AttachVM(ctx, *vm)
 	})
 	command.Long = "Attach a VM to a tenant segment. Repeating the command changes nothing. With --tap, --mac defaults to the device's address."
 	command.Example = `  evpn vm attach --admin rack.sock --rack 1 --vni 100 --tap eth0 --netns guest --ip 192.168.0.20
-  evpn vm attach --admin rack.sock --rack 1 --vni 100 --interface vm1 --mac 02:00:00:00:00:14 --managed`
+  evpn vm attach --admin rack.sock --rack 1 --vni 100 --interface vm1 --mac 02:00:00:00:00:14 --managed --ips 192.168.0.20,fd00::20`
 	addDeviceFlags(command, vm, "")
 	flags := command.Flags()
 	flags.TextVar(&vm.IP, "ip", fabric.IPv4(0), "IPv4 `address` of the VM")
 	flags.Lookup("ip").DefValue = ""
-	flags.StringSliceVar(&allowedMACs, "macs", nil, "further MAC `addresses` that the VM may send from")
+	port.addFlags(command, vm)
 	flags.BoolVar(&vm.IsManaged, "managed", false, "announce a sequence number instead of RARP and gratuitous ARP")
 	flags.Uint64Var((*uint64)(&vm.Sequence), "sequence", 0, "`number` of a managed VM, above that of its previous location (default: the wall clock)")
 	flags.BoolVar(&vm.IsInactive, "inactive", false, "leave the address where it is until the guest's first RARP, or 'evpn vm activate'")
@@ -132,11 +131,14 @@ func newAttachCommand() *cobra.Command {
 
 func newDetachCommand() *cobra.Command {
 	var options vmOptions
+	var request admin.DetachRequest
 	command := options.newCommand("detach", "Delete a VM and release its device", "detached from", func(ctx context.Context) (admin.VM, error) {
-		return options.client.DetachVM(ctx, admin.DetachRequest{VMName: options.vm.GetName(), IsMigration: options.vm.IsMigration})
+		request.VMName = options.vm.GetName()
+		return options.client.DetachVM(ctx, request)
 	})
 	command.Example = "  evpn vm detach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14"
-	command.Flags().BoolVar(&options.vm.IsMigration, "migration", false, "the VM has moved to another rack, so do not withdraw its address")
+	command.Flags().BoolVar(&request.IsMigration, "migration", false, "the VM has moved to another rack, so do not withdraw its address")
+	command.Flags().BoolVar(&request.ShouldReturnToHost, "return-to-host", false, "leave the VM's --interface up, and let the host's own network stack get its frames")
 	requireFlags(command, "mac")
 	return command
 }
@@ -151,7 +153,8 @@ func writeVMs(list ...admin.VMStatus) func(io.Writer) error {
 			}
 			rows = append(rows, []field{
 				{"rack", vm.Rack}, {"vni", vm.VNI}, {"mac", vm.MAC}, {"ip", vm.IP}, {"state", vm.State}, {"sequence", sequence},
-				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(vm.MACs)}, {"cause", vm.Cause},
+				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(slices.Concat(vm.MACs, vm.VirtualMACs))},
+				{"ips", joinValues(vm.IPs)}, {"drops", formatDrops(vm.Drops)}, {"cause", vm.Cause},
 			})
 		}
 		return writeTable(output, rows)
