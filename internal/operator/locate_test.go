@@ -41,8 +41,10 @@ func (f *Fabric) addNodeWithRecords(t *testing.T, name string, role admin.Role, 
 	listBindings := func(filter admin.AddressFilter) []fabric.Binding {
 		return slices.DeleteFunc(slices.Clone(bindings), func(binding fabric.Binding) bool { return binding.IP != filter.IP && binding.MAC != filter.MAC })
 	}
+	lostSessions := node.Reasons{{Kind: node.ReasonSessionDown, Peer: 1}, {Kind: node.ReasonSessionDown, Peer: 2}}
 	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) {
-		return admin.Status{IsServing: true, AddressCount: len(records)}, nil
+		// Without a majority the source is the largest table, and not the first node to answer.
+		return admin.Status{IsServing: true, AddressCount: len(records), Reasons: lostSessions}, nil
 	})
 	admin.ListBindings.Handle(server, func(_ context.Context, filter admin.AddressFilter) ([]fabric.Binding, error) {
 		return listBindings(filter), nil
