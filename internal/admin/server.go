@@ -14,6 +14,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"bilvane.example/evpn/internal/fabric"
 )
 
 const (
@@ -64,7 +66,11 @@ func DecodeRequest(body io.Reader, request any) error {
 // readRequest answers with status 400 unless isValid.
 func readRequest[Request any](writer http.ResponseWriter, httpRequest *http.Request, sizeLimit int64) (request Request, isValid bool) {
 	err := DecodeRequest(http.MaxBytesReader(writer, httpRequest.Body, sizeLimit), &request)
-	switch any(request).(type) {
+	switch request := any(request).(type) {
+	case fabric.Key:
+		if err == nil && (request.VNI == 0 || request.MAC == 0) {
+			err = errors.New("vni and mac are required, and must not be zero")
+		}
 	case Empty, RackFilter, VMFilter, BackupRequest:
 		if errors.Is(err, io.EOF) {
 			err = nil

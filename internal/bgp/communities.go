@@ -47,6 +47,15 @@ func NewRouteTarget(asn uint16, number uint32) ExtendedCommunity {
 	return NewExtendedCommunity(KindTargetTwoOctetAS, uint64(asn)<<32|uint64(number))
 }
 
+// GetDerivedTarget returns the route target that FRR derives in place of community, if that is one with a 4-octet AS
+// number: it keeps the low 16 bits. Any other community is returned unchanged.
+func (community ExtendedCommunity) GetDerivedTarget() ExtendedCommunity {
+	if community.Kind() != KindTargetFourOctetAS {
+		return community
+	}
+	return NewRouteTarget(uint16(community>>16), uint32(uint16(community)))
+}
+
 // NewMobility returns a MAC Mobility community without the sticky flag (RFC 7432 section 7.7).
 func NewMobility(sequence uint32) ExtendedCommunity {
 	return NewExtendedCommunity(KindMobility, uint64(sequence))

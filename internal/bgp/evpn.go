@@ -114,6 +114,11 @@ func (nlri NLRI) AppendKey(buffer []byte) []byte {
 	return buffer
 }
 
+// IsHostRoute reports whether nlri locates one host: a type 2 route, or a type 5 route whose prefix is a whole address.
+func (nlri NLRI) IsHostRoute() bool {
+	return nlri.Type() == RouteMACIP || nlri.Type() == RoutePrefix && int(nlri[offsetPayload]) == 8*nlri.getPrefixSize()
+}
+
 func (nlri NLRI) getPrefixSize() int { return (len(nlri) - offsetPayload - 4) / 2 }
 
 // CheckRoute returns a WithdrawError if nlri, advertised by update, has an invalid field or lacks

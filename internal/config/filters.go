@@ -21,18 +21,32 @@ func (filter *Filter) hasSource(source fabric.IPv4) bool {
 		slices.ContainsFunc(filter.Sources, func(prefix netip.Prefix) bool { return prefix.Contains(source.Addr()) })
 }
 
+// ListRouteTargets returns the route targets that filter permits in a fabric with the AS number asn. A target of that AS
+// includes the form that FRR derives, which names the same tenant segment.
+func (filter *Filter) ListRouteTargets(asn uint32) []bgp.RouteTarget {
+	targets := slices.Clone(filter.RouteTargets)
+	for _, target := range filter.RouteTargets {
+		community := bgp.ExtendedCommunity(target)
+		if derived := bgp.RouteTarget(community.GetDerivedTarget()); uint32(community.Value()>>16) == asn && !slices.Contains(targets, derived) {
+			targets = append(targets, derived)
+		}
+	}
+	return targets
+}
+
 // GetRouteTargets returns the route targets that every filter of routerID or source permits, or nil if no filter applies.
 // A speaker that has both the router ID and a source of one filter gets only that filter, so speakers can share a source.
 func (reflector *Reflector) GetRouteTargets(routerID fabric.RouterID, source fabric.IPv4) (permitted []bgp.RouteTarget) {
 	for _, filter := range reflector.Filters {
+		targets := filter.ListRouteTargets(reflector.ASN)
 		switch hasRouterID, hasSource := filter.RouterID == routerID, filter.hasSource(source); {
 		case hasRouterID && hasSource:
-			return filter.RouteTargets
+			return targets
 		case !hasRouterID && !hasSource:
 		case permitted == nil:
-			permitted = slices.Clone(filter.RouteTargets)
+			permitted = targets
 		default:
-			permitted = slices.DeleteFunc(permitted, func(target bgp.RouteTarget) bool { return !slices.Contains(filter.RouteTargets, target) })
+			permitted = slices.DeleteFunc(permitted, func(target bgp.RouteTarget) bool { return !slices.Contains(targets, target) })
 		}
 	}
 	return permitted

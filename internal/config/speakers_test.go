@@ -86,3 +86,16 @@ func TestAnotherRouterIDAvoidsNoFilter(t *testing.T) {
 		}
 	}
 }
+
+func TestFilterIncludesDerivedTargetOnlyOfOwnAS(t *testing.T) {
+	const ownASN, otherASN = 4200000001, 4200000002
+	makeTarget := func(asn uint64) bgp.RouteTarget {
+		return bgp.RouteTarget(bgp.NewExtendedCommunity(bgp.KindTargetFourOctetAS, asn<<16|100))
+	}
+	settings := Reflector{Filters: []Filter{{RouterID: 1, RouteTargets: []bgp.RouteTarget{makeTarget(ownASN), makeTarget(otherASN)}}}}
+	settings.ASN = ownASN
+	expected := []bgp.RouteTarget{makeTarget(ownASN), makeTarget(otherASN), bgp.RouteTarget(bgp.NewRouteTarget(59905, 100))}
+	if targets := settings.GetRouteTargets(1, 1); !reflect.DeepEqual(targets, expected) {
+		t.Errorf("the route targets are %#v, expected %#v", targets, expected)
+	}
+}

@@ -169,5 +169,6 @@ func findPMSI(attributes []byte) bgp.PMSI {
 
 // hasRouteTarget also accepts the target that FRR derives from the low 16 bits of a 4-octet AS number.
 func (g *Gateway) hasRouteTarget(communities bgp.ExtendedCommunities, vni fabric.VNI) bool {
-	return hasCommunity(communities, g.getRouteTarget(vni)) || hasCommunity(communities, bgp.NewRouteTarget(uint16(g.asn), uint32(vni)))
+	target := g.getRouteTarget(vni)
+	return hasCommunity(communities, target) || hasCommunity(communities, target.GetDerivedTarget())
 }

@@ -200,8 +200,20 @@ func (g *Gateway) importChange(news change) {
 	if news.sender != nil && (isProven || best != nil && !news.isWithdrawal && g.isLaterLocation(best, &record, since)) {
 		g.writeAddress(&record, best)
 	} else {
-		g.importer.scheduleCorrection(g.now, news.key)
+		g.reviewAddress(news.key)
 	}
+}
+
+// reviewAddress schedules a correction of key. While the record points to a rack without a reachable VTEP, a delay
+// protects no traffic, so a confirmed path to a reachable one replaces it at once.
+func (g *Gateway) reviewAddress(key fabric.Key) {
+	record := g.getRecord(key)
+	if rack := g.importer.racks[record.Location()]; rack != nil && !rack.isReachable() && g.getContradictionTime(&record) == 0 {
+		if best := g.selectPath(&record, g.isConfirmed); best != nil && best.vtep.isReachable && best.rack != rack.id {
+			g.writeAddress(&record, best)
+		}
+	}
+	g.importer.scheduleCorrection(g.now, key)
 }
 
 func (g *Gateway) correctFirst() {
@@ -229,7 +241,7 @@ func (g *Gateway) correctAddress(key fabric.Key) {
 	}
 }
 
-// auditSegment schedules a correction of each key of vni that has a path or a third-party rack, and
+// auditSegment reviews each key of vni that has a path or a third-party rack, and
 // returns how many those are.
 func (g *Gateway) auditSegment(vni fabric.VNI) int {
 	im := &g.importer
@@ -246,7 +258,7 @@ func (g *Gateway) auditSegment(vni fabric.VNI) int {
 		})
 	}
 	for _, mac := range macs {
-		im.scheduleCorrection(g.now, fabric.Key{VNI: vni, MAC: mac})
+		g.reviewAddress(fabric.Key{VNI: vni, MAC: mac})
 	}
 	return len(macs)
 }

@@ -138,3 +138,17 @@ func TestRetainedPathStaysDoubtedAfterMoveWithEqualMobility(t *testing.T) {
 		f.expectLocation(t, test.expectedRack)
 	}
 }
+
+func TestAddressOfTwoVTEPsFailsOverWithoutDelay(t *testing.T) {
+	for reflectorCount := 1; reflectorCount <= 2; reflectorCount++ {
+		f := newConnectedFixture(t, reflectorCount)
+		f.advertiseRoutes(newMACRoute(lowVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0)), newMACRoute(highVTEP, testKey, fabric.ESI{}, bgp.NewMobility(0)))
+		f.runFor(time.Minute)
+		for _, r := range f.reflectors {
+			f.expectLocation(t, lowRack)
+			r.disconnect(lowVTEP)
+			f.runFor(correctionDelay / 10)
+		}
+		f.expectLocation(t, highRack)
+	}
+}

@@ -65,6 +65,10 @@ func (rack *importedRack) findAttachment(member *vtep) *attachment {
 	return nil
 }
 
+func (rack *importedRack) isReachable() bool {
+	return slices.ContainsFunc(rack.attachments, func(a *attachment) bool { return a.vtep.isReachable })
+}
+
 func (im *importer) countRoute(from *vtep, speaker fabric.RouterID, delta int) {
 	from.routeCount += delta
 	im.speakerRouteCounts[speaker] += delta

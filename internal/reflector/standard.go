@@ -30,7 +30,7 @@ func (r *Reflector) startStandardService() {
 		},
 	}
 	for _, filter := range r.config.Filters {
-		for _, target := range filter.RouteTargets {
+		for _, target := range filter.ListRouteTargets(r.config.ASN) {
 			settings.FilterTargets[bgp.ExtendedCommunity(target)] = true
 		}
 	}

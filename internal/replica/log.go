@@ -87,7 +87,7 @@ func (l *changeLog) replayChanges(s *serverSegment, loaded *table.Segment) {
 func (s *Server) ListChanges(key fabric.Key) iter.Seq2[fabric.Address, fabric.Timestamp] {
 	return func(yield func(fabric.Address, fabric.Timestamp) bool) {
 		for count := s.log.count; count > s.log.first; count-- {
-			if entry := s.log.get(count - 1); entry.address.Key == key && !yield(entry.address, entry.appliedAt) {
+			if entry := s.log.get(count - 1); entry.binding == nil && entry.address.Key == key && !yield(entry.address, entry.appliedAt) {
 				return
 			}
 		}

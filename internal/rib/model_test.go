@@ -103,7 +103,7 @@ func checkModelTables(t *rapid.T, speakers []*modelSpeaker) {
 	for _, speaker := range speakers {
 		for _, paths := range []map[int]modelPath{speaker.paths, speaker.stalePaths} {
 			for route, stored := range paths {
-				if best, isPresent := winners[route]; !isPresent || stored.mobility > best.mobility {
+				if best, isPresent := winners[route]; !isPresent || makeModelRoute(route).Type() == bgp.RouteMACIP && stored.mobility > best.mobility {
 					winners[route] = winner{stored, speaker.RouterID}
 				}
 			}

@@ -11,13 +11,16 @@ type rank struct {
 }
 
 // comparePreference is negative if first is the better path by the steps before the MED: RFC 9494 section 4.4,
-// MAC mobility (RFC 7432 section 15), then RFC 4271 section 9.1.2.
-func comparePreference(first, second *attributeSet) int {
+// MAC mobility (RFC 7432 section 15), which orders only the locations of a host, then RFC 4271 section 9.1.2.
+func comparePreference(first, second *attributeSet, isHostRoute bool) int {
 	left, right := &first.rank, &second.rank
+	mobilityOrder := 0
+	if isHostRoute {
+		mobilityOrder = cmp.Or(convertToInt(right.isSticky)-convertToInt(left.isSticky), cmp.Compare(right.mobility, left.mobility))
+	}
 	return cmp.Or(
 		cmp.Compare(first.requirements&requiresLongLived, second.requirements&requiresLongLived),
-		convertToInt(right.isSticky)-convertToInt(left.isSticky),
-		cmp.Compare(right.mobility, left.mobility),
+		mobilityOrder,
 		cmp.Compare(right.localPreference, left.localPreference),
 		cmp.Compare(left.asPathLength, right.asPathLength),
 		cmp.Compare(left.origin, right.origin),
@@ -44,9 +47,10 @@ func (rib *RIB) selectBest(first pathID) pathID {
 	}
 	preferred, byNeighborAS := rib.getPathAttributes(first), rib.candidates
 	clear(byNeighborAS)
+	isHostRoute := rib.getNLRI(rib.paths.get(first)).IsHostRoute()
 	for id := first; id != 0; id = rib.paths.get(id).next {
 		set := rib.getPathAttributes(id)
-		switch order := comparePreference(set, preferred); {
+		switch order := comparePreference(set, preferred, isHostRoute); {
 		case order > 0:
 			continue
 		case order < 0:

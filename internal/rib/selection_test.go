@@ -3,6 +3,7 @@ package rib
 import (
 	"cmp"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -79,5 +80,34 @@ func TestLowestPeerAddressBreaksTheLastTie(t *testing.T) {
 	setup.settle(0)
 	if target := receiver.table[getKey(makeMACRoute(1))].update.ExtendedCommunities.At(0); target != makeTarget(0) {
 		t.Errorf("the best path has route target %#x, expected that of the peer with the lower address", target)
+	}
+}
+
+func TestMobilityOrdersOnlyHostRoutes(t *testing.T) {
+	makePrefixRoute := func(text string) bgp.NLRI {
+		prefix := netip.MustParsePrefix(text)
+		gateway := netip.PrefixFrom(prefix.Addr(), 0).Masked().Addr()
+		return (&bgp.Route{Type: bgp.RoutePrefix, RD: 1, IP: prefix.Addr(), PrefixLength: uint8(prefix.Bits()), Gateway: gateway, Label: 7}).AppendTo(nil)
+	}
+	const lowestID, movedID fabric.RouterID = 1, 2
+	for name, test := range map[string]struct {
+		nlri     bgp.NLRI
+		expected fabric.RouterID
+	}{
+		"type 1":      {makeSegmentRoute(1), lowestID},
+		"type 2":      {makeMACRoute(1), movedID},
+		"IPv4 subnet": {makePrefixRoute("198.51.100.0/24"), lowestID},
+		"IPv6 subnet": {makePrefixRoute("2001:db8::/32"), lowestID},
+		"IPv4 host":   {makePrefixRoute("198.51.100.1/32"), movedID},
+		"IPv6 host":   {makePrefixRoute("2001:db8::1/128"), movedID},
+	} {
+		setup := newHarness(t, Config{})
+		setup.send(setup.connect(Peer{RouterID: lowestID}), makeAdvertisement(test.nlri, 0, 0))
+		setup.send(setup.connect(Peer{RouterID: movedID}), makeAdvertisement(test.nlri, 0, 1))
+		receiver := setup.connect(Peer{RouterID: 3})
+		setup.settle(0)
+		if actual := fabric.RouterID(receiver.table[getKey(test.nlri)].update.OriginatorID); actual != test.expected {
+			t.Errorf("%s: the best path is from %v, expected %v", name, actual, test.expected)
+		}
 	}
 }

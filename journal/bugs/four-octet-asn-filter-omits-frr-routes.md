@@ -9,4 +9,5 @@
 
 Test: `test/bugs/connectors/four_octet_asn_filter_omits_frr_routes.py`.
 
-**Open.** X4 promises that a filter passes only the listed targets, so the reflector adds none. docs/third-party-switches.md now names both.
+**Fix:** a listed target of the fabric's own 4-octet AS includes the form that FRR derives. X4 was first read as forbidding that. But the gateway already takes both forms for one tenant segment, so the
+client learns of no other tenant. A target of another AS gets no second form, since nothing says that its low 16 bits name the same thing.
