@@ -53,7 +53,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | FRR keeps an earlier location | `connectors/frr_keeps_forwarding_entry_of_earlier_stay` | |
 | GoBGP crashes | `connectors/default_constraint_crashes_gobgp` | |
 | FRR resets on a PMSI attribute | `connectors/pmsi_attribute_resets_frr_session` | |
-| A filter with a 4-octet AS number | `connectors/four_octet_asn_filter_omits_frr_routes` | |
 | A first move ties | `connectors/first_move_without_mobility_is_ignored`, with a scripted speaker | between two third parties: only read |
 | A lagging gateway | `connectors/long_session_delay_reverts_move` | slow corrections: a design limit |
 
