@@ -22,8 +22,12 @@ type Observer interface {
 	// ObserveConfirmation reports that a switch got a rack's answer about key: a probe reply, a
 	// managed announcement or a managed deletion.
 	ObserveConfirmation(now fabric.Instant, key fabric.Key, rack fabric.RackID)
-	// ObserveAdvertisement reports that a switch originated a route for key at rack.
-	ObserveAdvertisement(now fabric.Instant, key fabric.Key, rack fabric.RackID, isWithdrawal bool)
+	// ObserveAdvertisement reports that a switch originated route.
+	ObserveAdvertisement(now fabric.Instant, route *fabric.Address)
+	// ObserveAcceptance reports that record, which sender has sent, has replaced the one in a reflector's table.
+	ObserveAcceptance(now fabric.Instant, record *fabric.Address, sender fabric.RouterID, source RecordSource)
+	// ObserveLoad reports the live addresses of vni that a reflector has read from its disk, before it merges or discards any.
+	ObserveLoad(now fabric.Instant, vni fabric.VNI, stored AddressSet)
 	// ObserveAcknowledgement reports that a reflector acknowledged key at rack as durable.
 	ObserveAcknowledgement(now fabric.Instant, key fabric.Key, rack fabric.RackID)
 	// ObserveFrame reports a tenant frame that entered a switch from a link or a tunnel.
@@ -34,6 +38,23 @@ type Observer interface {
 	ObserveUnicast(now fabric.Instant, frame []byte, rack fabric.RackID, nextHop fabric.RouterID)
 	// ObserveDrop reports that a switch dropped a unicast frame.
 	ObserveDrop(now fabric.Instant, frame []byte, reason DropReason)
+}
+
+// RecordSource tells how a record reached a reflector.
+type RecordSource uint8
+
+const (
+	// SourceRoute is a switch's new route.
+	SourceRoute RecordSource = iota
+	// SourceSwitchCopy is a copy from a switch's table.
+	SourceSwitchCopy
+	// SourceMesh is a change or a copy from another reflector.
+	SourceMesh
+)
+
+// AddressSet holds the addresses of one tenant segment.
+type AddressSet interface {
+	VisitLive(visit func(mac fabric.MAC, rack fabric.RackID))
 }
 
 // SegmentState is a switch's import state of a tenant segment.
@@ -111,13 +132,16 @@ type TableReader interface {
 // NopObserver ignores everything.
 type NopObserver struct{}
 
-func (NopObserver) ObserveAddress(fabric.Instant, fabric.Key, fabric.RackID)              {}
-func (NopObserver) ObserveSegment(fabric.Instant, fabric.VNI, SegmentState)               {}
-func (NopObserver) ObserveNextHop(fabric.Instant, fabric.RackID, fabric.RouterID, bool)   {}
-func (NopObserver) ObserveServing(fabric.Instant, bool)                                   {}
-func (NopObserver) ObserveDetection(fabric.Instant, Detection)                            {}
-func (NopObserver) ObserveConfirmation(fabric.Instant, fabric.Key, fabric.RackID)         {}
-func (NopObserver) ObserveAdvertisement(fabric.Instant, fabric.Key, fabric.RackID, bool)  {}
+func (NopObserver) ObserveAddress(fabric.Instant, fabric.Key, fabric.RackID)            {}
+func (NopObserver) ObserveSegment(fabric.Instant, fabric.VNI, SegmentState)             {}
+func (NopObserver) ObserveNextHop(fabric.Instant, fabric.RackID, fabric.RouterID, bool) {}
+func (NopObserver) ObserveServing(fabric.Instant, bool)                                 {}
+func (NopObserver) ObserveDetection(fabric.Instant, Detection)                          {}
+func (NopObserver) ObserveConfirmation(fabric.Instant, fabric.Key, fabric.RackID)       {}
+func (NopObserver) ObserveAdvertisement(fabric.Instant, *fabric.Address)                {}
+func (NopObserver) ObserveAcceptance(fabric.Instant, *fabric.Address, fabric.RouterID, RecordSource) {
+}
+func (NopObserver) ObserveLoad(fabric.Instant, fabric.VNI, AddressSet)                    {}
 func (NopObserver) ObserveAcknowledgement(fabric.Instant, fabric.Key, fabric.RackID)      {}
 func (NopObserver) ObserveFrame(fabric.Instant, []byte)                                   {}
 func (NopObserver) ObserveUnicast(fabric.Instant, []byte, fabric.RackID, fabric.RouterID) {}

@@ -78,8 +78,16 @@ func (o retimingObserver) ObserveConfirmation(_ fabric.Instant, key fabric.Key, 
 	o.next.ObserveConfirmation(*o.now, key, rack)
 }
 
-func (o retimingObserver) ObserveAdvertisement(_ fabric.Instant, key fabric.Key, rack fabric.RackID, isWithdrawal bool) {
-	o.next.ObserveAdvertisement(*o.now, key, rack, isWithdrawal)
+func (o retimingObserver) ObserveAdvertisement(_ fabric.Instant, route *fabric.Address) {
+	o.next.ObserveAdvertisement(*o.now, route)
+}
+
+func (o retimingObserver) ObserveAcceptance(_ fabric.Instant, record *fabric.Address, sender fabric.RouterID, source node.RecordSource) {
+	o.next.ObserveAcceptance(*o.now, record, sender, source)
+}
+
+func (o retimingObserver) ObserveLoad(_ fabric.Instant, vni fabric.VNI, stored node.AddressSet) {
+	o.next.ObserveLoad(*o.now, vni, stored)
 }
 
 func (o retimingObserver) ObserveAcknowledgement(_ fabric.Instant, key fabric.Key, rack fabric.RackID) {

@@ -98,7 +98,7 @@ var kindNames = map[history.Kind]string{
 	history.KindAdvertisement: "advertisement", history.KindAcknowledgement: "acknowledgement", history.KindServing: "serving",
 	history.KindNextHop: "next_hop", history.KindDetection: "detection", history.KindSegmentDigest: "segment_digest",
 	history.KindCheckpoint: "checkpoint", history.KindUnicast: "unicast", history.KindDrop: "drop", history.KindLoop: "loop",
-	history.KindSent: "sent", history.KindReceived: "received",
+	history.KindSent: "sent", history.KindReceived: "received", history.KindAcceptance: "acceptance", history.KindLoad: "load",
 }
 
 // formatRecord omits the fields that are zero, except for the flag.
@@ -113,6 +113,7 @@ func formatRecord(record *history.Record) string {
 	appendField(record.Key.MAC != 0, "mac", record.Key.MAC)
 	appendField(record.Rack != fabric.NoRack, "rack_id", uint32(record.Rack))
 	appendField(record.Node != 0, "router_id", record.Node)
+	appendField(record.RouteID != 0, "route_id", record.RouteID)
 	appendField(record.Kind >= history.KindUnicast, "packet", fmt.Sprintf("%d/%d", record.Packet.Flow, record.Packet.Index))
 	appendField(record.Digest.Count != 0, "digest", record.Digest)
 	appendField(record.Kind == history.KindDrop, "reason", node.DropReason(record.Flag))

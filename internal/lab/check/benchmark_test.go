@@ -118,7 +118,7 @@ func (h *syntheticHistory) writeRoutes(recorder *history.Recorder, r *router, no
 			recorder.ObserveAcknowledgement(now, source.Key, source.Rack)
 		case r.hasRack(source.Rack):
 			recorder.ObserveConfirmation(now, source.Key, source.Rack)
-			recorder.ObserveAdvertisement(now, source.Key, source.Rack, false)
+			recorder.ObserveAdvertisement(now, &fabric.Address{Key: source.Key, Rack: source.Rack})
 		}
 	}
 }

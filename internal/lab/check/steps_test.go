@@ -16,8 +16,19 @@ func (s *script) partition(start, end milliseconds, plane string, targets, from 
 
 func (s *script) advertise(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID, isWithdrawal bool) {
 	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
-		n.ObserveAdvertisement(now, s.truth.VMs[vm].Key, rack, isWithdrawal)
+		n.ObserveAdvertisement(now, s.newRoute(at, vm, rack, isWithdrawal))
 	})
+}
+
+// newRoute returns a record whose version is that of the VM's last stay in rack by at.
+func (s *script) newRoute(at milliseconds, vm int, rack fabric.RackID, isWithdrawal bool) *fabric.Address {
+	route := &fabric.Address{Key: s.truth.VMs[vm].Key, Rack: rack, WithdrawnAt: choose[uint32](isWithdrawal, 1, 0)}
+	for _, event := range s.truth.Events {
+		if event.VM == vm && event.Rack == rack && event.At <= at.toDuration() {
+			route.Sequence = max(route.Sequence, fabric.Sequence(event.At))
+		}
+	}
+	return route
 }
 
 // detectIsolation makes target declare its sessions to the given reflectors down.

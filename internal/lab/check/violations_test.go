@@ -249,14 +249,14 @@ var tableCases = []violationCase{
 		s.moveVM(2000, managedVM, 2)
 		key := s.truth.VMs[managedVM].Key
 		s.addStep(choose[milliseconds](isBroken, 2001, 4050), list(switch3), func(n *fakeNode, now fabric.Instant) { n.ObserveConfirmation(now, key, 2) })
-		s.addStep(4100, list(switch3), func(n *fakeNode, now fabric.Instant) { n.ObserveAdvertisement(now, key, 2, false) })
+		s.advertise(4100, switch3, managedVM, 2, false)
 		s.setAddress(4110, holders, managedVM, 2)
 	}},
 	{"route originated in isolation reaches a reflector", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, switch3, switch4)
 		s.moveVM(2000, managedVM, 2)
 		s.addStep(choose[milliseconds](isBroken, 2001, 4100), list(switch3), func(n *fakeNode, now fabric.Instant) {
-			n.ObserveAdvertisement(now, s.truth.VMs[managedVM].Key, 2, false)
+			n.ObserveAdvertisement(now, s.newRoute(2010, managedVM, 2, false))
 		})
 		s.setAddress(4110, holders, managedVM, 2)
 	}},

@@ -16,7 +16,7 @@ import (
 // at most one body without a kind, and zeros.
 const (
 	formatMagic   = "EVPNHIST"
-	formatVersion = 2
+	formatVersion = 3
 	headerSize    = 32
 	maxRecordSize = 1 + binary.MaxVarintLen16 + fieldCount*binary.MaxVarintLen64
 )
@@ -34,6 +34,7 @@ const (
 	fieldSourceRack
 	fieldDigestCount
 	fieldChecksum
+	fieldRouteID
 	fieldCount
 )
 
@@ -49,7 +50,7 @@ func (coder *deltaCoder) encodeBody(output []byte, record *Record) int {
 		fieldTime: uint64(record.Time), fieldMAC: uint64(record.Key.MAC), fieldVNI: uint64(record.Key.VNI),
 		fieldRack: uint64(record.Rack), fieldFlag: uint64(record.Flag), fieldNode: uint64(record.Node),
 		fieldPacketIndex: uint64(record.Packet.Index), fieldFlow: uint64(record.Packet.Flow), fieldSourceRack: uint64(record.SourceRack),
-		fieldDigestCount: uint64(record.Digest.Count), fieldChecksum: record.Digest.Checksum,
+		fieldDigestCount: uint64(record.Digest.Count), fieldChecksum: record.Digest.Checksum, fieldRouteID: uint64(record.RouteID),
 	}
 	previous, mask := &coder.previous[record.Kind], uint64(0)
 	previous[fieldTime] = uint64(coder.time)
@@ -67,9 +68,9 @@ func (coder *deltaCoder) encodeBody(output []byte, record *Record) int {
 	return size
 }
 
-// encodeLocation is encodeBody for a KindAddress, in a third of the time. A node that loads a table writes one per address.
-func (coder *deltaCoder) encodeLocation(output []byte, now fabric.Instant, key fabric.Key, rack fabric.RackID) int {
-	previous, size := &coder.previous[KindAddress], 1
+// encodeLocation is encodeBody for a KindAddress or a KindLoad, in a third of the time. A node that loads a table writes one per address.
+func (coder *deltaCoder) encodeLocation(output []byte, kind Kind, now fabric.Instant, key fabric.Key, rack fabric.RackID) int {
+	previous, size := &coder.previous[kind], 1
 	previous[fieldTime], coder.time, output[0] = uint64(coder.time), now, 0
 	for field, value := range [...]uint64{fieldTime: uint64(now), fieldMAC: uint64(key.MAC), fieldVNI: uint64(key.VNI), fieldRack: uint64(rack)} {
 		if value != previous[field] {
@@ -103,7 +104,7 @@ func (coder *deltaCoder) decodeBody(input []byte, record *Record) int {
 	coder.time = record.Time
 	record.Key = fabric.Key{VNI: fabric.VNI(current[fieldVNI]), MAC: fabric.MAC(current[fieldMAC])}
 	record.Rack, record.SourceRack = fabric.RackID(current[fieldRack]), fabric.RackID(current[fieldSourceRack])
-	record.Flag, record.Node = uint8(current[fieldFlag]), fabric.RouterID(current[fieldNode])
+	record.Flag, record.Node, record.RouteID = uint8(current[fieldFlag]), fabric.RouterID(current[fieldNode]), RouteID(current[fieldRouteID])
 	record.Packet = PacketID{Flow: uint32(current[fieldFlow]), Index: uint32(current[fieldPacketIndex])}
 	record.Digest = Digest{Count: uint32(current[fieldDigestCount]), Checksum: current[fieldChecksum]}
 	return size

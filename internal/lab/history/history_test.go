@@ -30,6 +30,10 @@ func (table fakeTable) VisitAddresses(_ fabric.VNI, visit func(fabric.MAC, fabri
 	}
 }
 
+func (table fakeTable) VisitLive(visit func(fabric.MAC, fabric.RackID)) {
+	table.VisitAddresses(0, visit)
+}
+
 // writeEveryKind returns the records that it expects the log to have gained.
 func writeEveryKind(r *Recorder, now fabric.Instant) []Record {
 	var addresses, nextHops Digest
@@ -40,7 +44,13 @@ func writeEveryKind(r *Recorder, now fabric.Instant) []Record {
 	r.ObserveAddress(now, testKey, 2)
 	r.ObserveSegment(now, 6, node.SegmentJoining)
 	r.ObserveConfirmation(now, testKey, 2)
-	r.ObserveAdvertisement(now, testKey, 2, true)
+	location, withdrawal := &fabric.Address{Key: testKey, Rack: 2, Sequence: 1}, &fabric.Address{Key: testKey, Rack: 2, Sequence: 2, WithdrawnAt: 1}
+	r.ObserveAdvertisement(now, withdrawal)
+	r.ObserveAcceptance(now, location, 3, node.SourceRoute)
+	r.ObserveAcceptance(now, location, 3, node.SourceSwitchCopy)
+	r.ObserveAcceptance(now, location, 4, node.SourceMesh)
+	r.ObserveAcceptance(now, withdrawal, 4, node.SourceMesh)
+	r.ObserveLoad(now, 5, fakeTable{1})
 	r.ObserveAcknowledgement(now, testKey, 2)
 	r.ObserveServing(now, true)
 	r.ObserveNextHop(now, 2, 3, true)
@@ -57,7 +67,11 @@ func writeEveryKind(r *Recorder, now fabric.Instant) []Record {
 		{Kind: KindAddress, Key: testKey, Rack: 2},
 		{Kind: KindSegment, Key: fabric.Key{VNI: 6}, Flag: uint8(node.SegmentJoining)},
 		{Kind: KindConfirmation, Key: testKey, Rack: 2},
-		{Kind: KindAdvertisement, Key: testKey, Rack: 2, Flag: 1},
+		{Kind: KindAdvertisement, Key: testKey, Rack: 2, Flag: FlagWithdrawal, RouteID: hashVersion(withdrawal)},
+		{Kind: KindAcceptance, Key: testKey, Rack: 2, Node: 3, Flag: FlagRoute, RouteID: hashVersion(location)},
+		{Kind: KindAcceptance, Key: testKey, Rack: 2, Node: 3, RouteID: hashVersion(location)},
+		{Kind: KindAcceptance, Key: testKey, Rack: 2, Node: 4, Flag: FlagWithdrawal, RouteID: hashVersion(withdrawal)},
+		{Kind: KindLoad, Key: fabric.Key{VNI: 5}, Rack: 1},
 		{Kind: KindAcknowledgement, Key: testKey, Rack: 2},
 		{Kind: KindServing, Flag: 1},
 		{Kind: KindNextHop, Rack: 2, Node: 3, Flag: 1},

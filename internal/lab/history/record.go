@@ -41,8 +41,12 @@ const (
 	KindSegment
 	// KindConfirmation sets Key and Rack.
 	KindConfirmation
-	// KindAdvertisement sets Key, Rack, and Flag to 1 for a withdrawal.
+	// KindAdvertisement sets Key, Rack, RouteID and Flag (FlagWithdrawal).
 	KindAdvertisement
+	// KindAcceptance sets Key, Rack, RouteID, Node (the sender) and Flag (FlagWithdrawal, FlagRoute).
+	KindAcceptance
+	// KindLoad sets Key and Rack.
+	KindLoad
 	// KindAcknowledgement sets Key and Rack.
 	KindAcknowledgement
 	// KindServing sets Flag to 1 if the node is serving.
@@ -78,6 +82,20 @@ const (
 	FlagDelivered
 )
 
+// Bits of Record.Flag in KindAdvertisement and KindAcceptance.
+const (
+	FlagWithdrawal uint8 = 1 << iota
+	// FlagRoute means that the sender originated the record.
+	FlagRoute
+)
+
+// RouteID is a hash of a record's version. It tells two routes to one rack apart, and cannot order them.
+type RouteID uint32
+
+func hashVersion(record *fabric.Address) RouteID {
+	return RouteID(hashPair(uint64(record.Sequence)^hashPair(uint64(record.Revision), fabric.NoRack), fabric.NoRack))
+}
+
 // Record is one decoded record. In the record of a packet, Key is the destination.
 type Record struct {
 	Time       fabric.Instant
@@ -85,6 +103,7 @@ type Record struct {
 	Rack       fabric.RackID
 	SourceRack fabric.RackID
 	Node       fabric.RouterID
+	RouteID    RouteID
 	Packet     PacketID
 	Digest     Digest
 	Kind       Kind
