@@ -64,37 +64,34 @@ func (c *routerCheck) checkAdvertisement(record *routeRecord, confirmedAt fabric
 func (c *routerCheck) isBuffered(sender *router, sentAt fabric.Instant, isolation isolation) bool {
 	undetected := interval{sentAt, isolation.start.Add(detectionAllowance)}
 	return sentAt < isolation.detectedAt && slices.ContainsFunc(sender.reflectors, func(reflector *router) bool {
-		isPause := func(f *fault) bool {
-			return f.Action == history.ActionPause && f.isTarget[reflector.index] && f.possible.overlaps(undetected)
-		}
-		return slices.ContainsFunc(c.faults, isPause) && !c.isPartitionBlocking(sender, reflector, sentAt)
+		return c.wasPaused(reflector, undetected) && !c.isPartitionBlocking(sender, reflector, sentAt)
 	})
 }
 
-// hasConnectedAdvertisement reports whether a switch advertised the same route as record by until,
-// during the same stay of the VM or later, while it was not cut off or its message could be buffered.
+// wasPaused reports whether r may have been paused at any instant of span.
+func (c *checker) wasPaused(r *router, span interval) bool {
+	return slices.ContainsFunc(c.faults, func(f *fault) bool {
+		return f.Action == history.ActionPause && f.isTarget[r.index] && f.possible.overlaps(span)
+	})
+}
+
+// hasConnectedAdvertisement reports whether a switch advertised the same route as record by until, while it was not cut off
+// or its message could be buffered. The same route has the ID of record, or is from the same stay of the VM or later.
 func (c *routerCheck) hasConnectedAdvertisement(record *routeRecord, until fabric.Instant) bool {
 	index := c.vm.findStay(record.Time)
 	for index > 0 && c.vm.stays[index].rack != record.Rack {
 		index--
 	}
-	if c.hasAdvertisement(record, record.Rack, interval{c.vm.stays[index].start, until + 1}) {
-		return true
-	}
-	// A reflector's removal names no rack, so the withdrawal of any later stay explains it, and so does
-	// a later withdrawal of an earlier stay.
-	return record.Flag != 0 && (slices.ContainsFunc(c.vm.stays[index+1:], func(later stay) bool {
-		return later.start <= until && c.hasAdvertisement(record, later.rack, interval{later.start, until + 1})
-	}) || slices.ContainsFunc(c.vm.stays[:index], func(earlier stay) bool {
-		return c.hasAdvertisement(record, earlier.rack, interval{record.Time, until + 1})
-	}))
+	return slices.ContainsFunc(c.vm.advertisements, func(other routeMessage) bool {
+		return other.Rack == record.Rack && other.Flag == record.Flag && other.Time <= until &&
+			(other.id == record.id || other.Time >= c.vm.stays[index].start) && c.mayReachReflector(other)
+	})
 }
 
-// hasAdvertisement reports whether a connected or buffered switch sent the route of record for the rack
-// id during span.
-func (c *routerCheck) hasAdvertisement(record *routeRecord, id fabric.RackID, span interval) bool {
+// hasWithdrawal reports whether a connected or buffered switch withdrew the address from the rack id during span.
+func (c *routerCheck) hasWithdrawal(id fabric.RackID, span interval) bool {
 	return slices.ContainsFunc(c.vm.advertisements, func(other routeMessage) bool {
-		return other.Rack == id && other.Flag == record.Flag && span.contains(other.Time) && c.mayReachReflector(other)
+		return other.Rack == id && other.Flag != 0 && span.contains(other.Time) && c.mayReachReflector(other)
 	})
 }
 

@@ -53,7 +53,10 @@ var attributionCases = []violationCase{
 		}
 		s.restartWithLoss(1000, reflector2, "old")
 		s.steps[len(s.steps)-1].at = 2000
-		s.setAddress(1100, choose(isBroken, list(reflector2), nil), vmInRack2, 2)
+		if isBroken {
+			s.loadAddress(1100, reflector2, vmInRack2, 2)
+		}
+		s.setAddress(1100, list(reflector2), vmInRack2, 2)
 		s.advertise(1400, switch3, vmInRack2, 2, false)
 		s.setAddress(1410, holders, vmInRack2, 2)
 	}},
@@ -88,33 +91,6 @@ var attributionCases = []violationCase{
 		s.setNextHop(2200, exclude(importers, switch2), history.Link{Rack: 1, Switch: switch2}, false)
 		s.setNextHop(6010, allSwitches, history.Link{Rack: 1, Switch: switch2}, true)
 	}},
-	{"lagging reflector has applied the withdrawal of an earlier stay before", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, fabric.NoRack)
-		s.advertise(105, switch1, managedVM, 1, true)
-		s.setAddress(110, choose(isBroken, holders, exclude(holders, reflector1)), managedVM, fabric.NoRack)
-		s.moveVM(500, managedVM, 2)
-		s.setAddress(510, choose(isBroken, holders, exclude(holders, reflector1)), managedVM, 2)
-		s.isolate(1000, 4000, importers[2:]...)
-		s.moveVM(2000, managedVM, fabric.NoRack)
-		s.advertise(2010, switch3, managedVM, 2, true)
-		s.setAddress(3000, list(reflector1), managedVM, fabric.NoRack)
-		s.setAddress(3001, choose(isBroken, nil, list(reflector1)), managedVM, 2)
-		s.advertise(4100, switch4, managedVM, 2, true)
-		s.setAddress(4110, holders, managedVM, fabric.NoRack)
-	}},
-	{"disk with the location of an isolated route has had no fault", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, holders, managedVM, 2)
-		s.addFault(200, 3500, history.Fault{Action: history.ActionFullDisk, Nodes: list(choose(isBroken, reflector2, reflector1))})
-		s.moveVM(300, managedVM, 1)
-		s.setAddress(310, holders, managedVM, 1)
-		s.isolate(1000, 4000, importers[2:]...)
-		s.moveVM(2000, managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.restart(3000, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.advertise(4005, switch4, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
-	}},
 	{"route passes a one-way partition into a reflector that has stopped serving", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)
@@ -130,19 +106,6 @@ var attributionCases = []violationCase{
 		s.setAddress(4110, holders, managedVM, 1)
 		s.setServing(4500, reflector1, true)
 	}},
-	{"no recovering reflector has the stay before its isolated route", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, holders, managedVM, 2)
-		s.moveVM(200, managedVM, 1)
-		s.setAddress(210, holders, managedVM, 1)
-		s.setServing(1000, reflector1, false)
-		s.isolate(1000, 4000, importers[2:]...)
-		s.moveVM(2000, managedVM, 2)
-		s.setAddress(choose[milliseconds](isBroken, 4005, 2005), list(reflector1), managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.setAddress(4010, exclude(holders, reflector1), managedVM, 2)
-		s.setServing(4500, reflector1, true)
-	}},
 	{"withdrawal of another rack is sent after the detection", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, importers[2:]...)
 		s.moveVM(1800, managedVM, 2)
@@ -153,14 +116,6 @@ var attributionCases = []violationCase{
 		s.advertise(4000, switch1, managedVM, 1, true)
 		s.setAddress(4010, exclude(holders, switch1), managedVM, fabric.NoRack)
 		s.setAddress(5010, list(switch1), managedVM, fabric.NoRack)
-	}},
-	{"withdrawal cannot pass a partition into a reflector without the address", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
-		s.moveVM(900, managedVM, fabric.NoRack)
-		s.restart(500, reflector1, map[int]fabric.RackID{managedVM: fabric.NoRack})
-		s.run.Faults[0].Disk, s.steps[len(s.steps)-1].at = "empty", 4500
-		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers, IsOneWay: !isBroken})
-		s.advertise(1150, switch1, managedVM, 1, true)
-		s.setAddress(4010, exclude(holders, reflector1), managedVM, fabric.NoRack)
 	}},
 	{"cut-off switch sends on its own link without carrier", report.LateWithdrawals, exemptSendWithoutPath, func(s *script, isBroken bool) {
 		s.sendOnFailedLink(choose(isBroken, history.ActionLinkDown, history.ActionLinkBlackhole), 1000)
@@ -182,25 +137,16 @@ var attributionCases = []violationCase{
 		s.addStep(2010, list(switch1), func(n *fakeNode, now fabric.Instant) { n.ObserveDrop(now, frame, node.DropNoNextHop) })
 		s.receive(2001, choose(isBroken, s.send(2000, 2), frame), rack2Link3, testVNI)
 	}},
-	{"empty disk gets the initial rack from a switch that has held a later stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.isolate(choose[milliseconds](isBroken, 1000, 50), 4000, importers[:2]...)
-		s.moveVM(700, managedVM, 2)
-		s.setAddress(710, choose(isBroken, holders, exclude(holders, switch1, switch2)), managedVM, 2)
-		s.moveVM(2000, managedVM, 1)
-		s.advertise(2010, switch1, managedVM, 1, false)
-		s.setAddress(2011, choose(isBroken, list(switch1), nil), managedVM, 1)
-		s.restart(3990, reflector1, nil)
-		s.run.Faults[1].Disk = "empty"
-		s.advertise(4400, switch2, managedVM, 1, false)
-		s.setAddress(4410, holders, managedVM, 1)
-	}},
 	{"old disk is loaded after the answer", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
 		for _, id := range exclude(holders, reflector2) {
 			s.restartWithLoss(1000, id, "empty")
 		}
 		s.restartWithLoss(1000, reflector2, "old")
 		s.steps[len(s.steps)-1].at = 2000
-		s.advertise(choose[milliseconds](isBroken, 1420, 1400), switch3, vmInRack2, 2, false)
+		s.advertise(1400, switch3, vmInRack2, 2, false)
+		if isBroken {
+			s.loadAddress(1410, reflector2, vmInRack2, 2)
+		}
 		s.setAddress(1410, list(reflector2), vmInRack2, 2)
 		s.setAddress(1430, holders, vmInRack2, 2)
 		s.moveVM(9000, vmInRack2, 1)

@@ -244,13 +244,16 @@ var copyCases = []violationCase{
 			n.ObserveAcknowledgement(now, s.truth.VMs[vmInRack2].Key, 2)
 		})
 		s.restartWithOldDisk(5000, reflector1)
-		s.setAddress(5250, list(reflector1), vmInRack2, fabric.NoRack)
+		s.changeTables(5250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(5410, holders, vmInRack2, 2)
 	}},
 	{"old disk was copied after the address was committed", report.LostAddresses, excuseCopyUnreachable, func(s *script, isBroken bool) {
 		s.isolate(500, 2000, reflector1)
 		s.restartWithLoss(1000, reflector1, "old")
-		s.setAddress(1150, choose(isBroken, list(reflector1), nil), vmInRack2, 2)
+		if isBroken {
+			s.loadAddress(1150, reflector1, vmInRack2, 2)
+		}
+		s.setAddress(1150, list(reflector1), vmInRack2, 2)
 		s.setAddress(1250, list(reflector1), vmInRack2, fabric.NoRack)
 		s.setAddress(2100, list(reflector1), vmInRack2, 2)
 	}},

@@ -146,7 +146,7 @@ func (c *checker) listRouterLines(subject finding) []timelineSource {
 // listAddressLines lists a VM's true locations, and the routes that its racks' switches and the
 // reflectors recorded for it near the finding.
 func (c *checker) listAddressLines(subject finding) []timelineSource {
-	var stays, routes, acknowledgements timelineSource
+	var stays, routes, acceptances, acknowledgements timelineSource
 	vm := &c.vms[subject.vm]
 	current := vm.findStay(subject.at)
 	origins := slices.Clone(c.reflectors)
@@ -173,7 +173,15 @@ func (c *checker) listAddressLines(subject finding) []timelineSource {
 			}
 		}
 	}
-	return []timelineSource{stays, routes, acknowledgements}
+	for _, reflector := range c.reflectors {
+		for _, accepted := range reflector.getTable().acceptances[subject.vm] {
+			if !accepted.sender.isReflector || reflector == subject.router {
+				kind := [...]string{"location", "withdrawal"}[accepted.flag&history.FlagWithdrawal]
+				acceptances.addLine(accepted.at, "%s accepted the %s of %s from %s", reflector.Name, kind, formatRack(accepted.rack), accepted.sender.Name)
+			}
+		}
+	}
+	return []timelineSource{stays, routes, acceptances, acknowledgements}
 }
 
 // listGapLines lists the links that a flow used during a gap.

@@ -97,6 +97,17 @@ type step struct {
 	apply  func(n *fakeNode, now fabric.Instant)
 }
 
+// location is an address in a rack, or withdrawn if rack is NoRack.
+type location struct {
+	key  fabric.Key
+	rack fabric.RackID
+}
+
+type sentRoute struct {
+	route  *fabric.Address
+	sender fabric.RouterID
+}
+
 // script builds a history from steps given in any order.
 type script struct {
 	truth     Truth
@@ -104,6 +115,8 @@ type script struct {
 	steps     []step
 	recorders []*history.Recorder
 	flowCount uint32
+	// lastRoutes follows the steps as they are applied.
+	lastRoutes map[location]sentRoute
 	// getIngress returns the switch that rack 1 sends to.
 	getIngress func(at milliseconds) fabric.RouterID
 }
@@ -124,6 +137,7 @@ func newScript() *script {
 			LoadStart: milliseconds(0).toInstant(), SettledAt: milliseconds(settledAt).toInstant(),
 			Processes: history.ProcessCounts{Rack: 1},
 		},
+		lastRoutes: map[location]sentRoute{},
 		getIngress: func(milliseconds) fabric.RouterID { return switch1 },
 	}
 	for _, id := range allSwitches {
@@ -148,7 +162,19 @@ func (s *script) moveVM(at milliseconds, vm int, rack fabric.RackID) {
 	s.truth.Events = append(s.truth.Events, Event{At: at.toDuration(), VM: vm, Rack: rack})
 }
 
+// setAddress changes the tables of targets. A reflector also logs the acceptance of the last advertisement that explains the change.
 func (s *script) setAddress(at milliseconds, targets []fabric.RouterID, vm int, rack fabric.RackID) {
+	key := s.truth.VMs[vm].Key
+	s.addStep(at, exclude(targets, allSwitches...), func(n *fakeNode, now fabric.Instant) {
+		if sent, isSent := s.lastRoutes[location{key, rack}]; isSent && n.segments[key.VNI][key.MAC] != rack {
+			n.ObserveAcceptance(now, sent.route, sent.sender, node.SourceRoute)
+		}
+	})
+	s.changeTables(at, targets, vm, rack)
+}
+
+// changeTables is setAddress without an acceptance, as for a record from a disk or the mesh, or a discard.
+func (s *script) changeTables(at milliseconds, targets []fabric.RouterID, vm int, rack fabric.RackID) {
 	s.addStep(at, targets, func(n *fakeNode, now fabric.Instant) { n.setAddress(now, s.truth.VMs[vm].Key, rack) })
 }
 

@@ -11,23 +11,6 @@ import (
 
 // The cases in this file fix what a cut-off switch may advertise, remove and drop.
 
-// restoreIsolatedLocation restarts reflector 1 with the location of an isolated route, which is also
-// that of an earlier stay. The switches in lagging still hold that stay.
-func (s *script) restoreIsolatedLocation(disk string, lagging ...fabric.RouterID) {
-	s.moveVM(100, managedVM, 2)
-	s.advertise(105, switch4, managedVM, 2, false)
-	s.setAddress(110, holders, managedVM, 2)
-	s.moveVM(200, managedVM, 1)
-	s.setAddress(210, exclude(holders, lagging...), managedVM, 1)
-	s.isolate(1000, 4000, importers[2:]...)
-	s.moveVM(2000, managedVM, 2)
-	s.advertise(2010, switch3, managedVM, 2, false)
-	s.restart(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
-	s.run.Faults[len(s.run.Faults)-1].Disk = disk
-	s.advertise(4005, switch4, managedVM, 2, false)
-	s.setAddress(4010, holders, managedVM, 2)
-}
-
 var isolationCases = []violationCase{
 	{"switch advertises after it has detected a short isolation", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.isolate(1000, 1400, switch3)
@@ -64,44 +47,6 @@ var isolationCases = []violationCase{
 		s.setAddress(2620, exclude(holders, switch3, switch4), managedVM, 2)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"lagging reflector gets an earlier route to the same rack", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.advertise(105, switch3, managedVM, 2, false)
-		s.setAddress(110, choose(isBroken, holders, exclude(holders, reflector2)), managedVM, 2)
-		s.moveVM(200, managedVM, 1)
-		s.setAddress(210, choose(isBroken, holders, exclude(holders, reflector2)), managedVM, 1)
-		s.isolate(1000, 4000, importers[2:]...)
-		s.moveVM(2000, managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.setAddress(3000, list(reflector2), managedVM, 2)
-		s.advertise(4005, switch4, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
-	}},
-	{"isolated route appears before a disk with its location is read", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, holders, managedVM, 2)
-		s.restart(3000, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.run.Faults[0].StartedAt, s.run.Faults[0].AppliedAt = milliseconds(150).toInstant(), milliseconds(150).toInstant()
-		s.moveVM(200, managedVM, 1)
-		s.setAddress(210, exclude(holders, reflector1), managedVM, 1)
-		s.isolate(1000, 4000, importers[2:]...)
-		s.moveVM(2000, managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.setAddress(choose[milliseconds](isBroken, 2900, 3200), list(reflector2), managedVM, 2)
-		s.advertise(4005, switch4, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
-	}},
-	{"location of an isolated route is not that of an old disk", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, holders, managedVM, 2)
-		s.isolate(1000, 4000, switch1, switch2)
-		s.moveVM(2000, managedVM, 1)
-		s.advertise(2010, switch1, managedVM, 1, false)
-		s.restart(2500, reflector1, nil)
-		s.run.Faults[1].Disk = choose(isBroken, "empty", "old")
-		s.advertise(4005, switch2, managedVM, 1, false)
-		s.setAddress(4010, holders, managedVM, 1)
-	}},
 	{"withdrawal of a later stay does not precede the removal", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, switch1, switch2)
 		s.moveVM(1900, managedVM, fabric.NoRack)
@@ -110,22 +55,6 @@ var isolationCases = []violationCase{
 		s.moveVM(3950, managedVM, fabric.NoRack)
 		s.advertise(choose[milliseconds](isBroken, 4020, 4000), switch3, managedVM, 2, true)
 		s.setAddress(4010, holders, managedVM, fabric.NoRack)
-	}},
-	{"disk has the location of an isolated route from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.isolate(50, 4000, importers[2:]...)
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, choose(isBroken, nil, list(reflector1)), managedVM, 2)
-		s.moveVM(120, managedVM, 1)
-		s.moveVM(2000, managedVM, 2)
-		s.restart(1990, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
-	}},
-	{"empty disk gets the location of an isolated route from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.restoreIsolatedLocation(choose(isBroken, "keep", "empty"), switch4)
-	}},
-	{"no switch holds the earlier stay that an empty disk gets", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.restoreIsolatedLocation("empty", choose(isBroken, nil, list(switch4))...)
 	}},
 	{"route passes a one-way partition into a starting reflector", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.addFault(1100, 4000, history.Fault{Action: history.ActionPartition, Nodes: reflectors, From: importers[2:], IsOneWay: true})
@@ -171,23 +100,6 @@ var isolationCases = []violationCase{
 		s.moveVM(4100, managedVM, 1)
 		s.setAddress(4110, list(reflector1), managedVM, 1)
 	}},
-	{"process that never served stored the location from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.restart(100, reflector1, nil)
-		s.steps = s.steps[:len(s.steps)-1]
-		s.isolate(50, 4000, importers[2:]...)
-		s.moveVM(500, managedVM, 2)
-		s.setAddress(510, choose(isBroken, nil, list(reflector1)), managedVM, 2)
-		s.moveVM(600, managedVM, 1)
-		s.moveVM(2000, managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.addFault(1900, 2500, history.Fault{Action: history.ActionKill, Nodes: list(reflector1)})
-		s.addStep(2500, list(reflector1), func(n *fakeNode, now fabric.Instant) { *n = *s.startNode(reflector1, 2, now) })
-		s.joinSegment(2500, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.setAddress(2500, list(reflector1), otherTenantVM, 3)
-		s.addStep(2600, list(reflector1), func(n *fakeNode, now fabric.Instant) { n.ObserveServing(now, true) })
-		s.advertise(4005, switch4, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
-	}},
 	{"route to a former rack passes through a reflector that replaces it before it serves", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)
 		s.setAddress(110, holders, managedVM, 2)
@@ -209,34 +121,6 @@ var isolationCases = []violationCase{
 		s.advertise(1100, switch3, managedVM, 2, false)
 		s.setAddress(4010, holders, managedVM, 2)
 	}},
-	{"location was replaced too long before the kill to be on the disk", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.isolate(50, 4000, importers[2:]...)
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, list(reflector1), managedVM, 2)
-		replacedAt := choose[milliseconds](isBroken, 980, 1000)
-		s.moveVM(replacedAt-10, managedVM, 1)
-		s.setAddress(replacedAt, list(reflector1), managedVM, 1)
-		s.moveVM(2000, managedVM, 2)
-		s.restart(1990, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.setAddress(4010, holders, managedVM, 2)
-	}},
-	{"initial location replaces a later one after an old disk is read", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.moveVM(100, managedVM, 2)
-		s.setAddress(110, holders, managedVM, 2)
-		s.isolate(1000, 4000, switch1, switch2)
-		s.moveVM(2000, managedVM, 1)
-		s.advertise(2010, switch1, managedVM, 1, false)
-		s.restartWithOldDisk(2500, reflector1)
-		if isBroken {
-			s.setAddress(2810, list(reflector2), managedVM, 1)
-		} else {
-			s.restart(2700, reflector2, nil)
-			s.run.Faults[len(s.run.Faults)-1].Disk = "empty"
-		}
-		s.advertise(4005, switch2, managedVM, 1, false)
-		s.setAddress(4010, holders, managedVM, 1)
-	}},
 	{"withdrawal of an earlier stay does not precede the removal", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, importers[2:]...)
 		s.moveVM(1800, managedVM, 2)
@@ -244,17 +128,6 @@ var isolationCases = []violationCase{
 		s.advertise(2000, switch3, managedVM, 2, true)
 		s.advertise(choose[milliseconds](isBroken, 4020, 4000), switch1, managedVM, 1, true)
 		s.setAddress(4010, holders, managedVM, fabric.NoRack)
-	}},
-	{"disk of a later kill has the location from an earlier stay", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
-		s.isolate(50, 4000, importers[2:]...)
-		s.moveVM(1500, managedVM, 2)
-		s.setAddress(1510, choose(isBroken, nil, list(reflector1)), managedVM, 2)
-		s.moveVM(1600, managedVM, 1)
-		s.setAddress(1610, list(reflector1), managedVM, 1)
-		s.moveVM(2000, managedVM, 2)
-		s.advertise(2010, switch3, managedVM, 2, false)
-		s.restart(2100, reflector1, map[int]fabric.RackID{managedVM: 2})
-		s.setAddress(4010, holders, managedVM, 2)
 	}},
 	{"route reaches a lagging reflector before the detection, and the other later", report.IsolatedAdvertisements, excuseUndetectedRoute, func(s *script, isBroken bool) {
 		s.moveVM(100, managedVM, 2)

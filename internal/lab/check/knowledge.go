@@ -46,7 +46,7 @@ func (c *routerCheck) findEarliestStay(source *router, at fabric.Instant) (earli
 // isEarlierTimeout reports whether held ends at removedAt by the withdrawal of its own rack, which is not the one that
 // the VM left at the given deletion.
 func (c *routerCheck) isEarlierTimeout(held entry, removedAt fabric.Instant, deletion int) bool {
-	return deletion > 0 && c.vm.stays[deletion-1].rack != held.rack && c.hasAdvertisement(&routeRecord{Flag: 1}, held.rack, interval{held.start, removedAt + 1})
+	return deletion > 0 && c.vm.stays[deletion-1].rack != held.rack && c.hasWithdrawal(held.rack, interval{held.start, removedAt + 1})
 }
 
 // hasLostTable reports whether source's incarnation last started without the table of its incarnation first.

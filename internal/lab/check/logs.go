@@ -32,6 +32,7 @@ type routeRecord struct {
 	Time fabric.Instant
 	// vm is an index into Truth.VMs.
 	vm   int32
+	id   history.RouteID
 	Rack fabric.RackID
 	Kind history.Kind
 	Flag uint8
@@ -115,7 +116,7 @@ func (c *checker) scanLog(process *incarnation) error {
 			process.detections = append(process.detections, *record)
 		case history.KindConfirmation, history.KindAdvertisement, history.KindAcknowledgement:
 			if index, isKnown := c.findVM(record.Key); isKnown {
-				process.routes = append(process.routes, routeRecord{record.Time, index, record.Rack, record.Kind, record.Flag})
+				process.routes = append(process.routes, routeRecord{record.Time, index, record.RouteID, record.Rack, record.Kind, record.Flag})
 			}
 		case history.KindSent:
 			process.sent = append(process.sent, newPacket(record))

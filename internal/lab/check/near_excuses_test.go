@@ -85,7 +85,7 @@ var unexcusedHistories = []struct {
 			s.restartWithLoss(5000, id, "")
 		}
 		s.restartWithOldDisk(5000, reflector2)
-		s.setAddress(5250, list(reflector2), vmInRack2, fabric.NoRack)
+		s.changeTables(5250, list(reflector2), vmInRack2, fabric.NoRack)
 		s.setAddress(29000, holders, vmInRack2, 2)
 	}},
 	{"live acknowledged address is removed without a withdrawal during CPU starvation", report.LostAddresses, func(s *script) {

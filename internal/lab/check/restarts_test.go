@@ -94,7 +94,10 @@ var restartCases = []violationCase{
 			s.restartWithLoss(5000, id, choose(isBroken, "empty", "keep"))
 		}
 		s.restartWithOldDisk(5000, reflector2)
-		s.setAddress(5250, list(reflector2), vmInRack2, fabric.NoRack)
+		if !isBroken {
+			s.acceptRoute(5250, reflector2, reflector1, s.newRoute(2200, vmInRack2, 2, true), node.SourceMesh)
+		}
+		s.changeTables(5250, list(reflector2), vmInRack2, fabric.NoRack)
 		s.setAddress(5500, holders, vmInRack2, 2)
 	}},
 	{"restarted reflectors answer a join late without a heavily impaired source", report.LateMoves, excuseImpairedHop, func(s *script, isBroken bool) {

@@ -16,7 +16,9 @@ func (s *script) partition(start, end milliseconds, plane string, targets, from 
 
 func (s *script) advertise(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID, isWithdrawal bool) {
 	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
-		n.ObserveAdvertisement(now, s.newRoute(at, vm, rack, isWithdrawal))
+		route := s.newRoute(at, vm, rack, isWithdrawal)
+		n.ObserveAdvertisement(now, route)
+		s.lastRoutes[location{route.Key, route.Location()}] = sentRoute{route, target}
 	})
 }
 
@@ -44,6 +46,21 @@ func (s *script) detectIsolation(at milliseconds, target fabric.RouterID, peers 
 func (s *script) restartWithOldDisk(at milliseconds, target fabric.RouterID) {
 	s.restart(at, target, nil)
 	s.run.Faults[len(s.run.Faults)-1].Disk = "old"
+	for vm, source := range s.truth.VMs {
+		s.loadAddress(at+200, target, vm, source.Rack)
+	}
+}
+
+// loadAddress logs that target has read a location from its disk.
+func (s *script) loadAddress(at milliseconds, target fabric.RouterID, vm int, rack fabric.RackID) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) {
+		n.Append(&history.Record{Time: now, Kind: history.KindLoad, Key: s.truth.VMs[vm].Key, Rack: rack})
+	})
+}
+
+// acceptRoute logs that target has accepted route from sender.
+func (s *script) acceptRoute(at milliseconds, target, sender fabric.RouterID, route *fabric.Address, source node.RecordSource) {
+	s.addStep(at, list(target), func(n *fakeNode, now fabric.Instant) { n.ObserveAcceptance(now, route, sender, source) })
 }
 
 // recoverSlowly is restart, with a process that serves only from servingAt.

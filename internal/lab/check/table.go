@@ -17,6 +17,10 @@ type table struct {
 	isInEffect bool
 	// unknown holds the changes that name no VM of the fabric.
 	unknown []history.Record
+	// acceptances holds those of a reflector by VM, in order of time.
+	acceptances map[int32][]acceptance
+	// disks holds what each incarnation of a reflector has loaded.
+	disks []diskContent
 }
 
 // importPeriod is an interval in which one process imports a tenant segment.
@@ -153,17 +157,6 @@ func (r *router) listLoggedEntries(index int32, v *vm) []entry {
 		}
 	}
 	return entries
-}
-
-// findArrival returns when the router logged the change that led to current, an entry of v, whose index is given.
-func (current entry) findArrival(index int32, v *vm) fabric.Instant {
-	arrivedAt := current.start
-	for _, logged := range current.period.findChanges(index, v, nil) {
-		if logged.isDeferred && logged.at == current.start {
-			arrivedAt = logged.loggedAt
-		}
-	}
-	return arrivedAt
 }
 
 // findEntry returns the index of the entry in effect at at.

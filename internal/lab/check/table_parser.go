@@ -17,8 +17,8 @@ type tableParser struct {
 	process     *incarnation
 	incarnation int32
 	// servingCount is the number of process.servingStarts that have passed.
-	servingCount         int
-	isServing, isDiskOld bool
+	servingCount int
+	isServing    bool
 	// isInitial holds until the end of the router's initial checkpoint.
 	isInitial bool
 	// segment is that of the last address, or nil.
@@ -26,13 +26,13 @@ type tableParser struct {
 }
 
 func (c *checker) parseTable(r *router) *table {
-	result := &table{imports: make([][]*importPeriod, len(c.segments)), end: c.end}
+	result := &table{imports: make([][]*importPeriod, len(c.segments)), end: c.end, disks: make([]diskContent, len(r.incarnations))}
 	// Reading a fresh page before writing it costs two page faults and a TLB shootdown: a fifth of the CPU time of a large check.
 	clear(result.imports)
 	for index, process := range r.incarnations {
 		parser := tableParser{
 			checker: c, table: result, router: r, process: process, incarnation: int32(index),
-			isInitial: index == 0, isDiskOld: r.isReflector && c.hasOldDisk(r, process),
+			isInitial: index == 0,
 		}
 		if index > 0 && c.importsAll(r) {
 			parser.importAllSegments(process.getServingStart())
@@ -72,6 +72,10 @@ func (p *tableParser) parseRecord(record *history.Record) {
 	switch record.Kind {
 	case history.KindAddress:
 		p.parseAddress(record)
+	case history.KindAcceptance:
+		p.parseAcceptance(record)
+	case history.KindLoad:
+		p.parseLoad(record)
 	case history.KindSegment:
 		p.parseSegment(record)
 	case history.KindServing:
@@ -108,8 +112,7 @@ func (p *tableParser) parseAddress(record *history.Record) {
 	}
 	period := p.openPeriod(segment, at)
 	if v := &p.summaries[index]; !v.isMobile {
-		needsArrivalTime := p.isDiskOld && p.vms[index].mayBeNewRoute(p.process, record.Time)
-		if !period.hasStaticChange && !period.isInitial && record.Rack == v.initialRack && at <= period.completeAt && !needsArrivalTime {
+		if !period.hasStaticChange && !period.isInitial && record.Rack == v.initialRack && at <= period.completeAt {
 			if period.loaded == nil {
 				period.loaded = make(bitSet, (len(segment.vms)+63)/64)
 			}
@@ -122,11 +125,6 @@ func (p *tableParser) parseAddress(record *history.Record) {
 	period.changes = append(period.changes, change{
 		at: at, loggedAt: record.Time, vm: index, rack: record.Rack, order: uint32(len(period.changes)), isDeferred: p.getEffectiveTime(0) != 0,
 	})
-}
-
-// mayBeNewRoute reports whether the record of v that process logs at loggedAt may be a route from after its start.
-func (v *vm) mayBeNewRoute(process *incarnation, loggedAt fabric.Instant) bool {
-	return slices.ContainsFunc(v.advertisements, func(sent routeMessage) bool { return process.start <= sent.Time && sent.Time <= loggedAt })
 }
 
 func (p *tableParser) parseSegment(record *history.Record) {

@@ -128,5 +128,5 @@ func (c *routerCheck) mayExcusedLocationTimeOut(at fabric.Instant, known *knowle
 // router had got the location that it removes at at. That removal need not be the later deletion.
 func (c *routerCheck) wasWithdrawnDuringStay(index int, at fabric.Instant) bool {
 	held := c.entries[findEntry(c.entries, at-1)]
-	return c.hasAdvertisement(&routeRecord{Flag: 1}, c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
+	return c.hasWithdrawal(c.vm.stays[index].rack, interval{max(held.start, c.vm.stays[index].start), c.vm.getStayEnd(index)})
 }

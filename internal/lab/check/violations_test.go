@@ -255,9 +255,7 @@ var tableCases = []violationCase{
 	{"route originated in isolation reaches a reflector", report.IsolatedAdvertisements, "", func(s *script, isBroken bool) {
 		s.isolate(1000, 4000, switch3, switch4)
 		s.moveVM(2000, managedVM, 2)
-		s.addStep(choose[milliseconds](isBroken, 2001, 4100), list(switch3), func(n *fakeNode, now fabric.Instant) {
-			n.ObserveAdvertisement(now, s.newRoute(2010, managedVM, 2, false))
-		})
+		s.advertise(choose[milliseconds](isBroken, 2001, 4100), switch3, managedVM, 2, false)
 		s.setAddress(4110, holders, managedVM, 2)
 	}},
 	{"reflector never learns a move", report.FinalMismatches, "", func(s *script, isBroken bool) {
@@ -282,7 +280,7 @@ var tableCases = []violationCase{
 
 func TestEachViolationFiresAlone(t *testing.T) {
 	untested := report.New().Violations
-	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, excuseCases, attributionCases, restartCases) {
+	for _, current := range slices.Concat(packetCases, moveCases, tableCases, reachabilityCases, copyCases, isolationCases, excuseCases, attributionCases, restartCases, acceptanceCases) {
 		delete(untested, current.violation)
 		t.Run(current.name, func(t *testing.T) {
 			clean, broken := newScript(), newScript()
