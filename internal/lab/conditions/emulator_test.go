@@ -120,6 +120,42 @@ func TestOverlappingPartitionsHoldAResetUntilBothHeal(t *testing.T) {
 	edge.expectEvents(0, "close", "dial")
 }
 
+func TestBytesThatArriveOnAClosedConnectionResetIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault    Fault
+		hasInput bool
+		expected []string
+	}{
+		"no input":          {Fault{Kind: Partition, Nodes: firstSwitch, IsOneWay: true}, false, []string{"write held", "close"}},
+		"blocked input":     {Fault{Kind: Partition, Nodes: firstSwitch}, true, []string{"write held", "close"}},
+		"one-way partition": {Fault{Kind: Partition, Nodes: firstSwitch, IsOneWay: true}, true, []string{"close"}},
+		"retransmission":    {Fault{Kind: Impair, Nodes: firstSwitch, Impairment: Impairment{Loss: 0.999}}, true, []string{"close"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			edge := newFixture(t, nearSwitch)
+			edge.HandleConnect(edge.now, testTransportID, testNodes[nearReflector].Endpoint)
+			id := edge.streams.lastID
+			edge.SetPeer(id, testNodes[nearReflector].Endpoint)
+			edge.expectEvents(0, "connect")
+			fault := edge.faults.Add(test.fault)
+			edge.Write(id, []byte("held"))
+			edge.Close(id)
+			edge.expectEvents(10 * time.Millisecond)
+			if test.fault.Kind == Impair {
+				edge.faults.Remove(fault)
+			}
+			if test.hasInput {
+				edge.HandleStream(edge.now, testTransportID, []byte("keepalive"))
+			}
+			if test.fault.Kind == Partition {
+				edge.expectEvents(0)
+				edge.faults.Remove(fault)
+			}
+			edge.expectEvents(0, test.expected...)
+		})
+	}
+}
+
 func TestPartitionHoldsTheBytesOfAnOpenConnection(t *testing.T) {
 	edge := newFixture(t, nearSwitch)
 	id := edge.establishStream(nearReflector)

@@ -51,6 +51,8 @@ type stream struct {
 	hasReportedBacklog bool
 	isQueued           bool
 	isDialed           bool
+	// isReset means that bytes have arrived after the machine's Close.
+	isReset bool
 }
 
 type streamTable struct {
@@ -107,7 +109,7 @@ func (emulator *Emulator) WriteShared(id node.ConnectionID, data []byte) {
 }
 
 // Close implements node.Network. The FIN or reset reaches the peer after the heal, and so do the held
-// bytes of an accepted connection.
+// bytes of an accepted connection, unless further bytes of the peer reset it.
 func (emulator *Emulator) Close(id node.ConnectionID) {
 	connection := emulator.streams.byID[id]
 	if connection == nil {
@@ -249,7 +251,7 @@ func getRetransmissionTimeout(attempt int, hasBackoff bool) time.Duration {
 // discardUnacknowledged drops the bytes that a reset connection would have to retransmit.
 func (emulator *Emulator) discardUnacknowledged(connection *stream) {
 	last := len(connection.outbound) - 1
-	if !connection.isDialed || last < 1 || connection.outbound[last].kind != closeEvent {
+	if !connection.isDialed && !connection.isReset || last < 1 || connection.outbound[last].kind != closeEvent {
 		return
 	}
 	first := slices.IndexFunc(connection.outbound[:last], func(event streamEvent) bool {
@@ -333,7 +335,13 @@ func (emulator *Emulator) HandleDisconnect(now fabric.Instant, transportID node.
 func (emulator *Emulator) receiveEvent(now fabric.Instant, transportID node.ConnectionID, event streamEvent) {
 	emulator.reportChanges(now)
 	connection := emulator.streams.byTransportID[transportID]
-	if connection == nil || emulator.streams.byID[connection.id] == nil {
+	if connection == nil {
+		return
+	}
+	if emulator.streams.byID[connection.id] == nil {
+		if event.kind == copiedDataEvent && !emulator.current.partitioned[connection.peer].isInbound {
+			connection.reset()
+		}
 		return
 	}
 	delay := emulator.getInboundDelay(connection.peer)
@@ -344,6 +352,15 @@ func (emulator *Emulator) receiveEvent(now fabric.Instant, transportID node.Conn
 	event.due, event.data = now.Add(delay), slices.Clone(event.data)
 	connection.inbound = append(connection.inbound, event)
 	emulator.streams.markQueued(connection)
+}
+
+// reset follows bytes that arrive on a closed connection. Linux answers each such segment with a reset,
+// which waits for no retransmission.
+func (connection *stream) reset() {
+	connection.isReset = true
+	if last := len(connection.outbound) - 1; last >= 0 && connection.outbound[last].lossCount > 0 {
+		connection.outbound[last] = streamEvent{kind: closeEvent}
+	}
 }
 
 func (emulator *Emulator) getInboundDeadline(connection *stream) fabric.Instant {
