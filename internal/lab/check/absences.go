@@ -46,7 +46,7 @@ func (c *routerCheck) checkAbsence(at fabric.Instant, known knowledge, own fabri
 		c.addViolation(report.LostAddresses, c.newAddressFinding(at), "lacks the address in a table that it declared complete, although %s has a copy", source.Name)
 		return
 	}
-	if c.exempted[c.classifyAbsence(at)]++; isKnown {
+	if c.countCopyExcuse(c.classifyAbsence(at)); isKnown {
 		c.checkSlowCopy(at, isCurrentCopy)
 	}
 	for _, absence := range c.listAbsences(at) {

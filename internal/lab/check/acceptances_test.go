@@ -54,7 +54,7 @@ func (s *script) advertiseBeforeDetection(isOneWay bool, acceptedAt milliseconds
 // restartBesideStaleDisk restarts every holder at 5 s without vmInRack2, which has timed out at 2.2 s and was acknowledged again at 3.11 s.
 // Only reflector 1 keeps its disk. It was paused from 2 s, and loads the location from before the timeout.
 func (s *script) restartBesideStaleDisk() (withdrawal *fabric.Address) {
-	s.addFault(2000, 4990, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+	s.addFault(2000, 4950, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 	s.truth.AddressTimeout = 2 * time.Second
 	for _, l := range []history.Link{rack2Link3, rack2Link4} {
 		s.failLink(100, 3000, l)

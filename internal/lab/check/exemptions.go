@@ -14,6 +14,7 @@ const (
 	excuseCopiesLost              = "item_1_every_copy_lost"
 	excuseCopyUnreachable         = "item_1_address_without_reachable_copy"
 	excuseOlderLocation           = "item_1_newer_location_without_reachable_copy"
+	excuseBriefChain              = "item_1_chain_too_brief"
 	excuseUndetectedRoute         = "item_2_advertisement_before_isolation_detected"
 	excuseUndetectedRemoval       = "item_2_removal_before_isolation_detected"
 	excuseAging                   = "item_3_deleted_unmanaged_vm_aging"

@@ -76,7 +76,7 @@ var restartCases = []violationCase{
 		for _, id := range holders {
 			s.restartWithLoss(5000, id, choose(id == reflector1, "keep", "empty"))
 		}
-		s.addFault(3000, 4990, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+		s.addFault(3000, 4950, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.setAddress(5500, holders, vmInRack2, 2)
 	}},
 	{"no stored timeout replaces the record of an old disk", report.LostAddresses, excuseCopiesLost, func(s *script, isBroken bool) {
@@ -87,7 +87,7 @@ var restartCases = []violationCase{
 		}
 		s.advertise(2200, switch3, vmInRack2, 2, true)
 		s.setAddress(2210, holders, vmInRack2, fabric.NoRack)
-		s.addFault(3000, 4990, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
+		s.addFault(3000, 4950, history.Fault{Action: history.ActionPause, Nodes: list(reflector1)})
 		s.setAddress(3100, exclude(holders, reflector1), vmInRack2, 2)
 		s.acknowledge(3110, reflector2, vmInRack2, 2)
 		for _, id := range exclude(holders, reflector2) {

@@ -17,15 +17,17 @@ type routerCheck struct {
 	vmIndex int32
 	vm      *vm
 	entries []entry
-	// skippable caches canSkipSource.
-	skippable map[recoverySource]bool
+	// sourceStates caches classifySource.
+	sourceStates map[recoverySource]sourceState
+	// needsBriefChainExcuse concerns the entry being checked.
+	needsBriefChainExcuse bool
 }
 
 func (w *worker) checkRouter(r *router) {
 	if r.isMissing {
 		return
 	}
-	c := &routerCheck{worker: w, router: r, forwarding: w.parseForwardingLog(r), skippable: map[recoverySource]bool{}}
+	c := &routerCheck{worker: w, router: r, forwarding: w.parseForwardingLog(r), sourceStates: map[recoverySource]sourceState{}}
 	if r.isReflector || w.keepsSwitchTables.Load() {
 		// The checks of other routers need these tables too.
 		c.table = r.getTable()
