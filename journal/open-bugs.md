@@ -7,7 +7,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| A restarted node skips the far side of a partition | `brief-heal-during-recovery`, `heal-of-1-ms-before-every-switch-is-skipped`, `heal-of-11-ms-with-an-old-disk`, `heal-of-15-ms-with-intact-disks`, `heal-of-40-ms-through-a-switch`, `heal-as-long-as-the-delay`, `chain-ends-before-the-skip`, `switch-returns-before-its-reflector-pauses`, `join-waits-for-second-recovery` | |
+| A restarted node skips the far side of a partition | `switch-returns-before-its-reflector-pauses`, `join-waits-for-second-recovery` | |
 | An answer precedes the rack's announcement | `join-precedes-own-deletion` | restarted racks, and a rack without a link: only read |
 | Empty reflectors have served without some switches | `new-history-hides-copy-of-detached-rack`, `new-history-hides-copy-of-returning-switch` | |
 | A switch of a new fabric has never run | `known/new_history_keeps_managed_vm_of_dead_rack` | |
@@ -28,7 +28,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector`; with old disks `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `recovery-waits-for-rack-without-link` | |
+| Every reflector has lost its table | `known/absent_reflector_blocks_acknowledgement`, `joins-wait-for-dead-reflector`, `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector`; with old disks `discard-taken-for-isolated-withdrawal`, `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `recovery-waits-for-rack-without-link` | |
 | A join or a start waits for a source | `join-waits-for-lossy-side`; perhaps `deletion-with-revision-1`, whose late join in 2 of 100 timing streams is not traced | the 33 s: a design limit, in [waits.md](waits.md) |
 
 ## A deadline can be missed
@@ -68,7 +68,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |
 | A caller omits the detach after an abort; a stalled disk of a rack process | `guests/sigterm_waits_for_stalled_detach` | the others: only read, or seen once |
-| False alarms of the checker | `unlogged-deletion-before-isolation-is-detected`, `discard-taken-for-isolated-deletion`, `discard-taken-for-isolated-withdrawal`, `mesh-copy-taken-for-old-disk`, `acknowledged-stay-taken-for-disk-copy`, `earlier-stay-from-paused-reflector`, `route-in-flight-at-detection`, `timed-out-location-taken-for-disk-copy`, `closed-connection-acknowledges-keepalives`; probably `earlier-stay-from-reflector-copy`, which is not traced | |
 | [A mutant survives](explorer.md) | | `go run ./cmd/mutants answer-outlives-its-readiness` shows it; CI runs no mutant |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |

@@ -4,13 +4,11 @@
 
 | scenario | cause |
 |---|---|
-| `brief-heal-during-recovery`, `heal-of-1-ms-before-every-switch-is-skipped`, `heal-of-15-ms-with-intact-disks` | [K8](../bugs/k08-recovery-skips-source-after-brief-heal.md): a recovery skips a source after a heal that no probe has seen |
 | `heal-of-20-ms-with-an-empty-disk`, `empty-import-compared-with-recovering-reflector` | joins wait for an absent reflector, after the others have [lost their tables](../bugs/k08-recovery-skips-source-after-brief-heal.md) |
-| `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables` | joins wait for a rack, after [old disks were discarded](../bugs/k09-old-disks-discard-live-address.md) |
+| `discarded-disk-serves-before-the-rack-announces`, `sweep-after-discarded-tables`, `discard-taken-for-isolated-withdrawal` | joins wait for a rack, after [old disks were discarded](../bugs/k09-old-disks-discard-live-address.md) |
 | `new-history-hides-copy-of-detached-rack` | switches [withhold the only copies](../bugs/new-history-hides-withheld-copies.md) from reflectors that have lost their disks |
 | `join-waits-for-lossy-side` | a join waits for [each side of a partition](../bugs/join-in-mesh-partition-uses-old-location.md) of the mesh |
 | `siblings-restart-in-control-partition` | siblings that restart in a partition do not know each other, and relay no announcement |
 | `reconnection-at-long-round-trip`, `split-rack-announces-on-one-link`, `last-known-path-with-slow-reflectors`, `rack-prefers-slow-switch-without-path`, `failover-at-long-round-trip`, `sparse-broadcasts-under-random-loss`, `burst-of-new-addresses`, `move-over-slow-lossy-sessions`, `stays-shorter-than-link-round-trip` | [missed deadlines](../bugs/open-forwarding-deadlines.md), K49 to K60 |
-| `discard-taken-for-isolated-*`, `mesh-copy-taken-for-old-disk`, `unlogged-deletion-before-isolation-is-detected` | [false alarms](../bugs/checker-false-alarms-after-restarts.md) of the checker |
 | `time-jumps-back-after-holdover` | [K3](../bugs/k03-fabric-time-jumps-back.md): no node has kept fabric time |
 | any other | [wrong answers of random seeds](../bugs/untraced-wrong-answers.md) |

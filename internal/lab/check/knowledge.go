@@ -49,12 +49,6 @@ func (c *routerCheck) isEarlierTimeout(held entry, removedAt fabric.Instant, del
 	return deletion > 0 && c.vm.stays[deletion-1].rack != held.rack && c.hasWithdrawal(held.rack, interval{held.start, removedAt + 1})
 }
 
-// hasLostTable reports whether source's incarnation last started without the table of its incarnation first.
-func (c *routerCheck) hasLostTable(source *router, first, last int32) bool {
-	restarts := interval{source.incarnations[first].end, source.incarnations[last].start + 1}
-	return !source.isReflector || c.hasErasedDisk(source, restarts)
-}
-
 // followRestart reports whether current is explained by a stay before known.stay, in a restarted router
 // that no reachable node can tell about that one. The new process must still keep its own order.
 func (c *routerCheck) followRestart(current entry, known *knowledge) bool {
