@@ -15,9 +15,9 @@ import (
 const addAcceptingFilter = "tc filter add dev vnet0 parent ffff: protocol all u32 match u32 0 0 flowid :1"
 
 // isBroadcastReceived reports whether a socket of receiver gets a broadcast of sender.
-func isBroadcastReceived(sender, receiver *namespace) bool {
+func isBroadcastReceived(sender, receiver *namespace, routeOptions ...string) bool {
 	sender.t.Helper()
-	sender.expectSuccess("ip route replace default dev eth0")
+	sender.expectSuccess("ip route replace default dev eth0 " + strings.Join(routeOptions, " "))
 	input := receiver.listenUDP(0)
 	if _, err := sender.listenUDP(0).WriteTo([]byte{1}, &net.UDPAddr{IP: net.IPv4bcast, Port: input.LocalAddr().(*net.UDPAddr).Port}); err != nil {
 		sender.t.Fatal(err)

@@ -173,10 +173,10 @@ func TestAttachNamesTheSettingThatRefusesIt(t *testing.T) {
 }
 
 // startDHCPServer offers 192.168.0.50 by unicast and without delay.
-func (nodes *testFabric) startDHCPServer(server *namespace) {
+func (nodes *testFabric) startDHCPServer(server *namespace, flags ...string) {
 	requirePrograms(nodes.t, "dnsmasq")
 	startProcess(nodes.t, server.newCommand("dnsmasq --keep-in-foreground --conf-file=/dev/null --pid-file= --port=0 --leasefile-ro --no-ping "+
-		"--interface=eth0 --dhcp-range=192.168.0.50,192.168.0.50 --dhcp-option=option:mtu,1390"))
+		"--interface=eth0 --dhcp-range=192.168.0.50,192.168.0.50 --dhcp-option=option:mtu,1390 "+strings.Join(flags, " ")))
 	waitUntil(nodes.t, "dnsmasq listens", func() bool { return strings.Contains(server.expectSuccess("ss -lun"), ":67") })
 }
 

@@ -94,6 +94,17 @@ type DetachRequest struct {
 	ShouldReturnToHost bool `json:"return_to_host,omitempty"`
 }
 
+// UpdateRequest changes what the port of a VM may send. A nil field leaves that setting of the VM as it is.
+type UpdateRequest struct {
+	VMName
+	IPs                        *[]fabric.IP  `json:"ips,omitempty"`
+	MACs                       *[]fabric.MAC `json:"macs,omitempty"`
+	AllowsDHCPServer           *bool         `json:"allow_dhcp_server,omitempty"`
+	AllowsRouterAdvertisements *bool         `json:"allow_router_advertisements,omitempty"`
+	// UpdatedRacks holds the other racks in which the caller has made this change. It must have the target of a prepared migration.
+	UpdatedRacks []fabric.RackID `json:"updated_racks,omitempty"`
+}
+
 // DepartureRequest tells a VM's rack of the destination of its migration.
 type DepartureRequest struct {
 	VMName
@@ -107,6 +118,7 @@ type DepartureRequest struct {
 // The operations of a rack process outside a lab.
 const (
 	AttachVM         Operation[VM, VM]                  = "/v1/vm/attach"
+	UpdateVM         Operation[UpdateRequest, VM]       = "/v1/vm/update"
 	ActivateVM       Operation[VMName, VM]              = "/v1/vm/activate"
 	PrepareDeparture Operation[DepartureRequest, VM]    = "/v1/vm/prepare"
 	PauseVM          Operation[VMName, VM]              = "/v1/vm/pause"

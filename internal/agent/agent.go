@@ -98,6 +98,7 @@ func Start(options Options) (*Agent, error) {
 func (agent *Agent) RegisterHandlers(server *admin.Server) {
 	admin.AttachVM.Handle(server, agent.AttachVM)
 	admin.DetachVM.Handle(server, agent.DetachVM)
+	admin.UpdateVM.Handle(server, agent.UpdateVM)
 	admin.ActivateVM.Handle(server, agent.ActivateVM)
 	admin.PrepareDeparture.Handle(server, agent.PrepareDeparture)
 	admin.PauseVM.Handle(server, agent.PauseVM)
@@ -193,6 +194,8 @@ func (agent *Agent) takeSnapshot(name admin.VMName) vmSnapshot {
 		return snapshot
 	}
 	snapshot.state, snapshot.saved = status.State, savedVM{VMStatus: agent.describeVM(&status), Revision: status.Revision, GuestIPs: status.GuestIPs, FurtherIPs: status.FurtherIPs}
+	// The counters change with each frame, and begin anew with each process.
+	snapshot.saved.Drops = nil
 	snapshot.saved.GuestTargets, snapshot.saved.StayTimes = status.ProbeTargets, status.StayTimes
 	snapshot.saved.HasExpiredDeparture, snapshot.saved.IsConfigured = status.HasExpiredDeparture, snapshot.isConfigured && snapshot.detached == nil
 	if attached := snapshot.attached; attached != nil {
@@ -298,7 +301,7 @@ func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabr
 
 // describeVM runs on the loop.
 func (agent *Agent) describeVM(status *rack.VMStatus) admin.VMStatus {
-	result := admin.VMStatus{State: status.State, Cause: status.Refusal, VM: admin.VM{
+	result := admin.VMStatus{State: status.State, Cause: status.Refusal, Drops: status.Drops, VM: admin.VM{
 		Rack: status.Rack, VNI: status.VNI, MAC: status.MAC, IP: status.IP, MACs: status.MACs, VirtualMACs: status.VirtualMACs,
 		IsManaged: status.IsManaged, Sequence: status.Sequence, IsInactive: status.State == node.VMInactive,
 	}}

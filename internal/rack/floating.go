@@ -41,7 +41,7 @@ func (rack *rack) claimPortMAC(sender *attachedPort, mac fabric.MAC) *attachedPo
 	}
 	key := fabric.Key{VNI: sender.key.VNI, MAC: mac}
 	owner := rack.ports.byKey[key]
-	if owner == nil || owner.key != key || !slices.Contains(sender.allowedMACs, mac) || rack.vms.findActive(sender.key) == nil {
+	if owner == nil || owner.key != key || !slices.Contains(sender.listedMACs, mac) || rack.vms.findActive(sender.key) == nil {
 		return sender
 	}
 	if _, entry := rack.vms.findHosted(key); entry.activity != activityActive && entry.activity != activitySuperseded {

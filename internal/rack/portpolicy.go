@@ -1,6 +1,7 @@
 package rack
 
 import (
+	"maps"
 	"slices"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -63,4 +64,36 @@ func (counters *Counters) countPortDrop(port *attachedPort, reason portpolicy.Re
 	default:
 		counters.PortPolicy++
 	}
+}
+
+// UpdatePort gives the port of a hosted VM the IP, MACs and Policy of settings, which ValidateArrival has accepted. Its stay continues.
+func (host *Host) UpdatePort(now fabric.Instant, id fabric.RackID, settings *Arrival) error {
+	key := fabric.Key{VNI: settings.VNI, MAC: settings.MAC}
+	rack, index, err := host.findVM(id, key)
+	if err != nil || !rack.vms.entries[index].hasPort {
+		return err
+	}
+	entry, port := &rack.vms.entries[index], rack.ports.byKey[key]
+	// The rack announces these for the guest, so no frame of them meets the policy.
+	if entry.ip = settings.IP; !settings.Policy.PermitsAnnouncement(entry.senderIP) {
+		entry.senderIP = 0
+	}
+	isRemoved := func(mac fabric.MAC) bool { return mac != key.MAC && !slices.Contains(settings.MACs, mac) }
+	for _, mac := range slices.Clone(port.floatingMACs) {
+		if isRemoved(mac) && (slices.Contains(port.listedMACs, mac) || settings.Policy.IsRestrictive()) {
+			rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
+		}
+	}
+	rack.ports.endBackups(port, isRemoved)
+	maps.DeleteFunc(port.furtherIPs, func(mac fabric.MAC, _ fabric.IPv4) bool { return isRemoved(mac) })
+	port.probeTargets = slices.DeleteFunc(port.probeTargets, func(target packet.ProbeTarget) bool { return isRemoved(target.MAC) })
+	previous := port.listedMACs
+	if port.setSettings(settings); entry.activity == activityActive && slices.ContainsFunc(settings.MACs, func(mac fabric.MAC) bool { return !slices.Contains(previous, mac) }) {
+		host.announceFloatingMACs(now, rack, port)
+	}
+	return nil
+}
+
+func (port *attachedPort) setSettings(settings *Arrival) {
+	port.listedMACs, port.allowedMACs, port.policy = slices.Clone(settings.MACs), slices.Concat(settings.MACs, settings.VirtualMACs), settings.Policy
 }

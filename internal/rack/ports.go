@@ -57,6 +57,15 @@ func (ports *portTable) add(port *attachedPort) {
 	ports.byKey[port.key], ports.byVNI[port.key.VNI] = port, append(ports.byVNI[port.key.VNI], port)
 }
 
+// endBackups ends the use by port of each other port's own MAC for which isEnded holds.
+func (ports *portTable) endBackups(port *attachedPort, isEnded func(fabric.MAC) bool) {
+	for _, mac := range port.listedMACs {
+		if owner := ports.byKey[fabric.Key{VNI: port.key.VNI, MAC: mac}]; owner != nil && owner.backup == port && isEnded(mac) {
+			owner.backup = nil
+		}
+	}
+}
+
 // removePort ends the use of key by a port. If that is the port's own address, its floating MACs go too.
 func (rack *rack) removePort(key fabric.Key) {
 	ports := &rack.ports
@@ -71,11 +80,7 @@ func (rack *rack) removePort(key fabric.Key) {
 	for _, mac := range slices.Clone(port.floatingMACs) {
 		rack.releaseFloatingMAC(fabric.Key{VNI: key.VNI, MAC: mac})
 	}
-	for _, mac := range port.allowedMACs {
-		if owner := ports.byKey[fabric.Key{VNI: key.VNI, MAC: mac}]; owner != nil && owner.backup == port {
-			owner.backup = nil
-		}
-	}
+	ports.endBackups(port, port.getMACs().Contains)
 	if ports.byVNI[key.VNI] = slices.DeleteFunc(ports.byVNI[key.VNI], func(other *attachedPort) bool { return other == port }); len(ports.byVNI[key.VNI]) == 0 {
 		delete(ports.byVNI, key.VNI)
 	}

@@ -32,9 +32,8 @@ type VMStatus struct {
 	// HasExpiredDeparture means that the pause of an active VM has timed out. The target may have claimed the address
 	// all the same, so ActivateVM is still a cancellation.
 	HasExpiredDeparture bool
-	// MACs and Policy are those of Arrival. VirtualMACs holds the MACs of VRRP that the port uses without listing them.
+	// MACs is that of Arrival. VirtualMACs holds the MACs of VRRP that the port uses without listing them.
 	MACs, VirtualMACs []fabric.MAC
-	Policy            portpolicy.Policy
 	// Drops counts since the VM's arrival in this process.
 	Drops portpolicy.Drops
 	State node.VMState
@@ -94,7 +93,7 @@ func (host *Host) describeVM(rack *rack, entry *vm) VMStatus {
 	if port := rack.ports.byKey[entry.key]; port != nil && port.key == entry.key {
 		status.GuestIPs, status.FurtherIPs, status.MACs = slices.Clone(port.guestIPs), maps.Clone(port.furtherIPs), slices.Compact(slices.Sorted(slices.Values(port.listedMACs)))
 		status.ProbeTargets = slices.Clone(port.probeTargets)
-		status.VirtualMACs, status.Policy, status.Drops = rack.listVirtualMACs(port), port.policy, maps.Clone(port.drops)
+		status.VirtualMACs, status.Drops = rack.listVirtualMACs(port), maps.Clone(port.drops)
 	}
 	return status
 }

@@ -3,6 +3,7 @@ package operatorcmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -33,11 +34,11 @@ type vmOptions struct {
 
 func newVMCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "vm", Short: "Attach, list, migrate and detach the VMs of a rack process",
+		Use: "vm", Short: "Attach, update, list, migrate and detach the VMs of a rack process",
 		Example: "  evpn vm attach --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ip 192.168.0.20",
 		Args:    cobra.NoArgs, RunE: result.ShowHelp,
 	}
-	command.AddCommand(newAttachCommand(), newVMListCommand(), newWaitCommand(), newPrepareCommand(), newPauseCommand(), newActivateCommand(), newMigrateCommand(), newDetachCommand())
+	command.AddCommand(newAttachCommand(), newUpdateCommand(), newVMListCommand(), newWaitCommand(), newPrepareCommand(), newPauseCommand(), newActivateCommand(), newMigrateCommand(), newDetachCommand())
 	return command
 }
 
@@ -111,6 +112,9 @@ func newAttachCommand() *cobra.Command {
 	command := options.newCommand("attach", "Attach a VM to a tenant segment", "attached to", func(ctx context.Context) (admin.VM, error) {
 		if err := port.parseInto(vm); err != nil {
 			return *vm, err
+		}
+		if port.ips != nil && len(vm.IPs) == 0 {
+			return *vm, errors.New("--ips is empty, expected at least one address")
 		}
 		vm.Namespace = getNamespacePath(vm.Namespace)
 		return options.client.AttachVM(ctx, *vm)

@@ -1,6 +1,7 @@
 package operatorcmd
 
 import (
+	"context"
 	"encoding"
 	"errors"
 	"fmt"
@@ -9,9 +10,12 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/operator"
 	"bilvane.example/evpn/internal/portpolicy"
 )
 
@@ -44,6 +48,100 @@ func parseAddresses[Address any, Pointer interface {
 		}
 	}
 	return addresses, nil
+}
+
+func newUpdateCommand() *cobra.Command {
+	var options vmOptions
+	var port portFlags
+	var destinationPath string
+	var command *cobra.Command
+	command = options.newCommand("update", "Change the addresses that a running VM may use", "updated in", func(ctx context.Context) (admin.VM, error) {
+		vm, flags := &options.vm, command.Flags()
+		if err := port.parseInto(vm); err != nil {
+			return *vm, err
+		}
+		return options.updateVM(ctx, destinationPath, admin.UpdateRequest{
+			VMName: vm.GetName(), IPs: selectIfChanged(flags, "ips", &vm.IPs), MACs: selectIfChanged(flags, "macs", &vm.MACs),
+			AllowsDHCPServer:           selectIfChanged(flags, "allow-dhcp-server", &vm.AllowsDHCPServer),
+			AllowsRouterAdvertisements: selectIfChanged(flags, "allow-router-advertisements", &vm.AllowsRouterAdvertisements),
+		})
+	})
+	command.Long = `Change the addresses that a running VM may use. Each flag replaces its setting, and the others stay. --ips "" lets
+the VM use any IP again. The VM's inactive and superseded ports change too, in each process that the command knows.`
+	command.Example = "  evpn vm update --admin rack.sock --rack 1 --vni 100 --mac 02:00:00:00:00:14 --ips 192.168.0.20,192.168.0.21"
+	port.addFlags(command, &options.vm)
+	command.Flags().StringVar(&destinationPath, "to-admin", "", "admin `socket` of the destination of a prepared migration, if it is another process")
+	command.MarkFlagsMutuallyExclusive("to-admin", "inventory")
+	command.MarkFlagsOneRequired("ips", "macs", "allow-dhcp-server", "allow-router-advertisements")
+	requireFlags(command, "mac")
+	return command
+}
+
+func selectIfChanged[Value any](flags *pflag.FlagSet, name string, value *Value) *Value {
+	if flags.Changed(name) {
+		return value
+	}
+	return nil
+}
+
+// updateVM first updates the other ports at which the guest can arrive. If it misses the target of a prepared migration, the VM's rack refuses.
+func (options *vmOptions) updateVM(ctx context.Context, destinationPath string, request admin.UpdateRequest) (admin.VM, error) {
+	if current, err := findVM(ctx, options.client, request.VMName); err != nil {
+		return admin.VM{}, err
+	} else if current != nil && current.State.IsActive() {
+		ports, err := options.listPorts(ctx, destinationPath)
+		if err != nil {
+			return admin.VM{}, err
+		}
+		for _, port := range ports {
+			if port.State != node.VMInactive && port.State != node.VMSuperseded {
+				continue
+			}
+			other := request
+			other.Rack = port.Rack
+			if _, err := admin.UpdateVM.Call(ctx, port.client, other); err != nil {
+				return admin.VM{}, err
+			}
+			request.UpdatedRacks = append(request.UpdatedRacks, port.Rack)
+		}
+	}
+	return admin.UpdateVM.Call(ctx, options.client, request)
+}
+
+// hostedVM is a VM with the client of its rack process.
+type hostedVM struct {
+	admin.VMStatus
+	client *admin.Client
+}
+
+// listPorts returns the ports of options.vm in any rack. It omits the processes of an inventory that do not answer.
+func (options *vmOptions) listPorts(ctx context.Context, destinationPath string) (ports []hostedVM, _ error) {
+	query := admin.ListVMs.Bind(admin.VMFilter{VNI: options.vm.VNI, MAC: options.vm.MAC})
+	addPorts := func(client *admin.Client, list []admin.VMStatus) {
+		for _, status := range list {
+			ports = append(ports, hostedVM{status, client})
+		}
+	}
+	if options.nodes != nil {
+		hosts := options.nodes.ListNodes(admin.RoleRack)
+		answers, _ := operator.AskNodes(ctx, options.nodes, hosts, query)
+		for index, answer := range answers {
+			addPorts(hosts[index].Client, answer.Result)
+		}
+		return ports, nil
+	}
+	clients := []*admin.Client{options.client}
+	if destinationPath != "" {
+		clients = append(clients, admin.NewClient(destinationPath))
+	}
+	for _, client := range clients {
+		list, err := query(client, ctx)
+		if err != nil {
+			return nil, err
+		}
+		addPorts(client, list)
+	}
+	return ports, nil
 }
 
 func formatDrops(drops portpolicy.Drops) string {

@@ -1,0 +1,67 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// UpdateVM serves admin.UpdateVM.
+func (agent *Agent) UpdateVM(_ context.Context, request admin.UpdateRequest) (admin.VM, error) {
+	name := request.VMName
+	defer agent.locks.lockVM(name)()
+	snapshot, err := agent.inspectHostedVM(name)
+	if err != nil {
+		return admin.VM{}, err
+	}
+	saved := snapshot.saved
+	switch {
+	case snapshot.attached == nil:
+		return admin.VM{}, wrapVMError(name, errors.New("expected a VM that was attached"))
+	case saved.TargetRack != fabric.NoRack && !slices.Contains(request.UpdatedRacks, saved.TargetRack):
+		// The guest would otherwise get its former settings back when it arrives.
+		return admin.VM{}, wrapVMError(name, fmt.Errorf("its migration to rack %d is prepared, so update it there too: use --inventory or --to-admin, or updated_racks in the API", saved.TargetRack))
+	}
+	applyUpdate(&saved, &request)
+	if err := validateVM(&saved.VM); err != nil {
+		return admin.VM{}, err
+	}
+	settings := newArrival(&saved.VM)
+	if _, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) {
+		return admin.Empty{}, agent.host.ValidateArrival(now, &settings)
+	}); err != nil {
+		return admin.VM{}, wrapVMError(name, err)
+	}
+	return saved.VM, agent.saveAndApply(name, &saved, func(now fabric.Instant) error {
+		snapshot.attached.origin.Policy = saved.Policy
+		// The rack may have changed the VM since the snapshot.
+		agent.markChanged(name)
+		return agent.host.UpdatePort(now, name.Rack, &settings)
+	})
+}
+
+// applyUpdate also removes what the new settings of saved no longer permit.
+func applyUpdate(saved *savedVM, request *admin.UpdateRequest) {
+	setIfPresent(&saved.IPs, request.IPs)
+	setIfPresent(&saved.MACs, request.MACs)
+	setIfPresent(&saved.AllowsDHCPServer, request.AllowsDHCPServer)
+	setIfPresent(&saved.AllowsRouterAdvertisements, request.AllowsRouterAdvertisements)
+	if hasDevice(&saved.VM) && !saved.PermitsAnnouncement(saved.IP) {
+		saved.IP = 0
+	}
+	saved.VirtualMACs = slices.DeleteFunc(saved.VirtualMACs, func(mac fabric.MAC) bool { return saved.IsRestrictive() || slices.Contains(saved.MACs, mac) })
+	saved.GuestTargets = slices.DeleteFunc(saved.GuestTargets, func(target packet.ProbeTarget) bool {
+		return target.MAC != saved.MAC && !slices.Contains(saved.MACs, target.MAC)
+	})
+}
+
+func setIfPresent[Value any](setting, value *Value) {
+	if value != nil {
+		*setting = *value
+	}
+}

@@ -1,0 +1,29 @@
+# The policy of a port
+
+## Problem
+
+In 0.3 a port checked only a frame's source MAC. So any guest could answer for any IP, lease addresses to its neighbors and advertise itself as their router.
+After one frame from a virtual MAC of VRRP, a guest got 20 of 20 frames for the router of its rack that lists it. PAUSE, LACP and LLDP frames reached every rack.
+
+## Decisions
+
+| question | choice | rejected |
+|---|---|---|
+| Where is a frame checked? | In the rack process, before it has any effect. `portpolicy.Policy.Check` is a pure function of the frame | The switch: it never sees the frames between two VMs of a rack. nftables: a `--tap` device is in the guest's own namespace |
+| Which ports? | Those with `--ips`. The others keep their rules | Deriving a policy from `--ip`: a guest with `--ip` may lease another address today |
+| Which parser? | `packet.DecodeSender`, which refuses what receivers could read differently | The flow hash's parser stops after four headers, and takes padding for ports. `DecodeND` sees nothing behind a tag or an extension header. Both are right for their purposes, and each would be a bypass here |
+| Which link-local addresses? | The EUI-64 of each listed MAC | All of `fe80::/10` would let a guest take its router's address |
+| DAD and ARP probes for an undeclared IP? | They pass. They change no cache | Dropping them would tell a guest that a used address is free. The cost is that a guest can make a neighbor's concurrent detection fail |
+| An update during a prepared migration? | The source refuses until the caller says that the destination has it. The command does both | Updating only the source: QEMU's RARP would activate the former policy. Rack processes have no channel to each other |
+| Spanning tree? | Dropped with the other 15 addresses of IEEE 802.1Q table 8-1 | A Linux bridge without STP forwards BPDUs, so that others find loops through it. A port passes only its own MACs, so no loop forms through a guest |
+
+`FuzzCheck` compares each permitted frame with what gopacket reads in it, and with the claim that a switch would learn.
+The simulator has no ports, so these rules have no mutants. `TestCheckFindsEachReasonInEachEncapsulation` has a case on either side of each.
+
+## Listed and used virtual MACs
+
+The first plan was to test `macs` alone. But 0.3 added each virtual MAC that a guest had used to `macs`, to pass it to the next rack or process.
+A VRRP master would then have reserved its MAC by a restart or a migration, and the backup in its rack could never have taken over. So the used ones are now in `virtual_macs`.
+A rack process of 0.3 refuses that key, so such a master cannot migrate to one. In files of 0.3 the two kinds cannot be told apart.
+
+Tests: `internal/portpolicy`, `internal/rack/portpolicy_test.go`, `test/policy_test.go`, and the scripts `any_port_takes_virtual_mac` and `link_local_frames_are_flooded`.
