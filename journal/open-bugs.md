@@ -62,12 +62,10 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 |---|---|---|
 | Concurrent removals of both links | `operator/concurrent_config_calls_remove_both_links` | two commands with both links down: only read |
 | A frozen duplicate and `--admin` | `operator/frozen_duplicate_blocks_restart_by_socket` | |
-| A migrated VM of the inventory | `operator/redeployment_omits_inventory_vm`, `operator/reboot_restores_deleted_vm_file` | |
-| A VM returns while `FILE.vms` is full | `guests/outdated_copy_supersedes_returned_vm` | |
 | An attach within 50 ms of a cancellation | `known/cancellation_overrides_next_stay` | |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
 | A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |
-| A caller omits the detach after an abort; a stalled disk of a rack process | `guests/sigterm_waits_for_stalled_detach` | the others: only read, or seen once |
+| A caller omits the detach after an abort | | only read, or seen once |
 | [A mutant survives](explorer.md) | | `go run ./cmd/mutants answer-outlives-its-readiness` shows it; CI runs no mutant |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
@@ -92,7 +90,6 @@ The README has each but the design limits of the last five rows.
 | A silent guest stays in its old rack if it [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |
 | [A late echo makes a resumed switch apply a withdrawal](lease-interruptions.md) (K16) | no scenario was saved |
-| [A rack process whose `admin` was edited by hand finds no VMs](bugs/restart-with-new-admin-path-drops-vms.md) | only read |
 | [Calls for a managed VM within the clocks' error are misordered](bugs/deletion-after-cancellation-withdraws-next-stay.md) | a design limit |
 | [A solicitation gets the old router flag for one probe and replication](bugs/stale-router-flag-deletes-default-route.md) | a design limit |
 | [The `ip` of a managed VM does not age](bugs/removed-ipv4-never-times-out.md), and [a search keeps a VM's last IPv6 address](bugs/restarted-vm-regains-third-party-ip.md) | design limits |

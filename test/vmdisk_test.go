@@ -1,29 +1,77 @@
 package test
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
 )
 
-// getVMFilePath returns the path of the file of the VM with index in rack 1.
-func (nodes *testFabric) getVMFilePath(index int) string {
-	return filepath.Join(nodes.directory, fmt.Sprintf("rack1.sock.vms/1-100-%012x.json", uint64(getGuestMAC(index))))
+// getStoreDirectory returns the default data_dir of rack 1.
+func (nodes *testFabric) getStoreDirectory() string {
+	return filepath.Join(nodes.directory, fmt.Sprintf("rack-%s-1900.data", nodes.address))
+}
+
+// getStorePath returns the path of file 1 or 2 of the store of rack 1.
+func (nodes *testFabric) getStorePath(number int) string {
+	return filepath.Join(nodes.getStoreDirectory(), fmt.Sprintf("vms-%d.log", number))
+}
+
+// stallStore blocks the writes of rack 1 until resume is called, or the test ends.
+func (nodes *testFabric) stallStore() (resume func()) {
+	file, err := os.Open(nodes.getStorePath(1))
+	requireNoError(nodes.t, errors.Join(err, unix.Flock(int(file.Fd()), unix.LOCK_EX)))
+	// The second call fails.
+	resume = func() { _ = file.Close() }
+	nodes.t.Cleanup(resume)
+	return resume
+}
+
+// breakStore makes the writes of rack 1 fail until the path of file 1 is removed.
+func (nodes *testFabric) breakStore() {
+	waitUntil(nodes.t, "a directory has the path of the store's file", func() bool {
+		return errors.Join(os.Remove(nodes.getStorePath(1)), os.Mkdir(nodes.getStorePath(1), 0o700)) == nil
+	})
+}
+
+// startTwoRacksOnSmallDisk returns the function that fills the disk of the store of rack 1.
+func (nodes *testFabric) startTwoRacksOnSmallDisk() (fillDisk func()) {
+	t, directory := nodes.t, nodes.getStoreDirectory()
+	requireNoError(t, os.Mkdir(directory, 0o700))
+	const diskSize = 256 << 10
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprint("size=", diskSize)); err != nil {
+		skipOutsideCI(t, fmt.Sprint("mount a tmpfs: ", err))
+	}
+	t.Cleanup(func() { requireNoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	nodes.startTwoRacks()
+	return func() {
+		if err := os.WriteFile(filepath.Join(directory, "filler"), make([]byte, diskSize), 0o600); !errors.Is(err, unix.ENOSPC) {
+			t.Fatalf("the write of the filler returned %v, expected %v", err, unix.ENOSPC)
+		}
+	}
+}
+
+// countStoredVMs returns the number of records that the next process of rack 1 would read.
+func (nodes *testFabric) countStoredVMs() int {
+	path := nodes.t.TempDir()
+	requireNoError(nodes.t, os.CopyFS(path, os.DirFS(nodes.getStoreDirectory())))
+	directory, err := vmstore.OpenDirectory(path)
+	requireNoError(nodes.t, err)
+	defer directory.Close()
+	records, err := vmstore.Read(directory)
+	requireNoError(nodes.t, err)
+	return len(records)
 }
 
 func (nodes *testFabric) restartRackWithConfiguredVM() {
@@ -47,11 +95,7 @@ func TestRARPActivatesPortWhileSaveIsBlocked(t *testing.T) {
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.expectCommand("vm attach --managed --inactive --tap eth0 --netns "+guest.name+formatVMFlags(1, 1), 0, "attached")
-	// Opening a FIFO without a reader blocks.
-	if err := unix.Mkfifo(nodes.getVMFilePath(1)+".new", 0o600); err != nil {
-		t.Fatal(err)
-	}
-	defer nodes.killNode("rack1")
+	nodes.stallStore()
 	if err := guest.sendFrame("eth0", packet.AppendRARP(nil, getGuestMAC(1))); err != nil {
 		t.Fatal(err)
 	}
@@ -79,9 +123,7 @@ func TestChangeOfHostedVMIsSavedInAdvance(t *testing.T) {
 	if err := prepareDeparture(preparedIndex); err != nil {
 		t.Fatal(err)
 	}
-	for index := 1; index <= 3; index++ {
-		waitUntil(t, "a directory has the path of the VM's temporary file", func() bool { return os.Mkdir(nodes.getVMFilePath(index)+".new", 0o700) == nil })
-	}
+	nodes.breakStore()
 	if prepareDeparture(activeIndex) == nil {
 		t.Error("prepare succeeded, expected the error of its save")
 	}
@@ -95,24 +137,17 @@ func TestChangeOfHostedVMIsSavedInAdvance(t *testing.T) {
 	nodes.expectStableLocation(getGuestMAC(supersededIndex), 2)
 }
 
-func TestCopyReplacesUnreadableStaysFile(t *testing.T) {
+func TestStayOutlastsTheLossOfEitherFile(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"empty", "unwritable"} {
-		t.Run(fault, func(t *testing.T) {
+	for number := 1; number <= 2; number++ {
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
 			t.Parallel()
 			nodes := newTestFabric(t)
 			nodes.startTwoRacks()
-			if fault == "unwritable" {
-				if err := os.MkdirAll(filepath.Join(nodes.directory, "rack1.sock.vms/configured.stays.new"), 0o700); err != nil {
-					t.Fatal(err)
-				}
-			}
 			nodes.restartRackWithConfiguredVM()
 			nodes.waitForState(1, 1, node.VMDurable)
 			nodes.killNode("rack1")
-			if fault == "empty" {
-				nodes.writeFile("rack1.sock.vms/configured.stays", "")
-			}
+			requireNoError(t, os.Truncate(nodes.getStorePath(number), 0))
 			nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
 			nodes.waitForState(2, 1, node.VMDurable)
 			nodes.startRackWithConfiguredVM()
@@ -122,23 +157,24 @@ func TestCopyReplacesUnreadableStaysFile(t *testing.T) {
 	}
 }
 
-func TestCopyReplacesEmptyFileOfMigratedVM(t *testing.T) {
+func TestMigratedVMStaysAwayAfterTheLossOfEitherFile(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.restartRackWithConfiguredVM()
 	nodes.waitForState(1, 1, node.VMDurable)
 	nodes.migrateGuest(1, 1, 2)
-	if err := os.Truncate(nodes.getVMFilePath(1), 0); err != nil {
-		t.Fatal(err)
-	}
-	for range 2 {
-		nodes.restartRackWithConfiguredVM()
+	for number := 1; number <= 2; number++ {
+		nodes.killNode("rack1")
+		requireNoError(t, os.Truncate(nodes.getStorePath(number), 0))
+		nodes.startRackWithConfiguredVM()
 		nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, "does not host")
+		// The attach follows the repair of the file.
+		nodes.attachEmulatedVM(1, 100, 1+number)
 	}
 }
 
-func TestCanceledQueryReleasesConnectionWhileSaveIsBlocked(t *testing.T) {
+func TestQueriesAreAnsweredWhileSaveIsBlocked(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
@@ -147,66 +183,59 @@ func TestCanceledQueryReleasesConnectionWhileSaveIsBlocked(t *testing.T) {
 	nodes.killNode("rack1")
 	nodes.expectCommand("vm attach --managed --ip 192.168.0.1"+formatVMFlags(2, 1), 0, "attached")
 	nodes.waitForState(2, 1, node.VMDurable)
-	// The save of the superseded VM blocks in opening this FIFO.
-	requireNoError(t, unix.Mkfifo(nodes.getVMFilePath(1)+".new", 0o600))
+	nodes.stallStore()
 	nodes.startRack(1)
-	defer nodes.killNode("rack1")
-	waitUntil(t, "the list waits for the save", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := admin.ListVMs.Call(ctx, nodes.getRackClient(1), admin.VMFilter{})
-		return errors.Is(err, context.DeadlineExceeded)
-	})
-	for operation, body := range map[string]string{
-		"list": "{}", "wait": fmt.Sprintf(`{"rack": 1, "vni": 100, "mac": "%v", "timeout_s": 1e-9}`, getGuestMAC(1)),
-	} {
-		connection, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: filepath.Join(nodes.directory, "rack1.sock")})
-		requireNoError(t, err)
-		_, err = fmt.Fprintf(connection, "POST /v1/vm/%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", operation, len(body), body)
-		requireNoError(t, errors.Join(err, connection.CloseWrite(), connection.SetDeadline(time.Now().Add(waitTimeout))))
-		response, err := io.ReadAll(connection)
-		if requireNoError(t, errors.Join(err, connection.Close())); !strings.Contains(string(response), context.Canceled.Error()) {
-			t.Errorf("the response to %s is %q, expected %q", operation, response, context.Canceled)
-		}
-	}
+	nodes.waitForState(1, 1, node.VMSuperseded)
+	nodes.expectCommand("vm wait --timeout 1ms"+formatVMFlags(1, 1), 2, vmstore.ErrStalled.Error())
 }
 
-func TestRestartDoesNotRewriteCopyOfUnchangedStays(t *testing.T) {
-	t.Parallel()
-	nodes := newTestFabric(t)
-	var vms, copies []string
-	for index := 1; index <= 40; index++ {
-		vms = append(vms, fmt.Sprintf(`{vni: 100, mac: "%v", ip: 192.168.0.%d, managed: %t}`, getGuestMAC(index), index, index%2 == 0))
-	}
-	for range 2 {
-		nodes.startNode("rack", "rack1", `
-listen: HOST:1900
-racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}], vms: [`+strings.Join(vms, ", ")+`]}]`)
-		nodes.waitForOutput("show status --admin rack1.sock", "\nserving: ")
-		nodes.killNode("rack1")
-		copies = append(copies, string(nodes.readFile("rack1.yaml.vms/configured.stays")))
-	}
-	if copies[0] != copies[1] {
-		t.Errorf("the copy is %s after the restart, expected %s", copies[1], copies[0])
-	}
-}
-
-func TestFailedCopyIsRepeated(t *testing.T) {
+func TestRestartOnStalledDiskContinuesTheStays(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
-	// A regular file has the path of the copies' directory.
-	nodes.writeFile("rack1.yaml.vms", "")
 	nodes.restartRackWithConfiguredVM()
 	nodes.waitForState(1, 1, node.VMDurable)
-	nodes.migrateGuest(1, 1, 2)
-	directory := filepath.Join(nodes.directory, "rack1.yaml.vms")
-	requireNoError(t, os.Remove(directory))
-	for _, name := range []string{"configured.stays", filepath.Base(nodes.getVMFilePath(1))} {
-		waitUntil(t, name+" has a copy", func() bool {
-			_, err := os.Stat(filepath.Join(directory, name))
-			return err == nil
-		})
+	before := nodes.getVMStatus(getVMName(1, 1)).Sequence
+	nodes.stallStore()
+	nodes.restartRackWithConfiguredVM()
+	nodes.waitForState(1, 1, node.VMDurable)
+	if after := nodes.getVMStatus(getVMName(1, 1)).Sequence; after != before {
+		t.Errorf("the sequence number is %d after the restart, expected %d", after, before)
+	}
+}
+
+func TestFailedWriteIsRepeated(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	nodes.breakStore()
+	nodes.restartRackWithConfiguredVM()
+	nodes.waitForState(1, 1, node.VMDurable)
+	nodes.waitForLog("rack1", "cannot write the VM store")
+	requireNoError(t, os.Remove(nodes.getStorePath(1)))
+	waitUntil(t, "the stay is stored", func() bool { return nodes.countStoredVMs() == 1 })
+}
+
+func TestStoreFollowsDataDirectory(t *testing.T) {
+	t.Parallel()
+	nodes := newTestFabric(t)
+	nodes.startTwoRacks()
+	restartWith := func(setting string) {
+		nodes.killNode("rack1")
+		// A reboot empties the directory of the admin socket.
+		requireNoError(t, os.RemoveAll(filepath.Join(nodes.directory, "rack1.sock.vms")))
+		nodes.startNode("rack", "rack1", setting+`
+listen: HOST:1900
+racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_id: 10.0.0.2, address: "HOST:1802"}]}]`)
+		nodes.waitForState(1, 1, node.VMDurable)
+	}
+	nodes.attachEmulatedVM(1, 100, 1)
+	nodes.attachEmulatedVM(1, 100, 2)
+	restartWith("data_dir: first")
+	nodes.expectCommand("vm detach"+formatVMFlags(1, 2), 0, "detached")
+	for _, setting := range []string{"data_dir: second", "", "data_dir: first"} {
+		restartWith(setting)
+		nodes.expectCommand("vm detach"+formatVMFlags(1, 2), 2, "does not host")
 	}
 }
 
@@ -232,17 +261,20 @@ func TestRepeatedInactiveAttachUpdatesProbeTargets(t *testing.T) {
 	}
 }
 
-func TestRackKeepsServingWhileRestartWaitsForSave(t *testing.T) {
+func TestCallOnStalledDiskFailsAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
 	nodes.restartRackWithConfiguredVM()
-	requireNoError(t, unix.Mkfifo(filepath.Join(nodes.directory, "rack1.sock.vms/configured.stays.new"), 0o600))
-	defer nodes.killNode("rack1")
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := admin.RestartProcess.Call(ctx, nodes.getRackClient(1), admin.Empty{}); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("the restart returned %v, expected %v", err, context.DeadlineExceeded)
+	nodes.waitForState(1, 1, node.VMDurable)
+	resume := nodes.stallStore()
+	nodes.expectCommand("vm detach"+formatVMFlags(1, 1), 2, vmstore.ErrStalled.Error())
+	if _, err := admin.RestartProcess.Call(t.Context(), nodes.getRackClient(1), admin.Empty{}); err == nil || !strings.Contains(err.Error(), vmstore.ErrStalled.Error()) {
+		t.Fatalf("the restart returned %v, expected %v", err, vmstore.ErrStalled)
 	}
 	nodes.waitForOutput("show status --admin rack1.sock", "\nserving: true")
+	resume()
+	nodes.waitForOutput("vm attach --managed --ip 192.168.0.2"+formatVMFlags(1, 2), "attached")
+	nodes.restartRackWithConfiguredVM()
+	nodes.waitForState(1, 1, node.VMDurable)
 }

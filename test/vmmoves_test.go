@@ -3,12 +3,9 @@ package test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
@@ -90,16 +87,12 @@ func TestRefusedMigrationsTakeNoSequenceNumber(t *testing.T) {
 func TestVMsLeaveRackWithFullDisk(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
-	nodes.startTwoRacks()
+	fillDisk := nodes.startTwoRacksOnSmallDisk()
 	for index := 1; index <= 2; index++ {
 		nodes.attachEmulatedVM(1, 100, index)
 		nodes.waitForState(1, index, node.VMDurable)
-		// Each write to that device fails with ENOSPC.
-		path := filepath.Join(nodes.directory, fmt.Sprintf("rack1.sock.vms/1-100-%012x.json.new", uint64(getGuestMAC(index))))
-		if err := os.Symlink("/dev/full", path); err != nil {
-			t.Fatal(err)
-		}
 	}
+	fillDisk()
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 2"+formatVMFlags(1, 1), 0, "migrated")
 	nodes.expectCommand("vm detach"+formatVMFlags(1, 2), 0, "detached")
 	nodes.waitForLocation(getGuestMAC(1), 2)
@@ -139,20 +132,8 @@ racks: [{id: 1, switches: [{router_id: 10.0.0.1, address: "HOST:1800"}, {router_
 func TestConfiguredVMLeavesRackWithFullDisk(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
-	nodes.startTwoRacks()
-	directory := filepath.Join(nodes.directory, "rack1.sock.vms")
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		t.Fatal(err)
-	}
-	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=4k"); err != nil {
-		skipOutsideCI(t, fmt.Sprint("mount a tmpfs: ", err))
-	}
-	t.Cleanup(func() {
-		if err := unix.Unmount(directory, unix.MNT_DETACH); err != nil {
-			t.Error(err)
-		}
-	})
-	nodes.writeFile("rack1.sock.vms/filler", "x")
+	fillDisk := nodes.startTwoRacksOnSmallDisk()
+	fillDisk()
 	nodes.restartRackWithConfiguredVM()
 	nodes.waitForState(1, 1, node.VMDurable)
 	nodes.expectCommand("vm migrate --to-admin rack2.sock --to-rack 3"+formatVMFlags(1, 1), 2, "the VM stays in rack 1")
@@ -168,9 +149,8 @@ func TestSavedPlaceholderKeepsConfiguredVMAway(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
-	if err := os.MkdirAll(filepath.Join(nodes.directory, "rack1.sock.vms"), 0o700); err != nil {
-		t.Fatal(err)
-	}
+	// The next start has no store, as the first after an upgrade.
+	requireNoError(t, os.RemoveAll(nodes.getStoreDirectory()))
 	nodes.writeFile(fmt.Sprintf("rack1.sock.vms/1-100-%012x.json", uint64(getGuestMAC(1))),
 		fmt.Sprintf(`{"rack": 1, "vni": 100, "mac": "%v", "ip": "255.255.255.255", "inactive": true, "state": "inactive"}`, getGuestMAC(1)))
 	for range 2 {

@@ -143,8 +143,8 @@ func TestVMReturnsIfItsMigrationIsAbandoned(t *testing.T) {
 	for index := 2; index <= 5; index++ {
 		nodes.migrateGuest(index, 1, 2)
 	}
-	if entries, err := os.ReadDir(filepath.Join(nodes.directory, "rack1.sock.vms")); err != nil || len(entries) != 0 {
-		t.Errorf("rack 1 has the files %v and the error %v, expected neither", entries, err)
+	if count := nodes.countStoredVMs(); count != 0 {
+		t.Errorf("rack 1 has %d records, expected none", count)
 	}
 }
 
@@ -226,11 +226,7 @@ func TestOperationThatCannotBeSavedChangesNothing(t *testing.T) {
 	nodes.expectCommand("vm attach --ip 192.168.0.1 --managed --sequence 5"+formatVMFlags(1, 1), 0, "attached")
 	nodes.expectCommand("vm attach --ip 192.168.0.2 --managed --inactive"+formatVMFlags(1, 2), 0, "attached")
 	nodes.waitForState(1, 1, node.VMDurable)
-	for index := 1; index <= 3; index++ {
-		if err := os.Mkdir(filepath.Join(nodes.directory, fmt.Sprintf("rack1.sock.vms/1-100-%012x.json.new", uint64(getGuestMAC(index)))), 0o700); err != nil {
-			t.Fatal(err)
-		}
-	}
+	nodes.breakStore()
 	for command, index := range map[string]int{
 		"vm attach --ip 192.168.0.1 --managed --sequence 6": 1, "vm detach": 1, "vm migrate --to-admin rack2.sock --to-rack 2": 1,
 		"vm activate": 2, "vm attach --ip 192.168.0.3 --managed": 3,
@@ -304,7 +300,7 @@ func TestDeviceHasOneVM(t *testing.T) {
 	nodes.expectCommand("vm wait"+formatVMFlags(1, 2), 1, "failed")
 }
 
-func TestRemovedRackLeavesNoVMFile(t *testing.T) {
+func TestRemovedRackLeavesNoRecord(t *testing.T) {
 	t.Parallel()
 	nodes := newTestFabric(t)
 	nodes.startTwoRacks()
@@ -317,10 +313,7 @@ func TestRemovedRackLeavesNoVMFile(t *testing.T) {
 			t.Fatalf("the configuration was not applied: %+v, %v", result, err)
 		}
 	}
-	waitUntil(t, "the VM's file is deleted", func() bool {
-		entries, err := os.ReadDir(filepath.Join(nodes.directory, "rack1.sock.vms"))
-		return err == nil && len(entries) == 0
-	})
+	waitUntil(t, "the VM's record is deleted", func() bool { return nodes.countStoredVMs() == 0 })
 }
 
 func TestRedirectionIsRepairedAndEndsWithDetach(t *testing.T) {

@@ -7,11 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"sync"
 	"time"
 
 	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/agent/vmstore"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
@@ -30,17 +29,6 @@ type Loop interface {
 	Do(function func(now fabric.Instant)) error
 }
 
-// Options holds what an Agent takes from its process.
-type Options struct {
-	Host     *rack.Host
-	Settings config.RackHost
-	Loop     Loop
-	// GetNow reads the clock of Loop while that does not run.
-	GetNow  func() fabric.Instant
-	Devices Devices
-	Logger  *slog.Logger
-}
-
 // Agent attaches VMs and their devices to the racks of a process. The loop owns its maps.
 type Agent struct {
 	loop    Loop
@@ -48,50 +36,17 @@ type Agent struct {
 	devices Devices
 	logger  *slog.Logger
 	host    *rack.Host
-	files   *vmFiles
+	store   *vmstore.Store
+	changes changeSet
 	locks   vmLocks
 	// attachments holds the VMs that the API has attached, and detachments those of which a restart must know that
 	// they have left. No VM is in both.
 	attachments map[admin.VMName]*attachment
 	detachments map[admin.VMName]*detachment
-	// configured holds the VMs of the configuration, which each start of the process hosts.
+	// configured holds the entries of vms, which the rack hosts without an attachment.
 	configured map[admin.VMName]config.VM
-	// staysMutex orders the calls of saveStays.
-	staysMutex sync.Mutex
 	// stopWorkers ends watchVMs, and waits for that.
 	stopWorkers func()
-}
-
-// Start restores the VMs of the previous process. It precedes the loop.
-func Start(options Options) (*Agent, error) {
-	settings := options.Settings
-	agent := &Agent{
-		loop: options.Loop, getNow: options.GetNow, devices: options.Devices, logger: options.Logger, host: options.Host,
-		files: newVMFiles(settings.Admin), configured: listConfiguredVMs(settings),
-		attachments: map[admin.VMName]*attachment{}, detachments: map[admin.VMName]*detachment{},
-	}
-	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
-		agent.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
-	})
-	if err := agent.files.openCopies(settings.Path, agent.configured, agent.logger); err != nil {
-		return nil, err
-	}
-	if err := agent.restoreVMs(); err != nil {
-		return nil, err
-	}
-	if err := agent.restoreMarkers(); err != nil {
-		return nil, err
-	}
-	agent.restoreStays()
-	agent.files.copyAll(agent.configured)
-	ctx, cancel := context.WithCancel(context.Background())
-	var workers sync.WaitGroup
-	workers.Go(func() { agent.watchVMs(ctx) })
-	agent.stopWorkers = func() {
-		cancel()
-		workers.Wait()
-	}
-	return agent, nil
 }
 
 // RegisterHandlers serves the VM operations of the admin API.
@@ -110,68 +65,10 @@ func (agent *Agent) RegisterHandlers(server *admin.Server) {
 	admin.ListVMs.Handle(server, agent.ListVMs)
 }
 
-// PrepareRestart waits for the disk while the loop still forwards frames, so that Close does not.
-func (agent *Agent) PrepareRestart() error {
-	agent.saveStays()
-	// execve waits for a thread in fsync.
-	agent.files.runningSyncs.Lock()
-	defer agent.files.runningSyncs.Unlock()
-	return nil
-}
-
 // callOnLoop returns the results of function, or the error of a loop that has stopped.
 func callOnLoop[Result any](loop Loop, function func(now fabric.Instant) (Result, error)) (result Result, err error) {
 	stopErr := loop.Do(func(now fabric.Instant) { result, err = function(now) })
 	return result, cmp.Or(stopErr, err)
-}
-
-func listConfiguredVMs(settings config.RackHost) map[admin.VMName]config.VM {
-	names := map[admin.VMName]config.VM{}
-	for _, configured := range settings.Racks {
-		for _, vm := range configured.VMs {
-			names[admin.VMName{Rack: configured.ID, VNI: vm.VNI, MAC: vm.MAC}] = vm
-		}
-	}
-	return names
-}
-
-// MarkUnlisted runs on the loop. A VM that next lacks stays until the restart, but another rack may start it before that.
-func (agent *Agent) MarkUnlisted(next config.RackHost) {
-	listed := listConfiguredVMs(next)
-	for name := range agent.configured {
-		if attached := agent.attachments[name]; attached == nil || attached.origin.IsConfigured {
-			agent.host.SetUnlisted(name.Rack, name.GetKey(), listed[name] == config.VM{})
-		}
-	}
-}
-
-// Reconfigure runs on the loop. It forgets the VMs of each rack that leaves the process.
-func (agent *Agent) Reconfigure(now fabric.Instant, settings config.RackHost) error {
-	if err := agent.host.Reconfigure(now, settings); err != nil {
-		return err
-	}
-	previous := agent.configured
-	if agent.configured = listConfiguredVMs(settings); !maps.Equal(previous, agent.configured) {
-		agent.files.copies.configured.Store(new(agent.configured))
-		go agent.saveStays()
-	}
-	forgetIfRemoved := func(name admin.VMName) {
-		if _, err := agent.host.GetVM(name.Rack, name.GetKey()); errors.Is(err, rack.ErrUnknownRack) {
-			delete(agent.attachments, name)
-			delete(agent.detachments, name)
-			agent.markChanged(name)
-		}
-	}
-	for name := range previous {
-		forgetIfRemoved(name)
-	}
-	for name := range agent.attachments {
-		forgetIfRemoved(name)
-	}
-	for name := range agent.detachments {
-		forgetIfRemoved(name)
-	}
-	return nil
 }
 
 // vmSnapshot is what the loop has of one VM.
@@ -294,7 +191,7 @@ func (agent *Agent) changeVM(name admin.VMName, change func(fabric.Instant, fabr
 		vm = agent.takeSnapshot(name).saved.VM
 		return err
 	})
-	// The rack has added the revision. If this fails, the first file still restores the VM, and the save is repeated.
+	// The rack has added the revision. If this fails, the first record still restores the VM, and the save is repeated.
 	_ = agent.saveChange(name)
 	return vm, err
 }
@@ -324,10 +221,12 @@ func (agent *Agent) ListVMs(ctx context.Context, filter admin.VMFilter) ([]admin
 		}
 		return list, nil
 	})
+	var keys []string
 	for _, status := range list {
-		if agent.flushVM(ctx, status.GetName()) != nil && ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
+		err, keys = cmp.Or(err, agent.lockAndPutChanges(ctx, status.GetName())), append(keys, formatRecordKey(status.GetName()))
+	}
+	if len(keys) > 0 && agent.store.Flush(ctx, keys...) != nil {
+		err = cmp.Or(err, ctx.Err())
 	}
 	return list, err
 }

@@ -20,7 +20,7 @@ const (
 	interfaceCheckInterval = time.Second
 	// maxHeldFrames is the default queue length of a TAP device.
 	maxHeldFrames = 1000
-	// activationSaveTimeout is how long a port's frames wait for its file. It is part of the 1 s that a move may take.
+	// activationSaveTimeout is how long a port's frames wait for the store. It is part of the 1 s that a move may take.
 	activationSaveTimeout = 250 * time.Millisecond
 )
 
@@ -67,7 +67,15 @@ func (attached *attachment) takeDevice() (device Device) {
 // nothing has changed, and a device that added does not share with previous is as before its opening.
 func (agent *Agent) addVM(added, previous *attachment) error {
 	sharesDevice := previous != nil && previous.device == added.device
-	err := agent.saveAndApply(added.origin.GetName(), &added.origin, func(now fabric.Instant) error { return agent.hostVM(now, added) })
+	name, apply := added.origin.GetName(), func(now fabric.Instant) error { return agent.hostVM(now, added) }
+	var err error
+	if added.abandonedOffer == nil {
+		err = agent.saveAndApply(name, &added.origin, apply)
+	} else {
+		// No caller would repeat this return, so it does not depend on the disk.
+		err = agent.applyChange(name, apply)
+		agent.markChanged(name)
+	}
 	switch {
 	case err != nil && !sharesDevice && added.device != nil:
 		added.takeDevice().Revert()
@@ -75,8 +83,8 @@ func (agent *Agent) addVM(added, previous *attachment) error {
 		if device := previous.takeDevice(); device != nil && !sharesDevice {
 			device.Release(false)
 		}
-		// The rack has added the revision. If this fails, the first file still restores the VM, and the save is repeated.
-		_ = agent.saveChange(added.origin.GetName())
+		// The rack has added the revision. If this fails, the first record still restores the VM, and the save is repeated.
+		_ = agent.saveChange(name)
 	}
 	return err
 }
@@ -155,12 +163,8 @@ func (agent *Agent) applyDetachment(now fabric.Instant, detached *detachment) (e
 // setDetachment runs on the loop, or before it. It keeps only what a restart needs.
 func (agent *Agent) setDetachment(detached detachment) {
 	name := detached.Last.GetName()
-	if delete(agent.detachments, name); newDetachedFile(&detached, agent.configured[name] != config.VM{}) != nil {
+	if delete(agent.detachments, name); newDetachedRecord(&detached, agent.configured[name] != config.VM{}) != nil {
 		agent.detachments[name] = &detached
-		if detached.needsSync() {
-			// An earlier process may have synced the file.
-			agent.files.syncedDetachments.Store(name, struct{}{})
-		}
 	}
 }
 
@@ -180,7 +184,7 @@ func (agent *Agent) unwatchDevice(attached *attachment) {
 }
 
 // handleFrame runs on the loop. An activation by RARP is saved before it takes effect, because the guest sends no
-// further RARP after a restart. The loop does not wait for the file, so the port's frames do.
+// further RARP after a restart. The loop does not wait for the store, so the port's frames do.
 func (agent *Agent) handleFrame(now, sentAfter fabric.Instant, attached *attachment, frame []byte) {
 	name := attached.origin.GetName()
 	if attached.heldFrames == nil {
@@ -201,7 +205,7 @@ func (agent *Agent) activateByFrame(attached *attachment) {
 	name := attached.origin.GetName()
 	timer := time.AfterFunc(activationSaveTimeout, func() {
 		if agent.releaseHeldFrames(attached) {
-			agent.logger.Warn("activated a VM before its file was saved",
+			agent.logger.Warn("activated a VM before that was saved",
 				"rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "timeout", activationSaveTimeout)
 		}
 	})
@@ -262,7 +266,7 @@ func (agent *Agent) verifyDevice(attached *attachment, hasFailed bool) (isIntact
 	return false
 }
 
-// watchVMs checks the devices, ends the deletions that a switch has answered, and repeats the saves that have failed.
+// watchVMs checks the devices, and ends the deletions that a switch has answered.
 func (agent *Agent) watchVMs(ctx context.Context) {
 	ticker := time.NewTicker(interfaceCheckInterval)
 	defer ticker.Stop()
@@ -290,11 +294,6 @@ func (agent *Agent) watchVMs(ctx context.Context) {
 				unlock()
 			}
 		}
-		for _, name := range agent.files.listChanged() {
-			// The first failure has been logged.
-			_ = agent.flushVM(ctx, name)
-		}
-		agent.retryCopies()
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"bilvane.example/evpn/internal/admin"
 )
 
-// vmLocks orders the operations on one VM, its device and its file. Those of different VMs run concurrently,
+// vmLocks orders the operations on one VM, its device and its record. Those of different VMs run concurrently,
 // because the kernel can take long to open or close a device. The loop never takes a lock.
 type vmLocks struct {
 	mutex  sync.Mutex
@@ -28,7 +28,7 @@ func (locks *vmLocks) lockVM(name admin.VMName) (unlock func()) {
 	return unlock
 }
 
-// lockVMContext fails if ctx ends while another caller holds the lock, which that may do for as long as a disk stalls.
+// lockVMContext fails if ctx ends while another caller holds the lock.
 func (locks *vmLocks) lockVMContext(ctx context.Context, name admin.VMName) (unlock func(), err error) {
 	locks.all.RLock()
 	locks.mutex.Lock()

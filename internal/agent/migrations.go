@@ -161,11 +161,7 @@ func (agent *Agent) resumeVM(resumed *attachment) error {
 			return err
 		}
 	}
-	err := agent.addVM(resumed, nil)
-	if isDiskFull(err) {
-		return agent.returnMarkedVM(resumed, err)
-	}
-	return err
+	return agent.addVM(resumed, nil)
 }
 
 // findOffer returns the offer of the VM's open migration to target, or nil.

@@ -1,109 +1,81 @@
 package agent
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
+	"bilvane.example/evpn/internal/admin"
 	"bilvane.example/evpn/internal/fabric"
-	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/rack"
 	"bilvane.example/evpn/internal/tap"
 )
 
-// restoreVMs runs before the loop. One VM that cannot be restored does not keep the others from working.
-func (agent *Agent) restoreVMs() error {
-	paths, err := agent.files.listPaths()
-	if err != nil {
-		return fmt.Errorf("restore the attached VMs: %w", err)
+// restoreVMs runs before the loop, and returns the number of configured VMs that have had a record. One VM that cannot be
+// restored does not keep the others from working.
+func (agent *Agent) restoreVMs(records map[string][]byte) (configuredCount int) {
+	restoreAndLog := func(name admin.VMName, record *decodedRecord) {
+		err := agent.restoreVM(record)
+		if errors.Is(err, errNotConfigured) || errors.Is(err, rack.ErrUnknownRack) {
+			// A later return of the entry, or of the rack, must not continue this stay.
+			agent.putRecord(name, nil)
+		} else if _, isConfigured := agent.configured[name]; isConfigured {
+			configuredCount++
+		}
+		if err != nil && !errors.Is(err, errNotConfigured) {
+			agent.logger.Error("cannot restore a VM; attach it again", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
+		}
 	}
-	for _, path := range paths {
-		err := agent.restoreVM(path)
-		if errors.Is(err, rack.ErrUnknownRack) {
-			// The rack has left this process, and a later return must not bring the VM back.
-			err = errors.Join(err, os.Remove(path))
+	var withoutIdentity []*decodedRecord
+	for key, value := range records {
+		var record decodedRecord
+		switch err := json.Unmarshal(value, &record); {
+		case err != nil:
+			agent.logger.Error("cannot read the record of a VM; attach it again", "key", key, "error", err)
+		case record.Detached != nil:
+			restoreAndLog(record.Detached.Last.GetName(), &record)
+		case record.ImportedFileTime.IsZero():
+			restoreAndLog(record.GetName(), &record)
+		default:
+			withoutIdentity = append(withoutIdentity, &record)
 		}
-		if err != nil {
-			agent.logger.Error("cannot restore a VM; attach it again, or delete its file", "file", path, "error", err)
-		}
+	}
+	// Of two files that name one device, the older is that of a VM whose device had failed.
+	slices.SortFunc(withoutIdentity, func(left, right *decodedRecord) int { return right.ImportedFileTime.Compare(left.ImportedFileTime) })
+	for _, record := range withoutIdentity {
+		restoreAndLog(record.GetName(), record)
 	}
 	for _, attached := range agent.attachments {
 		if attached.failure != "" && attached.origin.Failure == "" {
 			go agent.devices.RemoveOrphan(getLocation(&attached.origin.VM), attached.origin.Identity)
 		}
 	}
-	return nil
+	return configuredCount
 }
 
-// listPaths returns the newest file first. Of two files without an identity that name one device, the older is
-// that of a VM whose device had failed.
-func (files *vmFiles) listPaths() (paths []string, _ error) {
-	entries, err := os.ReadDir(files.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	modificationTimes := map[string]time.Time{}
-	for _, entry := range entries {
-		if path := filepath.Join(files.directory, entry.Name()); strings.HasSuffix(path, vmFileSuffix) {
-			paths = append(paths, path)
-			if info, err := entry.Info(); err == nil {
-				modificationTimes[path] = info.ModTime()
-			}
-		}
-	}
-	slices.SortStableFunc(paths, func(left, right string) int { return modificationTimes[right].Compare(modificationTimes[left]) })
-	return paths, nil
-}
+var errNotConfigured = errors.New("vms no longer has the VM with these settings")
 
-// decodedVMFile is a detachedFile if Detached is not nil, and otherwise a savedVM.
-type decodedVMFile struct {
-	savedVM
-	detachedFile
-}
-
-func readVMFile(path string) (file decodedVMFile, err error) {
-	err = readJSONFile(path, &file)
-	if err == nil && file.Detached == nil && !file.IsManaged && file.Revision == 0 {
-		// The previous release saved no start of the stay, but wrote the file then.
-		var info fs.FileInfo
-		if info, err = os.Stat(path); err == nil {
-			file.Revision = fabric.Timestamp(info.ModTime().UnixNano())
-		}
-	}
-	return file, err
-}
-
-func (agent *Agent) restoreVM(path string) error {
-	file, err := readFileOrCopy(agent.files, path, readVMFile)
+func (agent *Agent) restoreVM(record *decodedRecord) error {
 	switch {
-	case err != nil:
-		return err
-	case file.Detached != nil:
-		return agent.restoreDetachment(file.Detached)
-	case file.IsPlaceholder():
-		return agent.restoreAbsence(file.GetName())
-	case file.IsConfigured && !agent.matchesConfiguration(&file.VM):
-		return os.Remove(path)
+	case record.Detached != nil:
+		return agent.restoreDetachment(record.Detached)
+	case record.IsConfigured && !agent.matchesConfiguration(&record.VM):
+		return errNotConfigured
+	case record.IsConfigured && record.State.IsActive() && record.TargetRack == fabric.NoRack && !record.HasExpiredDeparture:
+		// The rack has the VM from its configuration, and announces it with the others.
+		agent.host.RestoreStay(agent.getNow(), record.Rack, record.GetName().GetKey(), record.Sequence, record.Revision, record.StayTimes)
+		return nil
 	}
-	if err := validateVM(&file.VM); err != nil {
+	if err := validateVM(&record.VM); err != nil {
 		return err
 	}
-	return agent.restoreAttachment(file.savedVM)
+	return agent.restoreAttachment(record.savedVM)
 }
 
 // restoreAttachment opens no device that it cannot prove to be the VM's own. It accepts any MTU, as the running
 // process did.
 func (agent *Agent) restoreAttachment(saved savedVM) error {
-	if saved.State == node.VMFailed {
-		// An older build has saved this, without the state from before. A superseded VM withdraws nothing.
-		saved.State, saved.Failure = node.VMSuperseded, cmp.Or(saved.Cause, "the device has failed")
-	}
 	if err := agent.restoreDeletion(saved.Deletion); err != nil {
 		return err
 	}

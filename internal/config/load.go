@@ -70,7 +70,7 @@ func LoadSwitch(path string) (Switch, error) {
 // LoadRackHost reads and validates the configuration file of a process that hosts racks.
 func LoadRackHost(path string) (RackHost, error) {
 	var host RackHost
-	err := loadFile(path, &host, func() []*string { return []*string{&host.Admin, &host.TLS.CA, &host.TLS.Certificate} })
+	err := loadFile(path, &host, func() []*string { return []*string{&host.Admin, &host.DataDir, &host.TLS.CA, &host.TLS.Certificate} })
 	return host, err
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"bilvane.example/evpn/internal/agent"
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/fabric"
 )
@@ -32,7 +31,9 @@ func listResources(settings any) (used resources) {
 			used.datagram = append(used.datagram, fabric.Endpoint{IP: fabric.IPv4(settings.RouterID), Port: fabric.VXLANPort})
 		}
 	case config.RackHost:
-		process = settings.Process
+		if process = settings.Process; settings.DataDir != "" {
+			used.directories = []string{settings.DataDir}
+		}
 	}
 	used.datagram = append(used.datagram, process.Listen, fabric.Endpoint{IP: process.Listen.IP, Port: process.Listen.Port + 1})
 	if process.HasAdminListen() {
@@ -42,13 +43,6 @@ func listResources(settings any) (used resources) {
 		used.directories = append(used.directories, filepath.Dir(process.Admin))
 	}
 	return used
-}
-
-// checkVMsKept refuses a successor that would not find the VMs of the running process.
-func checkVMsKept(running, next any) error {
-	runningHost, _ := running.(config.RackHost)
-	nextHost, _ := next.(config.RackHost)
-	return agent.CheckVMsKept(runningHost, nextHost)
 }
 
 // checkAvailable tries what next needs, as far as the running process does not hold it.

@@ -54,9 +54,10 @@ func (process *process) startAgent(host *rack.Host, settings config.RackHost) (s
 		return nil, err
 	}
 	vmAgent.RegisterHandlers(process.admin)
-	handleReload(process, settings, config.LoadRackHost, vmAgent.Reconfigure).observeInstall = vmAgent.MarkUnlisted
+	reloader := handleReload(process, settings, config.LoadRackHost, vmAgent.Reconfigure)
+	reloader.observeInstall, reloader.checkSuccessor = vmAgent.MarkUnlisted, vmAgent.CheckSuccessor
 	checkNextStart := process.checkNextStart
-	process.checkNextStart = func() error { return errors.Join(vmAgent.PrepareRestart(), checkNextStart()) }
+	process.checkNextStart = func() error { return errors.Join(vmAgent.CheckRestart(), checkNextStart()) }
 	return func() {
 		// If the loop has not started, this ends the calls that wait for it.
 		process.driver.Release()

@@ -29,6 +29,8 @@ type reloader[Settings config.Reloadable[Settings]] struct {
 	apply   func(fabric.Instant, Settings) error
 	// observeInstall, unless nil, gets the settings of the next start after the node's file is replaced. It runs on the loop.
 	observeInstall func(Settings)
+	// checkSuccessor returns why the settings of the next start must not replace the running ones.
+	checkSuccessor func(running, next Settings) error
 	mutex          sync.Mutex
 	running        Settings
 }
@@ -37,7 +39,7 @@ type reloader[Settings config.Reloadable[Settings]] struct {
 func handleReload[Settings config.Reloadable[Settings]](
 	process *process, running Settings, load func(string) (Settings, error), apply func(fabric.Instant, Settings) error,
 ) *reloader[Settings] {
-	service := &reloader[Settings]{process: process, load: load, apply: apply, running: running}
+	service := &reloader[Settings]{process: process, load: load, apply: apply, running: running, checkSuccessor: func(_, _ Settings) error { return nil }}
 	process.checkNextStart = service.checkNextStart
 	admin.LoadConfig.Handle(process.admin, service.loadFile)
 	admin.InstallConfig.Handle(process.admin, service.installContent)
@@ -87,7 +89,7 @@ func (service *reloader[Settings]) checkNextStart() error {
 	running := listResources(service.running)
 	// The file may have keys that only the next binary knows, which validates it too.
 	if next, err := service.load(service.process.settings.Path); err == nil {
-		return errors.Join(checkVMsKept(service.running, next), running.checkAvailable(listResources(next)))
+		return errors.Join(service.checkSuccessor(service.running, next), running.checkAvailable(listResources(next)))
 	}
 	return nil
 }
@@ -141,7 +143,7 @@ func (service *reloader[Settings]) installContent(_ context.Context, request adm
 	if err := CheckFiles(next); err != nil && CheckFiles(service.running) == nil {
 		return result, err
 	}
-	if err := checkVMsKept(service.running, next); err != nil {
+	if err := service.checkSuccessor(service.running, next); err != nil {
 		return result, err
 	}
 	isTransition := request.Phase == admin.PhaseAdd || request.Phase == admin.PhaseDropReflectors

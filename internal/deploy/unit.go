@@ -66,7 +66,7 @@ func (source *Inventory) listDirectorySettings(member Member) (lines []string) {
 		}
 	}
 	if member.Role == admin.RoleRack {
-		// It holds the attached VMs, which the next process restores.
+		// It holds a location file of the VM store, and the VM files of an earlier release.
 		lines = append(lines, "RuntimeDirectoryPreserve=yes")
 	}
 	lines = append(lines, "ReadWritePaths="+strings.Join(writable, " "))

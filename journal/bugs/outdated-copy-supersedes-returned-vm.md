@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/guests/outdated_copy_supers
 - **Cause, from the code:** `updateCopy` (internal/daemon/vmcopies.go) keeps a copy with a stay that has ended. `restoreStays` continues that stay, which yields to that of rack 2.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) pass, so this is a regression of 166f086a.
 
-**Open.** A full disk leaves the rack an outdated copy or none. Without a copy, [every moved VM of the rack overrides its newer location](full-disk-deletes-copy-of-stays.md), which needs fewer steps. `vm activate` ends this state.
+**Fixed in 0.4** by [one store](../vm-store.md). It was open in 0.3. A full disk leaves the rack an outdated copy or none. Without a copy, [every moved VM of the rack overrides its newer location](full-disk-deletes-copy-of-stays.md), which needs fewer steps. `vm activate` ends this state.

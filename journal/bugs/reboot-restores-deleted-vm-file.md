@@ -10,4 +10,4 @@
 
 Found by an independent tester (a model). `test/bugs/operator/reboot_restores_deleted_vm_file.py` shows it.
 
-**Open,** after [a failed attempt](redeployment-omits-inventory-vm.md#a-failed-attempt). A stopped process cannot see the deletion, and the reboot removes its trace.
+**Fixed in 0.4** by [one store](../vm-store.md). It was open in 0.3, after [a failed attempt](redeployment-omits-inventory-vm.md#a-failed-attempt). A stopped process cannot see the deletion, and the reboot removes its trace.

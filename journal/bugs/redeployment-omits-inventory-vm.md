@@ -10,7 +10,7 @@
 
 Found by an independent tester (a model). `test/bugs/operator/redeployment_omits_inventory_vm.py` shows it.
 
-**Open.** A rack process cannot tell this from a reboot, after which the VM must stay away. The copies were kept, because an older location that wins is worse.
+**Fixed in 0.4** by [one store](../vm-store.md). It was open in 0.3. A rack process cannot tell this from a reboot, after which the VM must stay away. The copies were kept, because an older location that wins is worse.
 
 ## A failed attempt
 

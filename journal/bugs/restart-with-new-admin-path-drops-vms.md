@@ -13,5 +13,6 @@
 ## Fix
 
 While a rack process has VM files, it refuses to install a file with another `admin`, and to restart with one. Cost: it must be empty to be renamed. A start by other means from a file that was edited by hand still does not find the VMs.
+Since 0.4 [the store](../vm-store.md) does not depend on `admin`.
 
 Found by an independent tester (a model). `test/bugs/operator/restart_with_new_admin_path_drops_vms.py` shows it.

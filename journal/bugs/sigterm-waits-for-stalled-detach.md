@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/guests/sigterm_waits_for_st
 - **Cause, from the code:** The exit waits for the thread that `syncVM` (internal/daemon/vmmarkers.go) leaves in `fsync`. Only `/v1/restart` waits for it before the loop stops.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) pass.
 
-**Open.** No process exits while a thread is in `fsync`. Without the sync, [a power loss revives a deleted VM](power-loss-revives-deleted-vm.md), which lasts. This ends with the stall.
+**Fixed in 0.4** by [one store](../vm-store.md). It was open in 0.3. No process exits while a thread is in `fsync`. Without the sync, [a power loss revives a deleted VM](power-loss-revives-deleted-vm.md), which lasts. This ends with the stall.

@@ -1,25 +1,25 @@
 #!/usr/bin/env python3
 """B3, H7: a cancellation outranks a destination whose process has crashed during the activation.
 
-The destination's process is killed as soon as it has replaced the VM's file for the first time in /v1/vm/activate. An attempt
+The destination's process is killed as soon as it has committed the VM's record for the first time in /v1/vm/activate. An attempt
 in which it has saved the revision too is repeated with another VM. --control kills it after the call has returned.
 """
-import json
 import os
 import select
 import subprocess
 import time
 
-from guest_harness import VNI, Guest, InterfaceGuest, call_libc, require_condition, run_scenario
+from disk_faults import read_vm_record
+from guest_harness import Guest, InterfaceGuest, call_libc, require_condition, run_scenario
 
-IN_MOVED_TO = 0x80
+IN_MODIFY = 0x2
 
 
 def kill_during_activation(fabric, mac, is_control):
-    """Kill rack-2, and return whether the file of the VM with mac has a revision."""
-    directory = fabric.get_path("rack-2.sock.vms")
+    """Kill rack-2, and return whether the record of the VM with mac has a revision."""
+    directory = fabric.get_path("rack-2.data")
     descriptor = call_libc("inotify_init1", os.O_CLOEXEC)
-    call_libc("inotify_add_watch", descriptor, directory.encode(), IN_MOVED_TO)
+    call_libc("inotify_add_watch", descriptor, os.path.join(directory, "vms-2.log").encode(), IN_MODIFY)
     # On one CPU, the inotify event preempts a process with SCHED_IDLE at once.
     cpus = os.sched_getaffinity(0)
     for thread in os.listdir(f"/proc/{fabric.processes['rack-2'].pid}/task"):
@@ -28,15 +28,14 @@ def kill_during_activation(fabric, mac, is_control):
     os.sched_setaffinity(0, {min(cpus)})
     command = subprocess.Popen(fabric.build_vm_command("activate", 2, mac), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     if not select.select([descriptor], [], [], 10)[0]:
-        raise RuntimeError(f"timeout after 10 s: a file is renamed in {directory}")
+        raise RuntimeError(f"timeout after 10 s: a change is committed in {directory}")
     if is_control:
         command.wait()
     fabric.stop_node("rack-2")
     command.wait()
     os.close(descriptor)
     os.sched_setaffinity(0, cpus)
-    with open(os.path.join(directory, f"2-{VNI}-{mac.replace(':', '')}.json")) as file:
-        return "revision" in json.load(file)
+    return "revision" in read_vm_record(directory, 2, mac)
 
 
 def start_destination(fabric):
@@ -46,6 +45,7 @@ def start_destination(fabric):
 
 def check_product(fabric, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4], 3: [5, 6]})
+    fabric.configs["rack-2"]["data_dir"] = "rack-2.data"
     fabric.start_nodes()
     client = Guest(fabric, 10).attach_and_wait(3)
     for number in range(20, 40):
@@ -56,7 +56,7 @@ def check_product(fabric, is_control):
         fabric.require_vm_state(1, source.mac, "durable")
         fabric.run_vm_command("prepare", 1, source.mac, "--to-interface", destination.interface, to_rack=2)
         has_revision = kill_during_activation(fabric, source.mac, is_control)
-        print(f"the file of {source.mac} has a revision: {has_revision}")
+        print(f"the record of {source.mac} has a revision: {has_revision}")
         if is_control or not has_revision:
             break
     time.sleep(1)

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-"""H12: a VM of vms that has migrated and was then deleted returns once its file is deleted and its process restarts.
+"""H12: a VM of vms that has migrated and was then deleted returns once its entry is removed from vms and added again.
 
---control deletes configured.stays too.
+--control deletes the VM store instead.
 """
-import glob
-import os
+import shutil
 import signal
 import time
 
@@ -15,6 +14,7 @@ VMS = [{"mac": "02:00:00:00:01:14", "ip": "192.168.0.20", "managed": True}, {"ma
 
 def check_product(fabric, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
     fabric.configs["rack-1"]["racks"][0]["vms"] = [{"vni": VNI, **vm} for vm in VMS]
     fabric.start_nodes()
     for vm in VMS:
@@ -24,8 +24,15 @@ def check_product(fabric, is_control):
         fabric.run_vm_command("detach", 2, vm["mac"])
     time.sleep(2)
     fabric.stop_node("rack-1", signal.SIGTERM)
-    for path in glob.glob(fabric.get_path("rack-1.sock.vms/" + ("*" if is_control else f"1-{VNI}-*"))):
-        os.remove(path)
+    if is_control:
+        shutil.rmtree(fabric.get_path("rack-1.data"))
+    else:
+        rack = fabric.configs["rack-1"]["racks"][0]
+        entries = rack.pop("vms")
+        fabric.start_node("rack-1")
+        fabric.wait_until_settled("rack-1")
+        fabric.stop_node("rack-1", signal.SIGTERM)
+        rack["vms"] = entries
     fabric.start_node("rack-1")
     time.sleep(8)
     for vm in VMS:

@@ -10,7 +10,7 @@ import struct
 import subprocess
 import time
 
-from guest_harness import CLONE_NEWNS, call_libc, require_condition, run_command
+from guest_harness import CLONE_NEWNS, VNI, call_libc, require_condition, run_command
 
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 FREEZE_SCRIPT = 'trap "" HUP INT PIPE TERM; fsfreeze --freeze "$0" || exit; echo frozen; read line; fsfreeze --unfreeze "$0"'
@@ -75,6 +75,18 @@ def remount_disk(directory):
     run_command(f"mount -o loop {directory}.img {directory}")
 
 
+def read_vm_record(data_directory, rack, mac):
+    """Return the committed record of a VM, or None. internal/agent/vmstore/format.go has the format."""
+    with open(os.path.join(data_directory, "vms-2.log"), "rb") as file:
+        content = file.read()
+    offset, values = 0, {}
+    while content[offset + 8:offset + 16] == content[8:16] != bytes(8):
+        end = offset + 16 + int.from_bytes(content[offset + 4:offset + 8], "big")
+        values.update(line.split(b" ", 1) for line in content[offset + 16:end].splitlines() if b" " in line)
+        offset = end
+    return json.loads(values.get(f"{rack}-{VNI}-{mac.replace(':', '')}".encode()) or "null")
+
+
 def sample_racks(fabric, mac, duration):
     """Return the set of racks that the reflector has for mac within duration seconds."""
     racks, deadline = set(), time.monotonic() + duration
@@ -85,7 +97,7 @@ def sample_racks(fabric, mac, duration):
 
 
 class RackMachine:
-    """The process rack-1 of fabric, with its configuration file in config_directory and its admin socket in runtime_directory."""
+    """The process rack-1 of fabric, with its configuration file and its default data_dir in config_directory and its admin socket in runtime_directory."""
 
     def __init__(self, fabric, config_directory, runtime_directory, vms):
         self.fabric, self.runtime_directory = fabric, runtime_directory

@@ -14,6 +14,7 @@ MAC = "02:00:00:00:01:14"
 
 def check_operations(fabric, directory, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
     fabric.configs["rack-1"]["racks"][0]["vms"] = [{"vni": VNI, "mac": MAC, "ip": "192.168.0.20", "managed": True}]
     fabric.start_nodes()
     fabric.require_vm_state(1, MAC, "durable")
@@ -33,11 +34,11 @@ def check_operations(fabric, directory, is_control):
 
 
 def check_product(fabric, is_control):
-    directory = fabric.get_path("rack-1.sock.vms")
+    directory = fabric.get_path("rack-1.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")
-    run_command(f"mount -t tmpfs -o size=64k tmpfs {directory}")
+    run_command(f"mount -t tmpfs -o size=192k tmpfs {directory}")
     try:
         check_operations(fabric, directory, is_control)
     finally:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """H11; docs/hosts.md, Restarts: a 'vm activate' that fails on a read-only disk changes nothing.
 
-A guest runs in rack 2, and its earlier port in rack 1 is superseded. The file system of rack 1's VM files becomes read-only,
+A guest runs in rack 2, and its earlier port in rack 1 is superseded. The file system of rack 1's VM store becomes read-only,
 and that port is activated. The exit status must agree with the address's location. --control leaves the file system writable.
 """
 import os
@@ -12,6 +12,7 @@ from guest_harness import CLONE_NEWNS, Guest, call_libc, run_command, run_scenar
 
 def check_activation(fabric, directory, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4], 3: [5]})
+    fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
     fabric.start_nodes()
     client = Guest(fabric, 10).attach_and_wait(3, managed=True)
     earlier = Guest(fabric, 20).attach_and_wait(1, managed=True)
@@ -34,7 +35,7 @@ def check_activation(fabric, directory, is_control):
 
 
 def check_product(fabric, is_control):
-    directory = fabric.get_path("rack-1.sock.vms")
+    directory = fabric.get_path("rack-1.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")

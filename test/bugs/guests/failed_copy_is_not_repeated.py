@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B3, H13: VMs of the configuration's vms that have left while the disk of FILE.vms was full stay away after a later reboot.
+"""B3, H13: VMs of the configuration's vms that have left while the disk of data_dir was full stay away after a later reboot.
 
 One VM is deleted and one migrates. The disk then has free space for 5 s before an orderly shutdown. --control does not fill it.
 """

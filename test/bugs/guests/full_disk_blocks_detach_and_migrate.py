@@ -9,6 +9,7 @@ from guest_harness import CLONE_NEWNS, Guest, call_libc, run_command, run_scenar
 
 def check_operations(fabric, directory, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
     fabric.start_nodes()
     deleted, moved, prepared = (Guest(fabric, number).attach_and_wait(1, managed=True) for number in (20, 21, 22))
     destination = Guest(fabric, 22)
@@ -26,11 +27,11 @@ def check_operations(fabric, directory, is_control):
 
 
 def check_product(fabric, is_control):
-    directory = fabric.get_path("rack-1.sock.vms")
+    directory = fabric.get_path("rack-1.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")
-    run_command(f"mount -t tmpfs -o size=64k tmpfs {directory}")
+    run_command(f"mount -t tmpfs -o size=192k tmpfs {directory}")
     try:
         check_operations(fabric, directory, is_control)
     finally:

@@ -11,6 +11,7 @@ MACS = [f"02:42:ac:11:12:{index:02x}" for index in range(50)]
 
 def check_migration(fabric, directory, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
     fabric.start_nodes()
     guest = Guest(fabric, 20, has_ipv6=True).attach_and_wait(1, macs=MACS)
     for index, mac in enumerate(MACS):
@@ -28,11 +29,11 @@ def check_migration(fabric, directory, is_control):
 
 
 def check_product(fabric, is_control):
-    directory = fabric.get_path("rack-1.sock.vms")
+    directory = fabric.get_path("rack-1.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")
-    run_command(f"mount -t tmpfs -o size=64k tmpfs {directory}")
+    run_command(f"mount -t tmpfs -o size=192k tmpfs {directory}")
     try:
         check_migration(fabric, directory, is_control)
     finally:

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
 """B3, H12: after a reboot with a full disk, a VM of the configuration's vms that was started elsewhere does not take its address back.
 
-The disk of the configuration file fills after FILE.vms was written. No VM of rack 1 changes after that. --control does not fill it.
+The disk of the configuration file fills after the VM store was written. No VM of rack 1 changes after that. --control does not fill it.
 """
-import glob
-
 from disk_faults import RackMachine, fill_disk, mount_disk, sample_racks
 from guest_harness import VNI, run_scenario
 
@@ -18,11 +16,9 @@ def check_product(fabric, is_control):
         machine = RackMachine(fabric, directory, fabric.get_path("run"), VMS)
         machine.start_fabric()
         fabric.require_vm_state(1, mac, "durable")
-        print("copies before the shutdown:", glob.glob("*.vms/*", root_dir=directory))
         if not is_control:
             fill_disk(directory)
         machine.stop_machine()
-        print("copies after the shutdown:", glob.glob("*.vms/*", root_dir=directory))
         fabric.attach_vm(2, **VMS[0])
         fabric.require_vm_state(2, mac, "durable")
         machine.start_process()

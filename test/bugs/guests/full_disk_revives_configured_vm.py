@@ -15,6 +15,7 @@ CASES = [("02:00:00:00:01:14", True, None), ("02:00:00:00:01:15", True, 2), ("02
 
 def check_operations(fabric, directory, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
     fabric.configs["rack-1"]["racks"][0]["vms"] = [
         {"vni": VNI, "mac": mac, "ip": f"192.168.0.{20 + index}", "managed": is_managed} for index, (mac, is_managed, _) in enumerate(CASES)]
     fabric.start_nodes()
@@ -48,11 +49,11 @@ def check_operations(fabric, directory, is_control):
 
 
 def check_product(fabric, is_control):
-    directory = fabric.get_path("rack-1.sock.vms")
+    directory = fabric.get_path("rack-1.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")
-    run_command(f"mount -t tmpfs -o size=64k tmpfs {directory}")
+    run_command(f"mount -t tmpfs -o size=192k tmpfs {directory}")
     try:
         check_operations(fabric, directory, is_control)
     finally:

@@ -5,26 +5,27 @@ The destination is killed after it has saved the VM. It restarts before the sour
 delays for that time. --control restarts the destination after the command has ended.
 """
 import contextlib
-import glob
 import signal
 import time
 
-from disk_faults import freeze_disk, mount_disk, sample_racks
+from disk_faults import freeze_disk, mount_disk, read_vm_record, sample_racks
 from guest_harness import require_condition, run_scenario
 
 MAC = "02:00:00:00:00:0a"
 
 
 def check_product(fabric, is_control):
-    with mount_disk(fabric.get_path("rack-1.sock.vms")) as directory:
+    with mount_disk(fabric.get_path("rack-1.data")) as directory:
         fabric.build_configs({1: [1, 2], 2: [3, 4]})
+        fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
+        fabric.configs["rack-2"]["data_dir"] = "rack-2.data"
         fabric.start_nodes()
         fabric.attach_vm(1, mac=MAC, ip="192.168.0.10", managed=True)
         fabric.require_vm_state(1, MAC, "durable")
         # The attach waits for this switch, so the signal precedes its response.
         fabric.processes["switch-4"].send_signal(signal.SIGSTOP)
         fabric.start_process("command", fabric.build_vm_command("migrate", 1, MAC, to_rack=2))
-        require_condition(lambda: glob.glob(fabric.get_path("rack-2.sock.vms/*.json")), "rack 2 has saved the VM")
+        require_condition(lambda: read_vm_record(fabric.get_path("rack-2.data"), 2, MAC), "rack 2 has saved the VM")
         fabric.processes["rack-2"].send_signal(signal.SIGSTOP)
         fabric.processes["switch-4"].send_signal(signal.SIGCONT)
         with contextlib.nullcontext() if is_control else freeze_disk(directory):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B3, H12: a VM that the configuration moves back to its first rack runs there after a reboot with a full disk.
 
-Only the disk of FILE.vms is full. The VM moves from the vms of rack 1 to those of rack 2, and back. --control does not fill the disk.
+Only the disk of data_dir is full. The VM moves from the vms of rack 1 to those of rack 2, and back. --control does not fill the disk.
 """
 import json
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H12: a restart of a rack process is refused, or interrupts its guests for a moment, if only the disk of FILE.vms is stalled.
+"""H12: a restart of a rack process is refused, or interrupts its guests for a moment, if only the disk of data_dir is stalled.
 
 No VM of vms has changed since the start. --control does not freeze the disk.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """H12, H13: a restart of a rack process is refused, or interrupts its guests for a moment, after a detach on a stalled block device.
 
-The device of ADMIN_SOCKET.vms completes no write, because the file system of its image is frozen. Writes to the page cache
+The device of data_dir completes no write, because the file system of its image is frozen. Writes to the page cache
 still succeed. The detached VM has no device. --control omits the detach.
 """
 import contextlib
@@ -26,8 +26,9 @@ def mount_nested_disk(image_directory, directory):
 
 
 def check_product(fabric, is_control):
-    with mount_disk(fabric.get_path("device")) as image_directory, mount_nested_disk(image_directory, fabric.get_path("rack-1.sock.vms")):
+    with mount_disk(fabric.get_path("device")) as image_directory, mount_nested_disk(image_directory, fabric.get_path("rack-1.data")):
         fabric.build_configs({1: [1, 2], 2: [3, 4]})
+        fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
         fabric.start_nodes()
         client, guest = Guest(fabric, 2).attach_and_wait(2), InterfaceGuest(fabric, 1, "vm1").attach_and_wait(1, managed=True)
         fabric.attach_vm(1, mac=MAC, ip="192.168.0.10", managed=True)

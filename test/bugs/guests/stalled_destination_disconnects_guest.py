@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """H6, B3: a running guest keeps its network if 'evpn vm migrate' moves it to a rack whose configuration disk is stalled.
 
-The destination's ADMIN_SOCKET.vms is on a working disk, and the guest is not one of its vms. --control does not freeze the disk.
+The destination's default data_dir is on that disk, and the guest is not one of its vms. --control does not freeze the disk.
 """
 import contextlib
 import subprocess

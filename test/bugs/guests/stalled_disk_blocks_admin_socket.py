@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""docs/hosts.md (Restarts): on a stalled disk only the calls for a VM with an unsaved change wait.
+"""docs/hosts.md (Restarts): on a stalled disk the admin socket keeps answering.
 
 A guest uses a new IP while the disk is frozen. An agent polls /v1/vm/list, and closes each connection after its timeout.
 --control does not freeze the disk.
@@ -25,8 +25,9 @@ def poll_vms(socket_path):
 
 def check_product(fabric, is_control):
     socket_path = fabric.get_path("rack-1.sock")
-    with mount_disk(socket_path + ".vms") as directory:
+    with mount_disk(fabric.get_path("rack-1.data")) as directory:
         fabric.build_configs({1: [1, 2]})
+        fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
         fabric.start_nodes()
         guest = Guest(fabric, 1).attach_and_wait(1)
         time.sleep(1.5)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""B3, H7: a migrated guest's RARP activates its port although the disk of the destination's VM files is stalled.
+"""B3, H7: a migrated guest's RARP activates its port although the disk of the destination's VM store is stalled.
 
-The files are on ext4 on a loop device, which is frozen after 'vm prepare', as for a snapshot. --control does not freeze it.
+The store is on ext4 on a loop device, which is frozen after 'vm prepare', as for a snapshot. --control does not freeze it.
 """
 import contextlib
 import os
@@ -28,6 +28,7 @@ def freeze_file_system(directory):
 
 def check_migration(fabric, directory, is_control):
     fabric.build_configs({1: [1, 2], 2: [3, 4]})
+    fabric.configs["rack-2"]["data_dir"] = "rack-2.data"
     fabric.start_nodes()
     client, source, destination = Guest(fabric, 2).attach_and_wait(1), Guest(fabric, 1).attach_and_wait(1, managed=True), Guest(fabric, 1)
     fabric.run_vm_command("prepare", 1, source.mac, "--to-netns", destination.get_namespace_path(), to_rack=2)
@@ -41,7 +42,7 @@ def check_migration(fabric, directory, is_control):
 
 
 def check_product(fabric, is_control):
-    image, directory = fabric.get_path("disk.img"), fabric.get_path("rack-2.sock.vms")
+    image, directory = fabric.get_path("disk.img"), fabric.get_path("rack-2.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")

@@ -11,13 +11,14 @@ MAC, IP = "02:00:00:00:02:01", "192.168.0.201"
 
 
 def check_product(fabric, is_control):
-    directory = fabric.get_path("rack-1.sock.vms")
+    directory = fabric.get_path("rack-1.data")
     os.mkdir(directory)
     call_libc("unshare", CLONE_NEWNS)
     run_command("mount --make-rprivate /")
     run_command(f"mount -t tmpfs -o size=1m tmpfs {directory}")
     try:
         fabric.build_configs({1: [1, 2]})
+        fabric.configs["rack-1"]["data_dir"] = "rack-1.data"
         fabric.start_nodes()
         fabric.attach_vm(1, mac=MAC, ip=IP, managed=True)
         fabric.run_vm_command("wait", 1, MAC)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""docs/hosts.md: a detached VM of the inventory returns once its file is deleted. --control restarts the process without a reboot."""
-import glob
-import os
+"""docs/hosts.md: a detached VM of the inventory returns once its entry is removed from vms and added again.
+
+--control restarts the process without a reboot.
+"""
 import shutil
 import signal
 
@@ -18,8 +19,16 @@ def check_product(deployment, is_control):
     deployment.detach_vm(1, mac)
     require_condition(lambda: deployment.get_rack(mac) is None, "the address is withdrawn")
     deployment.stop_nodes("racks-1", signal_number=signal.SIGTERM)
-    [vm_path] = glob.glob(deployment.get_path("run", "racks-1", "admin.sock.vms", "*.json"))
-    os.remove(vm_path)
+    rack = deployment.inventory["rack_processes"][0]["racks"][0]
+    entries = rack.pop("vms")
+    deployment.write_inventory()
+    deployment.install_nodes("racks-1")
+    deployment.start_nodes("racks-1")
+    deployment.wait_until_settled()
+    deployment.stop_nodes("racks-1", signal_number=signal.SIGTERM)
+    rack["vms"] = entries
+    deployment.write_inventory()
+    deployment.install_nodes("racks-1")
     if not is_control:
         # A reboot empties runtime_directory, whose default is on the tmpfs /run.
         shutil.rmtree(deployment.get_path("run", "racks-1"))

@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/agent/vmstore"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/rack"
+)
+
+// Options holds what an Agent takes from its process.
+type Options struct {
+	Host     *rack.Host
+	Settings config.RackHost
+	Loop     Loop
+	// GetNow reads the clock of Loop while that does not run.
+	GetNow  func() fabric.Instant
+	Devices Devices
+	// Disk replaces the directory of Settings in a simulation. The agent closes it.
+	Disk   vmstore.Disk
+	Logger *slog.Logger
+}
+
+// Start restores the VMs of the previous process. It precedes the loop.
+func Start(options Options) (*Agent, error) {
+	store, records, err := openStore(options)
+	if err != nil {
+		return nil, err
+	}
+	agent := &Agent{
+		loop: options.Loop, getNow: options.GetNow, devices: options.Devices, logger: options.Logger, host: options.Host,
+		store: store, changes: changeSet{counts: map[admin.VMName]int{}}, configured: listConfiguredVMs(options.Settings),
+		attachments: map[admin.VMName]*attachment{}, detachments: map[admin.VMName]*detachment{},
+	}
+	agent.host.SetChangeObserver(func(id fabric.RackID, key fabric.Key) {
+		agent.markChanged(admin.VMName{Rack: id, VNI: key.VNI, MAC: key.MAC})
+	})
+	restoredCount := agent.restoreVMs(records)
+	if agent.putConfiguredVMs(); restoredCount < len(agent.configured) {
+		// A stay that is announced but not stored would begin again after a crash, and outrank a move. The store logs a failure.
+		_ = store.Flush(context.Background())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	workers.Go(func() { agent.watchVMs(ctx) })
+	agent.stopWorkers = func() {
+		cancel()
+		workers.Wait()
+	}
+	return agent, nil
+}
+
+// putConfiguredVMs runs while the loop does not.
+func (agent *Agent) putConfiguredVMs() {
+	for name := range agent.configured {
+		snapshot := agent.takeSnapshot(name)
+		agent.putRecord(name, snapshot.getRecord())
+	}
+}
+
+// CheckRestart refuses a restart while the disk is stalled, because the next process may be unable to read it.
+func (agent *Agent) CheckRestart() error {
+	if _ = agent.store.Flush(context.Background()); agent.store.IsStalled() {
+		return vmstore.ErrStalled
+	}
+	return nil
+}
+
+// Close runs after the loop has stopped. It waits for the disk no longer than a call does.
+func (agent *Agent) Close() {
+	agent.stopWorkers()
+	agent.locks.all.Lock()
+	defer agent.locks.all.Unlock()
+	agent.endDeletions(agent.getNow())
+	for name, attached := range agent.attachments {
+		if attached.heldFrames != nil {
+			// The port's RARP has been read, so the next process would not get it.
+			agent.logSaveError(name, agent.host.ActivateVM(agent.getNow(), name.Rack, name.GetKey()))
+		}
+	}
+	for _, name := range agent.changes.listNames() {
+		snapshot := agent.takeSnapshot(name)
+		agent.putRecord(name, snapshot.getRecord())
+	}
+	if err := agent.store.Flush(context.Background()); err != nil {
+		agent.logger.Error("cannot save the last changes of the VMs", "error", err)
+	}
+	agent.store.Close()
+	for _, attached := range agent.attachments {
+		if device := attached.takeDevice(); device != nil {
+			device.Close()
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/driver"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/rack"
+)
+
+// A change that a call orders is committed to the store before it takes effect, so a call that fails changes nothing.
+// A change that the rack makes by itself is marked, and saved afterwards.
+
+// changeSet has the number of changes of each VM that the store has not received.
+type changeSet struct {
+	mutex  sync.Mutex
+	counts map[admin.VMName]int
+}
+
+// addCount returns the new count of the VM with name.
+func (changes *changeSet) addCount(name admin.VMName, difference int) int {
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	count := changes.counts[name] + difference
+	if changes.counts[name] = count; count == 0 {
+		delete(changes.counts, name)
+	}
+	return count
+}
+
+func (changes *changeSet) getCount(name admin.VMName) int {
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	return changes.counts[name]
+}
+
+func (changes *changeSet) listNames() []admin.VMName {
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	return slices.Collect(maps.Keys(changes.counts))
+}
+
+// markChanged saves the VM in the background. It does not block.
+func (agent *Agent) markChanged(name admin.VMName) {
+	if agent.changes.addCount(name, 1) == 1 {
+		go func() { agent.logSaveError(name, agent.lockAndPutChanges(context.Background(), name)) }()
+	}
+}
+
+func (agent *Agent) lockAndPutChanges(ctx context.Context, name admin.VMName) error {
+	if agent.changes.getCount(name) == 0 {
+		return nil
+	}
+	unlock, err := agent.locks.lockVMContext(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return agent.putChanges(name)
+}
+
+// putChanges needs the VM's lock. It passes the marked changes to the store, and does not wait for the disk.
+func (agent *Agent) putChanges(name admin.VMName) error {
+	for count := agent.changes.getCount(name); count > 0; count = agent.changes.addCount(name, -count) {
+		snapshot, err := callOnLoop(agent.loop, func(fabric.Instant) (vmSnapshot, error) { return agent.takeSnapshot(name), nil })
+		if err != nil {
+			return err
+		}
+		agent.putRecord(name, snapshot.getRecord())
+	}
+	return nil
+}
+
+// putRecord needs the VM's lock, or a loop that does not run.
+func (agent *Agent) putRecord(name admin.VMName, record vmRecord) {
+	value, err := encodeRecord(record)
+	if agent.logSaveError(name, err); err == nil {
+		agent.store.Put(formatRecordKey(name), value)
+	}
+}
+
+// saveChange needs the VM's lock. It returns once the changes that have been marked so far are durable.
+func (agent *Agent) saveChange(name admin.VMName) error {
+	if err := agent.putChanges(name); err != nil {
+		return err
+	}
+	return wrapSaveError(agent.store.Flush(context.Background(), formatRecordKey(name)))
+}
+
+// commitRecord needs the VM's lock. After an error the store is unchanged.
+func (agent *Agent) commitRecord(name admin.VMName, record vmRecord) error {
+	value, err := encodeRecord(record)
+	if err == nil {
+		err = agent.store.Commit(formatRecordKey(name), value)
+	}
+	return wrapSaveError(err)
+}
+
+func wrapSaveError(err error) error {
+	if err != nil {
+		return fmt.Errorf("save the VM for a restart: %w", err)
+	}
+	return nil
+}
+
+// saveAndApply needs the VM's lock. It commits record, and then calls apply on the loop, which must produce that state.
+func (agent *Agent) saveAndApply(name admin.VMName, record vmRecord, apply func(fabric.Instant) error) error {
+	if err := agent.commitRecord(name, record); err != nil {
+		return err
+	}
+	return agent.applyChange(name, apply)
+}
+
+// saveDetachment is saveAndApply for a VM that leaves, or has left.
+func (agent *Agent) saveDetachment(detached *detachment, isConfigured bool, apply func(fabric.Instant) error) error {
+	return agent.saveAndApply(detached.Last.GetName(), newDetachedRecord(detached, isConfigured), apply)
+}
+
+// applyChange calls apply on the loop. If that fails, the VM is saved again.
+func (agent *Agent) applyChange(name admin.VMName, apply func(fabric.Instant) error) error {
+	_, err := callOnLoop(agent.loop, func(now fabric.Instant) (admin.Empty, error) { return admin.Empty{}, apply(now) })
+	if err != nil {
+		agent.markChanged(name)
+	}
+	return err
+}
+
+// saveInAdvance needs the VM's lock. It saves a hosted VM as it will be after a change. predict runs on the loop, edits
+// the snapshot, and reports whether the change affects the record.
+func (agent *Agent) saveInAdvance(name admin.VMName, predict func(fabric.Instant, *vmSnapshot) bool) error {
+	var snapshot vmSnapshot
+	isChanged, err := callOnLoop(agent.loop, func(now fabric.Instant) (bool, error) {
+		snapshot = agent.takeSnapshot(name)
+		return snapshot.hostErr == nil && predict(now, &snapshot), snapshot.hostErr
+	})
+	switch {
+	case err != nil:
+		return err
+	case !isChanged:
+		return agent.saveChange(name)
+	}
+	return agent.commitRecord(name, snapshot.getRecord())
+}
+
+// saveActivation needs the VM's lock. It saves the result of rack.Host.ActivateVM in advance.
+func (agent *Agent) saveActivation(name admin.VMName) error {
+	return agent.saveInAdvance(name, func(now fabric.Instant, snapshot *vmSnapshot) bool {
+		switch saved := &snapshot.saved; {
+		case snapshot.state == node.VMInactive || snapshot.state == node.VMSuperseded:
+			agent.host.FixSequence(now, name.Rack, name.GetKey())
+			*snapshot = agent.takeSnapshot(name)
+			agent.markActive(now, saved)
+		case snapshot.state.IsActive() && (saved.TargetRack != fabric.NoRack || saved.HasExpiredDeparture):
+			// If the process ends before the rack has renewed the claim, a repeated call must still do that.
+			saved.TargetRack, saved.HasExpiredDeparture = fabric.NoRack, true
+		case snapshot.state.IsActive() && saved.IsManaged && !hasDevice(&saved.VM):
+			saved.ConfirmedAt = agent.host.GetStayRevision(now, saved.Rack, saved.Sequence)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// markActive runs on the loop. It makes saved the record of a stay that begins now.
+func (agent *Agent) markActive(now fabric.Instant, saved *savedVM) {
+	wallClock := agent.host.GetDefaultSequence(now)
+	saved.StayTimes = rack.StayTimes{}
+	if saved.State, saved.IsInactive, saved.Deletion = node.VMPending, false, nil; saved.IsManaged {
+		saved.Sequence = cmp.Or(saved.Sequence, wallClock)
+		saved.Revision = agent.host.GetStayRevision(now, saved.Rack, saved.Sequence)
+	} else {
+		saved.Revision = fabric.Timestamp(wallClock)
+	}
+}
+
+// logSaveError ignores the end of the loop, after which Close saves the VM.
+func (agent *Agent) logSaveError(name admin.VMName, err error) {
+	if err != nil && !errors.Is(err, driver.ErrStopped) {
+		agent.logger.Error("cannot save a VM", "rack", name.Rack, "vni", name.VNI, "mac", name.MAC, "error", err)
+	}
+}

@@ -1,0 +1,60 @@
+# One store for the VMs of a rack process
+
+## Problem
+
+0.3 kept a rack's VMs in four kinds of file in two directories: one file per VM in `ADMIN_SOCKET.vms`, `configured.stays`, empty markers for a full disk, and synced copies in `FILE.vms`.
+Each kind repaired a fault of the one before, and seven cases stayed open:
+
+| case | cause |
+|---|---|
+| a reboot forgets a `durable` VM | its only file is in `/run` |
+| another `admin` starts with no VM, and undoing the edit reconnects a deleted one | the socket names the directory |
+| a redeployment leaves a migrated VM of `vms` in no rack; a reboot restores a deleted file; an outdated copy supersedes a returned VM | two copies with different lifetimes |
+| SIGTERM waits for a stalled disk; calls queue behind it without a bound | the process writes from the calling thread |
+
+## Rule
+
+One store in `data_dir` has one record per VM. A call commits its change before it takes effect, or fails within 2 s and changes nothing. A change that the rack makes by itself is written afterwards, until that succeeds.
+A VM of `vms` has the same record as any other, and "the store remembers the import" is just that the record of a departed VM stays while its entry does.
+
+## Options for the format
+
+Only the last was built; the others were rejected by reasoning.
+
+| option | why not |
+|---|---|
+| a synced file per VM | 100,000 configured VMs are 100,000 files and syncs. A full disk refuses the temporary file, which is where the markers came from |
+| Pebble, as in a reflector | it needs free space for each flush, treats a failed log write as fatal, and writes from its own threads |
+| bbolt | it grows its file on demand, a commit cannot be abandoned halfway, and its sync runs in this process |
+| a log in two alternating files | the loss of the current file silently returns to an older state, which revives deleted VMs. 0.3 survived the loss of either copy |
+| **a log in two mirrored files with reserved space** | |
+
+The mirror does three jobs with one mechanism:
+
+- **Redundancy.** Either file alone restores everything but, at worst, a damaged last frame of the second.
+- **A call that fails changes nothing.** With one file, a write that stalls in `fdatasync` is already in the page cache, so a process that is killed after the call has failed reads the change.
+  Here a frame counts only once it is in the second file, and a request that has timed out during the first write is dropped before that. What remains is a stall that begins between the two writes and outlasts the process.
+  No protocol removes that: the caller must be answered while the outcome of the last write is unknown. If the process lives, its next frame reverts the change.
+- **Compaction without free space.** A snapshot overwrites one file while the other is complete.
+
+A commit costs two syncs: 1.0 ms on an idle ext4 disk (`BenchmarkCommit`). 0.3 synced no attach. Concurrent calls share one frame.
+
+Lost against 0.3: on a full copy-on-write file system, an overwrite needs space too, so a `detach` fails where 0.3 unlinked the file. It changes nothing then. No such file system was available for a test.
+
+## A child process writes
+
+A goroutine is not enough for "the exit does not wait". A thread in `fsync`, or in a write to a frozen file system, is uninterruptible, so its process can be neither reaped nor replaced by `execve`.
+`io_uring` workers are threads of the process, and `exit_aio` waits for a pending request, so neither was tried. The child is the same executable, opens the file for each operation, and holds `flock` meanwhile, which orders an orphan's last write before the next process's first.
+That first write is always a snapshot of a higher generation, so it outranks whatever the orphan has completed.
+
+## The default directory
+
+It must work with files and units of 0.3, so no key can be required. It cannot depend on `admin`, nor on the name of the configuration file, which changes with it when a node is renamed.
+Several processes share a configuration directory, so it is named after `listen`. An inventory renders `data_dir` explicitly, because a redeployment empties the state directory and keeps the configuration directory.
+
+So an upgraded fabric changes its `data_dir` once, and an edit of `listen` changes the default. Refusing both while VMs exist would block every upgrade. Instead the two old directories each hold a file that names the store, and a start moves it.
+A location file has its own path, so that a copied configuration directory does not take the original's store.
+
+## Wrong guesses
+
+- A commit of an unchanged value returned without a write. `unsaved_activation_fails_wait` showed an activation whose predicted record was unchanged, and whose real one was not: it succeeded on a read-only disk. Each commit now writes.
