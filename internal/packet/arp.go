@@ -18,9 +18,11 @@ const (
 
 const (
 	// arpFormat is hardware type Ethernet, protocol IPv4 and their address lengths, 6 bytes in all.
-	arpFormat    = "\x00\x01\x08\x00\x06\x04"
-	arpSize      = 28
-	minFrameSize = 60
+	arpFormat = "\x00\x01\x08\x00\x06\x04"
+	// arpFormatIEEE802 has the other hardware type that Linux accepts on Ethernet.
+	arpFormatIEEE802 = "\x00\x06\x08\x00\x06\x04"
+	arpSize          = 28
+	minFrameSize     = 60
 )
 
 // ARP is an ARP or RARP packet for IPv4 over Ethernet.
@@ -49,7 +51,7 @@ func DecodeARP(frame []byte) (arp ARP, isARP bool) {
 		return ARP{}, false
 	}
 	body := frame[EthernetHeaderSize:]
-	if !HasARPType(frame) || string(body[:len(arpFormat)]) != arpFormat {
+	if format := string(body[:len(arpFormat)]); !HasARPType(frame) || format != arpFormat && format != arpFormatIEEE802 {
 		return ARP{}, false
 	}
 	return ARP{
@@ -153,5 +155,15 @@ func AppendSelfProbe(buffer []byte, request *ARP, target fabric.MAC) []byte {
 	buffer = appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: target, TargetIP: request.TargetIP})
 	// A bridge in the host must not see its own MAC as the frame's source.
 	request.SenderMAC.AppendTo(buffer[start+6 : start+6])
+	return buffer
+}
+
+// AppendAddressProbe appends the probe request in the form that Linux answers whatever its reverse-path filter is, and also
+// on a macvlan. Its sender IP is zero, so it changes no ARP cache. Its hardware type is IEEE 802, which the conflict
+// detection of systemd and dhcpcd ignores.
+func AppendAddressProbe(buffer []byte, request *ARP, target fabric.MAC) []byte {
+	start := len(buffer)
+	buffer = appendARP(buffer, target, EtherTypeARP, ARP{Operation: ARPRequest, SenderMAC: request.SenderMAC, TargetIP: request.TargetIP})
+	copy(buffer[start+EthernetHeaderSize:], arpFormatIEEE802)
 	return buffer
 }

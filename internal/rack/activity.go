@@ -194,6 +194,8 @@ func (host *Host) admitPortFrame(now, sentAfter fabric.Instant, rack *rack, port
 	case entry.seenAt == 0:
 		// The guest has not just arrived, so it may leave within minPortStay.
 		host.announceGuest(now, rack, index)
+	case entry.activity == activitySuperseded && port.isFailback(entry, frame):
+		host.beginStay(now, sentAfter, rack, index)
 	case entry.activity == activitySuperseded:
 		// The stay continues, so that the switches back off if the MAC is alive in two racks.
 		host.activate(now, rack, index)

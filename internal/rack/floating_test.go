@@ -1,14 +1,12 @@
 package rack
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
 	"bilvane.example/evpn/internal/packet"
-	"bilvane.example/evpn/internal/rack/racktest"
 )
 
 func TestVirtualMACFollowsItsLastSender(t *testing.T) {
@@ -145,46 +143,35 @@ func TestDelayedFrameOfFormerOwnerCausesProbe(t *testing.T) {
 	}
 }
 
-func TestARPRequestCausedByProbeOfYieldedMACIsDropped(t *testing.T) {
-	f, _ := newServiceFixture(t)
-	isForwarded := func(targetIP fabric.IPv4) bool {
-		f.TakeOutputs()
-		request := packet.AppendARPRequest(nil, makeVM(1, false).MAC, serviceIP, targetIP)
-		f.sendFromPort(makeVM(1, false), request)
-		return slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool { return slices.Equal(output.Frame, request) })
-	}
-	source := getSubnetProbeSource(serviceIP)
-	if !isForwarded(source) {
-		t.Error("the request is dropped before any probe")
-	}
-	if f.deliverFrame(0, testVNI, newDataFrame(serviceMAC)); isForwarded(source) || !isForwarded(source+4) {
-		t.Errorf("expected the rack to drop only the request for %v", source)
-	}
-	if f.RunFor(guestARPRetryTime); !isForwarded(source) {
-		t.Error("the request is still dropped after guestARPRetryTime")
-	}
-}
-
-func TestRoutedReplyEndsSubnetProbesOfPendingMAC(t *testing.T) {
-	f, _ := newPortFixture(t, Arrival{VM: makeVM(1, false), IsRestored: true, MACs: []fabric.MAC{serviceMAC}})
-	request := packet.AppendARPRequest(nil, makeVM(1, false).MAC, serviceIP, getSubnetProbeSource(serviceIP))
-	for round, isExpected := range []bool{false, true} {
-		for range arpProbeFormCount + 1 {
-			f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP))
+func TestOnlyAnnouncementAfterMissedProbesBeginsStay(t *testing.T) {
+	for name, test := range map[string]struct {
+		probeCount int
+		frame      []byte
+		isNewStay  bool
+	}{
+		"failback":        {allFormsProbeCount, packet.AppendGratuitousARP(nil, serviceMAC, serviceIP), true},
+		"one probe":       {1, packet.AppendGratuitousARP(nil, serviceMAC, serviceIP), false},
+		"IP not probed":   {allFormsProbeCount, packet.AppendGratuitousARP(nil, serviceMAC, serviceIP+1), false},
+		"no announcement": {allFormsProbeCount, packet.AppendARPRequest(nil, serviceMAC, serviceIP, serviceIP+1), false},
+	} {
+		f, _ := newServiceFixture(t)
+		f.RunFor(2 * time.Second)
+		for range test.probeCount {
+			f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP)})
 		}
+		f.RunFor(minProbeAge)
 		f.TakeOutputs()
-		f.sendFromPort(makeVM(1, false), request)
-		if slices.ContainsFunc(f.TakeOutputs(), func(output racktest.Output) bool { return slices.Equal(output.Frame, request) }) != isExpected {
-			t.Errorf("round %d: expected the request to be forwarded: %t", round, isExpected)
+		f.sendFromPort(makeVM(1, false), test.frame)
+		if stay := f.TakeOutputs()[0].Presence.Stay; (stay == 0) != test.isNewStay {
+			t.Errorf("%s: Presence.Stay is %v, expected a new stay: %t", name, stay, test.isNewStay)
 		}
-		f.RunFor(guestARPRetryTime)
 	}
 }
 
 func TestReturnAfterMissedProbesContinuesStay(t *testing.T) {
 	f, port := newServiceFixture(t)
 	f.RunFor(2 * time.Second)
-	for range 2 * arpProbeFormCount {
+	for range 2 * allFormsProbeCount {
 		f.Deliver(f.Links[0], packet.Packet{Kind: packet.KindLinkFrame, VNI: testVNI, IsSuperseded: true, Frame: packet.AppendProbe(nil, packet.Probe{Tag: 1}, serviceMAC, serviceIP)})
 	}
 	for _, frame := range port.frames {

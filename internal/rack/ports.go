@@ -28,8 +28,6 @@ type attachedPort struct {
 	backup *attachedPort
 	// lastIP is the IP that key has used last in ARP or neighbor discovery.
 	lastIP fabric.IP
-	// isRestored means that the guest was already active here before the start of the process.
-	isRestored bool
 	// guestIPs and furtherIPs are those of VMStatus. One of them last changed at guestIPChangedAt.
 	furtherIPs       map[fabric.MAC]fabric.IPv4
 	guestIPs         []fabric.IPv4
@@ -104,7 +102,7 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	}
 	sourcePort := rack.claimPortMAC(port, packet.GetSource(frame))
 	source := host.admitPortFrame(now, sentAfter, rack, sourcePort, frame)
-	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) || isSubnetProbeError(port, frame) || port.consumeRoutedProbeReply(now, frame) {
+	if source == nil || host.answerProbes(now, rack, sourcePort, source, frame) {
 		return
 	}
 	if host.isOversize(frame) {

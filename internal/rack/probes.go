@@ -24,10 +24,8 @@ const (
 	minGuestIPInterval = time.Second
 	// senderIPLifetime is how long a guest's ARP packet proves that it has vm.senderIP. It covers the first four rounds.
 	senderIPLifetime = 500 * time.Millisecond
-	// arpProbeFormCount is the number of probes after which a guest has had both forms of ARP.
-	arpProbeFormCount = 2
-	// discardPort is that of RFC 863.
-	discardPort = 9
+	// allFormsProbeCount is the number of unanswered probes after which a guest has had every form of ARP.
+	allFormsProbeCount = 2
 )
 
 type openProbe struct {
@@ -47,7 +45,6 @@ type guestProber struct {
 	probedIPs map[fabric.MAC][]fabric.IP
 	// ignoresSelfProbes is set for a guest that has answered only a probe's original form, as BSD and a macvlan do.
 	ignoresSelfProbes bool
-	subnetProbes      map[fabric.IPv4]subnetProbe
 }
 
 func (prober *guestProber) addProbe(probe openProbe) {
@@ -103,9 +100,7 @@ func (host *Host) handleProbe(now fabric.Instant, rack *rack, ingress *link, vni
 		port.prober.recordProbedIP(destination, request.TargetIP.ToIP())
 	}
 	if isARP {
-		if host.probeGuest(now, rack, port, target, &request); target.announcement != 0 && target.unansweredProbeCount > arpProbeFormCount {
-			host.writeSubnetProbe(now, port, target, &request)
-		}
+		host.probeGuest(now, rack, port, target, &request)
 		for _, candidate := range rack.listCandidatePorts(port, target.key) {
 			host.writeProbe(now, candidate, destination, &request)
 		}
@@ -222,27 +217,35 @@ func (host *Host) writeProbe(now fabric.Instant, port *attachedPort, target fabr
 	}
 }
 
+// writeARPProbes writes the self probe, and with includesOriginal the other forms. A macvlan's answer to the first stays in the
+// guest, and its reverse-path filter may drop the original form, so a further MAC also gets packet.AppendAddressProbe.
 func (host *Host) writeARPProbes(port *attachedPort, target fabric.MAC, tags packet.VLANTags, request *packet.ARP, includesOriginal bool) {
 	host.frame = packet.AppendSelfProbe(host.frame[:0], request, target)
-	if host.writeTaggedFrame(port, tags); includesOriginal {
-		host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
+	if host.writeTaggedFrame(port, tags); !includesOriginal {
+		return
+	}
+	host.frame = packet.AppendUnicastARP(host.frame[:0], request, target)
+	if host.writeTaggedFrame(port, tags); target != port.key.MAC {
+		host.frame = packet.AppendAddressProbe(host.frame[:0], request, target)
 		host.writeTaggedFrame(port, tags)
 	}
 }
 
-// writeSubnetProbe does nothing unless target is a further MAC of port. A macvlan's answer to packet.AppendSelfProbe stays in
-// the guest, and its reverse-path filter may drop the original form. ARP from its own subnet would overwrite a cache entry, so
-// it gets a UDP datagram from there. Its ICMP error, or its ARP request for the source, is a frame from target.
-func (host *Host) writeSubnetProbe(now fabric.Instant, port *attachedPort, entry *vm, request *packet.ARP) {
-	target := entry.key.MAC
-	if target == port.key.MAC || request.TargetIP == 0 || port.mayBeStandby(entry) && !port.prober.admitSubnetProbe(now, request.TargetIP) {
-		return
+// isFailback reports whether frame, from the superseded further MAC of entry, announces an IP at which that MAC has
+// missed every form of probe. A duplicate would have answered.
+func (port *attachedPort) isFailback(entry *vm, frame []byte) bool {
+	claim := packet.DecodeIPClaim(frame)
+	_, isVRRP := packet.DecodeVRRP(frame)
+	switch {
+	case entry.key == port.key || entry.unansweredProbeCount < allFormsProbeCount || claim.Kind != packet.ClaimByAnnouncement && !isVRRP:
+		return false
+	case !isVRRP && claim.IP.ToIPv4() == 0:
+		return slices.Contains(port.probeTargets, packet.ProbeTarget{MAC: entry.key.MAC, IP: claim.IP})
 	}
-	source := getSubnetProbeSource(request.TargetIP)
-	host.frame = packet.AppendUDP(host.frame[:0], &packet.UDP{
-		SourceMAC: request.SenderMAC, DestinationMAC: target, SourceIP: source, DestinationIP: request.TargetIP, SourcePort: discardPort, DestinationPort: discardPort,
+	return slices.ContainsFunc(port.prober.open, func(probe openProbe) bool {
+		ip := probe.request.TargetIP
+		return probe.awaitsFrame && probe.target == entry.key.MAC && ip != 0 && (isVRRP || ip == claim.IP.ToIPv4())
 	})
-	host.writeToPort(port, host.frame)
 }
 
 // getRecentIP returns senderIP, or zero if the guest has not used that within senderIPLifetime.
@@ -307,18 +310,4 @@ func (host *Host) sendProbeReply(now fabric.Instant, rack *rack, source *vm, req
 	host.counters.ProbesAnswered++
 	host.frame = packet.AppendARPReply(host.frame[:0], &request, source.key.MAC)
 	host.sendFrame(now, rack, source, host.frame)
-}
-
-// isSubnetProbeError reports whether frame answers writeSubnetProbe. Its destination is a guest that has sent nothing.
-func isSubnetProbeError(port *attachedPort, frame []byte) bool {
-	return packet.GetSource(frame) != port.key.MAC && packet.IsPortUnreachable(frame, discardPort)
-}
-
-// getSubnetProbeSource returns another host address of the /30 of ip. That is a host address under every shorter prefix too.
-func getSubnetProbeSource(ip fabric.IPv4) fabric.IPv4 {
-	source := ip&^3 | 1
-	if source == ip {
-		source++
-	}
-	return source
 }

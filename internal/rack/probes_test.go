@@ -61,21 +61,26 @@ func TestUnseenGuestIsProbedUntilItAnswers(t *testing.T) {
 	}
 }
 
-func TestFurtherMACThatIgnoresARPIsProbedFromItsSubnet(t *testing.T) {
-	const furtherMAC fabric.MAC = 2<<40 | 0x20
-	for ip, expected := range map[fabric.IPv4]fabric.IPv4{0x0a000001: 0x0a000002, 0x0a000004: 0x0a000005, 0x0a0000fe: 0x0a0000fd} {
-		f, port := newPortFixture(t, Arrival{VM: makeVM(1, false), MACs: []fabric.MAC{furtherMAC}})
-		for range arpProbeFormCount + 1 {
-			f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, furtherMAC, ip))
+func TestProbesUseNoIPOfAnotherGuest(t *testing.T) {
+	vm := makeVM(1, false)
+	for mac, expectedCount := range map[fabric.MAC]int{vm.MAC: 0, serviceMAC: 1} {
+		f, port := newPortFixture(t, Arrival{VM: vm, MACs: []fabric.MAC{serviceMAC}})
+		probe := packet.AppendProbe(nil, packet.Probe{Tag: 1}, mac, serviceIP)
+		request, _ := packet.DecodeARP(probe)
+		for range allFormsProbeCount {
+			f.deliverFrame(0, testVNI, probe)
 		}
-		var sources []fabric.IPv4
+		addressProbeCount := 0
 		for _, frame := range port.frames {
-			if udp, isUDP := packet.DecodeUDP(frame); isUDP && udp.DestinationMAC == furtherMAC && udp.DestinationIP == ip {
-				sources = append(sources, udp.SourceIP)
+			if arp, isARP := packet.DecodeARP(frame); !isARP || arp.SenderIP != 0 && arp.SenderIP != request.SenderIP {
+				t.Errorf("%v got %x, expected ARP from 0.0.0.0 or %v", mac, frame, request.SenderIP)
+			}
+			if slices.Equal(frame, packet.AppendAddressProbe(nil, &request, mac)) {
+				addressProbeCount++
 			}
 		}
-		if !slices.Equal(sources, []fabric.IPv4{expected}) {
-			t.Errorf("%v got datagrams from %v, expected one from %v", ip, sources, expected)
+		if addressProbeCount != expectedCount {
+			t.Errorf("%v got %d address probes, expected %d", mac, addressProbeCount, expectedCount)
 		}
 	}
 }

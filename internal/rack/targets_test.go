@@ -38,7 +38,7 @@ func TestGuestWithoutUntaggedARPIsProbed(t *testing.T) {
 			f, port := newPortFixture(t, Arrival{VM: vm})
 			f.sendFromPort(vm, packet.InsertVLANTags(slices.Clone(test.frame), test.tags))
 			f.RunFor(time.Second)
-			for range arpProbeFormCount {
+			for range allFormsProbeCount {
 				f.deliverFrame(0, testVNI, packet.AppendProbe(nil, packet.Probe{Tag: 1}, vm.MAC, 0))
 			}
 			if !hasProbe(port) {

@@ -42,12 +42,6 @@ func (host *Host) probeKnownIPs(now fabric.Instant, rack *rack, entry *vm) (hasI
 	}
 	for _, receiver := range append(rack.listCandidatePorts(port, entry.key), port) {
 		host.writeTargetProbes(receiver, targets, true)
-		for _, target := range targets {
-			host.frame = packet.AppendIPProbe(host.frame[:0], packet.Probe{}, target.MAC, target.IP)
-			if request, isARP := packet.DecodeARP(host.frame); isARP && !target.IsTagged() {
-				host.writeSubnetProbe(now, receiver, entry, &request)
-			}
-		}
 	}
 	return len(targets) > 0
 }
