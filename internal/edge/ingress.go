@@ -35,17 +35,16 @@ func (s *Switch) receiveFrame(now fabric.Instant, l *links.Link, p *packet.Packe
 	}
 	arp, isARP := packet.DecodeARP(p.Frame)
 	tenant := s.learner.LearnSource(now, l, source, p, &arp)
-	mayHaveMoved := s.learner.SnoopFrame(now, l, tenant, p, &arp)
+	finding := s.learner.SnoopFrame(now, l, tenant, p)
+	if finding == learning.FrameWithheld {
+		return
+	}
 	if isARP && arp.IsGratuitous() {
-		if s.learner.RelayAnnouncement(now, l, source, p); !mayHaveMoved && !isGuestARP(p, &arp) {
+		if s.learner.RelayAnnouncement(now, l, source, p); finding != learning.IPMayHaveMoved && !isGuestARP(p, &arp) && !p.AwaitsReturn {
 			return
 		}
 	}
-	if !destination.IsMulticast() {
-		s.forwarder.ForwardAndCache(now, tenant, p)
-	} else if !s.prober.AnswerRequest(now, l, tenant, p.Frame, &arp) && s.tenants.AdmitBroadcast(now, l, tenant) {
-		s.forwarder.FloodFrame(now, tenant, p)
-	}
+	s.prober.ForwardFrame(now, l, tenant, p)
 }
 
 // isGuestARP reports whether arp, the frame of p, is ARP that a guest has sent itself. Other guests need it even if it is

@@ -64,7 +64,8 @@ type Binding struct {
 	// WithdrawnAt is as in Address.
 	WithdrawnAt uint32 `json:"withdrawn_at,omitempty"`
 	// IsRouter is the R flag of the owner's neighbor advertisements (RFC 4861).
-	IsRouter bool `json:"router,omitempty"`
+	IsRouter bool        `json:"router,omitempty"`
+	Rank     BindingRank `json:"rank,omitempty"`
 }
 
 // IsWithdrawn reports whether binding is a tombstone.
@@ -76,6 +77,7 @@ func (binding *Binding) Supersedes(other *Binding) bool {
 	order := cmp.Or(
 		cmp.Compare(binding.Sequence, other.Sequence),
 		cmp.Compare(binding.WithdrawnAt, other.WithdrawnAt),
+		cmp.Compare(binding.Rank, other.Rank),
 		cmp.Compare(binding.MAC, other.MAC),
 		cmp.Compare(binding.Rack, other.Rack),
 	)

@@ -132,6 +132,12 @@ func GetRackMAC(rack fabric.RackID) fabric.MAC {
 	return probeMACPrefix<<40 | 0xffff<<24 | fabric.MAC(rack)
 }
 
+// GetSearchProbe returns the probe whose answer any switch takes as a claim of the IP.
+func GetSearchProbe() Probe {
+	probe, _ := DecodeProbeMAC(GetRackMAC(fabric.NoRack))
+	return probe
+}
+
 // DecodeProbeMAC decodes the source of a probe or the destination of its reply.
 func DecodeProbeMAC(mac fabric.MAC) (probe Probe, isProbe bool) {
 	return Probe{Tag: uint16(mac >> 24), Nonce: uint32(mac) & MaxProbeNonce}, mac>>40 == probeMACPrefix

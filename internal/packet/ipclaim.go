@@ -73,3 +73,11 @@ func (arp *ARP) getClaim(isMulticast bool) IPClaim {
 	}
 	return claim
 }
+
+// GetClaimedIP returns the IP that an ARP or neighbor discovery frame gives to its own source, or the zero value.
+func GetClaimedIP(frame []byte) fabric.IP {
+	if claim := DecodeIPClaim(frame); claim.Kind != ClaimByDetection && claim.MAC == GetSource(frame) {
+		return claim.IP
+	}
+	return fabric.IP{}
+}

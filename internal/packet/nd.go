@@ -1,7 +1,6 @@
 package packet
 
 import (
-	"cmp"
 	"encoding/binary"
 
 	"bilvane.example/evpn/internal/fabric"
@@ -178,26 +177,4 @@ func AppendIPProbe(buffer []byte, probe Probe, target fabric.MAC, targetIP fabri
 	}
 	sourceIP := fabric.IP{0: 0xfe, 1: 0x80, 8: probeMACPrefix, 14: byte(probe.Tag >> 8), 15: byte(probe.Tag)}
 	return AppendND(buffer, target, probe.getMAC(), &ND{SourceIP: sourceIP, DestinationIP: getSolicitedNodeIP(targetIP), TargetIP: targetIP, LinkMAC: probe.getMAC()})
-}
-
-// GetNeighborClaim returns the IP that the sender of an ARP or neighbor discovery frame uses, or the zero value,
-// and the MAC that the packet gives for it. That may differ from the frame's source.
-func GetNeighborClaim(frame []byte) (fabric.IP, fabric.MAC) {
-	if arp, isARP := DecodeARP(frame); isARP && arp.SenderIP != 0 {
-		return arp.SenderIP.ToIP(), arp.SenderMAC
-	}
-	nd, _ := DecodeND(frame)
-	mac := cmp.Or(nd.LinkMAC, GetSource(frame))
-	if nd.IsAdvertisement {
-		return nd.TargetIP, mac
-	}
-	return nd.SourceIP, mac
-}
-
-// GetClaimedIP returns the IP that an ARP or neighbor discovery frame gives to its own source, or the zero value.
-func GetClaimedIP(frame []byte) fabric.IP {
-	if ip, mac := GetNeighborClaim(frame); mac == GetSource(frame) {
-		return ip
-	}
-	return fabric.IP{}
 }

@@ -44,7 +44,8 @@ import (
 type Kind uint8
 
 const (
-	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewStay, Presence, Stamp, CopyID, Frame.
+	// KindLinkFrame is a frame between a rack and a switch: Rack, VNI, IsManaged, IsRepeat, IsSuperseded, IsFromPort, IsNewStay, IsDeclared,
+	// AwaitsReturn, Presence, Stamp, CopyID, Frame.
 	KindLinkFrame Kind = iota + 1
 	// KindUnicast is a tunneled frame for one rack: VNI, Ingress, SourceRack, Rack, Sequence,
 	// IsRedirected, Sender, EchoToken, CopyID or ExcludedRack, Frame.
@@ -57,7 +58,7 @@ const (
 	// KindEchoReply returns the token of an echo request: Sender, EchoToken.
 	KindEchoReply
 	// KindProbeRelay passes a probe reply or a VM's announcement to a sibling switch: Sender, Rack, ReceivedAt,
-	// VNI, IsManaged, IsRepeat, IsNewStay, IsOptional, Presence, Frame.
+	// VNI, IsManaged, IsRepeat, IsNewStay, IsDeclared, IsOptional, Presence, Frame.
 	KindProbeRelay
 	// KindAnnouncements reports managed VMs from a rack to a switch: Rack, Presence, Announcements.
 	KindAnnouncements
@@ -142,10 +143,12 @@ const (
 	flagSuperseded = 0x40
 	flagOptional   = 0x80
 	// These reuse a bit that their kind does not otherwise define.
-	flagFromPort  = flagForced
-	flagLossy     = flagAlert
-	flagNewStay   = flagAlert
-	flagRevisions = flagManaged
+	flagFromPort     = flagForced
+	flagDeclared     = flagRelayed
+	flagAwaitsReturn = flagRedirected
+	flagLossy        = flagAlert
+	flagNewStay      = flagAlert
+	flagRevisions    = flagManaged
 
 	geneveHeaderSize = 8
 	// prefixSize covers the Geneve header, the option header, the format version and the flags.
@@ -204,10 +207,14 @@ type Packet struct {
 	// IsSuperseded marks a probe of a VM that the switch has in another rack.
 	IsSuperseded bool
 	// IsFromPort marks a frame that a real guest has sent itself, unlike an announcement that its rack sends for it.
-	// From a switch, it marks an announcement on behalf of a VM of that rack, which is to be delivered as if its port had sent it.
+	// From a switch, it marks a frame on behalf of a VM of that rack, which is to be delivered as if its port had sent it.
 	IsFromPort bool
 	// IsNewStay marks a frame of an emulated VM whose stay no switch has accepted. Only the start of that stay is evidence of the VM.
 	IsNewStay bool
+	// IsDeclared marks a frame whose IPClaim is for an IP that is declared for its sender.
+	IsDeclared bool
+	// AwaitsReturn marks a frame that the rack has not delivered to its own guests. The switch returns it, unless it refuses its IPClaim.
+	AwaitsReturn bool
 	// IsOptional marks a relayed announcement that only a sibling in another component of the mesh needs.
 	IsOptional bool
 	// IsRedirected marks a packet that must not be tunneled again.
@@ -343,9 +350,10 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 		selectFlag(packet.IsOptional, flagOptional) | selectFlag(packet.IsSuperseded, flagSuperseded)
 	switch packet.Kind {
 	case KindLinkFrame:
-		flags = flags&^(flagFromPort|flagNewStay) | selectFlag(packet.IsFromPort, flagFromPort) | selectFlag(packet.IsNewStay, flagNewStay)
+		flags = flags&^(flagFromPort|flagNewStay|flagDeclared|flagAwaitsReturn) | selectFlag(packet.IsFromPort, flagFromPort) |
+			selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared) | selectFlag(packet.AwaitsReturn, flagAwaitsReturn)
 	case KindProbeRelay:
-		flags = flags&^flagNewStay | selectFlag(packet.IsNewStay, flagNewStay)
+		flags = flags&^(flagNewStay|flagDeclared) | selectFlag(packet.IsNewStay, flagNewStay) | selectFlag(packet.IsDeclared, flagDeclared)
 	case KindPathRequest:
 		flags = flags&^flagRevisions | selectFlag(packet.HasRevisions, flagRevisions)
 	case KindPathReply:
@@ -362,8 +370,9 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 
 // flagMasks holds the flags that each kind defines.
 var flagMasks = [len(headerSizes)]byte{
-	KindLinkFrame: flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay, KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewStay,
-	KindUnicast: flagRedirected, KindBroadcast: flagRedirected | flagForced,
+	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay | flagDeclared | flagAwaitsReturn,
+	KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewStay | flagDeclared,
+	KindUnicast:    flagRedirected, KindBroadcast: flagRedirected | flagForced,
 	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy,
 }
 
@@ -513,6 +522,10 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 		return 0, ErrLength
 	}
 	flags := payload[13] & getFlagMask(kind)
+	if packet.IsDeclared, packet.AwaitsReturn = false, false; kind == KindLinkFrame || kind == KindProbeRelay {
+		packet.IsDeclared, packet.AwaitsReturn = flags&flagDeclared != 0, flags&flagAwaitsReturn != 0
+		flags &^= flagDeclared | flagAwaitsReturn
+	}
 	if packet.Kind, packet.Stamp = kind, 0; kind.hasStamp() {
 		packet.Stamp = Stamp(binary.BigEndian.Uint16(payload[14:]))
 	}

@@ -73,13 +73,16 @@ func (host *Host) runFanOut(now fabric.Instant, rack *rack, current *fanOut) {
 			return
 		}
 	}
+	claim := packet.DecodeIPClaim(current.frame)
 	// A port that has a floating MAC must get the frames that another rack sends from it: they end its role as VRRP master.
 	for _, port := range rack.ports.byVNI[current.vni] {
 		owner := rack.vms.findActive(port.key)
 		// A guest that has migrated here since arrivedAt may have had the frame in its previous rack.
 		isForOwner := owner != nil && port.key.MAC != source && (!owner.isMigration || owner.presentAt <= current.arrivedAt)
 		if port != current.ingress && (isForOwner || owner == nil && rack.hasLiveFloatingMAC(port)) {
-			host.writeToPort(port, current.frame)
+			if host.writeToPort(port, current.frame); isForOwner && claim.Kind == packet.ClaimByAnnouncement {
+				host.defendDeclaration(now, rack, port, owner, claim.IP)
+			}
 		}
 	}
 }

@@ -65,11 +65,11 @@ func (host *Host) SendFrame(now fabric.Instant, id fabric.RackID, vni fabric.VNI
 
 // sendFrame returns the link that it used, or nil if it dropped frame.
 func (host *Host) sendFrame(now fabric.Instant, rack *rack, source *vm, frame []byte) *link {
-	return host.sendLinkFrame(now, rack, source, frame, false)
+	return host.sendLinkFrame(now, rack, source, frame, originRack)
 }
 
-// sendLinkFrame is sendFrame with packet.Packet.IsFromPort.
-func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, frame []byte, isFromPort bool) *link {
+// sendLinkFrame is sendFrame for a frame of any origin.
+func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, frame []byte, origin frameOrigin) *link {
 	link, isSteered := rack.selectLink(now, frame)
 	if link == nil {
 		host.counters.NoLink++
@@ -89,7 +89,8 @@ func (host *Host) sendLinkFrame(now fabric.Instant, rack *rack, source *vm, fram
 	output := packet.Packet{
 		Kind: packet.KindLinkFrame, Rack: rack.id, VNI: source.key.VNI, IsManaged: source.isManaged, IsRepeat: source.isAccepted,
 		IsNewStay:  !source.hasPort && !source.isManaged && !source.isStayKnown,
-		IsFromPort: isFromPort, Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
+		IsFromPort: origin != originRack, AwaitsReturn: origin == originPortUnreviewed, IsDeclared: rack.hasDeclaredClaim(source, frame),
+		Presence: presence, Stamp: link.monitor.TakeStamp(now, len(frame)), Frame: frame,
 	}
 	host.retainCopy(now, rack, link, &output)
 	host.sendPacket(link, &output)
@@ -100,11 +101,7 @@ func (host *Host) handleFrame(now fabric.Instant, rack *rack, link *link, input 
 	host.counters.FramesReceived++
 	vni, frame := input.VNI, input.Frame
 	if input.IsFromPort {
-		ingress := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
-		if ingress != nil && ingress.backup != nil {
-			ingress = ingress.backup
-		}
-		host.deliverLocally(now, rack, vni, ingress, nil, frame)
+		host.deliverOnBehalf(now, rack, vni, frame)
 		return
 	}
 	if len(rack.ports.byKey) > 0 {

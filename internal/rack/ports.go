@@ -112,8 +112,13 @@ func (host *Host) HandlePortFrame(now, sentAfter fabric.Instant, id fabric.RackI
 	destination := packet.GetDestination(frame)
 	target := rack.findReceiver(fabric.Key{VNI: key.VNI, MAC: destination})
 	// A port whose guest has sent nothing may be attached ahead of a migration.
-	if target == nil || target.hasPort && target.seenAt == 0 && !rack.migrations.isAnnounced(now, target.key) {
-		host.sendLinkFrame(now, rack, source, frame, true)
+	isForLink := target == nil || target.hasPort && target.seenAt == 0 && !rack.migrations.isAnnounced(now, target.key)
+	if (destination.IsMulticast() || !isForLink && target.hasPort) && rack.needsReview(source, frame) {
+		host.sendLinkFrame(now, rack, source, frame, originPortUnreviewed)
+		return
+	}
+	if isForLink {
+		host.sendLinkFrame(now, rack, source, frame, originPort)
 	}
 	if target != nil || destination.IsMulticast() {
 		host.deliverLocally(now, rack, key.VNI, port, target, frame)

@@ -34,10 +34,7 @@ func hashIP(ip fabric.IP) uint64 {
 
 // computeBindingDigest covers every field that fabric.Binding.Supersedes compares.
 func computeBindingDigest(binding *fabric.Binding) uint64 {
-	digest, owner := hashIP(binding.IP), uint64(binding.MAC)
-	if binding.IsRouter {
-		owner |= 1 << 63
-	}
+	digest, owner := hashIP(binding.IP), uint64(binding.EncodeFlags())<<56|uint64(binding.MAC)
 	for _, word := range [...]uint64{owner, uint64(binding.Sequence), uint64(binding.Rack)<<32 | uint64(binding.WithdrawnAt)} {
 		digest = mix(digest^word, 0x8ebc6af09c88c6e3)
 	}

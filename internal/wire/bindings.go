@@ -11,10 +11,8 @@ import (
 const (
 	// A binding's parallel entry is sequence(8) withdrawn_at(4) flags(1).
 	bindingEntryLength = 13
-	// routerFlag has the position of R in the ARP/ND extended community (RFC 9047).
-	routerFlag      = 0x01
-	macIPv6Length   = macRouteLength + 16
-	maxBindingCount = maxPayloadLength / (macIPv6Length + bindingEntryLength)
+	macIPv6Length      = macRouteLength + 16
+	maxBindingCount    = maxPayloadLength / (macIPv6Length + bindingEntryLength)
 )
 
 // Bindings carries type 2 routes that bind an IP address, tombstones included. A long list is
@@ -45,11 +43,7 @@ func (encoder *Encoder) appendBindings(buffer []byte, message *Bindings) []byte 
 		}
 		buffer = beginParallel(buffer, start, encoder.routeAttributes, kind, len(records)*bindingEntryLength)
 		for _, record := range records {
-			flags := byte(0)
-			if record.IsRouter {
-				flags = routerFlag
-			}
-			buffer = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(record.Sequence)), record.WithdrawnAt), flags)
+			buffer = append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(record.Sequence)), record.WithdrawnAt), record.EncodeFlags())
 		}
 		bgp.EndUpdate(buffer[start:])
 	}
@@ -72,8 +66,8 @@ func (decoder *Decoder) decodeBindings(routes, entries []byte, isBulk bool) (Mes
 			BindingKey: fabric.BindingKey{VNI: fabric.VNI(route.Label), IP: route.IP.As16()},
 			MAC:        fabric.DecodeMAC(route.MAC[:]), Rack: fabric.ESI(route.ESI).RackID(),
 			Sequence: fabric.Sequence(binary.BigEndian.Uint64(entries)), WithdrawnAt: binary.BigEndian.Uint32(entries[8:]),
-			IsRouter: entries[12]&routerFlag != 0,
 		}
+		record.DecodeFlags(entries[12])
 		if !isValidVNI(record.VNI) || !isValidRack(record.Rack) || !record.IP.IsUnicast() || record.MAC.IsMulticast() || record.Sequence > fabric.MaxSequence {
 			return nil, classifyRouteError(rest, "a field of a binding is out of range")
 		}

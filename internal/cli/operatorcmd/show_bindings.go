@@ -40,5 +40,5 @@ func newShowIPCommand(options *queryOptions) *cobra.Command {
 }
 
 func formatBinding(binding fabric.Binding) []field {
-	return []field{{"vni", binding.VNI}, {"ip", binding.IP}, {"mac", binding.MAC}, {"rack", binding.Rack}, {"router", binding.IsRouter}}
+	return []field{{"vni", binding.VNI}, {"ip", binding.IP}, {"mac", binding.MAC}, {"rack", binding.Rack}, {"router", binding.IsRouter}, {"rank", binding.Rank}}
 }

@@ -68,7 +68,17 @@ type bindingTask struct {
 	isFinished bool
 	// isAdopted means that advertised is the number of a sibling, whose record has finished this reclaim.
 	isAdopted bool
+	// hasRival is set in a check that another MAC's claim waits for.
+	hasRival bool
+	// rank and basis are those of a claim. prevailing is the owner that it waits for, or the zero value.
+	rank       fabric.BindingRank
+	basis      claimBasis
+	prevailing fabric.Binding
+	// withheld holds the frames of the claim that would redirect the traffic of prevailing.
+	withheld []packet.Packet
 }
+
+func (t *bindingTask) getClaim() ipClaim { return ipClaim{t.MAC, t.ip, t.rank, t.basis} }
 
 // addressLearner is what a Prober needs of the Learner.
 type addressLearner interface {
@@ -146,33 +156,46 @@ func (prober *Prober) startBindingTask(now fabric.Instant, l *links.Link, tenant
 	return t
 }
 
-func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
-	t, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
-	if isAboutToProbe := t != nil && t.purpose == bindingConfirm && !t.isFinished && t.round == 0; !isAboutToProbe {
-		if !ip.IsUnicast() {
-			return
+// confirmBinding starts or renews the task of claim, and returns it. That is nil past a limit.
+func (prober *Prober) confirmBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) *bindingTask {
+	t, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}, claim.ip)
+	isRunning := t != nil && !t.isFinished
+	if isRunning {
+		claim = claim.join(t.getClaim())
+	}
+	if isBeforeProbe := isRunning && t.purpose == bindingConfirm && (t.round == 0 || t.isDeferred()); !isBeforeProbe {
+		if !claim.ip.IsUnicast() {
+			return nil
 		}
 		if !prober.tenants.AdmitLearning(now, l, tenant) {
-			prober.verifyRival(now, l, tenant, mac, ip)
-			return
+			prober.verifyRival(now, l, tenant, claim.mac, claim.ip)
+			return nil
 		}
-		if t = prober.startBindingTask(now, l, tenant, mac, ip, bindingConfirm); t == nil {
-			prober.withdrawRival(now, l, tenant, mac, ip)
-			return
+		if t = prober.startBindingTask(now, l, tenant, claim.mac, claim.ip, bindingConfirm); t == nil {
+			prober.withdrawRival(now, l, tenant, claim)
+			return nil
 		}
-		prober.addresses.resumeLookups(now, tenant, mac)
+		prober.addresses.resumeLookups(now, tenant, claim.mac)
 	}
-	owner, _ := tenant.Get(mac)
+	owner, _ := tenant.Get(claim.mac)
 	t.claimedAt, t.ownerSequence, t.advertised, t.expiresAt = fabric.Sequence(prober.Clock.Read(now)), owner.Sequence, 0, now.Add(ClaimLifetime)
+	if t.rank, t.basis = claim.rank, claim.basis; t.isDeferred() {
+		prober.deferClaim(now, t)
+	}
+	return t
 }
 
-// reclaimBinding probes the former owner, in case the IP came back before the record arrived.
-func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
-	current, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, ip)
+// reclaimBinding probes mac, which has lost its IP to record, in case the IP came back before that arrived. rank is that of the lost binding.
+func (prober *Prober) reclaimBinding(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, rank fabric.BindingRank, record *fabric.Binding) {
+	current, _ := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: mac}, l.Rack}, record.IP)
 	switch {
 	case current != nil && current.purpose == bindingConfirm && current.advertised == 0 && !current.isFinished:
-	case current == nil || current.purpose != bindingReclaim || current.advertised == 0:
-		prober.startBindingTask(now, l, tenant, mac, ip, bindingReclaim)
+		current.basis = max(current.basis, basisAnnouncement)
+	case current == nil || current.purpose != bindingReclaim || current.advertised == 0 || rank > record.Rank:
+		if t := prober.startBindingTask(now, l, tenant, mac, record.IP, bindingReclaim); t != nil {
+			// Only the answer shows whether a declaration still holds.
+			t.rank, t.basis = min(rank, fabric.RankUse), basisAnnouncement
+		}
 	case !current.isAdopted:
 		current.isFinished = true
 		prober.logDuplicate(now, current)
@@ -189,7 +212,7 @@ func (prober *Prober) adoptReclaim(record *fabric.Binding) {
 }
 
 // verifyContestedIPs probes each MAC that has its IP by a recent reclaim. Another MAC has used that IP too, and neither
-// announces that it removes it. Neighbors would then keep the MAC that AnnounceOwner has given them.
+// announces that it removes it. Neighbors would then keep the MAC that announceOwner has given them.
 func (prober *Prober) verifyContestedIPs(now fabric.Instant) {
 	for _, t := range prober.tasks {
 		if t.purpose != bindingReclaim || !t.isFinished || t.advertised == 0 || now < t.dueAt {
@@ -197,7 +220,7 @@ func (prober *Prober) verifyContestedIPs(now fabric.Instant) {
 		}
 		t.dueAt = now.Add(contestedProbeInterval)
 		if binding, _ := t.segment.Bindings.Get(t.ip); binding.MAC == t.MAC && !binding.IsWithdrawn() {
-			prober.startVerification(now, t.link, t.segment, t.MAC, t.ip)
+			prober.startVerification(now, t.link, t.segment, verification{owner: t.MAC, ip: t.ip})
 		}
 	}
 }
@@ -225,11 +248,14 @@ func (prober *Prober) advanceBindings(now fabric.Instant) {
 	prober.scanAt = now.Add(bindingScanInterval)
 	prober.verifyContestedIPs(now)
 	budget, spent := taskBudget, map[*tenants.Segment]int{}
-	prober.tasks = slices.DeleteFunc(prober.tasks, func(t *bindingTask) bool {
-		if !t.isFinished && now >= t.dueAt && budget > spent[t.segment] && prober.runBindingTask(now, t) {
+	// A task may start others, so they are removed afterwards.
+	for _, t := range prober.tasks {
+		if !t.isFinished && t.isDue(now) && budget > spent[t.segment] && prober.runBindingTask(now, t) {
 			budget--
 			spent[t.segment]++
 		}
+	}
+	prober.tasks = slices.DeleteFunc(prober.tasks, func(t *bindingTask) bool {
 		if !t.isFinished || t.purpose == bindingReclaim && now < t.expiresAt {
 			return false
 		}
@@ -321,7 +347,12 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 	case !prober.IsOnline || !t.link.IsWorking():
 		// An answer from before the reflectors or the link came back proves nothing afterwards.
 		t.round, t.sequence, t.isNumbered, t.expiresAt = 0, 0, false, now.Add(ClaimLifetime)
+		t.prevailing = fabric.Binding{}
+		prober.releaseFrames(now, t)
 		return false
+	case t.isDeferred() && prober.deferClaim(now, t):
+		t.isFinished = now >= t.expiresAt
+		return true
 	default:
 		if t.isFinished = now >= t.expiresAt; !isHere && !isBound && binding.Sequence < t.claimedAt {
 			prober.handOverClaim(now, t, &owner)
@@ -352,7 +383,7 @@ func (prober *Prober) runBindingTask(now fabric.Instant, t *bindingTask) bool {
 // handOverClaim follows a MAC that has migrated before it could be probed. A tombstone in its name ends
 // the answers for any earlier owner, and makes the switches of its new rack probe it.
 func (prober *Prober) handOverClaim(now fabric.Instant, t *bindingTask, owner *fabric.Address) {
-	if owner.Location() != fabric.NoRack && (t.isFinished || owner.Sequence > t.ownerSequence) {
+	if owner.Location() != fabric.NoRack && (t.isFinished || owner.Sequence > t.ownerSequence) && !prober.deferClaim(now, t) {
 		prober.feeds.SendBinding(fabric.Binding{
 			BindingKey: fabric.BindingKey{VNI: t.VNI, IP: t.ip}, MAC: t.MAC, Sequence: t.claimedAt, Rack: t.rack, WithdrawnAt: prober.Clock.Read(now).Seconds(),
 		})
@@ -389,15 +420,21 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 		return
 	}
 	t := prober.byMAC[key][index]
-	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter}
+	t.rank = t.getAnswerRank(p.IsDeclared)
+	claim := fabric.Binding{BindingKey: fabric.BindingKey{VNI: p.VNI, IP: ip}, MAC: t.MAC, Sequence: t.sequence, Rack: l.Rack, IsRouter: nd.IsRouter, Rank: t.rank}
 	current, isKnown := t.segment.Bindings.Get(ip)
 	isBound := current.MAC == t.MAC && !current.IsWithdrawn()
 	isFull := !isBound && len(t.segment.Bindings.ListByMAC(t.MAC))+prober.countUnmerged(t) >= fabric.MaxBindingsPerMAC
 	isExclusive := !isND || nd.IsOverride && cmp.Or(nd.LinkMAC, t.MAC) == t.MAC
-	isUnchanged := isExclusive && current.IsRouter == claim.IsRouter && (current.Rack == claim.Rack || t.purpose == bindingVerify)
+	isUnchanged := isExclusive && current.IsRouter == claim.IsRouter && current.Rank == claim.Rank && (current.Rack == claim.Rack || t.purpose == bindingVerify)
 	switch {
 	case t.purpose >= bindingRefresh && (!isBound || isUnchanged):
-		t.isFinished = true
+		if t.isFinished = true; !isBound && (t.hasRival || isKnown && p.IsDeclared) {
+			prober.confirmBinding(now, l, t.segment, t.getClaim())
+		}
+		return
+	case t.purpose.isClaim() && prober.deferClaim(now, t):
+		t.isFinished = t.purpose == bindingReclaim
 		return
 	case isFull || !isExclusive:
 		// A tombstone makes every switch flood requests for an anycast address, one of another MAC, or one past the limit.
@@ -414,11 +451,27 @@ func (prober *Prober) receiveBindingReply(now fabric.Instant, l *links.Link, p *
 		t.advertised = t.sequence
 	} else if !isKnown {
 		// The reflectors may be at their limit of bindings. They still admit this tombstone, and then a record that replaces it.
-		prober.withdrawRival(now, l, t.segment, t.MAC, ip)
+		prober.withdrawRival(now, l, t.segment, t.getClaim())
 	}
 	t.sequence, t.dueAt = 0, now.Add(prober.Parameters.ResendDelay)
 	prober.Counters.Advertised++
 	prober.feeds.SendBinding(claim)
+}
+
+// getAnswerRank returns the rank that an answer to t proves. isDeclared is packet.Packet.IsDeclared of that answer.
+func (t *bindingTask) getAnswerRank(isDeclared bool) fabric.BindingRank {
+	rank := t.rank
+	if !t.purpose.isClaim() {
+		rank = fabric.RankReply
+	}
+	current, _ := t.segment.Bindings.Get(t.ip)
+	switch owner, _ := t.segment.Get(t.MAC); {
+	case isDeclared:
+		return fabric.RankDeclared
+	case owner.IP.ToIP() == t.ip || current.MAC == t.MAC && current.Rank >= fabric.RankUse:
+		return max(rank, fabric.RankUse)
+	}
+	return rank
 }
 
 // countUnmerged returns the number of other bindings of the MAC of t that are on their way to the table.

@@ -10,9 +10,9 @@ import (
 // This file is the proxy ARP and ND of RFC 9161. Flooding a request is always correct, so a switch
 // answers only if its records agree on one owner, which it can have verified.
 
-// AnnounceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
+// announceOwner corrects the neighbor caches in this switch's racks, which may hold an answer that it
 // gave before the record arrived (RFC 9161 section 3.2).
-func (prober *Prober) AnnounceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
+func (prober *Prober) announceOwner(tenant *tenants.Segment, binding *fabric.Binding, ownerRack fabric.RackID) {
 	if !prober.HasTable || !tenant.IsComplete() || !tenant.HasLocalAddress() {
 		return
 	}
@@ -47,9 +47,10 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 	case binding.Sequence != 0 && prober.paths.GetOrCreateRack(location).IsThirdParty():
 		// No switch confirms a binding there, so the IP may have another owner by now.
 		return false
-	case !prober.requestVerification(now, l, tenant, binding.MAC, location, target):
+	case !prober.requestVerification(now, l, tenant, location, verification{owner: binding.MAC, ip: target}):
 		return false
 	}
+	prober.askRouteHolder(now, l, tenant, &binding)
 	switch {
 	case location == l.Rack:
 		return true
@@ -62,4 +63,18 @@ func (prober *Prober) AnswerRequest(now fabric.Instant, l *links.Link, tenant *t
 	}
 	prober.links.Deliver(l, tenant.VNI(), prober.frame)
 	return true
+}
+
+// ForwardFrame answers or forwards p, a frame from the rack of l, and returns it to that rack if p.AwaitsReturn.
+func (prober *Prober) ForwardFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) {
+	if p.AwaitsReturn {
+		prober.links.SendFrame(l, &packet.Packet{VNI: p.VNI, IsFromPort: true, Frame: p.Frame})
+	}
+	if packet.GetDestination(p.Frame).IsMulticast() {
+		if arp, _ := packet.DecodeARP(p.Frame); !prober.AnswerRequest(now, l, tenant, p.Frame, &arp) && prober.tenants.AdmitBroadcast(now, l, tenant) {
+			prober.forwarder.FloodFrame(now, tenant, p)
+		}
+	} else if !p.AwaitsReturn {
+		prober.forwarder.ForwardAndCache(now, tenant, p)
+	}
 }

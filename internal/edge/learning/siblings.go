@@ -38,7 +38,7 @@ func (learner *Learner) relayFrame(now fabric.Instant, sibling *paths.Remote, l 
 	date.SeenAt = seen.seenAt
 	learner.SendPacket(node.DataChannel, sibling.Endpoint, &packet.Packet{
 		Kind: packet.KindProbeRelay, Sender: learner.Config.RouterID, Rack: l.Rack, ReceivedAt: seen.receivedAt, Presence: date, VNI: p.VNI,
-		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsNewStay: p.IsNewStay, IsOptional: isOptional, Frame: p.Frame,
+		IsManaged: p.IsManaged, IsRepeat: p.IsRepeat, IsNewStay: p.IsNewStay, IsDeclared: p.IsDeclared, IsOptional: isOptional, Frame: p.Frame,
 	})
 }
 

@@ -1,7 +1,6 @@
 package learning
 
 import (
-	"cmp"
 	"slices"
 
 	"bilvane.example/evpn/internal/edge/links"
@@ -20,45 +19,79 @@ func IsAddressResolution(frame []byte) bool {
 	return packet.HasARPType(frame)
 }
 
+// Finding is the result of SnoopFrame.
+type Finding uint8
+
+const (
+	// NoFinding leaves the frame to ordinary forwarding.
+	NoFinding Finding = iota
+	// IPMayHaveMoved means that another MAC may have had the claimed IP, so that other hosts need to see a gratuitous ARP.
+	IPMayHaveMoved
+	// FrameWithheld means that the Prober forwards the frame later, or never.
+	FrameWithheld
+)
+
 // SnoopFrame looks for an IP address that the sender of a frame may have taken. Like LearnSource it
-// claims nothing, and only starts probes. It reports whether the frame is an ARP packet for an IP that
-// another MAC may have had, so that other hosts need to see it if it is gratuitous.
-func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
-	if arp.SenderIP != 0 {
-		return learner.snoopARP(now, l, tenant, p, arp)
+// claims nothing, and only starts probes.
+func (learner *Learner) SnoopFrame(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) Finding {
+	asserted := packet.DecodeIPClaim(p.Frame)
+	if asserted.Kind == packet.NoClaim {
+		learner.snoopSourceIPv6(now, l, tenant, p)
+		return NoFinding
 	}
-	if packet.GetEtherType(p.Frame) == packet.EtherTypeIPv6 {
-		learner.snoopIPv6(now, l, tenant, p.Frame)
+	prober, claim, finding := learner.prober, newFrameClaim(p, asserted), NoFinding
+	var owner fabric.Binding
+	if claim.rank != fabric.RankDeclared && asserted.Kind != packet.ClaimByDetection {
+		owner = prober.findPrevailingOwner(l, tenant, claim)
 	}
-	return false
-}
-
-func (learner *Learner) snoopARP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp *packet.ARP) (mayHaveMoved bool) {
-	mac, ip := packet.GetSource(p.Frame), arp.SenderIP.ToIP()
-	if arp.SenderMAC != mac {
-		learner.prober.verifyRival(now, l, tenant, arp.SenderMAC, ip)
-		return false
-	}
-	record, _ := tenant.Get(mac)
-	_, isBound := tenant.Bindings.Get(ip)
-	isFurther := record.IP != arp.SenderIP && (record.IP != 0 || p.IsManaged && record.Location() == l.Rack)
-	if !isBound && !isFurther && !tenant.HasOtherOwner(arp.SenderIP, mac) {
-		return false
-	}
-	if binding, _ := tenant.ResolveIP(ip); binding.MAC != mac || arp.IsGratuitous() {
-		learner.prober.confirmBinding(now, l, tenant, mac, ip)
-	}
-	return true
-}
-
-// selectRouteARP returns arp, a packet from source, with the SenderIP that it suggests for the route. That is zero if the IP
-// is another MAC's. Only an announcement replaces the IP that record has in rack: the answer to the probe of a binding does not.
-func selectRouteARP(arp packet.ARP, source fabric.MAC, rack fabric.RackID, record *fabric.Address) packet.ARP {
+	var t *bindingTask
 	switch {
-	case arp.SenderIP == 0 || arp.SenderMAC != source:
+	case asserted.MAC != claim.mac && asserted.MAC == owner.MAC:
+		return NoFinding
+	case asserted.MAC != claim.mac:
+		prober.verifyRival(now, l, tenant, asserted.MAC, claim.ip)
+	case needsBinding(l, tenant, p, claim):
+		if finding = IPMayHaveMoved; changesBinding(tenant, claim, asserted) {
+			if t = prober.confirmBinding(now, l, tenant, claim); t != nil && !t.isDeferred() && owner.MAC != 0 {
+				prober.deferClaim(now, t)
+				owner = t.prevailing
+			}
+		}
+	}
+	if prober.withholdFrame(now, t, &owner, claim, p) {
+		return FrameWithheld
+	}
+	return finding
+}
+
+// needsBinding reports whether the address of the sender of p cannot express claim by itself.
+func needsBinding(l *links.Link, tenant *tenants.Segment, p *packet.Packet, claim ipClaim) bool {
+	record, _ := tenant.Get(claim.mac)
+	_, isBound := tenant.Bindings.Get(claim.ip)
+	ip := claim.ip.ToIPv4()
+	isFurther := record.IP != ip && (record.IP != 0 || p.IsManaged && record.Location() == l.Rack)
+	return ip == 0 || isBound || isFurther || tenant.HasOtherOwner(ip, claim.mac)
+}
+
+// changesBinding reports whether the table lacks claim, or may be about to get a record that an announcement must supersede.
+func changesBinding(tenant *tenants.Segment, claim ipClaim, asserted packet.IPClaim) bool {
+	binding, _ := tenant.ResolveIP(claim.ip)
+	return binding.MAC != claim.mac || claim.basis == basisAnnouncement || !isRouteIP(&binding) && claim.rank > binding.Rank ||
+		asserted.HasRouterFlag && asserted.IsRouter != binding.IsRouter
+}
+
+// selectRouteARP returns arp, the packet of p, with the SenderIP that it suggests for the route. That is zero if the IP is
+// another MAC's. Only an announcement replaces the IP that record has in the rack of l: the answer to the probe of a binding does not.
+func (learner *Learner) selectRouteARP(l *links.Link, tenant *tenants.Segment, p *packet.Packet, arp packet.ARP, record *fabric.Address) packet.ARP {
+	switch {
+	case arp.SenderIP == 0 || arp.SenderMAC != packet.GetSource(p.Frame):
 		arp.SenderIP = 0
-	case !arp.IsGratuitous() && record.Location() == rack && record.IP != 0 && record.IP != arp.TargetIP:
+	case !arp.IsGratuitous() && record.Location() == l.Rack && record.IP != 0 && record.IP != arp.TargetIP:
 		arp.SenderIP = record.IP
+	case !p.IsDeclared && arp.SenderIP != record.IP:
+		if owner := learner.prober.findPrevailingOwner(l, tenant, newFrameClaim(p, packet.DecodeIPClaim(p.Frame))); owner.MAC != 0 {
+			arp.SenderIP = 0
+		}
 	}
 	return arp
 }
@@ -74,7 +107,7 @@ func (t *task) getInheritedIP(record *fabric.Address) fabric.IPv4 {
 // confirmDisplacedIP probes for a binding of displaced, an IP that mac has used and for which its address has kept instead.
 func (learner *Learner) confirmDisplacedIP(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, displaced, kept fabric.IPv4) {
 	if displaced != 0 && kept != 0 && displaced != kept {
-		learner.prober.confirmBinding(now, l, tenant, mac, displaced.ToIP())
+		learner.prober.confirmBinding(now, l, tenant, ipClaim{mac: mac, ip: displaced.ToIP()})
 	}
 }
 
@@ -87,33 +120,15 @@ func (learner *Learner) ObserveReplacement(now fabric.Instant, tenant *tenants.S
 	}
 }
 
-func (learner *Learner) snoopIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, frame []byte) {
-	key := fabric.Key{VNI: tenant.VNI(), MAC: packet.GetSource(frame)}
-	nd, isND := packet.DecodeND(frame)
-	ip, isAnnouncement, isFromRouter := nd.SourceIP, false, packet.IsRouterAdvertisement(frame)
-	switch {
-	case isFromRouter:
-		ip = packet.GetSourceIPv6(frame)
-	case !isND:
-		// The source may be another host's, behind a router, so it serves only a VM that cannot be probed.
-		if tenant.TaskCount == 0 {
-			return
-		}
-		if t := learner.tasks[localKey{key, l.Rack}]; t == nil || t.ip != 0 || learner.hasProbeTargets(t) {
-			return
-		}
-		ip = packet.GetSourceIPv6(frame)
-	case nd.IsAdvertisement || ip == fabric.IP{}:
-		ip, isAnnouncement = nd.TargetIP, !nd.IsSolicited
-	}
-	if cmp.Or(nd.LinkMAC, key.MAC) != key.MAC {
-		learner.prober.verifyRival(now, l, tenant, nd.LinkMAC, ip)
+// snoopSourceIPv6 serves only a VM that cannot be probed, because the source of p may be another host's, behind a router.
+func (learner *Learner) snoopSourceIPv6(now fabric.Instant, l *links.Link, tenant *tenants.Segment, p *packet.Packet) {
+	if tenant.TaskCount == 0 || packet.GetEtherType(p.Frame) != packet.EtherTypeIPv6 {
 		return
 	}
-	binding, _ := tenant.Bindings.Get(ip)
-	hasOtherFlag := nd.IsAdvertisement && nd.IsRouter != binding.IsRouter || isFromRouter && !binding.IsRouter
-	if isAnnouncement || binding.MAC != key.MAC || binding.IsWithdrawn() || hasOtherFlag {
-		learner.prober.confirmBinding(now, l, tenant, key.MAC, ip)
+	claim := ipClaim{mac: packet.GetSource(p.Frame), ip: packet.GetSourceIPv6(p.Frame), rank: fabric.RankReply}
+	t := learner.tasks[localKey{fabric.Key{VNI: tenant.VNI(), MAC: claim.mac}, l.Rack}]
+	if t != nil && t.ip == 0 && !learner.hasProbeTargets(t) {
+		learner.prober.confirmBinding(now, l, tenant, claim)
 	}
 }
 
@@ -162,8 +177,11 @@ func (learner *Learner) resumeLookups(now fabric.Instant, tenant *tenants.Segmen
 // ReceiveSearchReply learns the sender, and starts to confirm its IP unless the table already has it.
 func (learner *Learner) ReceiveSearchReply(now fabric.Instant, l *links.Link, source fabric.Key, p *packet.Packet) {
 	arp, _ := packet.DecodeARP(p.Frame)
-	tenant, ip := learner.LearnSource(now, l, source, p, &arp), packet.GetClaimedIP(p.Frame)
-	if binding, _ := tenant.ResolveIP(ip); binding.MAC != source.MAC {
-		learner.prober.confirmBinding(now, l, tenant, source.MAC, ip)
+	tenant, asserted := learner.LearnSource(now, l, source, p, &arp), packet.DecodeIPClaim(p.Frame)
+	if claim := newFrameClaim(p, asserted); asserted.MAC == source.MAC && changesBinding(tenant, claim, asserted) {
+		if claim.rank != fabric.RankDeclared {
+			claim.basis = basisSearch
+		}
+		learner.prober.confirmBinding(now, l, tenant, claim)
 	}
 }

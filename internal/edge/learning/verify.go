@@ -19,34 +19,41 @@ const (
 	verificationRounds        = 5
 )
 
-// searchProbe is the source of a request for verification, and of a broadcast probe. Any switch handles its reply.
-var searchProbe, _ = packet.DecodeProbeMAC(packet.GetRackMAC(fabric.NoRack))
+// verification asks whether owner still has ip.
+type verification struct {
+	owner fabric.MAC
+	ip    fabric.IP
+	// rival is another MAC that claims ip, or zero. An owner that answers then claims ip too, unless it has the binding.
+	rival fabric.MAC
+}
 
 // IsSearchMAC reports whether mac is the source of a request for verification, and of a broadcast probe.
 func IsSearchMAC(mac fabric.MAC) bool { return mac == packet.GetRackMAC(fabric.NoRack) }
 
-// requestVerification follows a frame from the rack of l about an ip that the table resolves to owner. It reports false
-// if a wrong record would stay: no switch can probe owner, or its withdrawal would not arrive.
+// requestVerification follows a frame from the rack of l about an IP whose owner is in location. It reports false
+// if a wrong record would stay: no switch can probe the owner, or its withdrawal would not arrive.
 // It has no rate limit: it costs one unicast frame, and the owner's switch merges the requests for one IP into one task.
-func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, location fabric.RackID, ip fabric.IP) bool {
-	rack := prober.paths.GetOrCreateRack(location)
-	ownerLink := rack.GetWorkingLink()
-	switch {
-	case !prober.IsOnline:
-		return false
+func (prober *Prober) requestVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, location fabric.RackID, request verification) bool {
+	switch rack := prober.paths.GetOrCreateRack(location); {
 	case rack.IsThirdParty():
 		// That switch maintains its own routes.
 		_, isNextHop := rack.SelectVTEP()
-		return isNextHop
-	case ownerLink == nil && (location == l.Rack || !prober.hasReachableNextHop(rack)):
+		return isNextHop && prober.IsOnline
+	case !prober.canProbeRack(l, location):
 		return false
 	case prober.IsTracing:
-	case ownerLink != nil:
-		prober.startVerification(now, ownerLink, tenant, owner, ip)
+	case rack.GetWorkingLink() != nil:
+		prober.startVerification(now, rack.GetWorkingLink(), tenant, request)
 	default:
-		prober.forwarder.RouteUnicast(now, tenant, prober.newSearchPacket(l, tenant, owner, ip), now)
+		prober.forwarder.RouteUnicast(now, tenant, prober.newSearchPacket(l, tenant, request), now)
 	}
 	return true
+}
+
+// canProbeRack reports whether a request for verification that follows a frame on l reaches a switch that can probe the VMs of location.
+func (prober *Prober) canProbeRack(l *links.Link, location fabric.RackID) bool {
+	rack := prober.paths.GetOrCreateRack(location)
+	return prober.IsOnline && !rack.IsThirdParty() && (rack.GetWorkingLink() != nil || location != l.Rack && prober.hasReachableNextHop(rack))
 }
 
 // hasReachableNextHop reports whether frames for rack go to another switch that some reflector hears.
@@ -58,20 +65,28 @@ func (prober *Prober) hasReachableNextHop(rack *paths.Rack) bool {
 // verifyRival follows a claim of ip for mac that starts no probe. If the table has another owner, that one is probed instead.
 func (prober *Prober) verifyRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
 	if binding, location := tenant.ResolveIP(ip); location != fabric.NoRack && binding.MAC != mac {
-		prober.requestVerification(now, l, tenant, binding.MAC, location, ip)
+		prober.requestVerification(now, l, tenant, location, verification{owner: binding.MAC, ip: ip, rival: mac})
 	}
 }
 
-// withdrawRival ends the answers for another owner of ip than mac. If that is in another rack, its switches
-// then probe it, and bind ip again if it answers.
-func (prober *Prober) withdrawRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, mac fabric.MAC, ip fabric.IP) {
-	if binding, location := tenant.ResolveIP(ip); location != fabric.NoRack && binding.MAC != mac && prober.IsOnline {
-		prober.withdrawIP(now, l, tenant, binding.MAC, ip)
+// withdrawRival ends the answers for another owner of the IP of claim, or has it verified if it prevails. If that is in another
+// rack, its switches then probe it, and bind the IP again if it answers.
+func (prober *Prober) withdrawRival(now fabric.Instant, l *links.Link, tenant *tenants.Segment, claim ipClaim) {
+	if owner := prober.findPrevailingOwner(l, tenant, claim); owner.MAC != 0 {
+		prober.challengeOwner(now, l, tenant, &owner, claim)
+	} else if binding, location := tenant.ResolveIP(claim.ip); location != fabric.NoRack && binding.MAC != claim.mac && prober.IsOnline {
+		prober.withdrawIP(now, l, tenant, binding.MAC, claim.ip)
 	}
 }
 
-func (prober *Prober) newSearchPacket(l *links.Link, tenant *tenants.Segment, destination fabric.MAC, ip fabric.IP) *packet.Packet {
-	return &packet.Packet{VNI: tenant.VNI(), Ingress: prober.Config.RouterID, SourceRack: l.Rack, Frame: packet.AppendIPProbe(nil, searchProbe, destination, ip)}
+// newSearchPacket returns request as a probe. In ARP, its target MAC is the rival if there is one.
+func (prober *Prober) newSearchPacket(l *links.Link, tenant *tenants.Segment, request verification) *packet.Packet {
+	frame := packet.AppendIPProbe(nil, packet.GetSearchProbe(), request.owner, request.ip)
+	if arp, isARP := packet.DecodeARP(frame); isARP && request.rival != 0 {
+		arp.TargetMAC = request.rival
+		frame = packet.AppendUnicastARP(frame[:0], &arp, request.owner)
+	}
+	return &packet.Packet{VNI: tenant.VNI(), Ingress: prober.Config.RouterID, SourceRack: l.Rack, Frame: frame}
 }
 
 // ReceiveVerificationRequest reports whether it consumed p. Otherwise p is forwarded like any frame.
@@ -84,24 +99,32 @@ func (prober *Prober) ReceiveVerificationRequest(now fabric.Instant, p *packet.P
 		return false
 	}
 	arp, _ := packet.DecodeARP(p.Frame)
-	ip := arp.TargetIP.ToIP()
+	request := verification{owner: packet.GetDestination(p.Frame), ip: arp.TargetIP.ToIP()}
 	if nd, isND := packet.DecodeND(p.Frame); isND {
-		ip = nd.TargetIP
+		request.ip = nd.TargetIP
+	} else if arp.TargetMAC != request.owner {
+		request.rival = arp.TargetMAC
 	}
-	prober.startVerification(now, l, tenant, packet.GetDestination(p.Frame), ip)
+	prober.startVerification(now, l, tenant, request)
 	return true
 }
 
-func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner fabric.MAC, ip fabric.IP) {
-	_, current := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: owner}, l.Rack}, ip)
+func (prober *Prober) startVerification(now fabric.Instant, l *links.Link, tenant *tenants.Segment, request verification) {
+	_, current := prober.findTasks(localKey{fabric.Key{VNI: tenant.VNI(), MAC: request.owner}, l.Rack}, request.ip)
+	binding, _ := tenant.Bindings.Get(request.ip)
 	switch {
-	case !ip.IsUnicast():
+	case !request.ip.IsUnicast():
+	case request.rival != 0 && binding.MAC == request.rival:
+		prober.confirmBinding(now, l, tenant, ipClaim{mac: request.owner, ip: request.ip})
 	case current == nil || current.isFinished || current.purpose == bindingRefresh && current.round < unicastVerificationRounds:
-		prober.startBindingTask(now, l, tenant, owner, ip, bindingVerify)
+		current = prober.startBindingTask(now, l, tenant, request.owner, request.ip, bindingVerify)
 	case current.purpose == bindingRefresh && now >= current.nextSearchAt:
 		// The owner has missed probes, and its address timeout keeps running.
 		current.nextSearchAt = now.Add(getProbeTimeout(0))
 		prober.searchOwner(now, current)
+	}
+	if current != nil && request.rival != 0 {
+		current.hasRival = true
 	}
 }
 
@@ -112,18 +135,19 @@ func (prober *Prober) searchOwner(now fabric.Instant, t *bindingTask) {
 		prober.withdrawIP(now, t.link, t.segment, t.MAC, t.ip)
 	}
 	if prober.tenants.AdmitBroadcast(now, t.link, t.segment) {
-		p := prober.newSearchPacket(t.link, t.segment, fabric.BroadcastMAC, t.ip)
+		p := prober.newSearchPacket(t.link, t.segment, verification{owner: fabric.BroadcastMAC, ip: t.ip})
 		prober.links.Deliver(t.link, t.VNI, p.Frame)
 		prober.forwarder.FloodFrame(now, t.segment, p)
 	}
 }
 
-// keepsProbeTarget reports whether the VM of t can be probed without a binding of t.ip: at Address.IP, or at a
-// link-local IPv6 address, which no search withdraws.
+// keepsProbeTarget reports whether the VM of t can be probed without a binding of t.ip: at Address.IP, at a
+// link-local IPv6 address, which no search withdraws, or by its rack at a declared IP.
 func (t *bindingTask) keepsProbeTarget() bool {
 	isLinkLocal := func(ip fabric.IP) bool { return ip.ToIPv4() == 0 && ip.Addr().IsLinkLocalUnicast() }
 	owner, _ := t.segment.Get(t.MAC)
-	return t.ip.ToIPv4() != 0 || !isLinkLocal(t.ip) && (owner.IP != 0 || slices.ContainsFunc(t.segment.Bindings.ListByMAC(t.MAC), isLinkLocal))
+	binding, _ := t.segment.Bindings.Get(t.ip)
+	return t.ip.ToIPv4() != 0 || binding.Rank == fabric.RankDeclared || !isLinkLocal(t.ip) && (owner.IP != 0 || slices.ContainsFunc(t.segment.Bindings.ListByMAC(t.MAC), isLinkLocal))
 }
 
 // withdrawIP makes every switch flood the requests for ip, unless another MAC than owner has bound it.
@@ -152,8 +176,9 @@ func (prober *Prober) SnoopThirdParty(now fabric.Instant, tenant *tenants.Segmen
 	if prober.IsTracing {
 		return
 	}
-	ip, mac := packet.GetNeighborClaim(frame)
-	if !ip.IsUnicast() {
+	claim := packet.DecodeIPClaim(frame)
+	ip, mac := claim.IP, claim.MAC
+	if !ip.IsUnicast() || claim.Kind == packet.ClaimByDetection {
 		prober.verifyDestination(now, tenant, frame)
 		return
 	}

@@ -1,0 +1,177 @@
+package learning
+
+import (
+	"slices"
+
+	"bilvane.example/evpn/internal/edge/links"
+	"bilvane.example/evpn/internal/edge/tenants"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// This file decides who owns an IP (journal/ip-ownership.md). A claim takes the IP from an owner that still answers only if
+// it has a higher fabric.BindingRank, or the same one and is an announcement. Any other claim has the owner verified,
+// and waits until that withdraws the IP. An owner that cannot be verified counts as silent.
+//
+// An address does not store the rank of its IP. The verification of such an owner therefore also makes its switch advertise a binding.
+
+// maxWithheldSize bounds the bytes of the frames that wait for one claim.
+const maxWithheldSize = 512
+
+// claimBasis is the event behind a claim. Its values are in ascending order of what they take at an equal rank.
+type claimBasis uint8
+
+const (
+	basisOrdinary claimBasis = iota
+	basisAnnouncement
+	// basisSearch is the answer to a broadcast probe, which is sent only after the owner has missed its own.
+	basisSearch
+)
+
+// ipClaim is the attempt of mac to own ip.
+type ipClaim struct {
+	mac   fabric.MAC
+	ip    fabric.IP
+	rank  fabric.BindingRank
+	basis claimBasis
+}
+
+// newFrameClaim returns the claim of the source of p, a frame from a rack that asserts asserted.
+func newFrameClaim(p *packet.Packet, asserted packet.IPClaim) ipClaim {
+	claim := ipClaim{mac: packet.GetSource(p.Frame), ip: asserted.IP}
+	if asserted.Kind == packet.ClaimByAnnouncement {
+		claim.basis = basisAnnouncement
+	}
+	// A rack sends a gratuitous ARP of its own only for a declared IP.
+	if p.IsDeclared || claim.basis == basisAnnouncement && !p.IsFromPort && packet.HasARPType(p.Frame) {
+		claim.rank = fabric.RankDeclared
+	} else if asserted.Kind == packet.ClaimByReply {
+		claim.rank = fabric.RankReply
+	}
+	return claim
+}
+
+// isRouteIP reports whether owner stands for Address.IP, whose rank is RankUse or RankDeclared.
+func isRouteIP(owner *fabric.Binding) bool { return owner.Sequence == 0 }
+
+func mayBeDeclared(owner *fabric.Binding) bool {
+	return isRouteIP(owner) || owner.Rank == fabric.RankDeclared
+}
+
+// outranks reports whether claim takes its IP from owner even if that answers.
+func (claim ipClaim) outranks(owner *fabric.Binding) bool {
+	if mayBeDeclared(owner) {
+		return claim.rank == fabric.RankDeclared && claim.basis != basisOrdinary
+	}
+	return claim.basis == basisSearch || claim.rank > owner.Rank || claim.rank == owner.Rank && claim.basis == basisAnnouncement
+}
+
+// join returns the claim that two frames of one MAC and IP make together.
+func (claim ipClaim) join(other ipClaim) ipClaim {
+	claim.rank, claim.basis = max(claim.rank, other.rank), max(claim.basis, other.basis)
+	return claim
+}
+
+// findPrevailingOwner returns the owner that keeps the IP of claim, a claim in the rack of l, while it answers. Its MAC is zero if there is none.
+func (prober *Prober) findPrevailingOwner(l *links.Link, tenant *tenants.Segment, claim ipClaim) fabric.Binding {
+	owner, isBound := tenant.Bindings.Get(claim.ip)
+	if record, _ := tenant.Get(claim.mac); record.IP.ToIP() == claim.ip {
+		claim.rank = max(claim.rank, fabric.RankUse)
+	} else if !isBound && !claim.outranks(&owner) {
+		holder, _ := tenant.FindOwner(claim.ip.ToIPv4())
+		owner.MAC = holder.MAC
+	}
+	if owner.MAC == 0 || owner.MAC == claim.mac || owner.IsWithdrawn() || claim.outranks(&owner) {
+		return fabric.Binding{}
+	}
+	if location, _ := tenant.GetLocation(owner.MAC); location == fabric.NoRack || !prober.canProbeRack(l, location) {
+		return fabric.Binding{}
+	}
+	return owner
+}
+
+// challengeOwner has owner, a result of findPrevailingOwner for claim, verified.
+func (prober *Prober) challengeOwner(now fabric.Instant, l *links.Link, tenant *tenants.Segment, owner *fabric.Binding, claim ipClaim) {
+	location, _ := tenant.GetLocation(owner.MAC)
+	prober.requestVerification(now, l, tenant, location, verification{owner: owner.MAC, ip: claim.ip, rival: claim.mac})
+}
+
+// deferClaim reports whether the claim of t loses to the owner of its IP. The task then sends no probe until that owner's record changes.
+func (prober *Prober) deferClaim(now fabric.Instant, t *bindingTask) bool {
+	wasDeferred := t.isDeferred()
+	t.prevailing = prober.findPrevailingOwner(t.link, t.segment, t.getClaim())
+	if !t.isDeferred() || !mayBeDeclared(&t.prevailing) {
+		prober.releaseFrames(now, t)
+	}
+	switch {
+	case t.isDeferred():
+		prober.challengeOwner(now, t.link, t.segment, &t.prevailing, t.getClaim())
+		t.sequence, t.isNumbered, t.dueAt = 0, false, now.Add(getProbeTimeout(t.round))
+		t.round++
+	case wasDeferred:
+		t.round = 0
+	}
+	return t.isDeferred()
+}
+
+func (t *bindingTask) isDeferred() bool { return t.prevailing.MAC != 0 }
+
+// isDue also holds for a deferred claim whose IP has a new record.
+func (t *bindingTask) isDue(now fabric.Instant) bool {
+	if t.isDeferred() {
+		if current, isBound := t.segment.Bindings.Get(t.ip); isBound && current != t.prevailing {
+			return true
+		}
+	}
+	return now >= t.dueAt
+}
+
+// withholdFrame reports whether p, which makes claim, must reach no guest yet, because it would redirect the traffic of a
+// declared IP. t is the task of claim, or nil. It keeps a copy of p, in case the owner is silent or has no declaration.
+func (prober *Prober) withholdFrame(now fabric.Instant, t *bindingTask, owner *fabric.Binding, claim ipClaim, p *packet.Packet) bool {
+	if owner.MAC == 0 || !mayBeDeclared(owner) || claim.rank == fabric.RankDeclared {
+		return false
+	}
+	if prober.Counters.ClaimsWithheld++; t == nil {
+		return true
+	}
+	if owner.Rank == fabric.RankDeclared && claim.rank == fabric.RankUse {
+		prober.logDuplicate(now, t)
+	}
+	size := len(p.Frame)
+	for index := range t.withheld {
+		size += len(t.withheld[index].Frame)
+	}
+	if size <= maxWithheldSize {
+		t.withheld = append(t.withheld, packet.Packet{
+			Kind: p.Kind, VNI: p.VNI, Rack: p.Rack, Ingress: p.Ingress, SourceRack: p.SourceRack, AwaitsReturn: p.AwaitsReturn, Frame: slices.Clone(p.Frame),
+		})
+	}
+	return true
+}
+
+func (prober *Prober) releaseFrames(now fabric.Instant, t *bindingTask) {
+	frames := t.withheld
+	t.withheld = nil
+	for index := range frames {
+		prober.ForwardFrame(now, t.link, t.segment, &frames[index])
+	}
+}
+
+// askRouteHolder follows an answer from binding. If another MAC has that IP in its route, it may have returned, and outrank the binding.
+func (prober *Prober) askRouteHolder(now fabric.Instant, l *links.Link, tenant *tenants.Segment, binding *fabric.Binding) {
+	if holder, _ := tenant.FindOwner(binding.IP.ToIPv4()); !mayBeDeclared(binding) && holder.MAC != 0 && holder.MAC != binding.MAC {
+		prober.requestVerification(now, l, tenant, holder.Location(), verification{owner: holder.MAC, ip: binding.IP, rival: binding.MAC})
+	}
+}
+
+// AnnounceRouteIP follows record, which has the IP of another MAC's address. If a declaration holds that IP, record only makes a claim.
+func (prober *Prober) AnnounceRouteIP(now fabric.Instant, tenant *tenants.Segment, record *fabric.Address) {
+	ip := record.IP.ToIP()
+	owner, _ := tenant.Bindings.Get(ip)
+	if location, _ := tenant.GetLocation(owner.MAC); owner.Rank != fabric.RankDeclared || owner.IsWithdrawn() || owner.MAC == record.MAC || location == fabric.NoRack {
+		prober.announceOwner(tenant, &fabric.Binding{BindingKey: fabric.BindingKey{VNI: record.VNI, IP: ip}, MAC: record.MAC}, record.Rack)
+	} else if l := prober.links.Find(record.Location()); l != nil {
+		prober.confirmBinding(now, l, tenant, ipClaim{mac: record.MAC, ip: ip})
+	}
+}

@@ -1,0 +1,73 @@
+package rack
+
+import (
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/packet"
+)
+
+// The switches decide who owns an IP. The rack tells them which claims are declared, lets them review the others before its
+// own guests see them, and has a guest answer for a declared IP that another MAC announces.
+
+// frameOrigin is who has built a frame that the rack sends on a link.
+type frameOrigin uint8
+
+const (
+	originRack frameOrigin = iota
+	originPort
+	// originPortUnreviewed is a guest's frame that the rack delivers to its other guests only when the switch returns it.
+	originPortUnreviewed
+)
+
+// declares reports whether ip is declared for source. A port's declaration covers each of its MACs, because a
+// guest may move the IP to a bond or a macvlan.
+func (rack *rack) declares(source *vm, ip fabric.IP) bool {
+	if source.hasPort {
+		_, source = rack.vms.findHosted(rack.ports.byKey[source.key].key)
+	}
+	return source.ip != 0 && source.ip.ToIP() == ip
+}
+
+// hasDeclaredClaim is packet.Packet.IsDeclared for a frame of source.
+func (rack *rack) hasDeclaredClaim(source *vm, frame []byte) bool {
+	claim := packet.DecodeIPClaim(frame)
+	return claim.Kind != packet.NoClaim && rack.declares(source, claim.IP)
+}
+
+// needsReview reports whether frame, from source to the other ports, claims an IP that may be declared for a VM in any rack.
+// Without a switch that can verify that VM, the rack delivers the frame at once.
+func (rack *rack) needsReview(source *vm, frame []byte) bool {
+	claim := packet.DecodeIPClaim(frame)
+	if claim.Kind == packet.NoClaim || claim.Kind == packet.ClaimByDetection || rack.declares(source, claim.IP) {
+		return false
+	}
+	refusal, _ := rack.describeRefusal(source.key)
+	return len(rack.ports.byVNI[source.key.VNI]) > 1 && rack.bestPreference == preferenceActive && refusal == ""
+}
+
+// deliverOnBehalf delivers a frame from a switch as if the port of its source had sent it.
+func (host *Host) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI, frame []byte) {
+	ingress := rack.ports.byKey[fabric.Key{VNI: vni, MAC: packet.GetSource(frame)}]
+	if ingress != nil && ingress.backup != nil {
+		ingress = ingress.backup
+	}
+	if target, isTaken := rack.findTarget(vni, frame); isTaken {
+		host.deliverLocally(now, rack, vni, ingress, target, frame)
+	}
+}
+
+// defendDeclaration follows the delivery of an announcement of ip by another guest to port, whose VM is owner.
+func (host *Host) defendDeclaration(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IP) {
+	if rack.declares(owner, ip) {
+		host.claimDeclaredIP(now, port, ip)
+	}
+}
+
+// claimDeclaredIP probes ip at the guest of port. A switch takes the answer as a claim, like that to its own search.
+func (host *Host) claimDeclaredIP(now fabric.Instant, port *attachedPort, ip fabric.IP) {
+	host.frame = packet.AppendIPProbe(host.frame[:0], packet.GetSearchProbe(), port.key.MAC, ip)
+	if request, isARP := packet.DecodeARP(host.frame); isARP {
+		host.writeProbe(now, port, port.key.MAC, &request)
+	} else {
+		host.writeToPort(port, host.frame)
+	}
+}
