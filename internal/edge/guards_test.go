@@ -57,7 +57,6 @@ func TestBadDatagramIsCountedAndHasNoEffect(t *testing.T) {
 		"tunnel from the wrong endpoint": {node.DataChannel, stranger, encodeUnicast(remoteID, remoteRack, localRack, false), node.DropUnknownSource},
 		"unicast into its source rack":   {node.DataChannel, remoteSwitch, encodeUnicast(remoteID, localRack, localRack, false), node.DropSplitHorizon},
 		"second redirection":             {node.DataChannel, remoteSwitch, encodeUnicast(remoteID, otherRack, remoteRack, true), node.DropAlreadyRedirected},
-		"unknown destination":            {node.DataChannel, rackHost, encodeLinkFrame(localRack, newFrame(localMAC, remoteMAC+1)), node.DropUnknownAddress},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newConvergedFixture(t)

@@ -16,6 +16,9 @@ const (
 	// A packet is held while holdCapacity exceeds the sum of all packets, those of its tenant segment, and those of that
 	// for its rack. So no tenant segment fills the queue, and no rack the share of its tenant segment.
 	holdCapacity = 3 * MaxHeldPackets
+	// A destination that is not in the table may never be, so it has at most maxUnknownPackets. All of them share unknownCapacity
+	// as the others share holdCapacity.
+	maxUnknownPackets, unknownCapacity = 8, MaxHeldPackets / 2
 )
 
 // holdQueue has the packets that wait for a path. A detection can be false, and a search takes a
@@ -24,11 +27,14 @@ type holdQueue struct {
 	packets      []heldPacket
 	tenantCounts map[fabric.VNI]int
 	rackCounts   map[holdKey]int
+	// unknownCounts has the packets that wait for the record of their destination, and unknownTotal their sum.
+	unknownCounts map[fabric.Key]int
+	unknownTotal  int
 	// isTraceHeld means that a traced packet would have been held.
 	isTraceHeld bool
-	// hasJoinEnded means that the table of some tenant segment has arrived since triedAt.
-	hasJoinEnded bool
-	triedAt      fabric.Instant
+	// hasNewRecords means that the table of some tenant segment, or an awaited address, has arrived since triedAt.
+	hasNewRecords bool
+	triedAt       fabric.Instant
 }
 
 type holdKey struct {
@@ -36,7 +42,7 @@ type holdKey struct {
 	rack fabric.RackID
 }
 
-// heldPacket is a unicast, or a broadcast for packet.Racks, of which packet.Rack is the first. One without a rack waits for a join.
+// heldPacket is a unicast, or a broadcast for packet.Racks, of which packet.Rack is the first. One without a rack waits for a join or an address.
 type heldPacket struct {
 	packet packet.Packet
 	heldAt fabric.Instant
@@ -65,6 +71,29 @@ func (f *Forwarder) holdBroadcast(now fabric.Instant, p *packet.Packet, racks []
 // has just arrived sends before that.
 func (f *Forwarder) holdForJoin(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) bool {
 	return tenant.GetState() == node.SegmentJoining && (f.IsOnline || !f.IsLearning) && f.enqueueHeld(now, p, fabric.NoRack, arrivedAt)
+}
+
+// holdForAddress queues a copy of p, whose destination is not in the table, and reports whether it did. A new VM's first frame
+// takes a shorter path than its route, so the reply can precede that.
+func (f *Forwarder) holdForAddress(now fabric.Instant, p *packet.Packet, arrivedAt fabric.Instant) bool {
+	queue, key := &f.held, fabric.Key{VNI: p.VNI, MAC: packet.GetDestination(p.Frame)}
+	isFull := queue.unknownCounts[key] == maxUnknownPackets || queue.unknownTotal+queue.rackCounts[holdKey{vni: p.VNI}] >= unknownCapacity
+	if isFull || !f.IsOnline || f.IsTracing || !f.enqueueHeld(now, p, fabric.NoRack, arrivedAt) {
+		return false
+	}
+	if queue.unknownCounts == nil {
+		queue.unknownCounts = map[fabric.Key]int{}
+	}
+	queue.unknownCounts[key]++
+	queue.unknownTotal++
+	return true
+}
+
+// NoteAddress follows a change of the location of key. The next ReleaseHeld tries the packets that wait for it.
+func (f *Forwarder) NoteAddress(key fabric.Key) {
+	if f.held.unknownCounts[key] > 0 {
+		f.held.hasNewRecords = true
+	}
 }
 
 // enqueueHeld is addHeld with a frame of its own. That of a packet which has been held before is not copied again.
@@ -101,7 +130,7 @@ func (f *Forwarder) addHeld(now fabric.Instant, p *packet.Packet, rack fabric.Ra
 // Without a new path or table it does so once per BFD interval.
 func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 	queue := &f.held
-	if !f.paths.TakeNewPath() && !queue.hasJoinEnded && now.Sub(queue.triedAt) < f.Config.BFDInterval {
+	if !f.paths.TakeNewPath() && !queue.hasNewRecords && now.Sub(queue.triedAt) < f.Config.BFDInterval {
 		return
 	}
 	packets := queue.packets
@@ -126,7 +155,7 @@ func (f *Forwarder) ReleaseHeld(now fabric.Instant) {
 }
 
 // NoteJoinEnd makes the next ReleaseHeld try the packets that wait for a table.
-func (f *Forwarder) NoteJoinEnd() { f.held.hasJoinEnded = true }
+func (f *Forwarder) NoteJoinEnd() { f.held.hasNewRecords = true }
 
 // CountHeld returns the number of held packets.
 func (f *Forwarder) CountHeld() int { return len(f.held.packets) }

@@ -14,7 +14,7 @@ import (
 func (f *Forwarder) RouteUnicast(now fabric.Instant, tenant *tenants.Segment, p *packet.Packet, arrivedAt fabric.Instant) {
 	record, _ := tenant.Get(packet.GetDestination(p.Frame))
 	if p.Kind, p.Rack, p.Sequence = packet.KindUnicast, f.getDestinationRack(&record), record.Sequence; p.Rack == fabric.NoRack {
-		if !f.holdForJoin(now, tenant, p, arrivedAt) {
+		if !f.holdForJoin(now, tenant, p, arrivedAt) && !f.holdForAddress(now, p, arrivedAt) {
 			f.dropUnicast(now, p, node.DropUnknownAddress)
 		}
 		return
