@@ -70,9 +70,6 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
 | The own MAC of another port | `guests/inactive_port_blocks_shared_mac` | |
-| Repeated failovers | `guests/repeated_failover_counts_as_duplicate` | |
-| A macvlan migrates, or fails over without a reflector | `guests/restart_leaves_migrated_macvlan_unreachable`, `guests/failover_with_rp_filter_is_lost`, `guests/failover_with_arp_announce_is_lost` | |
-| The probe of a macvlan | `guests/subnet_probe_reaches_another_guest`, `guests/late_probe_reply_changes_neighbor_caches` | |
 | Datagrams, revocation and the rate of unicast | | design limits of the [threat model](bugs/k35-to-k42-limits-of-the-threat-model.md) |
 
 ## Remainders of fixes

@@ -15,3 +15,5 @@ But the reply proves only that the guest has the IP: an idle standby [took the M
 With `arp_announce=2` the reply has not even that IP.
 
 Tests: `test/bugs/guests/failover_with_rp_filter_is_lost.py`, `test/bugs/guests/failover_with_arp_announce_is_lost.py`.
+
+**Fixed in 0.4** by [another form of probe](../address-probe.md).

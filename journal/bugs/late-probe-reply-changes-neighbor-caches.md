@@ -10,3 +10,5 @@ Found by an independent tester (a model). `test/bugs/guests/late_probe_reply_cha
 - **Earlier builds:** 9b0f4c1 fails too (2 runs). 0e3c786 passes (1 run).
 
 **Open.** The rack cannot know the guest's setting, and a longer window drops more of its own requests.
+
+**Fixed in 0.4** by [another form of probe](../address-probe.md).

@@ -10,3 +10,5 @@ Found by an independent tester (a model). `test/bugs/guests/restart_leaves_migra
 - **Earlier builds:** 9b0f4c1 passes (3 runs). 0e3c786 fails too (1 run).
 
 **Open.** After a restart the rack cannot tell this guest from [an idle standby](restart-probe-changes-neighbor-caches.md), whose bug needs no migration and gives the traffic to another guest.
+
+**Fixed in 0.4** by [another form of probe](../address-probe.md).

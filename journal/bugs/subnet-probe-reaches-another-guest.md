@@ -16,3 +16,5 @@ An ARP probe from 0.0.0.0 would create none, but a guest that is testing that ad
 That probe was built, with the probe MAC as its sender, and discarded. This script and `macvlan_with_rp_filter_stays_in_old_rack.py` pass with it (1 run each), because neither has a guest that tests its address.
 But H14 also forbids a conflict. A guest that is testing its address ignores the other two forms, so it would get this one, and the rack cannot tell it from a silent macvlan before its first ARP probe.
 With the macvlan's own MAC as the sender there is no conflict, but the answer stays in the guest.
+
+**Fixed in 0.4** by [another form of probe](../address-probe.md).

@@ -1,0 +1,61 @@
+# Who owns an IP
+
+## Problem
+
+In 0.3 the last MAC that answered a probe owned the IP. Scripts on real guests showed three results, none of which needs a fault:
+
+| script | 0.3 |
+|---|---|
+| `guest_takes_declared_ip` | after one gratuitous ARP, another guest gets 20 of 20 datagrams for a managed VM's `--ip` |
+| `claimant_redirects_declared_ip` | a claimant that keeps sending gets 72 to 83 of 90 datagrams, in each of four placements |
+| `proxy_arp_guest_takes_ip`, `proxy_takes_learned_ip` | a neighbor with `proxy_arp` answers the owner's gratuitous ARP, so it is always the later claimant. 2 of 3 clients resolve to it |
+
+## Rule
+
+A claim takes an IP from an owner that still answers only with a higher rank, or with the same rank and an announcement. Any other claim has the
+owner verified, and waits for the tombstone that 150 ms of silence cause. `internal/edge/learning/ownership.go` is the only place that compares claims.
+
+| rank | evidence |
+|---|---|
+| declared | the rack flags the frame, because the IP is declared for the port |
+| use | the MAC has announced the IP, has sent a request from it, or has it in its route. Bindings of earlier releases have this rank |
+| reply | the MAC has only answered for it |
+
+**Why `reply` is a rank.** With only "announcement or not", a proxy that was bound while the owner rebooted keeps the IP: it still answers, and a
+returning owner need not announce. A proxy never sends a request from the IP, so that separates them. The cost is that a request takes the IP of an owner
+that has never done more than answer. No node can tell that owner from a proxy.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by reading.
+
+**Where the rank of a route's IP is kept.**
+
+| option | result |
+|---|---|
+| A flag in every address | decides at once, but changes the table entry, the digest and the store for 10M records. Stored addresses would be unprotected until announced again |
+| A binding for every declared IP | doubles the records, and requests for bindings are flooded in an incomplete mesh |
+| Let the claim win, and have the owner reclaim | redirects the traffic for a probe and two replications, at each announcement |
+| **Ask on the first contest** | the verification request names the rival, and the owner's switch then advertises a binding with the rank. An uncontested IP costs nothing |
+
+So a claim against a route's IP waits one round trip and one replication, or 150 ms more for a silent owner. Its frames wait too, up to 512 bytes, and are
+forwarded unless the owner turns out to be declared. Dropping them would cost the ordinary reuse of a DHCP lease an ARP retry of 1 s.
+
+**Guests in the claimant's own rack** get its frames without a switch.
+
+| option | result |
+|---|---|
+| Correct their caches afterwards | the switch never sees a unicast reply within the rack, and Linux keeps the first of two replies |
+| A table of foreign declarations in the rack | needs a lifetime and a second verification, and misses the first frame |
+| **Pass undeclared ARP and ND through the switch, which returns it** | no state. It adds a link round trip to those frames, and they are lost with a link that fails. Without an active link the rack delivers them itself |
+
+**A claim that won unchecked,** during a partition, a join or a pause of the owner, is undone in three ways: the former owner's reclaim has the higher rank;
+a rack probes its guest when another MAC announces a declared IP; and each answer from an undeclared binding asks the MAC that has the IP in its route.
+
+**An activation claims a declared IP only if the guest answers.** Without that probe, the standby of a pair that both declare a service IP would be
+bound whenever it migrates, and the switches would answer with its MAC. An unbound IP is flooded, so the guest is reachable meanwhile.
+
+## Limits
+
+- An owner that cannot be verified, as from a switch without a reflector, counts as silent. Refusing there would stop a failover from a dead rack.
+- A guest that returns without any frame regains only the IP of its route from a proxy. Another returns with its first request or announcement.
