@@ -2,6 +2,7 @@ package packet
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"bilvane.example/evpn/internal/fabric"
 )
@@ -32,11 +33,39 @@ type IPClaim struct {
 	IsRouter, HasRouterFlag bool
 }
 
-// DecodeIPClaim returns the claim of an untagged frame with at least EthernetHeaderSize bytes, or the zero value.
+// DecodeIPClaim returns the claim of a frame with at least EthernetHeaderSize bytes, or the zero value.
+// A VLAN has IPs of its own, so a frame on one claims none.
 func DecodeIPClaim(frame []byte) IPClaim {
-	isMulticast := GetDestination(frame).IsMulticast()
-	if arp, isARP := DecodeARP(frame); isARP {
-		return arp.getClaim(isMulticast)
+	const vlanIDMask = 0x0fff
+	switch etherType := GetEtherType(frame); {
+	case HasARPType(frame):
+		arp, _ := DecodeARP(frame)
+		return arp.getClaim(GetDestination(frame).IsMulticast())
+	case etherType == EtherTypeIPv6:
+		return decodeIPv6Claim(frame)
+	case etherType.isVLANTag() && len(frame) >= EthernetHeaderSize+vlanTagSize:
+		tag := frame[EthernetHeaderSize:]
+		if binary.BigEndian.Uint16(tag)&vlanIDMask == 0 && !EtherType(binary.BigEndian.Uint16(tag[2:])).isVLANTag() {
+			return decodeEncapsulatedClaim(frame)
+		}
+	}
+	return IPClaim{}
+}
+
+// decodeEncapsulatedClaim finds the claim behind a priority tag or an extension header. It has the weakest kind,
+// because DecodeSender does not validate the message.
+func decodeEncapsulatedClaim(frame []byte) IPClaim {
+	sender, _ := DecodeSender(frame)
+	ip := cmp.Or(sender.TargetIP, sender.IP)
+	if !sender.HasLinkMAC || ip == (fabric.IP{}) {
+		return IPClaim{}
+	}
+	return IPClaim{Kind: ClaimByReply, IP: ip, MAC: sender.LinkMAC}
+}
+
+func decodeIPv6Claim(frame []byte) IPClaim {
+	if header := getIPv6Packet(frame); header != nil && isExtensionHeader(header[6]) {
+		return decodeEncapsulatedClaim(frame)
 	}
 	if IsRouterAdvertisement(frame) {
 		return IPClaim{Kind: ClaimByUse, IP: GetSourceIPv6(frame), MAC: GetSource(frame), IsRouter: true, HasRouterFlag: true}
@@ -47,7 +76,7 @@ func DecodeIPClaim(frame []byte) IPClaim {
 	}
 	claim := IPClaim{Kind: ClaimByReply, IP: nd.TargetIP, MAC: cmp.Or(nd.LinkMAC, GetSource(frame)), IsRouter: nd.IsRouter, HasRouterFlag: nd.IsAdvertisement}
 	switch {
-	case nd.IsAdvertisement && isMulticast && nd.IsOverride && !nd.IsSolicited:
+	case nd.IsAdvertisement && GetDestination(frame).IsMulticast() && nd.IsOverride && !nd.IsSolicited:
 		claim.Kind = ClaimByAnnouncement
 	case nd.IsAdvertisement:
 	case nd.SourceIP == fabric.IP{}:

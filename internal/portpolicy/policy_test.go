@@ -306,8 +306,10 @@ func FuzzCheck(f *testing.F) {
 			t.Errorf("the policy permits %x, which has %s", frame, violation)
 		}
 		// The switches learn from this.
-		if ip, mac := packet.GetNeighborClaim(frame); ip != (fabric.IP{}) && (!testPolicy.permitsIP(ip, testMACs) || !testMACs.Contains(mac)) {
-			t.Errorf("the policy permits %x, which claims %v for %v", frame, ip, mac)
+		claim := packet.DecodeIPClaim(frame)
+		isMapping := claim.Kind != packet.NoClaim && claim.Kind != packet.ClaimByDetection
+		if isMapping && (!testPolicy.permitsIP(claim.IP, testMACs) || !testMACs.Contains(claim.MAC)) {
+			t.Errorf("the policy permits %x, which claims %v for %v", frame, claim.IP, claim.MAC)
 		}
 	})
 }

@@ -21,8 +21,10 @@ const (
 // declares reports whether ip is declared for source. A port's declaration covers each of its MACs, because a
 // guest may move the IP to a bond or a macvlan.
 func (rack *rack) declares(source *vm, ip fabric.IP) bool {
-	if source.hasPort {
-		_, source = rack.vms.findHosted(rack.ports.byKey[source.key].key)
+	if port := rack.ports.byKey[source.key]; port != nil {
+		if _, source = rack.vms.findHosted(port.key); port.policy.Declares(ip) {
+			return true
+		}
 	}
 	return source.ip != 0 && source.ip.ToIP() == ip
 }
@@ -59,6 +61,19 @@ func (host *Host) deliverOnBehalf(now fabric.Instant, rack *rack, vni fabric.VNI
 func (host *Host) defendDeclaration(now fabric.Instant, rack *rack, port *attachedPort, owner *vm, ip fabric.IP) {
 	if rack.declares(owner, ip) {
 		host.claimDeclaredIP(now, port, ip)
+	}
+}
+
+// claimDeclaredIPs follows the first acceptance of a stay of entry, whose route has claimed entry.ip.
+func (host *Host) claimDeclaredIPs(now fabric.Instant, rack *rack, entry *vm) {
+	port := rack.ports.byKey[entry.key]
+	if port == nil || port.key != entry.key {
+		return
+	}
+	for _, ip := range port.policy.IPs[:min(len(port.policy.IPs), maxOpenProbes)] {
+		if ip != entry.ip.ToIP() {
+			host.claimDeclaredIP(now, port, ip)
+		}
 	}
 }
 

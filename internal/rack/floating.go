@@ -119,7 +119,7 @@ func (host *Host) yieldFloatingMAC(now fabric.Instant, rack *rack, vni fabric.VN
 	}
 	if host.supersedeVM(now, rack, entry); entry.seenAt != 0 && now.Sub(entry.presentAt) < learningTime && !packet.IsVRRPMAC(key.MAC) {
 		// The former owner may have sent frame before this stay. The address then moves here, and no switch probes it.
-		host.probeKnownIPs(now, rack, entry)
+		host.probeKnownIPs(rack, entry)
 	}
 }
 

@@ -12,11 +12,7 @@ import (
 // IsAddressResolution reports whether frame may be ARP or neighbor discovery. No other frame of a source
 // that is in its rack, and has no task, matters to LearnSource or SnoopFrame.
 func IsAddressResolution(frame []byte) bool {
-	if packet.GetEtherType(frame) == packet.EtherTypeIPv6 {
-		_, isND := packet.DecodeND(frame)
-		return isND || packet.IsRouterAdvertisement(frame)
-	}
-	return packet.HasARPType(frame)
+	return packet.GetEtherType(frame) != packet.EtherTypeIPv4 && (packet.HasARPType(frame) || packet.DecodeIPClaim(frame).Kind != packet.NoClaim)
 }
 
 // Finding is the result of SnoopFrame.

@@ -1,0 +1,110 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bilvane.example/evpn/internal/edge/learning"
+	"bilvane.example/evpn/internal/fabric"
+	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
+	"bilvane.example/evpn/internal/wire"
+)
+
+func (f *fixture) receiveGuestFrame(input packet.Packet) {
+	input.Kind, input.Rack, input.VNI, input.IsFromPort = packet.KindLinkFrame, localRack, testVNI, true
+	f.edge.HandleDatagram(f.Now, node.DataChannel, rackHost.Address, packet.Append(nil, &input))
+}
+
+// runServiceGuest plays a guest at localMAC that has serviceIPv4.
+func (f *fixture) runServiceGuest(duration time.Duration, isDeclared bool) {
+	f.answerProbes(duration, func(frame []byte) []byte {
+		if probe, _ := packet.DecodeARP(frame); probe.TargetIP == serviceIPv4 {
+			f.receiveGuestFrame(packet.Packet{IsDeclared: isDeclared, Frame: packet.AppendARPReply(nil, &probe, localMAC)})
+		}
+		return nil
+	})
+}
+
+func (f *fixture) getServiceBinding() fabric.Binding {
+	binding, _ := f.edge.tenants.Find(testVNI).Bindings.Get(serviceIPv4.ToIP())
+	return binding
+}
+
+func newRemoteOwner(rank fabric.BindingRank, withdrawnAt uint32) *wire.Bindings {
+	update := newBindingUpdate(serviceIPv4.ToIP(), remoteMAC, remoteRack, 3)
+	update.Records[0].Rank, update.Records[0].WithdrawnAt = rank, withdrawnAt
+	return update
+}
+
+func TestClaimAgainstRouteIPWaitsForTheOwnersRecord(t *testing.T) {
+	announcement := packet.AppendGratuitousARP(nil, localMAC, serviceIPv4)
+	for name, test := range map[string]struct {
+		record        *wire.Bindings
+		expectedOwner fabric.MAC
+	}{
+		"declared": {newRemoteOwner(fabric.RankDeclared, 0), remoteMAC},
+		"learned":  {newRemoteOwner(fabric.RankUse, 0), localMAC},
+		"silent":   {newRemoteOwner(fabric.RankUse, 1), localMAC},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newConvergedFixture(t)
+			f.send(newAddressUpdate(remoteMAC, serviceIPv4, 2))
+			f.echoBindings()
+			isForwarded := func(to fabric.Endpoint) bool {
+				return slices.ContainsFunc(f.takeFrames(to), func(frame []byte) bool { return slices.Equal(frame, announcement) })
+			}
+			f.receiveGuestFrame(packet.Packet{AwaitsReturn: true, Frame: announcement})
+			if f.RunFor(settleTime); isForwarded(rackHost.Address) || isForwarded(remoteSwitch.Address) {
+				t.Fatal("the announcement was forwarded before the owner's record")
+			}
+			f.send(test.record)
+			if isExpected := test.expectedOwner == localMAC; isForwarded(rackHost.Address) != isExpected || isForwarded(remoteSwitch.Address) != isExpected {
+				t.Errorf("expected the announcement to be returned and flooded: %t", isExpected)
+			}
+			f.runServiceGuest(2*learning.ClaimLifetime, false)
+			if binding := f.getServiceBinding(); binding.MAC != test.expectedOwner {
+				t.Errorf("the binding is %+v, expected one of %v", binding, test.expectedOwner)
+			}
+		})
+	}
+}
+
+func TestReplyTakesIPOnlyFromOwnerThatIsSilentOrUnreachable(t *testing.T) {
+	detached := remoteAttachment
+	detached.Sequence, detached.State = 2, fabric.LinkDown
+	for name, message := range map[string]wire.Message{"silent": newRemoteOwner(fabric.RankUse, 1), "unreachable": &wire.Attachments{Records: []fabric.Attachment{detached}}} {
+		f := newConvergedFixture(t)
+		f.send(newRemoteOwner(fabric.RankUse, 0))
+		f.echoBindings()
+		f.receiveGuestFrame(packet.Packet{Frame: packet.AppendARPReply(nil, &packet.ARP{SenderMAC: remoteMAC, SenderIP: serviceIPv4, TargetIP: serviceIPv4}, localMAC)})
+		if f.runServiceGuest(time.Second, false); f.getServiceBinding().MAC != remoteMAC || !f.hasVerificationRequest() {
+			t.Fatalf("the binding is %+v, expected %v and its verification", f.getServiceBinding(), remoteMAC)
+		}
+		f.send(message)
+		if f.runServiceGuest(time.Second, false); f.getServiceBinding().MAC != localMAC || f.getServiceBinding().Rank != fabric.RankReply {
+			t.Errorf("%s owner: the binding is %+v, expected %v by reply", name, f.getServiceBinding(), localMAC)
+		}
+	}
+}
+
+func TestDeclaredOwnerReclaimsEveryTime(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1))
+	f.echoBindings()
+	for round := range 3 {
+		f.send(newBindingUpdate(serviceIPv4.ToIP(), remoteMAC, remoteRack, f.getServiceBinding().Sequence+1))
+		if f.runServiceGuest(settleTime, true); f.getServiceBinding().MAC != localMAC || f.getServiceBinding().Rank != fabric.RankDeclared {
+			t.Fatalf("round %d: the binding is %+v, expected the declaration of %v", round, f.getServiceBinding(), localMAC)
+		}
+	}
+}
+
+func TestLearnedOwnerDoesNotReclaimFromDeclaration(t *testing.T) {
+	f := newConvergedFixture(t)
+	f.send(newBindingUpdate(serviceIPv4.ToIP(), localMAC, localRack, 1), newRemoteOwner(fabric.RankDeclared, 0))
+	if f.runServiceGuest(time.Second, false); len(f.reflector.Bindings) != 0 {
+		t.Errorf("advertised %+v, expected no reclaim", f.reflector.Bindings)
+	}
+}
