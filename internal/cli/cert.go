@@ -47,7 +47,7 @@ A running node uses a replaced file from its next connection.`,
 	flags.StringSliceVar(&options.racks, "rack-process", nil, "`addresses` at which rack processes listen")
 	flags.StringSliceVar(&options.operators, "operator", nil, "`names` of users who may change the fabric")
 	flags.StringSliceVar(&options.readers, "reader", nil, "`names` of users who may only query it")
-	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "lifetime of the certificates")
+	flags.DurationVar(&options.validity, "validity", pki.DefaultValidity, "lifetime of the certificates; without the flag, that of an operator is "+pki.DefaultOperatorValidity.String())
 	return command
 }
 
@@ -145,7 +145,11 @@ func (options *certOptions) issueCertificates(command *cobra.Command) error {
 		lines = append(lines, fmt.Sprintf("%v: tls: {ca: %s, certificate: %s}", identity, authority.GetCertificatePath(), path))
 	}
 	for _, user := range users {
-		if userPaths[user.String()], err = authority.IssueUser(user, options.validity); err != nil {
+		validity := options.validity
+		if user.Access == pki.AccessOperator && !command.Flags().Changed("validity") {
+			validity = pki.DefaultOperatorValidity
+		}
+		if userPaths[user.String()], err = authority.IssueUser(user, validity); err != nil {
 			return err
 		}
 		lines = append(lines, fmt.Sprintf("%v: --certificate %s", user, userPaths[user.String()]))

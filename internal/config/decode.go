@@ -69,6 +69,8 @@ func DecodeFile(path string, target any) (*Document, error) {
 	return Decode(path, data, target)
 }
 
+const noBreakSpace = "\u00a0"
+
 // Decode decodes one YAML document into target, a pointer to a struct with yaml tags. file is used
 // only in errors. Fields whose keys are omitted keep their values. An unknown key, a duplicate key,
 // or a value that its field cannot hold exactly is an *Error. Fields may implement yaml.Unmarshaler
@@ -76,7 +78,7 @@ func DecodeFile(path string, target any) (*Document, error) {
 func Decode(file string, data []byte, target any) (*Document, error) {
 	document, err := decodeDocument(file, data, target)
 	// Text copied from a web page has these, and YAML takes them as part of a key or value.
-	if before, _, isFound := bytes.Cut(data, []byte("\u00a0")); err != nil && isFound {
+	if before, _, isFound := bytes.Cut(data, []byte(noBreakSpace)); err != nil && isFound {
 		err = fmt.Errorf("%w; line %d has a no-break space (U+00A0), which is not a space in YAML", err, 1+bytes.Count(before, []byte("\n")))
 	}
 	return document, err
@@ -111,8 +113,15 @@ func describeSyntaxError(file string, data []byte, err error) error {
 	message := strings.TrimPrefix(err.Error(), "yaml: ")
 	switch {
 	case strings.HasSuffix(message, "cannot start any token"):
+		if fence := regexp.MustCompile("(?m)^[ \ufeff]*```").FindIndex(data); fence != nil {
+			return &Error{File: file, Line: 1 + bytes.Count(data[:fence[0]], []byte("\n")), Err: errors.New("invalid YAML: remove the Markdown code fence (```)")}
+		}
+		if !strings.HasPrefix(message, "line ") {
+			// The library omits the number of the first line.
+			message = "line 1: " + message
+		}
 		message += " (look for a tab in the indentation, or a leading ` or @)"
-	case strings.HasSuffix(message, "mapping values are not allowed in this context"):
+	case strings.HasSuffix(message, "mapping values are not allowed in this context") && !bytes.Contains(data, []byte(noBreakSpace)):
 		message += " (check the indentation, and that an ASCII space follows each colon here and in the previous line)"
 	}
 	if name, isUnknownAnchor := strings.CutPrefix(strings.TrimSuffix(message, "' referenced"), "unknown anchor '"); isUnknownAnchor {

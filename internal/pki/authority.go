@@ -29,6 +29,8 @@ const (
 	ServerName = "node.evpn.invalid"
 	// DefaultValidity is the lifetime of a node's certificate.
 	DefaultValidity = 365 * 24 * time.Hour
+	// DefaultOperatorValidity is shorter, because such a certificate can change every node and cannot be revoked.
+	DefaultOperatorValidity = 30 * 24 * time.Hour
 
 	certificateFileName, keyFileName = "ca.crt", "ca.key"
 

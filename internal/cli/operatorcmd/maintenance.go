@@ -20,7 +20,7 @@ func newDrainCommand(isDrained bool) *cobra.Command {
 	command, outcome := &cobra.Command{
 		Use:     "undrain NODE",
 		Short:   "Return a drained node or link to service",
-		Example: "  evpn undrain switch-0\n  evpn undrain switch-0 --rack 1",
+		Example: "  evpn undrain switch-0\n  evpn undrain switch-0 --rack 3",
 	}, "is no longer drained"
 	if isDrained {
 		command, outcome = &cobra.Command{
@@ -32,7 +32,7 @@ The command returns once the fabric has followed. A drain lasts until undrain, a
 
 Exit codes: 0 once drained; 1 if that would take a rack's last active link or a switch's last
 reflector; 2 after any other error.`,
-			Example: "  evpn drain switch-0\n  evpn drain switch-0 --rack 1",
+			Example: "  evpn drain switch-0\n  evpn drain switch-0 --rack 3",
 		}, "is drained"
 		command.Flags().BoolVar(&request.IsForced, "force", false, "drain even a rack's last active link or a switch's last reflector")
 	}

@@ -41,6 +41,12 @@ A node executes the binary that is now at its path, so an upgrade only has to in
 --exec restarts a node in another way. It runs in sh with the variables EVPN_NODE (its name),
 EVPN_ROLE, EVPN_ROUTER_ID and, with --inventory, EVPN_HOST.
 
+--force can lose traffic, and leave a node unable to start. It restarts a node:
+  - that is not settled, or has a rack's last link or a switch's last session;
+  - whose certificate, or that of a peer, is expired or invalid;
+  - whose drain has not been followed by every switch.
+It also goes on to the next node before the standard speakers have synchronized again.
+
 Exit codes: 0 once every node is back; 1 if some were skipped; 2 after any other error.`,
 		Example: "  evpn restart --all\n  evpn restart --all --inventory inventory.yaml\n" +
 			"  evpn restart --all --admin /run/evpn --exec 'systemctl restart evpn-$EVPN_NODE'",
@@ -50,7 +56,7 @@ Exit codes: 0 once every node is back; 1 if some were skipped; 2 after any other
 	flags := command.Flags()
 	flags.BoolVar(&options.isAll, "all", false, "restart every node, except the rack processes of a lab")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only print the batches")
-	flags.BoolVar(&options.IsForced, "force", false, "restart even a node that is not settled, or has a rack's last link or a switch's last session")
+	flags.BoolVar(&options.IsForced, "force", false, "skip the safety checks that are listed above")
 	flags.IntVar(&options.BatchSize, "parallel", defaultBatchSize, "restart at most `N` switches or rack processes at once")
 	flags.StringVar(&options.shellCommand, "exec", "", "shell `command` that restarts one node")
 	flags.StringVar(&options.binaryPath, "binary", "", "in a lab, upgrade the nodes to the evpn binary at `PATH`")
