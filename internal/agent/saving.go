@@ -157,7 +157,9 @@ func (agent *Agent) saveActivation(name admin.VMName) error {
 		case snapshot.state == node.VMInactive || snapshot.state == node.VMSuperseded:
 			agent.host.FixSequence(now, name.Rack, name.GetKey())
 			*snapshot = agent.takeSnapshot(name)
-			agent.markActive(now, saved)
+			if agent.markActive(now, saved); saved.IsManaged {
+				saved.Revision = agent.host.GetActivationRevision(now, name.Rack, name.GetKey())
+			}
 		case snapshot.state.IsActive() && (saved.TargetRack != fabric.NoRack || saved.HasExpiredDeparture):
 			// If the process ends before the rack has renewed the claim, a repeated call must still do that.
 			saved.TargetRack, saved.HasExpiredDeparture = fabric.NoRack, true

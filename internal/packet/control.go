@@ -74,6 +74,13 @@ type Verdict struct {
 	Refusal Refusal
 }
 
+// NewDeferral returns the verdict that the switch holds back the claims for key, because that is a duplicate address.
+// It names no version, so a rack process of 0.3 ignores it.
+func NewDeferral(key fabric.Key) Verdict { return Verdict{Key: key, IsElsewhere: true} }
+
+// IsDeferral reports whether verdict is a result of NewDeferral.
+func (verdict *Verdict) IsDeferral() bool { return *verdict == NewDeferral(verdict.Key) }
+
 func appendEntryPrefix(buffer []byte, key fabric.Key, sequence fabric.Sequence, isFlagSet bool) []byte {
 	buffer = appendUint32(buffer, uint32(selectFlag(isFlagSet, entryFlag))<<24|uint32(key.VNI&fabric.MaxVNI))
 	return binary.BigEndian.AppendUint64(key.MAC.AppendTo(buffer), uint64(sequence))

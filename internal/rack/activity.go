@@ -67,7 +67,7 @@ func (host *Host) ActivateVM(now fabric.Instant, id fabric.RackID, key fabric.Ke
 func (host *Host) renewClaim(now fabric.Instant, rack *rack, index slot) {
 	entry := &rack.vms.entries[index]
 	if entry.hasExpiredDeparture = false; entry.isManaged {
-		host.renewRevision(now, rack, entry)
+		entry.beginClaim(claimCanceled, host.readFabricTime(now, rack))
 		host.activate(now, rack, index)
 	}
 	host.beginStay(now, now, rack, index)
@@ -94,7 +94,7 @@ func (host *Host) FailVM(id fabric.RackID, key fabric.Key) {
 
 func (rack *rack) deactivate(entry *vm, reason activity) {
 	entry.activity, entry.announcement, entry.senderIP = reason, 0, 0
-	entry.isAccepted, entry.isReclaiming, entry.isClaimRenewed, entry.hasExpiredDeparture = false, false, false, false
+	entry.isAccepted, entry.claim, entry.hasExpiredDeparture = false, claimOrdinary, false
 	rack.vms.setPending(entry, false)
 	rack.discardAnnouncements(entry.key)
 }
@@ -114,12 +114,12 @@ func (host *Host) activate(now fabric.Instant, rack *rack, index slot) {
 	previous, owner := entry.activity, entry.key
 	switch previous {
 	case activitySuperseded:
-		host.raiseRevision(now, rack, entry)
+		entry.beginClaim(claimReclaiming, host.readFabricTime(now, rack))
 	case activityPrepared:
 		host.numberStay(now, rack, entry)
 	case activityActive, activityFailed:
 	}
-	entry.activity, entry.isAccepted, entry.isRestored, entry.isReclaiming = activityActive, false, false, previous == activitySuperseded
+	entry.activity, entry.isAccepted, entry.isRestored = activityActive, false, false
 	entry.isStayRestored, entry.awaitsNotice = false, false
 	delete(rack.vms.silences.byKey, entry.key)
 	rack.recordArrival(now, entry)

@@ -30,6 +30,7 @@ func (rack *rack) startDeletion(now fabric.Instant, index slot) {
 	if earlier, isFound := rack.vms.deletedByKey[entry.key]; isFound {
 		rack.vms.release(earlier)
 	}
+	entry.recordDeletion()
 	entry.activity, rack.vms.deletedByKey[entry.key] = activityActive, index
 	rack.startTimer(now, index, true)
 }
@@ -43,9 +44,10 @@ func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index sl
 			rack.vms.release(index)
 		}
 	case verdict.IsAccepted && !verdict.IsDeleted || !entry.hasVersionOf(verdict):
-	case verdict.IsElsewhere && winner.Sequence > entry.sequence && entry.hasReturnedFrom(&winner):
-		// The VM has come back from that stay, and was deleted before its reclaim had adopted the number.
-		entry.sequence, entry.revision, entry.hasTargetSequence = winner.Sequence, max(entry.revision, winner.Revision)+1, true
+	case verdict.IsElsewhere && (winner.Sequence > entry.sequence || !verdict.IsDeleted && !verdict.IsAccepted) && entry.outranks(&winner):
+		// The VM had come back from that stay. Only the other rack knows whether a guest still runs there.
+		entry.adopt(&winner)
+		entry.stepAbove(challengeOffset, host.readFabricTime(now, rack))
 		entry.isRetained = false
 		rack.startTimer(now, index, true)
 	case verdict.IsAccepted, entry.isRetained && verdict.IsDeleted && !verdict.IsElsewhere && verdict.WinningSequence == entry.sequence:
@@ -53,26 +55,18 @@ func (host *Host) handleDeletionVerdict(now fabric.Instant, rack *rack, index sl
 		rack.vms.retainDeletion(now, index)
 	case verdict.WinningSequence == entry.sequence && !verdict.IsElsewhere && !entry.isRetained:
 		// An earlier process has not saved its last revision. Any nonzero one makes the next verdict name that.
-		entry.revision = max(verdict.WinningRevision, host.getNextRevision(now, rack, entry))
+		entry.stepAbove(time.Nanosecond, host.readFabricTime(now, rack))
+		entry.revision = max(entry.revision, verdict.WinningRevision)
 		rack.startTimer(now, index, true)
 	default:
 		rack.vms.release(index)
 	}
 }
 
-// hasReturnedFrom reports whether the deleted VM was activated here after the claim of winner. The margin of renewRevision
-// does not count, because a claim within it may be the VM's next stay, which no frame of a silent guest would restore.
-func (entry *vm) hasReturnedFrom(winner *fabric.Address) bool {
-	if entry.isClaimRenewed {
-		return entry.isLaterClaim(winner) && winner.GetClaimTime() < entry.revision.Add(-maxSequenceSkew)
-	}
-	return entry.isReclaiming && entry.isLaterClaim(winner)
-}
-
 // repeatDeletion follows a notice that another rack has key. A partition may have hidden that claim from the accepted deletion.
 func (rack *rack) repeatDeletion(now fabric.Instant, key fabric.Key) {
 	if index, isFound := rack.vms.deletedByKey[key]; isFound {
-		if entry := &rack.vms.entries[index]; !entry.isPending && (entry.isReclaiming || entry.isClaimRenewed) {
+		if entry := &rack.vms.entries[index]; !entry.isPending && entry.claim != claimOrdinary {
 			rack.startTimer(now, index, true)
 		}
 	}

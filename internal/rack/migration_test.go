@@ -110,6 +110,17 @@ func TestMigratedGuestGetsBroadcastsFromItsArrival(t *testing.T) {
 	}
 }
 
+// getTargetRevision returns the revision of a port that is prepared at racktest.WallClock, and activated after delay.
+func getTargetRevision(t *testing.T, delay time.Duration) fabric.Timestamp {
+	vm := makeVM(1, true)
+	f, _ := newPortFixture(t, Arrival{VM: vm, Sequence: 11, State: node.VMInactive})
+	f.RunFor(delay)
+	f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
+	status, err := f.host.GetVM(testRack, getKey(vm))
+	f.requireNoError(err)
+	return status.Revision
+}
+
 func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
 	for offset, expected := range map[time.Duration]node.VMState{10 * time.Millisecond: node.VMPending, minPortStay: node.VMSuperseded} {
 		vm := makeVM(1, true)
@@ -120,7 +131,7 @@ func TestCancellationOutranksOnlyEarlierClaimOfTarget(t *testing.T) {
 		// The switches accept the cancellation before they have the target's claim.
 		f.deliverVerdict(vm, 10, 10, true)
 		rejection := f.newVerdict(vm, 10, 11, false)
-		rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(time.Second+offset), true
+		rejection.WinningRevision, rejection.IsElsewhere = getTargetRevision(t, time.Second+offset), true
 		f.deliverVerdicts(rejection)
 		f.expectState(vm, expected)
 	}
@@ -203,7 +214,8 @@ func TestCancellationAfterPauseTimeoutOutranksTargetAlsoAfterRestart(t *testing.
 	for _, f := range []*fixture{original, restarted} {
 		f.requireNoError(f.host.ActivateVM(f.Now, testRack, getKey(vm)))
 		rejection := f.newVerdict(vm, 10, 11, false)
-		rejection.WinningRevision, rejection.IsElsewhere = racktest.WallClock.Add(time.Millisecond), true
+		// The target has been prepared for a second, and activated 1 ms after racktest.WallClock.
+		rejection.WinningRevision, rejection.IsElsewhere = getTargetRevision(t, time.Second+time.Millisecond).Add(-time.Second), true
 		f.deliverVerdicts(rejection)
 		f.expectState(vm, node.VMPending)
 	}

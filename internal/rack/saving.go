@@ -23,6 +23,14 @@ func (host *Host) GetStayRevision(now fabric.Instant, id fabric.RackID, sequence
 	return 0
 }
 
+// GetActivationRevision is GetStayRevision for the activation of the inactive or superseded VM with key. It follows FixSequence.
+func (host *Host) GetActivationRevision(now fabric.Instant, id fabric.RackID, key fabric.Key) fabric.Timestamp {
+	if rack, index, err := host.findVM(id, key); err == nil {
+		return host.getStayRevision(now, rack, &rack.vms.entries[index])
+	}
+	return 0
+}
+
 // FixSequence gives an inactive VM the number that it will take at its activation, unless it has one.
 func (host *Host) FixSequence(now fabric.Instant, id fabric.RackID, key fabric.Key) {
 	if rack, index, err := host.findVM(id, key); err == nil && rack.isPrepared(key) && rack.vms.entries[index].sequence == 0 {
@@ -40,14 +48,15 @@ func (host *Host) IsActivatingFrame(id fabric.RackID, key fabric.Key, frame []by
 	return entry != nil && entry.activity == activityPrepared && entry.isActivatedBy(frame) && rack.checkPortFrame(rack.ports.byKey[key], frame) == portpolicy.Permitted
 }
 
-// IsDeletionPending reports whether rack id announces the deletion of the VM with key, and no switch has answered.
+// IsDeletionPending reports whether a later process must announce the deletion of the VM with key in rack id: no switch has
+// answered it, or a partition may hide the stay from which the VM had returned.
 func (host *Host) IsDeletionPending(id fabric.RackID, key fabric.Key) bool {
 	rack := host.racksByID[id]
 	if rack == nil {
 		return false
 	}
 	index, isFound := rack.vms.deletedByKey[key]
-	return isFound && !rack.vms.entries[index].isRetained
+	return isFound && (!rack.vms.entries[index].isRetained || rack.vms.entries[index].claim != claimOrdinary)
 }
 
 // HasSilence reports whether rack id still keeps for its switches when the VM with key has left.

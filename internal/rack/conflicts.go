@@ -9,13 +9,6 @@ import (
 	"bilvane.example/evpn/internal/packet"
 )
 
-// The version of a managed VM is its sequence number, then its revision. Only the orchestrator raises the sequence
-// number, so whatever a rack does with one stay remains below the next.
-
-// A sequence number dates its claim without a revision only if it is this close to the wall clock, so that it misorders
-// no two stays of a guest, and the wall clock is within clock.MaxHoldoverDelay of fabric time.
-const maxSequenceSkew = minPortStay / 2
-
 // readFabricTime falls back on the wall clock while no switch has given the rack its time.
 func (host *Host) readFabricTime(now fabric.Instant, rack *rack) fabric.Timestamp {
 	return cmp.Or(rack.holdover.Read(now), fabric.Timestamp(host.readWallClock(now)))
@@ -30,55 +23,37 @@ func (host *Host) getFirstRevision(now fabric.Instant, rack *rack, sequence fabr
 	return 0
 }
 
+// getStayRevision returns the revision of entry if its stay begins now. The activation of a prepared port is dated
+// early, so that a cancellation which follows it is later by any rack's clock. It is never dated before the port's attach,
+// which may itself follow a cancellation.
+func (host *Host) getStayRevision(now fabric.Instant, rack *rack, entry *vm) fabric.Timestamp {
+	if entry.activity != activityPrepared {
+		return host.getFirstRevision(now, rack, entry.sequence)
+	}
+	margin := maxSequenceSkew
+	if !entry.isRestored {
+		margin = min(margin, now.Sub(entry.arrivedAt))
+	}
+	return host.readFabricTime(now, rack).Add(-margin)
+}
+
 // numberStay sets the version of a VM that becomes active for the first time, above any deletion of it in rack.
 func (host *Host) numberStay(now fabric.Instant, rack *rack, entry *vm) {
 	entry.sequence = cmp.Or(entry.sequence, host.readWallClock(now))
-	entry.revision = host.getFirstRevision(now, rack, entry.sequence)
+	entry.revision = host.getStayRevision(now, rack, entry)
 	if index, isFound := rack.vms.deletedByKey[entry.key]; isFound {
 		if deleted := &rack.vms.entries[index]; deleted.sequence >= entry.sequence {
 			entry.sequence, entry.revision = deleted.sequence, deleted.revision
-			host.raiseRevision(now, rack, entry)
+			entry.beginClaim(claimOrdinary, host.readFabricTime(now, rack))
 		}
 		rack.vms.release(index)
 	}
 }
 
-// getNextRevision returns the lowest revision above that of entry which still dates its claim.
-func (host *Host) getNextRevision(now fabric.Instant, rack *rack, entry *vm) fabric.Timestamp {
-	return cmp.Or(entry.revision, min(fabric.Timestamp(entry.sequence), host.readFabricTime(now, rack))) + 1
-}
-
-func (host *Host) raiseRevision(now fabric.Instant, rack *rack, entry *vm) {
-	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack)), false
-}
-
-// renewRevision outranks the target of a migration that has ended here. That may have made its claim a moment ago, by another clock.
-func (host *Host) renewRevision(now fabric.Instant, rack *rack, entry *vm) {
-	entry.revision, entry.isClaimRenewed = max(entry.revision+1, host.readFabricTime(now, rack).Add(maxSequenceSkew)), true
-	entry.hasTargetSequence = false
-}
-
-// isLaterClaim reports whether the reclaim or renewed claim of entry was made after that of winner.
-func (entry *vm) isLaterClaim(winner *fabric.Address) bool {
-	claimedAt := entry.revision
-	if entry.isClaimRenewed && winner.Sequence > entry.sequence {
-		increment := winner.Sequence - entry.sequence
-		if winner.Revision == 0 && increment <= fabric.Sequence(maxSequenceSkew) {
-			// A record of 0.2 has no revision, and a number that was incremented does not date its claim.
-			return false
-		}
-		if increment > 1 || entry.hasTargetSequence {
-			// The margin of renewRevision applies only to the target's number, because another may be that of the next move.
-			claimedAt = claimedAt.Add(-maxSequenceSkew)
-		}
-	}
-	return winner.GetClaimTime() < claimedAt
-}
-
 // followsStayOf reports whether a restored VM without a port has begun its stay after the claim of winner, although that has
 // a higher number. A backup brings such a record of an earlier VM back, and no frame of a guest would correct it.
 func (entry *vm) followsStayOf(winner *fabric.Address) bool {
-	// A revision that getNextRevision has derived from a number dates nothing.
+	// A revision that stepAbove has derived from a number dates nothing.
 	isDated := winner.Revision != 0 && time.Duration(fabric.Sequence(winner.Revision)-winner.Sequence).Abs() > maxSequenceSkew
 	return entry.isStayRestored && !entry.hasPort && winner.Sequence > entry.sequence && isDated && winner.Revision.Add(maxSequenceSkew) < entry.restoredRevision
 }
@@ -89,28 +64,16 @@ func (entry *vm) wasConfirmedAfter(verdict *packet.Verdict) bool {
 		verdict.WinningRevision != 0 && verdict.WinningRevision.Add(maxSequenceSkew) < entry.confirmedAt
 }
 
-// getSavedRevision returns VMStatus.Revision. That is the revision of a managed VM, negated while it outranks earlier
-// claims under a higher number, and for an unmanaged VM the wall clock at the start of its stay.
+// getSavedRevision returns VMStatus.Revision. For an unmanaged VM that is the wall clock at the start of its stay.
 func (host *Host) getSavedRevision(entry *vm) fabric.Timestamp {
-	switch {
-	case !entry.isManaged:
+	if !entry.isManaged {
 		return fabric.Timestamp(host.readWallClock(entry.presentAt))
-	case entry.isReclaiming || entry.isClaimRenewed:
-		return -entry.revision
 	}
-	return entry.revision
-}
-
-// StayTimes has the fabric times of a managed VM without a port that its revision does not give. Each may be zero.
-type StayTimes struct {
-	// RestoredRevision is the revision at the first restart in this stay, if the rack has changed the revision since.
-	RestoredRevision fabric.Timestamp `json:"restored_revision,omitempty"`
-	// ConfirmedAt is the time of the last ActivateVM that made no claim, because the VM was active.
-	ConfirmedAt fabric.Timestamp `json:"confirmed_at,omitempty"`
+	return entry.getSavedRevision()
 }
 
 func (entry *vm) getStayTimes() StayTimes {
-	times := StayTimes{ConfirmedAt: entry.confirmedAt}
+	times := StayTimes{ConfirmedAt: entry.confirmedAt, AbortedSequence: entry.abortedSequence}
 	if entry.isManaged && !entry.hasPort && entry.isStayRestored && entry.restoredRevision != entry.revision {
 		// Like 0, the revision 1 follows no claim.
 		times.RestoredRevision = max(entry.restoredRevision, 1)
@@ -131,53 +94,96 @@ func (host *Host) RestoreStay(now fabric.Instant, id fabric.RackID, key fabric.K
 // restoreRevision continues the stay of an earlier process, so a claim that another rack has made meanwhile is the later one.
 func (host *Host) restoreRevision(now fabric.Instant, entry *vm, saved fabric.Timestamp, times StayTimes) {
 	if entry.mayHaveExpired, entry.isResumed = true, entry.activity != activityPrepared; entry.isManaged {
-		entry.revision, entry.isReclaiming, entry.isClaimRenewed = max(saved, -saved), saved < 0, saved < 0
-		entry.restoredRevision, entry.confirmedAt = cmp.Or(times.RestoredRevision, entry.revision), times.ConfirmedAt
+		entry.restore(saved, times)
 	} else {
 		entry.presentAt, entry.isStayKnown = now.Add(min(0, time.Duration(saved-fabric.Timestamp(host.readWallClock(now))))), true
 	}
 }
 
-// handleRejection adopts the version that has beaten a managed VM. That may be the VM's next stay, so a real guest
-// must show that it is still here before the rack goes above it.
-func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
-	entry := &rack.vms.entries[index]
-	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
-	isOtherStay := winner.Sequence > entry.sequence || verdict.IsElsewhere
-	if entry.canBeSuperseded() && entry.wasConfirmedAfter(verdict) {
+// resolution is what a managed VM does about the version that has beaten it.
+type resolution uint8
+
+const (
+	// resolutionYield supersedes the VM.
+	resolutionYield resolution = iota
+	// resolutionRepeat goes 1 ns above the winner, and so stays below any later claim of another rack.
+	resolutionRepeat
+	// resolutionChallenge goes challengeOffset above it, and leaves the decision to its rack.
+	resolutionChallenge
+	// resolutionReclaim goes above it with the time of the reclaim or cancellation, for the next comparison.
+	resolutionReclaim
+	// resolutionRenew goes above it with the current time.
+	resolutionRenew
+)
+
+// resolveRejection also updates the claim of entry by what verdict shows. winner is the version in verdict.
+func (entry *vm) resolveRejection(verdict *packet.Verdict, winner *fabric.Address) resolution {
+	isOtherStay, isChallenge := winner.Sequence > entry.sequence || verdict.IsElsewhere, verdict.IsElsewhere && entry.isChallengedBy(winner)
+	switch {
+	case entry.canBeSuperseded() && entry.wasConfirmedAfter(verdict):
 		// The activation would have been a reclaim if the rack had known of the other claim.
-		entry.revision, entry.isReclaiming, entry.isClaimRenewed = entry.confirmedAt, true, false
+		entry.claim, entry.claimedAt = claimReclaiming, entry.confirmedAt
+	case entry.claim == claimOrdinary && entry.followsStayOf(winner):
+		entry.claim, entry.claimedAt = claimReclaiming, entry.revision
+	case isOtherStay:
+		entry.recordConflict()
 	}
-	// A superseded port is not told of further moves, so its reclaim can be too low although it is the latest.
-	claimedAt := entry.revision
-	entry.isReclaiming = entry.isReclaiming || entry.isClaimRenewed && isOtherStay || entry.followsStayOf(&winner)
-	isLatestClaim := entry.isReclaiming && entry.isLaterClaim(&winner)
-	entry.hasTargetSequence = entry.hasTargetSequence || winner.Sequence > entry.sequence
-	if verdict.IsElsewhere && !verdict.IsDeleted && winner.Sequence == entry.sequence {
+	// A verdict on a version without a revision does not have the winner's.
+	if verdict.IsElsewhere && !verdict.IsDeleted && winner.Sequence == entry.sequence && (isChallenge || entry.revision == 0) {
 		entry.recordDuplicate()
 	}
 	if entry.isConfigured && !verdict.IsElsewhere {
 		// Another process has hosted this rack meanwhile.
 		isOtherStay = false
 	}
+	switch {
+	case !isOtherStay && entry.isReclaiming():
+		return resolutionReclaim
+	case !isOtherStay && (verdict.IsDeleted || winner.Sequence == entry.sequence && winner.Revision > entry.revision):
+		// The stay has timed out, or an earlier process has not saved its last revision.
+		return resolutionRepeat
+	case !isOtherStay:
+		return resolutionRenew
+	case isChallenge && entry.hasPort && (verdict.IsDeleted || !entry.isStayRestored):
+		// A restored port may be the target whose crash has made the challenger return.
+		return resolutionRepeat
+	case entry.outranks(winner) && entry.hasPort && entry.mayPrecede(winner):
+		return resolutionChallenge
+	case entry.outranks(winner):
+		return resolutionReclaim
+	case entry.canBeSuperseded():
+		return resolutionYield
+	case !verdict.IsDeleted && winner.GetClaimTime() > entry.getClaimTime():
+		// An emulated VM always competes for its address, but has nothing to show against a later claim.
+		return resolutionChallenge
+	}
+	return resolutionRenew
+}
+
+// handleRejection adopts the version that has beaten a managed VM. That may be the VM's next stay, so a real guest
+// must show that it is still here before the rack goes above it.
+func (host *Host) handleRejection(now fabric.Instant, rack *rack, index slot, verdict *packet.Verdict) {
+	entry, fabricTime := &rack.vms.entries[index], host.readFabricTime(now, rack)
+	winner := fabric.Address{Sequence: verdict.WinningSequence, Revision: verdict.WinningRevision}
+	result := entry.resolveRejection(verdict, &winner)
 	host.counters.Rejections++
-	entry.sequence, entry.revision, entry.mayHaveExpired, entry.isAccepted = winner.Sequence, winner.Revision, false, false
-	if isOtherStay && !isLatestClaim && entry.canBeSuperseded() {
+	entry.adopt(&winner)
+	entry.mayHaveExpired, entry.isAccepted = false, false
+	switch result {
+	case resolutionYield:
 		host.supersedeVM(now, rack, entry)
 		if port := rack.ports.byKey[entry.key]; port != nil {
 			host.probeOwner(now, port, entry)
 		}
 		return
-	}
-	switch {
-	case entry.isReclaiming && (isLatestClaim || !isOtherStay):
-		// The revision goes on dating the evidence, for the next comparison.
-		entry.revision = max(claimedAt, winner.Revision) + 1
-	case verdict.IsDeleted && !isOtherStay:
-		// Nothing has shown the guest, so the claim stays below a reclaim that another rack has made since the last one.
-		entry.revision = host.getNextRevision(now, rack, entry)
-	default:
-		host.raiseRevision(now, rack, entry)
+	case resolutionRepeat:
+		entry.stepAbove(time.Nanosecond, fabricTime)
+	case resolutionChallenge:
+		entry.stepAbove(challengeOffset, fabricTime)
+	case resolutionReclaim:
+		entry.revision = max(entry.claimedAt, entry.revision) + 1
+	case resolutionRenew:
+		entry.beginClaim(claimOrdinary, fabricTime)
 	}
 	rack.startTimer(now, index, true)
 	host.observeChange(rack.id, entry.key)
