@@ -60,12 +60,7 @@ Each test is a row of that file. `AREA/NAME` is a script of `test/bugs`, and a b
 
 | known issue | tests | without a test, and why |
 |---|---|---|
-| Concurrent removals of both links | `operator/concurrent_config_calls_remove_both_links` | two commands with both links down: only read |
-| A frozen duplicate and `--admin` | `operator/frozen_duplicate_blocks_restart_by_socket` | |
-| An attach within 50 ms of a cancellation | `known/cancellation_overrides_next_stay` | |
 | A deletion supersedes a destination's guest | | only read; the case without a device is fixed |
-| A VM that is activated in two racks returns | `known/repeated_activation_revives_deleted_vm` | |
-| A caller omits the detach after an abort | | only read, or seen once |
 | [A mutant survives](explorer.md) | | `go run ./cmd/mutants answer-outlives-its-readiness` shows it; CI runs no mutant |
 | A restart of a rack process | `guests/rack_restart_loses_frames` | QEMU's missed announcement: a design limit |
 | A migration loses or repeats frames | `guests/migration_without_pause_loses_frames`, `history/queued-broadcasts-reach-migrated-guest-twice` | |
@@ -79,10 +74,8 @@ The README has each but the design limits of the last five rows.
 | bug | test, or why there is none |
 |---|---|
 | [A switch keeps a deleted address after the loss of every disk](bugs/k12-deleted-address-stays-without-reflector.md) | `known/lost_disks_keep_deleted_address_on_switch` |
-| [A rack restart in a partition loses a deletion](bugs/deletion-after-cancellation-is-lost-in-partition.md) | `known/rack_restart_in_partition_loses_deletion` |
 | [A removed link stays a next hop](bugs/removed-link-stays-after-reflector-restart.md) | `durability/unconfigured_link_stays_next_hop` |
 | Collection waits an hour for a dead switch, [in a new fabric](bugs/late-reflector-leaves-fabric-unverified.md) or [after an outage](bugs/reflector-outage-suspends-aging.md) | `known/early_reflector_restart_stops_collection`, for the first |
-| [A duplicate blocks a restart](bugs/duplicate-blocks-restart.md) | `operator/duplicate_blocks_restart` |
 | A request gets the old MAC after [an overlap of over 5 s](bugs/overlapping-failover-restores-former-owner.md), or [past the rates](bugs/announced-ips-past-task-limit-stay-stale.md) | only read |
 | A silent guest stays in its old rack if it [ignores every probe](bugs/macvlan-with-rp-filter-stays-in-old-rack.md) | only read |
 | [A switch serves a part of a rack that pauses during its announcements](bugs/k15-switch-serves-partial-rack.md) | only read |

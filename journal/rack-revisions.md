@@ -26,6 +26,6 @@ docs/protocol.md has the rules. These versions of them failed:
 ## Limits
 
 - Activating a superseded port brings no number from the orchestrator. It outranks a later number only if the fabric knows that stay by then, and by the racks' fabric time. An attach with a higher `sequence` has no such limit.
-- A cancellation has a margin of 50 ms only over the source's number plus 1, which `vm prepare` and `vm migrate` give the target. A target's claim under another number is compared by the racks' fabric time,
+- [This has since been replaced](migration-claims.md): a cancellation has a margin of 50 ms only over the source's number plus 1, which `vm prepare` and `vm migrate` give the target. A target's claim under another number is compared by the racks' fabric time,
   and a next move that takes that same number within the margin loses. An incremented number from a rack process of 0e3c786 has no time, and always wins.
 - A port that returns after a later stay's tombstone has been collected cannot know of that stay.

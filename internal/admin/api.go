@@ -4,6 +4,7 @@ package admin
 
 import (
 	"encoding/json"
+	"time"
 
 	"bilvane.example/evpn/internal/driver"
 	"bilvane.example/evpn/internal/fabric"
@@ -102,6 +103,10 @@ type DrainResult struct {
 	// SaveError is why a restart would undo the request.
 	SaveError string `json:"save_error,omitempty"`
 }
+
+// LinkRemovalTime is how long LoadConfig drains the links that it removes from a switch. It is the promised limit for
+// an attachment change to reach every switch.
+const LinkRemovalTime = 500 * time.Millisecond
 
 // LastLinkMessage is in the error of a DrainRequest that needs IsForced.
 const LastLinkMessage = "refusing to drain the last active link"

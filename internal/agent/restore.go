@@ -138,7 +138,7 @@ func (agent *Agent) restoreDeletion(deleted *savedVM) error {
 		return nil
 	}
 	name, arrival, now := deleted.GetName(), newArrival(&deleted.VM), agent.getNow()
-	arrival.IsRestored, arrival.Revision = true, deleted.Revision
+	arrival.IsRestored, arrival.Revision, arrival.StayTimes = true, deleted.Revision, deleted.StayTimes
 	// Only a configured VM is there.
 	_, _ = agent.host.RemoveVM(name.Rack, name.GetKey())
 	if err := agent.host.AddVM(now, name.Rack, arrival); err != nil {

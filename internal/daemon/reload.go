@@ -31,8 +31,10 @@ type reloader[Settings config.Reloadable[Settings]] struct {
 	observeInstall func(Settings)
 	// checkSuccessor returns why the settings of the next start must not replace the running ones.
 	checkSuccessor func(running, next Settings) error
-	mutex          sync.Mutex
-	running        Settings
+	// prepareFile, unless nil, precedes the application of a file by admin.LoadConfig. finish follows that, or the refusal.
+	prepareFile func(Settings) (finish func(), refusal error)
+	mutex       sync.Mutex
+	running     Settings
 }
 
 // handleReload serves admin.LoadConfig and admin.InstallConfig.
@@ -111,6 +113,14 @@ func (service *reloader[Settings]) loadFile(_ context.Context, request admin.Con
 	if index := slices.IndexFunc(result.Changes, func(change config.Change) bool { return change.NeedsRestart }); index >= 0 {
 		result.Refusal = "the change of " + result.Changes[index].Key + " needs a restart"
 		return result, nil
+	}
+	if service.prepareFile != nil {
+		finish, refusal := service.prepareFile(next)
+		defer finish()
+		if refusal != nil {
+			result.Refusal = refusal.Error()
+			return result, nil
+		}
 	}
 	return service.applyReloadable(next, result)
 }

@@ -36,7 +36,7 @@ func (runner Runner) RunSwitch(ctx context.Context, settings config.Switch, logg
 	})
 	process.handleInspection(machine)
 	process.handleSwitchOperations(machine)
-	handleReload(process, settings, config.LoadSwitch, machine.Reconfigure)
+	handleReload(process, settings, config.LoadSwitch, machine.Reconfigure).prepareFile = linkRemoval{process, machine}.prepare
 
 	drain := &switchDrain{machine: machine}
 	if err := process.handleDrain(drain, settings.Path+drainSuffix); err != nil {

@@ -1,9 +1,6 @@
 package edge
 
 import (
-	"fmt"
-	"slices"
-
 	"bilvane.example/evpn/internal/config"
 	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/edge/tenants"
@@ -13,21 +10,10 @@ import (
 // Reconfigure replaces the settings by a result of config.Switch.MergeReloadable. It closes only the
 // sessions and links that settings lacks. After an error nothing has changed.
 func (s *Switch) Reconfigure(now fabric.Instant, settings config.Switch) error {
-	removed := slices.DeleteFunc(slices.Clone(s.links.List()), func(l *links.Link) bool {
-		return slices.ContainsFunc(settings.Links, func(configured config.Link) bool { return configured.Rack == l.Rack })
-	})
+	removed := s.listRemovedLinks(&settings)
 	for _, l := range removed {
-		if !l.IsWorking() && s.feeds.IsRackRejected(l.Rack) {
-			// This switch may not withdraw the rack's addresses, and gets no withdrawal while it has the link.
-			continue
-		}
-		// Only a switch of the rack can withdraw its addresses.
-		if count := l.Usage.AddressCount; count > 0 && (s.paths.FindRack(l.Rack).CountMembers() == 1 || slices.Contains(s.paths.ListLastLinks(), l.Rack)) {
-			return fmt.Errorf("rack %d has %d addresses and no other link: move or delete its VMs first", l.Rack, count)
-		}
-		// Without a reflector, the record of the rack's other link may be out of date.
-		if count := l.Usage.AddressCount; count > 0 && l.IsWorking() && !s.device.IsServing {
-			return fmt.Errorf("rack %d has %d addresses, and no reflector confirms that it has another link", l.Rack, count)
+		if err := s.checkRemoval(l); err != nil {
+			return err
 		}
 	}
 	if change := settings.AddressTimeout - s.device.Config.AddressTimeout; change != 0 {

@@ -34,6 +34,7 @@ const (
 	ReasonRoutesUnacknowledged ReasonKind = "routes_unacknowledged"
 	ReasonAnnouncementsPending ReasonKind = "announcements_pending"
 	ReasonVMsRefused           ReasonKind = "vms_refused"
+	ReasonVMsDuplicate         ReasonKind = "vms_duplicate"
 	ReasonDevicesFailed        ReasonKind = "devices_failed"
 	ReasonDiskFailing          ReasonKind = "disk_failing"
 	ReasonDiskBacklog          ReasonKind = "disk_backlog"
@@ -62,6 +63,7 @@ var reasonTemplates = map[ReasonKind]string{
 	ReasonAnnouncementsPending: "pending announcements in {rack}: {count}",
 	ReasonDiskFailing:          "commits to the data directory fail",
 	ReasonVMsRefused:           "VMs in {rack} that a switch refuses: {count}",
+	ReasonVMsDuplicate:         "VMs in {rack} whose address another rack has too: {count}",
 	ReasonDevicesFailed:        "VMs in {rack} whose device has failed: {count}",
 	ReasonDiskBacklog:          "records not yet on disk: {count}",
 }

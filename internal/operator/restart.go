@@ -40,8 +40,6 @@ type RollingRestart struct {
 	mutex  sync.Mutex
 	nodes  *Fabric
 	survey *Survey
-	// frozenKeys holds, by rack, the addresses that a switch does not advertise for it.
-	frozenKeys map[fabric.RackID][]fabric.Key
 }
 
 // PlanRestart orders those of targets that answer.
@@ -102,9 +100,6 @@ func (plan *RollingRestart) EndInterruptedDrains(ctx context.Context) error {
 // RunBatch drains and restarts the nodes of batch together, and returns the names of those that are back
 // and in use. A node whose drain is refused is added to Skipped. A failure does not interrupt the others.
 func (plan *RollingRestart) RunBatch(ctx context.Context, batch []*Node) (restarted []string, err error) {
-	if batch[0].Role == admin.RoleRack {
-		plan.updateFrozenKeys(ctx)
-	}
 	results := plan.restartNodes(ctx, batch)
 	for index, result := range results {
 		switch name := batch[index].Name; {
@@ -145,7 +140,10 @@ func (plan *RollingRestart) restartNode(ctx context.Context, target *Node) error
 		return err
 	}
 	if target.Role == admin.RoleRack {
-		return plan.replaceProcess(ctx, target, damage.contains)
+		// The winner of a duplicate may be its loser after the restart.
+		return plan.replaceProcess(ctx, target, func(reason node.Reason) bool {
+			return reason.Kind == node.ReasonVMsDuplicate || damage.contains(reason)
+		})
 	}
 	speakers, err := plan.nodes.listSpeakers(ctx, target, false)
 	if err != nil {
@@ -252,7 +250,7 @@ func isLostSession(reason node.Reason) bool {
 func (survey *Survey) isLasting(reason node.Reason) bool {
 	return isLostSession(reason) && !survey.liveRouters[reason.Peer] || slices.Contains([]node.ReasonKind{
 		node.ReasonDrained, node.ReasonLinkDrained, node.ReasonLinkDown, node.ReasonLinkSlow, node.ReasonLinkStandby,
-		node.ReasonRackUnattached, node.ReasonDiskFailing, node.ReasonVMsRefused, node.ReasonDevicesFailed,
+		node.ReasonRackUnattached, node.ReasonDiskFailing, node.ReasonVMsRefused, node.ReasonVMsDuplicate, node.ReasonDevicesFailed,
 	}, reason.Kind)
 }
 
@@ -276,7 +274,7 @@ func (plan *RollingRestart) waitForReasons(
 		status, err := AskNode(ctx, plan.nodes, target, (*admin.Client).GetStatus)
 		reasons = damage(status.Reasons)
 		remaining := slices.DeleteFunc(slices.Clone(status.Reasons), isTolerated)
-		switch remaining = plan.omitBlockedAnnouncements(ctx, target, status.Reasons, remaining); {
+		switch {
 		case err != nil:
 			return err
 		case status.UptimeSeconds > time.Since(startedAfter).Seconds():

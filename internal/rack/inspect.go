@@ -100,7 +100,11 @@ func (host *Host) listReasons() node.Reasons {
 		refusedCount, failedCount, pendingCount := rack.countUnservedVMs()
 		pending.AddIf(refusedCount > 0, node.Reason{Kind: node.ReasonVMsRefused, Rack: rack.id, Count: refusedCount})
 		pending.AddIf(failedCount > 0, node.Reason{Kind: node.ReasonDevicesFailed, Rack: rack.id, Count: failedCount})
-		pending.AddIf(pendingCount > 0, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: pendingCount})
+		duplicateCount := rack.vms.countDuplicates()
+		pending.AddIf(duplicateCount > 0, node.Reason{Kind: node.ReasonVMsDuplicate, Rack: rack.id, Count: duplicateCount})
+		// Without an active link the announcements wait for a repair, which the link's reason names.
+		pendingCount -= duplicateCount
+		pending.AddIf(pendingCount > 0 && rack.bestPreference == preferenceActive, node.Reason{Kind: node.ReasonAnnouncementsPending, Rack: rack.id, Count: pendingCount})
 	}
 	return slices.Concat(unattached, links, pending)
 }

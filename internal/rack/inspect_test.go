@@ -3,8 +3,10 @@ package rack
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 func TestUnsettledHostNamesItsLinks(t *testing.T) {
@@ -20,4 +22,24 @@ func TestUnsettledHostNamesItsLinks(t *testing.T) {
 			t.Errorf("settled is %t with the reasons %q, expected %q", status.IsSettled, status.Reasons, expected)
 		}
 	}
+}
+
+func TestBlockedAnnouncementIsNotReportedAsPending(t *testing.T) {
+	f, vm := newManagedFixture(t)
+	expectReason := func(phase string, expected node.ReasonKind) {
+		t.Helper()
+		if reasons := f.getStatus().Reasons; len(reasons) == 0 || reasons[len(reasons)-1].Kind != expected || slices.ContainsFunc(reasons[:len(reasons)-1],
+			func(reason node.Reason) bool { return reason.Count > 0 }) {
+			t.Errorf("%s: the reasons are %q, expected %s as the last", phase, reasons, expected)
+		}
+	}
+	f.deliverVerdicts(packet.NewDeferral(getKey(vm)))
+	f.RunFor(10 * time.Second)
+	expectReason("after a deferral", node.ReasonVMsDuplicate)
+	f.deliverVerdict(vm, 10, 10, false)
+	expectReason("after another verdict", node.ReasonAnnouncementsPending)
+	for _, link := range f.host.GetLinks() {
+		f.host.SetCarrier(f.Now, testRack, link.Switch, false)
+	}
+	expectReason("without a link", node.ReasonLinkDown)
 }

@@ -11,5 +11,5 @@ Found by an independent tester (a model). `test/bugs/known/cancellation_override
   The margin has the same result after `migration/begin`, `migration/abort`, a detach, and an attach with sequence 2, which docs/hosts.md permits (1 run, 5 of 5 attempts). The tombstone is then dated after the new claim.
 - **0e3c786:** passes the script, so this is a regression. 31b64c7 and 9e7446b have it too.
 
-**Open.** The next stay has the number of the canceled target, so only the racks' clocks tell them apart. [Without the margin](early-cancel-leaves-source-superseded.md), 2 of 2,000 cancellations lost to the target's earlier claim.
+**Fixed** by [these rules](../migration-claims.md). Before them: The next stay has the number of the canceled target, so only the racks' clocks tell them apart. [Without the margin](early-cancel-leaves-source-superseded.md), 2 of 2,000 cancellations lost to the target's earlier claim.
 In both cases the rack probes its superseded guest, and any frame takes the address back. A higher number for the next stay avoids it.

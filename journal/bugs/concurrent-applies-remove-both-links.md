@@ -16,4 +16,4 @@ Tests: the script, and `TestApplyFileKeepsLinkThatBecomesLastDuringItsDrain`.
 
 Cost: 0.5 s for each removed link, and both commands may be refused. A direct caller of `/v1/config` must drain the link itself. Two links that are both down can still be removed concurrently.
 
-The expected failure `test/bugs/operator/concurrent_config_calls_remove_both_links.py` shows what remains.
+[The switch now does this itself](../guards-in-nodes.md). Test: `test/bugs/operator/concurrent_config_calls_remove_both_links.py`.

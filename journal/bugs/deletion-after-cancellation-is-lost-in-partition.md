@@ -17,4 +17,4 @@ A switch sends notices if an earlier claim replaces a deletion of its rack (`Rev
 
 **Remainder, from the code:** a rack retains a deletion for 5 minutes, and not across a restart. After that the address stays until `address_timeout`.
 
-The expected failure `test/bugs/known/rack_restart_in_partition_loses_deletion.py` shows what remains.
+The restart is [fixed](../migration-claims.md). Test: `test/bugs/known/rack_restart_in_partition_loses_deletion.py`.

@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/operator/duplicate_blocks_r
 - **Cause:** Both racks reclaim every 8 s, at almost the same instant. While the same one wins, the other guest stays `pending`. `restart` tolerates that only for a [frozen address](frozen-duplicate-blocks-restart.md).
 - **0e3c786:** 4 of 6 fail.
 
-**Open, and not attempted.** `evpn duplicates freeze` avoids it. The `--control` of `frozen_duplicate_blocks_restart.py` has this trigger, so it can fail too.
+**Fixed:** [the rack reports the duplicate](../guards-in-nodes.md).

@@ -17,4 +17,4 @@ Before each batch of rack processes, `restart` asks the switches for their froze
 Cost: one request to each switch per batch. With `--admin` and no socket of a switch of that rack, the restart still needs `--force`.
 A refusal code for a freeze was not tried: a rack process of 0e3c786 drops a whole verdict packet that has an unknown code.
 
-The expected failure `test/bugs/operator/frozen_duplicate_blocks_restart_by_socket.py` shows what remains.
+[The rack now reports this itself](../guards-in-nodes.md). Test: `test/bugs/operator/frozen_duplicate_blocks_restart_by_socket.py`.

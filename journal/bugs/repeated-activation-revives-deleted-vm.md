@@ -9,4 +9,4 @@ Found by an independent tester (a model). `test/bugs/known/repeated_activation_r
 - **Cause, from the code:** `wasConfirmedAfter` (internal/rack/versions.go) compares `confirmed_at` with the tombstone's claim time. That has neither rack 2's later `confirmed_at` nor the time of the deletion.
 - **Earlier builds:** 9b0f4c1 (2 runs) and 0e3c786 (1 run) pass, so this is a regression of 60973258.
 
-**Open.** A tombstone has the time of its stay's claim, and not that of a later activation or of the deletion. The fix that causes this is kept, because [its bug](repeated-deletion-supersedes-running-vm.md) took the address of a running VM. Here the VM was never detached from the rack that keeps it.
+**Fixed** by [these rules](../migration-claims.md). Before them: A tombstone has the time of its stay's claim, and not that of a later activation or of the deletion. The fix that causes this is kept, because [its bug](repeated-deletion-supersedes-running-vm.md) took the address of a running VM. Here the VM was never detached from the rack that keeps it.

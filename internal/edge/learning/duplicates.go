@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"bilvane.example/evpn/internal/edge/links"
 	"bilvane.example/evpn/internal/fabric"
 	"bilvane.example/evpn/internal/node"
+	"bilvane.example/evpn/internal/packet"
 )
 
 const maxFrozenAddresses = 4096
@@ -65,6 +67,21 @@ func (learner *Learner) FreezeAddress(now fabric.Instant, key fabric.Key, racks 
 		}
 	}
 	return nil
+}
+
+// reportDeferral follows an announcement of key, whose table entry is record. It tells the rack of l if a backoff or a freeze holds that back.
+func (learner *Learner) reportDeferral(now fabric.Instant, l *links.Link, key fabric.Key, record *fabric.Address) {
+	local, location := localKey{key, l.Rack}, record.Location()
+	if _, isFrozen := learner.frozen[local]; location != l.Rack && (isFrozen || location != fabric.NoRack && now < learner.conflicts[local].getNextAt()) {
+		learner.links.QueueVerdict(l, packet.NewDeferral(key))
+	}
+}
+
+// reportFrameDeferral answers only the rack's own announcements, so the guest's rate of frames does not matter.
+func (learner *Learner) reportFrameDeferral(now fabric.Instant, l *links.Link, key fabric.Key, record *fabric.Address, p *packet.Packet) {
+	if p.Presence.Announcement != 0 && !p.IsFromPort {
+		learner.reportDeferral(now, l, key, record)
+	}
 }
 
 // CountDuplicates returns the number of addresses that are duplicate, and of those that are frozen.

@@ -55,11 +55,16 @@ func (s *Selector) VisitNextHops(visit func(fabric.RackID, fabric.RouterID)) {
 // is up on another reachable switch.
 func (s *Selector) ListLastLinks() (racks []fabric.RackID) {
 	for _, l := range s.links.List() {
-		if l.IsWorking() && !slices.ContainsFunc(s.topology.racks.Get(l.Rack).members, func(m member) bool { return m.id != s.Config.RouterID && m.getRank() == rankUp }) {
+		if l.IsWorking() && !s.HasOtherLinkUp(l.Rack) {
 			racks = append(racks, l.Rack)
 		}
 	}
 	return racks
+}
+
+// HasOtherLinkUp reports whether id, a rack of this switch, has an active link to another switch.
+func (s *Selector) HasOtherLinkUp(id fabric.RackID) bool {
+	return slices.ContainsFunc(s.topology.racks.Get(id).members, func(m member) bool { return m.id != s.Config.RouterID && m.getRank() == rankUp })
 }
 
 func (r rank) String() string { return [...]string{"down", "unreachable", "standby", "up"}[r] }

@@ -1,0 +1,50 @@
+package daemon
+
+import (
+	"time"
+
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/config"
+	"bilvane.example/evpn/internal/edge"
+	"bilvane.example/evpn/internal/fabric"
+)
+
+// linkRemoval drains the links that a switch's file removes, so that their racks and the other switches leave them first.
+type linkRemoval struct {
+	process *process
+	machine *edge.Switch
+}
+
+// prepare implements reloader.prepareFile. Its drains end in finish, unless their links are gone by then.
+func (removal linkRemoval) prepare(next config.Switch) (finish func(), refusal error) {
+	var racks, drainedRacks []fabric.RackID
+	setDrains := func(now fabric.Instant, isDrained bool) {
+		for _, rack := range drainedRacks {
+			// Only a link that no longer exists fails.
+			_ = removal.process.drain.applyRequest(now, admin.DrainRequest{IsDrained: isDrained, Rack: rack, IsTemporary: true, IsForced: true})
+		}
+	}
+	finish = func() {
+		// The drains end with the process too. saveState logs a failure.
+		_ = removal.process.driver.Do(func(now fabric.Instant) { setDrains(now, false) })
+		_ = removal.process.drain.saveState()
+	}
+	_, refusal = callOnLoop(removal.process, func(now fabric.Instant) (_ admin.Empty, err error) {
+		racks, err = removal.machine.ListLinksToDrain(next)
+		for _, rack := range racks {
+			if !removal.process.drain.getState().hasDrain(rack) {
+				drainedRacks = append(drainedRacks, rack)
+			}
+		}
+		setDrains(now, true)
+		return admin.Empty{}, err
+	})
+	if refusal != nil {
+		return finish, refusal
+	}
+	if len(racks) > 0 {
+		time.Sleep(admin.LinkRemovalTime)
+	}
+	_, refusal = callOnLoop(removal.process, func(fabric.Instant) (admin.Empty, error) { return admin.Empty{}, removal.machine.CheckConsent(next) })
+	return finish, refusal
+}
