@@ -28,11 +28,18 @@ type socketAddress struct {
 	_       [8]byte
 }
 
-// segmentOption is the control message that holds the size of the datagrams in a coalesced message:
+// controlMessage holds IP_TOS (32 bits), or the size of the datagrams in a coalesced message:
 // UDP_SEGMENT (16 bits) on sending, UDP_GRO (32 bits) on receiving.
-type segmentOption struct {
+type controlMessage struct {
 	header unix.Cmsghdr
 	value  [8]byte
+}
+
+// setHeader returns the value, which has size bytes.
+func (option *controlMessage) setHeader(level, name int32, size int) []byte {
+	option.header = unix.Cmsghdr{Level: level, Type: name}
+	option.header.SetLen(unix.CmsgLen(size))
+	return option.value[:size]
 }
 
 func makeMessageHeader(address *socketAddress, vectors []unix.Iovec) messageHeader {
@@ -41,9 +48,11 @@ func makeMessageHeader(address *socketAddress, vectors []unix.Iovec) messageHead
 	return message
 }
 
-func (message *messageHeader) attachOption(option *segmentOption) {
-	message.header.Control = (*byte)(unsafe.Pointer(option))
-	message.header.SetControllen(int(unsafe.Sizeof(*option)))
+func (message *messageHeader) attachOptions(options []controlMessage) {
+	if len(options) > 0 {
+		message.header.Control = (*byte)(unsafe.Pointer(&options[0]))
+		message.header.SetControllen(len(options) * int(unsafe.Sizeof(options[0])))
+	}
 }
 
 // receiveBatch is the only receive buffer, shared by both channels and all streams. It is mapped
@@ -53,7 +62,7 @@ type receiveBatch struct {
 	messages  [receiveBatchSize]messageHeader
 	vectors   [receiveBatchSize]unix.Iovec
 	addresses [receiveBatchSize]socketAddress
-	options   [receiveBatchSize]segmentOption
+	options   [receiveBatchSize]controlMessage
 	// payloads and senders describe the datagrams that are prefetched and delivered together.
 	payloads [maxSegmentCount][]byte
 	senders  [maxSegmentCount]fabric.Endpoint
@@ -69,7 +78,7 @@ func newReceiveBatch() (*receiveBatch, error) {
 	for index := range batch.messages {
 		batch.vectors[index] = makeVector(batch.getSlot(index))
 		batch.messages[index] = makeMessageHeader(&batch.addresses[index], batch.vectors[index:index+1])
-		batch.messages[index].attachOption(&batch.options[index])
+		batch.messages[index].attachOptions(batch.options[index : index+1])
 	}
 	return batch, nil
 }
@@ -115,7 +124,7 @@ func (driver *Driver) splitMessages(channel node.Channel, count int) {
 		if message.header.Controllen != 0 {
 			size = int(binary.NativeEndian.Uint32(batch.options[index].value[:]))
 		}
-		message.attachOption(&batch.options[index])
+		message.attachOptions(batch.options[index : index+1])
 		for isFirst := true; isFirst || len(data) > 0; isFirst = false {
 			if datagramCount == len(batch.payloads) {
 				driver.deliverDatagrams(now, channel, datagramCount)

@@ -17,6 +17,10 @@ const (
 	// which the kernel doubles. The buffer also caps a connection at about 400 KB per round trip.
 	maxUnsentBytes      = 64 << 10
 	streamReceiveBuffer = 192 << 10
+	// networkControlTOS is DSCP CS6, the class of routing protocols and liveness (RFC 4594, section 3.2).
+	networkControlTOS = 48 << 2
+	// maxTTL passes the check of a peer that uses TTL security (RFC 5082).
+	maxTTL = 255
 )
 
 type socketOption struct{ level, name, value int }
@@ -36,6 +40,8 @@ var streamOptions = []socketOption{
 	// With exponential backoff, three losses of a sparse update would exceed the deadline of a move.
 	{unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1},
 	{unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes},
+	{unix.IPPROTO_IP, unix.IP_TOS, networkControlTOS},
+	{unix.IPPROTO_IP, unix.IP_TTL, maxTTL},
 	{unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1},
 }
 
