@@ -141,6 +141,9 @@ func listSimplerScenarios(source *scenario.Scenario) []*scenario.Scenario {
 			addCandidate().Timers = slices.Delete(slices.Clone(source.Timers), index, index+1)
 		}
 	}
+	if source.Load.Surge.MovesPerSecond > 0 {
+		addCandidate().Load.Surge = scenario.Surge{}
+	}
 	if source.Load.PreparedMoves > 0 {
 		addCandidate().Load.PreparedMoves = 0
 	}

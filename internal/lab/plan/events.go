@@ -66,9 +66,12 @@ func (plan *Plan) addEvents(resolver *Resolver, pinned map[topology.VMID]bool) m
 	}
 	generator.movers = newZipfSampler(generator.random, len(plan.Topology.VMs), source.Load.MoveZipf)
 	plan.traffic.deleted = map[topology.VMID]bool{}
-	generator.scheduleRepeatedly(0, computeInterval(source.Load.MovesPerSecond), generator.addMove)
-	generator.scheduleRepeatedly(0, computeInterval(source.Load.ChurnPerSecond), generator.addCreation)
-	generator.scheduleRepeatedly(0, computeInterval(source.Load.ChurnPerSecond), generator.addDeletion)
+	generator.scheduleRepeatedly(0, plan.LoadEnd, computeInterval(source.Load.MovesPerSecond), generator.addMove)
+	generator.scheduleRepeatedly(0, plan.LoadEnd, computeInterval(source.Load.ChurnPerSecond), generator.addCreation)
+	generator.scheduleRepeatedly(0, plan.LoadEnd, computeInterval(source.Load.ChurnPerSecond), generator.addDeletion)
+	if surge := source.Load.Surge; surge.MovesPerSecond > 0 {
+		generator.scheduleRepeatedly(surge.At, surge.At+surge.For, computeInterval(surge.MovesPerSecond), generator.addMove)
+	}
 	for index := range plan.Faults {
 		if fault := &plan.Faults[index]; fault.Action == scenario.ActionEvacuate {
 			generator.schedule(fault.Start, func() { generator.startEvacuation(fault) })
@@ -90,13 +93,15 @@ func (generator *eventGenerator) schedule(at time.Duration, run func()) {
 	}
 }
 
-// scheduleRepeatedly calls run at a uniformly random time within each interval from start on. The
+// scheduleRepeatedly calls run at a uniformly random time within each interval from start to end. The
 // rate is then exact, and the events do not fall into step with any timer of the nodes.
-func (generator *eventGenerator) scheduleRepeatedly(start, interval time.Duration, run func()) {
-	generator.schedule(start+time.Duration(generator.random.Int64N(int64(interval))), func() {
-		run()
-		generator.scheduleRepeatedly(start+interval, interval, run)
-	})
+func (generator *eventGenerator) scheduleRepeatedly(start, end, interval time.Duration, run func()) {
+	if at := start + time.Duration(generator.random.Int64N(int64(interval))); at < end {
+		generator.schedule(at, func() {
+			run()
+			generator.scheduleRepeatedly(start+interval, end, interval, run)
+		})
+	}
 }
 
 func (generator *eventGenerator) getLocation(id topology.VMID) fabric.RackID {

@@ -212,3 +212,16 @@ func BenchmarkBuildBuiltIn(b *testing.B) {
 		Build(topology.Build(source, topology.DefaultBasePort))
 	}
 }
+
+func TestSurgeAddsMovesOnlyInItsPeriod(t *testing.T) {
+	source := scenario.NewBuiltIn()
+	source.Faults = nil
+	source.Load = scenario.Load{Duration: 3 * time.Second, MovesPerSecond: 10, Surge: scenario.Surge{At: time.Second, For: time.Second, MovesPerSecond: 200}}
+	var countBySecond [3]int
+	for _, event := range Build(topology.Build(source, topology.DefaultBasePort)).Events {
+		countBySecond[event.At/time.Second]++
+	}
+	if expected := [3]int{10, 210, 10}; countBySecond != expected {
+		t.Errorf("the moves per second are %v, expected %v", countBySecond, expected)
+	}
+}

@@ -49,7 +49,7 @@ func estimateDemand(source *scenario.Scenario, switchAddresses int) capacity {
 	processCount, reflectorCount := topology.CountNodes(size), size.Sites*size.ReflectorsPerSite
 	planCopyCount := processCount - reflectorCount - size.Switches + 1
 	seconds := load.Duration.Seconds()
-	eventCount := (load.MovesPerSecond + 2*load.ChurnPerSecond) * seconds
+	eventCount := load.CountMoves() + 2*load.ChurnPerSecond*seconds
 	importerCount := float64(switchAddresses)/float64(size.VMs) + float64(reflectorCount)
 	broadcastFanOut := min(float64(size.Racks), importerCount)
 	recordCount := eventCount*importerCount + (load.UnicastPPS*recordsPerPacket+load.BroadcastPPS*broadcastFanOut*recordsPerPacket/2)*seconds

@@ -129,7 +129,13 @@ func (check *validator) checkLoad(load *Load) {
 	checkRate("load.churn_per_second", load.ChurnPerSecond, maxVMs-size.VMs)
 	checkRate("load.unicast_pps", load.UnicastPPS, maxPackets)
 	checkRate("load.broadcast_pps", load.BroadcastPPS, maxPackets)
-	check.require(load.MovesPerSecond == 0 || size.Racks > 1, "load.moves_per_second", "a move needs at least 2 racks")
+	if surge := load.Surge; surge != (Surge{}) {
+		requireRange(check, "load.surge.at", surge.At, 0, load.Duration)
+		requireRange(check, "load.surge.for", surge.For, time.Millisecond, load.Duration-surge.At)
+		requireRange(check, "load.surge.moves_per_second", surge.MovesPerSecond, 1, maxRate)
+		check.require(load.CountMoves() <= maxEvents, "load.surge", "%.0f moves exceed the limit of %d in one run", load.CountMoves(), maxEvents)
+	}
+	check.require(load.MovesPerSecond == 0 && load.Surge.MovesPerSecond == 0 || size.Racks > 1, "load.moves_per_second", "a move needs at least 2 racks")
 }
 
 // checkFault validates the fault whose key paths start with prefix.
