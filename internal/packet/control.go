@@ -23,6 +23,8 @@ const (
 	// deletedFlag is Verdict.IsDeleted, and elsewhereFlag Verdict.IsElsewhere.
 	deletedFlag, elsewhereFlag = 0x02, 0x04
 	revisionFlag               = 0x08
+	// receiptFlag is Verdict.IsReceipt.
+	receiptFlag = 0x80
 	// refusalShift is the position of Verdict.Refusal in the flags.
 	refusalShift = 4
 )
@@ -72,6 +74,9 @@ type Verdict struct {
 	IsDeleted, IsElsewhere bool
 	// Refusal comes with both numbers at zero.
 	Refusal Refusal
+	// IsReceipt decides nothing: a reflector has returned the route of Key, the only other field, and may not have stored it.
+	// A switch sends it only after Packet.AcceptsReceipts.
+	IsReceipt bool
 }
 
 // NewDeferral returns the verdict that the switch holds back the claims for key, because that is a duplicate address.
@@ -140,7 +145,7 @@ func appendVerdicts(buffer []byte, verdicts []Verdict) []byte {
 	for _, entry := range verdicts {
 		buffer = appendEntryPrefix(buffer, entry.Key, entry.Sequence, entry.IsAccepted)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(entry.WinningSequence))
-		buffer[len(buffer)-verdictSize] |= byte(entry.Refusal)<<refusalShift |
+		buffer[len(buffer)-verdictSize] |= byte(entry.Refusal)<<refusalShift | selectFlag(entry.IsReceipt, receiptFlag) |
 			selectFlag(entry.IsDeleted, deletedFlag) | selectFlag(entry.IsElsewhere, elsewhereFlag) | selectFlag(entry.Revision != 0, revisionFlag)
 		if entry.Revision != 0 {
 			buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(entry.Revision)), uint64(entry.WinningRevision))
@@ -160,8 +165,8 @@ func decodeVerdicts(body []byte, packet *Packet) error {
 			return ErrLength
 		}
 		entry := Verdict{
-			WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] >> refusalShift),
-			IsDeleted: body[0]&deletedFlag != 0, IsElsewhere: body[0]&elsewhereFlag != 0,
+			WinningSequence: fabric.Sequence(binary.BigEndian.Uint64(body[entryPrefixSize:])), Refusal: Refusal(body[0] &^ receiptFlag >> refusalShift),
+			IsDeleted: body[0]&deletedFlag != 0, IsElsewhere: body[0]&elsewhereFlag != 0, IsReceipt: body[0]&receiptFlag != 0,
 		}
 		if entry.Key, entry.Sequence, entry.IsAccepted = decodeEntryPrefix(body); hasRevision {
 			entry.Revision, entry.WinningRevision = decodeRevision(body[verdictSize:]), decodeRevision(body[verdictSize+revisionSize:])

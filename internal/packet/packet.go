@@ -68,7 +68,7 @@ const (
 	// RequestedAt, RelayedAt, IsRelayed. On a link it measures the round trip, and has HasRevisions, and Presence.Epoch
 	// instead of Sender and Ingress.
 	KindPathRequest
-	// KindPathReply returns the fields of a request, Quality and IsLossy. With a RequestedAt of zero it
+	// KindPathReply returns the fields of a request, Quality and IsLossy, or on a link AcceptsReceipts. With a RequestedAt of zero it
 	// answers a tunneled frame for a link that is not good, or lossy.
 	KindPathReply
 	// KindRouteRelay passes the confirmed routes of unmanaged VMs to a sibling: Sender, Rack, Announcements.
@@ -147,6 +147,7 @@ const (
 	flagDeclared     = flagRelayed
 	flagAwaitsReturn = flagRedirected
 	flagLossy        = flagAlert
+	flagReceipts     = flagSuperseded
 	flagNewStay      = flagAlert
 	flagRevisions    = flagManaged
 
@@ -227,6 +228,8 @@ type Packet struct {
 	IsAlert bool
 	// IsLossy marks a path reply for a link that loses packets.
 	IsLossy bool
+	// AcceptsReceipts marks the path reply of a rack that decodes Verdict.IsReceipt.
+	AcceptsReceipts bool
 	// HasRevisions marks a path request on a link. Without it, a rack process of 0.3 sends no Announcement.Revision.
 	HasRevisions bool
 	Quality      LinkQuality
@@ -357,7 +360,7 @@ func appendPrefix(buffer []byte, packet *Packet) []byte {
 	case KindPathRequest:
 		flags = flags&^flagRevisions | selectFlag(packet.HasRevisions, flagRevisions)
 	case KindPathReply:
-		flags = flags&^flagLossy | selectFlag(packet.IsLossy, flagLossy)
+		flags = flags&^(flagLossy|flagReceipts) | selectFlag(packet.IsLossy, flagLossy) | selectFlag(packet.AcceptsReceipts, flagReceipts)
 	default:
 	}
 	option := optionClass<<48 | uint64(optionCritical|packet.Kind)<<40 | (optionWords-1)<<32 |
@@ -373,7 +376,7 @@ var flagMasks = [len(headerSizes)]byte{
 	KindLinkFrame:  flagManaged | flagRepeat | flagSuperseded | flagFromPort | flagNewStay | flagDeclared | flagAwaitsReturn,
 	KindProbeRelay: flagManaged | flagRepeat | flagOptional | flagNewStay | flagDeclared,
 	KindUnicast:    flagRedirected, KindBroadcast: flagRedirected | flagForced,
-	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy,
+	KindEchoRequest: flagAlert, KindPathRequest: flagRelayed | flagRevisions, KindPathReply: flagRelayed | flagLossy | flagReceipts,
 }
 
 func getFlagMask(kind Kind) byte { return flagMasks[kind] }
@@ -533,7 +536,8 @@ func decodePrefix(payload []byte, packet *Packet) (int, error) {
 	packet.IsFromPort, packet.IsLossy, packet.ProbeSize = kind == KindLinkFrame && flags&flagFromPort != 0, kind == KindPathReply && flags&flagLossy != 0, 0
 	packet.IsNewStay = (kind == KindLinkFrame || kind == KindProbeRelay) && flags&flagNewStay != 0
 	packet.HasRevisions = kind == KindPathRequest && flags&flagRevisions != 0
-	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, flags&flagSuperseded != 0
+	packet.IsRepeat, packet.IsOptional, packet.IsSuperseded = flags&flagRepeat != 0, flags&flagOptional != 0, kind == KindLinkFrame && flags&flagSuperseded != 0
+	packet.AcceptsReceipts = kind == KindPathReply && flags&flagReceipts != 0
 	packet.IsRelayed, packet.IsAlert, packet.Quality, packet.RequestedAt, packet.RelayedAt = flags&flagRelayed != 0, kind == KindEchoRequest && flags&flagAlert != 0, 0, 0, 0
 	packet.VNI, packet.Rack, packet.SourceRack, packet.Ingress, packet.Sender, packet.Suspect = 0, 0, 0, 0, 0, 0
 	packet.Sequence, packet.ReceivedAt, packet.EchoToken, packet.Frame, packet.Presence, packet.Silence = 0, 0, 0, nil, Presence{}, Silence{}

@@ -36,6 +36,8 @@ func makeSamples() []Packet {
 		{Kind: KindVerdicts, Rack: 1, Verdicts: slices.Repeat([]Verdict{verdict}, MaxVerdicts)},
 		{Kind: KindPathRequest, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true},
 		{Kind: KindPathReply, Sender: 1, Rack: 2, Ingress: 3, RequestedAt: 4, RelayedAt: 5, IsRelayed: true, Quality: LinkGood},
+		{Kind: KindPathReply, Rack: 2, RequestedAt: 4, AcceptsReceipts: true},
+		{Kind: KindVerdicts, Rack: 1, Verdicts: []Verdict{{Key: sampleKey, IsReceipt: true}}},
 		{Kind: KindHoldover, Rack: 2, ReceivedAt: 1 << 60},
 		{Kind: KindFloodLease, Rack: 2, RequestedAt: 1 << 60},
 		{Kind: KindFailureNotice, Sender: 1, Suspect: 2},

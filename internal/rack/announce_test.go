@@ -327,9 +327,14 @@ func TestBurstOfArrivalsIsPaced(t *testing.T) {
 		f.requireNoError(f.host.AddVM(f.Now, testRack, Arrival{VM: vm, IsMigration: true}))
 	}
 	f.RunFor(0)
-	firstCount := len(f.TakeOutputs())
-	if f.RunFor(20 * time.Millisecond); firstCount > 64 || firstCount+len(f.TakeOutputs()) != 1000 {
-		t.Errorf("%d announcements left at once, expected at most 64, and all 1,000 within 20 ms", firstCount)
+	firstCount := len(f.returnOutputs())
+	totalCount := firstCount
+	for range 20 {
+		f.RunFor(time.Millisecond)
+		totalCount += len(f.returnOutputs())
+	}
+	if firstCount > 64 || totalCount != 1000 {
+		t.Errorf("%d announcements left at once and %d within 20 ms, expected at most 64 and 1,000", firstCount, totalCount)
 	}
 }
 

@@ -32,13 +32,23 @@ func (host *Host) updateStepBudget(now fabric.Instant) int {
 		return p.budget
 	case p.updatedAt == 0 || elapsed > learningTime:
 		p.budget = firstStepBudget
-	case host.isCongested(now):
+	case host.isCongested(now) || host.hasBacklog():
 		p.budget = max(minStepBudget, p.budget/2)
 	default:
 		p.budget = min(maxStepBudget, p.budget+stepBudgetIncrease)
 	}
 	p.updatedAt = now
 	return p.budget
+}
+
+// hasBacklog reports whether changes wait for the fabric. They go before announcements that only repeat.
+func (host *Host) hasBacklog() bool {
+	for index := range host.racks {
+		if rack := &host.racks[index]; rack.window.waiting.Count() > 0 && rack.bestPreference.hasReflector() {
+			return true
+		}
+	}
+	return false
 }
 
 func (host *Host) isCongested(now fabric.Instant) bool {

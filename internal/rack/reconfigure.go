@@ -40,7 +40,7 @@ func (host *Host) Reconfigure(now fabric.Instant, settings config.RackHost) erro
 }
 
 func (host *Host) initializeRack(now fabric.Instant, rack *rack, settings config.Rack) {
-	rack.id, rack.vms = settings.ID, newVMTable(len(settings.VMs))
+	rack.id, rack.vms, rack.window = settings.ID, newVMTable(len(settings.VMs)), makeWindow()
 	for _, vm := range settings.VMs {
 		if _, err := host.insertVM(now, rack, &Arrival{VM: vm}); err != nil {
 			host.environment.Logger.Error("ignoring a configured VM", "error", err)

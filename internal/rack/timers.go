@@ -45,33 +45,3 @@ func (queue *timerQueue) pop() timer {
 	timers[index], *queue = last, timers[:count]
 	return earliest
 }
-
-// fairQueue holds timers that are due. It returns those of each tenant segment in order, and the tenant segments in rotation.
-type fairQueue struct {
-	byVNI map[fabric.VNI][]timer
-	turns []fabric.VNI
-}
-
-func (queue *fairQueue) isEmpty() bool { return len(queue.turns) == 0 }
-
-func (queue *fairQueue) push(vni fabric.VNI, added timer) {
-	if queue.byVNI == nil {
-		queue.byVNI = map[fabric.VNI][]timer{}
-	}
-	if len(queue.byVNI[vni]) == 0 {
-		queue.turns = append(queue.turns, vni)
-	}
-	queue.byVNI[vni] = append(queue.byVNI[vni], added)
-}
-
-// pop removes the next timer of a queue that is not empty.
-func (queue *fairQueue) pop() timer {
-	vni := queue.turns[0]
-	timers := queue.byVNI[vni]
-	if queue.turns = queue.turns[1:]; len(timers) > 1 {
-		queue.byVNI[vni], queue.turns = timers[1:], append(queue.turns, vni)
-	} else {
-		delete(queue.byVNI, vni)
-	}
-	return timers[0]
-}

@@ -73,8 +73,8 @@ type task struct {
 	isAwaitingIP bool
 	// hasLostReplies makes every round send probesPerRound probes.
 	hasLostReplies bool
-	// hasRackAnswered means that the rack has handled the last notice of a learning or reclaiming task.
-	hasRackAnswered bool
+	// notice is what a learning or reclaiming task has last told the rack.
+	notice notice
 	// isRejected means that the rack has answered a probe with a version that the table has beaten.
 	isRejected bool
 	// missedRoundCount counts the rounds of an aging task since the last answer that postponed it.
@@ -169,13 +169,13 @@ func (learner *Learner) isBacklogged(now fabric.Instant) bool {
 	return len(learner.tasks) > taskBudget/4 && node.IsSaturated(learner.Stall.Host, now)
 }
 
-// ResumeTasks makes the tasks due that have waited for a reflector or a link.
+// ResumeTasks makes the tasks due that have waited for a reflector or a link, and ends each backoff.
 func (learner *Learner) ResumeTasks(now fabric.Instant) {
 	// The moves get the budget first.
 	for _, isLearning := range [...]bool{true, false} {
 		for _, t := range learner.timers {
-			if t.dueAt == fabric.Never && (t.purpose == purposeLearn) == isLearning {
-				t.dueAt = learner.budget.reserve(now)
+			if (t.dueAt == fabric.Never || t.notice.retryCount > 0) && (t.purpose == purposeLearn) == isLearning {
+				t.dueAt, t.notice.retryCount = learner.budget.reserve(now), 0
 			}
 		}
 	}
