@@ -36,6 +36,7 @@ type runner struct {
 	workerCount             int
 	batchTimeout            time.Duration
 	memoryLimitMiB          uint64
+	isUpdate                bool
 	directory               string
 	// originalFailures caches the results of the unchanged program, by its arguments.
 	originalFailures map[string]failedSeeds
@@ -51,6 +52,7 @@ func main() {
 	flag.IntVar(&r.workerCount, "jobs", runtime.GOMAXPROCS(0), "number of parallel runs")
 	flag.DurationVar(&r.batchTimeout, "timeout", 20*time.Minute, "the longest time of one batch of seeds, in case a mutant never terminates")
 	flag.Uint64Var(&r.memoryLimitMiB, "memory", 8192, "the most memory of one process in MiB, in case a mutant allocates without end")
+	flag.BoolVar(&r.isUpdate, "update", false, "run nothing, but rewrite the list after files have moved or identifiers were renamed, and compile each mutant")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := r.runMutants(ctx, flag.Args())
@@ -79,6 +81,9 @@ func (r *runner) runMutants(ctx context.Context, names []string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
+	if r.isUpdate {
+		return r.updateMutants(ctx, mutants)
+	}
 	if err := r.buildProgram(ctx, "original", ""); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func TestEachMutantStillApplies(t *testing.T) {
 	isUsed := map[string]bool{}
 	for _, m := range mutants {
 		if _, err := m.mutateSource(moduleRoot); err != nil {
-			t.Error(err)
+			t.Errorf("%v. After a move or a rename, run 'go run ./cmd/mutants -update'", err)
 		}
 		if _, isCounter := report.New().Violations[m.Violation]; isCounter == (m.Explore != "") || isUsed[m.Name] || strings.Contains(strings.TrimSpace(m.Old), "\n") {
 			t.Errorf("mutant %q: expected a unique name, one line, and either explore or a violation counter instead of %q", m.Name, m.Violation)
