@@ -159,7 +159,7 @@
   file: internal/replica/client_feeds.go
   old: "if received.IsComplete == previous.IsComplete && received.IsProvisional == previous.IsProvisional && slices.Equal(received.Unreached, previous.Unreached) {"
   new: "if f.client.isReviewDue = true; f.client.isReviewDue {"
-  explore: TestAfterSetup/outdated-answer
+  explore: TestAfterSetup/outdated-empty-answer
 - name: staged-record-outlives-a-collection
   file: internal/replica/client.go
   old: "if c.hasOldContribution(imported) {"

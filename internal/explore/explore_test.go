@@ -130,6 +130,11 @@ func TestAfterSetup(t *testing.T) {
 			Sessions: oneSwitch, Bounds: Bounds{Partitions: 1},
 			Setup: []Step{{kind: stepDelete}, crashS1, crashReflector(R2, firstDisk), {kind: stepPartition, node: R1, peer: R2}, blockOutput(R1, R1), restartR2, restartS1},
 		},
+		// R1 answers without the address. Its later copy from R2 is only offered, so no change corrects the staged answer.
+		"outdated-empty-answer": {
+			Sessions: oneSwitch, Bounds: Bounds{Partitions: 1, Preemptions: 1}, AreCreationsUnlogged: true,
+			Setup: []Step{crashS1, {kind: stepPartition, node: R1, peer: R2}, crashReflector(R1, emptyDisk), restartR1, blockOutput(R2, S1), restartS1},
+		},
 		"left-table": {
 			Sessions: twoInFull, Bounds: Bounds{Partitions: 1, Joins: 1},
 			Setup: []Step{
