@@ -63,6 +63,8 @@ type VMStatus struct {
 	State node.VMState `json:"state"`
 	// Cause explains node.VMRefused and node.VMFailed.
 	Cause string `json:"cause,omitempty"`
+	// IsDown means that the VM's interface is down or has no carrier, whatever the state of its address. Only ListVMs sets it.
+	IsDown bool `json:"down,omitempty"`
 	// Drops counts the frames of the guest that its port has dropped since the attach, or since the start of the process.
 	Drops portpolicy.Drops `json:"drops,omitempty"`
 }

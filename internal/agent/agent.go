@@ -228,6 +228,7 @@ func (agent *Agent) ListVMs(ctx context.Context, filter admin.VMFilter) ([]admin
 	if len(keys) > 0 && agent.store.Flush(ctx, keys...) != nil {
 		err = cmp.Or(err, ctx.Err())
 	}
+	markDownPorts(agent.devices, list)
 	return list, err
 }
 

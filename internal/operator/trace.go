@@ -45,7 +45,11 @@ type Trace struct {
 	IsFromThirdParty bool `json:"from_third_party,omitempty"`
 	// IngressError names the rack processes that did not answer, if the ingress was taken from the attachments instead.
 	IngressError string `json:"ingress_error,omitempty"`
-	Hops         []Hop  `json:"hops"`
+	// IsWithinRack means that the source's rack switches the frame itself, so there are no hops.
+	IsWithinRack bool  `json:"within_rack,omitempty"`
+	Hops         []Hop `json:"hops"`
+	// Ports holds the source and the destination of a unicast, if they pass no frames or could not be checked.
+	Ports []TracedPort `json:"ports,omitempty"`
 	// DeliveryCount counts the racks and third-party switches that get the frame. IsComplete means that no copy is lost.
 	DeliveryCount int  `json:"deliveries"`
 	IsComplete    bool `json:"complete"`
@@ -67,14 +71,40 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 	}
 	datagram := packet.Append(nil, &packet.Packet{Kind: packet.KindLinkFrame, Rack: origin.Rack, VNI: origin.VNI, Frame: frame})
 	trace := &Trace{Source: origin, Destination: packet.GetDestination(frame), IsComplete: true}
-	ingresses, err := f.selectIngresses(ctx, source, &flow, trace, datagram)
-	if err != nil {
-		return nil, err
+	destination := fabric.Key{VNI: origin.VNI, MAC: trace.Destination}
+	var reachedRacks []fabric.RackID
+	if flow.Ingress == nil {
+		f.tracePort(ctx, trace, origin.Rack, origin.Key)
+		if trace.IsWithinRack, err = f.isInRack(ctx, source, destination, origin.Rack); err != nil {
+			return nil, err
+		}
 	}
-	if len(ingresses) == 0 {
-		trace.IsComplete = false
-		return trace, nil
+	if trace.IsWithinRack {
+		reachedRacks, trace.DeliveryCount = append(reachedRacks, origin.Rack), 1
+	} else {
+		ingresses, err := f.selectIngresses(ctx, source, &flow, trace, datagram)
+		if err != nil {
+			return nil, err
+		}
+		reachedRacks = f.traceSwitches(ctx, trace, ingresses, datagram)
 	}
+	if len(reachedRacks) > 0 && !destination.MAC.IsMulticast() && destination != origin.Key {
+		f.tracePort(ctx, trace, reachedRacks[0], destination)
+	}
+	return trace, nil
+}
+
+// isInRack reports whether source has the address key in rack.
+func (f *Fabric) isInRack(ctx context.Context, source *Node, key fabric.Key, rack fabric.RackID) (bool, error) {
+	if key.MAC.IsMulticast() {
+		return false, nil
+	}
+	info, err := AskNode(ctx, f, source, admin.GetAddress.Bind(key))
+	return info != nil && info.Location() == rack, err
+}
+
+// traceSwitches adds the hops of datagram from ingresses on to trace, and returns the fabric's racks that get it.
+func (f *Fabric) traceSwitches(ctx context.Context, trace *Trace, ingresses []fabric.RouterID, datagram []byte) (reachedRacks []fabric.RackID) {
 	var copies []node.TracedCopy
 	for _, ingress := range ingresses {
 		copies = append(copies, node.TracedCopy{To: ingress, Datagram: datagram})
@@ -91,11 +121,12 @@ func (f *Fabric) TraceFlow(ctx context.Context, flow Flow) (*Trace, error) {
 				}
 			}
 			trace.DeliveryCount += len(hop.Delivered)
+			reachedRacks = append(reachedRacks, hop.Delivered...)
 			trace.IsComplete = trace.IsComplete && hop.Error == "" && len(hop.Drops) == 0 && !hop.IsHeld
 		}
 	}
-	trace.IsComplete = trace.IsComplete && len(copies) == 0
-	return trace, nil
+	trace.IsComplete = trace.IsComplete && len(ingresses) > 0 && len(copies) == 0
+	return reachedRacks
 }
 
 func (f *Fabric) findLiveRecord(ctx context.Context, source *Node, text string, vni fabric.VNI) (fabric.Address, error) {

@@ -50,6 +50,8 @@ type Description struct {
 	// MAC is zero for Location.IsInterface, because that address is not the guest's.
 	MAC fabric.MAC
 	MTU int
+	// IsDown means that the interface is down, or has no carrier.
+	IsDown bool
 }
 
 var readBootID = sync.OnceValues(func() (string, error) {
@@ -84,6 +86,9 @@ func inspectDevice(location Location) (description Description, err error) {
 		return description, err
 	}
 	if description.Identity, err = readIdentity(int(request.Uint32())); err != nil {
+		return description, err
+	}
+	if description.IsDown, err = isLinkDown(description.Identity.Index); err != nil {
 		return description, err
 	}
 	if err := unix.IoctlIfreq(socket, unix.SIOCGIFMTU, request); err != nil {

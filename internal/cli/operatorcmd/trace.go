@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,7 @@ func newTraceCommand() *cobra.Command {
 		Use:   "trace SOURCE [DESTINATION]",
 		Short: "Follow a unicast or a broadcast through the switches' live tables",
 		Long: `Follow a UDP datagram between two VMs, given by MAC or IP address, through the forwarding code
-and the live tables of each switch. Without DESTINATION it is a broadcast. No frame is sent.
+and the live tables of each switch, and check the ports at both ends. Without DESTINATION it is a broadcast. No frame is sent.
 The IP addresses select among equal paths, so give those of the real flow, both of one IP version.
 
 Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if no reflector answers.`,
@@ -84,12 +85,45 @@ func explainDrop(reason string) string {
 	return "see the drop reasons in docs/operations.md"
 }
 
+var portFaultTexts = map[operator.PortFault]string{
+	operator.PortAbsent:     "the rack has no VM with this MAC",
+	operator.PortDown:       "its interface is down, or has no carrier",
+	operator.PortFailed:     "its device is gone",
+	operator.PortInactive:   "it is prepared for a migration, and not activated",
+	operator.PortSuperseded: "another rack has taken its address",
+}
+
+func describePort(port operator.TracedPort) string {
+	if port.Fault == "" {
+		return fmt.Sprintf("the port of %v in rack %d was not checked: %s", port.MAC, port.Rack, port.Error)
+	}
+	return fmt.Sprintf("DROP %s at %v in rack %d: %s", port.Fault, port.MAC, port.Rack, portFaultTexts[port.Fault])
+}
+
+// summarizePorts continues the last line of a trace, which would otherwise read as a success.
+func summarizePorts(ports []operator.TracedPort) string {
+	if slices.ContainsFunc(ports, func(port operator.TracedPort) bool { return port.Fault != "" }) {
+		return ", but a port drops the frame"
+	}
+	return ""
+}
+
 func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace) error {
 	lines := []string{fmt.Sprintf("%v in rack %d -> %v, VNI %d", trace.Source.MAC, trace.Source.Rack, trace.Destination, trace.Source.VNI)}
 	if trace.IngressError != "" {
 		lines = append(lines, "the rack's links are as a reflector has them: "+trace.IngressError)
 	}
+	addPortLines := func(isSource bool) {
+		for _, port := range trace.Ports {
+			if (port.MAC == trace.Source.MAC) == isSource {
+				lines = append(lines, describePort(port))
+			}
+		}
+	}
+	addPortLines(true)
 	switch {
+	case trace.IsWithinRack:
+		lines = append(lines, fmt.Sprintf("rack %d has both addresses, and switches the frame itself", trace.Source.Rack))
 	case trace.IsFromThirdParty && len(trace.Hops) == 0:
 		lines = append(lines, "the source is behind a third-party switch, which has no route into the fabric for this destination")
 	case trace.IsFromThirdParty:
@@ -121,7 +155,8 @@ func writeTrace(output io.Writer, nodes *operator.Fabric, trace *operator.Trace)
 			addLine("ERROR %s", hop.Error)
 		}
 	}
-	_, err := fmt.Fprintf(output, "%s\nracks reached: %d\n", strings.Join(lines, "\n"), trace.DeliveryCount)
+	addPortLines(false)
+	_, err := fmt.Fprintf(output, "%s\nracks reached: %d%s\n", strings.Join(lines, "\n"), trace.DeliveryCount, summarizePorts(trace.Ports))
 	return err
 }
 

@@ -151,14 +151,17 @@ func writeVMs(list ...admin.VMStatus) func(io.Writer) error {
 	return func(output io.Writer) error {
 		var rows [][]field
 		for _, vm := range list {
-			sequence := ""
+			sequence, port := "", ""
+			if vm.IsDown {
+				port = "down"
+			}
 			if vm.Sequence != 0 {
 				sequence = fmt.Sprint(uint64(vm.Sequence))
 			}
 			rows = append(rows, []field{
 				{"rack", vm.Rack}, {"vni", vm.VNI}, {"mac", vm.MAC}, {"ip", vm.IP}, {"state", vm.State}, {"sequence", sequence},
 				{"device", cmp.Or(vm.TAP, vm.Interface)}, {"macs", joinValues(slices.Concat(vm.MACs, vm.VirtualMACs))},
-				{"ips", joinValues(vm.IPs)}, {"drops", formatDrops(vm.Drops)}, {"cause", vm.Cause},
+				{"ips", joinValues(vm.IPs)}, {"port", port}, {"drops", formatDrops(vm.Drops)}, {"cause", vm.Cause},
 			})
 		}
 		return writeTable(output, rows)

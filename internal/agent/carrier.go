@@ -1,0 +1,18 @@
+package agent
+
+import (
+	"bilvane.example/evpn/internal/admin"
+	"bilvane.example/evpn/internal/node"
+)
+
+// markDownPorts sets IsDown in list. It asks the kernel, so it must not run on the loop.
+func markDownPorts(devices Devices, list []admin.VMStatus) {
+	for index := range list {
+		status := &list[index]
+		if location := getLocation(&status.VM); location.Name != "" && status.State != node.VMFailed {
+			// A device that is gone fails its VM at the next check.
+			description, err := devices.Inspect(location)
+			status.IsDown = err == nil && description.IsDown
+		}
+	}
+}
