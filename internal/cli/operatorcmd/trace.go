@@ -31,7 +31,7 @@ and the live tables of each switch, and check the ports at both ends. Without DE
 The IP addresses select among equal paths, so give those of the real flow, both of one IP version.
 
 Exit codes: 0 if no copy is lost; 1 after a drop, or if SOURCE is unknown; 2 if no reflector answers.`,
-		Example: "  evpn trace 10.0.0.1 10.0.0.7 --source-port 40000\n  evpn trace 10.0.0.1",
+		Example: "  evpn trace 10.0.0.1 10.0.0.8 --source-port 40000\n  evpn trace 10.0.0.1",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) (err error) {
 		if flow.Source = arguments[0]; len(arguments) > 1 {
@@ -172,7 +172,7 @@ func newCaptureCommand() *cobra.Command {
 		Short: "Capture the frames of a switch's link to a rack as pcap",
 		Long: `Capture the Ethernet frames of a switch's link to a rack, in both directions, as pcap.
 It runs until --count, --duration or Ctrl-C. The summary goes to stderr if FILE is "-".`,
-		Example:           "  evpn capture switch-0 --rack 1 --output link.pcap --duration 10s\n  evpn capture switch-0 --rack 1 --output - | tshark -r -",
+		Example:           "  evpn capture switch-0 --rack 3 --output link.pcap --duration 10s\n  evpn capture switch-0 --rack 3 --output - | tshark -r -",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: options.completeNodes(admin.RoleSwitch),
 	}, func(command *cobra.Command, nodes *operator.Fabric, arguments []string) error {
