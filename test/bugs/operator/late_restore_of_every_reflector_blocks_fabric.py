@@ -20,7 +20,7 @@ def check_product(deployment, is_control):
     restored_mac = deployment.attach_vm(1, 1)
     deployment.run_evpn("backup --output fabric.tar.gz -i inventory.yaml", 0)
     deployment.stop_nodes(*deployment.list_nodes())
-    shutil.rmtree(deployment.get_path("state"))
+    deployment.delete_reflector_stores()
     deployment.start_nodes(*SURVIVORS)
     require_condition(lambda: all(deployment.get_status(name).get("serving") for name in SURVIVORS), "the surviving nodes serve", 30)
     deployment.attach_vm(2, 2)

@@ -18,7 +18,7 @@ def check_product(deployment, is_control):
         deployment.detach_vm(1, deployment.attach_vm(1, number), migration=True)
     deployment.run_evpn("backup --output fabric.tar.gz -i inventory.yaml", 0)
     deployment.stop_nodes(*deployment.list_nodes())
-    shutil.rmtree(deployment.get_path("state"))
+    deployment.delete_reflector_stores()
     if not is_control:
         deployment.start_nodes(*deployment.list_nodes())
         deployment.wait_until_settled()

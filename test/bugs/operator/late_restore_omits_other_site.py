@@ -33,7 +33,7 @@ def check_product(deployment, is_control):
         deployment.attach_vm(1, number)
     deployment.run_evpn("backup --output fabric.tar.gz -i inventory.yaml", 0)
     deployment.stop_nodes(*deployment.list_nodes())
-    shutil.rmtree(deployment.get_path("state"))
+    deployment.delete_reflector_stores()
     start_survivors(deployment)
     time.sleep(3 * RETENTION_SECONDS)
 

@@ -2,7 +2,6 @@
 """O5: the backup of an unnamed fabric can be restored on machines with new addresses, at least by the advice in the refusal."""
 import os
 import re
-import shutil
 
 from deployment import run_scenario
 
@@ -13,7 +12,7 @@ def check_product(deployment, is_control):
     deployment.attach_vm(1, 1)
     deployment.run_evpn("backup --output fabric.tar.gz -i inventory.yaml", 0)
     deployment.stop_nodes(*deployment.list_nodes())
-    shutil.rmtree(deployment.get_path("state"))
+    deployment.delete_reflector_stores()
     deployment.write_file("inventory.yaml", deployment.read_file("inventory.yaml").replace("127.0.", "127.1."))
     deployment.install_nodes(*deployment.list_nodes())
     output = deployment.run_evpn("restore fabric.tar.gz --config etc/rr-1.yaml")[1]

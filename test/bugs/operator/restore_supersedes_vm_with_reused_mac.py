@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """O5, B3: a VM that reuses a MAC after the backup supersedes the restored record, also with a lower sequence number."""
-import shutil
 import time
 
 from deployment import VNI, require_condition, run_scenario
@@ -20,7 +19,7 @@ def check_product(deployment, is_control):
         deployment.attach_vm(2, number, sequence="6" if is_control else "1")
     time.sleep(1)
     deployment.stop_nodes(*deployment.list_nodes())
-    shutil.rmtree(deployment.get_path("state"))
+    deployment.delete_reflector_stores()
     deployment.run_evpn("restore fabric.tar.gz --config etc/rr-1.yaml", 0)
     deployment.start_nodes("rr-1")
     require_condition(lambda: deployment.get_status("rr-1"), "rr-1 answers")

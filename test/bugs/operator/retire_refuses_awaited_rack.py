@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
 """O6: 'retire' of a dead rack ends the reflectors' wait for it, as docs/operations.md advises for rack_awaited."""
-import shutil
 import time
 
 from deployment import require_condition, run_scenario, wait_until
@@ -16,7 +15,7 @@ def check_product(deployment, is_control):
     time.sleep(7)
     deployment.stop_nodes("rr-1", "rr-2", "leaf-1", "leaf-2", "racks-1")
     if not is_control:
-        shutil.rmtree(deployment.get_path("state"))
+        deployment.delete_reflector_stores()
         deployment.run_evpn("restore fabric.tar.gz --config etc/rr-1.yaml", 0)
     deployment.start_nodes("rr-1")
     require_condition(lambda: deployment.get_status("rr-1"), "rr-1 answers")
